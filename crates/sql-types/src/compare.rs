@@ -116,3 +116,43 @@ pub fn hash_value(value: &Value, data_type: Type, hasher: &mut impl Hasher) {
         }
     }
 }
+
+/// Returns a value that sorts without its types as `value` does with them. `value` is a record whose
+/// fields have `field_types`, or an array of such records.
+pub fn create_record_key(
+    value: &Value,
+    field_types: &[Type],
+    context: &dyn Context,
+) -> SqlResult<Value> {
+    Ok(match value {
+        Value::Array(records) => Value::Array(
+            records
+                .iter()
+                .map(|record| create_record_key(record, field_types, context))
+                .collect::<SqlResult<_>>()?,
+        ),
+        Value::Record(fields) => {
+            let keys = fields.iter().zip(field_types).map(|((_, field), &data_type)| {
+                Ok((String::new(), create_field_key(field, data_type, context)?))
+            });
+            Value::Record(keys.collect::<SqlResult<_>>()?)
+        }
+        _ => value.clone(),
+    })
+}
+
+fn create_field_key(value: &Value, data_type: Type, context: &dyn Context) -> SqlResult<Value> {
+    Ok(match (data_type, value) {
+        (Type::Bpchar, Value::Text(text)) => text.trim_end_matches(' ').into(),
+        (Type::Enum(oid), Value::Text(label)) => {
+            Value::Int(get_enum(context, oid)?.get_rank(label)?)
+        }
+        (Type::Array(element), Value::Array(elements)) => Value::Array(
+            elements
+                .iter()
+                .map(|value| create_field_key(value, element.get_type(), context))
+                .collect::<SqlResult<_>>()?,
+        ),
+        _ => value.clone(),
+    })
+}

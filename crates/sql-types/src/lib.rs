@@ -49,7 +49,7 @@ pub use codec::binary::{parse_binary, write_binary};
 pub use codec::collation::Collation;
 pub use codec::storage::{StoredValue, decode_storage, encode_storage};
 pub use codec::text::{decode_utf8, format_text, parse_text, write_text};
-pub use compare::{compare_values, hash_value};
+pub use compare::{compare_values, create_record_key, hash_value};
 pub use context::{Context, FixedTimeContext, TimeContext};
 pub use data_type::{Category, ElementOid, FIRST_USER_OID, Type};
 pub use datetime::{Date, Interval, IntervalStyle, TimeZone, Timestamp};

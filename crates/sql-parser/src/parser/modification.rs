@@ -130,6 +130,13 @@ impl Parser<'_> {
         let source = self.parse_expression()?;
         let error = match source.kind {
             ExprKind::Subquery(query) => return Ok(vec![Assignment::Subquery { columns, query }]),
+            ExprKind::Row(values)
+                if values.iter().any(|value| {
+                    matches!(value.kind, ExprKind::WholeRow(_) | ExprKind::AllFields(_))
+                }) =>
+            {
+                return Ok(vec![Assignment::Row { columns, values }]);
+            }
             ExprKind::Row(values) if values.len() == columns.len() => {
                 let pairs = columns.into_iter().zip(values);
                 return Ok(pairs

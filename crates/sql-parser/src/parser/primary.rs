@@ -87,6 +87,9 @@ impl Parser<'_> {
             (None, false) => return Err(self.create_syntax_error()),
         };
         self.expect("]")?;
+        if matches!(kind, ExprKind::Slice { .. }) {
+            self.refuse(&["["], "a multidimensional array slice")?;
+        }
         Ok(kind)
     }
 

@@ -76,7 +76,7 @@ impl Fields {
         let tokens = split_template(template, PATTERNS)?;
         let mut rest = input.trim_start_matches(is_space);
         // Spaces that were skipped after a field stand in for literal text of the template.
-        let mut skipped_spaces = 0;
+        let mut skipped_spaces: usize = 0;
         for (index, token) in tokens.iter().enumerate() {
             match *token {
                 _ if rest.is_empty() => break,
@@ -97,7 +97,10 @@ impl Fields {
                         Some(Token::Pattern { name: "TZH" | "OF", .. })
                     );
                     if !(is_before_offset && rest.starts_with(['+', '-'])) {
-                        rest = rest.strip_prefix(is_separator).unwrap_or(rest);
+                        match rest.strip_prefix(is_separator) {
+                            Some(after_separator) => rest = after_separator,
+                            None => skipped_spaces = skipped_spaces.saturating_sub(1),
+                        }
                     }
                 }
                 Token::Literal(_) if skipped_spaces > 0 => skipped_spaces -= 1,

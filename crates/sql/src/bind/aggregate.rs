@@ -202,7 +202,11 @@ impl Binder<'_> {
     }
 
     fn bind_sort_keys(&mut self, keys: &[ast::OrderKey]) -> SqlResult<Vec<SortKey>> {
-        keys.iter().map(|key| Ok(create_sort_key(self.bind_key(&key.expr)?, key))).collect()
+        let bind_key = |key: &ast::OrderKey| {
+            let value = self.bind_key(&key.expr)?;
+            Ok(create_sort_key(self.create_order_key(value), key))
+        };
+        keys.iter().map(bind_key).collect()
     }
 
     fn bind_over(&mut self, call: &ast::FunctionCall) -> SqlResult<Option<Window>> {

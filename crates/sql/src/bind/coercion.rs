@@ -82,7 +82,42 @@ impl Binder<'_> {
                 self.parameters.require_literal(*parameter_index)?;
             }
         }
-        self.coerce_all(arguments, &resolved.argument_types)
+        let arguments = self.coerce_all(arguments, &resolved.argument_types)?;
+        self.align_padding(resolved.function.name, arguments)
+    }
+
+    /// The searches of arrays compare bytes, so their `char(n)` arguments must have equal padding.
+    pub(super) fn align_padding(
+        &mut self,
+        name: &str,
+        mut arguments: Vec<Expr>,
+    ) -> SqlResult<Vec<Expr>> {
+        let has_char = |value: &Expr| {
+            value.data_type.get_element_type().unwrap_or(value.data_type) == Type::Bpchar
+        };
+        let [array, target, ..] = &mut arguments[..] else { return Ok(arguments) };
+        if !has_char(array) || !has_char(target) {
+            return Ok(arguments);
+        }
+        if matches!(name, "@>" | "<@" | "&&" | "array_position" | "array_positions") {
+            for value in [array, target] {
+                let text_type =
+                    if value.data_type == Type::Bpchar { Type::Text } else { Type::TEXT_ARRAY };
+                let (char_type, trimmed) = (value.data_type, self.coerce(value.take(), text_type)?);
+                *value = self.coerce(trimmed, char_type)?;
+            }
+        } else if matches!(name, "array_remove" | "array_replace")
+            && array.type_modifier != NO_TYPMOD
+        {
+            // The result keeps the padding. An explicit cast would truncate a longer value.
+            let callee =
+                Callee::from_builtin(&internal::PAD, vec![Type::Bpchar], vec![Type::Bpchar]);
+            *target = Expr::from_call(
+                callee.with_options(vec![array.type_modifier.into()]),
+                vec![target.take()],
+            );
+        }
+        Ok(arguments)
     }
 
     /// Gives an untyped literal or parameter the type `text`.

@@ -142,7 +142,8 @@ impl Binder<'_> {
             self.visible_tables[index].size = size;
             self.visible_tables[index].set_columns(step.get_columns())?;
             self.visible_tables[index].state = match step {
-                Step::Query(query) => {
+                Step::Query(mut query) => {
+                    self.rewrite_recursive_distinct(&mut query, id)?;
                     let node_count = self.count_inlined_nodes(&query);
                     let is_inlinable = !query.is_volatile()
                         && !query.has_volatile_expression()

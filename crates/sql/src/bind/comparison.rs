@@ -80,12 +80,14 @@ impl Binder<'_> {
         if self.name_printed_arguments(&mut operands, &resolved)? {
             resolved = resolve(symbol, &get_types(&operands))?;
         }
-        let mut operands = self.coerce_all(operands, &resolved.argument_types)?;
+        let operands = self.coerce_all(operands, &resolved.argument_types)?;
+        let mut operands = self.align_padding(symbol, operands)?;
         if let (Some(comparison), [left, right]) =
             (Comparison::from_symbol(symbol), &mut operands[..])
             && is_native(&resolved)
         {
-            return Ok(Expr::from_comparison(comparison, left.take(), right.take()));
+            let (left, right) = self.create_order_keys(left.take(), right.take());
+            return Ok(Expr::from_comparison(comparison, left, right));
         }
         Ok(self.fold(Expr::from_call(Callee::from_resolved(Routine::Operator, resolved), operands)))
     }
@@ -175,7 +177,8 @@ impl Binder<'_> {
             .ok_or_else(|| SqlError::unsupported(format!("the operator {symbol} between rows")))?;
         let pairs = self.bind_pairs(symbol, left, right)?;
         if pairs.len() > 1 && !matches!(operator, Comparison::Equal | Comparison::NotEqual) {
-            let (left, right) = pairs.into_iter().unzip();
+            let (left, right) =
+                pairs.into_iter().map(|(left, right)| self.create_order_keys(left, right)).unzip();
             return Ok(Expr::from_condition(ExprKind::CompareRows { operator, left, right }));
         }
         let tests =
@@ -228,6 +231,26 @@ impl Binder<'_> {
         Ok(connect(outer, ranges))
     }
 
+    /// Returns whether one type for `operand` and all `values` would change a comparison.
+    pub(super) fn needs_pairs(operand: &Expr, values: &[Expr]) -> bool {
+        let resolve_pair = |value: &Expr| {
+            let types = resolve_comparison("=", operand.data_type, value.data_type).ok()?;
+            Some(types.map(|data_type| if data_type.is_integer() { Type::Int8 } else { data_type }))
+        };
+        let mut pairs = values
+            .iter()
+            .filter(|value| value.as_constant() != Some(&Value::Null))
+            .map(resolve_pair);
+        let first = pairs.next();
+        !operand.is_volatile() && pairs.any(|pair| Some(pair) != first)
+    }
+
+    /// Returns a comparison of a copy of `operand` with `value`.
+    pub(super) fn compare_copy(&mut self, operand: &Expr, value: Expr) -> SqlResult<Expr> {
+        let operand = self.copy_expr(operand)?;
+        self.apply_operator("=", vec![operand, value])
+    }
+
     /// Casts `operand` and `values` to one type, in which each value can be tested for equality.
     pub(super) fn unify_for_equality(
         &mut self,
@@ -261,8 +284,23 @@ impl Binder<'_> {
             return Ok(connect(ExprKind::Or, tests.collect::<SqlResult<_>>()?));
         }
         let (mut operand, mut list) = (self.bind_expr(operand)?, self.bind_exprs(list)?);
-        self.unify_for_equality(&mut operand, &mut list)?;
-        Ok(Expr::from_condition(ExprKind::InList { operand: Box::new(operand), list }))
+        // PostgreSQL gives a common type only to the values without columns.
+        let has_column = |value: &mut Expr| value.references(|_| true);
+
+        let mut tests = Vec::new();
+        if Self::needs_pairs(&operand, &list) {
+            for value in list.extract_if(.., has_column) {
+                tests.push(self.compare_copy(&operand, value)?);
+            }
+        }
+        if !list.is_empty() {
+            self.unify_for_equality(&mut operand, &mut list)?;
+            tests.insert(
+                0,
+                Expr::from_condition(ExprKind::InList { operand: Box::new(operand), list }),
+            );
+        }
+        Ok(connect(ExprKind::Or, tests))
     }
 
     pub(super) fn bind_nullif(&mut self, left: &ast::Expr, right: &ast::Expr) -> SqlResult<Expr> {

@@ -33,6 +33,10 @@ impl Binder<'_> {
                 "converting a value to a row type that has a domain",
             ));
         }
+        // The fields are matched by position.
+        let column_ids =
+            self.catalog.list_columns(id).into_iter().map(|(column_id, _)| (id, column_id));
+        self.findings.usage.table_columns.extend(column_ids);
         let result = match value.kind {
             ExprKind::Call { callee, arguments } if callee.get_name() == internal::ROW.name => {
                 self.cast_fields(arguments, id, context)?
@@ -74,7 +78,9 @@ impl Binder<'_> {
         let mut values = Vec::new();
         for (mut field, column) in fields.into_iter().zip(&columns) {
             // The constructor has given `text` to untyped literals and parameters.
-            if field.data_type == Type::Text
+            if field.data_type == Type::Text && field.position.0 != 0 {
+                field.data_type = Type::Unknown;
+            } else if field.data_type == Type::Text
                 && matches!(field.kind, ExprKind::Constant(_) | ExprKind::Parameter(_))
             {
                 field = self.cast(field, column.data_type, NO_TYPMOD, CastContext::Explicit)?;

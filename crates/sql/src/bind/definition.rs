@@ -8,16 +8,16 @@ use std::mem::{replace, take};
 use std::rc::Rc;
 
 use celldb_sql_parser::ast::{Alias, Position, QualifiedName, TypeName};
-use celldb_sql_types::{SqlResult, Type, Value, parse_text};
+use celldb_sql_types::{SqlResult, Type, Value, parse_text, sql_error};
 
 use super::Binder;
 use super::from::rename_columns;
-use super::scope::{NamedColumn, Range};
+use super::scope::{NamedColumn, Range, RangeKind};
 use crate::catalog::{Bindings, BoundCall, BoundFields, BoundLiteral, BoundRange, Oid, Relation};
 use crate::environment::CompileContext;
 use crate::routine::internal::is_object_name;
 use crate::system_catalog::parse_object_name;
-use crate::tree::Expr;
+use crate::tree::{ColumnRef, Expr, Field};
 
 impl<'a> Binder<'a> {
     /// Runs `bind` on a definition from the catalog, which sees no name of the statement. The
@@ -65,7 +65,13 @@ impl<'a> Binder<'a> {
             range.qualifier = None;
         }
         let column_aliases = alias.map_or(&[][..], |alias| &alias.column_names);
-        let (catalog, relation_id) = (self.catalog, range.relation_id);
+        // The fields of a composite type never change, so their names need no binding.
+        let catalog = self.catalog;
+        let relation_id = range.relation_id.filter(|&id| catalog.find_relation_by_id(id).is_some());
+        let is_function = matches!(range.kind, RangeKind::Derived | RangeKind::ScalarFunction);
+        self.row_type_sources.retain(|&(source, _)| source != range.source);
+        self.row_type_sources
+            .extend(relation_id.filter(|_| is_function).map(|id| (range.source, id)));
         let list_column_ids = || -> Vec<_> {
             let columns = relation_id.into_iter().flat_map(|id| catalog.list_columns(id));
             columns.map(|(id, _)| id).chain([BoundRange::ORDINALITY_ID]).collect()
@@ -73,8 +79,13 @@ impl<'a> Binder<'a> {
         if let Some(bound) = relation_id.and(self.bindings.ranges.get(&position.0)) {
             let column_ids = list_column_ids();
             let columns = bound.columns.iter().filter_map(|(id, name)| {
-                let column = range.columns.get(column_ids.binary_search(id).ok()?)?;
-                Some(NamedColumn { name: name.clone(), ..column.clone() })
+                let column =
+                    column_ids.binary_search(id).ok().and_then(|index| range.columns.get(index));
+                let dropped = NamedColumn::from_dropped((bound.relation_id, *id));
+                Some(NamedColumn {
+                    name: name.clone(),
+                    ..column.cloned().or(is_function.then_some(dropped))?
+                })
             });
             range.replace_columns(columns.collect());
         } else if !column_aliases.is_empty() {
@@ -88,6 +99,37 @@ impl<'a> Binder<'a> {
             let columns = list_column_ids().into_iter().zip(names).collect();
             let bound = BoundRange { relation_id, columns, has_alias: alias.is_some() };
             recording.bindings.ranges.insert(position.0, bound);
+        }
+        Ok(())
+    }
+
+    /// Makes a stored definition depend on `column`.
+    pub(super) fn record_column_use(&mut self, column: &NamedColumn) -> SqlResult<()> {
+        if column.is_dropped() {
+            let error = sql_error!(
+                UNDEFINED_COLUMN,
+                "a view reads the column \"{}\", which has been dropped",
+                column.name
+            );
+            return Err(error.with_hint("Create the view again."));
+        }
+        let (catalog, used_columns) = (self.catalog, &mut self.findings.usage.table_columns);
+        used_columns.extend(column.origin);
+        if !self.row_type_sources.is_empty() {
+            column.expr.visit(&mut |node| {
+                if let Some(ColumnRef { source, field: Field::Output(index), .. }) =
+                    node.as_column()
+                    && let Some(&(_, relation_id)) =
+                        self.row_type_sources.iter().find(|(id, _)| *id == source)
+                {
+                    used_columns.extend(
+                        catalog
+                            .list_columns(relation_id)
+                            .get(index)
+                            .map(|&(id, _)| (relation_id, id)),
+                    );
+                }
+            });
         }
         Ok(())
     }

@@ -52,7 +52,7 @@ impl Binder<'_> {
     fn bind_syntax(&mut self, syntax: &Syntax, position: ast::Position) -> SqlResult<Expr> {
         match syntax {
             Syntax::Literal(literal) => self.bind_literal(literal, position),
-            Syntax::Parameter(number) => self.parameters.bind_reference(*number),
+            Syntax::Parameter(number) => self.bind_parameter(*number),
             Syntax::AllFields(_) => {
                 Err(SqlError::unsupported("expanding a row value with .* in this position"))
             }
@@ -428,7 +428,12 @@ impl Binder<'_> {
             tests.push(self.add_guard(test));
             results.push(self.bind_expr(result)?);
         }
-        if let Some(operand) = &mut operand {
+        if let Some(operand) = operand.take_if(|operand| Self::needs_pairs(operand, &tests)) {
+            tests = tests
+                .into_iter()
+                .map(|value| self.compare_copy(&operand, value))
+                .collect::<SqlResult<_>>()?;
+        } else if let Some(operand) = &mut operand {
             self.unify_for_equality(operand, &mut tests)?;
         }
         let mut otherwise = match otherwise {
@@ -465,6 +470,11 @@ impl Binder<'_> {
         let mut operands = self.bind_exprs(operands)?;
         let result_type = self.unify(&mut operands.iter_mut().collect::<Vec<_>>(), keyword)?;
         check_comparable(result_type.data_type)?;
+        if operands.iter().any(|operand| self.find_ordering_types(operand).is_some()) {
+            return Err(SqlError::unsupported(format!(
+                "{keyword} of records with an enum or a char(n) field"
+            )));
+        }
         Ok(create_internal_call(builtin, operands, result_type.data_type).with_type(result_type))
     }
 

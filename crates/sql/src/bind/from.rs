@@ -443,7 +443,23 @@ impl Binder<'_> {
             arguments: call.arguments[1..].to_vec(),
             ..call.clone()
         };
-        let (item, range) = self.bind_json_records(&equivalent_call, &columns)?;
+        let (item, mut range) = self.bind_json_records(&equivalent_call, &columns)?;
+        let row_number =
+            Expr::from_column(range.source, Field::Output(columns.len()), Type::Int8, true);
+        for (column, field) in range.columns.iter_mut().zip(self.catalog.get_row_columns(id)) {
+            if let Some(domain) = self
+                .catalog
+                .find_type_domain(field.get_type())
+                .filter(|domain| domain.has_constraints())
+            {
+                // An outer join adds rows that have no number.
+                let is_missing =
+                    Expr::from_condition(ExprKind::IsNull(Box::new(row_number.clone())));
+                column.expr = self
+                    .check_domain_value(column.expr.take(), domain)?
+                    .replace_with_null_if(is_missing);
+            }
+        }
         Ok((item, Range { name: name.clone(), relation_id: Some(id), ..range }))
     }
 
@@ -502,7 +518,7 @@ impl Binder<'_> {
         for name in &merged_names {
             let left = take_join_column(&mut left_names, name, "left")?;
             let right = take_join_column(&mut right_names, name, "right")?;
-            self.findings.usage.table_columns.extend(left.origin.into_iter().chain(right.origin));
+            [&left, &right].into_iter().try_for_each(|column| self.record_column_use(column))?;
             columns.push(self.merge_columns(join.kind, left.clone(), right.clone())?);
             conditions.push(self.apply_operator("=", vec![left.expr, right.expr])?);
         }

@@ -9,8 +9,8 @@ use super::scope::Range;
 use super::{Binder, Clause, Locate};
 use crate::catalog::{ColumnDefault, Oid, Table};
 use crate::tree::{
-    Action, ColumnRef, ConflictUpdate, Expr, Field, InsertSource, Modification, OnConflict,
-    QueryBody, SourceId, UniqueKey,
+    Action, Arbiter, ColumnRef, ConflictUpdate, Expr, Field, InsertSource, Modification,
+    OnConflict, QueryBody, SourceId, UniqueKey,
 };
 
 /// Builds full rows from the values that a statement lists.
@@ -47,7 +47,7 @@ impl Binder<'_> {
             (inference, &mut modification.action)
         {
             *on_conflict = Some(OnConflict {
-                arbiter_ids: inference.find_arbiters(&modification.rules.unique_keys)?,
+                arbiters: self.find_arbiters(&inference, &modification.rules.unique_keys)?,
                 update,
             });
         }
@@ -83,15 +83,7 @@ impl Binder<'_> {
         {
             check_row_lengths(rows)?;
             let bind_row = |row: &Vec<ast::Expr>| {
-                let mut values = Vec::with_capacity(row.len());
-                for value in row {
-                    match self.expand_fields(value)? {
-                        Some(columns) => {
-                            values.extend(columns.into_iter().map(|column| Some(column.expr)))
-                        }
-                        None => values.push(self.bind_value_or_default(value)?),
-                    }
-                }
+                let values = self.bind_row_values(row)?;
                 builder.check_value_count(values.len(), insert)?;
                 builder
                     .build_row(self, values)
@@ -261,35 +253,36 @@ enum Inference {
     Keys { keys: Vec<Expr>, predicate: Option<Expr> },
 }
 
-impl Inference {
-    fn find_arbiters(&self, unique_keys: &[UniqueKey]) -> SqlResult<Vec<Oid>> {
-        let arbiter_ids: Vec<_> =
-            unique_keys.iter().filter(|key| self.matches(key)).map(|key| key.index_id).collect();
-        if arbiter_ids.is_empty() && !matches!(self, Self::Any) {
-            return Err(sql_error!(
-                INVALID_COLUMN_REFERENCE,
-                "there is no unique or exclusion constraint matching the ON CONFLICT specification"
-            ));
+impl Binder<'_> {
+    fn find_arbiters(
+        &mut self,
+        inference: &Inference,
+        unique_keys: &[UniqueKey],
+    ) -> SqlResult<Vec<Arbiter>> {
+        let is_subset = |left: &[Expr], right: &[Expr]| left.iter().all(|key| right.contains(key));
+        let mut arbiters = Vec::new();
+        for index in unique_keys {
+            let mut condition = None;
+            let is_arbiter = match inference {
+                Inference::Any => true,
+                Inference::Index(id) => index.index_id == *id,
+                Inference::Keys { keys, .. }
+                    if !is_subset(keys, &index.keys) || !is_subset(&index.keys, keys) =>
+                {
+                    false
+                }
+                Inference::Keys { predicate, .. } => {
+                    if let (Some(given), Some(required)) = (predicate, &index.predicate) {
+                        condition = self.prove_implication(given, required)?;
+                    }
+                    index.predicate.is_none() || condition.is_some()
+                }
+            };
+            arbiters.extend(is_arbiter.then_some(Arbiter { index_id: index.index_id, condition }));
         }
-        Ok(arbiter_ids)
-    }
-
-    fn matches(&self, index: &UniqueKey) -> bool {
-        match self {
-            Self::Any => true,
-            Self::Index(id) => index.index_id == *id,
-            Self::Keys { keys, predicate } => {
-                let is_subset =
-                    |left: &[Expr], right: &[Expr]| left.iter().all(|key| right.contains(key));
-                let conjuncts: Vec<_> = predicate.iter().flat_map(Expr::get_conjuncts).collect();
-                is_subset(keys, &index.keys)
-                    && is_subset(&index.keys, keys)
-                    && index
-                        .predicate
-                        .iter()
-                        .flat_map(Expr::get_conjuncts)
-                        .all(|required| conjuncts.contains(&required))
-            }
+        if arbiters.is_empty() && !matches!(inference, Inference::Any) {
+            return Err(Arbiter::create_missing_error());
         }
+        Ok(arbiters)
     }
 }

@@ -14,6 +14,7 @@ mod expression;
 mod from;
 mod grouping;
 mod grouping_sets;
+mod implication;
 mod insert;
 mod limits;
 mod locking;
@@ -26,7 +27,9 @@ mod parameters;
 mod query;
 mod range_frame;
 mod record;
+mod record_order;
 mod recording;
+mod recursion;
 mod rewrite;
 mod row_identifier;
 mod scan_effects;
@@ -88,6 +91,10 @@ pub(crate) struct Binder<'a> {
     marked_sources: Vec<SourceId>,
     /// The subqueries and common tables whose marker must be a row number.
     numbered_sources: Vec<SourceId>,
+    /// The functions in `FROM` that return the rows of a table or a view, each with that relation.
+    row_type_sources: Vec<(SourceId, Oid)>,
+    /// The index of each row parameter of PL/pgSQL, and the variable that holds its current value.
+    row_parameters: Vec<(usize, SourceId)>,
     /// The tables in `FROM` items, those behind views included.
     queried_table_ids: BTreeSet<Oid>,
     /// The common tables whose queries have a join.
@@ -192,6 +199,8 @@ impl<'a> Binder<'a> {
             subquery_depth: 0,
             marked_sources: Vec::new(),
             numbered_sources: Vec::new(),
+            row_type_sources: Vec::new(),
+            row_parameters: Vec::new(),
             queried_table_ids: BTreeSet::new(),
             joined_table_ids: Vec::new(),
 

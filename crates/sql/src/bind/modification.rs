@@ -140,6 +140,11 @@ impl<'a> Binder<'a> {
                     values.push((column, self.bind_value_or_default(value)?))
                 }
                 ast::Assignment::Element { .. } => {}
+                ast::Assignment::Row { columns, values: row } => {
+                    let fields = self.bind_row_values(row)?;
+                    check_column_count(fields.len(), columns.len())?;
+                    values.extend(columns.iter().zip(fields));
+                }
                 ast::Assignment::Subquery { columns, query } => {
                     let fields = self.bind_row_subquery(query, columns.len())?;
                     values.extend(columns.iter().zip(fields.into_iter().map(Some)));
@@ -169,6 +174,18 @@ impl<'a> Binder<'a> {
         (value.kind != Syntax::Default).then(|| self.bind_expr(value)).transpose()
     }
 
+    /// Expands each `.*` in `row`. `None` is `DEFAULT`.
+    pub(super) fn bind_row_values(&mut self, row: &[ast::Expr]) -> SqlResult<Vec<Option<Expr>>> {
+        let mut values = Vec::with_capacity(row.len());
+        for value in row {
+            match self.expand_fields(value)? {
+                Some(columns) => values.extend(columns.into_iter().map(|column| Some(column.expr))),
+                None => values.push(self.bind_value_or_default(value)?),
+            }
+        }
+        Ok(values)
+    }
+
     pub(super) fn bind_new_value(
         &mut self,
         column: &Column,
@@ -193,12 +210,7 @@ impl<'a> Binder<'a> {
         column_count: usize,
     ) -> SqlResult<Vec<Expr>> {
         let mut query = self.bind_subquery(syntax)?;
-        if query.columns.len() != column_count {
-            return Err(sql_error!(
-                SYNTAX_ERROR,
-                "number of columns does not match number of values"
-            ));
-        }
+        check_column_count(query.columns.len(), column_count)?;
         if query.has_callee(&is_unrepeatable) {
             let fields = self
                 .share_row(&query)
@@ -233,6 +245,13 @@ impl<'a> Binder<'a> {
             ..reader
         }
     }
+}
+
+fn check_column_count(value_count: usize, column_count: usize) -> SqlResult<()> {
+    if value_count != column_count {
+        return Err(sql_error!(SYNTAX_ERROR, "number of columns does not match number of values"));
+    }
+    Ok(())
 }
 
 pub(super) fn is_generated_always(column: &Column) -> bool {

@@ -46,8 +46,16 @@ impl Binder<'_> {
         arguments: &mut [Expr],
         resolved: &ResolvedCall,
     ) -> SqlResult<bool> {
-        let is_printable =
-            |argument: &Expr| has_records(argument.data_type) || is_object_name(argument.data_type);
+        let is_json = matches!(resolved.result_type, Type::Json | Type::Jsonb);
+        let is_oid = |argument: &Expr| {
+            is_json
+                && argument.data_type.get_element_type().unwrap_or(argument.data_type) == Type::Oid
+        };
+        let is_printable = |argument: &Expr| {
+            is_oid(argument)
+                || has_records(argument.data_type)
+                || is_object_name(argument.data_type)
+        };
         if !matches!(resolved.result_type, Type::Text | Type::Json | Type::Jsonb)
             || !arguments.iter().any(is_printable)
         {
@@ -57,15 +65,26 @@ impl Binder<'_> {
         for (index, argument) in arguments.iter_mut().enumerate() {
             let declared_type = declared_types.get(index).or(declared_types.last());
             if declared_type.is_some_and(|declared| declared.get_category() == Category::Pseudo) {
-                *argument = self.name_objects(argument.take())?;
+                // In JSON an OID is a string.
+                *argument = match is_oid(argument) {
+                    true => self.print_identifiers(argument.take())?,
+                    false => self.name_objects(argument.take())?,
+                };
             }
         }
         Ok(get_types(arguments) != old_types)
     }
 
     fn name_objects(&mut self, value: Expr) -> SqlResult<Expr> {
+        if is_object_name(value.data_type) {
+            self.print_identifiers(value)
+        } else {
+            self.name_fields(value)
+        }
+    }
+
+    fn print_identifiers(&mut self, value: Expr) -> SqlResult<Expr> {
         match value.data_type {
-            data_type if !is_object_name(data_type) => self.name_fields(value),
             Type::Array(_) => self.coerce(value, Type::TEXT_ARRAY),
             _ => self.coerce(value, Type::Text),
         }

@@ -79,15 +79,19 @@ impl Binder<'_> {
         {
             return Err(SqlError::unsupported("an expression in the ORDER BY of a set operation"));
         }
+        select
+            .order_by
+            .iter_mut()
+            .for_each(|key| key.expr = self.create_order_key(key.expr.take()));
         self.bind_limits(&mut select, query)?;
         let select = if query.has_ties { self.rewrite_ties(select)? } else { select };
         Ok(Query { columns, ..Query::from_select(select) })
     }
 
     fn bind_values(&mut self, rows: &[Vec<ast::Expr>]) -> SqlResult<Query> {
-        check_row_lengths(rows)?;
         let mut rows =
-            rows.iter().map(|row| self.bind_exprs(row)).collect::<SqlResult<Vec<_>>>()?;
+            rows.iter().map(|row| self.bind_fields(row)).collect::<SqlResult<Vec<_>>>()?;
+        check_row_lengths(&rows)?;
         let mut columns = Vec::new();
         for index in 0..rows.first().map_or(0, Vec::len) {
             let mut values: Vec<_> = rows.iter_mut().map(|row| &mut row[index]).collect();
@@ -242,7 +246,7 @@ impl Binder<'_> {
     }
 }
 
-pub(super) fn check_row_lengths(rows: &[Vec<ast::Expr>]) -> SqlResult<()> {
+pub(super) fn check_row_lengths<T>(rows: &[Vec<T>]) -> SqlResult<()> {
     if rows.iter().any(|row| row.len() != rows[0].len()) {
         return Err(sql_error!(SYNTAX_ERROR, "VALUES lists must all be the same length"));
     }

@@ -38,7 +38,14 @@ impl Binder<'_> {
     }
 
     fn bind_constructor_fields(&mut self, fields: &[ast::Expr]) -> SqlResult<Vec<Expr>> {
-        self.bind_fields(fields)?.into_iter().map(|value| self.resolve_unknown(value)).collect()
+        // A literal keeps its position, by which a cast to a row type records its value.
+        let resolve = |binder: &mut Self, value: Expr| match value.as_constant() {
+            Some(Value::Text(_)) if value.data_type == Type::Unknown => {
+                Ok(Expr { data_type: Type::Text, ..value })
+            }
+            _ => binder.resolve_unknown(Expr { position: ast::Position::default(), ..value }),
+        };
+        self.bind_fields(fields)?.into_iter().map(|value| resolve(self, value)).collect()
     }
 
     pub(super) fn bind_field(
@@ -124,6 +131,11 @@ impl Binder<'_> {
             && branches.iter().all(|(_, result)| result.as_constant().is_some())
         {
             return self.find_record_fields(otherwise);
+        }
+        if let ExprKind::Subquery(query) = &record.kind
+            && let Some(select) = query.as_select()
+        {
+            return self.find_record_fields(&select.outputs[0]);
         }
         let known_output = record.as_column().and_then(|column| {
             self.record_outputs

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use celldb_sql_parser::ast::procedural::NamePriority;
 use celldb_sql_parser::ast::{self, Position, QualifiedName};
-use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, Type, Value, sql_error};
 
 use super::call::create_record;
 use super::variable::Referent;
@@ -142,6 +142,21 @@ pub(super) struct NamedColumn {
     pub origin: Option<(Oid, ColumnId)>,
 }
 
+impl NamedColumn {
+    /// Returns a placeholder for a column that a stored definition knows, but its table has lost.
+    pub fn from_dropped(origin: (Oid, ColumnId)) -> Self {
+        Self {
+            name: String::new(),
+            expr: Expr::from_constant(Value::Null, Type::Unknown),
+            origin: Some(origin),
+        }
+    }
+
+    pub fn is_dropped(&self) -> bool {
+        self.origin.is_some() && self.expr.data_type == Type::Unknown
+    }
+}
+
 impl Range {
     pub fn from_table(table: &Table, alias: Option<&str>, source: SourceId) -> Self {
         let columns = table.columns.iter().enumerate().map(|(index, column)| NamedColumn {
@@ -167,7 +182,8 @@ impl Range {
     pub fn replace_columns(&mut self, columns: Vec<NamedColumn>) {
         let keeps_fields = self.row_type_oid.is_some()
             || matches!(self.kind, RangeKind::Computed(_))
-            || columns.len() != self.columns.len();
+            || columns.len() != self.columns.len()
+            || columns.iter().any(NamedColumn::is_dropped);
         let old_columns = std::mem::replace(&mut self.columns, columns);
         self.row_fields = keeps_fields.then_some(old_columns);
     }
@@ -412,7 +428,7 @@ impl Binder<'_> {
         match referent {
             Some(Referent::Column(column)) => {
                 let column = column.clone();
-                self.findings.usage.table_columns.extend(column.origin);
+                self.record_column_use(&column)?;
                 return Ok(column);
             }
             Some(Referent::Row(range)) => {
@@ -453,7 +469,7 @@ impl Binder<'_> {
         self.create_whole_row(self.resolve_range(name)?.clone())
     }
 
-    fn create_whole_row(&mut self, range: Range) -> SqlResult<Expr> {
+    pub(super) fn create_whole_row(&mut self, range: Range) -> SqlResult<Expr> {
         let range = self.expose_row_fields(range)?;
         range.columns.iter().try_for_each(|column| {
             row_identifier::check_not_row_identifier(column.expr.data_type)
@@ -520,7 +536,7 @@ impl Binder<'_> {
             }
             None => scope.get_columns().cloned().collect(),
         };
-        self.findings.usage.table_columns.extend(columns.iter().filter_map(|column| column.origin));
+        columns.iter().try_for_each(|column| self.record_column_use(column))?;
         self.count_nodes(columns.len())?;
         self.record_name_use(position, |binder| {
             NameUse::Star(columns.iter().map(|column| binder.qualify_column(column)).collect())

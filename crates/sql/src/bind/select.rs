@@ -41,6 +41,15 @@ impl Binder<'_> {
             self.bind_keys(&syntax.group_by, Clause::GroupBy, &mut select.outputs, &columns)?;
         check_distinct_set_keys(syntax, &keys, &select.outputs)?;
         let mut distinct_keys = self.bind_distinct(&syntax.distinct, &mut select, &columns)?;
+        for key in select
+            .order_by
+            .iter_mut()
+            .map(|key| &mut key.expr)
+            .chain(&mut distinct_keys)
+            .filter(|key| !key.is_volatile())
+        {
+            *key = self.create_order_key(key.take());
+        }
         self.bind_limits(&mut select, query)?;
         if query.locking.is_empty() {
             self.control_scan_effects(&mut select, false)?;

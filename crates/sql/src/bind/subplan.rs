@@ -110,7 +110,11 @@ impl Binder<'_> {
                 .flat_map(Query::get_leaves)
                 .any(|item| matches!(item, FromItem::Table { .. }))
         };
-        if query.has_callee(&is_guard) && !has_table() && !self.has_effects_per_row(&query) {
+        if !self.subplans.is_empty()
+            && query.has_callee(&is_guard)
+            && !has_table()
+            && !self.has_effects_per_row(&query)
+        {
             self.share_volatile_query(query)
         } else {
             query

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use celldb_sql_parser::ast::procedural::NamePriority;
 use celldb_sql_parser::ast::{self, QualifiedName};
-use celldb_sql_types::{SqlResult, sql_error};
+use celldb_sql_types::{SqlResult, Type, sql_error};
 
 use super::from::create_range;
 use super::scope::{NamedColumn, Namespace, Qualifier, Range, RangeKind, Scope, find_column};
@@ -120,6 +120,25 @@ impl Binder<'_> {
                 }
             }
         }
+        if priority != NamePriority::SqlFunction {
+            // The row variables of the parameters are declared first, in the same order.
+            let numbered = variables.iter().filter(|variable| {
+                variable.name.is_empty()
+                    && matches!(
+                        variable.shape,
+                        Shape::Scalar(TypeDescriptor {
+                            data_type: Type::Record,
+                            nominal_oid: Some(_),
+                            ..
+                        })
+                    )
+            });
+            let rows = namespace.ranges.iter().rev().filter(|range| range.kind != RangeKind::Label);
+            self.row_parameters = numbered
+                .zip(rows)
+                .map(|(variable, row)| (variable.first_index, row.source))
+                .collect();
+        }
         self.enter_scope(Clause::Values, |binder| {
             let scope = binder.get_scope_mut();
             (scope.namespaces, scope.variable_priority) = (vec![namespace], Some(priority));
@@ -143,6 +162,17 @@ impl Binder<'_> {
                 namespace.ranges.len() - 1
             });
         &mut namespace.ranges[index]
+    }
+
+    /// Binds `$number`.
+    pub(super) fn bind_parameter(&mut self, number: u16) -> SqlResult<Expr> {
+        let source = self.row_parameters.iter().find(|(index, _)| index + 1 == usize::from(number));
+        match source.and_then(|(_, source)| {
+            self.list_variable_ranges().find(|range| range.source == *source)
+        }) {
+            Some(row) => self.create_whole_row(row.clone()),
+            None => self.parameters.bind_reference(number),
+        }
     }
 
     /// Returns `None` outside a function.

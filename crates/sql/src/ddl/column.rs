@@ -13,7 +13,7 @@ use crate::catalog::{
 use crate::schema_support::bind_table_expression;
 
 /// PostgreSQL's limit, which also counts dropped columns.
-const MAX_COLUMN_COUNT: ColumnId = 1600;
+pub(super) const MAX_COLUMN_COUNT: ColumnId = 1600;
 
 impl SchemaEditor<'_> {
     pub(super) fn describe_column_type(&self, type_name: &TypeName) -> SqlResult<TypeDescriptor> {

@@ -49,6 +49,12 @@ impl SchemaEditor<'_> {
                 continue;
             };
             let old_column = resolve_column(table, name)?.clone();
+            if using.is_some() && old_column.is_generated() {
+                return Err(sql_error!(
+                    INVALID_COLUMN_DEFINITION,
+                    "cannot specify USING when altering type of generated column \"{name}\""
+                ));
+            }
 
             let (data_type, type_modifier) = self.catalog.resolve_type(type_name)?;
             check_column_type(name, data_type)?;

@@ -3,7 +3,7 @@
 use celldb_sql_parser::ast::{CreateView, ObjectKind};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
-use super::column::check_column_type;
+use super::column::{MAX_COLUMN_COUNT, check_column_type};
 use super::{SchemaEditor, create_wrong_kind_error};
 use crate::catalog::{Bindings, Object, Oid, Relation, StoredQuery, View, ViewColumn};
 use crate::schema_support::record_query;
@@ -12,6 +12,12 @@ impl SchemaEditor<'_> {
     pub(super) fn create_view(&mut self, definition: &CreateView) -> SqlResult<()> {
         let CreateView { name, is_replacing, column_names, query, text } = definition;
         let description = self.describe_named_query(query, column_names)?;
+        if description.columns.len() > MAX_COLUMN_COUNT as usize {
+            return Err(sql_error!(
+                TOO_MANY_COLUMNS,
+                "views can have at most {MAX_COLUMN_COUNT} columns"
+            ));
+        }
         let mut columns = Vec::new();
         for crate::ResultColumn { name, data_type, type_modifier, nominal_oid, .. } in
             description.columns

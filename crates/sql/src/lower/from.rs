@@ -5,6 +5,7 @@ use celldb_sql_types::{SqlResult, Type};
 
 use super::Writer;
 use super::query::Role;
+use super::stored_join::depends_only_on;
 use crate::routine::Callee;
 use crate::tree::{Expr, FromItem, Join, Query, QueryBody, Select, SourceId};
 
@@ -36,7 +37,17 @@ impl Writer<'_> {
         match item {
             FromItem::Table { id, table_id } => write!(self, "t{table_id} AS s{}", id.0),
             FromItem::CommonTable { id, common_table_id } => {
-                write!(self, "w{} AS s{}", common_table_id.0, id.0)
+                let keeps_order = self.subquery_depth > 0
+                    && self.sorted_tables.contains(common_table_id)
+                    && select.find_only_item().is_some()
+                    && select.filter.as_ref().is_some_and(|filter| depends_only_on(filter, &[*id]));
+                write!(
+                    self,
+                    "w{} AS s{}{}",
+                    common_table_id.0,
+                    id.0,
+                    if keeps_order { " NOT INDEXED" } else { "" }
+                )
             }
             FromItem::Subquery { id, query } => {
                 // Flattening would evaluate a volatile output once for each reference to it.
@@ -49,6 +60,12 @@ impl Writer<'_> {
                     return self.write_materialized(*id, |writer| {
                         writer.write_query_as(query, Role::Joined)
                     });
+                }
+                if self.subquery_depth > 0 && shows_order(select, *id, query) {
+                    // A temporary index would return the rows in its own order.
+                    write!(self, "(WITH w{} AS NOT MATERIALIZED (", id.0)?;
+                    self.write_query_as(query, Role::Joined)?;
+                    return write!(self, ") SELECT * FROM w{0} NOT INDEXED) AS s{0}", id.0);
                 }
                 self.write_between("(", |writer| writer.write_query_as(query, Role::Joined), ")")?;
                 write!(self, " AS s{}", id.0)
@@ -136,6 +153,20 @@ impl Writer<'_> {
         }
         self.write_list(" ON ", &join.condition, Self::write_condition)
     }
+}
+
+/// Returns whether `select` filters the sorted rows of `source`, the item `id`, and passes them on in
+/// their order. A correlated filter keeps its index unless `source` is limited.
+fn shows_order(select: &Select, id: SourceId, source: &Query) -> bool {
+    let Some(sorted) = source.as_select().filter(|inner| !inner.order_by.is_empty()) else {
+        return false;
+    };
+    select.find_only_item().is_some()
+        && select.order_by.is_empty()
+        && select
+            .filter
+            .as_ref()
+            .is_some_and(|filter| sorted.limit.is_some() || depends_only_on(filter, &[id]))
 }
 
 pub(super) fn has_right_join(item: &FromItem) -> bool {

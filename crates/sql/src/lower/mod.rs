@@ -113,6 +113,10 @@ struct Writer<'a> {
     open_common_tables: Vec<SourceId>,
     /// See [`stored_join`].
     added_source_count: u32,
+    /// The common tables that have `ORDER BY`.
+    sorted_tables: Vec<SourceId>,
+    /// The number of enclosing queries that are not items of `FROM`.
+    subquery_depth: usize,
     full_join_count: usize,
     aggregate_count: usize,
     text: String,
@@ -141,6 +145,8 @@ impl<'a> Writer<'a> {
             views: FxHashMap::default(),
             open_common_tables: Vec::new(),
             added_source_count: 0,
+            sorted_tables: Vec::new(),
+            subquery_depth: 0,
             full_join_count: 0,
             aggregate_count: 0,
         }

@@ -22,7 +22,10 @@ pub(super) enum Role {
 
 impl Writer<'_> {
     pub(super) fn write_query(&mut self, query: &Query) -> SqlResult<()> {
-        self.write_query_as(query, Role::Result)
+        self.subquery_depth += 1;
+        self.write_query_as(query, Role::Result)?;
+        self.subquery_depth -= 1;
+        Ok(())
     }
 
     pub(super) fn write_query_as(&mut self, query: &Query, role: Role) -> SqlResult<()> {
@@ -45,6 +48,9 @@ impl Writer<'_> {
             writer.unindexed_outputs.insert(*id, flags);
             write!(writer, "w{} AS {hint}", id.0)?;
             writer.open_common_tables.push(*id);
+            writer.sorted_tables.extend(
+                query.as_select().filter(|select| !select.order_by.is_empty()).map(|_| *id),
+            );
             writer.write_between("(", |writer| writer.write_query_as(query, Role::Joined), ") ")?;
             writer.open_common_tables.pop();
             match as_view(query).filter(|_| *is_materialized != Some(true)) {
@@ -59,7 +65,11 @@ impl Writer<'_> {
         match &query.body {
             QueryBody::Select(select) => self.write_select(select, role),
             QueryBody::Values(rows) => self.write_list("VALUES ", rows, |writer, row| {
-                writer.write_list("(", row, Self::write_expr)?;
+                // SQLite would name a column after a plain column reference.
+                writer.write_list("(", row, |writer, value| {
+                    let is_column = value.skip_relabeling().as_column().is_some();
+                    writer.write_wrapped(if is_column { "+" } else { "" }, value, "")
+                })?;
                 writer.push(")")
             }),
             QueryBody::SetOperation { operator, is_all, operands } => {

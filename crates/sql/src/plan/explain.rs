@@ -1,7 +1,7 @@
 //! `EXPLAIN`: SQLite's plans for the queries of a statement, in PostgreSQL's terms and with the names
 //! of the catalog. The steps under one parent are nested loops, the outermost first.
 
-use celldb_sql_types::{SqlError, SqlResult, Type, Value, count_steps};
+use celldb_sql_types::{SqlError, SqlResult, Type, Value, count_steps, sql_error};
 use rustc_hash::FxHashMap;
 
 use super::{Plan, PlanKind};
@@ -11,6 +11,9 @@ use crate::explanation::{Explanation, PlanStep};
 use crate::lower::SqliteQuery;
 use crate::sqlite::Cursor;
 use crate::{Host, SqlConnection};
+
+/// Each step is indented by its depth, and the text is formatted without a yield.
+const MAX_TOTAL_DEPTH: usize = 100_000;
 
 /// The start of a step of SQLite that reads no table, and its name. The first match applies.
 const STEP_NAMES: &[(&str, &str)] = &[
@@ -58,6 +61,13 @@ impl Plan {
         }
         for query in queries {
             steps.extend(list_steps(query, depth, environment)?);
+        }
+        if steps.iter().map(|step| step.depth).sum::<usize>() > MAX_TOTAL_DEPTH {
+            return Err(sql_error!(
+                STATEMENT_TOO_COMPLEX,
+                "the plan is too large for EXPLAIN: the depths of its {} steps add up to more than {MAX_TOTAL_DEPTH}",
+                steps.len()
+            ));
         }
         Ok(Explanation { steps, execution: None })
     }

@@ -452,7 +452,18 @@ fn resolve_constraints(
 ) -> SqlResult<Vec<Oid>> {
     let mut ids = Vec::new();
     for qualified_name @ QualifiedName { name, .. } in names {
-        let is_searched = |table_id| catalog.find_search_index(table_id, qualified_name).is_some();
+        // Only the first schema that has the name counts.
+        let constraint_tables = catalog
+            .get_constraints()
+            .filter(|(_, constraint)| constraint.get_name() == name)
+            .map(|(table, _)| table.id);
+        let trigger_tables = catalog
+            .get_triggers()
+            .filter(|trigger| trigger.name == *name && trigger.deferral.is_some())
+            .map(|trigger| trigger.table_id);
+        let find_index = |table_id| catalog.find_search_index(table_id, qualified_name);
+        let first_index = constraint_tables.chain(trigger_tables).filter_map(find_index).min();
+        let is_searched = |table_id| first_index.is_some() && find_index(table_id) == first_index;
         let constraints = catalog
             .get_constraints()
             .filter_map(|(table, constraint)| is_searched(table.id).then_some(constraint))

@@ -7,7 +7,7 @@ use celldb_sql_types::Volatility::{self, Immutable, Stable, Volatile};
 use celldb_sql_types::{
     Category, Context, NO_TYPMOD, RowIterator, SqlError, SqlResult, Type, Value, apply_typmod,
     assign_json_subscripts, build_record, cast_value, check_value_size, compare_values,
-    count_steps, sql_error,
+    count_steps, create_record_key, sql_error,
 };
 
 use super::{Body, Builtin, Callee, PureBody, ScalarBody, enumeration, is_distinct, is_null};
@@ -140,6 +140,18 @@ pub static FLOAT_FROM_BITS: Builtin =
         let [Value::Int(bits)] = *arguments else { return Err(callee.create_misuse_error()) };
         Ok(Value::Float8(f64::from_bits(bits.cast_unsigned())))
     });
+/// Pads a `char(n)` value to the length of the type modifier in its option, unless it is longer.
+pub static PAD: Builtin = define_strict("pad", Immutable, |callee, arguments, _| {
+    let padded = apply_typmod(arguments[0].clone(), Type::Bpchar, callee.options[0] as i32, false);
+    Ok(padded.unwrap_or_else(|_| arguments[0].clone()))
+});
+/// Argument: a record or an array of records. Options: the OIDs of the types of the fields.
+pub static ORDER_KEY: Builtin =
+    define_strict("order_key", Immutable, |callee, arguments, context| {
+        let types: Vec<_> =
+            callee.options.iter().filter_map(|&oid| Type::from_oid(oid as u32)).collect();
+        create_record_key(&arguments[0], &types, context)
+    });
 /// Options: the index of the field.
 pub static FIELD: Builtin = define_strict("field", Immutable, get_field);
 /// Checks the value of `LIMIT`, and converts it to SQLite's.
@@ -205,6 +217,8 @@ pub(super) static ALL: &[&Builtin] = &[
     &NAME_SUBSCRIPT,
     &JOIN_ARRAYS,
     &FIELD,
+    &ORDER_KEY,
+    &PAD,
     &TYPE_OF,
     &FIRST,
     &FLOAT_FROM_BITS,

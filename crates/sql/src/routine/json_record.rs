@@ -1,7 +1,7 @@
 //! `json_to_record`, `json_to_recordset` and their `jsonb` forms, whose columns the call defines.
 
 use celldb_sql_types::{
-    RowIterator, SqlResult, Type, Value, apply_typmod, count_steps, resolve_function,
+    RowIterator, SqlError, SqlResult, Type, Value, apply_typmod, count_steps, resolve_function,
     resolve_operator, sql_error,
 };
 
@@ -66,6 +66,13 @@ impl Accessors {
                     Type::Json | Type::Jsonb => (&self.get_elements, self.document_type),
                     _ => (&self.get_element_texts, Type::Text),
                 };
+                let is_nested = |row: Vec<Value>| self.has_kind(&row[0], "array", environment);
+                if let Some(first) =
+                    self.get_elements.open_rows(vec![field.clone()], environment)?.next()
+                    && is_nested(first?)?
+                {
+                    return Err(SqlError::unsupported("a multidimensional array"));
+                }
                 let convert = |row: SqlResult<Vec<_>>| {
                     convert_value(row?.swap_remove(0), source, element.get_type(), environment)
                 };

@@ -88,6 +88,7 @@ struct StandardConstraint<'a> {
     kind: &'static str,
     deferral: Deferral,
     check_clause: Option<String>,
+    are_nulls_equal: bool,
 }
 
 fn get_standard_constraints(catalog: &Catalog) -> impl Iterator<Item = StandardConstraint<'_>> {
@@ -104,9 +105,7 @@ fn get_standard_constraints(catalog: &Catalog) -> impl Iterator<Item = StandardC
             table,
             name: constraint.get_name().to_owned(),
             kind,
-            deferral,
-            check_clause,
-        }
+            deferral, check_clause, are_nulls_equal: matches!(constraint, Constraint::Key(index, _) if index.options.are_nulls_equal), }
     });
     declared_constraints.chain(catalog.get_tables().flat_map(move |table| {
         table.columns.iter().filter(|column| column.is_not_null).map(move |column| {
@@ -121,6 +120,7 @@ fn get_standard_constraints(catalog: &Catalog) -> impl Iterator<Item = StandardC
                 kind: "CHECK",
                 deferral: Deferral::NotDeferrable,
                 check_clause: Some(format!("{} IS NOT NULL", column.name)),
+                are_nulls_equal: false,
             }
         })
     }))
@@ -297,7 +297,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         initially_deferred: Varchar =
             format_flag(constraint.deferral == Deferral::InitiallyDeferred),
         enforced: Varchar = "YES",
-        nulls_distinct: Varchar = (constraint.kind == "UNIQUE").then_some("YES"),
+        nulls_distinct: Varchar = (constraint.kind == "UNIQUE").then_some(format_flag(!constraint.are_nulls_equal)),
     }),
     define_relation!(Information "check_constraints" 13260 |catalog, host|
     for constraint in get_standard_constraints(catalog).filter(|c| c.check_clause.is_some()) => {

@@ -3,6 +3,8 @@
 //! Expressions refer to the modified row as [`SourceId::TARGET`](super::SourceId::TARGET), and
 //! columns are identified by their index in the table.
 
+use celldb_sql_types::{SqlError, sql_error};
+
 use super::{ColumnRef, CommonTable, Expr, FromItem, Query, SourceId};
 use crate::catalog::Oid;
 use crate::{ResultColumn, TableLock};
@@ -49,10 +51,26 @@ pub(crate) struct Assignment {
 
 #[derive(Debug, Default)]
 pub(crate) struct OnConflict {
-    /// The unique indexes on which a duplicate key is a conflict instead of an error.
-    pub arbiter_ids: Vec<Oid>,
+    pub arbiters: Vec<Arbiter>,
     /// `None` for `DO NOTHING`.
     pub update: Option<ConflictUpdate>,
+}
+
+/// A unique index on which a duplicate key is a conflict instead of an error.
+#[derive(Debug)]
+pub(crate) struct Arbiter {
+    pub index_id: Oid,
+    /// A partial index is an arbiter only if this is true. It has no columns.
+    pub condition: Option<Expr>,
+}
+
+impl Arbiter {
+    pub fn create_missing_error() -> SqlError {
+        sql_error!(
+            INVALID_COLUMN_REFERENCE,
+            "there is no unique or exclusion constraint matching the ON CONFLICT specification"
+        )
+    }
 }
 
 #[derive(Debug)]

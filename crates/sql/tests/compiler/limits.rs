@@ -165,3 +165,25 @@ fn refuses_rows_whose_text_doubles_at_each_level() {
     let error = database.run(&format!("SELECT {} IS NULL", nest("ROW(@)", "'a b'", 29)));
     assert_eq!(error.unwrap_err().state, SqlState::PROGRAM_LIMIT_EXCEEDED);
 }
+
+#[test]
+fn views_and_explained_plans_are_bounded() {
+    run_with_bounded_stack(|| {
+        let mut database = Database::new("CREATE VIEW v0 AS SELECT 1 AS n");
+        let outputs: Vec<_> = (0..1601).map(|index| format!("1 AS c{index}")).collect();
+        let error = database
+            .run(&format!("CREATE VIEW wide AS SELECT {}", outputs.join(", ")))
+            .unwrap_err();
+        assert_eq!(error.state, SqlState::TOO_MANY_COLUMNS);
+        for level in 1..=10 {
+            database
+                .run(&format!("CREATE VIEW v{level} AS TABLE v{0} UNION ALL TABLE v{0}", level - 1))
+                .unwrap();
+        }
+        let explain = |sql| {
+            database.compile(sql).unwrap().explain(&database.connection, &database.host).map(drop)
+        };
+        explain("TABLE v6").unwrap();
+        assert_eq!(explain("TABLE v10").unwrap_err().state, SqlState::STATEMENT_TOO_COMPLEX);
+    });
+}

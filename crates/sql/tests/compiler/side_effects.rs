@@ -263,6 +263,18 @@ fn refuses_to_print_object_name_as_number() {
 }
 
 #[test]
+fn refuses_array_dimensions_and_record_extremes() {
+    let mut database = Database::new("CREATE TYPE status AS ENUM ('open', 'held')");
+    for statement in [
+        "SELECT (ARRAY[5, 6, 7])[1:2][2]",
+        r#"SELECT * FROM jsonb_to_record('{"tags": [["a"], ["b"]]}') AS item (tags text[])"#,
+        "SELECT greatest(ROW('open'::status), ROW('held'::status))",
+    ] {
+        assert_unsupported(&mut database, statement);
+    }
+}
+
+#[test]
 fn refuses_to_show_the_bounds_of_trigger_arguments() {
     let format_function = |expression: &str| {
         format!(

@@ -119,7 +119,12 @@ impl SqlConnection {
         host: &dyn Host,
     ) -> SqlResult<()> {
         let (mut catalog, host) = (Rc::clone(catalog), &TrackedHost(host));
-        if self.transaction_state.borrow().deferred_triggers.iter().next().is_some() {
+        let has_work = {
+            let state = self.transaction_state.borrow();
+            !state.constraints.unchecked_writes.is_empty()
+                || state.deferred_triggers.iter().next().is_some()
+        };
+        if has_work {
             catalog = catalog.with_search_path(&SearchPath::from_host(host));
         }
         let executor =

@@ -15,7 +15,7 @@ use crate::execute::table_writer::{Change, TableWriter};
 use crate::execute::trigger::TriggerSet;
 use crate::lower::{Lowering, SqliteQuery};
 use crate::row_buffer::RowBuffer;
-use crate::tree::{self, ColumnRef, Expr, InsertSource, TableRules};
+use crate::tree::{self, Arbiter, ColumnRef, Expr, InsertSource, TableRules};
 use crate::{KeyId, LockMode, RowSink};
 
 #[derive(Debug)]
@@ -30,7 +30,7 @@ pub(super) struct InsertPlan {
     keys: KeyWatcher,
     triggers: TriggerSet,
     /// Empty without `ON CONFLICT`.
-    arbiter_ids: Vec<Oid>,
+    arbiters: Vec<Arbiter>,
     conflict_update: Option<Box<ConflictUpdate>>,
 }
 
@@ -71,10 +71,14 @@ struct ConflictUpdate {
 /// The rows that one `ON CONFLICT` statement has inserted or updated so far.
 #[derive(Default)]
 struct OwnRows {
+    /// The indexes that are arbiters for this execution.
+    arbiter_ids: Vec<Oid>,
     rowids: FxHashSet<i64>,
     /// The keys of inserts that are deferred, and therefore in no index yet.
-    deferred_keys: FxHashMap<KeyId, Vec<Vec<Value>>>,
+    deferred_keys: DeferredKeys,
 }
+
+pub(super) type DeferredKeys = FxHashMap<KeyId, Vec<Vec<Value>>>;
 
 struct FunctionSink<F>(F);
 
@@ -91,7 +95,7 @@ enum Conflict {
 
 impl InsertPlan {
     pub fn has_conflict_clause(&self) -> bool {
-        !self.arbiter_ids.is_empty()
+        !self.arbiters.is_empty()
     }
 
     /// Also returns the columns of the source query.
@@ -116,7 +120,7 @@ impl InsertPlan {
             .into_iter()
             .map(|row| RowTemplate::new(row, create_expr))
             .collect::<SqlResult<_>>()?;
-        let tree::OnConflict { arbiter_ids, update } = on_conflict.unwrap_or_default();
+        let tree::OnConflict { arbiters, update } = on_conflict.unwrap_or_default();
         let mut conflict_columns = ColumnSet::new();
         let plan_update = |tree::ConflictUpdate { assignments, filter }| {
             let update = RowUpdate::new(table, rules, assignments, None, &[], lowering)?;
@@ -146,11 +150,26 @@ impl InsertPlan {
                 writer,
                 keys,
                 triggers,
-                arbiter_ids,
+                arbiters,
                 conflict_update,
             },
             source_columns,
         ))
+    }
+
+    fn select_arbiters(&self, executor: Executor, inputs: &Inputs) -> SqlResult<Vec<Oid>> {
+        let mut ids = Vec::new();
+        for Arbiter { index_id, condition } in &self.arbiters {
+            let result = condition
+                .as_ref()
+                .map_or(Ok(Some(true)), |condition| executor.test(condition, inputs))?;
+            ids.extend((result == Some(true)).then_some(index_id));
+        }
+        if ids.is_empty() && !self.arbiters.is_empty() {
+            Err(Arbiter::create_missing_error())
+        } else {
+            Ok(ids)
+        }
     }
 
     /// A trigger could change what the query reads.
@@ -185,7 +204,21 @@ impl InsertPlan {
 
 impl<'p> WriteRun<'_, 'p, '_> {
     pub(super) fn insert_rows(&mut self, insert: &'p InsertPlan, inputs: &Inputs) -> SqlResult<()> {
-        let own_rows = &mut OwnRows::default();
+        let arbiter_ids = insert.select_arbiters(self.executor, inputs)?;
+        let mut own_rows = OwnRows { arbiter_ids, ..OwnRows::default() };
+        self.insert_source_rows(insert, inputs, &mut own_rows)?;
+        for (key_id, keys) in own_rows.deferred_keys {
+            self.state.earlier_keys.entry(key_id).or_default().extend(keys);
+        }
+        Ok(())
+    }
+
+    fn insert_source_rows(
+        &mut self,
+        insert: &'p InsertPlan,
+        inputs: &Inputs,
+        own_rows: &mut OwnRows,
+    ) -> SqlResult<()> {
         let (executor, first_template) = (self.executor, &insert.rows[0]);
         let first_row = first_template.compute_constants(executor, inputs)?;
         let Some(query) = &insert.query else {
@@ -273,7 +306,7 @@ impl<'p> WriteRun<'_, 'p, '_> {
             .writer
             .unique_indexes
             .iter()
-            .filter(|index| insert.arbiter_ids.contains(&index.definition.index_id))
+            .filter(|index| own_rows.arbiter_ids.contains(&index.definition.index_id))
         {
             let Some(key) = index.compute_key(executor, row)? else { continue };
             if let Some(existing) = index.find_conflict(executor, row)? {
@@ -292,7 +325,8 @@ impl<'p> WriteRun<'_, 'p, '_> {
             }
             if self.state.defers_writes {
                 let key_id = index.get_key_id(&key);
-                for own_key in own_rows.deferred_keys.get(&key_id).into_iter().flatten() {
+                let key_sets = [&own_rows.deferred_keys, &self.state.earlier_keys];
+                for own_key in key_sets.into_iter().filter_map(|keys| keys.get(&key_id)).flatten() {
                     if index.is_same_key(executor, own_key, &key)? {
                         return Ok(Some(Conflict::Own));
                     }

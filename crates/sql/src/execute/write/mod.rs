@@ -9,7 +9,7 @@ use celldb_sql_parser::ast::TriggerOperation;
 use celldb_sql_types::{SqlResult, Value};
 use rustc_hash::FxHashSet;
 
-use self::insert::InsertPlan;
+use self::insert::{DeferredKeys, InsertPlan};
 use self::update::RowUpdate;
 use super::Executor;
 use super::evaluate::{Inputs, RowExpr};
@@ -70,6 +70,8 @@ pub(super) struct StatementState<'p, 'e> {
     budget: MemoryBudget,
     /// The existing rows that the statement has changed, if it could reach one again.
     changed_rows: FxHashSet<RowId>,
+    /// The keys of arbiters in the deferred rows of earlier `ON CONFLICT` parts.
+    earlier_keys: DeferredKeys,
     pub events: &'e mut KeyEvents,
 }
 
@@ -362,6 +364,7 @@ impl<'e> StatementState<'_, 'e> {
             unwritten_ids,
             budget,
             changed_rows,
+            earlier_keys: DeferredKeys::default(),
             events,
         }
     }

@@ -1,0 +1,23 @@
+# Small differences from PostgreSQL
+
+**Found by** the independent testers of SQL, of applications and of PostgreSQL's suites (models).
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| An enum in a record sorted by its label | Records carry no field types | Sort keys and comparisons use a key with ranks. `greatest` is refused. Nested records, `DISTINCT` in an aggregate and records of unknown fields still sort by label |
+| `DISTINCT` in a recursive term kept duplicates | SQLite runs the term for each row | A `UNION` with the iteration as a column |
+| A filter lost the order of a sorted subquery | A temporary index | `NOT INDEXED` |
+| Searches of `char(n)[]` compared the padding | They compare bytes | The arguments are trimmed or padded |
+| `CASE x WHEN` and `IN` compared in one type | One resolution for all values | One for each pair, if they differ |
+| `$1.field` missed an assignment | A row parameter was two variables | `$1` reads the row variable |
+| Two `ON CONFLICT` parts with one key gave 23505 | Each part had its own deferred keys | The statement keeps them |
+| `.*` in `SET (a, b) = ROW(...)` and `VALUES` was one value | It was not expanded | It is |
+| A time or a label in `ROW(...)::type` followed the reader | The literal was bound as `text` | It keeps its position until the cast. The text form `'(...)'::type` is still parsed at each use |
+| A deferred key between temporary tables could not commit | The check lacked the session's path | It has it |
+| `SET CONSTRAINTS` reached a hidden schema | All schemas were searched | Only the first match counts |
+| `json_populate_record` skipped domains | Their checks were not bound | Each column that is read is checked |
+| `to_timestamp` with quoted text after a space, `to_json` of an `oid`, `nulls_distinct`, `USING` for a generated column | Local mistakes | PostgreSQL's answers |
+| A subscript after a slice, a nested JSON array as `text[]` | Arrays have one dimension | 0A000 |
+| `EXPLAIN` of 8,192 branches stalled a node; a view could have 1,650 columns | No limits | 54001 and 54011 |
+
+**Tests.** `tests/conformance/definition/row_types_and_arbiters.sql`, `refuses_array_dimensions_and_record_extremes` and `views_and_explained_plans_are_bounded`.
