@@ -191,7 +191,7 @@ impl DatabaseState {
 
     fn wait_for_connection(&self, interrupt: &Interrupt) -> SqlResult<()> {
         if !self.loaded.initialized() {
-            interrupt.wait(self.load())??;
+            interrupt.wait_for_pages(self.load())??;
         }
         interrupt.wait_for_share()?;
         let (pool, get_schema) = (&self.engine.pool, || self.header.borrow().schema);

@@ -4,8 +4,9 @@ use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
 
+use celldb_protocol::session::HOLD_TIMEOUT;
 use celldb_quota::Account;
-use celldb_sql_types::{SqlError, SqlResult};
+use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use tokio::sync::Notify;
 
 use crate::coroutine::block_on;
@@ -117,6 +118,14 @@ impl Interrupt {
     pub fn check_cancellation(&self) -> SqlResult<()> {
         self.tenant.cancellation.check()?;
         self.cancellation.check()
+    }
+
+    /// Like [`wait`](Self::wait), but fails with 57P03 if the pages of `fetch` take too long.
+    pub fn wait_for_pages<T>(&self, fetch: impl Future<Output = T>) -> SqlResult<T> {
+        self.wait(tokio::time::timeout(HOLD_TIMEOUT, fetch))?.map_err(|_| {
+            sql_error!(CANNOT_CONNECT_NOW, "no page replica has answered within {HOLD_TIMEOUT:?}")
+                .with_hint("Retry the transaction.")
+        })
     }
 
     /// Blocks until `future` is ready or the work is cancelled.

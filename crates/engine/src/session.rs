@@ -192,7 +192,7 @@ impl SessionState {
         let Some(roots) = engine.pool.find_root_pages(header.borrow().schema) else {
             return Ok(());
         };
-        self.interrupt.wait(store.prefetch_pages(&searches.collect::<Vec<_>>(), &roots))
+        self.interrupt.wait_for_pages(store.prefetch_pages(&searches.collect::<Vec<_>>(), &roots))
     }
 
     /// Records that the session may have seen everything that the database has appended.

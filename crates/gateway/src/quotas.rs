@@ -5,6 +5,9 @@ use celldb_config::CellSettings;
 use celldb_quota::{Account, Charge, Pool, Refusal};
 use celldb_sql_types::{SqlResult, SqlState};
 
+/// What a queued delivery takes besides its data: its slot, its owner and their allocations.
+const DELIVERY_OVERHEAD_BYTES: usize = 256;
+
 /// One value for each kind of memory: the gateway's pools, or one database's accounts.
 #[derive(Clone)]
 pub struct Quotas<T> {
@@ -52,7 +55,24 @@ pub fn charge_bytes(data: &mut Bytes, account: &Account) -> SqlResult<()> {
         }
     }
 
-    let _charge = account.charge(data.len())?;
+    let _charge = account.charge(data.len() + DELIVERY_OVERHEAD_BYTES)?;
     *data = Bytes::from_owner(ChargedBytes { data: std::mem::take(data), _charge });
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_message_counts_with_its_overhead() {
+        let settings = CellSettings { session_memory_mib: 1, ..CellSettings::default() };
+        let account = Quotas::new(&settings).open_accounts().buffers;
+        let charge_message = || {
+            let mut data = Bytes::from_static(&[0; 20]);
+            charge_bytes(&mut data, &account).ok().map(|()| data)
+        };
+        let messages = Vec::from_iter(std::iter::from_fn(charge_message));
+        assert!((1000..4000).contains(&messages.len()), "{} messages", messages.len());
+    }
 }

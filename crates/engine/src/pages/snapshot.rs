@@ -98,7 +98,7 @@ impl Snapshot {
             self.start_fetch([page_number]);
             let fetch = self.store.fetches.borrow().get(&page_number).cloned();
             let fetch = fetch.ok_or_else(create_error)?;
-            let Some(reply) = interrupt.wait(fetch.wait())? else {
+            let Some(reply) = interrupt.wait_for_pages(fetch.wait())? else {
                 match self.find_page(page_number)? {
                     Some(page) => return Ok(page),
                     None => continue,

@@ -1,7 +1,7 @@
 //! The gateway's end of the link to one compute node, and the choice of its path.
 
 use celldb_protocol::NodeId;
-use celldb_protocol::session::{Envelope, LinkId, SessionMessage, ToCompute};
+use celldb_protocol::session::{Envelope, LINK_BACKLOG_BYTES, LinkId, SessionMessage, ToCompute};
 
 use super::Action;
 
@@ -11,6 +11,16 @@ const DIRECT_PROBE_COUNT: u32 = 50;
 /// Each change of the path discards the replies in flight, so a link that has left a silent relay
 /// for a lossy direct path keeps that for this many ticks.
 const FALLBACK_TICK_COUNT: u32 = 50;
+
+/// Paces the large first messages of attachments, which all sessions send at once after a takeover.
+/// The link is ordered, so a pong shows that everything before its ping has arrived.
+#[derive(Default)]
+struct AttachmentWindow {
+    byte_count: usize,
+    unanswered_ping_count: u64,
+    /// The number of pongs after which a full window opens again.
+    awaited_pong_count: u64,
+}
 
 pub(super) struct Link {
     pub id: LinkId,
@@ -26,6 +36,7 @@ pub(super) struct Link {
     /// Ticks since the direct path last answered a probe.
     probe_age: u32,
     fallback_tick_count: u32,
+    window: AttachmentWindow,
 }
 
 impl Link {
@@ -41,6 +52,7 @@ impl Link {
             answered_probe_count: 0,
             probe_age: u32::MAX,
             fallback_tick_count: 0,
+            window: AttachmentWindow::default(),
         }
     }
 
@@ -72,7 +84,29 @@ impl Link {
         self.has_recent_reply() && !self.is_relayed()
     }
 
+    pub fn is_window_full(&self) -> bool {
+        self.window.awaited_pong_count > 0
+    }
+
+    /// Counts a large attachment that has been sent. Returns the ping that follows a full window.
+    pub fn record_attachment(&mut self, byte_count: usize) -> Option<Action> {
+        self.window.byte_count += byte_count;
+        (self.window.byte_count >= LINK_BACKLOG_BYTES).then(|| {
+            self.window.byte_count = 0;
+            self.window.awaited_pong_count = self.window.unanswered_ping_count + 1;
+            self.send(ToCompute::Ping)
+        })
+    }
+
+    /// Returns whether the pong has opened the window.
+    pub fn record_pong(&mut self) -> bool {
+        let AttachmentWindow { unanswered_ping_count, awaited_pong_count, .. } = &mut self.window;
+        *unanswered_ping_count = unanswered_ping_count.saturating_sub(1);
+        std::mem::replace(awaited_pong_count, awaited_pong_count.saturating_sub(1)) == 1
+    }
+
     pub fn send(&mut self, body: ToCompute) -> Action {
+        self.window.unanswered_ping_count += u64::from(matches!(body, ToCompute::Ping));
         let envelope = Envelope { link: self.id, index: self.sent_count, body };
         self.sent_count += 1;
         Action::Send(self.next_hop, SessionMessage::ToCompute(envelope))
@@ -96,6 +130,7 @@ impl Link {
     pub fn reopen(&mut self) {
         self.id.generation += 1;
         (self.sent_count, self.received_count) = (0, 0);
+        self.window = AttachmentWindow::default();
     }
 
     /// Advances time and changes the path if necessary. `relay` offers to reach the compute node.

@@ -335,6 +335,7 @@ impl Multiplexer {
         let mut is_route_opened = !was_live;
         match body {
             ToGateway::Pong { served_groups, covered_groups } => {
+                is_route_opened |= link.record_pong();
                 self.reachability.record_coverage(covered_groups);
                 is_route_opened |= self.update_routes(served_groups);
             }
@@ -443,7 +444,10 @@ impl Multiplexer {
         if session.is_sent_to(binding) {
             return Some(());
         }
-        let is_held = route.is_refused || (link.is_draining() && !session.has_open_transaction());
+        let attachment_bytes = session.measure_large_attachment(binding);
+        let is_held = route.is_refused
+            || (link.is_draining() && !session.has_open_transaction())
+            || (link.is_window_full() && attachment_bytes.is_some());
         let request = session.request.as_ref().filter(|_| !is_held)?;
 
         if request.attempt_count > 1 {
@@ -451,6 +455,7 @@ impl Multiplexer {
         }
         session.begin_attempt(route.owner, binding);
         session.send_next_part(|body| self.actions.push_back(link.send(body)));
+        self.actions.extend(attachment_bytes.and_then(|count| link.record_attachment(count)));
         Some(())
     }
 

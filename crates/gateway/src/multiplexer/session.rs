@@ -17,6 +17,9 @@ const MAX_OWNER_FAILURE_COUNT: u32 = 2;
 /// The memory of a saved statement, apart from its name, text and parameter types.
 const STATEMENT_OVERHEAD_BYTES: usize = 160;
 
+/// Attachments up to this size are not paced. Those of 20,000 sessions fit in the transport's queue.
+const SMALL_ATTACHMENT_BYTES: usize = 4 << 10;
+
 pub(super) struct Session {
     pub id: AttachmentId,
     pub group: GroupId,
@@ -185,6 +188,18 @@ impl Session {
         })
     }
 
+    /// Returns the size of the first message of an attempt at `binding`, if that is a large attachment.
+    pub fn measure_large_attachment(&self, binding: Binding) -> Option<usize> {
+        let request = self.request.as_ref().filter(|_| self.binding != Some(binding))?;
+        let byte_count = self.get_state_bytes() + request.data.len().min(FRAGMENT_BYTES);
+        (byte_count > SMALL_ATTACHMENT_BYTES).then_some(byte_count)
+    }
+
+    fn get_state_bytes(&self) -> usize {
+        let unnamed = self.state.statements.first_key_value().filter(|(name, _)| name.is_empty());
+        self.named_state_bytes + unnamed.map_or(0, measure_statement)
+    }
+
     /// Prepares to send the current request to `route`, attaching if necessary.
     pub fn begin_attempt(&mut self, route: ServedGroup, binding: Binding) {
         let Some(request) = &mut self.request else { return };
@@ -253,10 +268,7 @@ impl Session {
 impl Multiplexer {
     /// Returns the size of the statements and settings that are saved for the session.
     pub fn get_state_bytes(&self, id: SessionId) -> usize {
-        let Some(session) = self.sessions.get(&id) else { return 0 };
-        let unnamed =
-            session.state.statements.first_key_value().filter(|(name, _)| name.is_empty());
-        session.named_state_bytes + unnamed.map_or(0, measure_statement)
+        self.sessions.get(&id).map_or(0, Session::get_state_bytes)
     }
 }
 

@@ -228,6 +228,8 @@ impl Session {
             // An error means that the attachment has closed, which the gateway learns separately.
             let _ = self.output.send_reply(true).await;
         }
+        // Notifications follow the reply that has ended the transaction.
+        self.listener.iter().for_each(|listener| listener.set_paused(!self.is_idle()));
         self.attachment.set_copying(self.copy.is_some());
         if self.copy.is_none() {
             self.attachment.clear_cancellation();
@@ -378,8 +380,8 @@ impl Session {
 
     /// Brings the pending progress up to date. It must precede anything that may send a reply.
     fn record_progress(&mut self) {
-        if let Some(listener) = &self.listener {
-            listener.set_paused(!self.is_idle());
+        if let Some(listener) = self.listener.as_ref().filter(|_| !self.is_idle()) {
+            listener.set_paused(true);
         }
         self.output.progress.transaction = self.block.get_state(self.portals.has_bound_portal());
         self.output.settings = Rc::clone(self.context.settings.borrow().get_committed_values());
@@ -516,7 +518,7 @@ impl Session {
             std::mem::take(&mut state.settings),
         )?;
         self.output.restore_settings(self.context.settings.borrow().get_values());
-        self.statements.restore(std::mem::take(&mut state.statements))
+        self.statements.restore(std::mem::take(&mut state.statements), &self.attachment.engine)
     }
 }
 

@@ -191,8 +191,14 @@ impl StatementTable {
     }
 
     /// Adopts the statements of an earlier attachment. Each is planned when it is first used.
-    pub fn restore(&mut self, statements: BTreeMap<Bytes, SavedStatement>) -> SqlResult<()> {
+    pub fn restore(
+        &mut self,
+        statements: BTreeMap<Bytes, SavedStatement>,
+        engine: &celldb_engine::Session,
+    ) -> SqlResult<()> {
         for (name, saved) in statements {
+            // This yields. A cancellation is for the next statement to report.
+            let _ = engine.check_interrupt();
             let text = decode_utf8(&saved.text)?;
             let statement = PreparedStatement {
                 text: text.into(),

@@ -89,3 +89,34 @@ fn an_upload_ends_with_its_session() {
         assert_eq!(server.count_upload_bytes(), 0);
     });
 }
+
+#[test]
+fn a_statement_fails_after_30_seconds_without_its_pages() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        cell.fail_over(true);
+        cell.get_log().set_fetches_paused(true);
+        assert_eq!(client.query("TABLE items").await, "ERROR 57P03; idle");
+        cell.get_log().set_fetches_paused(false);
+        assert_eq!(client.query("TABLE items").await, "<id,name>; SELECT 0; idle");
+    });
+}
+
+#[test]
+fn sessions_with_much_state_attach_in_turn_and_do_not_silence_their_link() {
+    run_scenario(async |cell| {
+        let (mut neighbor, mut clients) = (connect_with_table(&cell).await, Vec::new());
+        for _ in 0..40 {
+            let mut client = Client::connect(&cell, 0).await;
+            client.query("SELECT length(set_config('app.data', repeat('x', 500000), false))").await;
+            clients.push(client);
+        }
+        cell.fail_over(true);
+        neighbor.query("BEGIN; INSERT INTO items VALUES (1)").await;
+        clients.iter().for_each(|client| client.submit(Messages::new().query("")));
+        for client in &mut clients {
+            assert_eq!(client.receive().await, "empty; idle");
+        }
+        assert_eq!(neighbor.query("COMMIT").await, "COMMIT; idle");
+    });
+}

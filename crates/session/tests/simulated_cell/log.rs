@@ -58,6 +58,10 @@ impl EpochLog {
         self.replicas.get_statistics().fetch_count
     }
 
+    pub fn set_fetches_paused(&self, is_paused: bool) {
+        self.replicas.set_fetches_paused(is_paused);
+    }
+
     pub fn get_tail_length(&self) -> usize {
         self.tail.borrow().len()
     }

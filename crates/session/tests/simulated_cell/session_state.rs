@@ -222,3 +222,19 @@ fn a_signal_never_chooses_between_sessions_with_equal_process_ids() {
         }
     });
 }
+
+#[test]
+fn a_notification_does_not_overtake_the_reply_that_ends_the_listeners_transaction() {
+    run_scenario(async |cell| {
+        let (mut client, mut listener) =
+            (connect_with_table(&cell).await, connect_listener(&cell).await);
+        listener.query("BEGIN; INSERT INTO items VALUES (1)").await;
+        client.query("NOTIFY jobs, 'a'").await;
+        cell.get_log().set_stalled(true);
+        listener.submit(Messages::new().query("COMMIT"));
+        sleep_millis(100).await;
+        cell.get_log().set_stalled(false);
+        assert_eq!(listener.receive().await, "COMMIT; idle");
+        assert_eq!(receive_payloads(&mut listener).await, ["a"]);
+    });
+}
