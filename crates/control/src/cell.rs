@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use celldb_config::{CellConfig, RegionConfig};
+use celldb_config::{CellConfig, NodeConfig, RegionConfig};
 use celldb_protocol::CellMap;
-
+use celldb_protocol::admin::ProcessStatus;
+use celldb_protocol::map::Role;
 use celldb_protocol::map_service::MapChange;
 use celldb_protocol::routing::{CellRoutes, RouterMessage, RoutesVersion};
 use celldb_transport::{
@@ -17,6 +18,8 @@ use celldb_transport::{
 use futures_util::future::join_all;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
+
+use crate::status::query_role;
 
 /// Long enough for the cell map to fail over to another log node.
 pub(crate) const MAP_TIMEOUT: Duration = Duration::from_secs(15);
@@ -98,6 +101,10 @@ impl CellHandle {
             Some(())
         };
         matches!(timeout(time_limit, refresh).await, Ok(Some(())))
+    }
+
+    pub async fn query_nodes(&self, role: Role) -> Vec<(&NodeConfig, Option<ProcessStatus>)> {
+        query_role(&self.network, &self.config, role).await
     }
 
     fn take_client(&self) -> MapClient {

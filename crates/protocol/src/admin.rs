@@ -9,6 +9,8 @@ use crate::identity::DirectoryOrigin;
 use crate::{DatabaseId, NodeId};
 
 pub const MAX_BUSIEST_DATABASE_COUNT: usize = 10;
+/// The kind of problem of a log node that is slow or unreachable for a compute node.
+pub const IMPEDES_OWNERS: &str = "impedes_owners";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AdminMessage {
@@ -41,12 +43,15 @@ pub struct ProcessStatus {
     pub usage_percent: u32,
     /// A log node's share of the reads and writes of its block device during the last second.
     pub device_operation_count: u64,
-    /// Why the process cannot do its job. It is empty if the process is healthy.
-    pub problems: Vec<String>,
+    /// Why the process cannot do its job, by kind. It is empty if the process is healthy.
+    pub problems: BTreeMap<String, String>,
     /// Only compute nodes have one.
     pub activity: Option<Activity>,
     /// The `host:port` at which the process dials each node, from the file that it started with.
     pub peer_addresses: BTreeMap<NodeId, String>,
+    /// For each cell in that file, digests of its secret and of its nodes with the process's role.
+    /// Only gateways and compute nodes have any.
+    pub cell_digests: BTreeMap<String, Vec<u64>>,
 }
 
 /// The requests that a compute node has finished in the last few seconds.

@@ -22,6 +22,8 @@ pub(crate) struct Realm {
     pub name: String,
     pub key: hmac::Key,
     pub peers: BTreeMap<NodeId, Peer>,
+    /// What a node of the realm reports about the cells that it could dial.
+    pub cell_digests: BTreeMap<String, Vec<u64>>,
 }
 
 pub(crate) struct Peer {
@@ -49,7 +51,12 @@ impl Realm {
     }
 
     fn new(name: String, secret: &Secret, peers: BTreeMap<NodeId, Peer>) -> Self {
-        Self { name, key: hmac::Key::new(hmac::HMAC_SHA256, secret.as_bytes()), peers }
+        Self {
+            name,
+            key: hmac::Key::new(hmac::HMAC_SHA256, secret.as_bytes()),
+            peers,
+            cell_digests: BTreeMap::new(),
+        }
     }
 }
 

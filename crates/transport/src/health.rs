@@ -19,9 +19,12 @@ pub fn set_problem(kind: &'static str, description: Option<String>) {
     }
 }
 
-pub(crate) fn list_problems() -> Vec<String> {
-    let stall = crate::monitoring::is_stalled().then(|| "the event loop is stalled".to_owned());
-    stall.into_iter().chain(lock_problems().values().cloned()).collect()
+pub(crate) fn list_problems() -> BTreeMap<String, String> {
+    let mut problems = lock_problems().clone();
+    if crate::monitoring::is_stalled() {
+        problems.insert("event_loop_stalled", "the event loop is stalled".to_owned());
+    }
+    problems.into_iter().map(|(kind, description)| (kind.to_owned(), description)).collect()
 }
 
 fn lock_problems() -> MutexGuard<'static, BTreeMap<&'static str, String>> {

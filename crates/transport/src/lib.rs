@@ -15,6 +15,7 @@
 
 mod activity;
 mod admin;
+mod cell_digests;
 mod channel;
 mod client_socket;
 mod connection;
@@ -41,6 +42,7 @@ mod stream;
 mod tls;
 
 pub use activity::{ActivityMeter, record_handoff, record_takeover};
+pub use cell_digests::can_dial_cell;
 pub use channel::{Message, Receiver, Sender};
 pub use client_socket::{configure_client_socket, limit_unsent_bytes, run_while_client_answers};
 pub use connection::MAX_MESSAGE_BYTES;

@@ -98,7 +98,7 @@ pub(crate) async fn answer_request(socket: TcpStream) -> io::Result<()> {
 fn build_response(path: &str) -> HttpResponse {
     let (status, body) = match (path, MONITOR.get()) {
         ("/metrics", Some(monitor)) => (STATUS_OK, monitor.recorder.render()),
-        ("/health", _) => match list_problems().as_slice() {
+        ("/health", _) => match Vec::from_iter(list_problems().into_values()).as_slice() {
             [] => (STATUS_OK, "ok\n".to_owned()),
             problems => ("503 Service Unavailable", problems.join("\n") + "\n"),
         },

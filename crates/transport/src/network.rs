@@ -17,6 +17,7 @@ use tokio::time::timeout;
 use tracing::debug;
 
 use crate::admin::{self, MapVersions};
+use crate::cell_digests::compute_cell_digests;
 use crate::endpoint::{Endpoint, Realm};
 use crate::handshake::{HANDSHAKE_TIMEOUT, HandshakeError, Preamble};
 use crate::incarnation::request_restart_after_rebuild;
@@ -89,6 +90,7 @@ impl Network {
             Err(_) => (Realm::from_process(config, &process), SOLE_NODE_ID),
         };
         let mut endpoint = Endpoint::load(config, realm, node_name)?;
+        endpoint.realm.cell_digests = compute_cell_digests(config, process.role);
         let port = socket::bind_listener(&endpoint.realm.peers[&local_id].address)?;
         endpoint.source_ip = Some(port.local_addr()?.ip()).filter(|ip| !ip.is_unspecified());
         let mut network = Self::from_endpoint(endpoint);

@@ -80,6 +80,7 @@ impl ProcessMonitor {
                 .iter()
                 .map(|(&id, peer)| (id, peer.address.to_string()))
                 .collect(),
+            cell_digests: realm.cell_digests.clone(),
         }
     }
 }

@@ -208,8 +208,7 @@ async fn replaces_log_node_at_new_address() {
     let wait_for_cell = async |outdated_node_count, is_loss_survivable| {
         let condition = async || {
             let cell = get_status(&config).await.unwrap().cells.remove(0);
-            // After 3 s, the new node reports the compute nodes that cannot dial it as a problem.
-            (cell.health == Healthy || (cell.health == Degraded && outdated_node_count > 0))
+            cell.health == Healthy
                 && cell.outdated_node_count == outdated_node_count
                 && cell.groups.iter().all(|group| group.caught_up_replicas == group.replicas)
                 && cell.zones.iter().all(|zone| zone.up_node_count == zone.node_count)

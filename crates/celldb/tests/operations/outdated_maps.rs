@@ -1,17 +1,18 @@
-//! Commands whose control process has an outdated map, and the remains of moves in a lost cell.
+//! Moves beside outdated maps and configurations, and their remains in a lost cell.
 
 use std::fs;
 use std::path::PathBuf;
 use std::process::Stdio;
 
-use celldb_config::{Address, PortReservation};
+use celldb_config::{Address, PortReservation, RegionConfig, Secret};
 use celldb_protocol::map::Role;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Child;
 use tokio::task::JoinSet;
 
 use crate::harness::{
-    TestRegion, build_command, build_failure, read_value, run_with_config, wait_until, write_value,
+    TestRegion, build_command, build_failure, read_value, replace_hosts, run_with_config,
+    wait_until, write_value,
 };
 
 /// A second control process, which reaches one cell through proxies.
@@ -92,4 +93,41 @@ async fn frees_name_of_database_that_was_moved_into_lost_cell() {
 
     write_value(&region.create_database("--cell cell2 shop").await, 2).await;
     assert_eq!(read_value(&old_url).await, Err("3D000".to_owned()));
+}
+
+#[tokio::test]
+async fn forwards_only_to_cells_that_the_gateways_can_dial() {
+    let region = TestRegion::start(3).await;
+    let old_url = region.create_database("--cell cell1 shop").await;
+    write_value(&old_url, 1).await;
+    region.create_database("--cell cell1 other").await;
+    region.run("db move --cell cell2 shop").await.unwrap();
+    let restart_gateways = async |edit_config: fn(&mut RegionConfig)| {
+        let mut config = region.get_config().clone();
+        edit_config(&mut config);
+        fs::write(region.directory.path().join("launch.toml"), config.to_toml().unwrap()).unwrap();
+        config.cells[0].list_nodes(Role::Gateway).for_each(|node| region.restart_node(&node.name));
+        let is_serving = async || !region.run("status").await.unwrap().contains("DOWN");
+        wait_until("the gateways answer", is_serving).await;
+    };
+    let get_target =
+        async || region.read_map("cell1").await.moves.forwards.pop_first().unwrap().1.target.cell;
+
+    restart_gateways(|config| config.cells[2].secret = Secret::generate()).await;
+    region.wait_until_healthy().await;
+    let error = region.run("db move --cell cell3 other").await.unwrap_err();
+    assert!(error.contains("lacks the addresses or the secret of cell3"), "{error}");
+    region.run("db move --cell cell3 shop").await.unwrap();
+    // This returns after a cleanup, and needs the new password to reach cell1.
+    let url = region.run("db rotate-password shop").await.unwrap();
+    let gateway = region.get_config().cells[0].list_nodes(Role::Gateway).next().unwrap();
+    let url = replace_hosts(url.trim_end(), gateway.client_address.as_ref().unwrap());
+    assert_eq!((get_target().await.as_str(), read_value(&url).await), ("cell2", Ok(1)));
+
+    restart_gateways(|_| {}).await;
+    wait_until("the forward is shortened", async || get_target().await == "cell3").await;
+    restart_gateways(|config| config.cells[2].secret = Secret::generate()).await;
+    let status = celldb_control::get_status(region.get_config()).await.unwrap();
+    assert!(!status.is_healthy());
+    assert!(region.run("status").await.unwrap().contains("secret of cell3, which old URLs need"));
 }

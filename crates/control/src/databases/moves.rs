@@ -1,16 +1,23 @@
 //! Control's operations on moves between cells. The owner of the database does the work.
 
 use std::convert::identity;
+use std::mem;
 use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use celldb_config::CellConfig;
+use celldb_protocol::CellMap;
+use celldb_protocol::map::Role;
 use celldb_protocol::map_service::MapChange;
 use celldb_protocol::moves::{DatabaseAddress, MoveChange};
+use celldb_transport::can_dial_cell;
 use futures_util::future::join_all;
+use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
 
 use super::{Databases, Location};
+use crate::cell::CellHandle;
 use crate::move_cleanup::RegionMaps;
 
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
@@ -24,7 +31,7 @@ impl Databases {
         name: &str,
         destination: &str,
     ) -> anyhow::Result<(DatabaseAddress, u64)> {
-        let has_archive = self.config.get_cell(destination)?.archive.is_some();
+        let destination_cell = self.config.get_cell(destination)?;
         ensure!(
             !self.list_unreachable_cells().iter().any(|cell| cell == destination),
             "{destination} has not answered since control started"
@@ -36,10 +43,11 @@ impl Databases {
         let get_map = || cell.get_map().context("cannot read the cell map");
         if cell.config.name != destination {
             ensure!(
-                has_archive || cell.config.archive.is_none(),
+                destination_cell.archive.is_some() || cell.config.archive.is_none(),
                 "{destination} has no archive, so the move would end the backups of database {name:?}"
             );
             if get_map()?.moves.find_active_move(database).is_none() {
+                require_access(cell, destination_cell).await?;
                 self.choose_cells(Some(destination), 1)?;
             }
             let change = MoveChange::Begin { database, destination: destination.to_owned() };
@@ -115,7 +123,8 @@ impl Databases {
             current_maps.0.retain(|cell, _| cells.contains(*cell));
             let commits = self.cells.iter().map(async |cell| {
                 let map = maps.0.get(cell.config.name.as_str())?;
-                let changes = current_maps.list_cleanup_changes(map);
+                let mut changes = current_maps.list_cleanup_changes(map);
+                self.keep_usable_targets(cell, map, &mut changes).await;
                 let has_removal = (changes.iter()).any(|change| {
                     matches!(change, MoveChange::UpdateForward { forward: None, .. })
                 });
@@ -129,9 +138,56 @@ impl Databases {
         }
     }
 
+    /// A chain of forwards works, so it is shortened only to a cell that every gateway can dial.
+    async fn keep_usable_targets(
+        &self,
+        cell: &CellHandle,
+        map: &CellMap,
+        changes: &mut Vec<MoveChange>,
+    ) {
+        let gateways = OnceCell::new();
+        for mut change in mem::take(changes) {
+            if let MoveChange::UpdateForward { database, forward: Some(forward) } = &mut change
+                && let current = &map.moves.forwards[database]
+                && forward.target.cell != current.target.cell
+            {
+                let gateways = gateways.get_or_init(|| cell.query_nodes(Role::Gateway)).await;
+                let can_dial = |(_, process): &(_, Option<_>)| {
+                    let target = self.config.get_cell(&forward.target.cell).ok();
+                    (process.as_ref().zip(target)).is_some_and(|(process, target)| {
+                        can_dial_cell(process, Role::Gateway, target)
+                    })
+                };
+                if !gateways.iter().all(can_dial) {
+                    forward.target = current.target.clone();
+                }
+                if forward == current {
+                    continue;
+                }
+            }
+            changes.push(change);
+        }
+    }
+
     pub(super) fn get_region_maps(&self) -> RegionMaps<'_> {
         let maps =
             self.list_maps().map(|(index, map)| (self.cells[index].config.name.as_str(), map));
         RegionMaps(maps.collect())
     }
+}
+
+/// Fails if a running node of `source` could not copy a database or forward a session to `destination`.
+async fn require_access(source: &CellHandle, destination: &CellConfig) -> anyhow::Result<()> {
+    let nodes = join_all([Role::Gateway, Role::Compute].map(|role| source.query_nodes(role))).await;
+    for (node, process) in nodes.into_iter().flatten() {
+        ensure!(
+            process.is_none_or(|process| can_dial_cell(&process, node.role, destination)),
+            "{} lacks the addresses or the secret of {}; restart the gateways and compute nodes \
+             of {} with a configuration that has them",
+            node.name,
+            destination.name,
+            source.config.name
+        );
+    }
+    Ok(())
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use celldb_config::{CellConfig, RegionConfig};
+use celldb_config::{CellConfig, NodeConfig, RegionConfig};
 use celldb_event_loop::run_on_event_loop;
 use celldb_protocol::admin::{AdminMessage, ProcessStatus};
 use celldb_protocol::map::Role;
@@ -139,6 +139,18 @@ async fn query_node<M: Message>(
         result = network.send_request(node, channel, request, MAX_REPLY_TIME) => result,
         () = count_steps => Err(RequestError::Timeout(timeout)),
     }
+}
+
+/// Returns the status of each node of `cell` that has `role`, or `None` for one that does not answer.
+pub(crate) async fn query_role<'a>(
+    network: &Network,
+    cell: &'a CellConfig,
+    role: Role,
+) -> Vec<(&'a NodeConfig, Option<ProcessStatus>)> {
+    let query = async |node: &'a NodeConfig| {
+        (node, query_process(network, node.id, REPLY_TIMEOUT).await.ok())
+    };
+    join_all(cell.list_nodes(role).map(query)).await
 }
 
 async fn query_process(network: &Network, node: NodeId, timeout: Duration) -> ProcessReport {

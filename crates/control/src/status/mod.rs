@@ -9,7 +9,7 @@ use std::fmt;
 
 use celldb_protocol::map::Role;
 pub use collect::get_status;
-pub(crate) use collect::{get_cell_status, observe_cell};
+pub(crate) use collect::{get_cell_status, observe_cell, query_role};
 use serde::Serialize;
 
 #[derive(Debug, Default, Serialize)]

@@ -1,14 +1,15 @@
 //! Derives owners, health and headroom from what the nodes answered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use celldb_config::{CellConfig, NodeConfig, RegionConfig};
 use celldb_placement::capacity::{estimate_hot_mib, find_database_limit};
-use celldb_protocol::admin::{Activity, MAX_BUSIEST_DATABASE_COUNT, ProcessStatus};
+use celldb_protocol::admin::{Activity, IMPEDES_OWNERS, MAX_BUSIEST_DATABASE_COUNT, ProcessStatus};
 use celldb_protocol::log::ReplicaState;
 use celldb_protocol::map::{GroupPlacement, MAP_MEMBERS_PER_ZONE, Member, Role};
 use celldb_protocol::map_service::{LogNodeStatus, ReplicaStatus};
 use celldb_protocol::{CellMap, GroupId, Lsn, NodeId, ZONE_COUNT, ZoneId};
+use celldb_transport::can_dial_cell;
 
 use super::collect::{CellReport, ProcessReport};
 use super::{
@@ -24,7 +25,7 @@ pub(super) fn add_cell(
     cell: &CellConfig,
     report: &CellReport,
 ) {
-    let summarizer = Summarizer { cell, report };
+    let summarizer = Summarizer { config, cell, report };
     let groups: BTreeMap<_, _> = summarizer
         .list_placements()
         .map(|(group, placement)| (group, summarizer.summarize_group(group, placement)))
@@ -89,7 +90,7 @@ pub(super) fn summarize_process(
         zone: zone.to_owned(),
         is_up: report.is_ok(),
         error: report.clone().err(),
-        problems: process.map(|process| process.problems.clone()).unwrap_or_default(),
+        problems: process.iter().flat_map(|process| process.problems.values().cloned()).collect(),
         is_drained: false,
         has_old_addresses: false,
         release: process.map(|process| process.release.clone()),
@@ -102,6 +103,7 @@ pub(super) fn summarize_process(
 }
 
 struct Summarizer<'a> {
+    config: &'a RegionConfig,
     cell: &'a CellConfig,
     report: &'a CellReport,
 }
@@ -118,7 +120,11 @@ impl Summarizer<'_> {
             Health::Unavailable
         } else if groups.iter().all(is_complete)
             && groups[0].replicas.len() == ZONE_COUNT * MAP_MEMBERS_PER_ZONE
-            && self.cell.nodes.iter().all(|node| self.is_healthy(node))
+            && self
+                .cell
+                .nodes
+                .iter()
+                .all(|node| self.is_healthy(node) && self.list_unusable_forwards(node).is_empty())
             && !self.report.log_nodes.values().any(|status| status.is_disk_full)
         {
             Health::Healthy
@@ -158,6 +164,7 @@ impl Summarizer<'_> {
         let entry = self.report.map.as_ref().and_then(|map| map.nodes.get(&node.id));
         NodeStatus {
             cell: Some(self.cell.name.clone()),
+            problems: self.list_problems(node).chain(self.list_unusable_forwards(node)).collect(),
             is_drained: entry.is_some_and(|entry| entry.is_drained),
             has_old_addresses: self.list_unknown_peers(node).next().is_some(),
             owned_group_count: groups
@@ -340,9 +347,42 @@ impl Summarizer<'_> {
 
     /// A node that `config apply` has yet to add has no job, and so no problem that counts.
     fn is_healthy(&self, node: &NodeConfig) -> bool {
-        self.report.processes[&node.id]
-            .as_ref()
-            .is_ok_and(|process| !self.is_member(node) || process.problems.is_empty())
+        self.is_up(node) && (!self.is_member(node) || self.list_problems(node).next().is_none())
+    }
+
+    /// A log node at a new address impedes the compute nodes that have yet to restart with it. Those
+    /// show that themselves, and the restart goes on only while the cell is healthy.
+    fn list_problems(&self, node: &NodeConfig) -> impl Iterator<Item = String> {
+        let is_outdated = |owner: &NodeId| {
+            let owner = self.cell.find_node(*owner);
+            owner.is_some_and(|owner| self.list_unknown_peers(owner).any(|peer| peer == node.id))
+        };
+        let is_explained = move || {
+            let reports = self.report.log_nodes.values().flat_map(|log| &log.impaired_log_nodes);
+            let mut impeded = reports.filter(|(_, nodes)| nodes.contains(&node.id));
+            self.cell.list_nodes(Role::Compute).any(|owner| is_outdated(&owner.id))
+                && impeded.all(|(owner, _)| is_outdated(owner))
+        };
+        (self.report.processes[&node.id].iter().flat_map(|process| &process.problems))
+            .filter(move |(kind, _)| *kind != IMPEDES_OWNERS || !is_explained())
+            .map(|(_, description)| description.clone())
+    }
+
+    /// Describes each cell to which the gateway `node` must forward old URLs, and cannot. The gateway
+    /// serves its own cell, so its `/health`, on which routers act, does not fail.
+    fn list_unusable_forwards(&self, node: &NodeConfig) -> Vec<String> {
+        let (Role::Gateway, Ok(process)) = (node.role, &self.report.processes[&node.id]) else {
+            return Vec::new();
+        };
+        let forwards = self.report.map.iter().flat_map(|map| map.moves.forwards.values());
+        let can_dial = |name: &&String| match self.config.get_cell(name) {
+            Ok(cell) => cell.name == self.cell.name || can_dial_cell(process, Role::Gateway, cell),
+            Err(_) => process.cell_digests.contains_key(*name),
+        };
+        (BTreeSet::from_iter(forwards.map(|forward| &forward.target.cell)).into_iter())
+            .filter(|name| !can_dial(name))
+            .map(|name| format!("lacks the addresses or the secret of {name}, which old URLs need"))
+            .collect()
     }
 
     fn get_name(&self, node: NodeId) -> String {

@@ -1,5 +1,6 @@
 //! Why a running log node cannot do its job (I12).
 
+use celldb_protocol::admin::IMPEDES_OWNERS;
 use celldb_protocol::map::Role;
 
 use super::LogServer;
@@ -43,7 +44,7 @@ impl LogServer {
                     .then(|| format!("does not vote in {recovering_count} of its groups")),
             ),
             (
-                "impedes_owners",
+                IMPEDES_OWNERS,
                 (impeded_count > 0).then(|| {
                     format!("is slow or unreachable for {impeded_count} of the compute nodes")
                 }),

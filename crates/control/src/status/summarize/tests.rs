@@ -51,7 +51,8 @@ fn build_report(config: &RegionConfig) -> CellReport {
         resident_bytes: 0,
         usage_percent: 0,
         device_operation_count: 0,
-        problems: Default::default(),
+        problems: BTreeMap::new(),
+        cell_digests: BTreeMap::new(),
         activity: None,
         peer_addresses: cell.nodes.iter().map(|node| (node.id, node.address.to_string())).collect(),
     };
@@ -94,4 +95,28 @@ fn counts_neither_other_nodes_than_members_nor_full_disks_as_survivors() {
     let member = report.map.as_ref().unwrap().groups[&GroupId(1)].members[0];
     report.log_nodes.get_mut(&member.node).unwrap().is_disk_full = true;
     assert_eq!(assess_cell(&config, &report).1, [true, false, false]);
+}
+
+#[test]
+fn is_healthy_if_new_address_explains_why_log_node_impedes_owners() {
+    let config = build_config();
+    let (cell, mut report) = (&config.cells[0], build_report(&config));
+    let log_node = cell.list_nodes(Role::Log).next().unwrap().id;
+    let owners = Vec::from_iter(cell.list_nodes(Role::Compute).map(|node| node.id));
+    let process = report.processes.get_mut(&log_node).unwrap().as_mut().unwrap();
+    process.problems.insert(IMPEDES_OWNERS.to_owned(), String::new());
+    assert_eq!(assess_cell(&config, &report).0, Health::Degraded);
+    report
+        .processes
+        .get_mut(&owners[0])
+        .unwrap()
+        .as_mut()
+        .unwrap()
+        .peer_addresses
+        .remove(&log_node);
+    for (owner, expected) in [(owners[0], Health::Healthy), (owners[1], Health::Degraded)] {
+        let witness = report.log_nodes.values_mut().last().unwrap();
+        witness.impaired_log_nodes.insert(owner, [log_node].into());
+        assert_eq!(assess_cell(&config, &report), (expected, vec![false; 3]));
+    }
 }
