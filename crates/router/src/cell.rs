@@ -15,14 +15,17 @@ use celldb_transport::{
     GatewayMonitor, TlsContext, bind_listener, configure_client_socket, run_while_client_answers,
     serve_connections,
 };
-use tokio::io::{AsyncReadExt, copy_bidirectional};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::spawn_local;
+use tokio::time::{Instant, timeout};
 
 use crate::gateways::Gateways;
 use crate::pacer::ConnectionPacer;
-use crate::stream::{Stream, adopt_stream, refuse_client, write_bytes};
+use crate::stream::{
+    LINGER_TIMEOUT, Stream, adopt_stream, refuse_client, relay_bytes, write_bytes,
+};
 
 /// The process id and the secret with which a client cancels its session's query.
 type CancelKey = (i32, i32);
@@ -32,6 +35,7 @@ pub(crate) struct RoutedClient {
     pub stream: Stream,
     pub packet: Vec<u8>,
     pub permit: OwnedSemaphorePermit,
+    pub arrival_time: Instant,
 }
 
 /// The main thread's handle on a cell's thread.
@@ -118,9 +122,11 @@ impl Relay {
     ) {
         let pacer = ConnectionPacer::default();
         while let Some(mut client) = clients.recv().await {
-            pacer.wait_for_turn().await;
-            if adopt_stream(&mut client.stream).is_ok() {
-                spawn_local(Rc::clone(&self).relay_routed(client));
+            let has_turn = pacer.wait_for_turn(client.arrival_time).await;
+            match adopt_stream(&mut client.stream) {
+                Ok(()) if has_turn => drop(spawn_local(Rc::clone(&self).relay_routed(client))),
+                Ok(()) => drop(spawn_local(refuse_late_client(client))),
+                Err(_) => {}
             }
         }
     }
@@ -129,20 +135,18 @@ impl Relay {
     async fn relay_unparsed(self: Rc<Self>, client: TcpStream) {
         configure_client_socket(&client);
         let mut client: Stream = Box::new(client);
-        self.run_session(&mut client, async |client, mut server, _| {
-            copy_bidirectional(client, &mut server).await.map(drop)
-        })
-        .await;
+        self.run_session(&mut client, async |client, server, _| relay_bytes(client, server).await)
+            .await;
     }
 
     async fn relay_routed(self: Rc<Self>, client: RoutedClient) {
-        let RoutedClient { mut stream, packet, permit: _permit } = client;
+        let RoutedClient { mut stream, packet, permit: _permit, .. } = client;
         let mut cancel_key = None;
         self.run_session(&mut stream, async |client, server, gateway_name| {
             let mut server = self.gateways.start_encryption(server, gateway_name).await?;
             write_bytes(&mut server, &packet).await?;
             relay_authentication(client, &mut server, &self.sessions, &mut cancel_key).await?;
-            copy_bidirectional(client, &mut server).await.map(drop)
+            relay_bytes(client, server).await
         })
         .await;
         if let Some(key) = cancel_key {
@@ -172,6 +176,12 @@ impl Relay {
     }
 }
 
+async fn refuse_late_client(client: RoutedClient) {
+    let RoutedClient { mut stream, permit: _permit, .. } = client;
+    let error = sql_error!(TOO_MANY_CONNECTIONS, "too many clients are connecting to this cell");
+    timeout(LINGER_TIMEOUT, refuse_client(stream.as_mut(), &error)).await.ok();
+}
+
 /// Relays the authentication exchange until the gateway sends the session's key. Registers the key
 /// in `sessions` and `cancel_key` before the client can use it.
 async fn relay_authentication(
@@ -188,6 +198,8 @@ async fn relay_authentication(
             result = server.read_buf(&mut responses) => result?,
         };
         if length == 0 {
+            // This is how a CancelRequest ends, for which libpq expects TLS to close properly.
+            client.shutdown().await?;
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         *cancel_key = find_cancel_key(&responses);

@@ -13,6 +13,9 @@ use tokio::time::{Instant, sleep_until};
 const CONNECTION_INTERVAL: Duration = Duration::from_micros(500);
 /// After an idle period, this much of that rate is available at once, as after the loss of a zone.
 const BURST_DURATION: Duration = Duration::from_secs(2);
+/// Below the `connect_timeout` of the printed URL. In a longer queue, every turn would go to a client
+/// that has already given up.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct ConnectionPacer {
@@ -21,12 +24,17 @@ pub(crate) struct ConnectionPacer {
 }
 
 impl ConnectionPacer {
-    pub async fn wait_for_turn(&self) {
+    /// Returns `false`, and uses no turn, if the client has waited for too long.
+    pub async fn wait_for_turn(&self, arrival_time: Instant) -> bool {
         let now = Instant::now();
+        if now - arrival_time > MAX_QUEUE_DELAY {
+            return false;
+        }
         let delay = self.reserve_turn(now);
         if !delay.is_zero() {
             sleep_until(now + delay).await;
         }
+        true
     }
 
     fn reserve_turn(&self, now: Instant) -> Duration {
@@ -39,6 +47,18 @@ impl ConnectionPacer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn gives_no_turn_to_clients_that_have_waited_too_long() {
+        let (pacer, start_time) = (ConnectionPacer::default(), Instant::now());
+        let mut turn_count = 0;
+        for _ in 0..15_000 {
+            turn_count += u32::from(pacer.wait_for_turn(start_time).await);
+        }
+        assert!((5900..6100).contains(&turn_count), "turn_count={turn_count}");
+        assert!(pacer.wait_for_turn(Instant::now()).await);
+        assert!(start_time.elapsed() < 2 * MAX_QUEUE_DELAY);
+    }
 
     #[test]
     fn delays_only_connections_beyond_burst() {

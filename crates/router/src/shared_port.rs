@@ -14,7 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_local;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsStream};
 
 use crate::cell::{CellProxy, RoutedClient};
@@ -87,7 +87,7 @@ impl SharedPort {
 
     async fn route_client(
         &self,
-        stream: Stream,
+        mut stream: Stream,
         (packet, bytes): Packet,
         has_tls: bool,
     ) -> io::Result<()> {
@@ -102,7 +102,8 @@ impl SharedPort {
                 // As in PostgreSQL, a request with an unknown key gets no answer.
                 let index =
                     self.cells.iter().position(|cell| cell.has_session((process_id, secret)));
-                Ok(index.ok_or(io::ErrorKind::NotFound)?)
+                let Some(index) = index else { return stream.shutdown().await };
+                Ok(index)
             }
             StartupPacket::TlsRequest | StartupPacket::GssEncryptionRequest => {
                 Err(sql_error!(PROTOCOL_VIOLATION, "the connection is already encrypted"))
@@ -111,9 +112,12 @@ impl SharedPort {
         match cell
             .and_then(|index| Ok((&self.cells[index], self.cells[index].reserve_connection()?)))
         {
-            Ok((cell, permit)) => {
-                cell.submit_client(RoutedClient { stream, packet: bytes, permit })
-            }
+            Ok((cell, permit)) => cell.submit_client(RoutedClient {
+                stream,
+                packet: bytes,
+                permit,
+                arrival_time: Instant::now(),
+            }),
             Err(error) => self.refuse_slowly(stream, error).await,
         }
     }

@@ -2,12 +2,17 @@
 
 use std::io;
 use std::os::fd::AsFd;
+use std::pin::pin;
+use std::time::Duration;
 
 use celldb_postgres_wire::backend::encode_fatal_error;
 use celldb_sql_types::SqlError;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, copy, split};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 use tokio_rustls::TlsStream;
+
+pub(crate) const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) trait ByteStream: AsyncRead + AsyncWrite + Unpin + Send {
     fn get_socket(&mut self) -> &mut TcpStream;
@@ -38,6 +43,33 @@ pub(crate) fn adopt_stream(stream: &mut Stream) -> io::Result<()> {
 pub(crate) async fn write_bytes(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
     stream.write_all(bytes).await?;
     stream.flush().await
+}
+
+/// Copies in both directions until both have ended. A client that keeps its socket open after the
+/// server's end gets [`LINGER_TIMEOUT`] to read the last message.
+pub(crate) async fn relay_bytes(
+    client: &mut Stream,
+    server: impl AsyncRead + AsyncWrite,
+) -> io::Result<()> {
+    async fn copy_to_end(
+        mut source: impl AsyncRead + Unpin,
+        mut target: impl AsyncWrite + Unpin,
+    ) -> io::Result<()> {
+        copy(&mut source, &mut target).await?;
+        target.shutdown().await
+    }
+    let ((client_reader, client_writer), (server_reader, server_writer)) =
+        (split(client), split(server));
+    let mut upload = pin!(copy_to_end(client_reader, server_writer));
+    let mut download = pin!(copy_to_end(server_reader, client_writer));
+    tokio::select! {
+        result = &mut upload => result?,
+        result = &mut download => {
+            result?;
+            return timeout(LINGER_TIMEOUT, upload).await?;
+        }
+    }
+    download.await
 }
 
 /// Sends `error` with severity FATAL and closes the connection.
