@@ -96,7 +96,7 @@ impl Connection<'_> {
         mut is_busy: bool,
     ) -> Result<Bytes, ConnectionEnd> {
         let Registration { id, ref mailbox, ref throttle, mut keepalive, .. } = self.registration;
-        let mut scanner = RequestScanner::default();
+        let (ticks, mut scanner) = (&self.gateway.ticks, RequestScanner::default());
         let mut state_memory = WorkingMemory::new(&self.registration.accounts.session_state);
         loop {
             // Errors about the input are raised only between requests, when no commit is in doubt.
@@ -112,12 +112,12 @@ impl Connection<'_> {
                     result?;
                     continue;
                 }
-                () = self.gateway.ticks.notified(), if is_busy => {
+                () = ticks.notified(), if is_busy => {
                     if !should_read {
                         stream.read_ahead()?;
                     }
                     if let Some(message) = keepalive.handle_tick() {
-                        stream.write_output(&message).await?;
+                        stream.write_with_read_ahead(&message, ticks).await?;
                     }
                     continue;
                 }
@@ -125,8 +125,8 @@ impl Connection<'_> {
             match delivery {
                 Delivery::Partial(data) => {
                     keepalive.record_output(&data);
-                    stream.write_output(&data).await?;
-                    if mailbox.is_empty() {
+                    stream.write_with_read_ahead(&data, ticks).await?;
+                    if !mailbox.has_reply() {
                         self.gateway
                             .update_multiplexer(|multiplexer| multiplexer.acknowledge_replies(id));
                     }
@@ -135,11 +135,11 @@ impl Connection<'_> {
                     keepalive.record_output(&data);
                     throttle.wait_for_turn().await;
                     stream.release_taken_input();
-                    stream.write_output(&data).await?;
+                    stream.write_with_read_ahead(&data, ticks).await?;
                     is_busy = false;
                     state_memory.resize(self.gateway.get_state_bytes(id))?;
                 }
-                Delivery::Notification(data) => stream.write_output(&data).await?,
+                Delivery::Notification(data) => stream.write_with_read_ahead(&data, ticks).await?,
                 Delivery::Fatal(error) => return Ok(error),
                 Delivery::Moved => {
                     if let Some(outcome) = Box::pin(self.follow_database(stream)).await {

@@ -9,6 +9,7 @@ use celldb_protocol::DatabaseId;
 use celldb_protocol::credentials::{Access, Login};
 use celldb_protocol::session::CancelKey;
 use celldb_sql_types::{SqlError, decode_utf8, sql_error};
+use tokio::io::AsyncWriteExt;
 
 use crate::clients::has_operator_name;
 use crate::gateway::Gateway;
@@ -110,6 +111,8 @@ async fn receive_startup(
             StartupPacket::GssEncryptionRequest => stream.write_output(b"N").await?,
             StartupPacket::CancelRequest { process_id, secret } => {
                 gateway.cancel_current_request(CancelKey { process_id, secret }).await;
+                // libpq reports a failure if TLS ends without `close_notify`.
+                stream.get_socket().shutdown().await?;
                 return Err(ConnectionEnd::Closed);
             }
             StartupPacket::Startup(_) if is_tls_required && !has_tls => {

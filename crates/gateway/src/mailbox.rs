@@ -43,6 +43,13 @@ impl Mailbox {
         self.deliveries.borrow().is_empty()
     }
 
+    /// Returns whether a reply to a request is queued. Notifications do not count.
+    pub fn has_reply(&self) -> bool {
+        let is_reply =
+            |delivery: &Delivery| matches!(delivery, Delivery::Partial(_) | Delivery::Last(_));
+        self.deliveries.borrow().iter().any(is_reply)
+    }
+
     /// It is cancel safe.
     pub fn receive(&self) -> impl Future<Output = Delivery> {
         poll_fn(|context| match self.deliveries.borrow_mut().pop_front() {

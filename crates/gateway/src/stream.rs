@@ -11,6 +11,7 @@ use bytes::Bytes;
 use celldb_quota::{Account, Charge};
 use celldb_sql_types::{SqlError, SqlResult};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::sync::Notify;
 use tokio_rustls::TlsAcceptor;
 
 use crate::read_ahead::{READ_AHEAD_BYTES_PER_TICK, ReadAheadQueue};
@@ -156,6 +157,26 @@ impl ClientStream {
         self.socket.flush().await
     }
 
+    /// Like [`write_output`](Self::write_output). While the client reads nothing, this reads ahead at
+    /// each of `ticks`, because the client may still be sending its pipeline.
+    pub async fn write_with_read_ahead(
+        &mut self,
+        mut data: &[u8],
+        ticks: &Notify,
+    ) -> io::Result<()> {
+        loop {
+            let write = async {
+                self.socket.write_all_buf(&mut data).await?;
+                self.socket.flush().await
+            };
+            tokio::select! {
+                biased;
+                result = write => return result,
+                () = ticks.notified() => self.read_ahead()?,
+            }
+        }
+    }
+
     pub async fn start_tls(&mut self, acceptor: &TlsAcceptor) -> io::Result<()> {
         let socket = std::mem::replace(&mut self.socket, Box::new(tokio::io::empty()));
         self.socket = Box::new(acceptor.accept(socket).await?);
@@ -191,4 +212,33 @@ fn poll_append(
         target.extend_from_slice(buffer.filled());
         Poll::Ready(Ok(buffer.filled().len()))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use celldb_quota::{Pool, Refusal};
+    use celldb_sql_types::SqlState;
+    use tokio::io::duplex;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn reads_ahead_while_client_reads_nothing() {
+        const BUFFER_BYTES: usize = 1024;
+        let refusal = Refusal { state: SqlState::OUT_OF_MEMORY, message: "full", unit: "bytes" };
+        let (socket, mut client) = duplex(BUFFER_BYTES);
+        let (mut stream, ticks) = (ClientStream::new(socket), Notify::new());
+        stream.set_account(&Pool::new(1 << 30, refusal).open_account());
+        let send_ticks = async {
+            for _ in 0..100 {
+                tokio::task::yield_now().await;
+                ticks.notify_waiters();
+            }
+        };
+        tokio::select! {
+            _ = stream.write_with_read_ahead(&[0; 2 * BUFFER_BYTES], &ticks) => unreachable!(),
+            result = client.write_all(&[1; 8 * BUFFER_BYTES]) => result.unwrap(),
+            () = send_ticks => panic!("the client's upload is blocked"),
+        }
+    }
 }

@@ -8,6 +8,7 @@ use tokio::net::TcpStream;
 use tokio_postgres::NoTls;
 
 use crate::harness::{TestRegion, connect, get_sqlstate, replace_hosts, wait_until};
+use crate::metrics::read_metric;
 
 fn list_gateway_urls(region: &TestRegion, url: &str) -> Vec<String> {
     let gateways = region.get_config().cells[0].list_nodes(Role::Gateway);
@@ -86,4 +87,46 @@ async fn cancellation_never_hits_a_later_statement() {
     cancel_between_statements().await;
     region.run("db move --cell cell2 shop").await.unwrap();
     cancel_between_statements().await;
+}
+
+#[tokio::test]
+async fn listener_finishes_pipelines_while_notifications_arrive() {
+    let region = TestRegion::start(1).await;
+    let url = region.create_database("shop").await;
+    let [listener, notifier] = [connect(&url).await.unwrap(), connect(&url).await.unwrap()];
+    listener.batch_execute("CREATE TABLE item AS SELECT 0 AS value; LISTEN events").await.unwrap();
+    let query = "SELECT repeat('x', 100) FROM generate_series(1, 2000)";
+    let query = listener.prepare(query).await.unwrap();
+    let update =
+        listener.prepare("UPDATE item SET value = value + 1 RETURNING value").await.unwrap();
+    let run_pipelines = async {
+        for expected_value in 1..=200 {
+            let (rows, row) =
+                tokio::join!(listener.query(&query, &[]), listener.query_one(&update, &[]));
+            assert_eq!((rows.unwrap().len(), row.unwrap().get(0)), (2000, expected_value));
+        }
+    };
+    let send_notifications = async {
+        loop {
+            notifier.batch_execute("NOTIFY events").await.unwrap();
+        }
+    };
+    tokio::select! {
+        result = tokio::time::timeout(Duration::from_secs(120), run_pipelines) => result.unwrap(),
+        () = send_notifications => unreachable!(),
+    }
+}
+
+#[tokio::test]
+async fn router_frees_connection_that_its_gateway_has_ended() {
+    let region = TestRegion::start(1).await;
+    let address = region.get_config().routers[0].cell_addresses["cell1"].as_tuple();
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    socket.write_all(&[0; 8]).await.unwrap();
+    socket.read_to_end(&mut Vec::new()).await.unwrap();
+    let router_name = &region.get_config().routers[0].name;
+    wait_until("the router has no connection", async || {
+        read_metric(&region, router_name, "celldb_router_connections", "cell1").await == Some(0.0)
+    })
+    .await;
 }

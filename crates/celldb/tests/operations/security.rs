@@ -8,6 +8,9 @@ use celldb_config::{RegionConfig, Secret};
 use celldb_control::{create_certificates, get_status, list_databases};
 use celldb_protocol::map::Role;
 use celldb_transport::{bind_listener, load_gateway_client_tls};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_postgres::tls::{MakeTlsConnect, TlsConnect};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::harness::{TestRegion, read_value, replace_hosts, wait_until, write_value};
@@ -61,6 +64,30 @@ async fn requires_tls_and_secret() {
 
     wrong_config.security.tls_dir = None;
     assert_eq!(get_refusal(&wrong_config).await, "TLS is enabled on only one side");
+}
+
+#[tokio::test]
+async fn ends_tls_cleanly_after_cancel_request() {
+    const TLS_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
+    const CANCEL_REQUEST: [u8; 16] = [0, 0, 0, 16, 4, 210, 22, 46, 0, 0, 0, 1, 0, 0, 0, 2];
+    let region = TestRegion::start_with(1, enable_tls).await;
+    let config = region.get_config();
+    let router = &config.routers[0];
+    let gateway = config.cells[0].list_nodes(Role::Gateway).next().unwrap();
+    let gateway_address = gateway.client_address.as_ref().unwrap();
+    for address in [gateway_address, &router.client_address, &router.cell_addresses["cell1"]] {
+        let mut socket = TcpStream::connect(address.as_tuple()).await.unwrap();
+        socket.write_all(&TLS_REQUEST).await.unwrap();
+        assert_eq!(socket.read_u8().await.unwrap(), b'S');
+        let connector = MakeTlsConnect::<TcpStream>::make_tls_connect(
+            &mut build_connector(config),
+            &address.host,
+        );
+        let mut stream = connector.unwrap().connect(socket).await.unwrap();
+        stream.write_all(&CANCEL_REQUEST).await.unwrap();
+        stream.flush().await.unwrap();
+        assert_eq!(stream.read(&mut [0]).await.map_err(|error| error.kind()), Ok(0), "{address}");
+    }
 }
 
 #[tokio::test]
