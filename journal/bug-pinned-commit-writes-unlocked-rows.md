@@ -21,7 +21,7 @@ transaction probes a row only in a table whose pages it holds.
 arbitrary SQL under the commit lock, and lose the prefix's notifications.
 
 **Cost.** At the default level, a large transaction also stops the writers of its first statements'
-tables. A job that records its progress in a busy table should use `READ COMMITTED`, as the large
+tables, also of those that they have only read, and its first DDL waits for their open writers. A job that records its progress in a busy table should use `READ COMMITTED`, as the large
 writers of `tests/independent` do. A `READ COMMITTED` update or delete reads each row once more.
 
 **Tests.** `pinned_commit_and_concurrent_deposit_lose_no_write`, and

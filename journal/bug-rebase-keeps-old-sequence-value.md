@@ -25,10 +25,22 @@ replay matched that hash and committed. The new workload of the concurrency test
 from them. Failing every transaction whose sequence another commit has advanced: no two inserts with
 a serial key could overlap.
 
-**What remains.** A statement that waits for a row continues on a newer snapshot, where PostgreSQL's
-`SERIALIZABLE` gives 40001. An id that an *earlier* statement took can then be lower than the ids that
-it reads, as at PostgreSQL's `READ COMMITTED`. Failing there would fail every payment that inserts its
-ledger rows before it debits a busy account.
+**The hash was not enough.** A tester of the fix (a model) posted +50 and -50 beside an open withdrawal.
+The replay read another row with an equal balance. And if a rebase came between `nextval` and the insert,
+there was no earlier write to compare. The compiler therefore lists the scans that look for a table's
+newest row, with their equality filters. Just before the commit, one query for each checks that no
+row of the transaction sorts before a foreign one of the same partition. Own rows are recognized by the values
+that the transaction has obtained, so this also works when it is pinned.
+
+Failing whenever the table has a later insert was rejected: ledgers of different accounts, each under its
+own lock, could then never overlap. A callback for each scanned row would be exact, but would change the
+plans of all ordered queries.
+
+The same tester found a false 40001: an insert reused the rowid that its statement had deleted, and the
+hash took the deletion for that of a provisional row.
+
+**What remains.** An order that the compiler does not see has only the hash: one over an expression or a
+`numeric` column, a descending sequence, or a sort in the client.
 
 **Cost.** Such statements read their rows back. Plain inserts, and updates without subqueries or
 functions, do not. Interactive transactions can get 40001 where they committed a value from a newer

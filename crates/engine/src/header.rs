@@ -261,6 +261,10 @@ impl Header {
         Ok(self.advance_sequence(&TRANSACTION_IDS, append)?.to.value)
     }
 
+    pub fn find_last_transaction_id(&self) -> Option<i64> {
+        self.get_sequence_position(&TRANSACTION_IDS).ok().map(|position| position.value)
+    }
+
     fn find_state(&self, sequence: &Sequence) -> SqlResult<SequenceState> {
         self.sequences.get(&sequence.state_id).copied().ok_or_else(|| {
             let name = &sequence.name;

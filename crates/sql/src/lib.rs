@@ -32,7 +32,7 @@ mod tree;
 pub use activity::{
     ActivityHost, ActivityState, LockStatus, LockedObject, SessionActivity, SessionSignal,
 };
-pub use execute::{TransactionState, execute};
+pub use execute::{OrderedScan, TransactionState, execute};
 pub use explanation::Explanation;
 pub use host::{
     AdvisoryKey, AdvisoryRequest, CursorPosition, Host, KeyId, LockMark, LockMode, RaiseLevel,

@@ -3,6 +3,7 @@
 pub use celldb_sql_parser::ast::LockMode as TableLockMode;
 use celldb_sql_types::SqlResult;
 
+use crate::OrderedScan;
 use crate::catalog::Oid;
 
 /// A lock on a table, a view or a sequence. The modes conflict as they do in PostgreSQL.
@@ -21,6 +22,9 @@ pub trait TableHost {
     /// `is_self_contained` says that no function runs it, and that it runs no function or trigger,
     /// so that no other execution must see the same version of the tables.
     fn open_tables(&self, tables: &[TableLock], is_self_contained: bool) -> SqlResult<()>;
+
+    /// Follows [`open_tables`](Self::open_tables) for each such scan of the execution.
+    fn record_ordered_scan(&self, _scan: OrderedScan) {}
 
     /// Implements `LOCK TABLE`. Returns whether the lock is held, which it is if `should_wait`.
     fn lock_table_explicitly(&self, lock: TableLock, should_wait: bool) -> SqlResult<bool>;

@@ -4,6 +4,7 @@ use celldb_sql::TransactionState;
 use celldb_sql_types::{SqlError, SqlResult};
 
 use super::attempts::Attempts;
+use super::ordered_values::check_row_order;
 use super::run::{FinishedRun, RunKind};
 use super::workspace::Workspace;
 use super::{Transaction, TransactionContext};
@@ -126,6 +127,7 @@ fn try_commit(
     assert!(workspace.is_valid, "TXN-1 violated: the overlay does not match the history");
     let TransactionContext { session, locks, .. } = context;
     let connection = &workspace.connection;
+    check_row_order(context, workspace)?;
     let checks = run_deferred_checks(context, workspace);
     if checks.is_stale(context) {
         return Ok(Some(checks));

@@ -11,6 +11,7 @@ use celldb_sql_types::{Cost, SqlError, SqlResult, TimeZone, Timestamp, sql_error
 use rand::RngCore;
 
 use super::inputs::{AmbientSettings, Call, Reply};
+use super::ordered_values::ValueSource;
 use super::row_changes::hash_row;
 use super::run::Run;
 use super::{Isolation, TransactionContext};
@@ -47,6 +48,12 @@ impl Run<'_> {
     fn begin_ordered_call(&self) -> SqlResult<()> {
         self.transaction.has_ordered_input.set(true);
         self.upgrade_blind_locks()
+    }
+
+    fn record_time(&self, time: Timestamp) -> Timestamp {
+        self.transaction.has_ordered_input.set(true);
+        self.findings.borrow_mut().ordered_values.add_value(&ValueSource::Clock, time.0);
+        time
     }
 
     /// Waits for a statement whose `setval` on `sequence` has been overtaken, and that runs again.
@@ -120,18 +127,17 @@ impl Run<'_> {
 
 impl Host for Run<'_> {
     fn get_transaction_time(&self) -> Timestamp {
-        self.transaction.has_ordered_input.set(true);
-        self.transaction.start_time
+        self.record_time(self.transaction.start_time)
     }
 
     fn get_statement_time(&self) -> Timestamp {
-        self.transaction.has_ordered_input.set(true);
-        self.inputs.statement_time
+        self.record_time(self.inputs.statement_time)
     }
 
     fn get_clock_time(&self) -> Timestamp {
         self.begin_ordered_call().unwrap_or_else(fail_statement);
-        Timestamp(self.make_call(Call::GetClockTime, || Ok(read_clock().0)).unwrap_or_default())
+        let time = self.make_call(Call::GetClockTime, || Ok(read_clock().0)).unwrap_or_default();
+        self.record_time(Timestamp(time))
     }
 
     fn fill_random(&self, buffer: &mut [u8]) {
@@ -192,7 +198,12 @@ impl Host for Run<'_> {
         self.begin_ordered_call()?;
         let new_id = session.database.allocate_transaction_id();
         session.observe_header();
-        new_id.inspect(|&new_id| id.set(Some(new_id)))
+        // A discarded run does not return its id.
+        new_id.inspect(|&new_id| {
+            id.set(Some(new_id));
+            let values = &mut self.transaction.ordered_use.borrow_mut().values;
+            values.add_value(&ValueSource::TransactionIds, new_id);
+        })
     }
 
     fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String> {
@@ -222,7 +233,10 @@ impl Host for Run<'_> {
             self.inputs.check_writable("nextval()")?;
             self.lock_sequence(sequence)?;
             self.wait_for_sequence_position(sequence)?;
-            self.effects.borrow_mut().advance_sequence(&self.transaction.session, sequence)
+            let value =
+                self.effects.borrow_mut().advance_sequence(&self.transaction.session, sequence)?;
+            self.findings.borrow_mut().ordered_values.add_sequence_value(sequence, value);
+            Ok(value)
         })
     }
 

@@ -29,6 +29,7 @@ mod host;
 mod index_build;
 mod inputs;
 mod lock_set;
+mod ordered_values;
 mod output;
 mod pinning;
 mod rebase;
@@ -55,6 +56,7 @@ use crate::session::SessionState;
 use history::History;
 use inputs::Inputs;
 pub(crate) use lock_set::LockSet;
+use ordered_values::OrderedUse;
 use pinning::{Prefix, PrefixState};
 pub use savepoints::Savepoint;
 use savepoints::SavepointMark;
@@ -90,6 +92,7 @@ struct TransactionContext {
     id: Cell<Option<i64>>,
     /// Whether a run has obtained a sequence value, a time or the transaction id.
     has_ordered_input: Cell<bool>,
+    ordered_use: RefCell<OrderedUse>,
     /// Whether a run has stopped because its statement must run in a pinned transaction.
     needs_pinning: Cell<bool>,
     /// See [`Attempts::may_reader_continue`](attempts::Attempts::may_reader_continue).
@@ -146,6 +149,7 @@ impl Transaction {
             should_refresh: Cell::new(false),
             id: Cell::new(None),
             has_ordered_input: Cell::new(false),
+            ordered_use: RefCell::default(),
             needs_pinning: Cell::new(false),
             may_reader_continue: Cell::new(true),
             is_serialized_at_snapshot: false,

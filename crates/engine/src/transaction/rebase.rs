@@ -280,7 +280,6 @@ fn replay_statement(
     if *outcome != (Outcome { result, output_hash: trace.output_hash }) || !inputs.is_exact() {
         return Err(create_serialization_error().into());
     }
-    workspace.inserted_rows.add_inserts(&trace.writes);
     workspace.has_changes |= trace.has_changes;
     if !*is_rolled_back && outcome.result.is_ok() {
         let new_hash = workspace.hash_hidden_writes(&trace)?;
@@ -294,6 +293,7 @@ fn replay_statement(
         }
         *write_hash = new_hash;
     }
+    workspace.inserted_rows.add_inserts(&trace.writes);
     *read_set = trace.find_read_set(workspace.get_snapshot_lsn());
     Ok(())
 }

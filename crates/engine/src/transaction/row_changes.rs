@@ -124,18 +124,22 @@ pub(super) fn hash_row(sqlite: &Connection, row: RowId) -> rusqlite::Result<u64>
     Ok(hasher.finish())
 }
 
-/// Returns a hash of the rows of `writes`. It depends neither on their order nor on the rowids of
-/// `inserted_rows`.
+/// Returns a hash of the rows of `writes`. It depends neither on their order, nor on the rowids of the
+/// rows that they insert or that `earlier_rows` has. An insert can reuse the rowid of a deleted row.
 pub(super) fn hash_writes(
     sqlite: &Connection,
     writes: &[RowWrite],
-    inserted_rows: &InsertedRows,
+    earlier_rows: &InsertedRows,
 ) -> rusqlite::Result<u64> {
-    writes.iter().try_fold(0, |sum: u64, &RowWrite { kind, row }| {
+    let deletes = writes.iter().enumerate().filter(|(_, write)| write.kind == WriteKind::Delete);
+    let last_deletes: FxHashMap<_, _> = deletes.map(|(index, write)| (write.row, index)).collect();
+    let mut new_rows = FxHashSet::default();
+    writes.iter().enumerate().try_fold(0, |sum: u64, (index, &RowWrite { kind, row })| {
+        new_rows.extend((kind == WriteKind::Insert).then_some(row));
+        let rowid = (!earlier_rows.contains(row) && !new_rows.contains(&row)).then_some(row.rowid);
+        let is_deleted = last_deletes.get(&row).is_some_and(|&last_index| last_index >= index);
+        let content_hash = (!is_deleted).then(|| hash_row(sqlite, row)).transpose()?;
         let mut hasher = Xxh3Default::new();
-        let rowid = (!inserted_rows.contains(row)).then_some(row.rowid);
-        let content_hash =
-            (kind != WriteKind::Delete).then(|| hash_row(sqlite, row)).transpose()?;
         (row.table_id, rowid, content_hash).hash(&mut hasher);
         Ok(sum.wrapping_add(hasher.finish()))
     })

@@ -22,6 +22,7 @@ use smallvec::SmallVec;
 use super::effects::Effects;
 use super::inputs::{AmbientSettings, Inputs};
 use super::lock_set::LockingMode;
+use super::ordered_values::OrderedValues;
 use super::output::RowBuffer;
 use super::table_host::Grant;
 use super::workspace::Workspace;
@@ -62,6 +63,7 @@ pub(super) struct RunFindings {
     /// At READ COMMITTED, the [`hash_row`](super::row_changes::hash_row) of each committed row before
     /// the run's first write to it.
     pub row_hashes: FxHashMap<RowId, u64>,
+    pub ordered_values: OrderedValues,
     /// The tables that it has opened.
     pub table_ids: SmallVec<[Oid; 4]>,
     /// Whether it has done something that a replay must do again.
@@ -104,6 +106,8 @@ pub(super) struct Run<'a> {
     pub may_follow_newer_holder: Cell<bool>,
     /// Whether a `pg_sleep` has ended with a newer version than the snapshot.
     pub has_slept_past_commit: Cell<bool>,
+    /// Whether a function has gone on after such a sleep, and may open only unchanged tables.
+    pub needs_current_tables: Cell<bool>,
     has_failed_wait: Cell<bool>,
 }
 
@@ -143,6 +147,7 @@ impl<'a> Run<'a> {
             state: Cell::new(RunState::Tentative),
             may_follow_newer_holder: Cell::new(false),
             has_slept_past_commit: Cell::new(false),
+            needs_current_tables: Cell::new(false),
             has_failed_wait: Cell::new(false),
         };
         if run.is_large() {
@@ -394,6 +399,20 @@ impl<'a> Run<'a> {
             if self.transaction.may_write() {
                 return self.stop_until_pinned();
             }
+        }
+        self.needs_current_tables.set(true);
+        self.check_current_tables()
+    }
+
+    /// Fails if a table that the run has opened may have changed since its snapshot.
+    pub fn check_current_tables(&self) -> SqlResult<()> {
+        let TransactionContext { session, locks, .. } = self.transaction;
+        let is_stale =
+            |&table_id: &Oid| locks.is_table_stale(table_id, self.workspace.get_snapshot_lsn());
+        if self.workspace.has_newest_schema(session)
+            && !self.findings.borrow().table_ids.iter().any(is_stale)
+        {
+            return Ok(());
         }
         Err(SqlError::unsupported(
             "reading a table in a function at READ COMMITTED, after another transaction has committed during this wait,",

@@ -60,7 +60,7 @@ impl Transaction {
         self.acquire_statement_locks(&plan)?;
 
         let mut attempts = Attempts::default();
-        let (run, trace, inputs) = loop {
+        let (run, mut trace, inputs) = loop {
             if plan.is_ddl() || self.context.needs_pinning.take() {
                 self.pin_for_definition(plan.get_table_locks())?;
             }
@@ -97,6 +97,8 @@ impl Transaction {
             workspace.connection.schema = None;
         }
         let (result, rows) = run.keep(context)?;
+        let ordered_values = std::mem::take(&mut trace.findings.ordered_values);
+        context.ordered_use.borrow_mut().values.append(ordered_values);
         workspace.is_outdated = false;
         workspace.has_changes |= trace.has_changes;
         if has_run_definition && result.is_ok() {
@@ -231,9 +233,9 @@ impl Transaction {
                 self.history.discard();
             }
             Isolation::Serializable => {
-                workspace.inserted_rows.add_inserts(writes);
                 let write_hash =
                     if result.is_ok() { workspace.hash_hidden_writes(&trace)? } else { None };
+                workspace.inserted_rows.add_inserts(writes);
                 let read_set = trace.find_read_set(workspace.get_snapshot_lsn());
                 self.history.add_step(Step::Statement(Box::new(RecordedStatement {
                     plan,

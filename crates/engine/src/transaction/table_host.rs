@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use celldb_sql::TableLockMode::{AccessExclusive, AccessShare};
 use celldb_sql::catalog::Oid;
-use celldb_sql::{IndexBuild, Plan, TableHost, TableLock};
+use celldb_sql::{IndexBuild, OrderedScan, Plan, TableHost, TableLock};
 use celldb_sql_types::{SqlResult, sql_error};
 
 use super::lock_set::LockingMode;
@@ -90,6 +90,7 @@ impl Run<'_> {
         let mut unlocked_ids = Vec::new();
         for &table in tables {
             self.check_prefix(Some(table.table_id))?;
+            locks.tables.borrow_mut().record_use(table);
             if self.kind != RunKind::ReplayWithoutLocks {
                 let lock = Lock::on_table(table);
                 self.request_grant(true, |should_wait| locks.hold_lock(lock, should_wait))?;
@@ -152,6 +153,9 @@ impl TableHost for Run<'_> {
     fn open_tables(&self, tables: &[TableLock], is_self_contained: bool) -> SqlResult<()> {
         self.findings.borrow_mut().add_tables(tables, is_self_contained);
         if !self.is_pinned() {
+            if self.needs_current_tables.get() && !self.is_stale() {
+                self.check_current_tables()?;
+            }
             if self.workspace.is_outdated && self.needs_newer_tables(tables, is_self_contained) {
                 self.stop_as_stale()?;
             }
@@ -164,6 +168,13 @@ impl TableHost for Run<'_> {
         let may_read_snapshot = (is_at_snapshot && !self.has_locked_reads.get())
             || (is_self_contained && options.isolation == Isolation::ReadCommitted);
         self.open_pinned_tables(tables, may_read_snapshot, is_self_contained)
+    }
+
+    fn record_ordered_scan(&self, scan: OrderedScan) {
+        let TransactionContext { options, ordered_use, .. } = self.transaction;
+        if options.isolation == Isolation::Serializable {
+            ordered_use.borrow_mut().add_scan(scan);
+        }
     }
 
     fn lock_table_explicitly(&self, lock: TableLock, should_wait: bool) -> SqlResult<bool> {

@@ -209,7 +209,7 @@ impl Workspace {
     }
 
     /// Returns a hash of the rows that a statement has just written, unless its locks and its row
-    /// count determine them. `inserted_rows` must have the statement's rows.
+    /// count determine them. `inserted_rows` must not have the statement's rows yet.
     pub fn hash_hidden_writes(&self, trace: &StatementTrace) -> SqlResult<Option<u64>> {
         if !trace.findings.has_hidden_reads || trace.writes.is_empty() {
             return Ok(None);

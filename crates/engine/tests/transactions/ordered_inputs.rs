@@ -115,3 +115,85 @@ fn rejects_the_replay_again_after_a_rollback_to_a_later_savepoint() {
         assert_eq!(client.run("COMMIT"), "40001");
     });
 }
+
+const POSITION_COLUMNS: [&str; 4] = [
+    "bigserial",
+    "bigint DEFAULT txid_current()",
+    "timestamptz DEFAULT clock_timestamp()",
+    "timestamptz DEFAULT now()",
+];
+/// Each returns the last balance of the account `$account`.
+const BALANCE_QUERIES: [&str; 5] = [
+    "SELECT balance FROM postings WHERE account = $account ORDER BY position DESC LIMIT 1",
+    "SELECT balance FROM postings WHERE account = $account
+     AND position = (SELECT max(position) FROM postings WHERE account = $account)",
+    "SELECT balance FROM all_postings WHERE account = $account ORDER BY position DESC LIMIT 1",
+    "SELECT (SELECT balance FROM postings WHERE account = id ORDER BY position DESC LIMIT 1)
+     FROM accounts WHERE id = $account",
+    "SELECT get_balance($account)",
+];
+
+fn create_postings(fixture: &Fixture, position_column: &str) {
+    fixture.connect().run_all(&format!(
+        "CREATE TABLE postings (position {position_column}, account int, balance int);
+         INSERT INTO postings (account, balance) VALUES (1, 100), (2, 100);
+         CREATE VIEW all_postings AS TABLE postings;
+         CREATE FUNCTION get_balance(int) RETURNS int LANGUAGE sql AS '{}'",
+        BALANCE_QUERIES[0].replace("$account", "$1")
+    ));
+}
+
+fn format_posting(balance_query: &str, account: i32, amount: i32) -> String {
+    format!(
+        "INSERT INTO postings (account, balance) VALUES ($account, {amount} + ({balance_query}))"
+    )
+    .replace("$account", &account.to_string())
+}
+
+#[test]
+fn rejects_posting_behind_later_ones_of_its_account_even_if_the_balance_is_equal() {
+    for (position_column, query) in
+        POSITION_COLUMNS.into_iter().flat_map(|column| BALANCE_QUERIES.map(|query| (column, query)))
+    {
+        run_test(move |fixture| {
+            create_postings(&fixture, position_column);
+            for (other_account, expected) in [(2, "COMMIT"), (1, "40001")] {
+                let [client] = fixture.begin(&format!("BEGIN; {}", format_posting(query, 1, -8)));
+                for amount in [50, -50] {
+                    fixture.connect().run_all(&format_posting(query, other_account, amount));
+                }
+                assert_eq!(client.run("COMMIT"), expected, "{position_column}, {query}");
+            }
+        });
+    }
+}
+
+#[test]
+fn rejects_posting_whose_position_precedes_a_rebase() {
+    for rebasing_statement in ["DELETE FROM accounts WHERE id = 1", "CREATE TABLE drafts (id int)"]
+    {
+        run_test(move |fixture| {
+            create_postings(&fixture, "bigserial");
+            let [client] = fixture.begin("BEGIN; SELECT nextval('postings_position_seq')");
+            fixture
+                .connect()
+                .run_all(&format!("{}; {CREDIT}", format_posting(BALANCE_QUERIES[0], 1, 5)));
+            client.run_all(rebasing_statement);
+            client.run_all("INSERT INTO postings VALUES (lastval(), 1, get_balance(1) - 80)");
+            assert_eq!(client.run("COMMIT"), "40001", "{rebasing_statement}");
+        });
+    }
+}
+
+#[test]
+fn accepts_replay_in_which_an_insert_no_longer_reuses_a_deleted_rowid() {
+    run_test(|fixture| {
+        create_ledger(&fixture, "nextval('positions')");
+        let [client] = fixture.begin("BEGIN");
+        let block = "DO $$ BEGIN UPDATE entries SET balance = 1 WHERE position = 0;
+            DELETE FROM entries WHERE position = 0; INSERT INTO entries (balance) VALUES (2); END $$";
+        assert_eq!(client.run(block), "DO");
+        fixture.connect().run_all("INSERT INTO entries (balance) VALUES (3)");
+        assert_eq!(client.run("COMMIT"), "COMMIT");
+    });
+}

@@ -272,3 +272,18 @@ fn report_whose_function_could_write_stays_a_reader() {
         });
     }
 }
+
+#[test]
+fn function_reads_after_a_sleep_unless_its_table_has_changed() {
+    for (other_commit, expected) in [("INSERT INTO events VALUES (1)", ""), (CREDIT, "0A000")] {
+        run_test(move |fixture| {
+            fixture.connect().run_all("CREATE TABLE events (id int)");
+            let body = "BEGIN PERFORM pg_sleep(1); PERFORM FROM accounts; END";
+            create_function(&fixture, "read_later", body);
+            let [client] = fixture.begin(BEGIN_READ_COMMITTED);
+            let query = client.start_blocked("SELECT read_later()");
+            fixture.connect().run_all(other_commit);
+            assert_eq!(query.finish(), expected);
+        });
+    }
+}

@@ -8,6 +8,7 @@ mod foreign_key;
 mod hash_grouping;
 mod merge;
 mod notification;
+mod ordered_scan;
 mod procedural;
 mod program;
 mod search;
@@ -26,6 +27,7 @@ use celldb_sql_types::{SqlResult, Type, Value, encode_storage, sql_error};
 
 pub(crate) use foreign_key::ForeignKeyState;
 pub(crate) use hash_grouping::GroupTable;
+pub use ordered_scan::OrderedScan;
 pub(crate) use procedural::{
     CallHistory, ProceduralState, call_for_rows, call_for_value, check_sql_function,
     record_return_clause,

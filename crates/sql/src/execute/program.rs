@@ -9,6 +9,7 @@ use super::evaluate::Inputs;
 use super::foreign_key::{KeyEvents, process_events};
 use super::hash_grouping::HashGrouping;
 use super::merge::MergeClauses;
+use super::ordered_scan::OrderedScanPlan;
 use super::subplan::{Subplan, SubplanRuns};
 use super::trigger::TriggerSet;
 use super::write::{StatementState, WritePlan};
@@ -39,6 +40,7 @@ pub(crate) struct Program {
     /// checked with the deferred ones.
     pub is_copy: bool,
     pub table_locks: Vec<TableLock>,
+    ordered_scans: Vec<OrderedScanPlan>,
     /// It calls a function of the user's, or writes a table that has a trigger.
     pub may_run_functions: bool,
 }
@@ -62,6 +64,7 @@ impl Program {
         eager_calls: Vec<Expr>,
         catalog: &Catalog,
     ) -> SqlResult<Self> {
+        let ordered_scans = OrderedScanPlan::find_all(&statement);
         let tree::Statement {
             common_tables,
             mut stored_tables,
@@ -123,6 +126,7 @@ impl Program {
             merge_clauses,
             is_copy: false,
             table_locks,
+            ordered_scans,
             may_run_functions,
         })
     }
@@ -216,6 +220,9 @@ impl Program {
         let inputs = &Inputs { parameters, ..Inputs::default() };
         for call in &self.eager_calls {
             executor.evaluate(call, inputs)?;
+        }
+        for scan in &self.ordered_scans {
+            executor.environment.host.record_ordered_scan(scan.bind_values(executor, inputs));
         }
         if let Some(grouping) = &self.hash_grouping
             && let Some(row_count) = grouping.run(executor, inputs, sink)?

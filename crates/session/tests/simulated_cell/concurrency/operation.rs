@@ -201,7 +201,8 @@ impl Operation {
                 mode: environment.choose(&TABLE_MODES),
             },
             27 => Self::RaiseItems { ids: first_item..=first_item + 60 },
-            28 => Self::InsertPosting { amount },
+            // Postings that cancel each other leave the last balance as it was.
+            28 => Self::InsertPosting { amount: amount % 3 - 1 },
             _ if flag => Self::Alter(environment.choose(&ALTERATIONS)),
             _ if id > 2 => Self::RestartTickets { first: serial_number * 1_000_000 },
             _ => Self::TruncateItems,
