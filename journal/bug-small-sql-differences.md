@@ -15,6 +15,7 @@
 | A time or a label in `ROW(...)::type` followed the reader | The literal was bound as `text` | It keeps its position until the cast. The text form `'(...)'::type` is still parsed at each use |
 | A deferred key between temporary tables could not commit | The check lacked the session's path | It has it |
 | `SET CONSTRAINTS` reached a hidden schema | All schemas were searched | Only the first match counts |
+| `MERGE` fired `UPDATE OF` by the columns of one clause | Each clause is its own update | Each assigns the columns of all |
 | `json_populate_record` skipped domains | Their checks were not bound | Each column that is read is checked |
 | `to_timestamp` with quoted text after a space, `to_json` of an `oid`, `nulls_distinct`, `USING` for a generated column | Local mistakes | PostgreSQL's answers |
 | A subscript after a slice, a nested JSON array as `text[]` | Arrays have one dimension | 0A000 |

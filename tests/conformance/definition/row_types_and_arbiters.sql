@@ -122,3 +122,10 @@ INSERT INTO tenant.link VALUES (1, 2);
 -- error: 23503
 INSERT INTO public.link VALUES (1, 2);
 ROLLBACK;
+
+-- kind: triggers of merge
+CREATE FUNCTION mark_charge() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.note := 'fired'; RETURN NEW; END $$;
+CREATE TRIGGER mark_charge BEFORE UPDATE OF fee ON charge FOR EACH ROW EXECUTE FUNCTION mark_charge();
+MERGE INTO charge USING (VALUES (1), (2)) AS source (id) ON charge.id = source.id
+    WHEN MATCHED AND source.id = 1 THEN UPDATE SET fee = 0 WHEN MATCHED THEN UPDATE SET amount = 0;
+SELECT id, fee, amount, note FROM charge ORDER BY id;

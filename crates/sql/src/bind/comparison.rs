@@ -233,14 +233,16 @@ impl Binder<'_> {
 
     /// Returns whether one type for `operand` and all `values` would change a comparison.
     pub(super) fn needs_pairs(operand: &Expr, values: &[Expr]) -> bool {
-        let resolve_pair = |value: &Expr| {
-            let types = resolve_comparison("=", operand.data_type, value.data_type).ok()?;
+        let mut value_types = Vec::new();
+        for value in values.iter().filter(|value| value.as_constant() != Some(&Value::Null)) {
+            if !value_types.contains(&value.data_type) {
+                value_types.push(value.data_type);
+            }
+        }
+        let mut pairs = value_types.into_iter().map(|value_type| {
+            let types = resolve_comparison("=", operand.data_type, value_type).ok()?;
             Some(types.map(|data_type| if data_type.is_integer() { Type::Int8 } else { data_type }))
-        };
-        let mut pairs = values
-            .iter()
-            .filter(|value| value.as_constant() != Some(&Value::Null))
-            .map(resolve_pair);
+        });
         let first = pairs.next();
         !operand.is_volatile() && pairs.any(|pair| Some(pair) != first)
     }

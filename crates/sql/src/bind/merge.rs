@@ -4,6 +4,7 @@
 //! the clause that applies, and that clause's values. Each clause is then an `INSERT`, `UPDATE` or
 //! `DELETE` that reads its stored rows.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use celldb_sql_parser::ast::{self, JoinKind, MergeAction};
@@ -146,6 +147,7 @@ impl Binder<'_> {
         });
 
         let callee = Rc::new(callee);
+        self.share_assigned_columns(table, &mut writes);
         for (number, write) in writes {
             let action = create_action(write, number, stored_id, &callee);
             let modification = self.finish_modification(table, action, Default::default())?;
@@ -155,6 +157,32 @@ impl Binder<'_> {
             });
         }
         Ok(create_cardinality_check(stored_id, callee))
+    }
+
+    /// `UPDATE OF` applies to the columns of all clauses, so each clause assigns them all.
+    fn share_assigned_columns(&self, table: &Table, writes: &mut [(i64, Write)]) {
+        let triggers =
+            || self.catalog.get_triggers().filter(|trigger| trigger.table_id == table.id);
+        if triggers().all(|trigger| trigger.column_ids.is_empty()) {
+            return;
+        }
+        let mut updates: Vec<_> = writes
+            .iter_mut()
+            .filter_map(|(_, write)| {
+                if let Write::Update(assignments) = write { Some(assignments) } else { None }
+            })
+            .collect();
+        let list_indexes = |assignments: &[Assignment]| -> BTreeSet<_> {
+            assignments.iter().map(|assignment| assignment.column_index).collect()
+        };
+        let all_indexes: BTreeSet<_> =
+            updates.iter().flat_map(|assignments| list_indexes(assignments)).collect();
+        for assignments in &mut updates {
+            for column_index in &all_indexes - &list_indexes(assignments) {
+                let value = Expr::from_table_column(SourceId::TARGET, table, column_index);
+                assignments.push(Assignment { column_index, value });
+            }
+        }
     }
 
     /// Returns the condition of `clause`, and what it writes.
