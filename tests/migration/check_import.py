@@ -3,23 +3,69 @@
 
 import os
 import subprocess
+import sys
 import tempfile
 import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
+from check_export import CASES, list_outcomes
 from compare_migration import (
     DIRECTORY,
     TIMEOUT_SECONDS,
     Servers,
     create_argument_parser,
+    run_checks,
     run_command,
 )
 
 ICU_LOCALE = "LOCALE 'C.UTF-8' LOCALE_PROVIDER icu ICU_LOCALE 'en-US'"
 PAYMENTS = "CREATE TABLE payments (id int PRIMARY KEY); INSERT INTO payments VALUES (1);"
+
+TRIGGER = """CREATE TABLE notes (body text);
+    CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE item record; BEGIN
+        FOR item IN SELECT NEW.body AS text LOOP
+            IF false THEN NEW.body := {}(item.text); END IF;
+        END LOOP;
+        RETURN NEW;
+    END $$;
+    CREATE TRIGGER fill BEFORE INSERT ON notes FOR EACH ROW EXECUTE FUNCTION fill()"""
+
+# Like `CASES`, for a source in PostgreSQL.
+SAME_ANSWERS = {
+    "transaction_ids": (
+        "CREATE TABLE t AS SELECT txid_current() AS id",
+        ["SELECT txid_current() > id FROM t"],
+    ),
+    "names_of_tables": (
+        "CREATE TABLE t (target regclass); INSERT INTO t VALUES ('t')",
+        ["SELECT target::text FROM t"],
+    ),
+    "supported_body": (TRIGGER.format("lower"), ["INSERT INTO notes VALUES ('A') RETURNING body"]),
+    "closer_overload": (
+        "CREATE FUNCTION concat(text, text) RETURNS text RETURN 'own'",
+        ["SELECT concat('a'::text, 'b'::text), concat('a', 'b'), concat(1, 2), concat('a')"],
+    ),
+} | {name: CASES[name] for name in ("checks_of_settings", "order_of_foreign_keys", "user_schema")}
+
+# Scripts, and the difference that each causes.
+DIFFERENCES = [
+    ("CREATE TABLE t (owner name DEFAULT current_user)", "role_name"),
+    ("CREATE FUNCTION f() RETURNS name LANGUAGE sql AS 'SELECT user'", "role_name"),
+    ("CREATE VIEW v AS SELECT current_database()", "database_name"),
+    (TRIGGER.format("to_tsvector"), "function_bodies"),
+    ("CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT length(to_tsvector($$a$$))'", "function_bodies"),
+    ("CREATE FUNCTION f() RETURNS void LANGUAGE plpgsql AS 'BEGIN CREATE TABLE t (); END'", "function_bodies"),
+    ('ALTER DATABASE :"DBNAME" SET plpgsql.variable_conflict = use_column', "plpgsql.variable_conflict"),
+    ('ALTER DATABASE :"DBNAME" SET plpgsql.check_asserts = off', "plpgsql.check_asserts"),
+    (
+        f"{PAYMENTS} CREATE TABLE t (id int REFERENCES payments); ALTER TABLE t DISABLE TRIGGER ALL",
+        "disabled_constraints",
+    ),
+]
 
 
 @dataclass(frozen=True)
@@ -182,9 +228,37 @@ def check_one_snapshot_is_copied(servers: Servers) -> None:
         assert "(3 rows)" in migration.run_on_source("TABLE payments")
 
 
-def main() -> None:
+def check_password_leaves_the_arguments(servers: Servers) -> None:
+    script = 'tr "\\0" " " < /proc/$PPID/cmdline >&2; test "$PGPASSWORD" = s3cret && exit 7'
+    with create_migration(servers, PAYMENTS) as migration, wrap_pg_dump(servers, script) as path:
+        url = f"{migration.source_url}?password=s3cret"
+        for options in ([f"--from={url}"], ["--from", url]):
+            errors = migration.check_refusal("exit status: 7", *options, programs=path)
+            assert migration.name in errors and "s3cret" not in errors, errors
+
+
+def check_same_answers(servers: Servers, script: str, statements: list[str]) -> None:
+    with create_migration(servers, script) as migration:
+        actual = list_outcomes(migration.run_import(), statements)
+        expected = list_outcomes(migration.source_url, statements)
+        assert actual == expected, f"{actual}, expected {expected}"
+
+
+def check_difference(servers: Servers, script: str, name: str) -> None:
+    with create_migration(servers, script) as migration:
+        migration.check_refusal(f"--accept {name}\n")
+        migration.run_import("--accept", name)
+
+
+def main() -> int:
     servers = Servers(**vars(create_argument_parser(__doc__).parse_args()))
+    checks = {
+        name: partial(check_same_answers, servers, *case) for name, case in SAME_ANSWERS.items()
+    }
+    for index, (script, name) in enumerate(DIFFERENCES):
+        checks[f"difference {index}, {name}"] = partial(check_difference, servers, script, name)
     for check in (
+        check_password_leaves_the_arguments,
         check_each_difference_needs_acceptance,
         check_shadowed_builtin_is_a_difference,
         check_late_refusal_leaves_nothing,
@@ -194,9 +268,9 @@ def main() -> None:
         check_one_snapshot_is_copied,
         check_answers_survive_import_and_export,
     ):
-        check(servers)
-        print(f"ok: {check.__name__}", flush=True)
+        checks[check.__name__] = partial(check, servers)
+    return run_checks(checks)
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

@@ -11,7 +11,7 @@ import re
 import subprocess
 import sys
 import uuid
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -137,6 +137,19 @@ def compare_outputs(servers: Servers, scenario: Callable[[Servers, str], str]) -
         print(line)
     print(f"{'ok' if actual == expected else 'FAILED'}: {scenario.__name__}, {len(actual)} lines")
     return actual == expected
+
+
+def run_checks(checks: Mapping[str, Callable[[], None]]) -> int:
+    """Runs every check, also after a failure, and returns the exit status."""
+    status = 0
+    for name, check in checks.items():
+        try:
+            check()
+            print(f"ok: {name}", flush=True)
+        except (AssertionError, subprocess.CalledProcessError) as error:
+            print(f"FAILED: {name}: {error}", flush=True)
+            status = 1
+    return status
 
 
 def create_argument_parser(description: str) -> argparse.ArgumentParser:

@@ -6,6 +6,7 @@ mod config;
 mod config_option;
 mod connections;
 mod db;
+mod definition_text;
 mod dev;
 mod drain;
 mod export;

@@ -6,22 +6,24 @@ use anyhow::bail;
 use tokio_postgres::types::Oid;
 use tokio_postgres::{Client, Row};
 
+use super::checks::adapt_checks;
+use super::settings::Settings;
 use super::{queries, query_catalog};
+use crate::definition_text::{expand_user_in_function, list_words};
 
 /// A statement that creates the object `oid`.
-struct Definition {
-    oid: Oid,
-    statement: String,
+pub struct Definition {
+    pub oid: Oid,
+    pub statement: String,
     required_oids: Vec<Oid>,
 }
 
 pub struct Schema {
     pub before_data: Vec<String>,
-    /// The keys, checks and indexes that no other object needs.
     pub after_data: Vec<String>,
 }
 
-pub async fn read_schema(client: &Client) -> anyhow::Result<Schema> {
+pub async fn read_schema(client: &Client, settings: &Settings) -> anyhow::Result<Schema> {
     let mut dependencies: HashMap<Oid, Vec<Oid>> = HashMap::new();
     for row in query_catalog(client, queries::DEPENDENCIES).await? {
         dependencies.entry(row.try_get(0)?).or_default().push(row.try_get(1)?);
@@ -29,41 +31,61 @@ pub async fn read_schema(client: &Client) -> anyhow::Result<Schema> {
     let get_dependencies =
         |row: &Row| Ok(dependencies.get(&row.try_get(1)?).cloned().unwrap_or_default());
     let mut objects = read_definitions(client, queries::OBJECTS, get_dependencies).await?;
-    let mut members = read_definitions(client, queries::TABLE_MEMBERS, get_dependencies).await?;
-    mark_violated_checks(client, &mut members).await?;
+    let mut code = read_definitions(client, queries::CODE, get_dependencies).await?;
+    let mut indexes = read_definitions(client, queries::KEYS_AND_INDEXES, get_dependencies).await?;
+    let mut checks = read_definitions(client, queries::CHECKS, get_dependencies).await?;
     let stubs = read_definitions(client, queries::STUBS, |row| Ok(row.try_get(2)?)).await?;
-
-    let required_oids: HashSet<_> =
-        objects.iter().chain(&members).flat_map(|user| user.required_oids.clone()).collect();
-    let (required_members, other_members): (Vec<_>, Vec<_>) =
-        members.into_iter().partition(|member| required_oids.contains(&member.oid));
-    objects.extend(required_members);
-    Ok(Schema {
-        before_data: sort_definitions(objects, &stubs)?,
-        after_data: other_members.into_iter().map(|member| member.statement).collect(),
-    })
-}
-
-/// A row can stop passing a check whose function reads a table or has been replaced. The dump adds
-/// such a check as `NOT VALID`, so that it loads and still checks new rows.
-async fn mark_violated_checks(client: &Client, members: &mut [Definition]) -> anyhow::Result<()> {
-    let mut violated_oids = HashSet::<Oid>::new();
-    client.batch_execute("SAVEPOINT search").await?;
-    for row in query_catalog(client, queries::VIOLATION_SEARCHES).await? {
-        let (query, name): (&str, &str) = (row.try_get(0)?, row.try_get(2)?);
-        // A function may reject a row by raising an error.
-        let is_valid = client.query(query, &[]).await.is_ok_and(|rows| rows.is_empty());
-        client.batch_execute("ROLLBACK TO search").await?;
-        if !is_valid && violated_oids.insert(row.try_get(1)?) {
-            eprintln!(
-                "warning: the check {name} fails on existing rows, so the dump has it as NOT VALID"
-            );
+    if let Some(user) = &settings.user_schema {
+        for Definition { statement, .. } in &mut code {
+            *statement = expand_user_in_function(statement, user);
         }
     }
-    for member in members.iter_mut().filter(|member| violated_oids.contains(&member.oid)) {
-        member.statement += " NOT VALID";
+    // The oldest unique index reports a row that violates several.
+    indexes.sort_by_key(|index| index.oid);
+    code.extend(indexes);
+
+    // PostgreSQL cannot add a check to a domain that a view uses inside a row type. So views follow
+    // those checks, and with them the data, unless a check or a value may need them.
+    let mut domain_checks: Vec<_> =
+        checks.extract_if(.., |check| check.statement.starts_with("ALTER DOMAIN")).collect();
+    if query_catalog(client, queries::OBJECT_NAME_COLUMNS).await?.is_empty() {
+        let names = read_definitions(client, &[queries::CODE_NAMES], |_| Ok(Vec::new())).await?;
+        let required_oids = find_required_oids(&objects, &domain_checks, &code, &names);
+        objects.extend(code.extract_if(.., |definition| required_oids.contains(&definition.oid)));
+    } else {
+        objects.append(&mut code);
     }
-    Ok(())
+
+    let load_settings = settings.load_settings.join(";");
+    adapt_checks(client, &load_settings, domain_checks.iter_mut().chain(&mut checks)).await?;
+    let into_statements =
+        |checks: Vec<Definition>| checks.into_iter().map(|check| check.statement).collect();
+    let after_data =
+        [into_statements(domain_checks), sort_definitions(code, &stubs)?, into_statements(checks)];
+    Ok(Schema { before_data: sort_definitions(objects, &stubs)?, after_data: after_data.concat() })
+}
+
+/// Returns what `objects` and `checks` need among `code`. The body of a function has no
+/// dependencies, so it is taken to need every object whose entry in `names` is one of its words.
+fn find_required_oids(
+    objects: &[Definition],
+    checks: &[Definition],
+    code: &[Definition],
+    names: &[Definition],
+) -> HashSet<Oid> {
+    let code: HashMap<_, _> = code.iter().map(|definition| (definition.oid, definition)).collect();
+    let users = objects.iter().chain(checks);
+    let mut pending_oids: Vec<_> = users.flat_map(|user| user.required_oids.clone()).collect();
+    let mut required_oids = HashSet::new();
+    while let Some(oid) = pending_oids.pop() {
+        if let Some(definition) = code.get(&oid).filter(|_| required_oids.insert(oid)) {
+            let words = list_words(&definition.statement);
+            let named_objects = names.iter().filter(|name| words.contains(&name.statement));
+            pending_oids.extend(named_objects.map(|name| name.oid));
+            pending_oids.extend(&definition.required_oids);
+        }
+    }
+    required_oids
 }
 
 async fn read_definitions(

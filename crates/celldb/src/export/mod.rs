@@ -2,8 +2,10 @@
 //!
 //! The dump is one transaction, so a dump that was cut short loads nothing.
 
+mod checks;
 mod definitions;
 mod queries;
+mod restriction;
 mod settings;
 
 use std::io::{BufWriter, Write, stdout};
@@ -16,12 +18,14 @@ use celldb_control::{Operation, apply_operation};
 use futures_util::TryStreamExt;
 use tokio_postgres::{Client, Row};
 
+use crate::definition_text::{DATABASE_WORDS, ROLE_WORDS, has_any_word};
 use crate::progress::ProgressReporter;
 use crate::sql_client::connect_to_database;
 
-/// Overrides the database's settings. The reader of standard output may stall for any time.
+/// Overrides the database's settings. The reader of standard output may stall for any time. The
+/// search path hides the tenant's functions, and makes the catalogs print names with their schemas.
 const BEGIN_SNAPSHOT: &str = "SET idle_in_transaction_session_timeout = 0;
-    SET statement_timeout = 0; SET TimeZone = 'UTC'; SET search_path = public;
+    SET statement_timeout = 0; SET TimeZone = 'UTC'; SET search_path = pg_catalog;
     BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY";
 
 const DUMP_HEADER: &str =
@@ -29,12 +33,11 @@ const DUMP_HEADER: &str =
 
 SET client_encoding = 'UTF8';
 SET standard_conforming_strings = on;
-SET search_path = public;
+SET search_path = pg_catalog;
 SET check_function_bodies = off;
-SET TimeZone = 'UTC';
-
-BEGIN;
 ";
+
+const TRANSACTION_ID_WORDS: &[&str] = &["pg_current_xact_id", "txid_current", "xid8"];
 
 pub async fn run(config: &RegionConfig, name: &String) -> anyhow::Result<()> {
     let url = apply_operation(config, &Operation::GetUrl, slice::from_ref(name)).await?.concat();
@@ -47,22 +50,46 @@ pub async fn run(config: &RegionConfig, name: &String) -> anyhow::Result<()> {
 async fn write_dump(client: &Client, output: &mut impl Write) -> anyhow::Result<()> {
     client.batch_execute(BEGIN_SNAPSHOT).await?;
     check_views(client).await?;
-    let settings = settings::read_settings(client).await?;
-    let schema = definitions::read_schema(client).await?;
-    let before_data = generate_statements(client, queries::BEFORE_DATA).await?;
-    let after_data = generate_statements(client, queries::AFTER_DATA).await?;
-
-    let comments = generate_statements(client, queries::COMMENTS).await?;
+    let mut settings = settings::read_settings(client).await?;
+    let schema = definitions::read_schema(client, &settings).await?;
     let position_queries = generate_statements(client, &[queries::SEQUENCE_POSITIONS]).await?;
-    let positions = generate_statements(client, &position_queries).await?;
+    let after_data = [
+        generate_statements(client, &position_queries).await?,
+        schema.after_data,
+        generate_statements(client, queries::AFTER_DATA).await?,
+        generate_statements(client, queries::COMMENTS).await?,
+    ]
+    .concat();
 
-    write!(output, "{DUMP_HEADER}")?;
-    write_statements(&[settings.before_schema, schema.before_data, before_data].concat(), output)?;
+    let uses_any = |words: &[&str]| {
+        schema.before_data.iter().chain(&after_data).any(|statement| has_any_word(statement, words))
+    };
+    if uses_any(&[ROLE_WORDS, DATABASE_WORDS].concat()) {
+        eprintln!(
+            "warning: the schema reads current_user or current_database(), so the role and the \
+             database that use the dump need the name of the exported database"
+        );
+    }
+    let mut last_id = None;
+    if uses_any(TRANSACTION_ID_WORDS) {
+        last_id = generate_statements(client, &["SELECT txid_current()::text"]).await?.pop();
+        eprintln!(
+            "warning: the schema uses transaction ids, so a PostgreSQL server that loads the dump \
+             needs a txid_current() above {}",
+            last_id.as_deref().unwrap_or_default()
+        );
+    }
+    settings.continue_transaction_ids(last_id);
+
+    let before_data = [settings.before_schema, settings.load_settings, schema.before_data].concat();
+    let after_data = [after_data, settings.after_schema].concat();
+    let (start, end) = restriction::format_restriction(before_data.iter().chain(&after_data));
+    writeln!(output, "{DUMP_HEADER}\n{start}\n\nBEGIN;")?;
+    write_statements(&before_data, output)?;
     write_data(client, output).await?;
-    write_statements(&[positions, schema.after_data, after_data, comments].concat(), output)?;
-    write_statements(&settings.after_schema, output)?;
+    write_statements(&after_data, output)?;
     client.batch_execute("COMMIT").await?;
-    Ok(writeln!(output, "\nCOMMIT;")?)
+    Ok(writeln!(output, "\n{end}\nCOMMIT;")?)
 }
 
 /// A catalog of version 1 or 2 can hold an invalid view, with which the dump would not load.

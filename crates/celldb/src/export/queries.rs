@@ -12,24 +12,41 @@ pub const COMMON_TABLES: &str = "WITH
         FROM pg_catalog.pg_proc p JOIN schemas s ON s.oid = pronamespace)";
 
 /// These queries also return the OID of the object that each statement creates.
-pub const OBJECTS: &[&str] = &[
-    SCHEMAS, EXTENSIONS, ENUMS, COMPOSITES, SEQUENCES, DOMAINS, TABLES, IDENTITIES, FUNCTIONS,
-    VIEWS,
-];
+pub const OBJECTS: &[&str] =
+    &[SCHEMAS, EXTENSIONS, ENUMS, COMPOSITES, SEQUENCES, DOMAINS, TABLES, IDENTITIES];
 
-/// Like [`OBJECTS`]. They follow the data if they can, which a `NOT VALID` check may reject.
-pub const TABLE_MEMBERS: &[&str] = &[KEYS_AND_CHECKS, DOMAIN_CHECKS, INDEXES];
+/// Like [`OBJECTS`]. They and [`KEYS_AND_INDEXES`] follow the data if they can.
+pub const CODE: &[&str] = &[FUNCTIONS, VIEWS];
+
+pub const KEYS_AND_INDEXES: &[&str] = &[KEYS, INDEXES];
+
+/// Like [`OBJECTS`]. They follow the data, which a `NOT VALID` check may reject.
+pub const CHECKS: &[&str] = &[DOMAIN_CHECKS, TABLE_CHECKS];
 
 /// Like [`OBJECTS`], without bodies. They also return the OIDs of the objects that each one needs.
 pub const STUBS: &[&str] = &[FUNCTION_STUBS, VIEW_STUBS];
 
-/// Nothing depends on these statements, nor on those of [`AFTER_DATA`].
-pub const BEFORE_DATA: &[&str] = &[SEQUENCE_OWNERS, DEFAULTS];
-
-pub const AFTER_DATA: &[&str] = &[FOREIGN_KEYS, TRIGGERS];
+/// Nothing depends on these statements.
+pub const AFTER_DATA: &[&str] = &[SEQUENCE_OWNERS, DEFAULTS, FOREIGN_KEYS, TRIGGERS];
 
 pub const COMMENTS: &[&str] =
     &[SCHEMA_COMMENTS, RELATION_COMMENTS, CONSTRAINT_COMMENTS, TYPE_COMMENTS, CODE_COMMENTS];
+
+/// Has a row, with the name of the database's owner, if `"$user"` can name a schema.
+pub const USER_SCHEMA: &str = "
+    SELECT current_database()::text FROM schemas WHERE nspname <> 'public' LIMIT 1";
+
+/// Has a row if a stored value can name a view, a function or an index.
+pub const OBJECT_NAME_COLUMNS: &str = "
+    SELECT FROM pg_catalog.pg_attribute JOIN relations c ON c.oid = attrelid AND relkind = 'r'
+    JOIN pg_catalog.pg_type t ON t.oid = atttypid
+    WHERE format_type(coalesce(nullif(typbasetype, 0::oid), t.oid), NULL) ~ '^reg\\w+(\\[\\])?$'
+    LIMIT 1";
+
+pub const CODE_NAMES: &str = "
+    SELECT proname::text, oid FROM functions
+    UNION ALL
+    SELECT relname::text, oid FROM relations WHERE relkind = 'v'";
 
 const SCHEMAS: &str = "
     SELECT format('CREATE SCHEMA %I', nspname), oid FROM schemas WHERE nspname <> 'public'";
@@ -40,7 +57,7 @@ const SCHEMA_COMMENTS: &str = "
     WHERE nspname <> 'public' ORDER BY nspname";
 
 const EXTENSIONS: &str = "
-    SELECT format('CREATE EXTENSION IF NOT EXISTS %I', extname), oid
+    SELECT format('CREATE EXTENSION IF NOT EXISTS %I WITH SCHEMA public', extname), oid
     FROM pg_catalog.pg_extension WHERE extname <> 'plpgsql' ORDER BY extname";
 
 /// Pairs the OID of each statement with those of the objects that it needs. The rule of a view has
@@ -156,13 +173,17 @@ const SEQUENCE_OWNERS: &str = "
     JOIN pg_catalog.pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
     WHERE deptype = 'a' ORDER BY s.relation_name";
 
-const IDENTITIES: &str = "
+/// Only `ALTER SEQUENCE` can give the sequence another type than that of its column.
+const IDENTITIES: &str = r"
     SELECT format(
-        'ALTER TABLE %s ALTER %I ADD GENERATED %s AS IDENTITY (SEQUENCE NAME %s \
-            START %s INCREMENT %s MINVALUE %s MAXVALUE %s CACHE %s%s)',
+        'ALTER TABLE %s ALTER %I ADD GENERATED %s AS IDENTITY (SEQUENCE NAME %s'
+            || CASE WHEN seqtypid = atttypid THEN ' %5$s)'
+                ELSE E');\nALTER SEQUENCE %4$s AS %6$s %5$s RESTART' END,
         t.relation_name, attname, CASE WHEN attidentity = 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END,
-        s.relation_name, seqstart, seqincrement, seqmin, seqmax, seqcache,
-        CASE WHEN seqcycle THEN ' CYCLE' END), seqrelid
+        s.relation_name,
+        format('START %s INCREMENT %s MINVALUE %s MAXVALUE %s CACHE %s%s', seqstart, seqincrement,
+            seqmin, seqmax, seqcache, CASE WHEN seqcycle THEN ' CYCLE' END),
+        format_type(seqtypid, NULL)), seqrelid
     FROM pg_catalog.pg_depend
     JOIN pg_catalog.pg_sequence ON seqrelid = objid
     JOIN relations s ON s.oid = objid
@@ -195,12 +216,17 @@ pub const SEQUENCE_POSITIONS: &str = "
     FROM relations WHERE relkind = 'S' ORDER BY relation_name";
 
 /// A key has the OID of its index.
-const KEYS_AND_CHECKS: &str = "
+const KEYS: &str = "
     SELECT format('ALTER TABLE %s ADD CONSTRAINT %I %s',
-        relation_name, conname, pg_get_constraintdef(k.oid)),
-        coalesce(nullif(conindid, 0::oid), k.oid)
+        relation_name, conname, pg_get_constraintdef(k.oid)), conindid
     FROM pg_catalog.pg_constraint k JOIN relations c ON c.oid = conrelid
-    WHERE contype <> 'f' ORDER BY relation_name, conname";
+    WHERE contype IN ('p', 'u')";
+
+const TABLE_CHECKS: &str = "
+    SELECT format('ALTER TABLE %s ADD CONSTRAINT %I %s',
+        relation_name, conname, pg_get_constraintdef(k.oid)), k.oid
+    FROM pg_catalog.pg_constraint k JOIN relations c ON c.oid = conrelid
+    WHERE contype = 'c' ORDER BY relation_name, conname";
 
 const DOMAIN_CHECKS: &str = "
     SELECT format('ALTER DOMAIN %s ADD CONSTRAINT %I %s',
@@ -208,19 +234,22 @@ const DOMAIN_CHECKS: &str = "
     FROM pg_catalog.pg_constraint k JOIN types t ON t.oid = contypid
     ORDER BY type_name, conname";
 
-/// Returns queries that find the rows which violate a valid check that calls a user's function,
-/// with the OID and the name of that check.
-pub const VIOLATION_SEARCHES: &str = "
-    SELECT format('SELECT FROM (SELECT %s FROM %s) AS checked WHERE NOT (%s) LIMIT 1',
-        outputs, relation_name, pg_get_expr(conbin, conrelid)), k.oid, conname
+/// Returns the OID and the name of each validated check, a `FROM` item whose rows must satisfy it, its
+/// condition, and whether that calls a user's function.
+pub const CHECK_CONDITIONS: &str = "
+    SELECT k.oid, conname::text,
+        CASE WHEN column_name IS NULL THEN relation_name
+            ELSE format('(SELECT %I AS value FROM %s) AS checked', column_name, relation_name) END,
+        pg_get_expr(conbin, conrelid),
+        k.oid IN (SELECT objid FROM pg_catalog.pg_depend
+            WHERE refclassid = 'pg_catalog.pg_proc'::regclass)
     FROM pg_catalog.pg_constraint k JOIN (
-        SELECT oid, oid, '*' FROM relations
+        SELECT oid, oid, NULL::name FROM relations
         UNION ALL
-        SELECT atttypid, attrelid, format('%I AS value', attname) FROM pg_catalog.pg_attribute
-    ) AS input (owner_oid, table_oid, outputs) ON owner_oid = greatest(conrelid, contypid)
+        SELECT atttypid, attrelid, attname FROM pg_catalog.pg_attribute
+    ) AS input (owner_oid, table_oid, column_name) ON owner_oid = greatest(conrelid, contypid)
     JOIN relations c ON c.oid = table_oid AND relkind = 'r'
-    WHERE contype = 'c' AND convalidated AND k.oid IN (
-        SELECT objid FROM pg_catalog.pg_depend WHERE refclassid = 'pg_catalog.pg_proc'::regclass)";
+    WHERE contype = 'c' AND convalidated ORDER BY 3";
 
 const INDEXES: &str = "
     SELECT pg_get_indexdef(indexrelid), indexrelid
@@ -228,11 +257,12 @@ const INDEXES: &str = "
     WHERE indexrelid NOT IN (SELECT conindid FROM pg_catalog.pg_constraint WHERE contype <> 'f')
     ORDER BY 1";
 
+/// The actions of foreign keys run in the order of their creation.
 const FOREIGN_KEYS: &str = "
     SELECT format('ALTER TABLE %s ADD CONSTRAINT %I %s',
         relation_name, conname, pg_get_constraintdef(k.oid))
     FROM pg_catalog.pg_constraint k JOIN relations c ON c.oid = conrelid
-    WHERE contype = 'f' ORDER BY relation_name, conname";
+    WHERE contype = 'f' ORDER BY k.oid";
 
 const VIEWS: &str = r"
     SELECT format(E'CREATE OR REPLACE VIEW %s%s AS\n%s', relation_name, (
@@ -276,6 +306,7 @@ const CONSTRAINT_COMMENTS: &str = "
     WHERE classoid = 'pg_catalog.pg_constraint'::regclass ORDER BY relation_name, conname";
 
 const TYPE_COMMENTS: &str = "
-    SELECT format('COMMENT ON TYPE %s IS %L', type_name, description)
+    SELECT format('COMMENT ON %s %s IS %L',
+        CASE WHEN typtype = 'd' THEN 'DOMAIN' ELSE 'TYPE' END, type_name, description)
     FROM pg_catalog.pg_description JOIN types t ON t.oid = objoid
     WHERE classoid = 'pg_catalog.pg_type'::regclass ORDER BY type_name";

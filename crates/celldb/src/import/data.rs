@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use anyhow::{Context, ensure};
 use bytes::BytesMut;
-use celldb_sql_types::quote_literal;
+use celldb_sql_types::{quote_identifier, quote_literal};
 use futures_util::{SinkExt, TryStreamExt};
 use serde::Deserialize;
 use tokio_postgres::Client;
@@ -21,6 +21,10 @@ const SOURCE_SETTINGS: &str = "SET TimeZone = 'UTC'; SET DateStyle = ISO;
     SET row_security = off;
     SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('statement_timeout',
         'lock_timeout', 'transaction_timeout', 'idle_in_transaction_session_timeout')";
+
+/// Makes the target print values as the source does under [`SOURCE_SETTINGS`].
+const VERIFICATION_SETTINGS: &str =
+    "SET TimeZone = 'UTC'; SET IntervalStyle = postgres; SET search_path = pg_catalog";
 
 const TABLES: &str = "SELECT c.oid::regclass::text AS name,
         ARRAY(SELECT quote_ident(attname) FROM pg_attribute
@@ -127,6 +131,7 @@ impl Snapshot {
 
     /// Reads every table back from `target`, and compares it with its entry in `digests`.
     pub async fn verify_tables(&self, target: &Client, digests: &[Digest]) -> anyhow::Result<()> {
+        target.batch_execute(VERIFICATION_SETTINGS).await?;
         let mut progress = ProgressReporter::new();
         for (index, (table, expected)) in self.tables.iter().zip(digests).enumerate() {
             let mut report = self.create_reporter(&mut progress, "verifying", index);
@@ -161,6 +166,17 @@ impl Snapshot {
                 .report(format_args!("{phase} table {number} of {count}, {name}: {row_count} rows"))
         }
     }
+}
+
+/// Makes `txid_current` of `target` return higher ids than any that is stored in the copied rows.
+pub async fn continue_transaction_ids(source: &mut Source, target: &Client) -> anyhow::Result<()> {
+    let query = "SELECT txid_snapshot_xmax(txid_current_snapshot())";
+    let offset: u64 = source.run_statements(query).await?.parse()?;
+    let database: String = target.query_one("SELECT current_database()", &[]).await?.try_get(0)?;
+    let database = quote_identifier(&database);
+    let command =
+        format!("ALTER DATABASE {database} SET celldb.transaction_id_offset = '{offset}'");
+    Ok(target.batch_execute(&command).await?)
 }
 
 impl Table {

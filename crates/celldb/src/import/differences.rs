@@ -4,7 +4,7 @@ use anyhow::ensure;
 
 pub struct Difference {
     /// The argument of `--accept`.
-    name: String,
+    pub name: String,
     description: String,
 }
 
@@ -34,4 +34,10 @@ pub fn check_acceptance(
         refused_names.join(",")
     );
     Ok(())
+}
+
+/// Returns `None` if there are no `items`.
+pub fn describe_list(name: &str, summary: &str, items: Vec<String>) -> Option<Difference> {
+    (!items.is_empty())
+        .then(|| Difference::new(name, format!("{summary}:\n  {}", items.join("\n  "))))
 }

@@ -1,12 +1,27 @@
 //! The statements of a section of a dump.
 
+use std::collections::HashMap;
+
 use anyhow::{Context, anyhow};
 use celldb_sql_parser::lexer::{Lexer, TokenKind};
 use celldb_sql_parser::parse_statements;
 use celldb_sql_types::{SqlError, SqlResult};
+use serde::Deserialize;
 use tokio_postgres::Client;
 
+use super::source::Source;
+use crate::definition_text::{expand_user_in_function, has_any_word};
 use crate::progress::ProgressReporter;
+
+/// The start of the statement with which `pg_dump` adds each foreign key, oldest first.
+const FOREIGN_KEYS: &str = r"SELECT format(E'ALTER TABLE ONLY %s\n    ADD CONSTRAINT %I',
+        conrelid::regclass, conname) AS prefix
+    FROM pg_constraint WHERE contype = 'f' ORDER BY oid";
+
+#[derive(Deserialize)]
+struct ForeignKey {
+    prefix: String,
+}
 
 pub struct Script {
     statements: Vec<String>,
@@ -31,6 +46,30 @@ impl Script {
         Ok(Self { statements, collations })
     }
 
+    pub fn expand_user_alias(&mut self, user: &str) {
+        for statement in &mut self.statements {
+            *statement = expand_user_in_function(statement, user);
+        }
+    }
+
+    /// The actions of foreign keys run in the order of their creation, but `pg_dump` sorts by name.
+    pub async fn restore_foreign_key_order(&mut self, source: &mut Source) -> anyhow::Result<()> {
+        let keys: Vec<ForeignKey> = source.query_rows(FOREIGN_KEYS).await?;
+        let ranks: HashMap<_, _> = keys.iter().map(|key| key.prefix.as_str()).zip(1..).collect();
+        self.statements.sort_by_cached_key(|statement| {
+            let prefix = statement.split_once(" FOREIGN KEY (").map(|(prefix, _)| prefix);
+            (statement.starts_with("COMMENT"), prefix.and_then(|prefix| ranks.get(prefix)))
+        });
+        Ok(())
+    }
+
+    /// Returns the first line of each statement that has one of `words`.
+    pub fn find_statements(&self, words: &[&str]) -> Vec<String> {
+        let statements = self.statements.iter().filter(|statement| has_any_word(statement, words));
+        statements.map(|statement| get_line(statement, 0).to_owned()).collect()
+    }
+
+    /// A section of a dump empties `search_path` for the session.
     pub async fn run_statements(&self, target: &Client) -> anyhow::Result<()> {
         let (mut progress, count) = (ProgressReporter::new(), self.statements.len());
         for (number, statement) in (1..).zip(&self.statements) {
@@ -41,7 +80,7 @@ impl Script {
                 .await
                 .with_context(|| format!("cannot run {statement}"))?;
         }
-        Ok(target.batch_execute("RESET search_path").await?)
+        Ok(())
     }
 }
 

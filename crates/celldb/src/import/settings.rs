@@ -6,9 +6,10 @@ use serde::Deserialize;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
-use super::differences::Difference;
-use super::schema::CollateClause;
+use super::differences::{Difference, describe_list};
+use super::schema::{CollateClause, Script};
 use super::source::Source;
+use crate::definition_text::{DATABASE_WORDS, ROLE_WORDS, expand_user_in_path};
 
 /// Later queries must not resolve names in a schema that the source's users can write to.
 const SECURE_SEARCH_PATH: &str = "SHOW search_path; SET search_path = pg_catalog";
@@ -24,6 +25,16 @@ const LOCALE: &str = "SELECT pg_encoding_to_char(encoding) AS encoding,
     FROM pg_database d,
         coalesce(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale') provider_locale
     WHERE datname = current_database()";
+
+const NAMES: &str = "SELECT current_user AS role, current_database() AS database,
+    ARRAY(SELECT nspname FROM pg_namespace) AS schemas";
+
+#[derive(Deserialize)]
+struct Names {
+    role: String,
+    database: String,
+    schemas: Vec<String>,
+}
 
 #[derive(Deserialize)]
 struct Setting {
@@ -52,27 +63,70 @@ struct ShadowingObject {
 pub struct SourceSettings {
     settings: Vec<Setting>,
     locale: Locale,
+    names: Names,
+    /// The name of the new database, and of its owner.
+    target_name: String,
     /// The objects that `search_path` prefers to a built-in one.
     shadowing_objects: Vec<ShadowingObject>,
 }
 
 impl SourceSettings {
     /// Must be the first request to `source`, because later ones change its settings.
-    pub async fn read(source: &mut Source) -> anyhow::Result<Self> {
+    pub async fn read(source: &mut Source, target_name: &str) -> anyhow::Result<Self> {
         let first_schema =
             source.run_statements("SELECT (pg_catalog.current_schemas(true))[1]").await?;
         let search_path = source.run_statements(SECURE_SEARCH_PATH).await?;
-        let mut settings: Vec<Setting> = source.query_rows(SETTINGS).await?;
-        if let Some(setting) = settings.iter_mut().find(|setting| setting.name == "search_path") {
-            setting.value = search_path;
-        }
+        let settings = source.query_rows(SETTINGS).await?;
+        let names = source.query_rows(NAMES).await?.pop().context("the source has no name")?;
         let locale =
             source.query_rows(LOCALE).await?.pop().context("pg_database lacks the source")?;
         let shadowing_objects = match first_schema.as_str() {
             "pg_catalog" => Vec::new(),
             _ => source.query_rows(SHADOWING_OBJECTS).await?,
         };
-        Ok(Self { settings, locale, shadowing_objects })
+        let target_name = target_name.to_owned();
+        let mut result = Self { settings, locale, names, target_name, shadowing_objects };
+        let expanded_path =
+            result.get_user_schema().map(|user| expand_user_in_path(&search_path, user));
+        if let Some(setting) = result.settings.iter_mut().find(|other| other.name == "search_path")
+        {
+            setting.value = expanded_path.unwrap_or(search_path);
+        }
+        Ok(result)
+    }
+
+    /// Returns the source's role, if `"$user"` would name another schema in the copy.
+    pub fn get_user_schema(&self) -> Option<&str> {
+        let Self { names: Names { role, schemas, .. }, target_name, .. } = self;
+        (role != target_name && (schemas.contains(role) || schemas.contains(target_name)))
+            .then_some(role)
+    }
+
+    /// Returns statements that give a session the settings which checks and functions can read,
+    /// except those among `differences`.
+    pub fn format_load_settings(&self, differences: &[Difference]) -> String {
+        let is_selected = |Setting { name, is_default, .. }: &&Setting| {
+            (name.contains('.') || ["intervalstyle", "search_path", "timezone"].contains(&&**name))
+                && !is_default
+                && differences.iter().all(|difference| difference.name != *name)
+        };
+        let assignments = self.settings.iter().filter(is_selected).map(|setting| {
+            let (name, value) = (quote_literal(&setting.name), quote_literal(&setting.value));
+            format!("SELECT pg_catalog.set_config({name}, {value}, false);")
+        });
+        assignments.collect()
+    }
+
+    /// Reports the definitions in `scripts` that read a name which the copy does not keep.
+    pub fn compare_names(&self, scripts: &[&Script]) -> Vec<Difference> {
+        let Self { names: Names { role, database, .. }, target_name, .. } = self;
+        let compare = |(name, old_value, words): (&str, &String, &[&str])| {
+            let statements = scripts.iter().flat_map(|script| script.find_statements(words));
+            let summary = format!("these will read the name {target_name} instead of {old_value}");
+            describe_list(name, &summary, statements.collect()).filter(|_| old_value != target_name)
+        };
+        let cases = [("role_name", role, ROLE_WORDS), ("database_name", database, DATABASE_WORDS)];
+        cases.into_iter().filter_map(compare).collect()
     }
 
     /// Stores the settings in the database of `target`, and leaves its session as it was.
@@ -196,10 +250,4 @@ fn is_bytewise(locale: &str) -> bool {
 fn is_refusal(error: &tokio_postgres::Error) -> bool {
     let states = [SqlState::FEATURE_NOT_SUPPORTED, SqlState::INVALID_PARAMETER_VALUE];
     error.code().is_some_and(|state| states.contains(state))
-}
-
-/// Returns `None` if there are no `items`.
-fn describe_list(name: &str, summary: &str, items: Vec<String>) -> Option<Difference> {
-    (!items.is_empty())
-        .then(|| Difference::new(name, format!("{summary}:\n  {}", items.join("\n  "))))
 }

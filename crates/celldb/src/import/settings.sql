@@ -21,7 +21,11 @@ WITH assignments AS (
         'statement_timeout', 'TimeZone', 'timezone_abbreviations', 'transaction_timeout',
         'transform_null_equals')
     UNION
-    SELECT name, NULL, current_setting(name, true) IS NULL FROM assignments WHERE name LIKE '%.%'
+    SELECT name, NULL, current_setting(name, true) IS NULL FROM (
+        SELECT name FROM assignments WHERE name LIKE '%.%'
+        -- These may also come from postgresql.conf.
+        UNION VALUES ('plpgsql.check_asserts'), ('plpgsql.extra_errors'), ('plpgsql.variable_conflict')
+    ) AS dotted_names
 )
 SELECT name, coalesce(current_setting(name, true), '') AS value, is_default, ARRAY(
     SELECT jsonb_build_array('role ' || quote_ident(rolname), value)

@@ -1,12 +1,10 @@
 //! Keeps the meaning of `"$user"` in the search paths of a database that gets another name, and with
 //! it another owner.
 
-use anyhow::Context;
 use celldb_config::RegionConfig;
 
+use crate::definition_text::{expand_user_in_function, expand_user_in_path};
 use crate::sql_client::connect_to_database;
-
-const USER_ALIAS: &str = "\"$user\"";
 
 /// Overrides the database's settings.
 const PREPARE_SESSION: &str = "SET statement_timeout = 0; SET lock_timeout = 0;
@@ -16,7 +14,6 @@ const HAS_USER_SCHEMA: &str =
     "SELECT count(*) > 0 FROM pg_namespace WHERE nspname::text IN ($1, $2)";
 const LIST_FUNCTIONS: &str = "
     SELECT pg_get_functiondef(oid) FROM pg_proc WHERE strpos(proconfig::text, '$user') > 0";
-const FUNCTION_SETTING_PREFIX: &str = "\n SET search_path ";
 const STORE_DEFAULT_PATH: &str = "DO $$ BEGIN
     EXECUTE format('ALTER DATABASE %I SET search_path FROM CURRENT', current_database()); END $$";
 
@@ -36,17 +33,11 @@ pub async fn replace_user_alias(
     if !client.query_one(HAS_USER_SCHEMA, &[&source_name, &name]).await?.get::<_, bool>(0) {
         return Ok(());
     }
-    let schema = format!("\"{source_name}\"");
     for row in client.query(LIST_FUNCTIONS, &[]).await? {
-        let definition: &str = row.get(0);
-        let (header, rest) = (definition.split_once(FUNCTION_SETTING_PREFIX))
-            .with_context(|| format!("cannot find the search path of {definition}"))?;
-        let (path, body) = rest.split_once('\n').unwrap_or((rest, ""));
-        let path = path.replace("$user", source_name);
-        client.batch_execute(&format!("{header}{FUNCTION_SETTING_PREFIX}{path}\n{body}")).await?;
+        client.batch_execute(&expand_user_in_function(row.get(0), source_name)).await?;
     }
-    if default_path.contains("$user") {
-        let path = default_path.replace(USER_ALIAS, &schema).replace("$user", &schema);
+    let path = expand_user_in_path(&default_path, source_name);
+    if path != default_path {
         client.execute("SELECT set_config('search_path', $1, false)", &[&path]).await?;
         client.batch_execute(STORE_DEFAULT_PATH).await?;
     }

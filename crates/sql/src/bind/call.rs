@@ -98,6 +98,15 @@ pub(crate) fn find_built_in_signature(name: &str, types: &[Type]) -> Option<Vec<
     }
 }
 
+/// Like [`find_built_in_signature`], but a polymorphic parameter keeps its pseudo-type.
+pub(super) fn find_declared_signature(name: &str, types: &[Type]) -> Option<Vec<Type>> {
+    let Resolution::Library(ResolvedCall { function, .. }) = resolve(name, types).ok()? else {
+        return find_built_in_signature(name, types);
+    };
+    let repeated_type = function.parameter_types.last().into_iter().cycle();
+    Some(function.parameter_types.iter().chain(repeated_type).take(types.len()).copied().collect())
+}
+
 pub(super) fn create_undefined_error(name: &str, types: &[Type]) -> SqlError {
     let types: Vec<_> = types.iter().map(Type::to_string).collect();
     sql_error!(UNDEFINED_FUNCTION, "function {name}({}) does not exist", types.join(", "))

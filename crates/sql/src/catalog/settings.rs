@@ -20,7 +20,22 @@ pub struct DatabaseSettings {
 /// covered by the catalog's hash, so databases that differ in it share no plan.
 pub const CASE_MAPPING_SETTING: &str = "celldb.case_mapping";
 
+/// Added to the result of `txid_current`, so that a copy continues after the ids of its source.
+const TRANSACTION_ID_SETTING: &str = "celldb.transaction_id_offset";
+
 impl DatabaseSettings {
+    /// Returns `None` unless the offset leaves half of the ids free.
+    pub(crate) fn get_transaction_id_offset(&self) -> Option<i64> {
+        let offset = self.values.get(TRANSACTION_ID_SETTING).map_or(Ok(0), |text| text.parse());
+        offset.ok().filter(|offset| (0..i64::MAX / 2).contains(offset))
+    }
+
+    /// As in PostgreSQL, this leaves the locale as it is.
+    pub(crate) fn reset_all(&mut self) {
+        let kept_names = [CASE_MAPPING_SETTING, TRANSACTION_ID_SETTING];
+        self.values.retain(|name, _| kept_names.contains(&name.as_str()));
+    }
+
     pub fn get_case_mapping(&self) -> CaseMapping {
         match self.values.get(CASE_MAPPING_SETTING).map(String::as_str) {
             Some("unicode") => CaseMapping::Unicode,

@@ -1,6 +1,6 @@
 //! `COMMENT ON`.
 
-use celldb_sql_parser::ast::{CommentTarget, ObjectKind, QualifiedName};
+use celldb_sql_parser::ast::{CodeObject, CommentTarget, ObjectKind, QualifiedName};
 use celldb_sql_types::SqlResult;
 
 use super::column::resolve_column;
@@ -27,6 +27,11 @@ impl SchemaEditor<'_> {
                     .find_schema(name)?
                     .ok_or_else(|| self.create_missing_error("schema", name))?;
                 Object::Schema(Schema { comment, ..schema.clone() })
+            }
+            CommentTarget::Object(ObjectKind::Type, name)
+                if let Some(Object::Domain(_)) = self.catalog.find_type(name) =>
+            {
+                self.comment_code_object(&CodeObject::Domain(name.clone()), comment)?
             }
             CommentTarget::Object(ObjectKind::Type, name) => {
                 Object::Enum(Enum { comment, ..self.resolve_enum(name)?.clone() })

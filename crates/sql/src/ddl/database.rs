@@ -37,10 +37,15 @@ impl SchemaEditor<'_> {
                 })?;
                 assign_value(name, Some(value))?;
             }
-            // As in PostgreSQL, this leaves the locale as it is.
-            SettingChange::ResetAll => {
-                settings.values.retain(|name, _| name == CASE_MAPPING_SETTING)
-            }
+            SettingChange::ResetAll => settings.reset_all(),
+        }
+        let old_offset = self.catalog.get_settings().get_transaction_id_offset();
+        if settings.get_transaction_id_offset() < old_offset {
+            return Err(sql_error!(
+                INVALID_PARAMETER_VALUE,
+                "celldb.transaction_id_offset must be an integer from {} to 2^62",
+                old_offset.unwrap_or_default()
+            ));
         }
         if settings.get_case_mapping() != self.catalog.get_settings().get_case_mapping()
             && let Some(dependent) = self.catalog.get_objects().find_map(find_evaluated_expression)

@@ -1,4 +1,4 @@
-//! The functions that show sizes, and that find and stop other sessions.
+//! The functions that show sizes, that find and stop other sessions, and that check functions.
 
 use celldb_sql_types::Type::{Bool, Int4, Int8, Name, Numeric, Oid, Regclass, Text, Void};
 use celldb_sql_types::Volatility::{Stable, Volatile};
@@ -9,7 +9,7 @@ use super::Callee;
 use super::internal::convert_value;
 use super::session::{NO_ARGUMENTS, SessionFunction, VOID, define};
 use crate::SessionSignal;
-use crate::catalog::{Index, Relation};
+use crate::catalog::{Index, Object, Relation};
 use crate::environment::Environment;
 use crate::system_catalog::DATABASE_OID;
 
@@ -25,7 +25,24 @@ pub(super) static ADMINISTRATION_FUNCTIONS: &[SessionFunction] = &[
     define("pg_indexes_size", &[&[Regclass]], Int8, Volatile, measure_relation),
     define("pg_total_relation_size", &[&[Regclass]], Int8, Volatile, measure_relation),
     define("pg_size_pretty", &[&[Int8], &[Numeric]], Text, Stable, format_size),
+    define("celldb_check_function", &[&[Oid]], Text, Volatile, describe_unsupported_statement),
 ];
+
+/// Returns the message of the first 0A000 that a call of the function could cause, or null.
+fn describe_unsupported_statement(
+    callee: &Callee,
+    arguments: &[Value],
+    environment: &Environment,
+) -> SqlResult<Value> {
+    let &[Value::Int(oid)] = arguments else { return Err(callee.create_misuse_error()) };
+    let function = environment.catalog.get_object(oid as u32).and_then(Object::as_function);
+    match function.map_or(Ok(()), |function| environment.check_function_support(function)) {
+        Err(error) if error.state == SqlState::FEATURE_NOT_SUPPORTED => {
+            Ok(Value::Text(error.message.clone()))
+        }
+        result => result.map(|()| Value::Null),
+    }
+}
 
 fn list_blockers(
     callee: &Callee,

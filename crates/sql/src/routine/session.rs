@@ -258,7 +258,8 @@ fn send_notification(
 }
 
 fn get_transaction_id(_: &Callee, _: &[Value], environment: &Environment) -> SqlResult<Value> {
-    environment.host.get_transaction_id().map(Value::Int)
+    let offset = environment.catalog.get_settings().get_transaction_id_offset();
+    Ok(Value::Int(environment.host.get_transaction_id()? + offset.unwrap_or_default()))
 }
 
 fn get_user_name(_: &Callee, _: &[Value], environment: &Environment) -> SqlResult<Value> {

@@ -166,7 +166,7 @@ impl Interpreter<'_> {
         Ok(())
     }
 
-    fn resolve_shape(
+    pub(super) fn resolve_shape(
         &self,
         declared_type: &DeclaredType,
         default_type: TypeDescriptor,

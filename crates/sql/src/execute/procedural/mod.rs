@@ -4,6 +4,7 @@
 //! is compiled when it is first reached, with the variables as its parameters. To the engine the
 //! whole call is part of one statement, so it is locked, rebased and replayed like any other.
 
+mod check;
 mod conflict;
 mod control;
 mod diagnostics;
@@ -217,6 +218,11 @@ impl<'a> Interpreter<'a> {
         Ok(interpreter)
     }
 
+    /// Returns an interpreter that only compiles statements.
+    fn for_compilation(caller: &'a Environment<'a>, function: &Function) -> SqlResult<Self> {
+        Self::for_function(caller, function, &vec![Value::Null; function.get_inputs().count()])
+    }
+
     /// Declares first the parameters that have a number: the inputs in the language `sql`, and all in
     /// PL/pgSQL. A row is also a variable with fields, which follows them.
     fn declare_parameters(&mut self, function: &Function, arguments: &[Value]) -> SqlResult<()> {
@@ -354,9 +360,7 @@ pub(super) fn run_anonymous_block(body: &Body, environment: &Environment) -> Sql
 
 /// Compiles the statements of a function in the language `sql`, to report their errors.
 pub(crate) fn check_sql_function(function: &Function, environment: &Environment) -> SqlResult<()> {
-    let arguments = vec![Value::Null; function.get_inputs().count()];
-    Interpreter::for_function(environment, function, &arguments)?
-        .check_sql_body(&function.body.tree)
+    Interpreter::for_compilation(environment, function)?.check_sql_body(&function.body.tree)
 }
 
 /// Binds the expression of `CREATE FUNCTION ... RETURN`.
@@ -367,6 +371,5 @@ pub(crate) fn record_return_clause(
     let query = function.body.find_query().ok_or_else(|| {
         sql_error!(INVALID_FUNCTION_DEFINITION, "RETURN is valid only in the language sql")
     })?;
-    let arguments = vec![Value::Null; function.get_inputs().count()];
-    Interpreter::for_function(environment, function, &arguments)?.record_bindings(query)
+    Interpreter::for_compilation(environment, function)?.record_bindings(query)
 }

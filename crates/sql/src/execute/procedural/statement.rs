@@ -473,6 +473,17 @@ impl Interpreter<'_> {
         }
     }
 
+    /// Returns the columns of a statement of a function, without running it.
+    pub(super) fn describe_embedded(&self, embedded: &Embedded) -> SqlResult<Rc<[ResultColumn]>> {
+        match &embedded.statement {
+            Statement::Channel(_) => Ok(Rc::default()),
+            statement if is_data_statement(statement) => {
+                Ok(Rc::clone(&self.find_or_compile(embedded)?.columns))
+            }
+            _ => Err(create_utility_error()),
+        }
+    }
+
     pub(super) fn check_sql_body(&self, body: &Body) -> SqlResult<()> {
         let mut columns = Rc::default();
         for instruction in &body.block.instructions {

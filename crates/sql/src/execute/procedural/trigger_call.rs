@@ -54,12 +54,12 @@ pub(in crate::execute) fn test_trigger_condition(
     environment.check_trigger_condition(&access).map(|()| is_true)
 }
 
-/// Calls the trigger's function. Returns the row that it returns, and what it has read and written.
-pub(in crate::execute) fn fire_trigger(
+/// Returns an interpreter that has the variables of the trigger's function.
+pub(super) fn prepare_trigger_call<'a>(
     trigger: &Trigger,
     event: &TriggerEvent,
-    environment: &Environment,
-) -> SqlResult<(Option<Vec<Value>>, Access)> {
+    environment: &'a Environment<'a>,
+) -> SqlResult<Interpreter<'a>> {
     let catalog = environment.catalog;
     let (function, table) =
         (catalog.get_function(trigger.function_id)?, catalog.get_table(trigger.table_id)?);
@@ -101,6 +101,17 @@ pub(in crate::execute) fn fire_trigger(
     {
         interpreter.frame.declare_value(name, data_type, get_value());
     }
+    Ok(interpreter)
+}
+
+/// Calls the trigger's function. Returns the row that it returns, and what it has read and written.
+pub(in crate::execute) fn fire_trigger(
+    trigger: &Trigger,
+    event: &TriggerEvent,
+    environment: &Environment,
+) -> SqlResult<(Option<Vec<Value>>, Access)> {
+    let function = environment.catalog.get_function(trigger.function_id)?;
+    let interpreter = prepare_trigger_call(trigger, event, environment)?;
     let state = &environment.connection.procedural;
     let (rows, access) =
         state.enter_trigger(|| state.enter_call(|| Ok(interpreter.run_function(function))))?;

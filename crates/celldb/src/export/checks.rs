@@ -1,0 +1,130 @@
+//! Makes the checks of a dump load, although rows can stop passing a check that reads the clock, a
+//! setting or a table, or whose function has been replaced.
+
+use std::collections::{BTreeMap, HashMap};
+
+use celldb_sql_types::quote_literal;
+use tokio_postgres::Client;
+use tokio_postgres::types::Oid;
+
+use super::definitions::Definition;
+use super::{queries, query_catalog};
+use crate::definition_text::{DATABASE_WORDS, ROLE_WORDS, has_any_word};
+
+#[rustfmt::skip]
+const CLOCK_WORDS: &[&str] = &[
+    "age", "clock_timestamp", "current_date", "current_time", "current_timestamp", "localtime",
+    "localtimestamp", "now", "statement_timestamp", "transaction_timestamp",
+];
+
+/// The classes of the errors that say nothing about a row.
+const SERVER_ERROR_CLASSES: [&str; 6] = ["08", "40", "53", "57", "58", "XX"];
+
+/// A validated check. That of a domain can apply to several tables.
+struct Check {
+    name: String,
+    /// Each query has a row if its table violates the check.
+    searches: Vec<String>,
+    /// Its result may be another when the dump is loaded.
+    is_unstable: bool,
+}
+
+/// Adds a violated check as `NOT VALID`, so that it loads and still checks new rows. `load_settings`
+/// are the statements that set up the session which loads the dump.
+pub async fn adapt_checks(
+    client: &Client,
+    load_settings: &str,
+    members: impl Iterator<Item = &mut Definition>,
+) -> anyhow::Result<()> {
+    let mut checks = HashMap::<Oid, Check>::new();
+    let mut conditions_by_table = BTreeMap::<String, Vec<(Oid, String)>>::new();
+    for row in query_catalog(client, queries::CHECK_CONDITIONS).await? {
+        let (oid, source, condition): (Oid, String, String) =
+            (row.try_get(0)?, row.try_get(2)?, row.try_get(3)?);
+        let is_unstable = row.try_get(4)?
+            || has_any_word(&condition, &[CLOCK_WORDS, ROLE_WORDS, DATABASE_WORDS].concat());
+        let check = Check { name: row.try_get(1)?, searches: Vec::new(), is_unstable };
+        checks.entry(oid).or_insert(check).searches.push(format_search(&source, &condition));
+        conditions_by_table.entry(source).or_default().push((oid, condition));
+    }
+
+    client.batch_execute("SAVEPOINT search").await?;
+    let mut violated_oids = Vec::new();
+    for (source, conditions) in &conditions_by_table {
+        let texts: Vec<_> = conditions.iter().map(|(_, text)| format!("({text})")).collect();
+        if find_violation(client, load_settings, source, &texts.join(" AND ")).await? {
+            for (oid, condition) in conditions {
+                if find_violation(client, load_settings, source, condition).await? {
+                    violated_oids.push(*oid);
+                }
+            }
+        }
+    }
+
+    for member in members {
+        let Some(check) = checks.get(&member.oid) else { continue };
+        if violated_oids.contains(&member.oid) {
+            eprintln!(
+                "warning: the check {} fails on existing rows, so the dump has it as NOT VALID",
+                check.name
+            );
+            member.statement += " NOT VALID";
+        } else if check.is_unstable {
+            member.statement = check.format_conditional_validation(&member.statement);
+        }
+    }
+    Ok(())
+}
+
+fn format_search(source: &str, condition: &str) -> String {
+    format!("SELECT FROM {source} WHERE NOT ({condition}) LIMIT 1")
+}
+
+/// The rollback also undoes any setting that the tenant's functions have changed.
+async fn find_violation(
+    client: &Client,
+    load_settings: &str,
+    source: &str,
+    condition: &str,
+) -> anyhow::Result<bool> {
+    client.batch_execute(load_settings).await?;
+    let is_violated = match client.query(&format_search(source, condition), &[]).await {
+        Ok(rows) => !rows.is_empty(),
+        // A function may reject a row by raising an error.
+        Err(error) => match error.code() {
+            Some(state) if !SERVER_ERROR_CLASSES.contains(&&state.code()[..2]) => true,
+            _ => return Err(error.into()),
+        },
+    };
+    client.batch_execute("ROLLBACK TO search").await?;
+    Ok(is_violated)
+}
+
+impl Check {
+    /// Returns a block that runs `statement`, with `NOT VALID` if a row then violates the check.
+    fn format_conditional_validation(&self, statement: &str) -> String {
+        let tests: Vec<_> = self.searches.iter().map(|query| format!("EXISTS ({query})")).collect();
+        let test = quote_with_dollars(&format!("SELECT {}", tests.join(" OR ")), "test");
+        let (statement, name) = (quote_with_dollars(statement, "add"), quote_literal(&self.name));
+        let body = format!(
+            "
+DECLARE is_violated boolean := true;
+BEGIN
+    BEGIN EXECUTE {test} INTO is_violated;
+    EXCEPTION WHEN OTHERS THEN NULL; END;
+    EXECUTE {statement}
+        || CASE WHEN is_violated THEN ' NOT VALID' ELSE '' END;
+    IF is_violated THEN RAISE WARNING 'the check % fails on existing rows', {name}; END IF;
+END "
+        );
+        format!("DO {}", quote_with_dollars(&body, "check"))
+    }
+}
+
+fn quote_with_dollars(text: &str, label: &str) -> String {
+    let mut tag = format!("${label}");
+    while text.contains(&tag) {
+        tag.push('x');
+    }
+    format!("{tag}${text}{tag}$")
+}

@@ -1,0 +1,15 @@
+# An export succeeded, but its dump did not load or gave other answers
+
+**Found by** the independent testers of backups and of the operator's tools (a model).
+
+**Symptom.** Loads failed on a domain's comment, on checks that read the time zone, a setting or the clock, on a table named like a built-in type, on a view over a row with a checked domain, on a widened identity sequence and on a `regclass` that names an index. Copies lost their `"$user"` schema, the serializable default and the order of their foreign keys.
+
+**Cause.** The dump ran in a session of its own making, with UTC and the path `public`, and assumed that a check without a user's function always passes.
+
+**Fix.** The load has the database's settings, and the export searches every check for violations under the same ones. A check whose result can change until the load is added by a block that repeats the search. Views and functions follow the checks of domains unless those may need them, and precede the rows if a column can name them. Foreign keys and indexes keep the order of their creation.
+
+**Rejected.** Adding the check and catching its error: celldb cannot roll back failed DDL in an exception block. Failing the export for `current_user`: the tenant could then not leave, and the role is chosen only by the load, so that is a warning.
+
+**Cost.** One more scan of each table with checks. A load into PostgreSQL always needs the database's owner.
+
+**Test.** The cases of `tests/migration/check_export.py` compare each database with its copies in PostgreSQL and celldb.

@@ -1,0 +1,13 @@
+# An import succeeded, but the copy answered differently
+
+**Found by** the independent testers of backups and of the operator's tools (a model).
+
+**Symptom.** The copy lost the `"$user"` schema, changed `current_user`, restarted `txid_current()`, failed in function bodies, ignored `plpgsql.*` settings, enforced disabled foreign keys, reordered their actions, and preferred the built-in `concat` to a closer overload. Correct `regclass` values and checks that read a setting were refused.
+
+**Cause.** The import compared rows and settings, and took the rest of `pg_dump` on trust. The binder compared an overload with the built-in function's resolved types, which for a polymorphic one always match exactly.
+
+**Fix.** What can be carried over is: the schema, the order of keys, and the counter, as an offset in the database's settings that can only grow, which needs no new format. The rest is a named difference. `celldb_check_function` compiles every statement of a body without running it, before the rows are copied, inside a transaction that adds the keys and triggers and rolls back. Rows load under the source's settings, and are verified under those with which the source printed them.
+
+**Limits.** The text of `EXECUTE`, and a statement that uses a record whose fields come from `EXECUTE`, cannot be compiled in advance. They fail with 0A000 when they run.
+
+**Test.** `SAME_ANSWERS` and `DIFFERENCES` in `tests/migration/check_import.py`.

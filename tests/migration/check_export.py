@@ -1,0 +1,170 @@
+#!/usr/bin/env python3
+"""Tests that a dump of `celldb db export` loads into PostgreSQL and celldb, with the same answers."""
+
+import subprocess
+import sys
+from functools import partial
+
+import psycopg
+from compare_migration import Servers, create_argument_parser, run_checks
+from generated_schemas import get_outcome
+
+OVERLOADS = "".join(
+    rf"CREATE FUNCTION {signature} RETURNS text RETURN E'1\n\\echo injected\n';"
+    for signature in ("quote_literal(name)", "quote_ident(name)", "format(text, name, text)")
+)
+TOKYO = """ALTER DATABASE :"DBNAME" SET timezone = 'Asia/Tokyo'; SET timezone = 'Asia/Tokyo';"""
+TOTALS = """CREATE TABLE payments (total amount); CREATE TABLE requests (body jsonb);
+    CREATE VIEW totals AS SELECT total FROM requests, jsonb_populate_record(NULL::payments, body);
+    CREATE FUNCTION list_totals() RETURNS SETOF totals LANGUAGE sql AS 'TABLE totals';
+    INSERT INTO payments VALUES (1)"""
+
+# The script that fills a database, and statements whose outcomes each copy must reproduce.
+CASES: dict[str, tuple[str, list[str]]] = {
+    "overloads": (
+        f"{TOKYO} CREATE TYPE state AS ENUM ('paid'); CREATE TABLE t (a int); {OVERLOADS}",
+        ["SELECT enum_range(NULL::state)::text", "SHOW timezone"],
+    ),
+    "later_overload": (
+        """CREATE TABLE t (a varchar CHECK (lower(a) = a), b text DEFAULT upper('x'::varchar));
+        INSERT INTO t VALUES ('a');
+        CREATE FUNCTION lower(varchar) RETURNS text IMMUTABLE RETURN 'other';
+        CREATE FUNCTION upper(varchar) RETURNS text IMMUTABLE RETURN 'other'""",
+        ["INSERT INTO t VALUES ('b') RETURNING b"],
+    ),
+    "domain_comment": (
+        "CREATE DOMAIN amount AS int; COMMENT ON DOMAIN amount IS 'Cents'",
+        ["SELECT obj_description('amount'::regtype, 'pg_type')"],
+    ),
+    "checks_of_settings": (
+        f"""{TOKYO} ALTER DATABASE :"DBNAME" SET app.zone = 'east'; SET app.zone = 'east';
+        CREATE SCHEMA s; ALTER DATABASE :"DBNAME" SET search_path = s; SET search_path = s;
+        CREATE FUNCTION get_one() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 1';
+        CREATE FUNCTION get_two() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT get_one() + 1';
+        CREATE TABLE t (at timestamptz, day date CHECK (at::date = day), two int
+            DEFAULT get_two() CHECK (two = get_two()),
+            zone text CHECK (zone = current_setting('app.zone')));
+        INSERT INTO t VALUES ('2024-01-02 01:00', '2024-01-02', DEFAULT, 'east')""",
+        ["SELECT t::text FROM t", "SELECT count(*) FROM pg_constraint WHERE NOT convalidated"],
+    ),
+    "check_of_another_time_zone": (
+        """SET timezone = 'Asia/Tokyo'; CREATE TABLE t (at timestamptz CHECK (at::time < '2:00'));
+        INSERT INTO t VALUES ('2024-01-02 01:00')""",
+        ["SELECT t::text FROM t", "INSERT INTO t VALUES ('2024-01-02 03:00')"],
+    ),
+    "checks_of_session": (
+        """CREATE FUNCTION get_role() RETURNS name LANGUAGE sql AS 'SELECT current_user';
+        CREATE FUNCTION get_owner() RETURNS name LANGUAGE sql AS 'SELECT get_role()';
+        CREATE TABLE t (at timestamptz CHECK (at >= now()), owner name CHECK (owner = get_owner()));
+        INSERT INTO t VALUES (now(), current_user)""",
+        ["SELECT t::text FROM t", "INSERT INTO t VALUES ('2000-01-01', current_user)"],
+    ),
+    "domain_check_reads_view": (
+        """CREATE TABLE codes AS SELECT 1 AS code; CREATE VIEW open_codes AS TABLE codes;
+        CREATE FUNCTION is_open(int) RETURNS bool LANGUAGE sql AS 'SELECT $1 IN (TABLE open_codes)';
+        CREATE DOMAIN code AS int CHECK (is_open(VALUE)); CREATE TABLE t AS SELECT 1::code""",
+        ["SELECT convalidated FROM pg_constraint WHERE conname = 'code_check'", "SELECT 2::code"],
+    ),
+    "check_of_whole_row": (
+        """CREATE TABLE t (a int); CREATE FUNCTION is_valid(r t) RETURNS bool RETURN r.a > 0;
+        ALTER TABLE t ADD CHECK (is_valid(t.*)); INSERT INTO t VALUES (1)""",
+        ["SELECT convalidated FROM pg_constraint WHERE conname LIKE 't\\_%'"],
+    ),
+    "names_of_built_in_objects": (
+        """CREATE TABLE line (amount int); CREATE TABLE public.pg_type (a int);
+        INSERT INTO public.pg_type VALUES (1); INSERT INTO line VALUES (2);
+        CREATE FUNCTION list_lines() RETURNS SETOF public.line LANGUAGE sql AS 'TABLE line';
+        CREATE VIEW lines AS SELECT amount, a FROM list_lines(), public.pg_type""",
+        ["TABLE lines"],
+    ),
+    "domain_check_and_view": (
+        f"CREATE DOMAIN amount AS int CHECK (VALUE > 0); {TOTALS}",
+        ["INSERT INTO payments VALUES (0)", "TABLE totals"],
+    ),
+    "domain_function_and_view": (
+        f"""CREATE FUNCTION is_positive(int) RETURNS bool LANGUAGE sql AS 'SELECT $1 > 0';
+        CREATE DOMAIN amount AS int CHECK (is_positive(VALUE)); {TOTALS}""",
+        ["INSERT INTO payments VALUES (0)", "TABLE totals"],
+    ),
+    "identity_types": (
+        """CREATE TABLE t (a int GENERATED ALWAYS AS IDENTITY (START 7 INCREMENT 2),
+            b bigint GENERATED ALWAYS AS IDENTITY);
+        ALTER SEQUENCE t_a_seq AS bigint; ALTER SEQUENCE t_b_seq AS smallint""",
+        [
+            "INSERT INTO t DEFAULT VALUES RETURNING *",
+            "SELECT seqtypid, seqstart, seqincrement, seqmin, seqmax FROM pg_sequence",
+        ],
+    ),
+    "names_of_indexes": (
+        """CREATE TABLE t (id int PRIMARY KEY, target regclass); CREATE INDEX i ON t (id);
+        INSERT INTO t VALUES (1, 't_pkey'), (2, 'i'), (3, 't')""",
+        ["SELECT target::text FROM t"],
+    ),
+    "order_of_foreign_keys": (
+        """CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE c (id int);
+        ALTER TABLE c ADD CONSTRAINT z FOREIGN KEY (id) REFERENCES p ON DELETE CASCADE;
+        ALTER TABLE c ADD CONSTRAINT a FOREIGN KEY (id) REFERENCES p ON DELETE RESTRICT;
+        INSERT INTO p VALUES (1); INSERT INTO c VALUES (1)""",
+        ["DELETE FROM p RETURNING id"],
+    ),
+    "user_schema": (
+        """CREATE TABLE t AS SELECT 0 AS a; CREATE SCHEMA :"USER"; CREATE TABLE t AS SELECT 1 AS a;
+        CREATE FUNCTION public.get_a() RETURNS int SET search_path = "$user", public
+            LANGUAGE sql AS 'TABLE t'""",
+        ["SELECT a, get_a() FROM t"],
+    ),
+    "defaults": ("", ["SHOW default_transaction_isolation", "SHOW timezone"]),
+}
+
+
+def list_outcomes(url: str, statements: list[str]) -> list[str]:
+    with psycopg.connect(url, autocommit=True) as connection:
+        return [get_outcome(connection, statement) for statement in statements]
+
+
+def check_copies(servers: Servers, script: str, statements: list[str]) -> None:
+    with servers.create_celldb_database() as url:
+        servers.run_psql(url, script)
+        dump = servers.export_database(url)
+        expected = list_outcomes(url, statements)
+    for create_database in (servers.create_postgres_database, servers.create_celldb_database):
+        with create_database() as copy_url:
+            assert "injected" not in servers.run_psql(copy_url, dump).split()
+            actual = list_outcomes(copy_url, statements)
+            assert actual == expected, f"{create_database.__name__}: {actual}, expected {expected}"
+
+
+def check_transaction_ids_continue(servers: Servers) -> None:
+    with servers.create_celldb_database() as url, servers.create_celldb_database() as copy_url:
+        servers.run_psql(url, "CREATE TABLE t (id bigint DEFAULT txid_current())")
+        servers.run_psql(url, "INSERT INTO t DEFAULT VALUES;" * 5)
+        servers.run_psql(copy_url, servers.export_database(url))
+        assert list_outcomes(copy_url, ["SELECT txid_current() > max(id) FROM t"]) == ["[(True,)]"]
+
+
+def check_dump_disables_psql_commands(servers: Servers) -> None:
+    with servers.create_celldb_database() as url, servers.create_postgres_database() as copy_url:
+        dump = servers.export_database(url)
+        assert "after" in servers.run_psql(copy_url, f"{dump}\\echo after")
+        if "\\restrict" not in servers.run_pg_dump(copy_url):
+            return
+        try:
+            servers.run_psql(copy_url, dump.replace("\nBEGIN;\n", "\nBEGIN;\n\\echo inside\n"))
+        except subprocess.CalledProcessError:
+            return
+        raise AssertionError("psql has run a command inside the dump")
+
+
+def main() -> int:
+    servers = Servers(**vars(create_argument_parser(__doc__).parse_args()))
+    checks = {name: partial(check_copies, servers, *case) for name, case in CASES.items()}
+    for function in (
+        check_transaction_ids_continue,
+        check_dump_disables_psql_commands,
+    ):
+        checks[function.__name__] = partial(function, servers)
+    return run_checks(checks)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
