@@ -8,9 +8,10 @@ use crate::compare::compare_untyped;
 use crate::function::into_rows;
 use crate::function::registry::Registry;
 use crate::text::join_strings;
+use crate::value::check_element_count;
 use crate::{
-    Context, SqlError, SqlResult, TimeContext, TimeZone, Type, Value, check_value_size,
-    count_steps, format_text, parse_text,
+    Context, SqlError, SqlResult, TimeContext, TimeZone, Type, Value, count_steps, format_text,
+    parse_text,
 };
 
 pub(crate) fn parse(
@@ -34,7 +35,7 @@ pub(crate) fn parse(
     let mut has_element = !body.is_empty();
     while has_element {
         elements.push(read_element(&mut characters).ok_or_else(create_error)?);
-        check_value_size(elements.len() * size_of::<Value>())?;
+        check_element_count(elements.len())?;
         count_steps(1)?;
         has_element = characters.next().is_some();
     }

@@ -174,6 +174,19 @@ impl From<&str> for Value {
     }
 }
 
+/// Fails with 54000 if an array would have too many elements.
+#[inline]
+pub(crate) fn check_element_count(element_count: usize) -> SqlResult<()> {
+    const MAX_ELEMENT_COUNT: usize = 1 << 21;
+    if element_count > MAX_ELEMENT_COUNT {
+        return Err(sql_error!(
+            PROGRAM_LIMIT_EXCEEDED,
+            "an array can have at most {MAX_ELEMENT_COUNT} elements"
+        ));
+    }
+    Ok(())
+}
+
 /// Fails with 54000 if a result of `byte_count` bytes would exceed [`MAX_VALUE_BYTES`].
 #[inline]
 pub fn check_value_size(byte_count: usize) -> SqlResult<()> {

@@ -201,3 +201,9 @@ fn groups_are_extracted_only_from_unambiguous_matches() {
     assert_eq!(extract("abcd", "(a|ab)(c|bcd)(d*)"), "0A000");
     assert_eq!(extract("aaa", "(a+)+"), "0A000");
 }
+
+#[test]
+fn a_binary_xid8_is_never_negative() {
+    let error = celldb_sql_types::parse_binary(&(1u64 << 63).to_be_bytes(), Xid8).unwrap_err();
+    assert_eq!(error.state, SqlState::FEATURE_NOT_SUPPORTED);
+}

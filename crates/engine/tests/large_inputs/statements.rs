@@ -51,6 +51,33 @@ fn small_inputs_that_cause_much_work_yield() {
 }
 
 #[test]
+fn a_long_search_ends_with_its_cancellation() {
+    run_test(|fixture| {
+        fixture.run(
+            "CREATE TABLE texts AS SELECT string_agg(md5(g::text), '') AS value
+             FROM generate_series(1, 30000) g",
+        );
+        fixture.check_statements([
+            "SELECT value ~ '[0-7]([0-f]{40}){25}[xy]' FROM texts".to_owned(),
+            "SELECT substring(value FROM '^(.*)[0-7](?:[0-f]{40}){25}') FROM texts".to_owned(),
+        ]);
+    });
+}
+
+#[test]
+fn arrays_reach_their_documented_limits() {
+    run_test(|fixture| {
+        let count = |element, count| {
+            fixture.run(&format!(
+                "SELECT cardinality(array_agg({element})) FROM generate_series(1, {count}) g"
+            ))
+        };
+        assert_eq!(count("repeat('a', 32)", 900_000), "900000");
+        assert_eq!(count("g", 2_000_000), "2000000");
+    });
+}
+
+#[test]
 fn long_statements_yield() {
     run_test(|fixture| {
         fixture.run("CREATE TABLE numbers (n int)");

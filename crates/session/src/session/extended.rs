@@ -172,6 +172,12 @@ impl Session {
         let timer = self.begin_statement(
             bound.as_ref().map_or(&Command::Data, |binding| &binding.statement.command),
         )?;
+        // As in PostgreSQL, such a statement commits without waiting for the Sync.
+        let should_commit = bound.as_ref().is_some_and(|binding| {
+            matches!(&binding.statement.command, Command::Utility(statement)
+                if matches!(&**statement, Statement::Definition(definition)
+                    if definition.get_non_transactional_command().is_some()))
+        });
         let completion = match bound {
             Some(binding) => {
                 let destination = match row_limit {
@@ -207,7 +213,7 @@ impl Session {
         self.complete_statement(
             completion,
             Position { message_offset: span.next_offset, phase: Phase::Ready },
-            false,
+            should_commit,
         )
     }
 

@@ -76,3 +76,20 @@ fn a_prepared_call_does_not_convert_an_argument_to_a_former_parameter_type() {
         });
     }
 }
+
+#[test]
+fn a_later_error_in_a_pipeline_keeps_a_concurrent_index() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        client.query("CREATE TABLE keys (id int)").await;
+        for (statement, expected_count) in [
+            ("CREATE UNIQUE INDEX CONCURRENTLY unique_id ON keys (id)", 1),
+            ("DROP INDEX CONCURRENTLY unique_id", 0),
+        ] {
+            let messages = Messages::new().run(statement).run("TABLE missing").sync();
+            assert!(client.send(messages).await.ends_with("ERROR 42P01; idle"));
+            let answer = client.query("SELECT count(*) FROM pg_indexes WHERE tablename = 'keys'");
+            assert_eq!(answer.await, format!("<count>; ({expected_count}); SELECT 1; idle"));
+        }
+    });
+}

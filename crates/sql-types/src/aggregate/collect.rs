@@ -3,7 +3,7 @@
 use super::{Accumulator, get_arguments};
 use crate::function::registry::Registry;
 use crate::json::build::{format_json, format_member};
-use crate::value::check_value_size;
+use crate::value::{check_element_count, check_value_size};
 use crate::{Context, Cost, Jsonb, SqlResult, Type, Value};
 
 struct StringAggregate(Value);
@@ -54,7 +54,8 @@ impl Accumulator for ArrayAggregate {
         let [input] = get_arguments(arguments)?;
         self.byte_count += input.get_size();
         self.elements.push(input.clone());
-        check_value_size(self.byte_count)
+        check_element_count(self.elements.len())?;
+        check_value_size(self.byte_count - self.elements.len() * size_of::<Value>())
     }
 
     fn get_result(&self, _: &dyn Context) -> SqlResult<Value> {

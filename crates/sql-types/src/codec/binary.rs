@@ -57,7 +57,11 @@ fn read_value(reader: &mut Reader, data_type: Type) -> SqlResult<Value> {
         Type::Bool => Value::Bool(reader.read_array()? != [0]),
         Type::Int2 => Value::Int(i16::from_be_bytes(reader.read_array()?).into()),
         Type::Int4 => Value::Int(reader.read_i32()?.into()),
-        Type::Int8 | Type::Xid8 => Value::Int(reader.read_i64()?),
+        Type::Int8 => Value::Int(reader.read_i64()?),
+        Type::Xid8 => match reader.read_i64()? {
+            ..0 => return Err(SqlError::unsupported("an xid8 of 2^63 or more")),
+            id => Value::Int(id),
+        },
         _ if data_type.is_object_id() => Value::Int(reader.read_i32()?.cast_unsigned().into()),
         Type::Numeric => Value::Numeric(Numeric::read_binary(reader)?),
         Type::Float4 => Value::Float4(f32::from_be_bytes(reader.read_array()?)),

@@ -4,7 +4,7 @@ use super::hash::hash_text;
 use super::{find_character_offset, get_substring_range, join_strings};
 use crate::function::into_rows;
 use crate::function::registry::Registry;
-use crate::value::check_value_size;
+use crate::value::{check_element_count, check_value_size};
 use crate::{BYTES_PER_STEP, Cost, SqlResult, Value, count_steps, run_with_cost};
 
 fn get_substring(text: &str, start: i64, length: Option<i64>) -> SqlResult<&str> {
@@ -44,7 +44,7 @@ fn split_to_values(
     let mut values = Vec::new();
     let add_field = |field| {
         values.push(if Some(field) == null_text { Value::Null } else { Value::from(field) });
-        check_value_size(values.len() * size_of::<Value>())?;
+        check_element_count(values.len())?;
         count_steps(1)
     };
     match delimiter {

@@ -10,6 +10,7 @@ pub(crate) mod quote;
 mod regex;
 mod regex_alphabet;
 mod regex_ambiguity;
+mod regex_search;
 mod regex_syntax;
 pub(crate) mod template;
 mod unicode;

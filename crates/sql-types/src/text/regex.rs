@@ -10,10 +10,11 @@ use std::sync::Arc;
 
 use regex_automata::meta::{Config, Regex};
 use regex_automata::util::captures::Captures;
-use regex_automata::{Anchored, Input, MatchKind, Span};
+use regex_automata::{Anchored, MatchKind, Span};
 
 use super::regex_alphabet::Alphabet;
 use super::regex_ambiguity::create_inverse_pattern;
+use super::regex_search::{STATE_BYTES, Searcher};
 use super::regex_syntax::{Translation, create_syntax_error, translate};
 use crate::function::into_rows;
 use crate::function::registry::Registry;
@@ -26,9 +27,7 @@ use crate::{
 const CACHE_CAPACITY: usize = 32;
 /// With the capacity, this bounds the memory of a thread's cache.
 const MAX_AUTOMATON_BYTES: usize = 256 << 10;
-/// The approximate memory of one state, in the automata for both directions.
-const STATE_BYTES: usize = 64;
-/// The library cannot stop a search, so this bounds one that has been abandoned to a few minutes.
+/// Bounds one search to a few minutes.
 const MAX_SEARCH_STEP_COUNT: usize = 1 << 34;
 
 thread_local! {
@@ -39,11 +38,10 @@ struct Pattern {
     source: String,
     ignores_case: bool,
     alphabet: Alphabet,
-    first_match: Regex,
-    longest_match: Regex,
+    first_match: Searcher,
+    longest_match: Searcher,
     /// See [`create_inverse_pattern`].
-    inverse_match: Option<Regex>,
-    state_count: usize,
+    inverse_match: Option<Searcher>,
     has_greedy_part: bool,
     has_lazy_part: bool,
 }
@@ -89,12 +87,13 @@ impl Pattern {
         text: &str,
         search: impl FnOnce(&Self, &str) -> SqlResult<T> + Send + 'static,
     ) -> SqlResult<T> {
-        let cost = Cost::of_bytes(text.len()).repeat(self.state_count);
+        let state_count = self.first_match.state_count;
+        let cost = Cost::of_bytes(text.len()).repeat(state_count);
         count_steps(cost.get_step_count())?;
         if !should_offload(cost) {
             return search(&self, text);
         }
-        if text.len() * self.state_count > MAX_SEARCH_STEP_COUNT {
+        if text.len() * state_count > MAX_SEARCH_STEP_COUNT {
             return Err(sql_error!(
                 PROGRAM_LIMIT_EXCEEDED,
                 "the regular expression is too complex for a text of {} bytes",
@@ -112,12 +111,13 @@ impl Pattern {
         let syntax = regex_automata::util::syntax::Config::new().nest_limit(50);
         let tree = regex_automata::util::syntax::parse_with(&pattern, &syntax)
             .map_err(|_| create_syntax_error(format_args!("\"{source}\"")))?;
-        let build = |match_kind, tree| {
+        let build = |match_kind, tree: &regex_syntax::hir::Hir| {
             let config = Config::new()
                 .match_kind(match_kind)
                 .nfa_size_limit(Some(MAX_AUTOMATON_BYTES))
                 .hybrid_cache_capacity(MAX_AUTOMATON_BYTES);
-            Regex::builder().configure(config).build_from_hir(tree).map_err(|error| {
+            let regex = Regex::builder().configure(config).build_from_hir(tree);
+            regex.map(|regex| Searcher::new(regex, tree.clone())).map_err(|error| {
                 match error.size_limit() {
                     Some(_) => SqlError::unsupported("a regular expression of this size"),
                     None => create_syntax_error(format_args!("\"{source}\"")),
@@ -134,7 +134,6 @@ impl Pattern {
             source,
             ignores_case,
             alphabet,
-            state_count: first_match.memory_usage().div_ceil(STATE_BYTES),
             first_match,
             longest_match,
             inverse_match,
@@ -150,29 +149,24 @@ impl Pattern {
         start: usize,
         uses_groups: bool,
     ) -> SqlResult<Option<(Span, Captures)>> {
-        let mut captures = self.first_match.create_captures();
-        self.first_match.search_captures(&Input::new(text).range(start..), &mut captures);
+        let captures = self.first_match.find_groups(text, start, Anchored::No)?;
         let Some(span) = captures.get_group(0) else { return Ok(None) };
-        let anchored = Input::new(text).range(span.start..).anchored(Anchored::Yes);
         let is_same_match = if self.has_lazy_part {
             !self.has_greedy_part
         } else {
-            self.longest_match.search_half(&anchored).is_some_and(|end| end.offset() == span.end)
+            self.longest_match.find_end(text, span.start)? == Some(span.end)
         };
-        if !is_same_match || (uses_groups && !self.has_unique_groups(text, span, &captures)) {
+        if !is_same_match || (uses_groups && !self.has_unique_groups(text, span, &captures)?) {
             let feature = format_args!("extracting an ambiguous match of \"{}\"", self.source);
             return Err(SqlError::unsupported(feature));
         }
         Ok(Some((span, captures)))
     }
 
-    fn has_unique_groups(&self, text: &str, span: Span, captures: &Captures) -> bool {
-        self.inverse_match.as_ref().is_none_or(|inverse_match| {
-            let mut inverse_captures = inverse_match.create_captures();
-            let input = Input::new(&text[..span.end]).range(span.start..).anchored(Anchored::Yes);
-            inverse_match.search_captures(&input, &mut inverse_captures);
-            captures.iter().eq(inverse_captures.iter())
-        })
+    fn has_unique_groups(&self, text: &str, span: Span, captures: &Captures) -> SqlResult<bool> {
+        let Some(inverse_match) = &self.inverse_match else { return Ok(true) };
+        let inverse = inverse_match.find_groups(&text[..span.end], span.start, Anchored::Yes)?;
+        Ok(captures.iter().eq(inverse.iter()))
     }
 }
 
@@ -249,7 +243,7 @@ fn is_match(
     ignores_case: bool,
 ) -> SqlResult<bool> {
     Pattern::get_cached(pattern, ignores_case, text, context)?
-        .run_search(text, |pattern, text| Ok(pattern.first_match.is_match(text)))
+        .run_search(text, |pattern, text| pattern.first_match.is_match(text))
 }
 
 /// Returns, for each match, its groups, or the whole match if the pattern has none.

@@ -54,9 +54,12 @@ impl Recording {
     /// Returns the bindings of a definition that was created in an unknown session.
     pub fn finish_legacy(mut self) -> Bindings {
         for (position, text) in self.time_literals {
-            if let [data_type] = self.literal_types[&position][..] {
-                self.bindings.literals.insert(position, BoundLiteral::LegacyTime(text, data_type));
-            }
+            let data_type = match &self.literal_types[&position][..] {
+                &[data_type] => data_type,
+                types if types.iter().all(is_time) => Type::Unknown,
+                _ => continue,
+            };
+            self.bindings.literals.insert(position, BoundLiteral::LegacyTime(text, data_type));
         }
         self.bindings
     }
@@ -77,7 +80,6 @@ impl Recording {
     /// Returns the bindings, with the values that the time literals have in the session `context`.
     pub fn evaluate_time_literals(&self, context: &dyn TimeContext) -> SqlResult<Bindings> {
         let mut bindings = self.bindings.clone();
-        let is_time = |data_type: &Type| data_type.get_category() == Category::DateTime;
         for (&position, text) in &self.time_literals {
             let (data_type, time_zone) = match &self.literal_types[&position][..] {
                 &[data_type] => (data_type, TimeZone::default()),
@@ -90,6 +92,10 @@ impl Recording {
         }
         Ok(bindings)
     }
+}
+
+fn is_time(data_type: &Type) -> bool {
+    data_type.get_category() == Category::DateTime
 }
 
 fn create_ambiguity_error() -> SqlError {

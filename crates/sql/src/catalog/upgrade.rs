@@ -128,13 +128,20 @@ impl Catalog {
 }
 
 /// Returns `None` for a literal such as `'now'`, because the time of its definition is unknown.
+/// `data_type` is `Unknown` for a literal with several time types.
 fn evaluate_time_literal(text: &str, data_type: Type, time_zone: &TimeZone) -> Option<String> {
+    let (data_type, output_zone) = match data_type {
+        // The types without a time zone ignore the offset of a local time.
+        Type::Unknown => (Type::Timestamptz, time_zone.clone()),
+        _ => (data_type, TimeZone::default()),
+    };
     let evaluate = |transaction_time| {
         let context = FixedTimeContext { time_zone: time_zone.clone(), transaction_time };
-        Some(format_text(&parse_text(text, data_type, &context).ok()?, &TimeZone::default()))
+        Some(format_text(&parse_text(text, data_type, &context).ok()?, &output_zone))
     };
     let value = evaluate(Timestamp(0))?;
-    (evaluate(Timestamp::from_unix_micros(0))? == value).then_some(value)
+    // The two times differ in the date and in the time of day.
+    (evaluate(Timestamp::from_unix_micros(1_000_000))? == value).then_some(value)
 }
 
 /// Returns `None` for a definition that a schema change has broken. It must not keep the rest of

@@ -69,7 +69,13 @@ impl SchemaEditor<'_> {
     }
 
     fn alter_table(&mut self, table_id: Oid, actions: &[AlterAction]) -> SqlResult<()> {
-        self.check_no_deferred_checks(table_id)?;
+        if !matches!(
+            actions,
+            [AlterAction::AlterColumn { change: ColumnChange::Rename(_), .. }
+                | AlterAction::RenameConstraint { .. }]
+        ) {
+            self.check_no_deferred_checks(table_id)?;
+        }
         let type_changes = self.bind_type_changes(table_id, actions)?;
         for action in actions.iter().filter(|action| get_phase(action) == Phase::Drop) {
             self.run_table_action(table_id, action.clone())?;

@@ -83,6 +83,39 @@ fn binds_an_old_time_literal_in_the_first_default_time_zone() {
     assert_eq!(database.run("TABLE due_invoices").unwrap(), ["1"]);
 }
 
+/// Returns the definition of a view of version 1 with `condition`, after its literals are bound.
+fn bind_old_condition(condition: &str) -> String {
+    let encode_query = |condition| {
+        let text = format!("SELECT open_invoices.id FROM open_invoices WHERE {condition}");
+        [&[text.len() as u8], text.as_bytes()].concat()
+    };
+    let file = NamedTempFile::new().unwrap();
+    std::fs::write(&file, VERSION_1).unwrap();
+    let edit =
+        "UPDATE catalog SET definition = CAST(substr(definition, 1, instr(definition, ?1) - 1)
+        || ?2 || substr(definition, instr(definition, ?1) + length(?1)) AS BLOB)
+        WHERE instr(definition, ?1)";
+    let queries = [encode_query("open_invoices.due_at >= '2025-01-01'"), encode_query(condition)];
+    assert_eq!(rusqlite::Connection::open(&file).unwrap().execute(edit, queries), Ok(1));
+
+    let (mut database, _file) = open_fixture(&std::fs::read(&file).unwrap());
+    let name = database.run("SELECT current_database()").unwrap().concat();
+    database.run(&format!("ALTER DATABASE {name} SET timezone = 'Asia/Tokyo'")).unwrap();
+    database.run("SELECT pg_get_viewdef('due_invoices')").unwrap().concat()
+}
+
+#[test]
+fn binds_an_old_time_literal_that_has_two_types() {
+    let definition = bind_old_condition("'2025-01-01 02:00' BETWEEN due_at::date AND due_at");
+    assert!(definition.contains("'2025-01-01 02:00:00+09'"), "{definition}");
+}
+
+#[test]
+fn an_old_now_keeps_following_the_time_of_day() {
+    let definition = bind_old_condition("due_at::time < 'now'");
+    assert!(definition.contains("'now'"), "{definition}");
+}
+
 #[test]
 fn lists_and_drops_an_invalid_view() {
     let (mut database, _file) = open_fixture(VERSION_1);
