@@ -67,7 +67,7 @@ CASES: dict[str, tuple[str, list[str]]] = {
     ),
     "check_of_whole_row": (
         """CREATE TABLE t (a int); CREATE FUNCTION is_valid(r t) RETURNS bool RETURN r.a > 0;
-        ALTER TABLE t ADD CHECK (is_valid(t.*)); INSERT INTO t VALUES (1)""",
+        ALTER TABLE t ADD CHECK (is_valid(t)); INSERT INTO t VALUES (1)""",
         ["SELECT convalidated FROM pg_constraint WHERE conname LIKE 't\\_%'"],
     ),
     "names_of_built_in_objects": (
