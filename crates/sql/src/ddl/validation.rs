@@ -16,11 +16,21 @@ impl SchemaEditor<'_> {
         outputs: &str,
         condition: &str,
     ) -> SqlResult<Option<Vec<Value>>> {
+        self.find_aliased_row(table, "checked", outputs, condition)
+    }
+
+    fn find_aliased_row(
+        &self,
+        table: &Table,
+        alias: &str,
+        outputs: &str,
+        condition: &str,
+    ) -> SqlResult<Option<Vec<Value>>> {
         if !self.has_rows(table.id)? {
             return Ok(None);
         }
-        let table = self.format_table_name(table);
-        let text = format!("SELECT {outputs} FROM {table} AS checked WHERE {condition} LIMIT 1");
+        let (table, alias) = (self.format_table_name(table), quote_identifier(alias));
+        let text = format!("SELECT {outputs} FROM {table} AS {alias} WHERE {condition} LIMIT 1");
         Ok(self
             .run_statement(
                 &Statement::Query(Box::new(parse_query(&text)?)),
@@ -95,7 +105,9 @@ impl SchemaEditor<'_> {
 
     pub(super) fn validate_check(&self, table: &Table, check: &Check) -> SqlResult<()> {
         let (table_name, name) = (&table.name, &check.name);
-        if self.find_row(table, "1", &format!("NOT ({})", check.condition.text))?.is_none() {
+        // The condition may pass the whole row, by the name of the table.
+        let condition = format!("NOT ({})", check.condition.text);
+        if self.find_aliased_row(table, table_name, "1", &condition)?.is_none() {
             return Ok(());
         }
         let error = sql_error!(
