@@ -335,6 +335,48 @@ async fn keeps_serving_while_destination_is_frozen_and_cancels_move() {
     workload.verify(&new_url).await;
 }
 
+/// Kills cell2 while an open transaction postpones the cutover of `shop`, whose copy is complete.
+async fn kill_destination_before_cutover(region: &TestRegion, url: &str) {
+    let holder = connect(url).await.unwrap();
+    holder.batch_execute("BEGIN; SELECT pg_advisory_xact_lock(1)").await.unwrap();
+    region.move_until_step(["cell1", "cell2"], "postponed the cutover").1.abort();
+    let nodes = &region.get_config().cells[1].nodes;
+    nodes.iter().for_each(|node| region.region.kill_node(&node.name).unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn keeps_idle_database_whose_destination_has_failed_since_its_copy() {
+    let region = TestRegion::start(2).await;
+    let url = region.create_database("--cell cell1 shop").await;
+    write_value(&url, 1).await;
+    let wait_for_resumption = region.watch_logs("cell1", "resumed the database");
+    kill_destination_before_cutover(&region, &url).await;
+    tokio::task::spawn_blocking(wait_for_resumption).await.unwrap();
+    assert_eq!(read_value(&url).await, Ok(1));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reports_and_cancels_decided_move_to_lost_cell() {
+    let region = TestRegion::start(2).await;
+    // Without a page, the cutover needs nothing of the destination.
+    let url = region.create_database("--cell cell1 shop").await;
+    kill_destination_before_cutover(&region, &url).await;
+    wait_until("the status shows the move", async || {
+        region.run("status").await.unwrap().contains("cannot finish the move of shop to cell2")
+    })
+    .await;
+
+    for node in &region.get_config().cells[1].nodes {
+        if node.role == Role::Log {
+            std::fs::remove_dir_all(&node.data_dir).unwrap();
+        }
+        region.region.start_node(&node.name).unwrap();
+    }
+    region.run("db move --cancel shop").await.unwrap();
+    wait_until("the name is free", async || region.run("db create shop").await.is_ok()).await;
+    region.wait_until_healthy().await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn resumes_database_if_destination_stalls_in_last_pass() {
     let (region, url, workload) = start_loaded_region(1, |_, url| vec![url.to_owned(); 2]).await;

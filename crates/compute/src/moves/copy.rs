@@ -43,13 +43,21 @@ pub(super) struct DatabaseCopy<'a> {
     importer: PageImporter,
     tracker: Rc<ChangeTracker>,
     pass_count: u32,
+    has_copied_page: bool,
     /// The last one that the source's map has.
     checkpoint: MoveCheckpoint,
 }
 
 impl<'a> DatabaseCopy<'a> {
     pub fn start(task: &'a Move, importer: PageImporter, checkpoint: MoveCheckpoint) -> Self {
-        Self { task, importer, tracker: task.log.start_tracking(), pass_count: 0, checkpoint }
+        Self {
+            task,
+            importer,
+            tracker: task.log.start_tracking(),
+            pass_count: 0,
+            has_copied_page: false,
+            checkpoint,
+        }
     }
 
     /// Returns once the destination has committed the current version of every page. The database
@@ -151,7 +159,9 @@ impl<'a> DatabaseCopy<'a> {
         &mut self,
         suspension: Suspension,
     ) -> anyhow::Result<Option<Suspension>> {
-        let pages = self.tracker.take_pages();
+        let mut pages = self.tracker.take_pages();
+        // `MovedTo` erases the source, so an idle database also needs an answer from the destination.
+        pages.extend(self.has_copied_page.then_some(0));
         info!(page_count = pages.len(), "suspended the database");
         let mut last_pass = pin!(self.copy_pages(pages.into_iter(), None));
         match timeout(CUTOVER_TIMEOUT, &mut last_pass).await {
@@ -187,6 +197,7 @@ impl<'a> DatabaseCopy<'a> {
                 fetch_batch(task, &mut page_numbers, min_lsn)
             );
             commit?;
+            self.has_copied_page = true;
             pages = next_pages?;
             self.tracker.record_copied_pages(page_count);
             progress.copied_page_count += page_count;

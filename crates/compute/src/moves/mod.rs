@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use celldb_config::RegionConfig;
 use celldb_engine::DatabaseLog;
 use celldb_protocol::map_service::MapChange;
@@ -277,7 +277,12 @@ impl Move {
             attempt: self.attempt,
             lsn_offset,
         };
-        match commit_step(&mut destination.map_client, &self.log, activation).await {
+        let result = tokio::select! {
+            result = commit_step(&mut destination.map_client, &self.log, activation) => result,
+            // The next attempt has a network that can reach the new incarnation.
+            () = destination.network.wait_for_rebuild() => bail!("{} was rebuilt", target.cell),
+        };
+        match result {
             Ok(version) => {
                 info!("activated the destination");
                 spawn_local(async move { destination.network.deliver_map(version).await });
