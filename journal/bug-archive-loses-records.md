@@ -6,7 +6,7 @@
 
 A node kept nothing for the archiver once its log had an eighth of its capacity, also when the zone outage was what held the log. The return of the zone then truncated the seconds since the last round, which left gaps in a healthy archive.
 
-A node with a long log now keeps the records after which it has written less than that eighth. A grace period in time was rejected, because a fast writer would fill a small log within it.
+A node with a long log now keeps the records after which it has written less than that eighth. A grace period in time was rejected, because a fast writer would fill a small log within it. Only appended records count, because the log store also writes the kept ones again when it copies them forward.
 
 ## With one mount missing
 

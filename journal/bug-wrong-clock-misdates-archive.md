@@ -10,6 +10,6 @@
 
 **Rejected.** A writer that resigns when it disagrees with the store would let one wrong clock on a file server stop all backups. Clamping times to the previous head's is wrong after a step forward: commits of the present would seem to lie in the future.
 
-**Cost.** One more message to each log node per poll, and two per base. Backups pause while no majority of the log nodes answers.
+**Cost.** One more message to each log node per poll, and two per base. Concurrent callers share a request, because 600 new databases otherwise kept the polls waiting. Backups pause while no majority of the log nodes answers.
 
 **Tests.** `restore::clocks`, in `crates/celldb/tests/operations`, which offsets the clocks of real processes.

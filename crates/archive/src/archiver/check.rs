@@ -22,7 +22,7 @@ use super::writer::{GroupWriter, StoredHead};
 use crate::format::History;
 use crate::format::base::{BaseName, list_chunks};
 use crate::format::database_log::SegmentBatches;
-use crate::format::state::{DatabaseState, GroupState};
+use crate::format::state::{Arrival, DatabaseState, GroupState};
 use crate::store::StoreError;
 
 /// A pass reads about this many objects of a database, or more to read all within `MAX_PASS_COUNT`.
@@ -48,7 +48,8 @@ impl GroupWriter {
         loop {
             let head = self.wait_until_stored().await;
             let result = self.check_group(&head, pass_number).await;
-            pass_number += 1;
+            // The next pass must not renew `check_time` without the objects that have failed.
+            pass_number += u64::from(result.is_ok());
             let expiry = expire_segments(&self.history, self.group, &previous_state).await;
             match result.and(expiry) {
                 Ok(()) => self.check_time.set(head.state.time),
@@ -101,7 +102,13 @@ impl GroupWriter {
                 },
             }
         }
-        self.state.borrow_mut().trim_tombstones();
+        for (id, tombstone) in state.list_excess_tombstones() {
+            // The copy of a move that was aborted has never had the name.
+            if state.databases[&id].arrival != Arrival::Copying {
+                history.write_tombstone(&tombstone).await?;
+            }
+            self.state.borrow_mut().remove_database(id);
+        }
         if state.legacy_lsn > Lsn::ZERO {
             history.delete_legacy_segments(*group, unneeded_lsn).await?;
         }

@@ -7,11 +7,16 @@ use anyhow::Context;
 use celldb_protocol::CellMap;
 use celldb_transport::Network;
 use jiff::Timestamp;
+use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use super::peer_client::{PeerClient, PeerReply, compute_majority};
 
-pub(super) struct CellClock(PeerClient);
+pub(super) struct CellClock {
+    client: PeerClient,
+    /// When the last request began, and its result. The callers that wait meanwhile share the next.
+    last_request: Mutex<Option<(Instant, Option<ClockReading>)>>,
+}
 
 /// The cell's time at one instant of the local monotonic clock.
 #[derive(Clone, Copy, Debug)]
@@ -27,15 +32,25 @@ pub(super) fn read_local_clock() -> Duration {
 
 impl CellClock {
     pub fn new(network: &Network) -> Self {
-        Self(PeerClient::new(network))
+        Self { client: PeerClient::new(network), last_request: Mutex::default() }
     }
 
+    /// Returns a reading that has begun after the call.
     pub async fn read_time(&self, map: &CellMap) -> anyhow::Result<ClockReading> {
-        let replies = self.0.collect_replies(compute_majority(map), |_| true).await;
-        let replies = replies.context("too few log nodes report their time")?;
+        let call_time = Instant::now();
+        let mut last_request = self.last_request.lock().await;
+        let (_, reading) = match *last_request {
+            Some(request @ (start_time, _)) if start_time > call_time => request,
+            _ => *last_request.insert((Instant::now(), self.request_time(map).await)),
+        };
+        reading.context("too few log nodes report their time")
+    }
+
+    async fn request_time(&self, map: &CellMap) -> Option<ClockReading> {
+        let replies = self.client.collect_replies(compute_majority(map), |_| true).await?;
         let (local_time, instant) = (read_local_clock(), Instant::now());
-        let time = Timestamp::UNIX_EPOCH.checked_add(select_time(&replies, local_time, instant))?;
-        Ok(ClockReading { time, instant })
+        let time = Timestamp::UNIX_EPOCH.checked_add(select_time(&replies, local_time, instant));
+        Some(ClockReading { time: time.ok()?, instant })
     }
 }
 

@@ -8,6 +8,7 @@
 //! changes/DATABASE/LAST-PREVIOUS       consecutive batches of one database
 //! bases/DATABASE/LSN-TIME              Base, written after its pages
 //! pages/DATABASE/LSN-TIME/FIRST_PAGE   one chunk of a base
+//! tombstones/NAME/TIME                 an expired deletion that no head has any more
 //! ```
 //!
 //! A head is written after every object that it covers. A history that began in format 1 also has
@@ -19,10 +20,12 @@ pub(crate) mod database_log;
 pub(crate) mod head;
 pub(crate) mod legacy;
 pub(crate) mod state;
+pub(crate) mod tombstone;
 
 use celldb_protocol::{DatabaseId, GroupId};
 use jiff::Timestamp;
 
+use self::tombstone::TOMBSTONE_DIRECTORY;
 use crate::HistoryId;
 use crate::store::{Store, StoreResult};
 
@@ -41,7 +44,9 @@ impl History {
     /// Returns whether the history has any page or record.
     pub async fn has_data(&self) -> StoreResult<bool> {
         let names = self.store.list_directories().await?;
-        Ok(names.iter().any(|name| !matches!(name.as_str(), "heads" | "bases")))
+        Ok(names
+            .iter()
+            .any(|name| !matches!(name.as_str(), "heads" | "bases" | TOMBSTONE_DIRECTORY)))
     }
 
     fn open_heads(&self, group: GroupId) -> Store {

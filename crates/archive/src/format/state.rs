@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::base::BaseName;
 use super::batch::BatchHeader;
 use super::parse_numbers;
+use super::tombstone::Tombstone;
 
 /// Bounds the size of the state, which is written in every round.
 const MAX_TOMBSTONE_COUNT: usize = 256;
@@ -269,18 +270,21 @@ impl GroupState {
         }
     }
 
-    /// Drops the oldest tombstones, which keep a restore from falling back to an earlier database of
-    /// their name.
-    pub fn trim_tombstones(&mut self) {
+    /// Returns the oldest tombstones, for which a head has no room.
+    pub fn list_excess_tombstones(&self) -> Vec<(DatabaseId, Tombstone)> {
         let databases = self.databases.iter().filter(|(_, database)| database.is_tombstone);
-        let mut tombstones: Vec<_> =
-            databases.map(|(&id, database)| (database.deletion_time, id)).collect();
-        tombstones.sort_unstable();
-        for (deletion_time, id) in tombstones.iter().rev().skip(MAX_TOMBSTONE_COUNT) {
-            self.databases.remove(id);
-            self.destinations.remove(id);
-            self.unknown_name_time = self.unknown_name_time.max(*deletion_time);
-        }
+        let mut tombstones = Vec::from_iter(databases.filter_map(|(&id, database)| {
+            let name = database.name.clone();
+            Some((id, Tombstone { name, deletion_time: database.deletion_time? }))
+        }));
+        tombstones.sort_by_key(|(_, tombstone)| tombstone.deletion_time);
+        tombstones.truncate(tombstones.len().saturating_sub(MAX_TOMBSTONE_COUNT));
+        tombstones
+    }
+
+    pub fn remove_database(&mut self, id: DatabaseId) {
+        self.databases.remove(&id);
+        self.destinations.remove(&id);
     }
 }
 

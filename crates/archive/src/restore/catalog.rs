@@ -11,7 +11,7 @@ use futures_util::{StreamExt, stream};
 use jiff::Timestamp;
 
 use super::namesakes::{ArchivedDatabase, select_newest};
-use super::successors::find_unknown_name;
+use super::successors::{find_unknown_name, read_expired_deletions};
 use crate::format::History;
 use crate::format::state::GroupState;
 use crate::identity::{find_identity, get_location, list_history_ids, list_readable_histories};
@@ -153,9 +153,16 @@ pub async fn list_archived_names(
             namesakes.push(ArchivedDatabase { group: group.clone(), id });
         }
     }
+    let mut expired_times = BTreeMap::new();
+    if groups.iter().any(|group| group.is_adopted) {
+        expired_times = read_expired_deletions(&groups, None).await?;
+    }
     let (mut names, mut uncertain_names) = (Vec::new(), Vec::new());
     for (name, namesakes) in namesakes_by_name {
         let Some(newest) = select_newest(&namesakes, Timestamp::MAX) else { continue };
+        if expired_times.get(name).is_some_and(|&time| time > newest.get_min_end_time()) {
+            continue;
+        }
         let state = newest.get_state();
         let is_listed = match newest.find_destination() {
             Some((cell, _)) => !state.is_tombstone && is_selected(cell),

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use super::catalog::{ArchivedGroup, list_archived_cells, read_catalog};
 use super::namesakes::{ArchivedDatabase, list_namesakes, select_newest};
-use super::successors::find_possible_successor;
+use super::successors::{find_possible_successor, read_expired_deletions};
 use super::{RestoreRequest, RestoreTarget};
 
 /// How long a restore with a source cell waits for the archives of the other cells.
@@ -89,8 +89,13 @@ pub(super) async fn find_source<'a>(
             .with_context(|| format!("database {name:?} was not archived yet at that time"))?,
     };
     let is_searched = |cell: &str| cells.iter().any(|other: &&CellConfig| other.name == cell);
+    let expired_time = read_expired_deletions(&groups, Some(name)).await?.remove(name);
+    let possible_successor = match expired_time.filter(|&time| time > database.get_min_end_time()) {
+        Some(time) => Some(format!("one that has expired was deleted at {time}")),
+        None => find_possible_successor(config, request, &groups, &namesakes, database),
+    };
     Ok(Source {
-        possible_successor: find_possible_successor(config, request, &groups, &namesakes, database),
+        possible_successor,
         is_destination_lost: matches!(target, RestoreTarget::Latest)
             && database.find_destination().is_some_and(|(cell, _)| is_searched(cell)),
         database: database.clone(),

@@ -1,6 +1,8 @@
 //! Looks for a later database of a name than the newest one in the archives. That an archive lacks
 //! one proves nothing by itself: it may be behind, or may never have learned the name.
 
+use std::collections::BTreeMap;
+
 use celldb_config::{CellConfig, RegionConfig};
 use celldb_protocol::{DatabaseId, GroupId};
 use jiff::Timestamp;
@@ -10,6 +12,7 @@ use super::catalog::ArchivedGroup;
 use super::namesakes::ArchivedDatabase;
 use crate::archiver::get_time_tolerance;
 use crate::format::state::Arrival;
+use crate::store::StoreResult;
 
 /// Returns why another database may have had the name after `newest`, and by the target of `request`.
 pub(super) fn find_possible_successor(
@@ -46,6 +49,22 @@ pub(super) fn find_possible_successor(
             && !is_current(cell, &list_own_groups(&cell.name), max_time)
     });
     silent_cell.map(|cell| format!("{} does not answer, and its archive is behind", cell.name))
+}
+
+/// Returns when the last database of each name was deleted, among those that only tombstone objects
+/// record. It reads those of `name`, or all.
+pub(super) async fn read_expired_deletions(
+    groups: &[ArchivedGroup<'_>],
+    name: Option<&str>,
+) -> StoreResult<BTreeMap<String, Timestamp>> {
+    let histories =
+        BTreeMap::from_iter(groups.iter().map(|group| (group.history.id, &group.history)));
+    let mut tombstones = Vec::new();
+    for history in histories.values() {
+        tombstones.extend(history.list_tombstones(name).await?);
+    }
+    tombstones.sort_by_key(|tombstone| tombstone.deletion_time);
+    Ok(tombstones.into_iter().map(|tombstone| (tombstone.name, tombstone.deletion_time)).collect())
 }
 
 /// Returns a group that may have had a database of any name after `newest`.

@@ -140,8 +140,15 @@ impl Store {
         if let Some(file) = self.find_local_path(path) {
             return directory::has_file(file).await;
         }
-        let listing = self.objects.list_with_delimiter(path.parent().as_ref()).await?;
-        Ok(listing.objects.iter().any(|object| object.location == *path))
+        // Keys are ASCII, and a listing is sorted, so this reads only its first page.
+        let offset = Path::from(&path.as_ref()[..path.as_ref().len() - 1]);
+        let mut listing = self.objects.list_with_offset(path.parent().as_ref(), &offset);
+        while let Some(object) = listing.try_next().await? {
+            if object.location >= *path {
+                return Ok(object.location == *path);
+            }
+        }
+        Ok(false)
     }
 
     /// Writes the object atomically, unless it exists. In that case it returns the existing value.

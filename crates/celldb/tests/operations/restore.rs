@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use celldb_archive::Timestamp;
-use celldb_config::{ArchiveLocation, NodeConfig, RegionConfig};
+use celldb_config::{ArchiveLocation, CellConfig, NodeConfig, RegionConfig};
 use celldb_control::get_status;
 use celldb_protocol::history::EpochHistory;
 use celldb_protocol::map::Role;
@@ -93,17 +93,23 @@ async fn rebuild_region(region: &TestRegion) {
     region.region.wait_until_serving().await.unwrap();
 }
 
-/// Waits until the archive of every cell has the present, and every database has a base.
 async fn wait_until_current(region: &TestRegion) {
+    join_all(region.get_config().cells.iter().map(wait_until_cell_is_current)).await;
+}
+
+async fn wait_until_cell_is_current(cell: &CellConfig) {
+    wait_until_nodes_are_current(&Vec::from_iter(cell.list_nodes(Role::Log))).await;
+}
+
+/// Waits until the archive of the log `nodes` has the present, and every database has a base.
+async fn wait_until_nodes_are_current(nodes: &[&NodeConfig]) {
     let seconds = Timestamp::now().as_millisecond() as f64 / 1e3;
-    for cell in &region.get_config().cells {
-        let read_values = async |name| read_node_metric(cell.list_nodes(Role::Log), name).await;
-        wait_until(&format!("the archive of {} is current", cell.name), async || {
-            read_values("time_seconds").await.iter().any(|&time| time > seconds)
-                && read_values("due_bases").await.iter().all(|&count| count == 0.0)
-        })
-        .await;
-    }
+    let read_values = async |name| read_node_metric(nodes.iter().copied(), name).await;
+    wait_until(&format!("the archive of {} is current", nodes[0].name), async || {
+        read_values("time_seconds").await.iter().any(|&time| time > seconds)
+            && read_values("due_bases").await.iter().all(|&count| count == 0.0)
+    })
+    .await;
 }
 
 /// Returns the option for a time after which the tolerance of a restore permits no commit to be
@@ -169,6 +175,10 @@ async fn wait_until_archived(region: &TestRegion, count: i32) {
 
 /// Waits until no replica of group 1, which holds `shop`, needs any committed record for the cell.
 async fn wait_until_truncated(region: &TestRegion) {
+    wait_until_truncated_on(region, &Vec::from_iter(list_log_nodes(region))).await;
+}
+
+async fn wait_until_truncated_on(region: &TestRegion, nodes: &[&NodeConfig]) {
     let network = Network::connect(region.get_config(), "cell1").unwrap();
     let is_truncated = async |node| {
         let reply =
@@ -178,7 +188,7 @@ async fn wait_until_truncated(region: &TestRegion) {
         replicas.all(|replica| replica.truncate_lsn >= replica.commit_lsn)
     };
     let condition = async || {
-        join_all(network.list_peers(Role::Log).into_iter().map(is_truncated))
+        join_all(nodes.iter().map(|node| is_truncated(node.id)))
             .await
             .iter()
             .all(|&is_done| is_done)

@@ -202,6 +202,7 @@ impl LogStore {
             self.next_revision
         });
         self.write_chunks(group, revision, records);
+        self.written_bytes += records.iter().map(|record| record.payload.len() as u64).sum::<u64>();
     }
 
     pub fn get_commit_lsn(&self, group: GroupId) -> Lsn {
@@ -240,7 +241,8 @@ impl LogStore {
         self.write_position
     }
 
-    /// Returns the size of all mutations since the store was opened.
+    /// Returns the size of the payloads that have been appended since the store was opened. Copying
+    /// a record forward does not count.
     pub fn get_written_bytes(&self) -> u64 {
         self.written_bytes
     }
@@ -335,7 +337,6 @@ impl LogStore {
         self.maintenance.count_written_bytes(location);
         self.index.apply(entry, location);
         self.write_position.0 += 1;
-        self.written_bytes += u64::from(location.length);
     }
 
     fn rotate_segment(&mut self) -> bool {

@@ -1,9 +1,13 @@
 //! A name never restores an earlier database that has had it, and a move hides no database.
 
 use std::fs;
+use std::time::Duration;
 
 use super::mock_s3::{MockS3, Operation, Verdict};
-use super::{enable_archive, rebuild_region, wait_past_tolerance, wait_until_current};
+use super::{
+    enable_archive, rebuild_region, wait_past_tolerance, wait_until_cell_is_current,
+    wait_until_current,
+};
 use crate::harness::{TestRegion, connect, read_value, wait_until, write_value};
 
 async fn restore_value(region: &TestRegion, options: &str) -> Result<i32, String> {
@@ -63,6 +67,7 @@ async fn refuses_name_of_adopted_history_whose_tombstone_was_dropped() {
         (settings.group_count, settings.restore_window_days) = (2, 0.0001);
     })
     .await;
+    region.create_database("kept").await;
     create_archived_database(&region, 1).await;
     rebuild_region(&region).await;
     adopt_only_history(&region, "cell1").await;
@@ -70,23 +75,37 @@ async fn refuses_name_of_adopted_history_whose_tombstone_was_dropped() {
     region.run("db delete shop").await.unwrap();
     let names = Vec::from_iter((0..600).map(|index| format!("trial{index}"))).join(" ");
     region.create_database(&names).await;
-    wait_until_current(&region).await;
+    wait_until("the archive has the names", async || {
+        region.run("db list --archived").await.unwrap().lines().count() > 600
+    })
+    .await;
     region.run(&format!("db delete {names}")).await.unwrap();
     wait_until("the tombstone is dropped", async || {
         let result = restore_value(&region, "").await;
         assert_ne!(result, Ok(1));
-        result.is_err_and(|error| error.contains("the archive of cell1 lacks the names of some"))
+        result.is_err_and(|error| error.contains("one that has expired was deleted at"))
     })
     .await;
-    assert!(region.run("db list --archived").await.unwrap_err().ends_with(": shop\n"));
+    assert_eq!(region.run("db list --archived").await.unwrap(), "kept\n");
+    region.run("db restore kept kept").await.unwrap();
 }
 
 #[tokio::test]
 async fn prefers_successor_to_moved_database_that_was_noticed_later() {
-    let (region, store) = MockS3::start_cells(2, |_| {}).await;
+    let (region, store) =
+        MockS3::start_cells(2, |settings| settings.archive_interval_ms = 2000).await;
     create_archived_database(&region, 1).await;
+    // An open transaction postpones the cutover, so that a round sees the unfinished copy.
+    let client = connect(region.run("db url shop").await.unwrap().trim_end()).await.unwrap();
+    client.batch_execute("BEGIN; UPDATE item SET value = 1").await.unwrap();
+    let end_transaction = async move {
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        drop(client);
+    };
+    tokio::join!(region.run("db move --cell cell2 shop"), end_transaction).0.unwrap();
+    // One round sees the cutover, and the copy counts from the next one on.
+    wait_until_cell_is_current(&region.get_config().cells[1]).await;
     store.set_rule(deny_writes_of_cell2);
-    region.run("db move --cell cell2 shop").await.unwrap();
     region.run("db delete shop").await.unwrap();
     wait_until("the name is free", async || {
         region.run("db create --cell cell1 shop").await.is_ok()
@@ -129,7 +148,7 @@ async fn recovers_database_that_lost_cell_had_not_archived_since_its_move() {
     }
     // The archive of cell1 alone cannot tell that the destination has no later state.
     let error = restore_value(&region, "--source-cell cell1").await.unwrap_err();
-    assert!(error.starts_with("error: the database moved to cell2 "), "{error}");
+    assert!(error.contains("error: the database moved to cell2 "), "{error}");
 }
 
 #[tokio::test]
