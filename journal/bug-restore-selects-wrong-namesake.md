@@ -16,6 +16,7 @@
 - The cell map counts the databases that have left each group, and keeps the last 32 names. A round records those that it never saw. If the count shows that a name is lost, the head records the time before which an unknown database may have existed.
 - A tombstone for which the head has no room becomes an empty object with the name in its key.
 - A restore of a database that had ended by its target needs proof that there is no successor: in the heads, in control's copy of each map, or from a current archive of a cell that does not answer.
+- A database counts as ended unless a round or one of its commits shows it shortly before the target, because a deletion reaches the log only when the group has an owner.
 - Namesakes are ordered by identifier within a history, by the record of a move, and otherwise by a time at which each is known to have existed.
 - A head records where a database has moved. It is listed in that cell, and is restored as of the move if that cell has neither it nor an archive of it.
 

@@ -130,12 +130,13 @@ fn require_requested_database(
             replay.get_last_lsn().next()
         );
     }
-    let has_ended = has_reached_end(&source.database, request, replay);
+    let has_ended = has_reached_end(&source.database, request, replay)
+        || !replay.proves_existence(state.last_seen_time);
     if let Some(reason) = source.possible_successor.as_ref().filter(|_| has_ended) {
         bail!(
             "a later database named {name:?} may exist, because {reason}; --time {} selects the \
              earlier one",
-            state.last_seen_time
+            replay.find_last_live_time(state.last_seen_time)
         );
     }
     let first_lsn = state.get_first_whole_lsn().unwrap_or_default();

@@ -27,6 +27,8 @@ pub(super) struct Replay {
     /// The first LSN and the payload so far of a commit that has several records.
     open_commit: Option<(Lsn, Vec<u8>)>,
     pub has_reached_deletion: bool,
+    /// The last batch that has been applied or has ended the replay, unless it has the deletion.
+    last_live_batch: Option<BatchHeader>,
     /// Whether a commit has changed part of a page. A move writes only whole ones.
     pub has_changed_page: bool,
     /// The cell to which the database has moved, if the replay has ended before that record.
@@ -54,6 +56,7 @@ impl Replay {
             position,
             open_commit: None,
             has_reached_deletion: false,
+            last_live_batch: None,
             has_changed_page: false,
             destination: None,
             is_lsn_selectable: true,
@@ -72,6 +75,12 @@ impl Replay {
             return Ok(());
         }
         self.position = self.position.max(header.first_lsn.previous());
+        let is_deletion = |record: &Record| {
+            Commit::decode(&record.payload).is_ok_and(|commit| commit.page_count == 0)
+        };
+        if !header.is_gap && !records.iter().any(is_deletion) {
+            self.last_live_batch = Some(header);
+        }
         // An earlier release let a wrong clock end a batch before its start.
         if header.end_time.max(header.start_time) > self.max_time {
             self.lower_limit(header)?;
@@ -93,6 +102,21 @@ impl Replay {
     /// Returns whether the replay has ended shortly enough before a requested time.
     pub fn is_within_tolerance(&self) -> bool {
         self.limit.time.is_some_and(|time| self.max_time <= time + self.tolerance)
+    }
+
+    /// Returns whether the database existed shortly before a requested time, by its own commits or
+    /// by `last_seen_time`. Its deletion reaches the log only once its group has an owner.
+    pub fn proves_existence(&self, last_seen_time: Timestamp) -> bool {
+        let time = self.last_live_batch.map_or(last_seen_time, |batch| batch.start_time);
+        self.max_time <= time.max(last_seen_time) + self.tolerance
+    }
+
+    /// Returns the last time that the replay has proven to select the database.
+    pub fn find_last_live_time(&self, last_seen_time: Timestamp) -> Timestamp {
+        let batch = self.last_live_batch.filter(|batch| {
+            batch.end_time <= self.max_time && batch.end_time <= batch.start_time + self.tolerance
+        });
+        batch.map_or(last_seen_time, |batch| batch.end_time.max(last_seen_time))
     }
 
     pub fn get_last_lsn(&self) -> Lsn {

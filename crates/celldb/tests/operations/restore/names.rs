@@ -3,6 +3,8 @@
 use std::fs;
 use std::time::Duration;
 
+use celldb_protocol::map::Role;
+
 use super::mock_s3::{MockS3, Operation, Verdict};
 use super::{
     enable_archive, rebuild_region, wait_past_tolerance, wait_until_cell_is_current,
@@ -200,4 +202,28 @@ async fn refuses_name_whose_successor_is_in_cell_without_archive() {
     let error = restore_value(&region, "").await.unwrap_err();
     assert!(error.contains("cell2 has one that it has not archived"), "{error}");
     assert_eq!(restore_value(&region, "--source-cell cell1").await, Ok(1));
+}
+
+#[tokio::test]
+async fn refuses_name_that_was_reused_before_deletion_reached_log() {
+    let (region, store) = MockS3::start_cells(2, |_| {}).await;
+    create_archived_database(&region, 0).await;
+    store.set_rule(|_| Verdict::Deny);
+    let client = connect(region.run("db url shop").await.unwrap().trim_end()).await.unwrap();
+    client.batch_execute("UPDATE item SET value = 1").await.unwrap();
+    let owners = || region.get_config().cells[0].list_nodes(Role::Compute);
+    owners().for_each(|node| region.region.kill_node(&node.name).unwrap());
+    region.run("db delete shop").await.unwrap();
+    write_value(&region.create_database("--cell cell2 shop").await, 2).await;
+    let time_option = wait_past_tolerance().await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    owners().for_each(|node| region.region.start_node(&node.name).unwrap());
+    region.region.wait_until_serving().await.unwrap();
+    store.set_rule(|_| Verdict::Serve);
+    wait_until_current(&region).await;
+
+    let error = restore_value(&region, &time_option).await.unwrap_err();
+    let (_, hint) = error.split_once("; ").unwrap();
+    let hint = hint.strip_suffix(" selects the earlier one\n").unwrap();
+    assert_eq!(restore_value(&region, hint).await, Ok(1));
 }
