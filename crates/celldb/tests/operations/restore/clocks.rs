@@ -12,10 +12,10 @@ use tempfile::TempDir;
 use tokio::time::sleep;
 
 use super::{
-    add_entries, create_source, enable_archive, list_log_nodes, restore, wait_past_tolerance,
-    wait_until_archived, wait_until_current,
+    add_entries, create_source, enable_archive, list_log_nodes, read_metric, restore,
+    wait_past_tolerance, wait_until_archived, wait_until_current,
 };
-use crate::harness::TestRegion;
+use crate::harness::{TestRegion, wait_until};
 
 const LIBRARY_SOURCE: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/restore/clock_offset.c");
@@ -92,7 +92,12 @@ async fn waits_while_all_clocks_are_behind_and_refuses_times_that_they_repeat() 
     wait_until_archived(&region, 1).await;
     assert_eq!(restore(&region, &first_option).await, Ok(0));
 
-    clocks.run_with_offset(&nodes, 600, add_entries(&client, 1)).await;
+    let min_seconds = (Timestamp::now().as_second() + 600) as f64;
+    let archive_future_time = wait_until("the archive has the wrong time", async || {
+        read_metric(&region, "time_seconds").await.iter().any(|&time| time > min_seconds)
+    });
+    clocks.run_with_offset(&nodes, 600, archive_future_time).await;
+    add_entries(&client, 1).await;
     let second_option = wait_past_tolerance().await;
     add_entries(&client, 1).await;
     wait_until_archived(&region, 3).await;
