@@ -7,6 +7,7 @@
 
 use std::hash::{Hash, Hasher};
 
+use celldb_quota::WorkingMemory;
 use celldb_sql::catalog::Sequence;
 use celldb_sql::{RaiseLevel, SessionSignal, SqlConnection, TransactionState};
 use celldb_sql_types::{SqlError, SqlResult};
@@ -44,6 +45,8 @@ pub(super) struct Effects {
     pub rows: RowBuffer,
     /// Each with its level if it comes from `RAISE`.
     notices: Vec<(Option<RaiseLevel>, SqlError)>,
+    /// The charge for `notices`, and their bytes.
+    notice_memory: (WorkingMemory, usize),
     private_sequences: Vec<PrivateSequence>,
     /// The releases of advisory locks that the session acquired before the run.
     pending_unlocks: FxHashMap<Lock, u64>,
@@ -64,6 +67,7 @@ impl Effects {
         Self {
             rows: RowBuffer::new(&transaction.session.database),
             notices: Vec::new(),
+            notice_memory: Default::default(),
             private_sequences: Vec::new(),
             pending_unlocks: FxHashMap::default(),
             signals: Vec::new(),
@@ -82,6 +86,7 @@ impl Effects {
         let Self {
             rows,
             notices,
+            notice_memory: _,
             should_refresh,
             private_sequences: _,
             pending_unlocks: _,
@@ -110,6 +115,7 @@ impl Effects {
         let Self {
             rows: _,
             notices: _,
+            notice_memory: _,
             private_sequences,
             pending_unlocks: _,
             signals: _,
@@ -168,8 +174,15 @@ impl Effects {
         self.private_sequences.iter().any(|private| private.is_overtaken(session))
     }
 
+    /// Drops a notice that exceeds the limit on their number or the database's memory.
     pub fn add_notice(&mut self, level: Option<RaiseLevel>, notice: SqlError) {
-        if self.notices.len() < MAX_NOTICE_COUNT {
+        let fields =
+            [&notice.detail, &notice.hint, &notice.constraint, &notice.table, &notice.column];
+        let texts = fields.into_iter().flatten().chain([&notice.message]);
+        let (memory, byte_count) = &mut self.notice_memory;
+        let new_byte_count = *byte_count + texts.map(String::len).sum::<usize>();
+        if self.notices.len() < MAX_NOTICE_COUNT && memory.resize(new_byte_count).is_ok() {
+            *byte_count = new_byte_count;
             self.notices.push((level, notice));
         }
     }
@@ -183,6 +196,7 @@ impl Effects {
     /// Drops the notices of a replay, which the client has received from the original run.
     pub fn clear_notices(&mut self) {
         self.notices.clear();
+        self.notice_memory = Default::default();
     }
 
     /// Implements `set_config`, and returns the new value.
@@ -257,8 +271,12 @@ impl Effects {
         }
     }
 
+    /// A rollback frees ids, so any session may have a value from an earlier sequence with this one.
     pub fn clear_sequence_value(&mut self, session: &SessionState, sequence_id: u32) {
         self.session_changes.update_values(session, |values| values.remove_value(sequence_id));
+        for other in session.database.sessions.list_sessions() {
+            other.sequence_values.borrow_mut().remove_value(sequence_id);
+        }
     }
 
     /// Takes a session-level advisory lock. Returns whether it is held.

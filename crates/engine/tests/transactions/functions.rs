@@ -254,3 +254,14 @@ fn handler_catches_no_violation_that_lock_holder_has_removed() {
         assert_eq!(order.finish(), "t");
     });
 }
+
+#[test]
+fn a_rolled_back_sequence_leaves_no_value_for_its_successor() {
+    run_test(|fixture| {
+        let client = fixture.connect();
+        client.run_all("BEGIN; CREATE SEQUENCE undone; SELECT nextval('undone'); ROLLBACK");
+        fixture.connect().run_all("CREATE SEQUENCE numbers START 500");
+        assert_eq!(client.run("SELECT currval('numbers')"), "55000");
+        assert_eq!(client.run("SELECT lastval()"), "55000");
+    });
+}

@@ -176,3 +176,16 @@ fn charges_hash_joins_to_their_database_until_they_end() {
         assert_eq!(run_concurrently([&fixture, &neighbour]), ["100000", "100000"]);
     });
 }
+
+#[test]
+fn charges_notices_to_their_database() {
+    let options = EngineOptions { working_memory_bytes: 8 << 20, ..EngineOptions::default() };
+    run_test_with_options(options, |fixture| {
+        let client = fixture.connect();
+        let block = "DO $$ BEGIN
+            FOR n IN 1..20 LOOP RAISE NOTICE '%', repeat('a', 1500000); END LOOP; END $$";
+        // One database may hold 4 MiB, so the text of the third notice does not fit.
+        assert_eq!(client.run(block), "53200");
+        assert_eq!(client.settings.notices.borrow().len(), 2);
+    });
+}
