@@ -8,4 +8,4 @@
 
 **Fix.** `encode_session_error` applies the rule. On the owner every error reaches it through `Attachment::terminate`, and in the gateway through `Multiplexer::abort_session`, which alone ends a session with a request. A listener that overflows during its own commit gets the commit's result first. The receipt of a Query's last statement holds `Phase::QUERY_END`, after which nothing runs. That is a value of the existing variant, so no format changes.
 
-**Test.** `outcomes.rs` in `crates/session/tests/simulated_cell/`.
+**Test.** `outcomes.rs` in `crates/session/tests/simulated_cell/`, and `a_deletion_does_not_deny_the_commit_of_a_request_in_flight` in `crates/celldb/tests/operations/connections.rs`.

@@ -10,4 +10,4 @@
 
 **Not covered.** One session's state is still one message, of up to 80 MiB.
 
-**Test.** `sessions_with_much_state_attach_in_turn_and_do_not_silence_their_link` in `crates/session/tests/simulated_cell/load_limits.rs`, and the test in `crates/gateway/src/quotas.rs`.
+**Test.** `sessions_with_much_state_attach_in_turn_and_do_not_fill_their_link` in `crates/session/tests/simulated_cell/load_limits.rs`, and the test in `crates/gateway/src/quotas.rs`.

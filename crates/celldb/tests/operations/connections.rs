@@ -64,3 +64,18 @@ async fn lists_and_ends_connections_at_their_limit() {
     wait_until("all are disconnected", async || clients.iter().all(|client| client.is_closed()))
         .await;
 }
+
+#[tokio::test]
+async fn a_deletion_does_not_deny_the_commit_of_a_request_in_flight() {
+    let region = TestRegion::start(1).await;
+    let url = region.create_database("shop").await;
+    let (writer, observer) = (connect(&url).await.unwrap(), connect(&url).await.unwrap());
+    let request = writer.batch_execute("CREATE TABLE payments (); COMMIT; SELECT pg_sleep(600)");
+    let delete_database = async {
+        let has_committed = async || observer.batch_execute("TABLE payments").await.is_ok();
+        wait_until("the table exists", has_committed).await;
+        region.run("db delete shop").await.unwrap();
+    };
+    let (result, ()) = tokio::join!(request, delete_database);
+    assert_eq!(result.map_err(get_sqlstate), Err("08007".to_owned()));
+}

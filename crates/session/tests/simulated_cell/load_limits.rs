@@ -103,7 +103,7 @@ fn a_statement_fails_after_30_seconds_without_its_pages() {
 }
 
 #[test]
-fn sessions_with_much_state_attach_in_turn_and_do_not_silence_their_link() {
+fn sessions_with_much_state_attach_in_turn_and_do_not_fill_their_link() {
     run_scenario(async |cell| {
         let (mut neighbor, mut clients) = (connect_with_table(&cell).await, Vec::new());
         for _ in 0..40 {
@@ -114,9 +114,13 @@ fn sessions_with_much_state_attach_in_turn_and_do_not_silence_their_link() {
         cell.fail_over(true);
         neighbor.query("BEGIN; INSERT INTO items VALUES (1)").await;
         clients.iter().for_each(|client| client.submit(Messages::new().query("")));
+        neighbor.submit(Messages::new().query("COMMIT"));
+        // The link carries 5 of the 20 MB in this time.
+        sleep_millis(500).await;
+        assert_eq!(neighbor.count_unread_replies(), 1);
+        assert_eq!(neighbor.receive().await, "COMMIT; idle");
         for client in &mut clients {
             assert_eq!(client.receive().await, "empty; idle");
         }
-        assert_eq!(neighbor.query("COMMIT").await, "COMMIT; idle");
     });
 }
