@@ -24,13 +24,15 @@ mod table;
 use std::io::{self, ErrorKind};
 use std::process::ExitCode;
 
+use celldb_session::CountingAllocator;
 use clap::{Parser, Subcommand};
+use mimalloc::MiMalloc;
 use rustix::fs::Mode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 use tokio::task::LocalSet;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: CountingAllocator<MiMalloc> = CountingAllocator(MiMalloc);
 
 #[derive(Parser)]
 #[command(version, about)]
