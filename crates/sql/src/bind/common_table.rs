@@ -32,6 +32,8 @@ pub(super) struct VisibleTable {
     output_node_count: usize,
     state: State,
     reference_count: usize,
+    /// The references that only test whether the table has a row.
+    exists_count: usize,
     properties: TableProperties,
 }
 
@@ -92,6 +94,7 @@ impl VisibleTable {
             output_node_count: 1,
             state: State::Declared,
             reference_count: 0,
+            exists_count: 0,
             properties: TableProperties::default(),
         }
     }
@@ -210,11 +213,24 @@ impl Binder<'_> {
         for (table, &next_table_index) in
             with.common_tables.iter_mut().zip(&with.next_table_indexes).rev()
         {
-            let Some(&VisibleTable { reference_count: reference_count @ 1.., properties, .. }) =
-                self.find_defined_table(table.id)
+            let Some(&VisibleTable {
+                reference_count: reference_count @ 1..,
+                properties,
+                exists_count,
+                ..
+            }) = self.find_defined_table(table.id)
             else {
                 continue;
             };
+            if let QueryBody::Select(select) = &mut table.query.body
+                && properties.has_effects_per_row
+                && exists_count == reference_count
+                && !select.has_trailing_clause()
+                && !select.is_distinct
+            {
+                // PostgreSQL computes only the rows that are read.
+                select.limit = Some(Expr::from_integer(1));
+            }
             // A recursion without tables has one plan, and may end only at the limit of its reader.
             let is_generator = properties.is_recursive && table.query.list_queries().into_iter().flat_map(Query::get_leaves).all(|item| {
 matches!(item, FromItem::CommonTable { common_table_id, .. } if *common_table_id == table.id)
@@ -288,6 +304,22 @@ matches!(item, FromItem::CommonTable { common_table_id, .. } if *common_table_id
         let index = item.get_callee().and_then(subplan::find_index);
         (table.query, table.is_materialized) = (table.query.create_reader(id, item), None);
         index
+    }
+
+    /// Notes that `query` is the operand of `EXISTS`.
+    pub(super) fn record_existence_test(&mut self, query: &Query) {
+        let is_plain = |select: &&Select| {
+            select.filter.is_none() && select.grouping.is_none() && select.offset.is_none()
+        };
+        if let Some(FromItem::CommonTable { common_table_id, .. }) =
+            query.as_select().filter(is_plain).and_then(Select::find_only_item)
+            && let Some(table) = self
+                .visible_tables
+                .iter_mut()
+                .rfind(|table| matches!(table.state, State::Defined(id) if id == *common_table_id))
+        {
+            table.exists_count += 1;
+        }
     }
 
     fn find_defined_table(&self, id: SourceId) -> Option<&VisibleTable> {

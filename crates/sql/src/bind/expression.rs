@@ -233,6 +233,7 @@ impl Binder<'_> {
             // The outputs are never evaluated.
             binder.conditional_depth += 1;
             let query = binder.bind_unshared_subquery(query)?;
+            binder.record_existence_test(&query);
             Ok(binder.share_volatile_test(Expr::from_condition(ExprKind::Exists(Box::new(query)))))
         })
     }

@@ -57,6 +57,10 @@ impl Binder<'_> {
     }
 }
 
+pub(super) fn is_lateral_subquery(item: &FromItem) -> bool {
+    matches!(item, FromItem::Function { call, .. } if call.callee.get_name() == internal::UNNEST_RECORDS.name)
+}
+
 fn check_lockable(select: &Select, merges_rows: bool) -> SqlResult<()> {
     let combines_rows =
         |expr: &Expr| expr.contains(&|node| node.is_window_call() || node.is_set_call());
@@ -112,9 +116,7 @@ fn find_locked_tables(
             vec![(*table_id, Expr::from_column(*id, Field::Rowid, Type::Int8, false))]
         }
         FromItem::Subquery { id, query } => expose_rowids(*id, query)?,
-        FromItem::Function { call, .. }
-            if call.callee.get_name() == internal::UNNEST_RECORDS.name =>
-        {
+        _ if is_lateral_subquery(item) => {
             return Err(SqlError::unsupported("FOR UPDATE on a LATERAL subquery"));
         }
         FromItem::Function { .. } | FromItem::CommonTable { .. } | FromItem::Computed { .. } => {

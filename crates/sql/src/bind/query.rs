@@ -84,6 +84,9 @@ impl Binder<'_> {
             .iter_mut()
             .for_each(|key| key.expr = self.create_order_key(key.expr.take()));
         self.bind_limits(&mut select, query)?;
+        if !is_set_operation {
+            self.check_limited_effects(&select, query.order_by.is_empty())?;
+        }
         let select = if query.has_ties { self.rewrite_ties(select)? } else { select };
         Ok(Query { columns, ..Query::from_select(select) })
     }

@@ -1,11 +1,13 @@
 //! Decides for which rows the functions in `FROM` run, whichever order SQLite gives to its loops.
 
 use celldb_sql_parser::ast::JoinKind;
-use celldb_sql_types::{SqlResult, Type, Volatility};
+use celldb_sql_types::{SqlError, SqlResult, Type, Volatility};
 
 use super::Binder;
 use super::rewrite::create_function_item;
-use super::subplan::{create_subplan_callee, is_unrepeatable, select_function_columns};
+use super::subplan::{
+    create_subplan_callee, is_unrepeatable, is_volatile_function, select_function_columns,
+};
 use crate::routine::{Callee, subplan};
 use crate::tree::{Expr, ExprKind, Field, FromItem, Query, Select, SourceId};
 
@@ -25,6 +27,21 @@ impl Binder<'_> {
         Ok(())
     }
 
+    /// PostgreSQL also tests the conjuncts of `having` that read no row before the scan.
+    pub(super) fn copy_having_guards(&self, select: &mut Select, having: &Expr) {
+        let own_ids = &self.get_scope().source_ids;
+        let is_guard = |conjunct: &&Expr| {
+            !conjunct.references(|column| own_ids.contains(&column.source))
+                && !conjunct.contains(&Expr::is_aggregate)
+                && !conjunct.is_volatile()
+        };
+        let guards: Vec<_> = having.get_conjuncts().into_iter().filter(is_guard).cloned().collect();
+        if !guards.is_empty() && self.has_effects(&Query::from_select(select.clone())) {
+            select.filter =
+                Expr::from_conjuncts(guards.into_iter().chain(select.filter.take()).collect());
+        }
+    }
+
     /// PostgreSQL tests a condition that reads no row of the query once, before the scan. SQLite
     /// does that only if the condition has no subquery, so it becomes a call.
     fn hoist_guards(&mut self, select: &mut Select) {
@@ -35,7 +52,7 @@ impl Binder<'_> {
         let is_guard = |conjunct: &Expr| {
             (conjunct.has_subquery() || may_be_copied)
                 && !conjunct.references(|column| own_ids.contains(&column.source))
-                && !conjunct.is_volatile()
+                && !conjunct.has_callee(&is_volatile_function)
         };
         if !list_scan_conditions(select).iter().any(|conjunct| is_guard(conjunct))
             || !self.has_effects(&Query::from_select(Select {
@@ -63,7 +80,7 @@ impl Binder<'_> {
             .filter_map(|item| Some((item.get_id()?, select_function_columns(item)?)))
             .filter(|(_, query)| query.has_callee(&is_unrepeatable))
             .collect();
-        if calls.is_empty() || self.is_in_recursive_term() {
+        if calls.is_empty() {
             return Ok(());
         }
         let scan = Query::from_select(select.clone());
@@ -76,6 +93,15 @@ impl Binder<'_> {
         for (id, query) in calls {
             let key_items = list_key_items(id, &items);
             let has_other_items = has_target || key_items.len() + 1 < items.len();
+            if self.is_in_recursive_term() {
+                // The rows of the working table have no key.
+                if has_other_items && self.has_effects(&query) {
+                    return Err(SqlError::unsupported(
+                        "a lateral function with side effects in a join of a recursive term",
+                    ));
+                }
+                continue;
+            }
             // An outer query may add items, if SQLite merges this one into it.
             let may_be_merged =
                 self.list_query_scopes().nth(1).is_some() || !self.bindings.ranges.is_empty();

@@ -8,6 +8,7 @@ use super::aggregate::create_sort_key;
 use super::coercion::check_comparable;
 use super::grouping_sets::check_distinct_set_keys;
 use super::limits::check_list_length;
+use super::locking::is_lateral_subquery;
 use super::naming::get_column_name;
 use super::scope::{NamedColumn, RangeKind, find_column};
 use super::table::check_copied_column;
@@ -15,7 +16,7 @@ use super::table::check_copied_column;
 use super::{Binder, Clause, Locate};
 
 use crate::ResultColumn;
-use crate::tree::{Expr, ExprKind, Grouping, Query, Select, SortKey};
+use crate::tree::{Expr, ExprKind, FromItem, Grouping, Query, Select, SortKey};
 
 impl Binder<'_> {
     /// Binds `syntax` with the trailing clauses of `query`, in a scope that the caller has entered.
@@ -51,7 +52,12 @@ impl Binder<'_> {
             *key = self.create_order_key(key.take());
         }
         self.bind_limits(&mut select, query)?;
-        if query.locking.is_empty() {
+        if let Some(having) = &having {
+            self.copy_having_guards(&mut select, having);
+        }
+        if query.locking.is_empty()
+            || !select.from.iter().flat_map(FromItem::get_leaves).any(is_lateral_subquery)
+        {
             self.control_scan_effects(&mut select, false)?;
         }
         select.from.iter_mut().for_each(|item| self.add_row_markers(item));

@@ -28,7 +28,11 @@ pub(super) struct BoundSubplan {
 /// Returns whether SQLite must not copy a query that has `callee`. Taking a row lock again changes
 /// nothing. In a copy, SQLite would fill materialized tables before it tests a guard.
 pub(super) fn is_unrepeatable(callee: &Callee) -> bool {
-    (callee.is_volatile() && callee.get_name() != internal::LOCK_ROW.name) || is_guard(callee)
+    is_volatile_function(callee) || is_guard(callee)
+}
+
+pub(super) fn is_volatile_function(callee: &Callee) -> bool {
+    callee.is_volatile() && callee.get_name() != internal::LOCK_ROW.name
 }
 
 fn is_guard(callee: &Callee) -> bool {
@@ -160,8 +164,11 @@ impl Binder<'_> {
     pub(super) fn share_row(&mut self, query: &Query) -> Option<Vec<Expr>> {
         let references = self.find_subplan_references(query)?;
         let index = self.add_subplan(query.clone(), &references);
-        let volatility =
-            if query.is_volatile() { Volatility::Volatile } else { Volatility::Stable };
+        let volatility = if query.has_callee(&is_volatile_function) {
+            Volatility::Volatile
+        } else {
+            Volatility::Stable
+        };
         let fields = (0..).zip(&query.columns).map(|(column_index, column)| {
             let mut callee = create_subplan_callee(
                 &subplan::FIELD,

@@ -124,6 +124,7 @@ fn refuses_limits_that_would_change_the_number_of_side_effects() {
     let mut database = Database::new("CREATE TABLE item (id int); CREATE SEQUENCE numbers");
     for statement in [
         "SELECT nextval('numbers') FROM item OFFSET 1",
+        "VALUES (nextval('numbers')), (nextval('numbers')) LIMIT 1",
         "SELECT DISTINCT ON (id) nextval('numbers') FROM item",
         "SELECT * FROM (SELECT id, nextval('numbers') FROM item) numbered WHERE id = 1",
         "SELECT * FROM (SELECT nextval('numbers') FROM item) numbered LIMIT 1",
@@ -151,6 +152,10 @@ const PAYOUT_SCHEMA: &str = "CREATE TABLE claim (id int PRIMARY KEY, code text U
 fn calls_writing_function_as_often_as_postgres() {
     for (statement, expected_count) in [
         ("SELECT FROM claim, pay(1)", 1),
+        ("SELECT FROM pay(1) WHERE EXISTS (SELECT FROM claim WHERE id = 9 FOR UPDATE)", 0),
+        ("SELECT FROM claim, pay(id), (VALUES (1), (2)) AS side FOR UPDATE OF claim", 5),
+        ("SELECT count(*) FROM pay(1) HAVING NOT EXISTS (SELECT FROM claim)", 0),
+        ("WITH paid AS (SELECT pay(id) FROM claim) SELECT EXISTS (SELECT FROM paid)", 1),
         ("SELECT FROM claim, pay(id), (VALUES (1), (2)) AS side", 5),
         ("SELECT FROM (SELECT id FROM claim, pay(id)) AS paid WHERE id = 1", 1),
         ("SELECT FROM pay(1) GROUP BY ROLLUP (pay)", 1),
