@@ -151,9 +151,7 @@ fn takeovers_during_maintenance_leave_no_object_and_lose_no_page() {
             fixture.connect().run_all("UPDATE accounts SET balance = balance + 1");
             fixture = fixture.take_over();
             let page_count = check_file(&fixture);
-            // A reservation skips the trunks that the writer has changed, each with 1,000 free pages.
-            let max_page_count = 2 * 1900 + 2 * 1000;
-            assert!(page_count < max_page_count, "{page_count} pages hold two tables of 1,900");
+            assert!(page_count < 4500, "{page_count} pages hold at most two tables of 1,900");
             fixture.connect().run_all("DROP INDEX IF EXISTS by_code; DROP TABLE IF EXISTS drafts");
         }
         assert!((2..15).contains(&interrupted_count), "{interrupted_count} of 16 were interrupted");
