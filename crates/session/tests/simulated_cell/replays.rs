@@ -85,3 +85,29 @@ fn a_small_transaction_is_retried_behind_the_large_result_of_an_earlier_one() {
         });
     }
 }
+
+#[test]
+fn validation_and_create_table_as_delay_no_writer_although_they_call_a_function() {
+    for (statement, expected) in [
+        ("ALTER TABLE prices VALIDATE CONSTRAINT is_small", "ALTER TABLE; idle"),
+        ("CREATE TABLE verdicts AS SELECT is_allowed(amount) FROM prices", "SELECT 1; idle"),
+    ] {
+        run_scenario(async |cell| {
+            let (mut client, mut other) =
+                (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
+            let definitions = "CREATE FUNCTION is_allowed(value int) RETURNS bool LANGUAGE sql
+                AS 'SELECT pg_sleep(value / 100); SELECT count(*) = 0 FROM events';
+                ALTER TABLE prices ADD CONSTRAINT is_small CHECK (is_allowed(amount)) NOT VALID";
+            client.query(&format!("{SCHEMA}; {definitions}")).await;
+            client.submit(Messages::new().query(statement));
+            sleep_millis(100).await;
+            assert_eq!(other.query("INSERT INTO prices VALUES (2)").await, "INSERT 0 1; idle");
+            sleep_millis(100).await;
+            assert_eq!(client.count_unread_replies(), 0);
+            // A retry would take another second.
+            sleep_millis(1200).await;
+            assert_eq!(client.count_unread_replies(), 1);
+            assert_eq!(client.receive().await, expected);
+        });
+    }
+}
