@@ -40,6 +40,6 @@ That list can itself come from a rolled-back disk, which is the case that the wa
 
 ## What remains
 
-A restart before the map's repair still waits for a sixth log node. That window was 3 s and is now under 2 s. Closing it is the first option above, and is not safe: the four silent nodes may be running, and may have committed with the restarted node a moment before its disk lost that write. The disk counters do not show so small a rollback. Such a restart is a second unrepaired loss beside the zone, and the cell stops instead of guessing.
+A reboot before the map's repair still waits for a sixth log node. That window was 3 s and is now under 2 s. Closing it is the first option above, and is not safe: the four silent nodes may be running, and may have committed with the restarted node a moment before its disk lost that write. The disk counters do not show so small a rollback. Such a restart is a second unrepaired loss beside the zone, and the cell stops instead of guessing. A process that restarts without a reboot [can prove](bug-restarts-wait-for-new-machine.md) that its disk is current.
 
 A restart also waits while the four faulty nodes are heard by some survivor, and therefore not removed, but do not answer the restarted one.

@@ -19,6 +19,7 @@ use tokio::sync::mpsc;
 use crate::free_space::FreeSpaceMonitor;
 use crate::pacing::FlushPacer;
 use crate::page_thread::PageThread;
+use crate::proof_file::ProofFile;
 use crate::worker::Worker;
 
 /// Every restart causes shorter problems.
@@ -35,6 +36,7 @@ enum JobResult {
 pub(crate) struct Driver {
     network: Network,
     server: LogServer,
+    proof_file: ProofFile,
     output: LogServerOutput,
     log_channel: (Sender<LogMessage>, Receiver<LogMessage>),
     page_channel: (Sender<TransferMessage>, Receiver<TransferMessage>),
@@ -54,6 +56,7 @@ impl Driver {
     pub fn new(
         network: &Network,
         server: LogServer,
+        proof_file: ProofFile,
         page_thread: PageThread,
         free_space: FreeSpaceMonitor,
     ) -> io::Result<Self> {
@@ -63,6 +66,7 @@ impl Driver {
         Ok(Self {
             network: network.clone(),
             server,
+            proof_file,
             output: LogServerOutput::default(),
             log_channel: network.open_channel(Channel::Log),
             page_channel: network.open_channel(Channel::Pages),
@@ -102,7 +106,7 @@ impl Driver {
                 Some(result) = self.job_results.recv() => match result {
                     JobResult::Flush(result, latency) => {
                         self.page_thread.record_log_flush(latency);
-                        self.server.finish_flush(result)?;
+                        self.proof_file.store_proof(&self.server.finish_flush(result)?)?;
                     }
                     JobResult::Maintenance(result) => self.server.finish_maintenance(result)?,
                     JobResult::Read(result) => self.server.finish_read(result),

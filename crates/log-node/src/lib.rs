@@ -10,6 +10,7 @@ mod free_space;
 mod identity;
 mod pacing;
 mod page_thread;
+mod proof_file;
 mod waiting_disk;
 mod worker;
 
@@ -25,6 +26,7 @@ use crate::driver::Driver;
 use crate::emergency_space::EmergencySpace;
 use crate::free_space::FreeSpaceMonitor;
 pub use crate::page_thread::PageThread;
+use crate::proof_file::ProofFile;
 use crate::waiting_disk::WaitingDisk;
 
 const LOG_DIRECTORY: &str = "log";
@@ -69,9 +71,12 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
             .map_or(0, |_| count_ticks(settings.get_archive_retention())),
     };
     let mut server = LogServer::open(options, store, &report, Arc::new(initial_map))?;
+    let incarnation = network.get_cell_incarnation().context("the cell has no incarnation")?;
+    let (proof_file, proof) = ProofFile::open(incarnation, node.id);
+    proof.inspect(|proof| server.accept_flush_proof(proof));
     celldb_archive::start_archiver(cell, node.id, &network)?;
     let free_space = FreeSpaceMonitor::open(&config, node, emergency_space)?;
     free_space.check_disk_size(required_disk_bytes)?;
     free_space.update_server(&mut server)?;
-    Driver::new(&network, server, pages, free_space)?.run().await
+    Driver::new(&network, server, proof_file, pages, free_space)?.run().await
 }

@@ -22,7 +22,8 @@ mod writer;
 
 pub use clock_witness::{CLOCK_REPORT_PERIOD, witness_disk_clock};
 pub use log_server::{
-    FreeSpace, LogRead, LogReadResult, LogServer, LogServerError, LogServerOptions, LogServerOutput,
+    FlushProof, FreeSpace, LogRead, LogReadResult, LogServer, LogServerError, LogServerOptions,
+    LogServerOutput,
 };
 pub use outbox::{Message, Outbox};
 pub use owner::{Owner, OwnerEvent};

@@ -27,6 +27,9 @@ struct Arguments {
     /// Restarts with an intact disk.
     #[arg(long, default_value_t = 0)]
     restarts: u8,
+    /// Restarts with a proof that the disk is intact.
+    #[arg(long, default_value_t = 0)]
+    proven_restarts: u8,
     /// Restarts with an empty or rolled-back disk.
     #[arg(long, default_value_t = 0)]
     disk_losses: u8,
@@ -51,6 +54,7 @@ fn main() -> ExitCode {
         reads,
         repair_attempts,
         restarts,
+        proven_restarts,
         disk_losses,
         empty_disks,
         grace_expiries,
@@ -64,6 +68,7 @@ fn main() -> ExitCode {
         reads,
         repair_attempts,
         restarts,
+        proven_restarts,
         disk_losses,
         empty_disks,
         grace_expiries,

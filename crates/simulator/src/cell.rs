@@ -351,8 +351,15 @@ impl Node {
                 let is_stalled = self.machine.is_disk_stalled(environment.now);
                 let result =
                     process.run_step(&mut inbox.messages, tick_count, is_stalled, environment);
+                if let Some(proof) = process.new_flush_proof.take() {
+                    self.machine.flush_proof = Some(proof);
+                }
+                process.recovery_check.observe_server(
+                    id,
+                    &process.server,
+                    &process.output.messages,
+                )?;
                 environment.send_messages(id, &mut process.output.messages)?;
-                process.recovery_check.observe_server(id, &process.server)?;
                 if let Some(map) =
                     process.server.get_map().filter(|map| map.version != process.map_version)
                 {
@@ -398,6 +405,7 @@ impl Node {
         environment.checker.count_event("stops after a disk error");
         self.process = Process::Stopped;
         let has_lost_power = environment.random.random_bool(0.5);
+        self.machine.flush_proof.take_if(|_| has_lost_power);
         for disk in &self.machine.disks {
             disk.clear_failure();
             if has_lost_power {

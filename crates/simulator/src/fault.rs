@@ -191,6 +191,8 @@ impl Cell {
             }
             return;
         }
+        // A disk can be replaced while its machine runs.
+        node.machine.flush_proof.take_if(|_| crash == Crash::PowerLoss);
         if crash == Crash::EmptyDisk {
             node.machine.witnessed_clocks = Default::default();
         }

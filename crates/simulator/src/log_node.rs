@@ -8,8 +8,8 @@ use celldb_protocol::page::FetchedPages;
 use celldb_protocol::transfer::FetchId;
 use celldb_protocol::{BootId, DatabaseId, Lsn, NodeId};
 use celldb_replication::{
-    LogRead, LogReadResult, LogServer, LogServerError, LogServerOptions, LogServerOutput, Message,
-    Tick,
+    FlushProof, LogRead, LogReadResult, LogServer, LogServerError, LogServerOptions,
+    LogServerOutput, Message, Tick,
 };
 use celldb_storage::{
     DiskSnapshot, FlushJob, FlushResult, LogOptions, LogStore, MaintenanceJob, PageCommand,
@@ -37,6 +37,8 @@ pub(crate) struct Machine {
     /// Unless it is 0, jobs complete only once in this many steps.
     pub job_duration: Step,
     pub has_injected_error: bool,
+    /// It is in memory, so only a power loss removes it.
+    pub flush_proof: Option<FlushProof>,
     /// What a compute node has stored.
     pub witnessed_clocks: DiskClocks,
 }
@@ -52,6 +54,7 @@ pub(crate) struct LogProcess {
     pub output: LogServerOutput,
     pub map_version: u64,
     pub recovery_check: RecoveryCheck,
+    pub new_flush_proof: Option<FlushProof>,
     pages: PageService,
     page_events: Vec<PageEvent>,
     flush_job: Option<FlushJob>,
@@ -100,8 +103,11 @@ impl LogProcess {
         if report.is_damaged {
             environment.checker.count_event("damaged logs");
         }
+        let mut server = LogServer::open(options, store, &report, environment.initial_map.clone())?;
+        machine.flush_proof.iter().for_each(|proof| server.accept_flush_proof(proof));
         Ok(LogProcess {
-            server: LogServer::open(options, store, &report, environment.initial_map.clone())?,
+            server,
+            new_flush_proof: None,
             output: LogServerOutput::default(),
             map_version: 0,
             recovery_check: RecoveryCheck::new(environment.checker.list_commit_lsns()),
@@ -176,7 +182,7 @@ impl LogProcess {
             self.flush_result = Some(job.run());
         }
         if let Some(result) = self.flush_result.take_if(|_| environment.complete_job()) {
-            self.server.finish_flush(result)?;
+            self.new_flush_proof = Some(self.server.finish_flush(result)?);
         }
         let reads = self.output.log_reads.extract_if(.., |_| environment.complete_job());
         self.read_results.extend(reads.map(LogRead::run));

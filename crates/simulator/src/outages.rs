@@ -18,9 +18,10 @@ use crate::{
 pub fn run_seed_with_outages(seed: u64) -> Result<Statistics, Violation> {
     let mut random = SmallRng::seed_from_u64(seed);
     let (log_nodes_per_zone, run_outages): (_, fn(&mut OutageRun) -> _) =
-        match random.random_range(0..5) {
+        match random.random_range(0..6) {
             0 => (4, OutageRun::start_without_disks),
             1 | 2 => (3, OutageRun::start_with_late_nodes),
+            5 => (3, OutageRun::restart_survivors_early),
             _ => (random.random_range(3..=4), OutageRun::stop_survivors_in_turn),
         };
     let options = CellOptions {
@@ -128,6 +129,18 @@ impl OutageRun {
         }
         self.cell.environment.checker.count_event("failures during page copies");
         Ok(())
+    }
+
+    /// Loses a zone and one more log node, and kills other log nodes before the repairs have ended.
+    fn restart_survivors_early(&mut self) -> Result<(), Violation> {
+        self.stop_nodes(self.budget.list_nodes());
+        let duration = self.random.random_range(0..5 * SECOND / 2);
+        self.cell.run_for(duration)?;
+        let mut nodes = self.budget.list_survivors(&self.cell);
+        nodes.retain(|_| self.random.random_bool(0.4));
+        self.cell.restart_nodes(&nodes, Crash::Kill);
+        self.cell.environment.checker.count_event("restarts during repairs");
+        self.cell.verify_databases()
     }
 
     /// Restarts the compute nodes, so that every database needs a page replica for its next commit.

@@ -69,3 +69,17 @@ fn checks_addition_of_map_member_with_disk_loss() {
     let bounds = Bounds { takeovers: 1, member_changes: 1, disk_losses: 1, ..Bounds::default() };
     check_model_on_threads(3, bounds, 8);
 }
+
+#[test]
+fn checks_takeover_with_resumed_replica() {
+    check_model(
+        3,
+        Bounds {
+            takeovers: 1,
+            reads: 1,
+            proven_restarts: 1,
+            grace_expiries: 1,
+            ..Bounds::default()
+        },
+    );
+}

@@ -47,6 +47,7 @@ pub use self::log_reads::{LogRead, LogReadResult};
 use self::map_service::{MapService, load_map_placement, store_map_placement};
 use self::page_feed::{GroupFeed, PageFeed};
 use self::peer_health::PeerHealth;
+pub use self::replica_host::FlushProof;
 use self::replica_host::ReplicaHost;
 use crate::Message;
 use crate::time::{HEARTBEAT_TICKS, TICK_INTERVAL};
@@ -236,8 +237,15 @@ impl LogServer {
         self.needs_flush().then(|| self.replicas.disk.start_flush(self.environment.now))?
     }
 
-    pub fn finish_flush(&mut self, result: FlushResult) -> Result<(), LogServerError> {
-        Ok(self.replicas.disk.finish_flush(result, self.environment.now)?)
+    /// Before the next `poll`, the caller must replace or remove any proof that it has kept.
+    pub fn finish_flush(&mut self, result: FlushResult) -> Result<FlushProof, LogServerError> {
+        self.replicas.disk.finish_flush(result, self.environment.now)?;
+        Ok(self.replicas.build_flush_proof())
+    }
+
+    /// Takes the last proof of the node's previous process, which must not have been kept on its disk.
+    pub fn accept_flush_proof(&mut self, proof: &FlushProof) {
+        self.replicas.accept_flush_proof(proof);
     }
 
     /// Returns background work on the log. Call it after each tick.

@@ -72,6 +72,8 @@ pub struct Replica {
     is_unstarted: bool,
     /// The write that made the replica complete when it began to vote.
     voting_position: LogPosition,
+    /// The incarnation of the previous process, if the disk provably has all of its votes.
+    proven_incarnation: Option<Incarnation>,
     metadata: ReplicaMetadata,
     commit_lsn: Lsn,
     /// Every record after `commit_lsn`.
@@ -102,6 +104,7 @@ impl Replica {
             members: Vec::new(),
             is_unstarted: false,
             voting_position: LogPosition(0),
+            proven_incarnation: None,
             metadata,
             commit_lsn,
             tail: tail.into(),
@@ -165,7 +168,7 @@ impl Replica {
         self.members.clone_from(&placement.members);
         match self.mode {
             _ if placement.list_participants().all(|member| member.node != self.node) => {
-                self.mode = Mode::Retired
+                (self.mode, self.proven_incarnation) = (Mode::Retired, None)
             }
             Mode::Starting => self.start_recovery(context),
             Mode::Recovering(_) if is_new_generation => self.start_recovery(context),

@@ -4,6 +4,9 @@
 //! recovery has two phases with the same quorum. The first learns the replica's last incarnation.
 //! The second announces a higher one and collects the peers' logs. A peer that acknowledges
 //! anything after that also reports the new incarnation, which voids the votes of the old one.
+//!
+//! The exception is a replica whose disk provably has all its votes. If its recovery finds no quorum,
+//! it resumes its old incarnation, as if its process had only been paused.
 
 use std::collections::BTreeMap;
 
@@ -68,6 +71,22 @@ impl Replica {
         }
     }
 
+    /// Takes note that the disk has every vote of `incarnation`, which the previous process had.
+    pub fn prove_intact(&mut self, incarnation: Incarnation) {
+        self.proven_incarnation = Some(incarnation);
+    }
+
+    /// Returns the incarnation in which the replica votes, or could resume voting.
+    pub fn find_intact_incarnation(&self) -> Option<Incarnation> {
+        match self.mode {
+            Mode::Voting(incarnation) => Some(incarnation),
+            _ => self.proven_incarnation.filter(|incarnation| {
+                self.metadata.is_complete
+                    && *incarnation == self.metadata.incarnations.get(self.node)
+            }),
+        }
+    }
+
     /// Tells the replica of a data group whether the cell map lists the group as unstarted.
     pub fn set_unstarted(&mut self, is_unstarted: bool) {
         self.is_unstarted = is_unstarted;
@@ -118,7 +137,7 @@ impl Replica {
             reply.incarnations.get(*peer) >= self.metadata.incarnations.get(*peer)
         });
         if !self.has_recovery_quorum(context) {
-            return;
+            return self.try_resume_incarnation(context);
         }
         let Mode::Recovering(recovery) = &mut self.mode else { return };
         let (elapsed, replies) = (recovery.elapsed, std::mem::take(&mut recovery.replies));
@@ -133,6 +152,19 @@ impl Replica {
         self.metadata.is_complete = true;
         context.log.put_metadata(self.group, &self.metadata);
         self.voting_position = context.log.get_write_position();
+    }
+
+    /// Waits for the grace period and a read quorum of responders, so that a peer's disk clock can
+    /// contradict the proof. Fewer could not serve the group anyway.
+    fn try_resume_incarnation(&mut self, context: &mut ReplicaContext) {
+        if let Mode::Recovering(Recovery { replies, elapsed, .. }) = &self.mode
+            && *elapsed >= GRACE_TICKS
+            && replies.len() + 1 >= self.get_recovery_quorum()
+            && let Some(incarnation) = self.find_intact_incarnation()
+        {
+            tracing::info!(group = %self.group, "resuming without a recovery: the disk has lost nothing");
+            self.start_voting(incarnation, context);
+        }
     }
 
     /// Returns whether the replies contain every committed record and every counted promise.

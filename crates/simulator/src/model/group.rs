@@ -30,6 +30,8 @@ pub struct Packet {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum DiskContent {
     Intact,
+    /// Intact, and provably so.
+    Proven,
     Empty,
     /// What it held when the group was created.
     RolledBack,
@@ -200,19 +202,29 @@ impl Group {
     /// A replica of the map starts from the placement on its disk. Others read theirs by quorum.
     pub fn restart_node(&mut self, node: u32, content: DiskContent) {
         let log = match content {
-            DiskContent::Intact => self.nodes[node as usize].log.clone(),
+            DiskContent::Intact | DiskContent::Proven => self.nodes[node as usize].log.clone(),
             DiskContent::Empty => MemoryLog::default(),
             DiskContent::RolledBack => self.initial_logs[node as usize].clone(),
         };
         let generation = match (self.id, content) {
-            (GroupId::MAP, DiskContent::Intact) => self.nodes[node as usize].generation,
+            (GroupId::MAP, DiskContent::Intact | DiskContent::Proven) => {
+                self.nodes[node as usize].generation
+            }
             (GroupId::MAP, _) => 0,
             _ => self.placement.generation,
         };
         let placement = self.get_placement(generation).clone();
-        let commit_lsn = self.checker.get_commit_lsn();
-        let outbox =
-            self.nodes[node as usize].update(|state| state.restart(log, commit_lsn, &placement));
+        let proof = self.nodes[node as usize]
+            .replica
+            .find_intact_incarnation()
+            .filter(|_| content == DiskContent::Proven);
+        // A replica that resumes may lag, like one that was paused.
+        let commit_lsn = if proof.is_some() { Lsn::ZERO } else { self.checker.get_commit_lsn() };
+        let outbox = self.nodes[node as usize].update(|state| {
+            let outbox = state.restart(log, commit_lsn, &placement);
+            proof.into_iter().for_each(|incarnation| state.replica.prove_intact(incarnation));
+            outbox
+        });
         self.send_packets(NodeId(node), outbox);
     }
 

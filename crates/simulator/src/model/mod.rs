@@ -34,6 +34,8 @@ pub struct Bounds {
     pub member_changes: u8,
     /// Restarts with an intact disk.
     pub restarts: u8,
+    /// Restarts with a proof that the disk is intact. After the grace period, the replica may resume.
+    pub proven_restarts: u8,
     /// Restarts with an empty or rolled-back disk.
     pub disk_losses: u8,
     /// Restarts with an empty disk. No number of them may make a data group serve a shorter log.
@@ -147,6 +149,9 @@ impl GroupModel {
         }
         if remaining.restarts > 0 {
             actions.push(Action::Restart { node, content: DiskContent::Intact });
+        }
+        if remaining.proven_restarts > 0 {
+            actions.push(Action::Restart { node, content: DiskContent::Proven });
         }
         if remaining.disk_losses > 0 {
             let contents = [DiskContent::Empty, DiskContent::RolledBack];
@@ -269,11 +274,17 @@ impl Model for GroupModel {
                 learn_generation(group, node, generation)
             }
             Action::Restart { node, content } => {
-                remaining.restarts -= u8::from(content == DiskContent::Intact);
-                remaining.disk_losses -= u8::from(content != DiskContent::Intact);
+                match content {
+                    DiskContent::Intact => remaining.restarts -= 1,
+                    DiskContent::Proven => remaining.proven_restarts -= 1,
+                    DiskContent::Empty | DiskContent::RolledBack => remaining.disk_losses -= 1,
+                }
                 used_node = Some(node);
                 group.restart_node(node, content);
-                run_first_recovery_phase(group, node);
+                // A replica resumes only while its first phase lacks replies.
+                if content != DiskContent::Proven {
+                    run_first_recovery_phase(group, node);
+                }
             }
             Action::EraseDisk { node } => {
                 remaining.empty_disks -= 1;

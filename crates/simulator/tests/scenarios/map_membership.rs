@@ -209,3 +209,49 @@ fn survivor_restarts_although_no_compute_node_has_demanded_a_repair() -> TestRes
     }
     Ok(())
 }
+
+#[test]
+fn survivors_resume_if_their_processes_restart_before_the_repair() -> TestResult {
+    for restarted_nodes in [&[6][..], &[4], &[4, 7], &SURVIVORS] {
+        let mut cell = start_cell()?;
+        stop_nodes(&mut cell, &[0, 1, 2, 3, OWNER.0], Crash::PowerLoss);
+        for _ in 0..2 {
+            cell.run_for(SECOND / 4)?;
+            cell.restart_nodes(&list_nodes(restarted_nodes), Crash::Kill);
+        }
+        assert_eq!(write_page(&mut cell)?, 2);
+        cell.verify_map()?;
+    }
+    Ok(())
+}
+
+/// Node 6 is the only survivor that has the last change of the map, until its disk is replaced.
+#[test]
+fn survivor_does_not_resume_from_a_copy_of_its_disk() -> TestResult {
+    let mut cell = start_cell()?;
+    cell.start_fault(&Fault::TakeBackup { node: NodeId(6) });
+    let isolation = start_fault(&mut cell, Fault::Isolate { nodes: list_nodes(&[4, 5, 7, 8]) });
+    cell.submit_map_change(MapChange::NameHistory(1));
+    cell.wait_until("the change has committed", |cell| cell.get_map().history_id.is_some())?;
+    stop_nodes(&mut cell, &[0, 1, 2, 3, 9, 10, 11], Crash::PowerLoss);
+    cell.restart_nodes(&[NodeId(6)], Crash::Rollback);
+    cell.end_fault(&isolation);
+    for _ in 0..2 {
+        cell.run_for(10 * SECOND)?;
+        let state = cell.get_replica_status(NodeId(6), GroupId::MAP).map(|replica| replica.state);
+        assert_eq!(state, Some(ReplicaState::Recovering));
+        cell.restart_nodes(&[NodeId(6)], Crash::Kill);
+    }
+    Ok(())
+}
+
+/// A known limit: after a reboot, nothing proves that the disk is current.
+#[test]
+#[should_panic(expected = "Timeout")]
+fn rebooted_survivor_recovers_before_the_repair() {
+    let mut cell = start_cell().unwrap();
+    stop_nodes(&mut cell, &[0, 1, 2, 3, OWNER.0], Crash::PowerLoss);
+    cell.run_for(SECOND / 4).unwrap();
+    cell.restart_nodes(&[NodeId(6)], Crash::PowerLoss);
+    write_page(&mut cell).unwrap();
+}

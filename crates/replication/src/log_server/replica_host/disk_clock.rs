@@ -86,6 +86,13 @@ impl DiskClockStore {
         self.has_unwritten_changes |= self.clocks.merge(clocks);
     }
 
+    /// Keeps the write from `start` to `end` from advancing the counter of an idle node.
+    pub fn ignore_write(&mut self, start: LogPosition, end: LogPosition) {
+        if self.written_at == start {
+            self.written_at = end;
+        }
+    }
+
     /// Stores the clocks if they changed. If `is_voting` and the log was written, this node's counter
     /// advances, except in `recovering_groups`: an old disk must not catch up with its peers' copies
     /// by idling, and an empty one must not outdate the disk that it stands in for.

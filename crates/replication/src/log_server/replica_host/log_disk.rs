@@ -10,8 +10,10 @@ use celldb_storage::{
 };
 
 use super::disk_clock::DiskClockStore;
+use super::flush_proof::FlushCounter;
 use super::flush_timer::FlushTimer;
 use crate::log_server::catch_up::LatencyMeter;
+use crate::log_server::environment::LogServerOptions;
 use crate::log_server::log_reads::{LogRead, ReadRequest};
 use crate::time::{TICK_INTERVAL, TICKS_PER_SECOND, Tick};
 
@@ -26,6 +28,7 @@ type ReadKey = (GroupId, Lsn, Option<NodeId>);
 pub struct LogDisk {
     pub store: LogStore,
     pub clock: DiskClockStore,
+    pub(super) flush_counter: FlushCounter,
     damaged_records: Vec<DamagedRecords>,
     /// A repeated request starts no second read.
     running_reads: BTreeSet<ReadKey>,
@@ -37,9 +40,10 @@ pub struct LogDisk {
 }
 
 impl LogDisk {
-    pub fn new(node: NodeId, store: LogStore) -> Result<Self, DecodeError> {
+    pub fn new(options: &LogServerOptions, store: LogStore) -> Result<Self, DecodeError> {
         Ok(Self {
-            clock: DiskClockStore::load(node, &store)?,
+            clock: DiskClockStore::load(options.node, &store)?,
+            flush_counter: FlushCounter::load(options.boot, &store)?,
             store,
             damaged_records: Vec::new(),
             running_reads: BTreeSet::new(),
@@ -123,6 +127,11 @@ impl LogDisk {
 
     pub fn start_flush(&mut self, now: Tick) -> Option<FlushJob> {
         self.is_flush_due = false;
+        let position = self.store.get_write_position();
+        if position > self.store.get_durable_position() {
+            self.flush_counter.store_next_id(&mut self.store);
+            self.clock.ignore_write(position, self.store.get_write_position());
+        }
         self.store.start_flush().inspect(|_| {
             self.flush_timer.start(now);
             self.flush_latency.record_start();

@@ -2,6 +2,7 @@
 
 mod archive_backlog;
 mod disk_clock;
+mod flush_proof;
 mod flush_timer;
 mod hosted_replica;
 mod inventory;
@@ -18,6 +19,8 @@ use celldb_protocol::{CellMap, Epoch, GroupId, Lsn, NodeId, Record};
 use celldb_storage::{LogStore, OpenReport};
 
 use self::disk_clock::DISK_CLOCK_KEY;
+use self::flush_proof::FLUSH_ID_KEY;
+pub use self::flush_proof::FlushProof;
 pub use self::hosted_replica::HostedReplica;
 use self::inventory::{INVENTORY_KEY, is_inventory_complete, set_inventory_complete};
 pub use self::log_disk::LogDisk;
@@ -43,12 +46,19 @@ impl ReplicaHost {
         report: &OpenReport,
         environment: &Environment,
     ) -> Result<Self, DecodeError> {
-        let mut disk = LogDisk::new(environment.options.node, store)?;
+        let mut disk = LogDisk::new(&environment.options, store)?;
         let mut replicas = BTreeMap::new();
         let mut groups = disk.store.list_groups();
         groups.retain(|group| {
-            ![ABSENT_NODES_KEY, DISK_CLOCK_KEY, INVENTORY_KEY, MAP_PLACEMENT_KEY, SHORT_RUNS_KEY]
-                .contains(group)
+            ![
+                ABSENT_NODES_KEY,
+                DISK_CLOCK_KEY,
+                INVENTORY_KEY,
+                MAP_PLACEMENT_KEY,
+                SHORT_RUNS_KEY,
+                FLUSH_ID_KEY,
+            ]
+            .contains(group)
         });
         for group in groups {
             let Some(bytes) = disk.store.get_metadata(group) else {
@@ -88,6 +98,27 @@ impl ReplicaHost {
             hosted.replica.end_grace_period(|peer| peers.absences.is_absent(peer, environment.now));
             hosted.drive_replica(&mut self.disk, pages, environment, Replica::tick);
             hosted.truncate_log(pages.get_feed(hosted.group), &mut self.disk, environment);
+        }
+    }
+
+    /// Call it when a flush has finished.
+    pub fn build_flush_proof(&self) -> FlushProof {
+        let durable_position = self.disk.store.get_durable_position();
+        let voters = (self
+            .list_replicas()
+            .filter(|hosted| hosted.replica.is_durable(durable_position)))
+        .filter_map(|hosted| Some((hosted.group, hosted.replica.find_intact_incarnation()?)));
+        FlushProof { flush: self.disk.flush_counter.get_current_id(), voters: voters.collect() }
+    }
+
+    pub fn accept_flush_proof(&mut self, proof: &FlushProof) {
+        if !self.disk.flush_counter.has_loaded(proof.flush) {
+            return;
+        }
+        for &(group, incarnation) in &proof.voters {
+            self.replicas
+                .entry(group)
+                .and_modify(|hosted| hosted.replica.prove_intact(incarnation));
         }
     }
 

@@ -1,0 +1,58 @@
+//! The proof that a disk has lost nothing since the previous process of its node.
+//!
+//! Each flush stores a number. Before any reply that waits for the flush leaves, the node copies that
+//! number to memory that outlives the process, but is in no snapshot of the disk. A disk that has
+//! reached the number holds everything that the process acknowledged.
+
+use celldb_protocol::encoding::DecodeError;
+use celldb_protocol::log::Incarnation;
+use celldb_protocol::{BootId, GroupId};
+use celldb_storage::LogStore;
+use serde::{Deserialize, Serialize};
+
+use crate::replica::{decode_metadata, encode_metadata};
+
+/// This group has no log. Its metadata is the [`FlushId`] of the last flush.
+pub(super) const FLUSH_ID_KEY: GroupId = GroupId(u16::MAX - 5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct FlushId {
+    boot: BootId,
+    sequence: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlushProof {
+    pub(super) flush: FlushId,
+    /// The replicas whose state at that flush has all their votes, with the incarnation of those.
+    pub(super) voters: Vec<(GroupId, Incarnation)>,
+}
+
+#[derive(Debug)]
+pub(super) struct FlushCounter {
+    /// The last flush of an earlier process that the disk has.
+    loaded: Option<FlushId>,
+    current: FlushId,
+}
+
+impl FlushCounter {
+    pub fn load(boot: BootId, store: &LogStore) -> Result<Self, DecodeError> {
+        let loaded = store.get_metadata(FLUSH_ID_KEY).map(|bytes| decode_metadata(&bytes));
+        Ok(Self { loaded: loaded.transpose()?, current: FlushId { boot, sequence: 0 } })
+    }
+
+    pub fn get_current_id(&self) -> FlushId {
+        self.current
+    }
+
+    /// Call it last before a flush.
+    pub fn store_next_id(&mut self, store: &mut LogStore) {
+        self.current.sequence += 1;
+        store.put_metadata(FLUSH_ID_KEY, encode_metadata(&self.current));
+    }
+
+    pub fn has_loaded(&self, flush: FlushId) -> bool {
+        self.loaded
+            .is_some_and(|loaded| loaded.boot == flush.boot && loaded.sequence >= flush.sequence)
+    }
+}
