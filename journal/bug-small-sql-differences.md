@@ -16,6 +16,9 @@
 | A deferred key between temporary tables could not commit | The check lacked the session's path | It has it |
 | `SET CONSTRAINTS` reached a hidden schema | All schemas were searched | Only the first match counts |
 | `MERGE` fired `UPDATE OF` by the columns of one clause | Each clause is its own update | Each assigns the columns of all |
+| A later schema hid a variadic function, or made one with a default ambiguous | Hiding used the declared types | It uses those of the call |
+| A `RETURN` body was bound in the function's `search_path` | It used the interpreter of a call | The creating session's path |
+| `plpgsql.*` settings were ignored | They counted as custom settings | 0A000 |
 | `json_populate_record` skipped domains | Their checks were not bound | Each column that is read is checked |
 | `to_timestamp` with quoted text after a space, `to_json` of an `oid`, `nulls_distinct`, `USING` for a generated column | Local mistakes | PostgreSQL's answers |
 | A subscript after a slice, a nested JSON array as `text[]` | Arrays have one dimension | 0A000 |

@@ -190,6 +190,11 @@ pub fn normalize_value(name: &str, value: &str, user: &str) -> SqlResult<String>
             Err(SqlError::unsupported("changing the session user"))
         }
         (_, Some(definition)) => definition.normalize_value(value),
+        ("plpgsql.variable_conflict" | "plpgsql.extra_errors" | "plpgsql.check_asserts", _)
+            if !["error", "none", "on", "true"].contains(&value.to_lowercase().as_str()) =>
+        {
+            Err(SqlError::unsupported(format!("changing {name}")))
+        }
         (_, None) if name.contains('.') => Ok(value.to_owned()),
         (_, None) => Err(create_unknown_setting_error(name)),
     }

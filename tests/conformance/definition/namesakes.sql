@@ -32,3 +32,13 @@ CREATE VIEW settled AS SELECT public.invoice.id FROM invoice WHERE EXISTS (SELEC
 ALTER TABLE invoice RENAME TO bill;
 SELECT * FROM settled ORDER BY id;
 
+
+-- kind: functions
+CREATE SCHEMA tenant;
+CREATE FUNCTION tenant.pick(VARIADIC ids int[]) RETURNS text LANGUAGE sql RETURN 'tenant';
+CREATE FUNCTION tenant.pick(code text, scale int DEFAULT 2) RETURNS text LANGUAGE sql RETURN 'tenant';
+CREATE FUNCTION public.pick(id int) RETURNS text LANGUAGE sql RETURN 'public';
+CREATE FUNCTION public.pick(code text) RETURNS text LANGUAGE sql RETURN 'public';
+CREATE FUNCTION call_pick() RETURNS text LANGUAGE sql SET search_path = tenant RETURN pick(1);
+SET search_path = tenant, public;
+SELECT pick(1), pick('a'::text), call_pick();

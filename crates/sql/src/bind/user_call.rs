@@ -106,6 +106,24 @@ impl<'a> Binder<'a> {
         let types = get_types(&arguments);
         let mut candidates: Vec<_> =
             functions.into_iter().filter_map(|function| Candidate::new(function, call)).collect();
+        // A function hides those of later schemas that take the same arguments in this call.
+        let get_path_index = |candidate: &Candidate| {
+            self.catalog.find_search_index(candidate.function.id, &call.name)
+        };
+        let visible: Vec<_> = candidates
+            .iter()
+            .map(|candidate| (get_path_index(candidate), candidate.types.clone()))
+            .collect();
+        candidates.retain(|candidate| {
+            // The types of rows are not told apart here.
+            candidate
+                .types
+                .iter()
+                .any(|data_type| [Type::Record, Type::RECORD_ARRAY].contains(data_type))
+                || !visible.iter().any(|(index, types)| {
+                    *index < get_path_index(candidate) && *types == candidate.types
+                })
+        });
         // A function without `VARIADIC` hides one that has the same types after the expansion.
         let fixed_signatures: Vec<_> = candidates
             .iter()

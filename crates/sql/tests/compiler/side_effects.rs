@@ -280,6 +280,14 @@ fn refuses_array_dimensions_and_record_extremes() {
 }
 
 #[test]
+fn refuses_settings_of_plpgsql() {
+    let normalize =
+        |value| celldb_sql::settings::normalize_value("plpgsql.extra_errors", value, "test");
+    normalize("none").unwrap();
+    assert_eq!(normalize("too_many_rows").unwrap_err().state.as_str(), "0A000");
+}
+
+#[test]
 fn refuses_to_show_the_bounds_of_trigger_arguments() {
     let format_function = |expression: &str| {
         format!(

@@ -371,5 +371,7 @@ pub(crate) fn record_return_clause(
     let query = function.body.find_query().ok_or_else(|| {
         sql_error!(INVALID_FUNCTION_DEFINITION, "RETURN is valid only in the language sql")
     })?;
+    // The names are those of the creating session, even with `SET search_path`.
+    let function = &Function { search_path: None, ..function.clone() };
     Interpreter::for_compilation(environment, function)?.record_bindings(query)
 }
