@@ -6,10 +6,12 @@
 
 **Cause.** Each writer stamped batches, bases and deletions with its own clock.
 
-**Fix.** Every poll and every base reads the clocks of a majority of the log nodes, and takes the median. The local clock is used only if it lies within the bounds that the replies' delays give. A head's time never decreases unnoticed. If the median goes back, the store's clock decides: rounds wait if it agrees with the head, and otherwise the head records the times that repeat, which no restore by time or expiry then relies on.
+**Fix.** Every poll and every base reads the clocks of the log nodes, and takes the median. The local clock is used only if it lies within the bounds that the replies' delays give. A head's time never decreases unnoticed. If the median goes back, the store's clock decides: rounds wait if it agrees with the head, and otherwise the head records the times that repeat, which no restore by time or expiry then relies on.
+
+**Failed attempt.** The first fix took the median of the first five replies. A second independent tester (a model) showed that the writer's own zone replies first, so three wrong clocks decided: slow ones misdated bases, and fast ones made a day unrestorable. A reading now waits until the missing replies cannot move the median by more than 1 s, and a base gets no time below the head's. `clock::tests::outvotes_wrong_zone_that_replies_first` in `crates/archive` shows the first rule.
 
 **Rejected.** A writer that resigns when it disagrees with the store would let one wrong clock on a file server stop all backups. Clamping times to the previous head's is wrong after a step forward: commits of the present would seem to lie in the future.
 
-**Cost.** One more message to each log node per poll, and two per base. Concurrent callers share a request, because 600 new databases otherwise kept the polls waiting. Backups pause while no majority of the log nodes answers.
+**Cost.** One more message to each log node per poll, and two per base. Concurrent callers share a request, because 600 new databases otherwise kept the polls waiting. Backups pause while no majority of the log nodes answers and agrees.
 
 **Tests.** `restore::clocks`, in `crates/celldb/tests/operations`, which offsets the clocks of real processes.

@@ -1,5 +1,5 @@
 //! The time of the cell: the median of its log nodes' clocks. Every time in the archive derives from
-//! it, so one wrong clock neither misdates a commit nor expires a backup.
+//! it, so a minority of wrong clocks neither misdates a commit nor expires a backup.
 
 use std::time::{Duration, SystemTime};
 
@@ -11,6 +11,9 @@ use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use super::peer_client::{PeerClient, PeerReply, compute_majority};
+
+/// Two readings of the cell's clock may disagree by this much.
+pub(super) const MAX_CLOCK_ERROR: Duration = Duration::from_secs(1);
 
 pub(super) struct CellClock {
     client: PeerClient,
@@ -43,11 +46,12 @@ impl CellClock {
             Some(request @ (start_time, _)) if start_time > call_time => request,
             _ => *last_request.insert((Instant::now(), self.request_time(map).await)),
         };
-        reading.context("too few log nodes report their time")
+        reading.context("no majority of the log nodes reports the same time")
     }
 
     async fn request_time(&self, map: &CellMap) -> Option<ClockReading> {
-        let replies = self.client.collect_replies(compute_majority(map), |_| true).await?;
+        let is_sufficient = |replies: &[_]| is_median_certain(replies, compute_majority(map));
+        let replies = self.client.collect_replies(is_sufficient).await?;
         let (local_time, instant) = (read_local_clock(), Instant::now());
         let time = Timestamp::UNIX_EPOCH.checked_add(select_time(&replies, local_time, instant));
         Some(ClockReading { time: time.ok()?, instant })
@@ -66,17 +70,32 @@ impl ClockReading {
     }
 }
 
-/// The delays of `replies` bound the median at `now`. Returns `local_time` if it is within those
-/// bounds, and otherwise the upper one, so that no commit gets too early a time.
+/// Returns whether the replies that are still missing could hardly change the median. The first ones
+/// come from the node's own zone, whose clocks may share a wrong time server.
+fn is_median_certain(replies: &[PeerReply], majority: usize) -> bool {
+    let [lower_times, upper_times] = list_time_bounds(replies, Instant::now());
+    replies
+        .len()
+        .checked_sub(majority)
+        .is_some_and(|surplus| lower_times[majority - 1] <= upper_times[surplus] + MAX_CLOCK_ERROR)
+}
+
+/// Returns `local_time` if it is within the bounds of the median at `now`, and otherwise the upper
+/// one, so that no commit gets too early a time.
 fn select_time(replies: &[PeerReply], local_time: Duration, now: Instant) -> Duration {
-    let find_median = |get_instant: fn(&PeerReply) -> Instant| {
+    let [lower, upper] = list_time_bounds(replies, now).map(|times| times[times.len() / 2]);
+    if (lower..=upper).contains(&local_time) { local_time } else { upper }
+}
+
+/// Returns the lower and the upper bounds of the nodes' clocks at `now`, each sorted.
+fn list_time_bounds(replies: &[PeerReply], now: Instant) -> [Vec<Duration>; 2] {
+    let list_times = |get_instant: fn(&PeerReply) -> Instant| {
         let times = replies.iter().map(|reply| reply.status.unix_time + (now - get_instant(reply)));
         let mut times = Vec::from_iter(times);
         times.sort_unstable();
-        times[times.len() / 2]
+        times
     };
-    let bounds = find_median(|reply| reply.receive_time)..=find_median(|reply| reply.send_time);
-    if bounds.contains(&local_time) { local_time } else { *bounds.end() }
+    [list_times(|reply| reply.receive_time), list_times(|reply| reply.send_time)]
 }
 
 #[cfg(test)]
@@ -84,6 +103,21 @@ mod tests {
     use celldb_protocol::archive::ArchiverStatus;
 
     use super::*;
+
+    #[test]
+    fn outvotes_wrong_zone_that_replies_first() {
+        let (now, seconds) = (Instant::now(), Duration::from_secs);
+        for wrong_time in [5, 9000] {
+            let replies = Vec::from_iter((0..9).map(|index| {
+                let unix_time = seconds(if index < 3 { wrong_time } else { 1000 });
+                let status = ArchiverStatus { unix_time, store_id: None };
+                PeerReply { status, send_time: now, receive_time: now }
+            }));
+            let count = (0..=9).find(|&count| is_median_certain(&replies[..count], 5));
+            assert_eq!(count, Some(8));
+            assert_eq!(select_time(&replies[..8], seconds(wrong_time), now), seconds(1000));
+        }
+    }
 
     #[test]
     fn outvotes_wrong_clocks_including_the_local_one() {

@@ -5,13 +5,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use celldb_config::{ArchiveLocation, make_directory_private};
-use celldb_protocol::archive::ArchiverStatus;
 use celldb_protocol::map_service::MapChange;
 use metrics::gauge;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
-use super::peer_client::compute_majority;
+use super::peer_client::{PeerReply, compute_majority};
 use super::{Archiver, report_damage};
 use crate::HistoryId;
 use crate::format::History;
@@ -103,14 +102,12 @@ impl Archiver {
         if previous_id == Some(store_id) {
             return Ok(());
         }
-        let is_same_store = |status: &ArchiverStatus| status.store_id == Some(store_id);
+        let has_majority = |replies: &[PeerReply]| {
+            let matches = replies.iter().filter(|reply| reply.status.store_id == Some(store_id));
+            matches.count() >= compute_majority(&map)
+        };
         let deadline = Instant::now() + AGREEMENT_TIMEOUT;
-        while self
-            .peer_client
-            .collect_replies(compute_majority(&map), is_same_store)
-            .await
-            .is_none()
-        {
+        while self.peer_client.collect_replies(has_majority).await.is_none() {
             ensure!(
                 Instant::now() < deadline,
                 "most log nodes find another store at the location, or none; it is a directory \

@@ -35,24 +35,23 @@ impl PeerClient {
         Self { network: network.clone(), channel }
     }
 
-    /// Returns the first `reply_count` replies that satisfy `is_selected`, or `None` if fewer arrive.
+    /// Returns the replies as soon as they satisfy `is_sufficient`, or `None` if they never do.
     pub async fn collect_replies(
         &self,
-        reply_count: usize,
-        is_selected: impl Fn(&ArchiverStatus) -> bool,
+        is_sufficient: impl Fn(&[PeerReply]) -> bool,
     ) -> Option<Vec<PeerReply>> {
         let (sender, receiver) = &mut *self.channel.lock().await;
         while receiver.try_recv().is_some() {}
         let mut nodes = BTreeSet::from_iter(self.network.list_peers(Role::Log));
         let (request_id, send_time, mut replies) = (rand::random(), Instant::now(), Vec::new());
         nodes.iter().for_each(|&node| sender.send(node, &ArchiveMessage::GetStatus(request_id)));
-        while replies.len() < reply_count {
-            if replies.len() + nodes.len() < reply_count {
+        while !is_sufficient(&replies) {
+            if nodes.is_empty() {
                 return None;
             }
             match timeout_at(send_time + REPLY_TIMEOUT, receiver.recv()).await.ok()? {
                 Event::Message(node, ArchiveMessage::Status(id, status))
-                    if id == request_id && nodes.remove(&node) && is_selected(&status) =>
+                    if id == request_id && nodes.remove(&node) =>
                 {
                     replies.push(PeerReply { status, send_time, receive_time: Instant::now() });
                 }

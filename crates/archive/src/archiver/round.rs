@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 use tracing::warn;
 
 use super::cell_view::{CellView, Replicas};
+use super::clock::MAX_CLOCK_ERROR;
 use super::fork::{Lineage, compare_lineage};
 use super::scan::LogScan;
 use super::timeline::{Observation, merge_samples};
@@ -20,8 +21,6 @@ use crate::format::state::{SegmentEntry, SegmentName};
 
 /// Every database of the group waits for a segment, so a slow upload gets a second attempt.
 const SEGMENT_HEDGE_DELAY: Duration = Duration::from_secs(2);
-/// Two readings of the cell's clock may disagree by this much.
-const MAX_CLOCK_ERROR: Duration = Duration::from_secs(1);
 
 /// What one round keeps for the next.
 #[derive(Default)]
