@@ -39,7 +39,7 @@ impl Run<'_> {
         let TransactionContext { session, options, .. } = self.transaction;
         if options.isolation == Isolation::Serializable && !self.is_pinned() {
             let max_size = session.database.engine.options.max_transaction_bytes / 4;
-            self.inputs.record_call(call, reply.clone(), max_size);
+            self.inputs.record_call(call, reply.clone(), max_size, &self.recording_charge);
         }
         reply
     }

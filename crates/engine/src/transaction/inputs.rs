@@ -14,6 +14,7 @@ use super::skipped_rows::SkippedRows;
 use super::{check_writable, create_serialization_error};
 use crate::SessionContext;
 use crate::header::Position;
+use crate::memory::MemoryCharge;
 
 /// Identifies a call that is not deterministic, or whose effect must not be repeated.
 #[derive(Clone, Debug, PartialEq)]
@@ -33,6 +34,16 @@ pub(super) enum Call {
     ListBlockingSessions { process_id: i32 },
     SignalSession { process_id: i32, signal: SessionSignal },
     MeasureSize { root_page: Option<u32> },
+}
+
+impl Call {
+    fn get_heap_size(&self) -> usize {
+        match self {
+            Self::GetSetting { name } => name.len(),
+            Self::SetSetting { name, value, .. } => name.len() + value.get_heap_size(),
+            _ => 0,
+        }
+    }
 }
 
 /// The result of a [`Call`].
@@ -56,9 +67,8 @@ impl Reply for Option<String> {
 }
 
 impl Reply for (String, AmbientSettings) {
-    /// The call holds the value too.
     fn get_heap_size(&self) -> usize {
-        2 * self.0.len()
+        self.0.len()
     }
 }
 
@@ -143,15 +153,31 @@ impl Inputs {
         self.skipped_rows.rewind();
     }
 
-    /// Appends one call, unless the recording already has `max_size` bytes.
-    pub fn record_call<T: Reply>(&self, call: Call, reply: SqlResult<T>, max_size: usize) {
+    /// Appends one call. If the recording exceeds `max_size` bytes or `charge` fails, it is dropped,
+    /// and the statement cannot be replayed.
+    pub fn record_call<T: Reply>(
+        &self,
+        call: Call,
+        reply: SqlResult<T>,
+        max_size: usize,
+        charge: &MemoryCharge,
+    ) {
         let recording = &mut *self.recording.borrow_mut();
-        if recording.size >= max_size {
-            recording.has_diverged = true;
+        if recording.has_diverged {
             return;
         }
-        let reply_size = size_of_val(&reply) + reply.as_ref().map_or(0, T::get_heap_size);
-        recording.size += size_of::<(Call, Box<dyn Any>)>() + reply_size;
+        let get_error_size = |error: &SqlError| {
+            error.message.len() + error.detail.get_heap_size() + error.hint.get_heap_size()
+        };
+        let reply_size =
+            size_of_val(&reply) + reply.as_ref().map_or_else(get_error_size, T::get_heap_size);
+        recording.size += size_of::<(Call, Box<dyn Any>)>() + call.get_heap_size() + reply_size;
+        if recording.size > max_size || charge.resize(recording.size).is_err() {
+            *recording = Recording { has_diverged: true, ..Recording::default() };
+            // A smaller size is never refused.
+            let _ = charge.resize(0);
+            return;
+        }
         recording.calls.push((call, Box::new(reply)));
         recording.next_index += 1;
     }

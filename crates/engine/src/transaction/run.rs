@@ -28,6 +28,7 @@ use super::table_host::Grant;
 use super::workspace::Workspace;
 use super::{Isolation, TransactionContext, create_serialization_error, is_transient};
 use crate::locks::{Lock, Mode};
+use crate::memory::MemoryCharge;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum RunKind {
@@ -94,6 +95,8 @@ pub(super) struct Run<'a> {
     /// `inputs.settings`, with the changes that `set_config` has made during the run.
     pub settings: RefCell<AmbientSettings>,
     pub findings: RefCell<RunFindings>,
+    /// For the calls that the run records in `inputs`. The history is charged for them afterwards.
+    pub recording_charge: MemoryCharge,
     pub random_generator: RefCell<Option<Box<StdRng>>>,
     /// See [`LockMark::omitted_lock_count`](celldb_sql::LockMark::omitted_lock_count).
     pub omitted_lock_count: Cell<usize>,
@@ -140,6 +143,7 @@ impl<'a> Run<'a> {
             effects: RefCell::new(Effects::new(transaction, &workspace.connection.sql)),
             settings: RefCell::new(inputs.settings.clone()),
             findings: RefCell::default(),
+            recording_charge: MemoryCharge::new(&transaction.session.database.memory),
             random_generator: RefCell::default(),
             omitted_lock_count: Cell::new(0),
             unlocked_reads: RefCell::default(),

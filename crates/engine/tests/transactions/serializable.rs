@@ -178,3 +178,16 @@ fn replays_any_number_of_random_values() {
         client.run_all("ALTER TABLE accounts ADD tier int; COMMIT");
     });
 }
+
+#[test]
+fn recording_of_long_setting_names_stays_within_the_memory_limit() {
+    let options = EngineOptions { max_database_memory_bytes: 4 << 20, ..EngineOptions::default() };
+    run_test_with_options(options, |fixture| {
+        let query = "SELECT count(current_setting(repeat('x', 100000) || number, true))
+            FROM generate_series(1, 100) AS number";
+        let [client] = fixture.begin(&format!("BEGIN; {query}; DELETE FROM accounts WHERE id = 1"));
+        fixture.connect().run_all("DELETE FROM accounts WHERE id = 2");
+        // The 10 MB of names have not been kept, so the query cannot be replayed.
+        assert_eq!(client.run("COMMIT"), "40001");
+    });
+}
