@@ -5,7 +5,7 @@ use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::column::{MAX_COLUMN_COUNT, check_column_type};
 use super::{SchemaEditor, create_wrong_kind_error};
-use crate::catalog::{Bindings, Object, Oid, Relation, StoredQuery, View, ViewColumn};
+use crate::catalog::{Bindings, Item, Object, Oid, Relation, StoredQuery, View, ViewColumn};
 use crate::schema_support::record_query;
 
 impl SchemaEditor<'_> {
@@ -80,12 +80,18 @@ impl SchemaEditor<'_> {
     /// Returns whether `id` is a dependency of `bindings`, or of a view among them at any depth.
     fn is_reachable(&self, id: Oid, bindings: &Bindings) -> bool {
         let mut visited_ids = std::collections::HashSet::new();
-        let mut pending_ids: Vec<_> = bindings.list_object_ids().collect();
+        // A column alone is a dependency if a function returns rows of its relation's type.
+        let list_ids = |bindings: &Bindings| -> Vec<_> {
+            let items = bindings.dependencies.iter();
+            let objects = items.filter(|item| matches!(item, Item::Object(_)));
+            objects.map(|item| item.get_object_id()).collect()
+        };
+        let mut pending_ids = list_ids(bindings);
         while let Some(next_id) = pending_ids.pop() {
             if visited_ids.insert(next_id)
                 && let Some(Object::View(view)) = self.catalog.get_object(next_id)
             {
-                pending_ids.extend(view.query.bindings.list_object_ids());
+                pending_ids.extend(list_ids(&view.query.bindings));
             }
         }
         visited_ids.contains(&id)
