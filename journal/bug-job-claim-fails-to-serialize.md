@@ -7,9 +7,8 @@
 **Cause.** Jobs commit out of id order. The replay of `ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED` found an older
 job that had committed since.
 
-**Fix.** Until a replay has reached the rows that the original run claimed, it skips rows that are new to it.
-`SKIP LOCKED` could already pass over a row that a concurrent transaction had locked, and had released
-before this commit. The writer of a new row held its lock in the same interval, so the histories that this
-admits have the same form. A statement that has run out of rows still fails on a phantom.
+**Failed attempt.** A replay skipped the rows that were new to it, until it had reached those that the original run claimed. The argument was that their writers had held them locked. The independent tester of that change (a model) drained a queue without a `LIMIT` and closed its batch, while another transaction added an earlier job to the open batch. Both committed, which is write skew. The change was undone.
 
-**Tests.** `claim_of_the_first_job_commits_although_an_earlier_job_has_appeared`.
+**Still open.** Skipping new rows can be right only if the original scan stopped at its `LIMIT`, which the engine is not told.
+
+**Tests.** `claim_that_has_run_out_of_rows_notices_a_new_row` guards against the write skew, and `tests/known_issues/applications/job_queue_worker_exits.py` shows the bug.

@@ -342,8 +342,8 @@ fn insert_that_waits_for_a_deleter_lets_it_insert_the_key_again() {
 }
 
 #[test]
-fn claim_of_the_first_job_commits_although_an_earlier_job_has_appeared() {
-    for (limit, new_id, expected) in [(1, 0, "COMMIT"), (5, 4, "40001")] {
+fn claim_that_has_run_out_of_rows_notices_a_new_row() {
+    for (limit, new_id, expected) in [(1, 4, "COMMIT"), (5, 0, "40001"), (5, 4, "40001")] {
         run_test(move |fixture| {
             let [worker] = fixture.begin(&format!(
                 "BEGIN; DELETE FROM accounts WHERE id IN
