@@ -48,3 +48,5 @@ snapshot. An insert with a serial key after a credit makes that credit exclusive
 
 **Tests.** `ordered_inputs` in the engine's `transactions` suite, and
 `passes_seeds_with_writes_that_no_answer_shows`, which failed at its first seed without the fix.
+
+**False conflicts of the order check.** It tells own rows from others by their values. The independent tester of that change (a model) got 40001 for a transfer that locks `WHERE id IN (...) ORDER BY id`, and even in a lone session. The check now skips such a lock order, and a table that no commit has changed since the transaction began. `transfer_that_locks_its_accounts_in_order_commits_beside_others` and `takes_no_own_row_for_that_of_a_concurrent_commit` show it. Other false conflicts remain, and so do ledgers whose order the check does not recognize; both are among the README's known issues.

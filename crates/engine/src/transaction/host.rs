@@ -304,7 +304,7 @@ impl Host for Run<'_> {
         let lock = Lock { target: LockTarget::Row(row), mode: Mode::Row(mode) };
         if policy == WaitPolicy::SkipLocked {
             let try_lock = || self.acquire_lock(lock, false);
-            return self.inputs.skipped_rows.lock_or_skip(row, self.is_original(), try_lock);
+            return self.inputs.skipped_rows.lock_or_skip(row, try_lock);
         }
         if !self.acquire_lock(lock, policy == WaitPolicy::Wait)? {
             return Err(sql_error!(LOCK_NOT_AVAILABLE, "could not obtain lock on row"));

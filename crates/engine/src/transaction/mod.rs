@@ -46,6 +46,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use celldb_protocol::Lsn;
 use celldb_sql::TableLock;
 use celldb_sql::catalog::{Catalog, Oid};
 use celldb_sql_types::{SqlError, SqlResult, SqlState, Timestamp, sql_error};
@@ -85,6 +86,8 @@ struct TransactionContext {
     session: Rc<SessionState>,
     options: TransactionOptions,
     start_time: Timestamp,
+    /// The head at `start_time`.
+    start_lsn: Lsn,
     locks: Rc<LockSet>,
     /// Whether the next statement should run on the newest version.
     should_refresh: Cell<bool>,
@@ -143,6 +146,7 @@ impl Transaction {
     pub(crate) fn new(session: Rc<SessionState>, options: TransactionOptions) -> Self {
         let context = TransactionContext {
             locks: LockSet::new(&session, options.is_exclusive),
+            start_lsn: session.database.store.get_head().lsn,
             session,
             options,
             start_time: host::read_clock(),

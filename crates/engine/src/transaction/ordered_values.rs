@@ -99,7 +99,10 @@ pub(super) fn check_row_order(
             .list_uses()
             .any(|table| table.table_id == scan.table_id && table.mode > TableLockMode::RowShare)
     };
-    for scan in scans.iter().filter(is_written) {
+    // An earlier commit has no later sequence value or time.
+    let has_concurrent_commit =
+        |scan: &&OrderedScan| context.locks.is_table_stale(scan.table_id, context.start_lsn);
+    for scan in scans.iter().filter(is_written).filter(has_concurrent_commit) {
         for (source, ranges) in &values.0 {
             let Some(last_value) = find_last_value(context, source, scan) else { continue };
             let first_value = ranges.iter().map(|range| *range.start()).min().unwrap_or(last_value);

@@ -197,3 +197,34 @@ fn accepts_replay_in_which_an_insert_no_longer_reuses_a_deleted_rowid() {
         assert_eq!(client.run("COMMIT"), "COMMIT");
     });
 }
+
+#[test]
+fn transfer_that_locks_its_accounts_in_order_commits_beside_others() {
+    for condition in ["id IN (1, 2)", "id = ANY (ARRAY[1, 2])"] {
+        run_test(move |fixture| {
+            let record_transfer = "INSERT INTO transfers VALUES (nextval('transfer_ids'))";
+            fixture
+                .connect()
+                .run_all("CREATE SEQUENCE transfer_ids; CREATE TABLE transfers (id int)");
+            let [client] = fixture.begin(&format!(
+                "BEGIN; SELECT * FROM accounts WHERE {condition} ORDER BY id FOR UPDATE;
+                 {CREDIT}; {record_transfer}"
+            ));
+            fixture.connect().run_all("UPDATE accounts SET balance = 5 WHERE id = 3");
+            fixture.connect().run_all(record_transfer);
+            assert_eq!(client.run("COMMIT"), "COMMIT", "{condition}");
+        });
+    }
+}
+
+#[test]
+fn takes_no_own_row_for_that_of_a_concurrent_commit() {
+    run_test(|fixture| {
+        fixture.connect().run_all("CREATE TABLE entries (id serial)");
+        let [client] = fixture.begin(
+            "BEGIN; INSERT INTO entries DEFAULT VALUES; INSERT INTO entries VALUES (100);
+             SELECT setval('entries_id_seq', (SELECT max(id) FROM entries))",
+        );
+        assert_eq!(client.run("COMMIT"), "COMMIT");
+    });
+}

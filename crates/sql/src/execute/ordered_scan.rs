@@ -135,7 +135,20 @@ impl OrderedScanPlan {
 /// Returns the expressions by whose highest values `select` may choose rows.
 fn list_ordering_keys(select: &Select) -> Vec<&Expr> {
     // A queue takes its oldest rows, whatever their successors are.
-    let keys = select.order_by.iter().filter(|key| key.is_descending || select.limit.is_none());
+    // `WHERE id IN (...) ORDER BY id` is the usual way to lock given rows in one order.
+    let has_given_values = |key: &Expr| {
+        select.filter.iter().flat_map(Expr::get_conjuncts).any(|conjunct| {
+            let operand = match &conjunct.kind {
+                ExprKind::InList { operand, .. } => Some(&**operand),
+                ExprKind::InQuery { operands, .. } => operands.first(),
+                _ => None,
+            };
+            operand.is_some_and(|operand| operand.skip_relabeling() == key.skip_relabeling())
+        })
+    };
+    let keys = (select.order_by.iter()).filter(|key| {
+        key.is_descending || (select.limit.is_none() && !has_given_values(&key.expr))
+    });
     let mut keys = Vec::from_iter(keys.map(|key| &key.expr));
     for expr in select.get_projection().chain(&select.filter) {
         expr.visit(&mut |node| match &node.kind {
