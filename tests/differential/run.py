@@ -147,6 +147,12 @@ class Comparison:
             if not self.compare(statement, may_refuse=True):
                 print(f"  with --seed {seed}")
 
+    def report_counts(self) -> bool:
+        """Returns whether no answer differed, and few statements were refused."""
+        same, refused, different = (self.counts[key] for key in ("same", "refused", "different"))
+        print(f"same={same} refused={refused} different={different}")
+        return different == 0 and refused <= MAX_REFUSAL_RATIO * same
+
     def compare_tables(self) -> bool:
         return all(self.compare(Statement(f"TABLE {table}")) for table in TABLES)
 
@@ -165,20 +171,20 @@ def main() -> int:
     parser.add_argument("celldb_url")
     parser.add_argument("postgres_url")
     parser.add_argument("--seed", type=int, default=1, help="the seed of the first data set")
-    parser.add_argument("--data-sets", type=int, default=10, help="each has about 700 statements")
+    parser.add_argument("--data-sets", type=int, default=10, help="each has about 1,450 statements")
     arguments = parser.parse_args()
     comparison = Comparison(
         open_connection(arguments.celldb_url), open_connection(arguments.postgres_url)
     )
+    # These have their own counts, so that they do not raise the refusals allowed for the others.
+    independent = Comparison(comparison.celldb, comparison.postgres)
     for seed in range(arguments.seed, arguments.seed + arguments.data_sets):
         comparison.run_data_set(seed)
         comparison.run_nested_statements(seed)
         for generate in (generate_namesake_statements, generate_effect_statements):
             statements = generate(seed, INDEPENDENT_STATEMENTS_PER_DATA_SET)
-            comparison.run_independent_statements(statements, seed)
-    counts = comparison.counts
-    print(f"same={counts['same']} refused={counts['refused']} different={counts['different']}")
-    return int(counts["different"] > 0 or counts["refused"] > MAX_REFUSAL_RATIO * counts["same"])
+            independent.run_independent_statements(statements, seed)
+    return int(not all([comparison.report_counts(), independent.report_counts()]))
 
 
 if __name__ == "__main__":

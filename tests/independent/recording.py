@@ -80,11 +80,10 @@ class Recording:
     def create_large_clients(self, database: Database, generator: random.Random) -> None:
         roles: list[ClientRole] = ["large_writer", "large_writer", "large_reader", "large_reader"]
         gateways = self.region.get_nodes("gateway", cell=database.cells[0])
-        for role in roles:
+        for index, role in enumerate(roles):
             gateway, seed = generator.choice(gateways), generator.random()
             client = LargeClient(database, gateway.name, gateway.address, random.Random(seed))
-            # At the default level, a large writer would lock `lists` against the small writers.
-            client.role, client.is_read_committed = role, role == "large_writer"
+            client.role, client.is_read_committed = role, index == 0
             client.batch_sizes_mib = self.suite.batch_sizes_mib
             self.clients.append(client)
 

@@ -64,10 +64,14 @@ fn passes_seeds_0_to_199_with_partial_failures() {
 }
 
 #[test]
-fn passes_seeds_0_to_99_with_outages() {
-    let expected_events =
-        ["cold starts with late nodes", "cold starts without disks", "failures during page copies"];
-    check_seeds(0..100, run_seed_with_outages, &expected_events);
+fn passes_seeds_0_to_119_with_outages() {
+    let expected_events = [
+        "cold starts with late nodes",
+        "cold starts without disks",
+        "failures during page copies",
+        "restarts during repairs",
+    ];
+    check_seeds(0..120, run_seed_with_outages, &expected_events);
 }
 
 #[test]
