@@ -252,17 +252,29 @@ async fn restores_to_time_after_deletion_and_after_loss_of_cell() {
     assert_eq!(count_entries(&url).await, 3006);
 }
 
+/// A round between the creation of the database and its schema would archive an empty base.
+async fn create_source_between_rounds() -> (TestRegion, Client) {
+    for _ in 0..5 {
+        let region = TestRegion::start_with(1, |config, directory| {
+            enable_archive(config, directory);
+            config.cells[0].settings.archive_interval_ms = 4000;
+        })
+        .await;
+        let find_last_head = || list_objects(&region, "heads/1").into_iter().max();
+        let old_head = find_last_head();
+        wait_until("a round has ended", async || find_last_head() != old_head).await;
+        let head = find_last_head();
+        let client = create_source(&region).await;
+        if find_last_head() == head {
+            return (region, client);
+        }
+    }
+    panic!("a round has ended during each of five attempts to create the database");
+}
+
 #[tokio::test]
 async fn restores_time_between_first_base_and_next_round() {
-    let region = TestRegion::start_with(1, |config, directory| {
-        enable_archive(config, directory);
-        config.cells[0].settings.archive_interval_ms = 4000;
-    })
-    .await;
-    // A round between the creation of the database and its schema would archive an empty base.
-    let old_heads = list_objects(&region, "heads/1");
-    wait_until("a round has ended", async || list_objects(&region, "heads/1") != old_heads).await;
-    let client = create_source(&region).await;
+    let (region, client) = create_source_between_rounds().await;
     // Each commit has several records, and the base follows its round by a few commits.
     let mut entry_count = 0;
     wait_until("the first base is archived", async || {
