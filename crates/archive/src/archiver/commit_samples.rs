@@ -10,10 +10,11 @@ use std::time::{Duration, Instant};
 
 use celldb_event_loop::compute_delay;
 use celldb_protocol::archive::{CommitSample, LogEnd, MIN_SAMPLE_INTERVAL};
-use celldb_protocol::map_service::MapMessage;
-use celldb_protocol::{CellMap, GroupId, NodeId};
+use celldb_protocol::map_service::{MapMessage, ReplicaStatus};
+use celldb_protocol::{GroupId, NodeId};
 use celldb_transport::{Channel, Event, Network, Receiver, Sender};
 use tokio::time::{sleep, timeout};
+use tracing::info;
 
 use super::cell_view::CellObserver;
 use super::clock::read_local_clock;
@@ -22,7 +23,9 @@ use super::timeline::find_log_end;
 /// 8 MiB. With the default settings, these are the samples of about eight hours.
 const MAX_LSN_COUNT: usize = 1 << 18;
 /// A later reply would make the sample look newer than it is.
-const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_STATUS_DELAY: Duration = Duration::from_millis(500);
+/// Until then a request keeps its connection, whose handshake can exceed `MAX_STATUS_DELAY`.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 type Entry = (Instant, Vec<(GroupId, LogEnd)>);
 
@@ -41,17 +44,31 @@ impl CommitSampler {
         interval: Duration,
     ) -> Infallible {
         let (mut lsn_count, mut channel) = (0, network.open_client_channel(Channel::Map));
+        let mut delay = Duration::ZERO;
         loop {
-            sleep(compute_sample_delay(interval.max(MIN_SAMPLE_INTERVAL))).await;
-            let Some(view) = observer.get_view() else { continue };
-            let Some(log_ends) = read_log_ends(&mut channel, node, &view.map).await else {
+            sleep(delay).await;
+            let start_time = Instant::now();
+            let replicas = request_replicas(&mut channel, node).await;
+            let reply_time = Instant::now();
+            delay = compute_sample_delay(interval.max(MIN_SAMPLE_INTERVAL));
+            let Some(replicas) = replicas else {
                 // A late reply must not answer the next request.
                 channel = network.open_client_channel(Channel::Map);
                 continue;
             };
+            let Some(view) = observer.get_view() else { continue };
+            let log_ends = Vec::from_iter(replicas.iter().filter_map(|replica| {
+                Some((replica.group, find_log_end(&view.map, node, replica)?))
+            }));
+            if log_ends.is_empty() || reply_time > start_time + MAX_STATUS_DELAY {
+                continue;
+            }
             let mut entries = self.entries.borrow_mut();
+            if entries.is_empty() {
+                info!("took the first sample of the logs");
+            }
             lsn_count += log_ends.len();
-            entries.push_back((Instant::now(), log_ends));
+            entries.push_back((reply_time, log_ends));
             while lsn_count > MAX_LSN_COUNT
                 && let Some((_, oldest_lsns)) = entries.pop_front()
             {
@@ -75,20 +92,14 @@ fn compute_sample_delay(interval: Duration) -> Duration {
     compute_delay(read_local_clock(), interval, Duration::ZERO)
 }
 
-/// Returns `None` if the reply is late or the node votes in no group.
-async fn read_log_ends(
+/// Returns `None` if `node` has disconnected or has not replied within `STATUS_TIMEOUT`.
+async fn request_replicas(
     (sender, receiver): &mut (Sender<MapMessage>, Receiver<MapMessage>),
     node: NodeId,
-    map: &CellMap,
-) -> Option<Vec<(GroupId, LogEnd)>> {
-    let start_time = Instant::now();
+) -> Option<Vec<ReplicaStatus>> {
     sender.send(node, &MapMessage::GetStatus);
-    let reply = timeout(STATUS_TIMEOUT, receiver.recv()).await;
-    let Ok(Event::Message(_, MapMessage::Status(status))) = reply else { return None };
-    let replicas = status.replicas.iter();
-    let log_ends: Vec<_> = replicas
-        .filter_map(|replica| Some((replica.group, find_log_end(map, node, replica)?)))
-        .collect();
-    // After a pause of the process, a queued reply can win against the expired timeout.
-    (!log_ends.is_empty() && start_time.elapsed() <= STATUS_TIMEOUT).then_some(log_ends)
+    match timeout(STATUS_TIMEOUT, receiver.recv()).await {
+        Ok(Event::Message(_, MapMessage::Status(status))) => Some(status.replicas),
+        _ => None,
+    }
 }

@@ -126,10 +126,11 @@ impl Archiver {
     }
 
     async fn open_location(&self) -> anyhow::Result<OpenLocation> {
-        let (location, history_id) =
-            (get_location(&self.cell)?, self.reader.read_history_id().await?);
+        let location = get_location(&self.cell)?;
         create_directory(location)?;
         let store = Store::open(location)?;
+        // This connects to every log node, so a location that keeps failing must not get here.
+        let history_id = self.reader.read_history_id().await?;
         self.verify_lineage(&History::new(&store, history_id)).await?;
         Ok(OpenLocation { store, history_id, store_id: None, is_migrated: false })
     }
