@@ -10,6 +10,6 @@
 
 **Rejected.** Keeping the substitute for eight members, where five responders overlap every write quorum twice. They do not overlap the quorums of the previous or the next generation twice: three absent members and one old disk are a majority of seven.
 
-**Cost.** A map of seven needs five of its members for a cold start, and one of eight needs six. If a zone is lost before a returned node has been added again, a restart of a survivor waits for that zone. In the simulator, 2 of 1,500 seeds met that window. Its final loss of a zone therefore waits until the other zones have their members, and `removed_member_that_returns_lets_four_members_start` was replaced by a test of the opposite.
+**Cost.** A map of seven needs five of its members for a cold start, and one of eight needs six. If a zone is lost before a returned node has been added again, a restart of a survivor waits for that zone. In the simulator, 3 of 1,500 seeds meet that window, and only such a run gets its zone back. `removed_member_that_returns_lets_four_members_start` was replaced by a test of the opposite.
 
 **Tests.** `cold_starts::four_of_seven_map_members_wait_for_a_fifth_beside_a_removed_member` and `empty_disks_do_not_vouch_for_a_read_quorum_past_the_fault_budget`. The simulator missed it because runs that lose data kept other nodes away for at most 1 s, less than the grace period. It now checks every finished recovery against the committed log, and `--outages` draws late nodes: 7 of its first 100 seeds fail that way without the fix.

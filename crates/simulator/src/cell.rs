@@ -353,6 +353,7 @@ impl Node {
                     process.run_step(&mut inbox.messages, tick_count, is_stalled, environment);
                 if let Some(proof) = process.new_flush_proof.take() {
                     self.machine.flush_proof = Some(proof);
+                    self.machine.is_log_disk_replaced = false;
                 }
                 process.recovery_check.observe_server(
                     id,

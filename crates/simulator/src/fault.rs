@@ -205,6 +205,7 @@ impl Cell {
             Crash::LogRollback => [Some(log_backup), None],
             Crash::PageRollback => [None, Some(page_backup)],
         };
+        node.machine.is_log_disk_replaced |= snapshots[0].is_some();
         for (disk, snapshot) in node.machine.disks.iter().zip(snapshots) {
             match snapshot {
                 Some(snapshot) => disk.restore_snapshot(snapshot),

@@ -39,6 +39,8 @@ pub(crate) struct Machine {
     pub has_injected_error: bool,
     /// It is in memory, so only a power loss removes it.
     pub flush_proof: Option<FlushProof>,
+    /// Whether the log's disk has been replaced since `flush_proof` was stored.
+    pub is_log_disk_replaced: bool,
     /// What a compute node has stored.
     pub witnessed_clocks: DiskClocks,
 }
@@ -110,7 +112,10 @@ impl LogProcess {
             new_flush_proof: None,
             output: LogServerOutput::default(),
             map_version: 0,
-            recovery_check: RecoveryCheck::new(environment.checker.list_commit_lsns()),
+            recovery_check: RecoveryCheck::new(
+                environment.checker.list_commit_lsns(),
+                machine.flush_proof.is_some() && !machine.is_log_disk_replaced,
+            ),
             pages: PageService::open(page_disk, page_options)?,
             page_events: Vec::new(),
             flush_job: None,

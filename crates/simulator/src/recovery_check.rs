@@ -1,6 +1,7 @@
 //! Checks that a restarted replica votes only once it has every record that had committed.
 //!
-//! A replica that resumes its old incarnation is exempt, like one that was paused.
+//! A replica that resumes its old incarnation is exempt, like one that was paused, if its machine has
+//! kept both the flush proof and the log's disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,15 +17,17 @@ pub(crate) struct RecoveryCheck {
     recovering_groups: BTreeSet<GroupId>,
     /// The incarnation in the first request of each recovery, and whether a later one was higher.
     incarnations: BTreeMap<GroupId, (Incarnation, bool)>,
+    may_resume: bool,
     has_map: bool,
 }
 
 impl RecoveryCheck {
-    pub fn new(commit_lsns: BTreeMap<GroupId, Lsn>) -> RecoveryCheck {
+    pub fn new(commit_lsns: BTreeMap<GroupId, Lsn>, may_resume: bool) -> RecoveryCheck {
         RecoveryCheck {
             commit_lsns,
             recovering_groups: BTreeSet::new(),
             incarnations: BTreeMap::new(),
+            may_resume,
             has_map: false,
         }
     }
@@ -54,8 +57,8 @@ impl RecoveryCheck {
         for replica in server.build_status().replicas {
             let (group, last_lsn) = (replica.group, replica.last_lsn);
             let commit_lsn = self.commit_lsns.get(&group).copied().unwrap_or_default();
-            let is_resumed =
-                self.incarnations.get(&group).is_some_and(|(_, has_announced)| !has_announced);
+            let is_resumed = self.may_resume
+                && self.incarnations.get(&group).is_some_and(|(_, has_announced)| !has_announced);
             match replica.state {
                 ReplicaState::Recovering | ReplicaState::Incomplete => {
                     self.recovering_groups.insert(group);

@@ -85,27 +85,33 @@ fn run_cell(options: CellOptions, random: SmallRng) -> Result<Statistics, Violat
 
     let RandomRun { mut cell, budget, mut random, .. } = run;
     let lost_nodes = match random.random_range(0..4) {
-        0 => lose_zone(&mut cell, &budget)?,
+        0 => budget.zone_nodes.clone(),
         1 => lose_zone_and_node(&mut cell, &budget)?,
         _ => Vec::new(),
     };
-    cell.start_fault(&Fault::Stop { nodes: lost_nodes, crash: Crash::PowerLoss });
-    cell.verify_databases()?;
-    cell.verify_map()?;
+    let may_wait = lost_nodes == budget.zone_nodes && is_map_member_missing(&cell, &lost_nodes);
+    let loss = Fault::Stop { nodes: lost_nodes, crash: Crash::PowerLoss };
+    cell.start_fault(&loss);
+    let verify_service = |cell: &mut Cell| cell.verify_databases().and_then(|()| cell.verify_map());
+    match verify_service(&mut cell) {
+        Err(Violation::Timeout { .. }) if may_wait => {
+            cell.environment.checker.count_event("cold starts that wait for a zone");
+            cell.end_fault(&loss);
+            verify_service(&mut cell)?;
+        }
+        result => result?,
+    }
     cell.verify_replicas()?;
     Ok(cell.summarize_run())
 }
 
-/// A node that the map lacks counts against the budget, so the other zones regain their members first.
-fn lose_zone(cell: &mut Cell, budget: &FaultBudget) -> Result<Vec<NodeId>, Violation> {
-    cell.wait_until("the map has all members of the other zones", |cell| {
-        let members = cell.get_placement(GroupId::MAP).members.iter();
-        let survivors = members.filter(|member| !budget.zone_nodes.contains(&member.node));
-        let mut changes = cell.map_client.pending_changes.values();
-        survivors.count() == 2 * MAP_MEMBERS_PER_ZONE
-            && !changes.any(|change| matches!(change, MapChange::SetMapMembers { .. }))
-    })?;
-    Ok(budget.zone_nodes.clone())
+/// Returns whether the map lacks a member outside `zone_nodes`, or may be about to. Such a node counts
+/// against the budget, so a survivor's restart can wait for the zone.
+fn is_map_member_missing(cell: &Cell, zone_nodes: &[NodeId]) -> bool {
+    let members = cell.get_placement(GroupId::MAP).members.iter();
+    let mut changes = cell.map_client.pending_changes.values();
+    members.filter(|member| !zone_nodes.contains(&member.node)).count() < 2 * MAP_MEMBERS_PER_ZONE
+        || changes.any(|change| matches!(change, MapChange::SetMapMembers { .. }))
 }
 
 /// A node that restarts counts against the budget, so the survivors recover first.

@@ -121,6 +121,24 @@ fn restarted_replicas_assume_lease() -> TestResult {
 }
 
 #[test]
+fn emptied_map_owner_assumes_lease() -> TestResult {
+    let mut cell = start_cell_with_lease()?;
+    assert_eq!(cell.get_epoch(GroupId::MAP).node, NodeId(0));
+    isolate_owner(&mut cell)?;
+    cell.restart_nodes(&list_nodes(&[0]), Crash::EmptyDisk);
+    cell.hold_messages(|envelope| {
+        envelope.sender == NodeId(0) && matches!(get_body(envelope), Some(LogBody::Promise { .. }))
+    });
+    force_takeover(&mut cell);
+    cell.run_for(SECOND / 3)?;
+    assert!(cell.take_held_messages().is_empty());
+    let read = read_after_successor_write(&mut cell)?;
+    assert_no_answer(&mut cell, read)?;
+    assert_eq!(get_state(&cell, 0), Some(ReplicaState::Voting));
+    Ok(())
+}
+
+#[test]
 fn grants_queued_during_pause_start_no_lease() -> TestResult {
     let mut cell = start_cell_with_lease()?;
     cell.execute_request(DATABASE, Access::Read(0))?;
