@@ -27,6 +27,6 @@ One second is the lowest value of JDBC, and leaves the read-ahead time to reopen
 
 ## What remains
 
-- An idle connection with the printed URL ends if its probe, or the answer, is lost. No request is in flight then, so it costs a new login.
+- An idle connection ended if one probe, or its answer, was lost. The printed URL [now has 5 s](bug-packet-loss-ends-idle-sessions.md).
 - libpq and tokio-postgres start each connection at the first host, and so wait a second time. `connect_timeout=1` would not help libpq, whose `tcp_user_timeout` already ends the handshake after 1 s, and it would fail logins that wait for a takeover.
-- TCP cannot detect a frozen process.
+- TCP cannot detect a frozen process, so [a watchdog ends it](bug-frozen-gateway-hangs-clients.md).

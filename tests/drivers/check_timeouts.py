@@ -10,13 +10,16 @@ import os
 import re
 import select
 import signal
+import socket
+import struct
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import psycopg
@@ -35,7 +38,10 @@ from run import (
 
 # Without its timeouts a driver waits for 30 s or more. The test prints the actual times.
 MAX_FAILOVER_SECONDS = 10
+# The promise for the loss of a zone. It applies to clients that depend on the watchdog.
+MAX_WATCHDOG_FAILOVER_SECONDS = 30
 CLIENT_HOST = "127.0.0.1"
+SERVICE_UNIT = DIRECTORY.parent.parent / "deploy" / "celldb@.service"
 Clients = dict[str, "subprocess.Popen[bytes]"]
 
 
@@ -108,8 +114,56 @@ def freeze_zone(cell: Cell, zone: str) -> Iterator[None]:
         for node in cell.list_nodes():
             if node["zone"] == zone:
                 os.kill(node["pid"], signal.SIGSTOP)
-                stack.callback(os.kill, node["pid"], signal.SIGCONT)
+                stack.callback(resume_process, node["pid"])
         yield
+
+
+def resume_process(pid: int) -> None:
+    with suppress(ProcessLookupError):
+        os.kill(pid, signal.SIGCONT)
+
+
+class MockServiceManager:
+    """Records each process's last WATCHDOG=1 message at the socket that NOTIFY_SOCKET names."""
+
+    def __init__(self, socket_path: Path) -> None:
+        self.notification_times: dict[int, float] = {}
+        self.socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, 1)
+        self.socket.bind(str(socket_path))
+        os.environ["NOTIFY_SOCKET"] = str(socket_path)
+        threading.Thread(target=self.receive_notifications, daemon=True).start()
+
+    def receive_notifications(self) -> None:
+        while True:
+            message, ancillary_data, _, _ = self.socket.recvmsg(256, 256)
+            if b"WATCHDOG=1" in message.splitlines():
+                (pid,) = struct.unpack_from("i", ancillary_data[0][2])
+                self.notification_times[pid] = time.monotonic()
+
+    @contextmanager
+    def supervise_frozen_zone(self, cell: Cell, zone: str) -> Iterator[None]:
+        """Freezes zone, and applies the unit's watchdog settings to every node of cell."""
+        settings = dict(
+            re.findall(r"^(Watchdog\w+)=(\w+)$", SERVICE_UNIT.read_text(), re.MULTILINE)
+        )
+        nodes = {node["pid"]: node for node in cell.list_nodes()}
+        check_equal(set(self.notification_times), set(nodes), "every node feeds the watchdog")
+        killed_pids: set[int] = set()
+
+        def kill_silent_nodes() -> bool:
+            for pid in nodes.keys() - killed_pids:
+                if time.monotonic() - self.notification_times[pid] > int(settings["WatchdogSec"]):
+                    os.kill(pid, signal.Signals[settings["WatchdogSignal"]])
+                    killed_pids.add(pid)
+            return killed_pids >= frozen_pids
+
+        frozen_pids = {pid for pid, node in nodes.items() if node["zone"] == zone}
+        with freeze_zone(cell, zone), ThreadPoolExecutor() as executor:
+            supervision = executor.submit(wait_until, kill_silent_nodes, "watchdog timeout")
+            yield
+            supervision.result()
+        check_equal(killed_pids, frozen_pids, "the watchdog kills only the frozen nodes")
 
 
 def build_router_url(cell: Cell, url: str) -> str:
@@ -139,6 +193,17 @@ def check_long_statement(commands: dict[str, Command]) -> None:
             check_equal(connection_count, 1, f"{name} keeps its connection in a long statement")
 
 
+def check_idle_connections(commands: dict[str, Command]) -> None:
+    """Each client loses at least one TCP keepalive probe while it is idle."""
+    with start_clients(commands) as clients:
+        with drop_packets(f"ip saddr {CLIENT_HOST} ip length 52"):
+            time.sleep(1.5)
+        # With tcp_user_timeout=1000, the kernel ends the connection 1 s after the lost probe.
+        time.sleep(1.5)
+        for name, (connection_count, _) in run_statement(clients, "SELECT 1").items():
+            check_equal(connection_count, 1, f"{name} keeps its idle connection")
+
+
 def check_blocked_upload(url: str, path: str) -> None:
     """The upload exceeds the socket buffers while the statement before it runs for 5 s."""
     text = "x" * (1 << 20)
@@ -154,22 +219,24 @@ def check_failover(
     commands: dict[str, Command],
     situation: str,
     inject_fault: Callable[[], AbstractContextManager[None]],
+    max_seconds: int = MAX_FAILOVER_SECONDS,
 ) -> None:
     with start_clients(commands) as clients:
         run_statement(clients, "SELECT 1")
         with inject_fault():
             results = run_statement(clients, "INSERT INTO payments VALUES (1)")
     for name, (connection_count, seconds) in results.items():
-        has_moved = connection_count > 1 and seconds <= MAX_FAILOVER_SECONDS
+        has_moved = connection_count > 1 and seconds <= max_seconds
         check_equal(has_moved, True, f"{name} leaves a {situation} gateway in {seconds:.2f} s")
 
 
-def check_cell(cell: Cell, jdbc_jar: Path) -> None:
+def check_cell(cell: Cell, jdbc_jar: Path, manager: MockServiceManager) -> None:
     url = cell.run_celldb("db", "create", "timeouts")
     cell.run_psql(url, "CREATE TABLE payments (amount int)")
     commands = build_commands(jdbc_jar, url)
     zone = next(node["zone"] for node in cell.list_nodes() if f"@{node['address']}," in url)
     check_long_statement(commands)
+    check_idle_connections(commands)
     check_blocked_upload(url, "gateway")
     check_blocked_upload(build_router_url(cell, url), "router")
     check_failover(commands, "cut-off", lambda: cut_zone(cell, zone))
@@ -177,8 +244,15 @@ def check_cell(cell: Cell, jdbc_jar: Path) -> None:
     check_failover(commands, "dark", lambda: cut_zone(cell, zone, CLIENT_HOST))
     wait_for_first_host(url)
     # The other drivers rely on TCP, and the kernel of a frozen process still answers.
-    commands = {name: commands[name] for name in ("jdbc", "node-postgres")}
-    check_failover(commands, "frozen", lambda: freeze_zone(cell, zone))
+    detecting_commands = {name: commands[name] for name in ("jdbc", "node-postgres")}
+    check_failover(detecting_commands, "frozen", lambda: freeze_zone(cell, zone))
+    wait_for_first_host(url)
+    check_failover(
+        commands,
+        "frozen and supervised",
+        lambda: manager.supervise_frozen_zone(cell, zone),
+        MAX_WATCHDOG_FAILOVER_SECONDS,
+    )
 
 
 def main() -> None:
@@ -197,10 +271,11 @@ def main() -> None:
     run_command("ip", "link", "set", "lo", "up")
     with tempfile.TemporaryDirectory() as directory:
         cell = Cell(arguments.celldb, Path(directory, "region"), arguments.postgres_bin)
+        manager = MockServiceManager(Path(directory, "notify"))
         command: Command = [cell.executable, "dev", "--data-dir", cell.directory]
         with start_process([*command, "--distinct-addresses"], Path(directory, "dev")):
             wait_until((cell.directory / "nodes.json").exists, "nodes.json from celldb dev")
-            check_cell(cell, arguments.jdbc_jar)
+            check_cell(cell, arguments.jdbc_jar, manager)
 
 
 if __name__ == "__main__":

@@ -1,17 +1,20 @@
 //! `celldb node`: one process of a region.
 
+use std::backtrace::{Backtrace, BacktraceStatus};
 use std::fs::{self, File};
-use std::io::{IsTerminal, stderr};
+use std::io::{IsTerminal, Write, stderr};
 use std::os::unix::process::CommandExt;
+use std::panic::PanicHookInfo;
 use std::path::Path;
 use std::pin::pin;
 use std::process::Command;
 use std::sync::Arc;
-use std::{env, panic, process};
+use std::{env, panic, process, thread};
 
 use anyhow::Context;
 use celldb_config::RegionConfig;
 use celldb_protocol::map::Role;
+use celldb_transport::{LogWriter, close_log, flush_log};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
@@ -37,16 +40,23 @@ enum LogFormat {
 
 pub async fn run(arguments: NodeArgs) -> anyhow::Result<()> {
     start_logging(arguments.log_format);
-    let result = run_process(&arguments).await;
-    // A reader of JSON lines would not understand the plain error that other commands print.
-    if let (Err(error), LogFormat::Json) = (&result, arguments.log_format) {
-        tracing::error!("{error:#}");
-        process::exit(1);
+    let Err(error) = run_process(&arguments).await else {
+        flush_log();
+        return Ok(());
+    };
+    match arguments.log_format {
+        LogFormat::Text => close_log(&format!("error: {error:#}\n")),
+        // A reader of JSON lines would not understand the plain error that other commands print.
+        LogFormat::Json => {
+            tracing::error!("{error:#}");
+            flush_log();
+        }
     }
-    result
+    process::exit(1)
 }
 
 async fn run_process(arguments: &NodeArgs) -> anyhow::Result<()> {
+    celldb_transport::start_service_watchdog()?;
     let config = Arc::new(arguments.config.load()?);
     let name = &arguments.name;
     let process = config.get_process(name)?;
@@ -63,6 +73,7 @@ async fn run_process(arguments: &NodeArgs) -> anyhow::Result<()> {
     tokio::select! {
         result = &mut role => result,
         () = celldb_transport::wait_for_restart_request() => {
+            flush_log();
             let error = Command::new(executable).args(env::args_os().skip(1)).exec();
             Err(error).context("cannot restart")
         }
@@ -96,7 +107,7 @@ fn start_logging(format: LogFormat) {
         .with_env_var("CELLDB_LOG");
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter.from_env_lossy())
-        .with_writer(stderr)
+        .with_writer(|| LogWriter)
         .with_ansi(stderr().is_terminal())
         .log_internal_errors(false);
     match format {
@@ -109,14 +120,25 @@ fn start_logging(format: LogFormat) {
 /// keep its groups without serving them. The exception keeps one tenant's statement from ending
 /// the node.
 fn abort_on_panic() {
-    let print_panic = panic::take_hook();
-    panic::set_hook(Box::new(move |info| {
+    panic::set_hook(Box::new(|info| {
         if info.location().is_some_and(celldb_session::is_panic_confined) {
-            return print_panic(info);
+            return log_panic(info);
         }
         // Resolving a backtrace can take longer than the node keeps its groups.
         celldb_compute::start_crash_report();
-        print_panic(info);
+        log_panic(info);
+        flush_log();
         process::abort();
     }));
+}
+
+/// The default hook would block on a stalled reader of standard error.
+fn log_panic(info: &PanicHookInfo<'_>) {
+    let thread = thread::current();
+    let mut text = format!("thread '{}' {info}\n", thread.name().unwrap_or("<unnamed>"));
+    let backtrace = Backtrace::capture();
+    if backtrace.status() == BacktraceStatus::Captured {
+        text += &backtrace.to_string();
+    }
+    drop(LogWriter.write(text.as_bytes()));
 }

@@ -17,9 +17,10 @@ use ring::{digest, hmac, pbkdf2};
 /// A 128-bit password needs no stretching, but some drivers refuse fewer iterations.
 const ITERATION_COUNT: NonZeroU32 = NonZeroU32::new(4096).unwrap();
 const PASSWORD_BYTES: usize = 16;
-/// Without them, libpq waits for many minutes for a dark gateway. See `journal/client-timeouts.md`.
+/// Without them, libpq waits for many minutes for a dark gateway. An idle connection ends after
+/// four lost keepalive probes in a row. See `journal/client-timeouts.md`.
 const URL_PARAMETERS: &str =
-    "connect_timeout=2&tcp_user_timeout=1000&keepalives_idle=1&keepalives_interval=1";
+    "connect_timeout=2&tcp_user_timeout=5000&keepalives_idle=1&keepalives_interval=1";
 /// The strictest mode that needs no file on the client. The default falls back to plaintext.
 const TLS_URL_PARAMETER: &str = "&sslmode=require";
 

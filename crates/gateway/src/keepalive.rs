@@ -9,7 +9,7 @@ use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_sql_types::{SqlResult, sql_error};
 
 const INTERVAL_SETTING: &str = "celldb.keepalive_ms";
-/// With the printed URL, a client's kernel gives up after 2 s of silence if its one probe is lost.
+/// With `tcp_user_timeout=1000`, a client's kernel gives up after 2 s of silence if its one probe is lost.
 const DEFAULT_INTERVAL_MS: u32 = 1200;
 
 #[derive(Clone, Copy, Debug)]

@@ -92,6 +92,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         serve_forwarded_stream(Rc::clone(&forward_gateway), stream)
     }));
 
+    celldb_transport::watch_event_loop();
     // Each loop is a task of its own, so that a reply wakes only the loop that handles it.
     tokio::select! {
         result = spawn_local(receive_messages(Rc::clone(&gateway), receiver)) => result?,

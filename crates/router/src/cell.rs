@@ -78,6 +78,7 @@ impl CellProxy {
         let connection_gauge =
             metrics::gauge!("celldb_router_connections", "cell" => cell.name.clone());
         spawn_event_loop(&cell.name, async move || {
+            celldb_transport::watch_event_loop();
             let gateways = Gateways { monitor: GatewayMonitor::start(&cell_config, &zone), tls };
             let relay = Rc::new(Relay { gateways, sessions, connection_gauge });
             if let Some(listener) = listener {

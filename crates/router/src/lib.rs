@@ -53,6 +53,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     if let Some(table) = table {
         tokio::task::spawn_local(receive_routes(network.clone(), table));
     }
+    celldb_transport::watch_event_loop();
     shared_port.serve(listener).await;
     Ok(())
 }

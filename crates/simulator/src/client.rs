@@ -13,7 +13,7 @@ use crate::database::get_group;
 use crate::gateway::GatewayProcess;
 use crate::time::{SECOND, Step};
 
-/// The `tcp_user_timeout` of the printed URL, at its worst, and once more to connect.
+/// A `tcp_user_timeout` of one second, at its worst, and once more to connect.
 const TCP_TIMEOUT: Step = 3 * SECOND;
 const REQUEST_INTERVAL: Step = SECOND / 2;
 

@@ -28,6 +28,7 @@ thread_local! {
 struct WatchedSocket {
     descriptor: RawFd,
     unanswered_count: Cell<u32>,
+    acknowledged_bytes: Cell<u64>,
     connection: AbortHandle,
 }
 
@@ -54,7 +55,12 @@ pub fn run_while_client_answers(
     connection: impl Future,
 ) -> impl Future<Output = ()> {
     let (future, connection) = abortable(connection);
-    let socket = Rc::new(WatchedSocket { descriptor, unanswered_count: Cell::new(0), connection });
+    let socket = Rc::new(WatchedSocket {
+        descriptor,
+        unanswered_count: Cell::new(0),
+        acknowledged_bytes: Cell::new(0),
+        connection,
+    });
     WATCHED_SOCKETS.with_borrow_mut(|sockets| {
         if sockets.is_empty() {
             tokio::task::spawn_local(sample_sockets());
@@ -76,9 +82,13 @@ async fn sample_sockets() {
 
 impl WatchedSocket {
     fn take_sample(&self) {
+        let Some(info) = read_tcp_info(self.descriptor) else { return };
+        // On a lossy path, consecutive samples can find the retransmissions of different segments.
+        if self.acknowledged_bytes.replace(info.tcpi_bytes_acked) != info.tcpi_bytes_acked {
+            self.unanswered_count.set(0);
+        }
         // The kernel resets both counters when the peer answers.
-        let is_unanswered = read_tcp_info(self.descriptor)
-            .is_some_and(|info| info.tcpi_retransmits > 0 || info.tcpi_probes > 0);
+        let is_unanswered = info.tcpi_retransmits > 0 || info.tcpi_probes > 0;
         self.unanswered_count.update(|count| if is_unanswered { count + 1 } else { 0 });
         if self.unanswered_count.get() >= MAX_UNANSWERED_COUNT {
             self.connection.abort();

@@ -11,6 +11,7 @@ use rustix::time::{ClockId, clock_gettime};
 use crate::activity::get_activity;
 use crate::endpoint::Realm;
 use crate::health::list_problems;
+use crate::log_writer::count_dropped_lines;
 
 pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -63,6 +64,7 @@ impl ProcessMonitor {
         metrics::counter!("celldb_process_cpu_milliseconds_total")
             .absolute(cpu_time.as_millis() as u64);
         metrics::gauge!("celldb_process_resident_bytes").set(read_resident_bytes() as f64);
+        metrics::counter!("celldb_dropped_log_lines_total").absolute(count_dropped_lines() as u64);
     }
 
     pub fn get_status(&self, realm: &Realm) -> ProcessStatus {

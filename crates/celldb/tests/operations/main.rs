@@ -27,6 +27,7 @@ mod moves;
 mod offline;
 mod outdated_maps;
 mod placement;
+mod processes;
 mod quarantine;
 mod restore;
 mod router;

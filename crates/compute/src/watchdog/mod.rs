@@ -69,6 +69,7 @@ pub(crate) fn start_watchdog(
             if let Some(database) = signals::find_crashed_database() {
                 report_crash(&network, boot, database, CrashCause::Abort).await;
                 HAS_FAILED.store(true, Ordering::Relaxed);
+                celldb_transport::flush_log();
                 return signals::release_crashed_thread();
             }
             let request = find_running_request();
