@@ -92,6 +92,13 @@ impl Interrupt {
         self.check_cancellation()
     }
 
+    /// Yields if the time slice has ended, in work that has failed and cannot stop yet.
+    pub fn yield_despite_cancellation(&self) {
+        if self.tenant.check_time_slice(self.slice_kind.get()) {
+            block_on(self.tenant.wait_for_turn());
+        }
+    }
+
     /// Yields if the database has used more than its share of the thread. This is for the start of a
     /// transaction, where waiting holds no connection and causes no rebase.
     pub fn wait_for_share(&self) -> SqlResult<()> {

@@ -87,7 +87,7 @@ pub(crate) fn clear_scope() {
 
 /// Connects [`count_steps`], the offloading of work and memory charges to the running statement.
 pub(crate) fn install_handlers() {
-    set_interrupt_handler(|| check_job_cancellation().and_then(|()| check_scope(Interrupt::check)));
+    set_interrupt_handler(|| check_job_cancellation().and_then(|()| check_running_scope()));
     set_workers(&ScopeWorkers);
     celldb_quota::set_account_source(|| {
         find_job_account().or_else(|| Some(find_interrupt()?.get_memory_account().clone()))
@@ -152,6 +152,13 @@ pub(crate) fn fail_statement(error: SqlError) {
     } else {
         let _ = check_scope(|_| Err(error));
     }
+}
+
+/// Yields even after an error, because code that cannot fail runs on to its end.
+fn check_running_scope() -> SqlResult<()> {
+    check_scope(Interrupt::check).inspect_err(|_| {
+        find_interrupt().inspect(|interrupt| interrupt.yield_despite_cancellation());
+    })
 }
 
 fn check_scope(check: impl FnOnce(&Interrupt) -> SqlResult<()>) -> SqlResult<()> {

@@ -1,7 +1,7 @@
 //! Rows that a statement holds in memory.
 
 use celldb_quota::WorkingMemory;
-use celldb_sql_types::{Cost, SqlResult, Value, drop_in_background, sql_error};
+use celldb_sql_types::{Cost, RowIterator, SqlResult, Value, drop_in_background, sql_error};
 
 use crate::RowSink;
 
@@ -35,6 +35,12 @@ impl RowBuffer {
     pub fn into_rows(mut self) -> Vec<Vec<Value>> {
         std::mem::take(&mut self.rows)
     }
+
+    /// The rows stay charged until the iterator is dropped.
+    pub fn into_row_iterator(mut self) -> RowIterator {
+        self.rows.reverse();
+        Box::new(std::iter::from_fn(move || self.rows.pop().map(Ok)))
+    }
 }
 
 impl Drop for RowBuffer {
@@ -48,6 +54,16 @@ impl Drop for RowBuffer {
 impl RowSink for RowBuffer {
     fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
         self.push(row.iter().map(Value::copy).collect())
+    }
+}
+
+/// Values whose long arrays are freed on another thread when this is dropped.
+pub(crate) struct OwnedValues<T: AsMut<[Value]>>(pub T);
+
+impl<T: AsMut<[Value]>> Drop for OwnedValues<T> {
+    #[inline]
+    fn drop(&mut self) {
+        self.0.as_mut().iter_mut().for_each(Value::discard_long_array);
     }
 }
 

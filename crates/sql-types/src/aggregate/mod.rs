@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 use crate::function::registry::Registry;
 use crate::{
     Context, Cost, Implementation, SqlError, SqlResult, Type, Value, Volatility, count_steps,
+    drop_in_background,
 };
 
 pub type AccumulatorFactory = fn() -> Box<dyn Accumulator>;
@@ -93,6 +94,14 @@ impl SlidingAccumulator {
         match &self.accumulator {
             Some(accumulator) => accumulator.estimate_cost(),
             None => self.max_row_cost.repeat(self.rows.len()),
+        }
+    }
+}
+
+impl Drop for SlidingAccumulator {
+    fn drop(&mut self) {
+        if self.max_row_cost.repeat(self.rows.len()).is_high() {
+            drop_in_background(std::mem::take(&mut self.rows));
         }
     }
 }

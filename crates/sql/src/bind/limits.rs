@@ -12,6 +12,8 @@ use crate::tree::{Expr, Query};
 /// because views and common tables add to the depth.
 const MAX_DEPTH: usize = 500;
 const MAX_NODE_COUNT: usize = 2_000_000;
+/// Binding a call compares its arguments with every overload.
+const STEPS_PER_NODE: usize = 8;
 /// PostgreSQL's limit on outputs. It also bounds the lists whose items are compared in pairs.
 pub(super) const MAX_LIST_LENGTH: usize = 1664;
 
@@ -84,7 +86,7 @@ impl Binder<'_> {
                 "the statement has more than {MAX_NODE_COUNT} elements, with its views and common tables"
             ));
         }
-        count_steps(node_count)
+        count_steps(node_count * STEPS_PER_NODE)
     }
 
     pub(super) fn count_copy(&mut self, query: &Query) -> SqlResult<()> {

@@ -16,7 +16,7 @@ use super::write::{StatementState, WritePlan};
 use crate::catalog::Catalog;
 use crate::lower::{Lowering, SqliteQuery};
 use crate::plan::Observation;
-use crate::row_buffer::RowBuffer;
+use crate::row_buffer::{OwnedValues, RowBuffer};
 use crate::tree::{self, Expr};
 use crate::{CursorPosition, RowSink, TableLock, TableLockMode};
 
@@ -387,10 +387,11 @@ impl Executor<'_> {
         sink: &mut dyn RowSink,
     ) -> SqlResult<u64> {
         let mut cursor = self.open_query(query, inputs)?;
-        let (mut row, mut row_count, fetch_limit) = (Vec::new(), 0, sink.get_fetch_limit());
+        let row = &mut OwnedValues(Vec::new()).0;
+        let (mut row_count, fetch_limit) = (0, sink.get_fetch_limit());
         while row_count < fetch_limit && cursor.advance()? {
-            cursor.read_row(&query.column_types, &mut row)?;
-            sink.write_row(&row)?;
+            cursor.read_row(&query.column_types, row)?;
+            sink.write_row(row)?;
             row_count += 1;
         }
         Ok(row_count)

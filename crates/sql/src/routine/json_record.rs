@@ -8,6 +8,10 @@ use celldb_sql_types::{
 use super::internal::convert_value;
 use super::{Callee, Routine, is_null};
 use crate::environment::Environment;
+use crate::row_buffer::RowBuffer;
+
+/// Reading a field takes three calls, each of which may parse the object.
+const STEPS_PER_FIELD: usize = 8;
 
 /// The library's functions for `json` or for `jsonb`.
 struct Accessors {
@@ -105,7 +109,7 @@ pub(super) fn read_records(
         _ => accessors.get_elements.open_rows(vec![document.clone()], environment)?,
     };
     let read_record = |operands: SqlResult<Vec<Value>>| {
-        count_steps(names.len())?;
+        count_steps(names.len() * STEPS_PER_FIELD)?;
         let mut operands = operands?;
         if !is_null(&operands[0]) && !accessors.has_kind(&operands[0], "object", environment)? {
             return Err(sql_error!(INVALID_PARAMETER_VALUE, "a record must be a JSON object"));
@@ -120,7 +124,9 @@ pub(super) fn read_records(
                 false,
             )
         };
-        columns.map(read_column).collect()
+        columns.map(read_column).collect::<SqlResult<_>>()
     };
-    Ok(Box::new(objects.map(read_record).collect::<SqlResult<Vec<_>>>()?.into_iter().map(Ok)))
+    let mut records = RowBuffer::default();
+    objects.map(read_record).try_for_each(|record| records.push(record?))?;
+    Ok(records.into_row_iterator())
 }

@@ -30,6 +30,7 @@ pub(crate) use range_frame::{RangeBound, RangeFrame};
 pub(crate) use session::{has_side_effect, is_advisory_function, list_session_functions};
 
 use crate::environment::Environment;
+use crate::row_buffer::OwnedValues;
 use crate::system_catalog::{CatalogFunction, SystemRelation};
 use crate::tree::Comparison;
 
@@ -223,7 +224,9 @@ impl Callee {
             Routine::Function(Function { is_strict: true, .. }) if has_null(&arguments) => {
                 Ok(Box::new(std::iter::empty()))
             }
-            Routine::Function(function) => function.open_rows(&arguments, environment),
+            Routine::Function(function) => {
+                function.open_rows(&OwnedValues(arguments).0, environment)
+            }
             Routine::Builtin(Builtin { body: Body::Set(body), .. }) => {
                 body(self, arguments, environment)
             }

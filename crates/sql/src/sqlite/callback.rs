@@ -136,7 +136,10 @@ pub(super) unsafe fn read_value_into(
             (ffi::SQLITE_TEXT, Type::Text | Type::Varchar | Type::Bpchar, Value::Text(buffer)) => {
                 read_text(value).map(|text| text.clone_into(buffer))
             }
-            (_, _, target) => target.overwrite(|| read_value(value, data_type, environment)),
+            (_, _, target) => {
+                target.discard_long_array();
+                target.overwrite(|| read_value(value, data_type, environment))
+            }
         }
     }
 }

@@ -16,6 +16,7 @@ use crate::environment::Environment;
 use crate::routine::{
     AggregateState, CallStep, Callee, collect_arguments, find_callee, find_nested_call,
 };
+use crate::row_buffer::OwnedValues;
 
 const ANY_ARGUMENT_COUNT: c_int = -1;
 const FUNCTION_FLAGS: c_int = ffi::SQLITE_UTF8 | ffi::SQLITE_INNOCUOUS;
@@ -127,11 +128,9 @@ impl Arguments<'_> {
         unsafe {
             match *types {
                 [only_type] => {
-                    let mut arguments = [Value::Null];
+                    let arguments = &mut OwnedValues([Value::Null]).0;
                     read_value_into(values[0], only_type, environment, &mut arguments[0])?;
-                    consume(&arguments)?;
-                    arguments[0].discard_long_array();
-                    Ok(())
+                    consume(arguments)
                 }
                 [left_type @ (Type::Array(_) | Type::Jsonb), right_type]
                     if CACHED_SIZES.contains(&read_bytes(values[0]).len()) =>
@@ -141,24 +140,21 @@ impl Arguments<'_> {
                     let (key, left) = cache.take_or_decode(bytes, left_type, || {
                         read_value(values[0], left_type, environment)
                     })?;
-                    let mut arguments = [left, read_value(values[1], right_type, environment)?];
-                    consume(&arguments)?;
-                    arguments[1].discard_long_array();
-                    let [left, _] = arguments;
-                    cache.insert(key, left);
+                    let arguments = &mut OwnedValues([left, Value::Null]).0;
+                    arguments[1] = read_value(values[1], right_type, environment)?;
+                    consume(arguments)?;
+                    cache.insert(key, std::mem::replace(&mut arguments[0], Value::Null));
                     Ok(())
                 }
                 [left_type, right_type] => {
-                    let mut arguments = [Value::Null, Value::Null];
+                    let arguments = &mut OwnedValues([Value::Null, Value::Null]).0;
                     read_value_into(values[0], left_type, environment, &mut arguments[0])?;
                     read_value_into(values[1], right_type, environment, &mut arguments[1])?;
-                    consume(&arguments)?;
-                    arguments.iter_mut().for_each(Value::discard_long_array);
-                    Ok(())
+                    consume(arguments)
                 }
                 _ => {
                     let read = |(&value, &data_type)| read_value(value, data_type, environment);
-                    consume(&collect_arguments(values.iter().zip(types).map(read))?)
+                    consume(&OwnedValues(collect_arguments(values.iter().zip(types).map(read))?).0)
                 }
             }
         }
@@ -216,9 +212,10 @@ unsafe extern "C" fn call_nested(
         let arguments = Arguments::new(count, values);
         run_callback(context, |environment| {
             let steps = find_nested_call(arguments.get_descriptor()?)?;
-            let (values, mut result) = (&mut arguments.0[1..].iter(), Value::Null);
-            let data_type = evaluate_step(&mut steps.iter(), values, environment, &mut result)?;
-            set_result(context, &result, data_type, environment)
+            let values = &mut arguments.0[1..].iter();
+            let [result] = &mut OwnedValues([Value::Null]).0;
+            let data_type = evaluate_step(&mut steps.iter(), values, environment, result)?;
+            set_result(context, result, data_type, environment)
         });
     }
 }
@@ -334,8 +331,8 @@ unsafe extern "C" fn get_aggregate_result(context: *mut sqlite3_context) {
     unsafe {
         if let Some(Some(state)) = get_slot::<AggregateState>(context) {
             run_callback(context, |environment| {
-                let result = state.get_result(environment)?;
-                set_result(context, &result, state.callee.get_result_type(), environment)
+                let [result] = &OwnedValues([state.get_result(environment)?]).0;
+                set_result(context, result, state.callee.get_result_type(), environment)
             });
         }
     }

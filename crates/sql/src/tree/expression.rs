@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use celldb_sql_parser::ast::{FrameExclusion, FrameUnit, Position};
-use celldb_sql_types::{NO_TYPMOD, Type, Value, Volatility};
+use celldb_sql_types::{NO_TYPMOD, Type, Value, Volatility, count_steps};
 
 use super::{Query, SourceId};
 use crate::catalog::{ColumnId, Oid, Table, TypeDescriptor};
@@ -334,7 +334,10 @@ impl Expr {
     }
 
     /// Returns the direct operands, without the expressions inside [`Expr::get_query`].
+    /// May yield, so that every pass over a large tree does.
     pub fn get_operands(&self) -> Vec<&Expr> {
+        // An error recurs at the next check.
+        count_steps(1).ok();
         list_operands!(&self.kind, iter)
     }
 

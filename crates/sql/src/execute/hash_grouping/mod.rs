@@ -116,9 +116,10 @@ fn compute_rows(
     let result = executor.open_query(&grouping.input, inputs).and_then(|mut rows| rows.advance());
     let table = slot.take().ok_or_else(|| SqlError::internal("the group table is missing"))?;
     *table_bytes = table.byte_count;
-    if table.is_full() {
-        return Ok(None);
+    let is_full = table.is_full();
+    if is_full || result.is_err() {
+        table.discard();
+        return if is_full { Ok(None) } else { result.map(|_| None) };
     }
-    result?;
     table.into_rows(executor.environment).map(Some)
 }

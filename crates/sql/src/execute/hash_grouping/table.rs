@@ -18,6 +18,8 @@ use crate::routine::{AggregateState, has_null};
 const MAX_TABLE_BYTES: usize = 16 << 20;
 /// The approximate memory of a [`State`], without the content of its value.
 const STATE_BYTES: usize = 128;
+/// To finish or free one column of a group, which is rarely in the CPU's cache.
+const STEPS_PER_COLUMN: usize = 4;
 
 pub(crate) struct GroupTable {
     grouping: Rc<Grouping>,
@@ -105,10 +107,22 @@ impl GroupTable {
             count_steps(1).ok();
             grouping.compare_keys(&left.key, &right.key, environment)
         });
-        groups
-            .into_iter()
-            .map(|group| count_steps(1).and_then(|()| group.into_row(environment)))
-            .collect()
+        let mut groups = groups.into_iter();
+        let rows = groups.by_ref().map(|group| group.into_row(environment)).collect();
+        discard_groups(groups);
+        rows
+    }
+
+    /// Like `drop`, but yields.
+    pub(super) fn discard(self) {
+        discard_groups(self.groups.into_values());
+    }
+}
+
+fn discard_groups(groups: impl Iterator<Item = Group>) {
+    for group in groups {
+        // An error recurs at the next check.
+        count_steps(group.get_step_count()).ok();
     }
 }
 
@@ -171,7 +185,12 @@ fn compute_hash(key: &[Value], types: &[Type]) -> u64 {
 }
 
 impl Group {
+    fn get_step_count(&self) -> usize {
+        (self.key.len() + self.states.len()) * STEPS_PER_COLUMN
+    }
+
     fn into_row(self, environment: &Environment) -> SqlResult<Vec<Value>> {
+        count_steps(self.get_step_count())?;
         let results = self.states.into_iter().map(|state| match state {
             State::First(value) | State::Extreme { value, .. } => Ok(value),
             State::Count(count) => Ok(Value::Int(count)),
