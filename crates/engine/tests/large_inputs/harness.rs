@@ -1,8 +1,7 @@
-//! Runs statements with real time slices and workers, and measures the event loop's CPU time.
+//! Runs statements with real time slices and workers, and checks how long they hold the event loop.
 
-use std::cell::Cell;
-use std::future::poll_fn;
-use std::pin::pin;
+use std::cell::{LazyCell, RefCell};
+use std::cmp::Reverse;
 use std::rc::Rc;
 use std::sync::Mutex;
 use std::time::Duration;
@@ -13,67 +12,91 @@ use celldb_engine::{
 };
 use celldb_protocol::DatabaseId;
 use celldb_sql::{PlanCache, RowSink};
-use celldb_sql_types::{SqlResult, SqlState, TimeZone, Value, sql_error, write_text};
-use rustix::time::{ClockId, clock_gettime};
+use celldb_sql_types::{SqlError, SqlResult, SqlState, TimeZone, Value, sql_error, write_text};
+use rustix::time::ClockId;
 use tokio::task::{LocalSet, spawn_local, yield_now};
 
-/// The limit on the event loop's CPU time between two yields, in an unoptimized build.
+use crate::poll_time::{PollTime, measure_polls, read_clock, take_max_poll_time};
+
+/// The limit on the event loop's time between two yields, in a build for tests. Noise only adds
+/// time, so it applies to the minimum over the engines; see `journal/bug-stall-test-noise.md`.
 const MAX_POLL_TIME: Duration = Duration::from_millis(10);
+/// The limit on the [`PollTime::tick_time`] of each single execution.
+const MAX_SINGLE_POLL_TIME: Duration = Duration::from_millis(100);
 /// The limit on the CPU time of all threads after a cancellation.
 const MAX_CANCELLED_TIME: Duration = Duration::from_secs(2);
-/// A virtual machine sometimes counts time in which it did not run.
-const ATTEMPT_COUNT: usize = 4;
+/// The number of engines that repeat a measurement above [`MAX_POLL_TIME`].
+const SPARE_ENGINE_COUNT: usize = 3;
 /// Statements are cancelled after this time, which tests cancellation and shortens the run.
 const STATEMENT_TIMEOUT: Duration = Duration::from_millis(300);
+/// The SQLSTATE classes with which a function rejects an argument.
+const ARGUMENT_ERROR_CLASSES: [&str; 4] = ["0A", "22", "42", "54"];
+const REPORTED_STATEMENT_COUNT: usize = 10;
 
 pub fn run_test(test: impl FnOnce(&Fixture) + 'static) {
     /// The tests inspect the threads of the whole process.
     static SERIAL_EXECUTION: Mutex<()> = Mutex::new(());
     let _guard = SERIAL_EXECUTION.lock();
-    let max_poll_time = Rc::<Cell<Duration>>::default();
-    let shared_time = Rc::clone(&max_poll_time);
-    let mut coroutine = pin!(run_coroutine(move || {
-        let engine = Engine::new(EngineOptions::default());
-        let database = engine.open_database(DatabaseId(1), MemoryLog::new());
-        test(&Fixture { engine, database, max_poll_time: shared_time });
-    }));
-    let measure_poll = poll_fn(|context| {
-        let start_time = read_clock(ClockId::ThreadCPUTime);
-        let poll = coroutine.as_mut().poll(context);
-        max_poll_time.update(|time| time.max(read_clock(ClockId::ThreadCPUTime) - start_time));
-        poll
-    });
+    let coroutine = run_coroutine(move || test(&Fixture::new()));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build();
-    LocalSet::new().block_on(&runtime.unwrap(), measure_poll);
+    LocalSet::new().block_on(&runtime.unwrap(), measure_polls(coroutine));
+}
+
+/// The errors with which a checked statement may end, apart from its cancellation.
+#[derive(Clone, Copy, PartialEq)]
+pub enum AllowedErrors {
+    None,
+    /// For generated calls, whose arguments need not make sense.
+    InvalidArguments,
 }
 
 pub struct Fixture {
     pub engine: Engine,
     pub database: Database,
-    max_poll_time: Rc<Cell<Duration>>,
+    /// The arguments of [`run`](Self::run), which reproduce the database.
+    history: RefCell<Vec<String>>,
 }
 
 impl Fixture {
+    fn new() -> Self {
+        let engine = Engine::new(EngineOptions::default());
+        let database = engine.open_database(DatabaseId(1), MemoryLog::new());
+        Self { engine, database, history: RefCell::default() }
+    }
+
     /// Returns the last row of `sql`, which must succeed.
     pub fn run(&self, sql: &str) -> String {
+        self.history.borrow_mut().push(sql.to_owned());
         execute(&open_session(&self.database), sql).unwrap_or_else(|error| panic!("{sql}: {error}"))
     }
 
     /// Asserts that each of `statements` yields often, and stops soon after a cancellation.
-    pub fn check_statements(&self, statements: impl IntoIterator<Item = String>) {
-        let find_failure = |sql: String| {
-            let failures = (0..ATTEMPT_COUNT).map(|_| self.measure_statement(&sql).err());
-            Some(format!("{sql:.150}: {}", failures.collect::<Option<Vec<_>>>()?.pop()?))
+    pub fn check_statements(
+        &self,
+        statements: impl IntoIterator<Item = String>,
+        allowed_errors: AllowedErrors,
+    ) {
+        let spares = [(); SPARE_ENGINE_COUNT].map(|()| LazyCell::new(|| self.create_copy()));
+        let measure = |sql: String| {
+            let fixtures = std::iter::once(self).chain(spares.iter().map(LazyCell::force));
+            (find_min_poll_time(fixtures, &sql, allowed_errors), format!("{sql:.150}"))
         };
-        let results: Vec<_> = statements.into_iter().map(find_failure).collect();
-        assert!(!results.is_empty());
-        let failures: Vec<_> = results.iter().flatten().cloned().collect();
-        let (failure_count, statement_count) = (failures.len(), results.len());
-        println!("{failure_count} of {statement_count} statements failed");
-        assert!(failures.is_empty(), "{}", failures.join("\n"));
+        let mut results: Vec<_> = statements.into_iter().map(measure).collect();
+        results.sort_by_key(|(time, _)| Reverse(time.get_max()));
+        for (time, sql) in results.iter().take(REPORTED_STATEMENT_COUNT) {
+            println!("{time:?}: {sql}");
+        }
+        let (time, sql) = &results[0];
+        assert!(time.get_max() <= MAX_POLL_TIME, "{sql} held the event loop for {time:?}");
     }
 
-    fn measure_statement(&self, sql: &str) -> Result<(), String> {
+    fn create_copy(&self) -> Self {
+        let copy = Self::new();
+        self.history.borrow().iter().for_each(|sql| drop(copy.run(sql)));
+        copy
+    }
+
+    fn measure_statement(&self, sql: &str, allowed_errors: AllowedErrors) -> PollTime {
         let session = open_session(&self.database);
         let cancelled_session = session.clone();
         let timer = spawn_local(async move {
@@ -81,10 +104,10 @@ impl Fixture {
             cancelled_session.cancel(sql_error!(QUERY_CANCELED, "statement timeout"));
             read_clock(ClockId::ProcessCPUTime)
         });
-        self.take_max_poll_time();
+        finish_poll();
         let result = execute(&session, sql);
         timer.abort();
-        let poll_time = self.take_max_poll_time();
+        let time = finish_poll();
         if let Ok(cancellation_time) = block_on(timer) {
             while count_workers() > 0 {
                 let cpu_time = read_clock(ClockId::ProcessCPUTime) - cancellation_time;
@@ -92,27 +115,52 @@ impl Fixture {
                 std::thread::sleep(Duration::from_millis(1));
             }
         }
-        let is_valid = result.is_ok() || self.is_valid(sql);
-        match result {
-            Err(error) if !is_valid || error.state == SqlState::INTERNAL_ERROR => {
-                Err(format!("is invalid: {:.150}", error.to_string()))
-            }
-            _ if poll_time > MAX_POLL_TIME => Err(format!("held the event loop for {poll_time:?}")),
-            _ => Ok(()),
+        if let Err(error) = result {
+            let is_allowed = self.is_allowed(&error, sql, allowed_errors);
+            assert!(is_allowed, "{sql:.150} failed: {:.150}", error.to_string());
         }
+        assert!(time.tick_time <= MAX_SINGLE_POLL_TIME, "{sql:.150} held the loop for {time:?}");
+        time
     }
 
-    /// Returns whether `sql` compiles. Its arguments need not make sense.
-    fn is_valid(&self, sql: &str) -> bool {
+    fn is_allowed(&self, error: &SqlError, sql: &str, allowed_errors: AllowedErrors) -> bool {
+        let is_argument_error = allowed_errors == AllowedErrors::InvalidArguments
+            && ARGUMENT_ERROR_CLASSES.contains(&&error.state.to_string()[..2]);
         let catalog =
             open_session(&self.database).begin(TransactionOptions::default()).get_catalog();
-        PlanCache::new(0).prepare(sql, &[], &catalog.unwrap()).is_ok()
+        (error.state == SqlState::QUERY_CANCELED || is_argument_error)
+            && PlanCache::new(0).prepare(sql, &[], &catalog.unwrap()).is_ok()
     }
+}
 
-    fn take_max_poll_time(&self) -> Duration {
-        block_on(yield_now());
-        self.max_poll_time.take()
+/// Returns the least `tick_time` of an engine's first execution of `sql`, and the least `cpu_time` of
+/// any execution. It stops once both are within [`MAX_POLL_TIME`].
+fn find_min_poll_time<'a>(
+    fixtures: impl Iterator<Item = &'a Fixture>,
+    sql: &str,
+    allowed_errors: AllowedErrors,
+) -> PollTime {
+    let mut min = PollTime { cpu_time: Duration::MAX, tick_time: Duration::MAX };
+    for fixture in fixtures {
+        let first = fixture.measure_statement(sql, allowed_errors);
+        min.tick_time = min.tick_time.min(first.tick_time);
+        min.cpu_time = min.cpu_time.min(first.cpu_time);
+        if min.cpu_time > MAX_POLL_TIME {
+            // The second execution reuses memory that the host has already provided.
+            let second = fixture.measure_statement(sql, allowed_errors);
+            min.cpu_time = min.cpu_time.min(second.cpu_time);
+        }
+        if min.get_max() <= MAX_POLL_TIME {
+            break;
+        }
     }
+    min
+}
+
+/// Yields, and returns the longest poll since the previous call.
+fn finish_poll() -> PollTime {
+    block_on(yield_now());
+    take_max_poll_time()
 }
 
 pub fn open_session(database: &Database) -> Session {
@@ -142,10 +190,6 @@ impl RowSink for LastRow {
         self.0.pop();
         Ok(())
     }
-}
-
-fn read_clock(clock: ClockId) -> Duration {
-    clock_gettime(clock).try_into().unwrap()
 }
 
 fn count_workers() -> usize {

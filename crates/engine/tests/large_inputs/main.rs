@@ -1,6 +1,7 @@
 //! Tests that no statement holds the event loop, however large its inputs are.
 
 mod harness;
+mod poll_time;
 mod samples;
 
 mod registry;

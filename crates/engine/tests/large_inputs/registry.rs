@@ -2,7 +2,7 @@
 
 use celldb_sql_types::{Function, Implementation, Type, find_cast, list_functions};
 
-use crate::harness::run_test;
+use crate::harness::{AllowedErrors, run_test};
 use crate::samples::{
     create_samples, get_row_value, get_small_value, get_type_name, list_large_arguments,
     list_large_values,
@@ -70,7 +70,7 @@ fn list_statements(function: &Function, arguments: &[String], rows: &str) -> Vec
 fn check_statements(statements: impl Iterator<Item = String> + 'static) {
     run_test(|fixture| {
         create_samples(fixture);
-        fixture.check_statements(statements);
+        fixture.check_statements(statements, AllowedErrors::InvalidArguments);
     });
 }
 

@@ -1,6 +1,6 @@
 //! Cases that the registry does not generate: syntax, long texts, and small inputs that cause much work.
 
-use crate::harness::run_test;
+use crate::harness::{AllowedErrors, run_test};
 use crate::samples::create_samples;
 
 fn join_numbers(count: usize, separator: &str, format: impl Fn(usize) -> String) -> String {
@@ -29,7 +29,7 @@ fn syntax_yields_on_large_values() {
             "SELECT sum(g) OVER (ORDER BY to_timestamp(g) RANGE BETWEEN CURRENT ROW AND '2 days' FOLLOWING)
              FROM generate_series(1, 50000) g",
         ];
-        fixture.check_statements(statements.map(String::from));
+        fixture.check_statements(statements.map(String::from), AllowedErrors::None);
     });
 }
 
@@ -46,7 +46,7 @@ fn small_inputs_that_cause_much_work_yield() {
             "SELECT ln(g * 1e-999), ('1e' || 130000 + g)::numeric FROM generate_series(1, 100) g",
             "SELECT sum(g) OVER (ROWS 5000 PRECEDING) FROM generate_series(1, 100000) g",
         ];
-        fixture.check_statements(statements.map(String::from));
+        fixture.check_statements(statements.map(String::from), AllowedErrors::None);
     });
 }
 
@@ -57,10 +57,11 @@ fn a_long_search_ends_with_its_cancellation() {
             "CREATE TABLE texts AS SELECT string_agg(md5(g::text), '') AS value
              FROM generate_series(1, 30000) g",
         );
-        fixture.check_statements([
+        let statements = [
             "SELECT value ~ '[0-7]([0-f]{40}){25}[xy]' FROM texts".to_owned(),
             "SELECT substring(value FROM '^(.*)[0-7](?:[0-f]{40}){25}') FROM texts".to_owned(),
-        ]);
+        ];
+        fixture.check_statements(statements, AllowedErrors::None);
     });
 }
 
@@ -86,7 +87,7 @@ fn long_statements_yield() {
             "SELECT length('{list}' || n), '[{list}]'::jsonb ->> n FROM (VALUES (7)) v (n)"
         );
         assert_eq!(fixture.run(&literals), format!("{}|7", list.len() + 1));
-        fixture.check_statements([
+        let statements = [
             format!("SELECT * FROM numbers WHERE n IN ({list})"),
             format!("SELECT '{{{list},{list},{list}}}'::int[], '[{list},{list},{list}]'::jsonb"),
             format!("SELECT E'{}'", "\\n''".repeat(2_000_000)),
@@ -108,7 +109,8 @@ fn long_statements_yield() {
                 join_numbers(5000, " ", |n| format!("WHEN n = {n} THEN {n}"))
             ),
             format!("SELECT {} FROM numbers", join_numbers(1500, ",", |n| format!("sum(n + {n})"))),
-        ]);
+        ];
+        fixture.check_statements(statements, AllowedErrors::None);
     });
 }
 

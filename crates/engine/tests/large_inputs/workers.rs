@@ -4,9 +4,9 @@ use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
 use celldb_engine::testing::MemoryLog;
-use celldb_engine::{Database, find_job_database};
+use celldb_engine::{Database, EngineOptions, find_job_database};
 use celldb_protocol::DatabaseId;
-use celldb_sql_types::{SqlResult, SqlState, offload, sql_error};
+use celldb_sql_types::{SqlResult, SqlState, check_interrupt, offload, sql_error};
 use tokio::task::spawn_local;
 
 use crate::harness::{execute, open_session, run_test};
@@ -63,6 +63,23 @@ fn compilation_on_a_worker_sees_uncommitted_tables_and_keeps_its_limits() {
         let doubling = "(SELECT x + x AS x FROM ".repeat(40) + "numbers" + &") s".repeat(40);
         let error = execute(&open_session(&fixture.database), &select_from(&doubling)).unwrap_err();
         assert!(error.to_string().contains("planning the statement takes more than"), "{error}");
+    });
+}
+
+#[test]
+fn work_that_ignores_its_cancellation_still_yields() {
+    run_test(|fixture| {
+        let session = open_session(&fixture.database);
+        session.cancel(sql_error!(QUERY_CANCELED, "statement timeout"));
+        let result = session.run_preemptible(|| {
+            assert!(check_interrupt().is_err());
+            let other_task = spawn_local(async {});
+            std::thread::sleep(EngineOptions::default().time_slice);
+            assert!(check_interrupt().is_err());
+            assert!(other_task.is_finished());
+            Ok(())
+        });
+        assert_eq!(result.unwrap_err().state, SqlState::QUERY_CANCELED);
     });
 }
 
