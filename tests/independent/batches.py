@@ -67,7 +67,8 @@ BATCH_STATEMENTS: dict[StepKind, list[str]] = {
     "handled_insert": [
         f"DO $$ BEGIN {INSERT}; RAISE 'undo'; EXCEPTION WHEN raise_exception THEN NULL; END $$"
     ],
-    "lock_table": ["LOCK TABLE batches"],
+    # DDL pins the transaction, which then sends its new pages to the log whatever its size.
+    "lock_table": ["LOCK TABLE batches", "COMMENT ON TABLE batches IS 'loading'"],
     "savepoint": ["SAVEPOINT large"],
     "rollback_to_savepoint": ["ROLLBACK TO SAVEPOINT large"],
     "scan_table": [

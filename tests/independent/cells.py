@@ -28,10 +28,8 @@ def add_padding(region: Region, databases: list[Database]) -> None:
 
 
 def start_move(region: Region, database: Database) -> subprocess.Popen[str]:
-    database.has_begun_move = True
-    return region.start_command(
-        "db", "move", "--cell", OTHER_CELL[database.cells[-1]], database.name
-    )
+    database.next_cell = OTHER_CELL[database.cells[-1]]
+    return region.start_command("db", "move", "--cell", database.next_cell, database.name)
 
 
 def get_cells(region: Region, database: Database) -> list[str]:
@@ -40,7 +38,7 @@ def get_cells(region: Region, database: Database) -> list[str]:
 
 def finish_move(region: Region, database: Database) -> None:
     """Repeats the command, which a fault may have ended before or after the move began."""
-    destination = OTHER_CELL[database.cells[-1]]
+    destination = database.next_cell = OTHER_CELL[database.cells[-1]]
 
     def has_moved() -> bool:
         with contextlib.suppress(ChildProcessError):
@@ -49,6 +47,7 @@ def finish_move(region: Region, database: Database) -> None:
 
     wait_until(has_moved, 60, f"the move of {database.name} to {destination}")
     database.cells.append(destination)
+    database.next_cell = None
 
 
 def interrupt_moves(fault: Fault, interrupt: Callable[[], None]) -> None:
@@ -160,7 +159,6 @@ def move_repeatedly_under_random_faults(fault: Fault) -> None:
     end_time = time.monotonic() + 25
 
     def move_repeatedly(database: Database) -> None:
-        database.has_begun_move = True
         while time.monotonic() < end_time:
             finish_move(region, database)
 

@@ -175,7 +175,8 @@ def check_errors(history: History) -> Iterator[str]:
     """P4, I4, I12: within the budget, only a killed or cut-off gateway ends a session.
 
     No other leaves a commit in doubt. A relayed session depends on gateways that the client cannot
-    name, and also ends if one is frozen.
+    name, and also ends if one is frozen. With the URL's TCP timeout, the client itself gives up an
+    upload that its own frozen gateway does not read.
     """
     for transaction in history.transactions:
         if transaction.sqlstate not in get_expected_sqlstates(history, transaction):
@@ -192,11 +193,14 @@ def check_errors(history: History) -> Iterator[str]:
                 interval.name == transaction.gateway and interval.kind == "gateway_cut_off"
                 for interval in intervals
             )
-            is_path_broken = transaction.is_relayed and any(
-                interval.kind in ("gateway_killed", "gateway_frozen", "gateway_cut_off")
+            is_path_broken = any(interval.cell in transaction.relay_cells for interval in intervals)
+            has_upload = any(step.kind in ("copy", "copy_batch") for step in transaction.steps)
+            is_upload_blocked = (has_upload and transaction.sqlstate is None) and any(
+                interval.name == transaction.gateway and interval.kind == "gateway_frozen"
                 for interval in intervals
             )
-            if not (is_past_budget or is_gateway_killed or is_gateway_cut_off or is_path_broken):
+            has_gateway_failed = is_gateway_killed or is_gateway_cut_off or is_upload_blocked
+            if not (is_past_budget or has_gateway_failed or is_path_broken):
                 yield f"a running gateway ended the session: {transaction}"
 
 

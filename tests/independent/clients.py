@@ -6,9 +6,9 @@ import random
 import threading
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
-from typing import Any, Literal
+from typing import Any, Literal, Protocol
 
 import psycopg
 from batches import BATCH_STATEMENTS, CREATE_BATCHES, SCAN_KINDS, iterate_copy_rows, record_scan
@@ -100,10 +100,9 @@ class Database:
     has_trigger: bool
     # The cells that have had the database, and so must accept its clients. The last has it now.
     cells: list[str]
-    has_begun_move: bool = False
+    # The destination of an unfinished move.
+    next_cell: str | None = None
     has_batches: bool = False
-    # Large transactions stop other writers by design, so none begins while writes are expected.
-    are_large_writers_paused: bool = False
     transactions: list[Transaction] = field(default_factory=list)
     transaction_ids: Iterator[int] = field(default_factory=itertools.count)
     # Readers and large clients have their own ids, because writers choose their keys by id.
@@ -304,17 +303,28 @@ class Client:
         key = (transaction_id // TRANSACTIONS_PER_KEY + offset) % KEY_COUNT
         return key | 1 if kind == "insert" else key
 
-    def run_session(self, connection: Connection, stop_event: threading.Event) -> None:
+    def find_cell_index(self) -> int:
+        """Returns the index in `database.cells` at which the path of a new connection starts."""
+        return max((i for i, cell in enumerate(self.database.cells) if cell == self.cell), default=0)
+
+    def list_relay_cells(self, cell_index: int) -> list[str]:
+        """Returns the cells in which a gateway that the client has not chosen may be on its path."""
+        # A move ends by extending `cells` and then clearing `next_cell`, so this order misses none.
+        next_cell, cells = self.database.next_cell, self.database.cells
+        path = cells[cell_index if "router" in self.gateway else cell_index + 1 :]
+        return sorted({*path, *([next_cell] if next_cell else [])})
+
+    def run_session(
+        self, connection: Connection, cell_index: int, stop_event: threading.Event
+    ) -> None:
         if self.is_read_committed:
             connection.execute("SET default_transaction_isolation = 'read committed'")
         while not stop_event.wait(self.generator.uniform(0, self.get_longest_pause_seconds())):
-            if self.role == "large_writer" and self.database.are_large_writers_paused:
-                return
             transaction = (
                 self.generate_read() if self.role == "reader" else self.generate_transaction()
             )
             run_transaction(connection, transaction)
-            transaction.is_relayed = self.database.has_begun_move or "router" in self.gateway
+            transaction.relay_cells = self.list_relay_cells(cell_index)
             self.database.transactions.append(transaction)
             if transaction.outcome == "committed":
                 self.last_commit_start_time = transaction.start_time
@@ -327,18 +337,20 @@ class Client:
     def run(self, stop_event: threading.Event) -> None:
         host, port = self.address.split(":")
         while not stop_event.wait(0.2):
+            url, cell_index = self.database.url, self.find_cell_index()
             try:
-                # With the URL's timeout, the client itself would leave a frozen gateway.
-                with psycopg.connect(
-                    self.database.url, host=host, port=port, autocommit=True, tcp_user_timeout=0
-                ) as connection:
-                    self.run_session(connection, stop_event)
+                with psycopg.connect(url, host=host, port=port, autocommit=True) as connection:
+                    self.run_session(connection, cell_index, stop_event)
             except psycopg.OperationalError:
                 continue
 
 
+class Runnable(Protocol):
+    def run(self, stop_event: threading.Event) -> None: ...
+
+
 @contextlib.contextmanager
-def run_clients(clients: list[Client]) -> Iterator[None]:
+def run_clients(clients: Sequence[Runnable]) -> Iterator[None]:
     """Runs each client on a thread, and waits for their last responses at the end."""
     stop_event = threading.Event()
     threads = [threading.Thread(target=c.run, args=[stop_event], daemon=True) for c in clients]

@@ -44,19 +44,13 @@ class Fault:
         finally:
             interval.end_time = time.monotonic()
 
-    def wait_for_writers(self, condition: Callable[[], bool], description: str) -> None:
-        self.target.are_large_writers_paused = True
-        try:
-            wait_until(condition, FAILOVER_LIMIT_SECONDS, description)
-        finally:
-            self.target.are_large_writers_paused = False
-
     def expect_writes(self, minimum_seconds: float = 1) -> None:
         """Waits until every database has committed a write that started after this call."""
         start_time = time.monotonic()
         with self.record_interval(Interval("available", self.name, start_time)):
-            self.wait_for_writers(
+            wait_until(
                 lambda: all(d.last_write_start_time > start_time for d in self.databases),
+                FAILOVER_LIMIT_SECONDS,
                 "a write in every database",
             )
             print(f"  every database wrote after {time.monotonic() - start_time:.1f} s")
@@ -76,7 +70,7 @@ class Fault:
             ]
 
         try:
-            self.wait_for_writers(lambda: not list_stalled_clients(), "every client")
+            wait_until(lambda: not list_stalled_clients(), FAILOVER_LIMIT_SECONDS, "every client")
         except TimeoutError as error:
             raise TimeoutError(f"{error}: {list_stalled_clients()}") from error
 

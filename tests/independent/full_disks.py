@@ -158,22 +158,17 @@ def abandon_large_transactions(fault: Fault) -> None:
     Together, the abandoned loads are larger than a disk.
     """
     region, url = fault.region, create_database(fault)
-
-    def get_sent_mib() -> float:
-        nodes = region.get_nodes("compute")
-        return sum(node.read_metric("celldb_transport_sent_bytes_total") for node in nodes) / 2**20
-
     with connect(url) as connection:
         insert_padding(connection, 1)
         for index in range(DISK_SIZE_MIB // LOAD_SIZE_MIB + 2):
-            initial_mib = get_sent_mib()
+            initial_mib = region.get_sent_mib()
             with contextlib.suppress(psycopg.errors.SerializationFailure):
                 connection.execute("BEGIN")
                 insert_padding(connection, LOAD_SIZE_MIB)
                 # A write quorum is four replicas.
                 minimum_mib, sent_mib = (
                     4 * (LOAD_SIZE_MIB - LOCKING_SIZE_MIB),
-                    get_sent_mib() - initial_mib,
+                    region.get_sent_mib() - initial_mib,
                 )
                 region.record_measurement(
                     "sent before COMMIT, MiB", sent_mib, minimum_mib, math.inf

@@ -74,8 +74,8 @@ class Transaction:
     outcome: Outcome = "unknown"
     sqlstate: str | None = None
     error: str | None = None
-    # Whether a router or the gateway of another cell may have been on the connection's path.
-    is_relayed: bool = False
+    # The cells in which a router or a forward may have put any gateway on the connection's path.
+    relay_cells: list[str] = field(default_factory=list)
     # These two apply to interactive transactions.
     ending: Ending = "commit"
     finished_step_count: int = 0
@@ -104,6 +104,8 @@ class Interval:
     end_time: float = float("inf")
     # None means all databases.
     database_names: list[str] | None = None
+    # The cell of the gateway `name`.
+    cell: str | None = None
 
     def overlaps(self, transaction: Transaction) -> bool:
         return transaction.start_time <= self.end_time and self.start_time <= transaction.end_time

@@ -1,19 +1,32 @@
 """Faults, moves and restores in the middle of large transactions."""
 
+import math
 import time
 from signal import SIGSTOP
 from typing import Literal, get_args
 
 from batches import LOAD_KINDS, get_row_size
 from cells import finish_move
-from clients import connect, run_step, scan_batches
+from clients import Database, connect, run_step, scan_batches
 from faults import Fault, Scenario, create_fault
 from history import Step, Transaction
 from large_clients import LOCKING_SIZE_MIB, LargeClient
-from region import wait_until
+from region import Region, wait_until
 from restores import RESTORE_LAG_SECONDS, restore_target, try_restore, wait_for_base
 
 Phase = Literal["loading", "loaded", "committing"]
+
+
+def expect_staged_pages(region: Region, databases: list[Database]) -> None:
+    """Checks, before the clients start, that even a small load of theirs sends pages before COMMIT."""
+    size_mib, width = 6, 60
+    row_count = size_mib * 2**20 // get_row_size(width)
+    with connect(databases[0].url) as connection, connection.transaction(force_rollback=True):
+        initial_mib = region.get_sent_mib()
+        run_step(connection, Step("lock_table", 0, ""))
+        run_step(connection, Step("insert_batch", 0, "0.0", row_count=row_count, width=width))
+        sent_mib = region.get_sent_mib() - initial_mib
+    region.record_measurement("sent before COMMIT, MiB", sent_mib, size_mib, math.inf)
 
 
 def get_phase(transaction: Transaction | None) -> Phase | None:
@@ -84,7 +97,6 @@ def freeze_owner(fault: Fault) -> None:
 
 
 def move_during_large_transaction(fault: Fault) -> None:
-    fault.target.has_begun_move = True
     for phase in ("loading", "loaded"):
         wait_for_phase(fault, phase)
         start_time = time.monotonic()

@@ -6,8 +6,8 @@ from batches import LOAD_KINDS, SCAN_KINDS, SLOT_COUNT, get_row_size
 from clients import Client
 from history import LARGE_KEY, Ending, Mode, Step, StepKind, Transaction
 
-# At 64 MiB of changed pages a transaction takes the database lock. Only with that lock does it send
-# pages to the log before its commit.
+# At 64 MiB of changed pages a transaction is pinned. Only then does it send pages to the log before
+# its commit.
 LOCKING_SIZE_MIB = 64
 # In digests. The widest rows do not fit a page.
 CONTENT_WIDTHS = (10, 60, 200)

@@ -89,10 +89,16 @@ def iterate_mutants(history: History) -> Iterator[tuple[str, checker.Check, Hist
     refused_read = with_error_during(Interval("disk_full", "", 0), "53100", steps=read_steps)
     yield "53100 for a read", checker.check_errors, refused_read
     frozen_gateway = Interval("gateway_frozen", write.gateway, 0)
-    closed_session = with_error_during(frozen_gateway, None, is_relayed=False)
+    closed_session = with_error_during(frozen_gateway, None, relay_cells=[])
     yield "direct session ended by a pause", checker.check_errors, closed_session
-    closed_relay = with_error_during(Interval("available", "", 0), None, is_relayed=True)
+    closed_relay = with_error_during(Interval("available", "", 0), None, relay_cells=["cell1"])
     yield "relayed session ended without a fault", checker.check_errors, closed_relay
+    other_gateway = Interval("gateway_frozen", "another gateway", 0, cell="cell2")
+    closed_relay = with_error_during(other_gateway, None, relay_cells=["cell1"])
+    yield "relayed session ended by a cell off its path", checker.check_errors, closed_relay
+    upload = [Step("copy", BULK_KEY, "-1.0")]
+    closed_upload = with_error_during(other_gateway, None, relay_cells=[], steps=upload)
+    yield "upload ended by another gateway's pause", checker.check_errors, closed_upload
     unrelated_cut_offs = {
         "during another gateway's cut-off": Interval("gateway_cut_off", "another gateway", 0),
         "before a cut-off": Interval("gateway_cut_off", write.gateway, write.end_time + 1e-6),
@@ -100,7 +106,7 @@ def iterate_mutants(history: History) -> Iterator[tuple[str, checker.Check, Hist
     }
     for description, interval in unrelated_cut_offs.items():
         for fatal_sqlstate in (None, "57P03", "08007"):
-            ended_session = with_error_during(interval, fatal_sqlstate, is_relayed=False)
+            ended_session = with_error_during(interval, fatal_sqlstate, relay_cells=[])
             anomaly = f"{fatal_sqlstate or 'lost connection'} {description}"
             yield anomaly, checker.check_errors, ended_session
     for sqlstate in ("40001", "53000"):

@@ -12,6 +12,7 @@ import tomllib
 from collections import Counter
 from pathlib import Path
 
+import effects
 import psycopg
 from batches import count_old_snapshot_scans
 from checker import CHECKS, check_measurements
@@ -35,6 +36,8 @@ class Recording:
     region: Region
     databases: list[Database] = dataclasses.field(default_factory=list)
     clients: list[Client] = dataclasses.field(default_factory=list)
+    effect_clients: list[effects.EffectClient] = dataclasses.field(default_factory=list)
+    effect_history: effects.EffectHistory = dataclasses.field(default_factory=effects.EffectHistory)
 
     def create_databases(self) -> None:
         for index in range(self.suite.database_count):
@@ -87,6 +90,18 @@ class Recording:
             client.batch_sizes_mib = self.suite.batch_sizes_mib
             self.clients.append(client)
 
+    def create_effect_clients(self) -> None:
+        """Gives each gateway a listener and another client."""
+        url = self.region.run_command("db", "create", "effects").strip()
+        effects.create_schema(url)
+        for gateway in self.region.get_nodes("gateway"):
+            for is_listener in (False, True):
+                generator = random.Random(f"{self.seed} {gateway.name}")
+                client = effects.EffectClient(
+                    url, gateway.address, self.effect_history, generator, is_listener
+                )
+                self.effect_clients.append(client)
+
     def restart_nodes(self) -> None:
         region = self.region
         region.start_nodes(region.nodes if self.suite.needs_control else region.get_nodes())
@@ -113,7 +128,7 @@ class Recording:
 
     def record_histories(self, pattern: str) -> list[str]:
         """Returns the run's failure, if any. After one, it restarts all nodes for the final read."""
-        with run_clients(self.clients):
+        with run_clients([*self.clients, *self.effect_clients]):
             try:
                 time.sleep(3)
                 self.inject_faults(pattern)
@@ -145,12 +160,18 @@ class Recording:
         region.create(options, suite.settings, suite.extra_config)
         self.create_databases()
         self.create_clients()
+        if suite.has_effects:
+            self.create_effect_clients()
         if not suite.needs_control:
             region.kill_nodes(region.get_nodes("control"))
         violations = self.record_histories(pattern)
         histories = {database.name: self.read_history(database) for database in self.databases}
+        if suite.has_effects:
+            self.effect_history.stored_tags = effects.read_stored_tags(self.effect_clients[0].url)
         signal.alarm(0)
         region.stop()
+        if suite.has_effects:
+            violations += effects.check_effects(self.effect_history)
         violations += check_measurements(region.measurements)
         for name, history in histories.items():
             violations += [f"{name}: {message}" for check in CHECKS for message in check(history)]
@@ -171,11 +192,15 @@ class Recording:
             print("large writes:", dict(outcomes))
             counts = [count_old_snapshot_scans(d.transactions) for d in self.databases]
             print("scans that a large commit had overtaken:", sum(counts))
+        if operations := self.effect_history.operations:
+            outcomes = Counter(f"{o.kind} {o.outcome} {o.sqlstate or '-'}" for o in operations)
+            print("effects:", dict(outcomes))
         print("moves:", sum(len(database.cells) - 1 for database in self.databases))
 
     def save_history(self) -> None:
-        records: list[Interval | Measurement | Transaction]
+        records: list[Interval | Measurement | Transaction | effects.EffectHistory]
         records = [*self.region.intervals, *self.region.measurements, *self.get_transactions()]
+        records.append(self.effect_history)
         with (self.region.directory / "history.jsonl").open("w") as file:
             file.writelines(json.dumps(dataclasses.asdict(record)) + "\n" for record in records)
 

@@ -160,6 +160,11 @@ class Region:
             print(f"  {name}: {value:g}")
         self.measurements.append(Measurement(name, value, minimum, maximum))
 
+    def get_sent_mib(self) -> float:
+        """Returns what all compute nodes have sent since their start."""
+        nodes = self.get_nodes("compute")
+        return sum(node.read_metric("celldb_transport_sent_bytes_total") for node in nodes) / 2**20
+
     def is_healthy(self) -> bool:
         """Whether every loss is repaired, including damage that only scrubbing finds."""
         if crashed := [
@@ -187,7 +192,8 @@ class Region:
             if node.pidfd is None:
                 continue
             if node.role == "gateway" and signal_number == signal.SIGSTOP:
-                self.intervals.append(Interval("gateway_frozen", node.name, time.monotonic()))
+                interval = Interval("gateway_frozen", node.name, time.monotonic(), cell=node.cell)
+                self.intervals.append(interval)
             with contextlib.suppress(ProcessLookupError):
                 signal.pidfd_send_signal(node.pidfd, signal_number)
             if signal_number != signal.SIGSTOP:
@@ -215,7 +221,9 @@ class Region:
                 if interval := self.open_cut_offs.pop(gateway, None):
                     interval.end_time = time.monotonic() + NOTICE_SECONDS
             elif gateway not in self.open_cut_offs:
-                interval = Interval("gateway_cut_off", gateway.name, time.monotonic())
+                interval = Interval(
+                    "gateway_cut_off", gateway.name, time.monotonic(), cell=gateway.cell
+                )
                 self.open_cut_offs[gateway] = interval
                 self.intervals.append(interval)
 
@@ -236,7 +244,9 @@ class Region:
             node.pidfd = None
             if node.role in ("gateway", "router"):
                 end_time = time.monotonic() + NOTICE_SECONDS
-                self.intervals.append(Interval("gateway_killed", node.name, kill_time, end_time))
+                self.intervals.append(
+                    Interval("gateway_killed", node.name, kill_time, end_time, cell=node.cell)
+                )
             if node.role in ("compute", "gateway"):
                 shutil.rmtree(node.data_directory, ignore_errors=True)
 

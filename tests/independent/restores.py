@@ -74,7 +74,6 @@ def restore_across_moves(fault: Fault) -> None:
         time.sleep(RESTORE_LAG_SECONDS + 1)
         periods.append((start_time, time.monotonic()))
         if not is_last:
-            fault.target.has_begun_move = True
             finish_move(fault.region, fault.target)
     for start_time, end_time in periods:
         expect_restores(fault, start_time, end_time)

@@ -31,6 +31,8 @@ class Suite:
     cache_mib: int = 4
     # Whether each database also has clients in the cell that it may move to.
     has_moves: bool = False
+    # Whether a further database gets the clients of `effects`. They would delay handoffs.
+    has_effects: bool = False
     needs_control: bool = True
     options: list[str] = field(default_factory=list)
     settings: dict[str, str] = field(default_factory=dict)
@@ -71,6 +73,7 @@ SUITES = {
         ),
         batch_sizes_mib=(6, 8, 12),
         cache_mib=4,
+        prepare_databases=large.expect_staged_pages,
     ),
     "copies": replace(
         create_large_suite(
@@ -115,6 +118,7 @@ SUITES = {
             faults.freeze_two_zones,
         ],
         bulk_database_count=2,
+        has_effects=True,
         needs_control=False,
     ),
     "disks": Suite(
@@ -128,6 +132,7 @@ SUITES = {
             faults.start_with_only_lagging_disks,
         ],
         bulk_database_count=2,
+        has_effects=True,
         needs_control=False,
     ),
     "network": Suite(
@@ -146,6 +151,7 @@ SUITES = {
             network.partition_all_zones,
         ],
         bulk_database_count=1,
+        has_effects=True,
         needs_control=False,
     ),
     # The failure timeout is shorter than a lease, so only the lease delays a takeover.
