@@ -11,3 +11,5 @@
 **Limits.** The text of `EXECUTE`, and a statement that uses a record whose fields come from `EXECUTE`, cannot be compiled in advance. They fail with 0A000 when they run.
 
 **Test.** `SAME_ANSWERS` and `DIFFERENCES` in `tests/migration/check_import.py`.
+
+**Unique keys.** A second tester of the operator's tools (a model) found that only foreign keys kept their order, so a duplicate named another constraint in the copy. Unique constraints and indexes are now created in the order of their source's index OIDs. The case `order_of_unique_keys` shows it.

@@ -13,3 +13,5 @@
 **Cost.** A restore under another name connects to a gateway. The read-only user of such a copy finds the schema too.
 
 **Test.** `restore::names::keeps_schema_of_user_alias_under_another_name`, in `crates/celldb/tests/operations`.
+
+**Temporary functions.** A second tester of the operator's tools (a model) found that such a restore failed on an ended session's temporary function, whose schema no other session can name. Temporary schemas are now left out, and the test has such a function.

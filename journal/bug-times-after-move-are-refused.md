@@ -13,3 +13,5 @@
 **Cost.** Such a restore rebuilds the database twice.
 
 **Test.** `restore::names::restores_times_after_move_during_outage`, in `crates/celldb/tests/operations`.
+
+**After a second move.** A second tester of the operator's tools (a model) had 25 of 1,000 random restores refused, all within one interval after a cutover. Once the destination had itself moved or been deleted, it counted as an unrelated database of the same name. For a restore by time it no longer does, because the replay accepts the state at the cutover only within the tolerance. `restores_time_of_cutover_after_second_move` shows it.

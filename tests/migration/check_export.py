@@ -107,6 +107,15 @@ CASES: dict[str, tuple[str, list[str]]] = {
         INSERT INTO p VALUES (1); INSERT INTO c VALUES (1)""",
         ["DELETE FROM p RETURNING id"],
     ),
+    "order_of_unique_keys": (
+        """CREATE TABLE t (id int PRIMARY KEY, email text, code int);
+        CREATE UNIQUE INDEX "z email" ON t (email); ALTER TABLE t ADD CONSTRAINT a UNIQUE (code);
+        CREATE FUNCTION find_violation(t) RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+            INSERT INTO t VALUES ($1.id, $1.email, $1.code);
+        EXCEPTION WHEN unique_violation THEN RETURN SQLERRM; END $$;
+        INSERT INTO t VALUES (1, 'a', 1)""",
+        [f"SELECT find_violation(ROW({id}, 'a', 1)::t)" for id in (1, 2)],
+    ),
     "user_schema": (
         """CREATE TABLE t AS SELECT 0 AS a; CREATE SCHEMA :"USER"; CREATE TABLE t AS SELECT 1 AS a;
         CREATE FUNCTION public.get_a() RETURNS int SET search_path = "$user", public

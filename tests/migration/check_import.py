@@ -49,7 +49,10 @@ SAME_ANSWERS = {
         "CREATE FUNCTION concat(text, text) RETURNS text RETURN 'own'",
         ["SELECT concat('a'::text, 'b'::text), concat('a', 'b'), concat(1, 2), concat('a')"],
     ),
-} | {name: CASES[name] for name in ("checks_of_settings", "order_of_foreign_keys", "user_schema")}
+} | {
+    name: CASES[name]
+    for name in ("checks_of_settings", "order_of_foreign_keys", "order_of_unique_keys", "user_schema")
+}
 
 # Scripts, and the difference that each causes.
 DIFFERENCES = [

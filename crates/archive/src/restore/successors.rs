@@ -7,9 +7,9 @@ use celldb_config::{CellConfig, RegionConfig};
 use celldb_protocol::{DatabaseId, GroupId};
 use jiff::Timestamp;
 
-use super::RestoreRequest;
 use super::catalog::ArchivedGroup;
 use super::namesakes::ArchivedDatabase;
+use super::{RestoreRequest, RestoreTarget};
 use crate::archiver::get_time_tolerance;
 use crate::format::state::Arrival;
 use crate::store::StoreResult;
@@ -22,8 +22,7 @@ pub(super) fn find_possible_successor(
     namesakes: &[ArchivedDatabase],
     newest: &ArchivedDatabase,
 ) -> Option<String> {
-    let max_time = request.target.get_max_time();
-    if namesakes.iter().any(|other| may_follow(other, newest, max_time)) {
+    if namesakes.iter().any(|other| may_follow(other, newest, request.target)) {
         return Some(
             "it was deleted and created again, and the archives cannot tell which of the two had \
              the name at that time"
@@ -46,7 +45,7 @@ pub(super) fn find_possible_successor(
     let silent_cell = config.cells.iter().find(|cell| {
         request.source_cell.is_none()
             && !request.live_histories.contains_key(&cell.name)
-            && !is_current(cell, &list_own_groups(&cell.name), max_time)
+            && !is_current(cell, &list_own_groups(&cell.name), request.target.get_max_time())
     });
     silent_cell.map(|cell| format!("{} does not answer, and its archive is behind", cell.name))
 }
@@ -79,13 +78,15 @@ pub(super) fn find_unknown_name<'a, 'b>(
     })
 }
 
-fn may_follow(other: &ArchivedDatabase, newest: &ArchivedDatabase, max_time: Timestamp) -> bool {
+fn may_follow(other: &ArchivedDatabase, newest: &ArchivedDatabase, target: RestoreTarget) -> bool {
     let state = other.get_state();
-    let is_unfinished_destination = newest.has_moved_to(other) && state.deletion_time.is_none();
+    // The replay decides whether the state at the cutover is recent enough for a time.
+    let is_continuation = newest.has_moved_to(other)
+        && (state.deletion_time.is_none() || matches!(target, RestoreTarget::Time(_)));
     !other.is_same(newest)
         && state.arrival != Arrival::Copying
-        && !is_unfinished_destination
-        && state.absence_time < max_time
+        && !is_continuation
+        && state.absence_time < target.get_max_time()
         && !other.precedes(newest)
 }
 

@@ -93,7 +93,7 @@ async fn copy_database(
     if let Some(user) = settings.get_user_schema() {
         before_data.expand_user_alias(user);
     }
-    after_data.restore_foreign_key_order(source).await?;
+    after_data.restore_key_order(source).await?;
 
     let mut differences = settings.apply_to(target).await?;
     let collations = before_data.collations.iter().chain(&after_data.collations);

@@ -1,6 +1,6 @@
 //! The statements of a section of a dump.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 
 use anyhow::{Context, anyhow};
 use celldb_sql_parser::lexer::{Lexer, TokenKind};
@@ -13,14 +13,29 @@ use super::source::Source;
 use crate::definition_text::{expand_user_in_function, has_any_word};
 use crate::progress::ProgressReporter;
 
-/// The start of the statement with which `pg_dump` adds each foreign key, oldest first.
-const FOREIGN_KEYS: &str = r"SELECT format(E'ALTER TABLE ONLY %s\n    ADD CONSTRAINT %I',
-        conrelid::regclass, conname) AS prefix
-    FROM pg_constraint WHERE contype = 'f' ORDER BY oid";
+/// The start of the statement with which `pg_dump` adds each unique index and foreign key, oldest first.
+const KEYS: &str = r"SELECT prefix, is_foreign FROM (
+        SELECT format(E'ALTER TABLE ONLY %s\n    ADD CONSTRAINT %I ', conrelid::regclass, conname),
+            contype = 'f', CASE contype WHEN 'f' THEN oid ELSE conindid END
+        FROM pg_constraint WHERE contype IN ('f', 'p', 'u')
+        UNION ALL
+        SELECT format('CREATE UNIQUE INDEX %I ON %s ', relname, indrelid::regclass), false, oid
+        FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indisunique
+    ) AS keys (prefix, is_foreign, oid) ORDER BY oid";
 
 #[derive(Deserialize)]
-struct ForeignKey {
+struct Key {
     prefix: String,
+    is_foreign: bool,
+}
+
+/// The groups of statements that follow the rows, in the order in which they run.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Position {
+    UniqueKey(usize),
+    Other,
+    ForeignKey(usize),
+    Comment,
 }
 
 pub struct Script {
@@ -52,13 +67,20 @@ impl Script {
         }
     }
 
-    /// The actions of foreign keys run in the order of their creation, but `pg_dump` sorts by name.
-    pub async fn restore_foreign_key_order(&mut self, source: &mut Source) -> anyhow::Result<()> {
-        let keys: Vec<ForeignKey> = source.query_rows(FOREIGN_KEYS).await?;
-        let ranks: HashMap<_, _> = keys.iter().map(|key| key.prefix.as_str()).zip(1..).collect();
+    /// Unique indexes are checked, and the actions of foreign keys run, in the order of their
+    /// creation. `pg_dump` sorts them by name.
+    pub async fn restore_key_order(&mut self, source: &mut Source) -> anyhow::Result<()> {
+        let keys: Vec<Key> = source.query_rows(KEYS).await?;
+        let ranks: BTreeMap<_, _> = keys.iter().map(|key| key.prefix.as_str()).zip(0..).collect();
         self.statements.sort_by_cached_key(|statement| {
-            let prefix = statement.split_once(" FOREIGN KEY (").map(|(prefix, _)| prefix);
-            (statement.starts_with("COMMENT"), prefix.and_then(|prefix| ranks.get(prefix)))
+            // No prefix is the start of another.
+            let candidate = ranks.range(..=statement.as_str()).next_back();
+            match candidate.filter(|(prefix, _)| statement.starts_with(**prefix)) {
+                Some((_, &rank)) if keys[rank].is_foreign => Position::ForeignKey(rank),
+                Some((_, &rank)) => Position::UniqueKey(rank),
+                None if statement.starts_with("COMMENT") => Position::Comment,
+                None => Position::Other,
+            }
         });
         Ok(())
     }

@@ -13,7 +13,8 @@ const PREPARE_SESSION: &str = "SET statement_timeout = 0; SET lock_timeout = 0;
 const HAS_USER_SCHEMA: &str =
     "SELECT count(*) > 0 FROM pg_namespace WHERE nspname::text IN ($1, $2)";
 const LIST_FUNCTIONS: &str = "
-    SELECT pg_get_functiondef(oid) FROM pg_proc WHERE strpos(proconfig::text, '$user') > 0";
+    SELECT pg_get_functiondef(p.oid) FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+    WHERE strpos(proconfig::text, '$user') > 0 AND nspname !~ '^pg_'";
 const STORE_DEFAULT_PATH: &str = "DO $$ BEGIN
     EXECUTE format('ALTER DATABASE %I SET search_path FROM CURRENT', current_database()); END $$";
 

@@ -163,6 +163,7 @@ async fn keeps_schema_of_user_alias_under_another_name() {
         CREATE TYPE amount AS ENUM ('low');
         CREATE FUNCTION public.read_item(a amount DEFAULT 'low') RETURNS integer LANGUAGE plpgsql
             SET search_path = "$user", public AS 'BEGIN RETURN (SELECT value FROM item); END';
+        CREATE FUNCTION pg_temp.get_one() RETURNS integer SET search_path = "$user" RETURN 1;
         ALTER DATABASE shop SET default_transaction_read_only = on"#;
     client.batch_execute(sql).await.unwrap();
     wait_until_current(&region).await;
@@ -190,6 +191,24 @@ async fn restores_times_after_move_during_outage() {
     for (value, options) in (1..).zip([&first_option, &second_option, ""]) {
         assert_eq!(restore_value(&region, options).await, Ok(value));
     }
+}
+
+#[tokio::test]
+async fn restores_time_of_cutover_after_second_move() {
+    let (region, store) = MockS3::start_cells(2, |_| {}).await;
+    create_archived_database(&region, 1).await;
+    // The archive of cell2 dates the arrival after the requested time.
+    store.set_rule(deny_writes_of_cell2);
+    region.run("db move --cell cell2 shop").await.unwrap();
+    wait_until_cell_is_current(&region.get_config().cells[0]).await;
+    let time_option = format!("--time {}", celldb_archive::Timestamp::now());
+    wait_past_tolerance().await;
+    store.set_rule(|_| Verdict::Serve);
+    wait_until_current(&region).await;
+    let client = connect(region.run("db move --cell cell1 shop").await.unwrap().trim_end()).await;
+    client.unwrap().batch_execute("UPDATE item SET value = 2").await.unwrap();
+    wait_until_current(&region).await;
+    assert_eq!(restore_value(&region, &time_option).await, Ok(1));
 }
 
 #[tokio::test]

@@ -11,9 +11,37 @@ use super::mock_s3::{MockS3, Verdict};
 use super::{
     add_entries, create_source, enable_archive, get_archive_path, list_log_nodes, read_metric,
     read_node_metric, restore, wait_past_tolerance, wait_until_archived, wait_until_current,
-    wait_until_nodes_are_current, wait_until_truncated_on,
+    wait_until_nodes_are_current, wait_until_truncated, wait_until_truncated_on,
 };
 use crate::harness::{TestRegion, build_command, connect, list_files, wait_until};
+
+#[tokio::test]
+async fn keeps_newest_records_when_zone_returns_to_long_log() {
+    let (region, store) =
+        MockS3::start_region(|settings| settings.log_disk_limit_mib = Some(128)).await;
+    create_source(&region).await;
+    wait_until_archived(&region, 0).await;
+    let zone_nodes = || list_log_nodes(&region).filter(|node| node.zone == "c");
+    zone_nodes().for_each(|node| region.region.kill_node(&node.name).unwrap());
+    let client = connect(region.run("db url shop").await.unwrap().trim_end()).await.unwrap();
+    // Over an eighth of the limit, and too little for second copies of the pages.
+    for _ in 0..40 {
+        add_entries(&client, 400).await;
+    }
+    // A restore would add a whole copy to the logs, which exceeds the archive's share.
+    let live_nodes = Vec::from_iter(list_log_nodes(&region).filter(|node| node.zone != "c"));
+    wait_until_nodes_are_current(&live_nodes).await;
+
+    // This stands for the time between two rounds.
+    store.set_rule(|_| Verdict::Deny);
+    add_entries(&client, 1).await;
+    zone_nodes().for_each(|node| region.region.start_node(&node.name).unwrap());
+    wait_until_truncated(&region).await;
+    store.set_rule(|_| Verdict::Serve);
+    wait_until_current(&region).await;
+    assert_eq!(read_metric(&region, "gaps_total").await, [0.0; 9]);
+    assert_eq!(restore(&region, "").await, Ok(16_001));
+}
 
 #[tokio::test]
 async fn keeps_newest_records_when_long_log_of_zone_outage_is_truncated() {
