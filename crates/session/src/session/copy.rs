@@ -3,15 +3,17 @@
 use std::rc::Rc;
 
 use celldb_engine::SessionContext;
+use celldb_postgres_wire::Format;
 use celldb_postgres_wire::backend::{self, CopyResponse, EmptyMessage};
 use celldb_postgres_wire::frontend::FrontendMessage;
-use celldb_protocol::session::Phase;
+use celldb_protocol::session::{Phase, Progress};
 use celldb_quota::WorkingMemory;
 use celldb_sql::{CommandTag, Plan, compile_row_insert, compile_row_insert_completion};
 use celldb_sql_parser::ast::{CopyOption, CopyTarget, Statement};
 use celldb_sql_types::{SqlResult, sql_error};
 
 use super::commit::{Completion, Position};
+use super::copy_restart::CopyRestart;
 use super::{MessageSpan, Session};
 use crate::attachment::StatementTimer;
 use crate::copy::{CopyDecoder, CopyEncoder, CopyOptions};
@@ -19,14 +21,22 @@ use crate::rows::DiscardSink;
 
 /// A `COPY FROM` in progress. Its data may arrive in any number of requests.
 pub struct CopyIn {
-    plan: Rc<Plan>,
-    decoder: CopyDecoder,
-    /// For the incomplete row that `decoder` keeps between requests.
-    input_memory: WorkingMemory,
-    row_count: u64,
+    pub(super) loader: RowLoader,
+    /// Present while the statement can run again after a conflict.
+    pub(super) restart: Option<CopyRestart>,
     pub timer: Option<StatementTimer>,
     /// The text of the Query message, and the index of the statement after the `COPY`.
     pub remaining_query: Option<(String, u32)>,
+}
+
+/// One run of a `COPY FROM`.
+pub(super) struct RowLoader {
+    plan: Rc<Plan>,
+    decoder: CopyDecoder,
+    wire_format: Format,
+    /// For the incomplete row that `decoder` keeps between requests.
+    input_memory: WorkingMemory,
+    row_count: u64,
 }
 
 impl Session {
@@ -62,6 +72,24 @@ impl Session {
         target: &CopyTarget,
         options: &[CopyOption],
     ) -> SqlResult<Completion> {
+        let loader = self.create_row_loader(target, options)?;
+        backend::write_copy_response(
+            &mut self.output.buffer,
+            CopyResponse::In,
+            loader.wire_format,
+            loader.plan.get_columns().len(),
+        );
+        let restart =
+            (!self.is_in_block()).then(|| CopyRestart::new(target, options, &self.accounts.memory));
+        self.copy = Some(Box::new(CopyIn { loader, restart, timer: None, remaining_query: None }));
+        Ok(Completion::Silent)
+    }
+
+    pub(super) fn create_row_loader(
+        &mut self,
+        target: &CopyTarget,
+        options: &[CopyOption],
+    ) -> SqlResult<RowLoader> {
         let plan =
             self.compile_on_locked_schema(|_, catalog| compile_row_insert(target, catalog))?;
         if self.block.get_modes().is_read_only {
@@ -71,24 +99,11 @@ impl Session {
             ));
         }
         let options = CopyOptions::parse(options, plan.get_columns(), CopyResponse::In)?;
-        let column_count = plan.get_columns().len();
-        backend::write_copy_response(
-            &mut self.output.buffer,
-            CopyResponse::In,
-            options.get_wire_format(),
-            column_count,
-        );
+        let wire_format = options.get_wire_format();
         let decoder =
             CopyDecoder::new(options, plan.get_columns().to_vec(), self.get_time_context());
-        self.copy = Some(Box::new(CopyIn {
-            plan,
-            decoder,
-            input_memory: WorkingMemory::new(&self.accounts.memory),
-            row_count: 0,
-            timer: None,
-            remaining_query: None,
-        }));
-        Ok(Completion::Silent)
+        let input_memory = WorkingMemory::new(&self.accounts.memory);
+        Ok(RowLoader { plan, decoder, wire_format, input_memory, row_count: 0 })
     }
 
     pub(super) fn handle_copy_message(
@@ -98,11 +113,7 @@ impl Session {
         span: MessageSpan,
     ) -> SqlResult<()> {
         match message {
-            FrontendMessage::CopyData(data) => {
-                copy.decoder.add_input(data)?;
-                self.insert_copied_rows(&mut copy)?;
-                copy.input_memory.resize(copy.decoder.get_memory_bytes())?;
-            }
+            FrontendMessage::CopyData(data) => self.receive_copy_data(&mut copy, data)?,
             FrontendMessage::CopyDone => return self.finish_copy_in(*copy, span),
             FrontendMessage::CopyFail(reason) => {
                 return Err(sql_error!(QUERY_CANCELED, "COPY from stdin failed: {reason}"));
@@ -120,41 +131,52 @@ impl Session {
         Ok(())
     }
 
-    fn insert_copied_rows(&mut self, copy: &mut CopyIn) -> SqlResult<()> {
+    pub(super) fn load_rows(&mut self, loader: &mut RowLoader, data: &[u8]) -> SqlResult<()> {
+        loader.decoder.add_input(data)?;
+        self.insert_copied_rows(loader)?;
+        loader.input_memory.resize(loader.decoder.get_memory_bytes())
+    }
+
+    fn insert_copied_rows(&mut self, loader: &mut RowLoader) -> SqlResult<()> {
         let transaction = self.block.access_database(&mut self.output.gate)?;
         let mut row = Vec::new();
-        while self.attachment.engine.run_preemptible(|| copy.decoder.read_row(&mut row))? {
+        while self.attachment.engine.run_preemptible(|| loader.decoder.read_row(&mut row))? {
             let tag = transaction
-                .execute(&copy.plan, &row, &mut DiscardSink)
-                .map_err(|error| copy.decoder.locate_error(error))?;
-            copy.row_count += tag.row_count.unwrap_or_default();
+                .execute(&loader.plan, &row, &mut DiscardSink)
+                .map_err(|error| loader.decoder.locate_error(error))?;
+            loader.row_count += tag.row_count.unwrap_or_default();
         }
         Ok(())
     }
 
     fn finish_copy_in(&mut self, mut copy: CopyIn, span: MessageSpan) -> SqlResult<()> {
-        copy.decoder.end_input();
-        self.insert_copied_rows(&mut copy)?;
-        let final_checks = compile_row_insert_completion(copy.plan.get_catalog())?;
-        let transaction = self.block.access_database(&mut self.output.gate)?;
-        transaction.execute(&final_checks, &[], &mut DiscardSink)?;
-        let completion =
-            Completion::Command(CommandTag { command: "COPY", row_count: Some(copy.row_count) });
-        let phase = self.output.progress.phase;
-        if phase == Phase::CopyExecute {
-            return self.complete_statement(
-                completion,
+        let Progress { message_offset, phase, .. } = self.output.progress;
+        let (next, is_last) = match phase {
+            Phase::CopyExecute => (
                 Position { message_offset: span.next_offset, phase: Phase::Ready },
-                false,
-            );
-        }
-        let next = Position { message_offset: self.output.progress.message_offset, phase };
-        self.complete_statement(completion, next, copy.remaining_query.is_none())?;
+                span.is_before_sync,
+            ),
+            _ => (Position { message_offset, phase }, copy.remaining_query.is_none()),
+        };
+        self.run_copy_step(&mut copy, |session, loader| {
+            let completion = session.finish_rows(loader)?;
+            session.complete_statement(completion, next, is_last)
+        })?;
         drop(copy.timer);
         match copy.remaining_query {
             Some((text, statement_index)) => self.run_query(&text, statement_index)?,
+            None if phase == Phase::CopyExecute => {}
             None => self.write_ready_for_query(),
         }
         Ok(())
+    }
+
+    fn finish_rows(&mut self, loader: &mut RowLoader) -> SqlResult<Completion> {
+        loader.decoder.end_input();
+        self.insert_copied_rows(loader)?;
+        let final_checks = compile_row_insert_completion(loader.plan.get_catalog())?;
+        let transaction = self.block.access_database(&mut self.output.gate)?;
+        transaction.execute(&final_checks, &[], &mut DiscardSink)?;
+        Ok(Completion::Command(CommandTag { command: "COPY", row_count: Some(loader.row_count) }))
     }
 }

@@ -213,7 +213,8 @@ impl Session {
         self.complete_statement(
             completion,
             Position { message_offset: span.next_offset, phase: Phase::Ready },
-            should_commit,
+            // Some drivers take the last tag before a Sync for the outcome, so the commit comes first.
+            should_commit || span.is_before_sync,
         )
     }
 

@@ -6,6 +6,7 @@
 mod channels;
 mod commit;
 mod copy;
+mod copy_restart;
 mod delegation;
 mod execution;
 mod explain;
@@ -436,27 +437,35 @@ impl Session {
     /// where it cannot conflict. That is possible only if the client has seen nothing of it.
     fn restart_transaction(&mut self) -> SqlResult<bool> {
         let Some(point) = self.restart_point.take() else { return Ok(false) };
-        let has_lasting_effects = !self.attachment.engine.can_restore_restart_point();
+        if !self.should_restart() || !self.output.roll_back(point.output) {
+            return Ok(false);
+        }
+        self.has_session_locks = point.has_session_locks;
+        self.context.settings.borrow_mut().restore_values(point.settings);
+        self.statements.roll_back(point.statement_version);
+        self.roll_back_for_restart()?;
+        self.block.restore_state(self.output.progress.transaction, &mut self.output.gate);
+        Ok(true)
+    }
+
+    fn should_restart(&self) -> bool {
         let has_stopped_excluding = self.attachment.has_stopped_excluding.take();
         let is_futile =
             (self.block.is_exclusive && !has_stopped_excluding) || self.block.refusal.is_some();
-        if is_futile || has_lasting_effects || !self.output.roll_back(point.output) {
-            return Ok(false);
-        }
+        !is_futile && self.attachment.engine.can_restore_restart_point()
+    }
+
+    fn roll_back_for_restart(&mut self) -> SqlResult<()> {
         self.attachment.engine.restore_restart_point()?;
-        self.has_session_locks = point.has_session_locks;
-        self.context.settings.borrow_mut().restore_values(point.settings);
         metrics::counter!("celldb_compute_transaction_restarts_total").increment(1);
         self.context.discard_notices();
-        self.statements.roll_back(point.statement_version);
         self.roll_back_transaction();
         self.restart_count += 1;
         let has_timeout = self.restart_count <= MAX_TIMED_RESTART_COUNT;
         self.block.is_exclusive = !has_timeout;
         self.block.database_lock_timeout =
             has_timeout.then(|| RESTART_TIMEOUT_STEP * self.restart_count);
-        self.block.restore_state(self.output.progress.transaction, &mut self.output.gate);
-        Ok(true)
+        Ok(())
     }
 
     /// Adopts the state that an earlier attachment left, including a commit of this very request.

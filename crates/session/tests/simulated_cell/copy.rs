@@ -107,6 +107,53 @@ fn follows_the_message_flow_of_both_protocols() {
     });
 }
 
+/// tokio-postgres takes the tag of a `COPY` for its outcome, and postgres.js that of any statement.
+#[test]
+fn sends_no_tag_for_the_last_statement_of_a_failed_commit() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        client.query("CREATE TABLE parts (id integer REFERENCES items INITIALLY DEFERRED)").await;
+        let insertion = Messages::new().run("INSERT INTO parts VALUES (1)").sync();
+        assert_eq!(client.send(insertion).await, "parsed; bound; ERROR 23503; idle");
+        client.send(Messages::new().run("COPY parts FROM STDIN").sync()).await;
+        let end = Messages::new().copy_data(b"1\n").copy_done().sync();
+        assert_eq!(client.send(end).await, "ERROR 23503; idle");
+    });
+}
+
+#[test]
+fn repeats_copy_outside_a_block_after_a_conflict() {
+    const SCHEMA: &str = "CREATE TABLE rates AS SELECT 1 AS rate;
+        CREATE TABLE payments (id serial PRIMARY KEY, item integer REFERENCES items, rate integer);
+        CREATE FUNCTION set_rate() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN SELECT rate INTO NEW.rate FROM rates; RETURN NEW; END';
+        CREATE TRIGGER set_rate BEFORE INSERT ON payments FOR EACH ROW EXECUTE FUNCTION set_rate();
+        INSERT INTO items VALUES (1), (2), (3)";
+    const COPY: &str = "COPY payments (item) FROM STDIN";
+    // A change of the second row's parent moves the conflict from the commit to that row.
+    for change in ["", "DELETE FROM items WHERE id = 2; INSERT INTO items VALUES (2)"] {
+        for is_extended in [false, true] {
+            run_scenario(async move |cell| {
+                let (mut loader, mut writer) =
+                    (connect_with_table(&cell).await, Client::connect(&cell, 1).await);
+                loader.query(SCHEMA).await;
+                let (start, end) = (Messages::new(), Messages::new().copy_data(b"3\n").copy_done());
+                let (start, end) = match is_extended {
+                    true => (start.run(COPY).sync(), end.sync()),
+                    false => (start.query(COPY), end),
+                };
+                loader.send(start).await;
+                loader.send(Messages::new().copy_data(b"1\n")).await;
+                writer.query(&format!("UPDATE rates SET rate = 2; {change}")).await;
+                loader.send(Messages::new().copy_data(b"2\n")).await;
+                assert_eq!(loader.send(end).await, "COPY 3; idle");
+                let answer = loader.query("SELECT item, rate FROM payments ORDER BY id").await;
+                assert_eq!(answer, "<item,rate>; (1,2); (2,2); (3,2); SELECT 3; idle");
+            });
+        }
+    }
+}
+
 #[test]
 fn random_rows_survive_a_round_trip_and_corrupt_data_fails_cleanly() {
     run_scenario(async |cell| {
