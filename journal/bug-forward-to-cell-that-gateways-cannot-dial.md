@@ -11,3 +11,9 @@
 After a change of that secret, old URLs still fail until those gateways restart. Passing secrets through the map would avoid that, but would store them on the disks of another cell.
 
 **Test.** `forwards_only_to_cells_that_the_gateways_can_dial` in `crates/celldb/tests/operations/outdated_maps.rs`.
+
+## Without a restart
+
+Old URLs still failed from a change of the new cell's secret until the former cell's gateways had restarted. A gateway now reads its file again each second, and offers a session under both the version of its start and the latest one, the last successful first. Switching at once would break old URLs between the distribution of the file and the other cell's restart. Compute nodes still need a restart before the next move, which `db move` checks.
+
+**Test.** `old_url_works_after_destination_has_changed_its_secret` in `crates/celldb/tests/operations/outdated_maps.rs`.

@@ -1,4 +1,4 @@
-//! `celldb config`: checks a configuration, and rolls its new nodes out.
+//! `celldb config`: checks a configuration, extracts that of one machine, and rolls its new nodes out.
 
 use std::io::{Write, stdout};
 
@@ -26,9 +26,19 @@ enum ConfigCommand {
     },
     /// Add new nodes and rebalance replicas, one cell at a time; stop at the first unhealthy cell
     Apply,
+    /// Print the file for one machine, without the secrets that its processes do not need
+    Extract {
+        /// The machine's nodes, routers or control
+        #[arg(value_name = "NAME", required = true)]
+        names: Vec<String>,
+    },
 }
 
 pub async fn run(arguments: ConfigArgs) -> anyhow::Result<()> {
+    if let ConfigCommand::Extract { names } = &arguments.command {
+        let text = RegionConfig::extract_config(&arguments.config.get_path()?, names)?;
+        return Ok(write!(stdout(), "{text}")?);
+    }
     let config = arguments.config.load()?;
     let warnings = [
         config.list_warnings(),
@@ -58,7 +68,7 @@ async fn process_cell(
         config.validate_archive(cell)?;
     }
     match command {
-        ConfigCommand::Check { live: false } => Ok(()),
+        ConfigCommand::Check { live: false } | ConfigCommand::Extract { .. } => Ok(()),
         ConfigCommand::Check { live: true } => {
             Membership::connect(config, cell)?.validate_config().await
         }

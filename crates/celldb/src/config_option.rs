@@ -17,11 +17,15 @@ pub struct ConfigOption {
 
 impl ConfigOption {
     pub fn load(&self) -> anyhow::Result<RegionConfig> {
+        Ok(RegionConfig::load(&self.get_path()?)?)
+    }
+
+    pub fn get_path(&self) -> anyhow::Result<PathBuf> {
         let default_path = Path::new(DEFAULT_DATA_DIR).join(CONFIG_FILE_NAME);
         ensure!(
             self.config.is_some() || default_path.exists(),
             "no configuration: pass --config FILE, set CELLDB_CONFIG, or run `celldb dev` in this directory"
         );
-        Ok(RegionConfig::load(self.config.as_ref().unwrap_or(&default_path))?)
+        Ok(self.config.clone().unwrap_or(default_path))
     }
 }

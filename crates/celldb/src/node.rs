@@ -66,6 +66,9 @@ async fn run_process(arguments: &NodeArgs) -> anyhow::Result<()> {
     celldb_transport::load_host_cache(process.data_dir);
     celldb_transport::start_monitoring(&process)?;
     tracing::info!(name, %role, address = %process.address, release = env!("CARGO_PKG_VERSION"), "starting");
+    if role == Role::Gateway {
+        celldb_transport::follow_config_file(arguments.config.get_path()?)?;
+    }
     celldb_control::start_cell_monitor(&config, name)?;
     // The path is lost once an upgrade has replaced the file.
     let executable = env::current_exe()?;

@@ -1,10 +1,11 @@
 //! The configuration file that describes a region's fixed machine pool.
 //!
-//! Every node and every command reads the same TOML file. [`RegionConfig::load`] returns only a
+//! Every node and every command reads the same TOML file, apart from its secrets. [`RegionConfig::load`] returns only a
 //! validated configuration.
 
 mod address;
 mod disk_plan;
+mod extraction;
 mod file;
 mod isolation;
 mod local;

@@ -155,6 +155,7 @@ fn build_router(
             .collect(),
         cell: None,
         cell_cpus: Default::default(),
+        secret: None,
         data_dir: data_dir.join(&name),
         name,
     }

@@ -54,6 +54,8 @@ pub struct RouterConfig {
     /// By cell name: the CPUs of that cell's relay thread. The router's other threads avoid them.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub cell_cpus: BTreeMap<String, Vec<usize>>,
+    /// Authenticates routing updates. By default it is derived from the control secret.
+    pub secret: Option<Secret>,
     pub data_dir: PathBuf,
 }
 

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use ring::hmac;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -20,6 +21,13 @@ impl Secret {
     /// Returns 128 bits from a cryptographically secure generator, in hexadecimal.
     pub fn generate() -> Self {
         Self(format!("{:032x}", rand::random::<u128>()))
+    }
+
+    /// Returns a secret for `purpose`, from which this one cannot be computed.
+    pub fn derive(&self, purpose: &str) -> Self {
+        let tag =
+            hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, self.as_bytes()), purpose.as_bytes());
+        Self(tag.as_ref()[..16].iter().map(|byte| format!("{byte:02x}")).collect())
     }
 
     pub fn as_bytes(&self) -> &[u8] {

@@ -196,8 +196,12 @@ impl RegionConfig {
 
     fn validate_secrets(&self) -> Result<(), ValidationError> {
         let cell_secrets = self.cells.iter().map(|cell| (&cell.name, &cell.secret));
+        let router_secrets =
+            self.routers.iter().filter_map(|router| Some((&router.name, router.secret.as_ref()?)));
         let mut users = BTreeMap::new();
-        for (user, secret) in cell_secrets.chain([(&self.control.name, &self.control.secret)]) {
+        for (user, secret) in
+            cell_secrets.chain(router_secrets).chain([(&self.control.name, &self.control.secret)])
+        {
             if secret.as_bytes().len() < Secret::MIN_LENGTH {
                 return Err(ValidationError::ShortSecret(user.clone()));
             }

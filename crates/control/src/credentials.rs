@@ -21,8 +21,8 @@ const PASSWORD_BYTES: usize = 16;
 /// four lost keepalive probes in a row. See `journal/client-timeouts.md`.
 const URL_PARAMETERS: &str =
     "connect_timeout=2&tcp_user_timeout=5000&keepalives_idle=1&keepalives_interval=1";
-/// The strictest mode that needs no file on the client. The default falls back to plaintext.
-const TLS_URL_PARAMETER: &str = "&sslmode=require";
+/// Authenticates the server by the password, which needs no file on the client.
+const TLS_URL_PARAMETER: &str = "&channel_binding=require&sslmode=require";
 
 type Salt = [u8; 16];
 

@@ -15,9 +15,8 @@ use celldb_protocol::session::{
 use celldb_protocol::{CellMap, DatabaseId, GroupId, NodeId};
 use celldb_quota::Account;
 use celldb_sql_types::{SqlResult, SqlState};
-use celldb_transport::{Event, Sender, set_problem};
+use celldb_transport::{ClientTls, Event, Sender, set_problem};
 use tokio::sync::{Notify, watch};
-use tokio_rustls::TlsAcceptor;
 
 use crate::cancellation::PendingLookups;
 use crate::clients::{Client, ClientTable, has_operator_name};
@@ -45,7 +44,7 @@ pub struct Registration {
 pub struct Gateway {
     pub forwarder: Forwarder,
     pub databases: DatabaseIndex,
-    pub tls_acceptor: Option<TlsAcceptor>,
+    pub tls: Option<ClientTls>,
     pub sender: Sender<SessionMessage>,
     pub peer_gateways: Vec<NodeId>,
     pub pending_lookups: PendingLookups,
@@ -63,13 +62,13 @@ impl Gateway {
         options: MultiplexerOptions,
         settings: &CellSettings,
         sender: Sender<SessionMessage>,
-        tls_acceptor: Option<TlsAcceptor>,
+        tls: Option<ClientTls>,
         forwarder: Forwarder,
     ) -> Self {
         Self {
             forwarder,
             databases: DatabaseIndex::default(),
-            tls_acceptor,
+            tls,
             peer_gateways: options.peer_gateways.keys().copied().collect(),
             pending_lookups: PendingLookups::default(),
             is_isolated: watch::Sender::new(false),

@@ -33,7 +33,7 @@ pub async fn authenticate_client(
     stream: &mut ClientStream,
     is_tls_required: bool,
 ) -> Result<AuthenticatedClient, ConnectionEnd> {
-    let startup = receive_startup(gateway, stream, is_tls_required).await?;
+    let (startup, channel_binding) = receive_startup(gateway, stream, is_tls_required).await?;
     let (database, entry) = gateway.databases.find_database(&startup.database).await?;
     // Under a reconnect storm, a refusal must cost less than an exchange.
     gateway.check_admission(database, has_operator_name(&startup.settings))?;
@@ -42,23 +42,23 @@ pub async fn authenticate_client(
     if startup.minor_version > 0 || !startup.extensions.is_empty() {
         backend::write_protocol_negotiation(&mut output, &startup.extensions);
     }
-    let mechanisms = format!("{}\0\0", scram::MECHANISM);
+    let mechanisms = scram::list_mechanisms(channel_binding.is_some()).join("\0") + "\0\0";
     backend::write_authentication(&mut output, Authentication::Sasl, mechanisms.as_bytes());
     let response = exchange_message(stream, &mut output).await?;
     let mut reader = Reader::new(&response);
-    if reader.read_string()? != scram::MECHANISM {
-        return Err(
-            sql_error!(PROTOCOL_VIOLATION, "client selected an invalid SASL mechanism").into()
-        );
-    }
+    let binding = scram::select_binding(reader.read_string()?, channel_binding.as_deref())?;
     let client_first = decode_utf8(reader.read_value()?.unwrap_or_default())?;
     let access =
         Access::ALL.into_iter().find(|access| access.format_user_name(&entry.user) == startup.user);
     let user = access.and_then(|access| Some((access, entry.credentials.find_credential(access)?)));
     // An unknown user gets the same exchange as a wrong password.
     let (access, credential) = user.unwrap_or((Access::ReadWrite, &entry.credentials.read_write));
-    let exchange =
-        ScramExchange::new(&credential.current.verifier, client_first, &scram::generate_nonce())?;
+    let exchange = ScramExchange::new(
+        &credential.current.verifier,
+        client_first,
+        binding,
+        &scram::generate_nonce(),
+    )?;
 
     let server_first = exchange.get_server_first().as_bytes();
     backend::write_authentication(&mut output, Authentication::SaslContinue, server_first);
@@ -84,15 +84,16 @@ pub fn create_password_error(user: &str) -> SqlError {
     sql_error!(INVALID_PASSWORD, "password authentication failed for user \"{user}\"")
 }
 
+/// Also returns the data for channel binding, if the connection has any.
 async fn receive_startup(
     gateway: &Gateway,
     stream: &mut ClientStream,
     is_tls_required: bool,
-) -> Result<Startup, ConnectionEnd> {
-    let mut has_tls = false;
+) -> Result<(Startup, Option<Vec<u8>>), ConnectionEnd> {
+    let (mut has_tls, mut channel_binding) = (false, None);
     loop {
         match receive_packet(stream).await? {
-            StartupPacket::TlsRequest => match gateway.tls_acceptor.as_ref().filter(|_| !has_tls) {
+            StartupPacket::TlsRequest => match gateway.tls.as_ref().filter(|_| !has_tls) {
                 // Bytes that arrived in plaintext must not count as part of the TLS stream.
                 Some(_) if !stream.get_input().is_empty() => {
                     return Err(sql_error!(
@@ -101,9 +102,9 @@ async fn receive_startup(
                     )
                     .into());
                 }
-                Some(acceptor) => {
+                Some(tls) => {
                     stream.write_output(b"S").await?;
-                    stream.start_tls(acceptor).await?;
+                    channel_binding = stream.start_tls(tls).await?;
                     has_tls = true;
                 }
                 None => stream.write_output(b"N").await?,
@@ -122,7 +123,7 @@ async fn receive_startup(
                     .with_hint("Connect with sslmode=require or sslmode=verify-full.")
                     .into());
             }
-            StartupPacket::Startup(startup) => return Ok(startup),
+            StartupPacket::Startup(startup) => return Ok((startup, channel_binding)),
         }
     }
 }

@@ -32,11 +32,10 @@ use celldb_protocol::BootId;
 use celldb_protocol::heartbeat::{HEARTBEAT_INTERVAL, OwnerHeartbeat};
 use celldb_protocol::map::Role;
 use celldb_protocol::session::{HOLD_TIMEOUT, SessionMessage, count_ticks};
-use celldb_transport::{Channel, MapSubscription, Network, Receiver, set_problem};
+use celldb_transport::{Channel, ClientTls, MapSubscription, Network, Receiver, set_problem};
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 use tokio::time::MissedTickBehavior;
-use tokio_rustls::TlsAcceptor;
 
 use crate::forwarding::{Forwarder, serve_forwarded_stream};
 use crate::gateway::Gateway;
@@ -57,8 +56,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     set_problem("no_map", Some("is starting".to_owned()));
     let client_port = ClientPort::bind(address)?;
     let network = Network::bind(&config, node_name)?;
-    let tls_config = celldb_transport::load_client_facing_tls(&config.security, node_name)?;
-    let tls_acceptor = tls_config.map(TlsAcceptor::from);
+    let tls = ClientTls::load(&config.security, node_name)?;
 
     let failure_timeout = cell.settings.get_failure_timeout();
     let options = MultiplexerOptions {
@@ -76,7 +74,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     };
     let (sender, receiver) = network.open_channel(Channel::Session);
     let forwarder = Forwarder::new(Arc::clone(&config), node_name, &cell.settings);
-    let gateway = Rc::new(Gateway::new(options, &cell.settings, sender, tls_acceptor, forwarder));
+    let gateway = Rc::new(Gateway::new(options, &cell.settings, sender, tls, forwarder));
 
     let (owner_sender, owners) = mpsc::channel(HEARTBEAT_QUEUE_LENGTH);
     let heartbeat_network = network.clone();

@@ -1,4 +1,7 @@
-//! The server side of SCRAM-SHA-256 (RFC 5802 and RFC 7677), without channel binding.
+//! The server side of SCRAM-SHA-256 (RFC 5802 and RFC 7677).
+//!
+//! With channel binding, the password authenticates the server's certificate, so a client needs no
+//! file for that.
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
@@ -7,7 +10,33 @@ use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use ring::{digest, hmac};
 use subtle::ConstantTimeEq;
 
-pub const MECHANISM: &str = "SCRAM-SHA-256";
+const MECHANISM: &str = "SCRAM-SHA-256";
+const BINDING_MECHANISM: &str = "SCRAM-SHA-256-PLUS";
+
+/// The outcome of the negotiation of channel binding.
+#[derive(Clone, Copy)]
+pub enum ChannelBinding<'a> {
+    NotOffered,
+    Declined,
+    Selected(&'a [u8]),
+}
+
+pub fn list_mechanisms(can_bind: bool) -> &'static [&'static str] {
+    if can_bind { &[BINDING_MECHANISM, MECHANISM] } else { &[MECHANISM] }
+}
+
+/// Applies the client's choice of `mechanism` to a connection that has the binding `data`.
+pub fn select_binding<'a>(
+    mechanism: &str,
+    data: Option<&'a [u8]>,
+) -> SqlResult<ChannelBinding<'a>> {
+    match (mechanism, data) {
+        (MECHANISM, None) => Ok(ChannelBinding::NotOffered),
+        (MECHANISM, Some(_)) => Ok(ChannelBinding::Declined),
+        (BINDING_MECHANISM, Some(data)) => Ok(ChannelBinding::Selected(data)),
+        _ => Err(sql_error!(PROTOCOL_VIOLATION, "client selected an invalid SASL mechanism")),
+    }
+}
 
 /// An exchange after the client's first message.
 pub struct ScramExchange {
@@ -22,19 +51,26 @@ impl ScramExchange {
     pub fn new(
         verifier: &ScramVerifier,
         client_first: &str,
+        binding: ChannelBinding<'_>,
         server_nonce: &str,
     ) -> SqlResult<Self> {
-        let (header, client_first_bare) = client_first
-            .split_at_checked(3)
-            .filter(|(header, _)| matches!(*header, "n,," | "y,,"))
-            .ok_or_else(|| create_format_error("expected the header \"n,,\" or \"y,,\""))?;
+        let (headers, binding_data): (&[&str], &[u8]) = match binding {
+            ChannelBinding::NotOffered => (&["n,,", "y,,"], &[]),
+            // "y" would mean that the client has not received the offer.
+            ChannelBinding::Declined => (&["n,,"], &[]),
+            ChannelBinding::Selected(data) => (&["p=tls-server-end-point,,"], data),
+        };
+        let (header, client_first_bare) = (headers.iter())
+            .find_map(|header| Some((header, client_first.strip_prefix(header)?)))
+            .ok_or_else(|| create_format_error(&format!("expected a header in {headers:?}")))?;
+        let binding = BASE64_STANDARD.encode([header.as_bytes(), binding_data].concat());
         let client_nonce =
             client_first_bare.split(',').nth(1).and_then(|field| field.strip_prefix("r="));
         let client_nonce = client_nonce.ok_or_else(|| create_format_error("expected a nonce"))?;
         let nonce = format!("{client_nonce}{server_nonce}");
         let salt = BASE64_STANDARD.encode(verifier.salt);
         Ok(Self {
-            expected_prefix: format!("c={},r={nonce},", BASE64_STANDARD.encode(header)),
+            expected_prefix: format!("c={binding},r={nonce},"),
             client_first_bare: client_first_bare.to_owned(),
             server_first: format!("r={nonce},s={salt},i={}", verifier.iteration_count),
         })
@@ -115,7 +151,8 @@ mod tests {
     }
 
     fn run_exchange(verifier: &ScramVerifier, nonce: &str) -> SqlResult<Option<String>> {
-        ScramExchange::new(verifier, CLIENT_FIRST, nonce)?.verify_proof(verifier, CLIENT_FINAL)
+        ScramExchange::new(verifier, CLIENT_FIRST, ChannelBinding::NotOffered, nonce)?
+            .verify_proof(verifier, CLIENT_FINAL)
     }
 
     #[test]
@@ -131,6 +168,29 @@ mod tests {
     }
 
     #[test]
+    fn rejects_other_certificate_and_removed_offer() {
+        let verifier = create_verifier("pencil");
+        let start = |header: &str, binding| {
+            ScramExchange::new(
+                &verifier,
+                &CLIENT_FIRST.replace("n,,", header),
+                binding,
+                SERVER_NONCE,
+            )
+        };
+        assert!(start("y,,", ChannelBinding::NotOffered).is_ok());
+        assert!(start("y,,", ChannelBinding::Declined).is_err());
+        assert!(start("n,,", ChannelBinding::Selected(b"own")).is_err());
+        let header = "p=tls-server-end-point,,";
+        let exchange = start(header, ChannelBinding::Selected(b"own")).unwrap();
+        for (data, is_accepted) in [("own", true), ("other", false)] {
+            let binding = BASE64_STANDARD.encode(format!("{header}{data}"));
+            let result = exchange.verify_proof(&verifier, &CLIENT_FINAL.replace("biws", &binding));
+            assert_eq!(result.is_ok(), is_accepted, "{data}");
+        }
+    }
+
+    #[test]
     fn rejects_every_mutated_exchange() {
         let verifier = create_verifier("pencil");
         let mut random = rand::rngs::StdRng::seed_from_u64(1);
@@ -143,8 +203,13 @@ mod tests {
                 1 => message.insert(index, ','),
                 _ => message.insert(index, random.random()),
             }
-            let result = ScramExchange::new(&verifier, &messages[0], SERVER_NONCE)
-                .and_then(|exchange| exchange.verify_proof(&verifier, &messages[1]));
+            let result = ScramExchange::new(
+                &verifier,
+                &messages[0],
+                ChannelBinding::NotOffered,
+                SERVER_NONCE,
+            )
+            .and_then(|exchange| exchange.verify_proof(&verifier, &messages[1]));
             assert!(!matches!(result, Ok(Some(_))), "accepted {messages:?}");
         }
     }

@@ -10,9 +10,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use celldb_quota::{Account, Charge};
 use celldb_sql_types::{SqlError, SqlResult};
+use celldb_transport::ClientTls;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::sync::Notify;
-use tokio_rustls::TlsAcceptor;
 
 use crate::read_ahead::{READ_AHEAD_BYTES_PER_TICK, ReadAheadQueue};
 
@@ -177,10 +177,12 @@ impl ClientStream {
         }
     }
 
-    pub async fn start_tls(&mut self, acceptor: &TlsAcceptor) -> io::Result<()> {
+    /// Returns the data for channel binding, if the connection has any.
+    pub async fn start_tls(&mut self, tls: &ClientTls) -> io::Result<Option<Vec<u8>>> {
         let socket = std::mem::replace(&mut self.socket, Box::new(tokio::io::empty()));
-        self.socket = Box::new(acceptor.accept(socket).await?);
-        Ok(())
+        let (socket, channel_binding) = tls.get_identity().accept(socket).await?;
+        self.socket = Box::new(socket);
+        Ok(channel_binding)
     }
 
     /// Writes `data` and closes the connection.

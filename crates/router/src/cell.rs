@@ -9,20 +9,23 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use celldb_config::{CellConfig, RegionConfig, RouterConfig};
 use celldb_event_loop::spawn_event_loop;
+use celldb_postgres_wire::startup::StartupPacket;
 use celldb_postgres_wire::{Reader, split_frame};
-use celldb_sql_types::{SqlResult, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use celldb_transport::{
-    GatewayMonitor, TlsContext, bind_listener, configure_client_socket, run_while_client_answers,
-    serve_connections,
+    ClientTls, GatewayMonitor, TlsContext, bind_listener, configure_client_socket,
+    run_while_client_answers, serve_connections,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::spawn_local;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::gateways::Gateways;
 use crate::pacer::ConnectionPacer;
+use crate::resources::ConnectionLimits;
+use crate::startup::{REFUSAL_DELAY, STARTUP_TIMEOUT, StartedClient, receive_startup};
 use crate::stream::{
     LINGER_TIMEOUT, Stream, adopt_stream, refuse_client, relay_bytes, write_bytes,
 };
@@ -30,10 +33,10 @@ use crate::stream::{
 /// The process id and the secret with which a client cancels its session's query.
 type CancelKey = (i32, i32);
 
-/// A client of the shared port, and its first packet, which the router has already read.
+/// A client of the shared port.
 pub(crate) struct RoutedClient {
-    pub stream: Stream,
-    pub packet: Vec<u8>,
+    pub client: StartedClient,
+    pub is_cancellation: bool,
     pub permit: OwnedSemaphorePermit,
     pub arrival_time: Instant,
 }
@@ -44,6 +47,8 @@ pub(crate) struct CellProxy {
     clients: mpsc::UnboundedSender<RoutedClient>,
     /// One per connection, on either port.
     permits: Arc<Semaphore>,
+    /// One per CancelRequest of the shared port.
+    cancellation_permits: Arc<Semaphore>,
     sessions: Arc<Sessions>,
 }
 
@@ -53,6 +58,7 @@ struct Sessions(Mutex<HashSet<CancelKey>>);
 
 struct Relay {
     gateways: Gateways,
+    client_tls: Option<ClientTls>,
     sessions: Arc<Sessions>,
     connection_gauge: metrics::Gauge,
 }
@@ -62,7 +68,8 @@ impl CellProxy {
         config: &RegionConfig,
         router: &RouterConfig,
         cell: &CellConfig,
-        connection_limit: usize,
+        limits: &ConnectionLimits,
+        client_tls: Option<ClientTls>,
     ) -> anyhow::Result<Self> {
         let listener = router.cell_addresses.get(&cell.name).map(bind_listener).transpose()?;
         let tls_files = config.security.get_tls_files(&router.name);
@@ -71,18 +78,20 @@ impl CellProxy {
         let (clients, receiver) = mpsc::unbounded_channel();
         let proxy = Self {
             clients,
-            permits: Arc::new(Semaphore::new(connection_limit)),
+            permits: Arc::new(Semaphore::new(limits.relayed_count)),
+            cancellation_permits: Arc::new(Semaphore::new(limits.cancellation_count)),
             sessions: Arc::default(),
         };
         let (permits, sessions) = (Arc::clone(&proxy.permits), Arc::clone(&proxy.sessions));
+        let spare_permits = Arc::new(Semaphore::new(limits.cancellation_count));
         let connection_gauge =
             metrics::gauge!("celldb_router_connections", "cell" => cell.name.clone());
         spawn_event_loop(&cell.name, async move || {
             celldb_transport::watch_event_loop();
             let gateways = Gateways { monitor: GatewayMonitor::start(&cell_config, &zone), tls };
-            let relay = Rc::new(Relay { gateways, sessions, connection_gauge });
+            let relay = Rc::new(Relay { gateways, client_tls, sessions, connection_gauge });
             if let Some(listener) = listener {
-                spawn_local(Rc::clone(&relay).serve_cell_port(listener, permits));
+                spawn_local(Rc::clone(&relay).serve_cell_port(listener, permits, spare_permits));
             }
             relay.serve_routed_clients(receiver).await;
         })?;
@@ -94,9 +103,12 @@ impl CellProxy {
     }
 
     pub fn reserve_connection(&self) -> SqlResult<OwnedSemaphorePermit> {
-        Arc::clone(&self.permits).try_acquire_owned().map_err(|_| {
-            sql_error!(TOO_MANY_CONNECTIONS, "the router has too many connections to this cell")
-        })
+        Arc::clone(&self.permits).try_acquire_owned().map_err(|_| create_limit_error())
+    }
+
+    pub async fn reserve_cancellation(&self) -> OwnedSemaphorePermit {
+        let permit = Arc::clone(&self.cancellation_permits).acquire_owned().await;
+        permit.expect("the semaphore is never closed")
     }
 
     /// Hands `client` to the cell's thread.
@@ -112,9 +124,36 @@ impl Sessions {
 }
 
 impl Relay {
-    async fn serve_cell_port(self: Rc<Self>, listener: TcpListener, permits: Arc<Semaphore>) {
-        serve_connections(listener, permits, |socket| Rc::clone(&self).relay_unparsed(socket))
-            .await;
+    /// A connection for which `permits` has no room keeps one of `spare_permits`.
+    async fn serve_cell_port(
+        self: Rc<Self>,
+        listener: TcpListener,
+        permits: Arc<Semaphore>,
+        spare_permits: Arc<Semaphore>,
+    ) {
+        serve_connections(listener, spare_permits, |socket| {
+            let (relay, permit) = (Rc::clone(&self), Arc::clone(&permits).try_acquire_owned());
+            async move {
+                match permit {
+                    Ok(permit) => drop(spawn_local(relay.relay_unparsed(socket, permit))),
+                    Err(_) => {
+                        drop(timeout(STARTUP_TIMEOUT, relay.serve_excess_client(socket)).await)
+                    }
+                }
+            }
+        })
+        .await;
+    }
+
+    /// Relays a CancelRequest, and refuses anything else.
+    async fn serve_excess_client(&self, socket: TcpStream) -> io::Result<()> {
+        let (packet, mut client) = receive_startup(socket, self.client_tls.as_ref()).await?;
+        if let StartupPacket::CancelRequest { .. } = packet {
+            self.relay_started(client).await;
+            return Ok(());
+        }
+        sleep(REFUSAL_DELAY).await;
+        refuse_client(client.stream.as_mut(), &create_limit_error()).await
     }
 
     async fn serve_routed_clients(
@@ -123,8 +162,8 @@ impl Relay {
     ) {
         let pacer = ConnectionPacer::default();
         while let Some(mut client) = clients.recv().await {
-            let has_turn = pacer.wait_for_turn(client.arrival_time).await;
-            match adopt_stream(&mut client.stream) {
+            let has_turn = client.is_cancellation || pacer.wait_for_turn(client.arrival_time).await;
+            match adopt_stream(&mut client.client.stream) {
                 Ok(()) if has_turn => drop(spawn_local(Rc::clone(&self).relay_routed(client))),
                 Ok(()) => drop(spawn_local(refuse_late_client(client))),
                 Err(_) => {}
@@ -133,7 +172,7 @@ impl Relay {
     }
 
     /// Relays a connection of the cell's own port from its first byte, so TLS ends at the gateway.
-    async fn relay_unparsed(self: Rc<Self>, client: TcpStream) {
+    async fn relay_unparsed(self: Rc<Self>, client: TcpStream, _permit: OwnedSemaphorePermit) {
         configure_client_socket(&client);
         let mut client: Stream = Box::new(client);
         self.run_session(&mut client, async |client, server, _| relay_bytes(client, server).await)
@@ -141,11 +180,19 @@ impl Relay {
     }
 
     async fn relay_routed(self: Rc<Self>, client: RoutedClient) {
-        let RoutedClient { mut stream, packet, permit: _permit, .. } = client;
+        let RoutedClient { client, permit: _permit, .. } = client;
+        self.relay_started(client).await;
+    }
+
+    async fn relay_started(
+        &self,
+        StartedClient { mut stream, packet_bytes, identity }: StartedClient,
+    ) {
         let mut cancel_key = None;
         self.run_session(&mut stream, async |client, server, gateway_name| {
-            let mut server = self.gateways.start_encryption(server, gateway_name).await?;
-            write_bytes(&mut server, &packet).await?;
+            let mut server =
+                self.gateways.start_encryption(server, gateway_name, identity.as_deref()).await?;
+            write_bytes(&mut server, &packet_bytes).await?;
             relay_authentication(client, &mut server, &self.sessions, &mut cancel_key).await?;
             relay_bytes(client, server).await
         })
@@ -177,8 +224,12 @@ impl Relay {
     }
 }
 
+fn create_limit_error() -> SqlError {
+    sql_error!(TOO_MANY_CONNECTIONS, "the router has too many connections to this cell")
+}
+
 async fn refuse_late_client(client: RoutedClient) {
-    let RoutedClient { mut stream, permit: _permit, .. } = client;
+    let RoutedClient { client: StartedClient { mut stream, .. }, permit: _permit, .. } = client;
     let error = sql_error!(TOO_MANY_CONNECTIONS, "too many clients are connecting to this cell");
     timeout(LINGER_TIMEOUT, refuse_client(stream.as_mut(), &error)).await.ok();
 }

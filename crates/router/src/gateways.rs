@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use celldb_postgres_wire::startup::TLS_REQUEST;
 use celldb_transport::{
-    GatewayMonitor, MonitoredGateway, TlsContext, limit_unsent_bytes, resolve_address,
+    GatewayMonitor, MonitoredGateway, TlsContext, TlsIdentity, limit_unsent_bytes, resolve_address,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -36,17 +36,23 @@ impl Gateways {
         None
     }
 
-    /// Negotiates TLS as a PostgreSQL client does, if the region uses TLS.
+    /// Negotiates TLS as a PostgreSQL client does, if the region uses TLS. `identity` is what the
+    /// relayed client has seen.
     pub async fn start_encryption(
         &self,
         mut socket: TcpStream,
         gateway_name: &str,
+        identity: Option<&TlsIdentity>,
     ) -> io::Result<Stream> {
         let Some(tls) = &self.tls else { return Ok(Box::new(socket)) };
         socket.write_all(&TLS_REQUEST).await?;
         if socket.read_u8().await? != b'S' {
             return Err(io::Error::other(format!("{gateway_name} refused TLS")));
         }
-        Ok(Box::new(TlsStream::from(tls.connect(gateway_name, socket).await?)))
+        let stream = match identity {
+            Some(identity) => identity.connect(gateway_name, socket).await?,
+            None => tls.connect(gateway_name, socket).await?,
+        };
+        Ok(Box::new(TlsStream::from(stream)))
     }
 }

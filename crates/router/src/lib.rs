@@ -12,6 +12,7 @@ mod gateways;
 mod pacer;
 mod resources;
 mod shared_port;
+mod startup;
 mod stream;
 mod table;
 
@@ -21,7 +22,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use celldb_config::RegionConfig;
 use celldb_protocol::routing::RouterMessage;
-use celldb_transport::{Channel, Event, Network, bind_listener};
+use celldb_transport::{Channel, ClientTls, Event, Network, bind_listener};
 
 use crate::cell::CellProxy;
 use crate::resources::{ConnectionLimits, leave_cell_cpus, spawn_on_cpus};
@@ -42,14 +43,14 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         router.cell.is_none().then(|| Rc::new(RoutingTable::load(&router.data_dir, cell_names)));
     let limits = ConnectionLimits::from_process_limit(config.list_router_cells(router).count());
     leave_cell_cpus(router).context("cell_cpus leaves no CPU for the shared port")?;
+    let tls = ClientTls::load(&config.security, node_name)?;
     let cells = config.list_router_cells(router).map(|cell| {
         let cpus = router.cell_cpus.get(&cell.name).map_or(&[][..], Vec::as_slice);
-        spawn_on_cpus(cpus, || CellProxy::start(&config, router, cell, limits.relayed_count))
+        spawn_on_cpus(cpus, || CellProxy::start(&config, router, cell, &limits, tls.clone()))
             .with_context(|| format!("cannot use the CPUs {cpus:?} for {}", cell.name))?
     });
     let cells = cells.collect::<anyhow::Result<_>>()?;
-    let shared_port =
-        SharedPort::new(&config, node_name, table.clone(), cells, limits.pending_count)?;
+    let shared_port = SharedPort::new(&config, tls, table.clone(), cells, limits.pending_count);
     if let Some(table) = table {
         tokio::task::spawn_local(receive_routes(network.clone(), table));
     }

@@ -15,6 +15,8 @@ pub(crate) struct ConnectionLimits {
     pub pending_count: usize,
     /// Relayed connections of each cell.
     pub relayed_count: usize,
+    /// Further connections of each cell and port, which may only cancel a statement.
+    pub cancellation_count: usize,
 }
 
 impl ConnectionLimits {
@@ -24,12 +26,13 @@ impl ConnectionLimits {
     }
 
     /// A relayed connection needs two descriptors. Half of the reserve is for listeners, event
-    /// loops, probes and the node port.
+    /// loops, probes, cancellations and the node port.
     fn new(descriptor_count: usize, cell_count: usize) -> Self {
         let pending_count = MAX_PENDING_CLIENT_COUNT.min(descriptor_count / 8);
         Self {
             pending_count,
             relayed_count: (descriptor_count - 4 * pending_count) / 2 / cell_count,
+            cancellation_count: (pending_count / 8 / cell_count).max(1),
         }
     }
 }

@@ -7,6 +7,8 @@ use celldb_protocol::admin::ProcessStatus;
 use celldb_protocol::map::Role;
 use ring::hmac;
 
+use crate::config_file::get_latest_config;
+
 /// Returns whether `process`, which has `role`, knows the secret of `cell` and the address of one of
 /// its nodes with that role.
 pub fn can_dial_cell(process: &ProcessStatus, role: Role, cell: &CellConfig) -> bool {
@@ -21,6 +23,19 @@ pub(crate) fn compute_cell_digests(
 ) -> BTreeMap<String, Vec<u64>> {
     let cells = config.cells.iter().filter(|_| matches!(role, Role::Gateway | Role::Compute));
     cells.map(|cell| (cell.name.clone(), list_digests(cell, role).collect())).collect()
+}
+
+/// Returns `digests`, and those of the file that a gateway has read since its start.
+pub(crate) fn add_latest_digests(
+    mut digests: BTreeMap<String, Vec<u64>>,
+) -> BTreeMap<String, Vec<u64>> {
+    for cell in get_latest_config().iter().flat_map(|config| &config.cells) {
+        let cell_digests = digests.entry(cell.name.clone()).or_default();
+        cell_digests.extend(list_digests(cell, Role::Gateway));
+        cell_digests.sort_unstable();
+        cell_digests.dedup();
+    }
+    digests
 }
 
 fn list_digests(cell: &CellConfig, role: Role) -> impl Iterator<Item = u64> {

@@ -47,7 +47,13 @@ impl Realm {
         let name = process.name.to_owned();
         let peer =
             Peer { name: name.clone(), role: process.role, address: process.address.clone() };
-        Self::new(name, &config.control.secret, [(SOLE_NODE_ID, peer)].into())
+        let router_secret =
+            config.find_router(&name).map(|router| config.get_router_secret(router));
+        Self::new(
+            name,
+            router_secret.as_ref().unwrap_or(&config.control.secret),
+            [(SOLE_NODE_ID, peer)].into(),
+        )
     }
 
     fn new(name: String, secret: &Secret, peers: BTreeMap<NodeId, Peer>) -> Self {

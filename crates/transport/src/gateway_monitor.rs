@@ -34,7 +34,8 @@ pub struct MonitoredGateway {
 }
 
 impl GatewayMonitor {
-    /// Starts the probes on the current `LocalSet`. `zone` is that of the calling process.
+    /// Starts the probes on the current `LocalSet`, which end when the result is dropped. `zone` is
+    /// that of the calling process.
     pub fn start(cell: &CellConfig, zone: &str) -> Rc<Self> {
         let gateways = cell.list_nodes(Role::Gateway).map(|node| MonitoredGateway {
             config: node.clone(),
@@ -68,7 +69,8 @@ impl GatewayMonitor {
 
     async fn probe_gateway(self: Rc<Self>, index: usize) {
         let gateway = &self.gateways[index];
-        loop {
+        // Each probe has one reference.
+        while Rc::strong_count(&self) > self.gateways.len() {
             let next_probe_time = Instant::now() + PROBE_INTERVAL;
             let was_dark = gateway.is_dark();
             let probe = timeout(PROBE_INTERVAL, check_health(&gateway.config.address));

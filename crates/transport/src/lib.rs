@@ -18,6 +18,8 @@ mod admin;
 mod cell_digests;
 mod channel;
 mod client_socket;
+mod client_tls;
+mod config_file;
 mod connection;
 mod credentials;
 mod endpoint;
@@ -47,6 +49,8 @@ pub use activity::{ActivityMeter, record_handoff, record_takeover};
 pub use cell_digests::can_dial_cell;
 pub use channel::{Message, Receiver, Sender};
 pub use client_socket::{configure_client_socket, limit_unsent_bytes, run_while_client_answers};
+pub use client_tls::{ClientTls, TlsIdentity};
+pub use config_file::{follow_config_file, get_latest_config};
 pub use connection::MAX_MESSAGE_BYTES;
 pub use credentials::read_expiry_time;
 pub use endpoint::SOLE_NODE_ID;
@@ -69,6 +73,5 @@ pub use service_watchdog::{start_service_watchdog, watch_event_loop};
 pub use socket::{ListenError, bind_listener, serve_connections};
 pub use stream::{read_message, write_message};
 pub use tls::{
-    TlsContext, TlsError, create_provider, get_certificate_name, load_client_facing_tls,
-    load_gateway_client_tls,
+    TlsContext, TlsError, create_provider, get_certificate_name, load_gateway_client_tls,
 };

@@ -95,10 +95,16 @@ pub(crate) async fn answer_request(socket: TcpStream) -> io::Result<()> {
     answer_http_request(socket, build_response).await
 }
 
+/// The description of `move_stalled` names a database, which `/health` must not reveal.
+fn list_public_problems() -> Vec<String> {
+    let describe = |(kind, description)| if kind == "move_stalled" { kind } else { description };
+    list_problems().into_iter().map(describe).collect()
+}
+
 fn build_response(path: &str) -> HttpResponse {
     let (status, body) = match (path, MONITOR.get()) {
         ("/metrics", Some(monitor)) => (STATUS_OK, monitor.recorder.render()),
-        ("/health", _) => match Vec::from_iter(list_problems().into_values()).as_slice() {
+        ("/health", _) => match list_public_problems().as_slice() {
             [] => (STATUS_OK, "ok\n".to_owned()),
             problems => ("503 Service Unavailable", problems.join("\n") + "\n"),
         },

@@ -9,6 +9,7 @@ use celldb_protocol::admin::ProcessStatus;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::activity::get_activity;
+use crate::cell_digests::add_latest_digests;
 use crate::endpoint::Realm;
 use crate::health::list_problems;
 use crate::log_writer::count_dropped_lines;
@@ -82,7 +83,7 @@ impl ProcessMonitor {
                 .iter()
                 .map(|(&id, peer)| (id, peer.address.to_string()))
                 .collect(),
-            cell_digests: realm.cell_digests.clone(),
+            cell_digests: add_latest_digests(realm.cell_digests.clone()),
         }
     }
 }

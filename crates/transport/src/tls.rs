@@ -1,24 +1,23 @@
-//! Mutual TLS between nodes, and server-only TLS towards PostgreSQL clients.
+//! Mutual TLS between nodes, and the TLS of commands that connect to gateways.
 
 use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
-use celldb_config::{SecurityConfig, TlsFiles};
+use celldb_config::TlsFiles;
 use tokio::net::TcpStream;
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::pki_types::pem;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
-use tokio_rustls::rustls::server::{
-    ClientHello, ResolvesServerCert, VerifierBuilderError, WebPkiClientVerifier,
-};
-use tokio_rustls::rustls::sign::CertifiedKey;
+use tokio_rustls::rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
 use tokio_rustls::rustls::version::TLS13;
 use tokio_rustls::rustls::{self, ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::credentials::{Credentials, Reloadable, read_certificates};
+
+pub(crate) const INTERNAL_DOMAIN: &str = ".celldb.internal";
 
 #[derive(Debug, thiserror::Error)]
 pub enum TlsError {
@@ -80,34 +79,22 @@ impl TlsContext {
         node_name: &str,
         socket: TcpStream,
     ) -> io::Result<TlsStream<TcpStream>> {
-        let name =
-            ServerName::try_from(get_certificate_name(node_name)).map_err(io::Error::other)?;
-        let (connector, _) = self.0.get_current();
-        connector.connect(name, socket).await
+        connect_to_node(&self.0.get_current().0, node_name, socket).await
     }
+}
+
+pub(crate) async fn connect_to_node(
+    connector: &TlsConnector,
+    node_name: &str,
+    socket: TcpStream,
+) -> io::Result<TlsStream<TcpStream>> {
+    let name = ServerName::try_from(get_certificate_name(node_name)).map_err(io::Error::other)?;
+    connector.connect(name, socket).await
 }
 
 /// Returns the DNS name that the certificate of the process `node_name` must contain.
 pub fn get_certificate_name(node_name: &str) -> String {
-    format!("{node_name}.celldb.internal")
-}
-
-/// Returns the configuration with which the gateway or router `node_name` accepts PostgreSQL
-/// clients, or `None` if TLS is off.
-pub fn load_client_facing_tls(
-    security: &SecurityConfig,
-    node_name: &str,
-) -> Result<Option<Arc<ServerConfig>>, TlsError> {
-    let Some(files) = security.get_tls_files(node_name) else { return Ok(None) };
-    let certificate = Reloadable::load(&files, |Credentials { chain, key, .. }| {
-        Ok(Arc::new(CertifiedKey::from_der(chain.clone(), key.clone_key(), &create_provider())?))
-    })?;
-    let mut server = ServerConfig::builder_with_provider(create_provider())
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_cert_resolver(certificate);
-    server.alpn_protocols = vec![b"postgresql".to_vec()];
-    Ok(Some(Arc::new(server)))
+    format!("{node_name}{INTERNAL_DOMAIN}")
 }
 
 /// Returns the configuration of a PostgreSQL client that verifies a gateway's certificate.
@@ -127,16 +114,10 @@ pub fn create_provider() -> Arc<CryptoProvider> {
     Arc::new(ring::default_provider())
 }
 
-fn build_roots(authorities: &[CertificateDer]) -> Result<Arc<RootCertStore>, TlsError> {
+pub(crate) fn build_roots(authorities: &[CertificateDer]) -> Result<Arc<RootCertStore>, TlsError> {
     let mut roots = RootCertStore::empty();
     for certificate in authorities {
         roots.add(certificate.clone())?;
     }
     Ok(Arc::new(roots))
-}
-
-impl ResolvesServerCert for Reloadable<Arc<CertifiedKey>> {
-    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        Some(self.get_current())
-    }
 }

@@ -28,7 +28,7 @@ pub struct StatusArgs {
     /// Print the status again every second
     #[arg(long)]
     watch: bool,
-    /// Serve a web page per cell, without authentication, on an address such as 127.0.0.1:8080
+    /// Serve a web page per cell on an address such as 127.0.0.1:8080; database names need a token
     #[arg(long, value_name = "ADDRESS", conflicts_with_all = ["json", "watch"])]
     listen: Option<Address>,
     /// Wait until every cell is healthy; fail after this many seconds

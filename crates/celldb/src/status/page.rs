@@ -7,9 +7,10 @@ use super::rows;
 const STYLE: &str = include_str!("page.css");
 const REFRESH_SECONDS: u32 = 2;
 
-pub fn render_page(status: &RegionStatus, cell: &CellStatus) -> String {
+/// `query` follows the path of each link.
+pub fn render_page(status: &RegionStatus, cell: &CellStatus, query: &str) -> String {
     let render_link = |cell: &CellStatus| {
-        format!(r#"<a class="{}" href="/{1}">{1}</a>"#, cell.health, escape_html(&cell.name))
+        format!(r#"<a class="{}" href="/{1}{query}">{1}</a>"#, cell.health, escape_html(&cell.name))
     };
     let links: String = status.cells.iter().map(render_link).collect();
     let nodes = status.nodes.iter().filter(|node| node.cell.as_ref() == Some(&cell.name));

@@ -1,13 +1,15 @@
 //! What a gateway does for clients on real sockets.
 
+use std::process::Stdio;
 use std::time::Duration;
 
 use celldb_protocol::map::Role;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::process::Command;
 use tokio_postgres::NoTls;
 
-use crate::harness::{TestRegion, connect, get_sqlstate, replace_hosts, wait_until};
+use crate::harness::{EXECUTABLE, TestRegion, connect, get_sqlstate, replace_hosts, wait_until};
 use crate::metrics::read_metric;
 
 fn list_gateway_urls(region: &TestRegion, url: &str) -> Vec<String> {
@@ -129,4 +131,35 @@ async fn router_frees_connection_that_its_gateway_has_ended() {
         read_metric(&region, router_name, "celldb_router_connections", "cell1").await == Some(0.0)
     })
     .await;
+}
+
+#[tokio::test]
+async fn cancels_through_router_whose_connections_are_used_up() {
+    let region = TestRegion::start(1).await;
+    let (router, url) = (&region.get_config().routers[0], region.create_database("shop").await);
+    region.region.kill_node(&router.name).unwrap();
+    let mut command = Command::new("prlimit");
+    command.args(["--nofile=256", EXECUTABLE, "node", "--name", &router.name, "--config"]);
+    command.arg(region.region.get_config_path()).stderr(Stdio::null()).kill_on_drop(true);
+    let _router = command.spawn().unwrap();
+    for address in [&router.client_address, &router.cell_addresses["cell1"]] {
+        let (url, mut clients) = (replace_hosts(&url, address), Vec::new());
+        wait_until("the sessions use the cell's share", async || {
+            while let Ok(client) = connect(&url).await {
+                clients.push(client);
+            }
+            clients.len() == 64
+        })
+        .await;
+        assert_eq!(connect(&url).await.err().as_deref(), Some("53300"));
+        let send_cancellations = wait_until("the statement is cancelled", async || {
+            clients[0].cancel_token().cancel_query(NoTls).await.unwrap();
+            false
+        });
+        let result = tokio::select! {
+            result = clients[0].batch_execute("SELECT pg_sleep(600)") => result,
+            () = send_cancellations => unreachable!(),
+        };
+        assert_eq!(result.map_err(get_sqlstate).err().as_deref(), Some("57014"));
+    }
 }

@@ -10,7 +10,7 @@ use celldb_control::get_status;
 use celldb_protocol::NodeId;
 use celldb_protocol::map::Role;
 use futures_util::future::join_all;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
 use crate::harness::{
@@ -183,17 +183,24 @@ async fn shows_busiest_database_in_status_and_on_page_without_control() {
     region.region.kill_node("control").unwrap();
     let port = PortReservation::reserve(1).unwrap();
     let address = Address::new("127.0.0.1", port.get_base_port());
-    let _server = build_command(["status", "--listen", &address.to_string(), "--config"])
+    let mut server = build_command(["status", "--listen", &address.to_string(), "--config"])
         .arg(region.region.get_config_path())
-        .stderr(Stdio::null())
+        .stderr(Stdio::piped())
         .spawn()
         .unwrap();
-    wait_until("the server listens", async || TcpStream::connect(address.as_tuple()).await.is_ok())
-        .await;
+    let mut lines = BufReader::new(server.stderr.as_mut().unwrap()).lines();
+    let line = lines.next_line().await.unwrap().unwrap();
+    let path = format!("/cell1?{}", line.split_once('?').unwrap().1);
     wait_until("the text and the page list only the busy database", async || {
         client.batch_execute("SELECT 1").await.unwrap();
-        let (text, page) =
-            (region.run("status").await.unwrap(), fetch_page(&address, "/cell1").await);
+        let (text, page) = (region.run("status").await.unwrap(), fetch_page(&address, &path).await);
+        for public_path in ["/cell1", "/cell1?token=wrong"] {
+            let page = fetch_page(&address, public_path).await;
+            assert!(
+                page.contains("<h1>cell1 is") && !page.contains("busy") && !page.contains("token="),
+                "{page}"
+            );
+        }
         assert!(!text.contains("idle") && !page.contains("idle"), "{text}{page}");
         text.contains("REQUESTS/S\nbusy ") && page.contains("<tr><td>busy</td>")
     })

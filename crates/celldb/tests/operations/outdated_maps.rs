@@ -131,3 +131,19 @@ async fn forwards_only_to_cells_that_the_gateways_can_dial() {
     assert!(!status.is_healthy());
     assert!(region.run("status").await.unwrap().contains("secret of cell3, which old URLs need"));
 }
+
+#[tokio::test]
+async fn old_url_works_after_destination_has_changed_its_secret() {
+    let region = TestRegion::start(2).await;
+    let old_url = region.create_database("--cell cell1 shop").await;
+    write_value(&old_url, 1).await;
+    region.run("db move --cell cell2 shop").await.unwrap();
+    assert_eq!(read_value(&old_url).await, Ok(1));
+    let mut config = region.get_config().clone();
+    config.cells[1].secret = Secret::generate();
+    fs::write(region.directory.path().join("launch.toml"), config.to_toml().unwrap()).unwrap();
+    config.cells[1].nodes.iter().for_each(|node| region.restart_node(&node.name));
+    wait_until("the old URL works", async || read_value(&old_url).await == Ok(1)).await;
+    let is_healthy = async || celldb_control::get_status(&config).await.unwrap().is_healthy();
+    wait_until("the cells are healthy", is_healthy).await;
+}

@@ -92,9 +92,9 @@ async fn serves_one_cell_while_other_has_used_its_descriptors() {
         .unwrap();
     wait_until("the router serves", async || read_value(&other_url).await == Ok(2)).await;
 
-    // 32 connections per cell, one of which is reserved for the next client of the cell's own port.
+    // Each cell has 32 connections.
     let mut clients = Vec::new();
-    for _ in 0..31 {
+    for _ in 0..32 {
         clients.push(connect(&full_url).await.unwrap());
     }
     assert_eq!(connect(&full_url).await.err().unwrap(), "53300");

@@ -3,8 +3,9 @@
 use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
+use std::process::Stdio;
 
-use celldb_config::{RegionConfig, Secret};
+use celldb_config::{Process, RegionConfig, Secret};
 use celldb_control::{create_certificates, get_status, list_databases};
 use celldb_protocol::map::Role;
 use celldb_transport::{bind_listener, load_gateway_client_tls};
@@ -13,7 +14,9 @@ use tokio::net::TcpStream;
 use tokio_postgres::tls::{MakeTlsConnect, TlsConnect};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use crate::harness::{TestRegion, read_value, replace_hosts, wait_until, write_value};
+use crate::harness::{
+    TestRegion, build_command, read_value, replace_hosts, wait_until, write_value,
+};
 
 pub fn enable_tls(config: &mut RegionConfig, directory: &Path) {
     config.security.tls_dir = Some(directory.join("tls"));
@@ -40,7 +43,7 @@ async fn requires_tls_and_secret() {
         replace_hosts(&url, &router.cell_addresses["cell1"]),
         url,
     ] {
-        let plaintext_url = url.strip_suffix("&sslmode=require").unwrap();
+        let plaintext_url = url.strip_suffix("&channel_binding=require&sslmode=require").unwrap();
         assert_eq!(read_value(plaintext_url).await, Err("28000".to_owned()));
         let (client, connection) =
             tokio_postgres::connect(&url, build_connector(config)).await.unwrap();
@@ -64,6 +67,57 @@ async fn requires_tls_and_secret() {
 
     wrong_config.security.tls_dir = None;
     assert_eq!(get_refusal(&wrong_config).await, "TLS is enabled on only one side");
+}
+
+#[tokio::test]
+async fn router_serves_clients_with_and_without_tls_if_plaintext_is_allowed() {
+    let region = TestRegion::start_with(1, |config, directory| {
+        enable_tls(config, directory);
+        config.security.allow_plaintext = true;
+    })
+    .await;
+    let (config, url) = (region.get_config(), region.create_database("shop").await);
+    let url = replace_hosts(&url, &config.routers[0].client_address);
+    drop(tokio_postgres::connect(&url, build_connector(config)).await.unwrap());
+
+    // libpq refuses an offer of channel binding on a connection without TLS.
+    let mut socket = TcpStream::connect(config.routers[0].client_address.as_tuple()).await.unwrap();
+    socket.write_all(b"\0\0\0\x13\0\x03\0\0user\0shop\0\0").await.unwrap();
+    let mut offer = [0; 24];
+    socket.read_exact(&mut offer).await.unwrap();
+    assert_eq!(&offer, b"R\0\0\0\x17\0\0\0\x0aSCRAM-SHA-256\0\0");
+}
+
+#[tokio::test]
+async fn processes_run_without_the_control_secret() {
+    let region = TestRegion::start(2).await;
+    let (config, mut children) = (region.get_config(), Vec::new());
+    let contains =
+        |text: &str, secret: &Secret| text.contains(str::from_utf8(secret.as_bytes()).unwrap());
+    let is_selected = |process: &Process| process.zone == "b" && process.role != Role::Control;
+    for process in config.list_processes().filter(is_selected) {
+        let text = region.run(&format!("config extract {}", process.name)).await.unwrap();
+        assert!(!contains(&text, &config.control.secret), "{}", process.name);
+        for cell in &config.cells {
+            let is_needed = process.cell == Some(&cell.name)
+                || matches!(process.role, Role::Gateway | Role::Compute);
+            assert_eq!(contains(&text, &cell.secret), is_needed, "{}", process.name);
+        }
+        let path = region.directory.path().join(format!("{}.toml", process.name));
+        fs::write(&path, text).unwrap();
+        region.region.kill_node(process.name).unwrap();
+        let mut command = build_command(["node", "--name", process.name, "--config"]);
+        children.push(command.arg(path).stderr(Stdio::null()).spawn().unwrap());
+    }
+    wait_until("every process answers", async || {
+        get_status(config).await.unwrap().nodes.iter().all(|node| node.is_up)
+    })
+    .await;
+    region.wait_until_healthy().await;
+    let url = region.create_database("shop").await;
+    write_value(&url, 1).await;
+    let router_url = replace_hosts(&url, &config.routers[1].client_address);
+    wait_until("the router has the route", async || read_value(&router_url).await == Ok(1)).await;
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! The side of the old cell: offers a session, and then relays its bytes.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::io;
 use std::rc::Rc;
@@ -8,14 +9,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use celldb_config::{CellSettings, RegionConfig};
+use celldb_config::{CellConfig, CellSettings, RegionConfig};
 use celldb_postgres_wire::backend::encode_fatal_error;
 use celldb_protocol::NodeId;
 use celldb_protocol::moves::Forward;
 use celldb_protocol::session::{CancelKey, HOLD_TIMEOUT};
 use celldb_sql_types::sql_error;
 use celldb_transport::{
-    GatewayMonitor, MonitoredGateway, Network, Stream, read_message, write_message,
+    GatewayMonitor, MonitoredGateway, Network, Stream, get_latest_config, read_message,
+    write_message,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Mutex, Semaphore};
@@ -40,19 +42,24 @@ pub struct Forwarder {
     config: Arc<RegionConfig>,
     node_name: String,
     /// The cells to which this gateway has forwarded a session, by name.
-    cells: RefCell<HashMap<String, Rc<RemoteCell>>>,
+    cells: RefCell<HashMap<String, Vec<Rc<RemoteCell>>>>,
     /// A session from before the move takes one if there is any, and needs none.
     session_permits: Semaphore,
     max_session_count: usize,
 }
 
+/// A cell, as one version of the configuration file describes it.
 struct RemoteCell {
+    config: CellConfig,
+    /// When it last accepted a session.
+    success_time: Cell<Option<Instant>>,
     network: Network,
     gateways: Rc<GatewayMonitor>,
 }
 
 /// A session that a gateway of another cell has accepted.
 struct RemoteSession<'a> {
+    cell: &'a RemoteCell,
     gateway: &'a MonitoredGateway,
     stream: Stream,
     cancel_key: CancelKey,
@@ -91,7 +98,7 @@ impl Forwarder {
                 .with_hint("Connect with the URL that `celldb db url` prints.")
                 .into());
         }
-        let cell = self.connect_to_cell(&forward.target.cell).map_err(|error| {
+        let versions = self.connect_to_cell(&forward.target.cell).map_err(|error| {
             tracing::error!(cell = forward.target.cell, "cannot forward a session: {error:#}");
             session.create_timeout_error()
         })?;
@@ -100,8 +107,8 @@ impl Forwarder {
             forward.target.database,
             credential.map(|credential| credential.current.verifier.salt),
         );
-        let RemoteSession { gateway, stream, cancel_key } =
-            match cell.offer_session(Offer { database, salt, session }).await {
+        let RemoteSession { cell, gateway, stream, cancel_key } =
+            match offer_session(&versions, Offer { database, salt, session }).await {
                 Ok(remote_session) => remote_session,
                 Err(error) => return Ok(error),
             };
@@ -129,47 +136,70 @@ impl Forwarder {
         Ok(Bytes::new())
     }
 
-    fn connect_to_cell(&self, name: &str) -> anyhow::Result<Rc<RemoteCell>> {
+    /// Returns the versions of the cell `name` in the configuration of this process's start and in
+    /// the latest file. The cell may have a new secret before or after that file arrives.
+    fn connect_to_cell(&self, name: &str) -> anyhow::Result<Vec<Rc<RemoteCell>>> {
+        let zone = &self.config.get_node(&self.node_name)?.1.zone;
         let mut cells = self.cells.borrow_mut();
-        if !cells.contains_key(name) {
-            let network = Network::connect_as(&self.config, name, &self.node_name)?;
-            let zone = &self.config.get_node(&self.node_name)?.1.zone;
-            let gateways = GatewayMonitor::start(self.config.get_cell(name)?, zone);
-            cells.insert(name.to_owned(), Rc::new(RemoteCell { network, gateways }));
+        let known_versions = cells.entry(name.to_owned()).or_default();
+        let mut versions: Vec<Rc<RemoteCell>> = Vec::new();
+        for region in [Some(Arc::clone(&self.config)), get_latest_config()].into_iter().flatten() {
+            let Ok(config) = region.get_cell(name) else { continue };
+            let is_same = |cell: &&Rc<RemoteCell>| cell.config == *config;
+            if versions.iter().any(|cell| is_same(&cell)) {
+                continue;
+            }
+            versions.push(match known_versions.iter().find(is_same) {
+                Some(cell) => Rc::clone(cell),
+                None => Rc::new(RemoteCell {
+                    config: config.clone(),
+                    success_time: Cell::default(),
+                    network: Network::connect_as(&region, name, &self.node_name)?,
+                    gateways: GatewayMonitor::start(config, zone),
+                }),
+            });
         }
-        Ok(Rc::clone(&cells[name]))
+        anyhow::ensure!(!versions.is_empty(), "the configuration has no cell named {name:?}");
+        versions.sort_by_key(|cell| Reverse(cell.success_time.get()));
+        known_versions.clone_from(&versions);
+        Ok(versions)
+    }
+}
+
+/// An established session waits as for an owner. A new one gets one round of attempts, so that
+/// a reconnect storm is not multiplied, and does not hold this gateway's connections.
+async fn offer_session(
+    versions: &[Rc<RemoteCell>],
+    offer: Offer,
+) -> Result<RemoteSession<'_>, Bytes> {
+    let (is_new, timeout_error) = (offer.session.is_new(), offer.session.create_timeout_error());
+    let (request, deadline) = (ForwardRequest::Offer(offer.into()), Instant::now() + HOLD_TIMEOUT);
+    loop {
+        let candidates = versions.iter().flat_map(|cell| {
+            cell.gateways.list_candidates().into_iter().map(move |gateway| (cell, gateway))
+        });
+        for (cell, gateway) in candidates {
+            match timeout(OFFER_TIMEOUT, cell.send_offer(gateway.config.id, &request)).await {
+                Ok(Ok((stream, OfferReply::Accepted(cancel_key)))) => {
+                    cell.success_time.set(Some(Instant::now()));
+                    return Ok(RemoteSession { cell, gateway, stream, cancel_key });
+                }
+                Ok(Ok((_, OfferReply::Refused { error, is_retryable })))
+                    if is_new || !is_retryable =>
+                {
+                    return Err(error);
+                }
+                _ => {}
+            }
+        }
+        if is_new || Instant::now() >= deadline {
+            return Err(encode_fatal_error(&timeout_error).into());
+        }
+        sleep(OFFER_RETRY_INTERVAL).await;
     }
 }
 
 impl RemoteCell {
-    /// An established session waits as for an owner. A new one gets one round of attempts, so that
-    /// a reconnect storm is not multiplied, and does not hold this gateway's connections.
-    async fn offer_session(&self, offer: Offer) -> Result<RemoteSession<'_>, Bytes> {
-        let (is_new, timeout_error) =
-            (offer.session.is_new(), offer.session.create_timeout_error());
-        let (request, deadline) =
-            (ForwardRequest::Offer(offer.into()), Instant::now() + HOLD_TIMEOUT);
-        loop {
-            for gateway in self.gateways.list_candidates() {
-                match timeout(OFFER_TIMEOUT, self.send_offer(gateway.config.id, &request)).await {
-                    Ok(Ok((stream, OfferReply::Accepted(cancel_key)))) => {
-                        return Ok(RemoteSession { gateway, stream, cancel_key });
-                    }
-                    Ok(Ok((_, OfferReply::Refused { error, is_retryable })))
-                        if is_new || !is_retryable =>
-                    {
-                        return Err(error);
-                    }
-                    _ => {}
-                }
-            }
-            if is_new || Instant::now() >= deadline {
-                return Err(encode_fatal_error(&timeout_error).into());
-            }
-            sleep(OFFER_RETRY_INTERVAL).await;
-        }
-    }
-
     async fn send_offer(
         &self,
         gateway: NodeId,

@@ -108,8 +108,13 @@ impl Values {
 }
 
 /// The parameters of a printed URL that some drivers do not know, and forward to the server.
-const CLIENT_PARAMETERS: [&str; 4] =
-    ["connect_timeout", "keepalives_idle", "keepalives_interval", "tcp_user_timeout"];
+const CLIENT_PARAMETERS: [&str; 5] = [
+    "channel_binding",
+    "connect_timeout",
+    "keepalives_idle",
+    "keepalives_interval",
+    "tcp_user_timeout",
+];
 
 fn find_in_maps<'a>(maps: [&'a ValueMap; 3], name: &str) -> Option<&'a str> {
     let value = maps.into_iter().find_map(|map| map.get(name)).map(|value| &**value);
