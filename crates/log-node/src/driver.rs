@@ -169,7 +169,7 @@ impl Driver {
     fn tick(&mut self, tick_count: u64) -> anyhow::Result<()> {
         if tick_count.is_multiple_of(HEARTBEAT_TICKS) {
             self.pacer.update_period(self.server.has_silent_peer());
-            self.free_space.update_server(&mut self.server)?;
+            self.free_space.report_space(&mut self.server, &mut self.page_thread)?;
             self.publish_problems();
             self.network.publish_map_members(self.server.list_map_members().collect());
         }

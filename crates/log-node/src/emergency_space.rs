@@ -7,7 +7,7 @@ use std::sync::Mutex;
 
 use rustix::fs::{FallocateFlags, fallocate};
 
-const FILE_NAME: &str = "emergency-space";
+pub(crate) const FILE_NAME: &str = "emergency-space";
 /// A log without commits cycles through three segments of 1 MiB, and a restart needs another.
 const CAPACITY_BYTES: u64 = 8 << 20;
 const BLOCK_BYTES: u64 = 4096;
@@ -16,10 +16,10 @@ const BLOCK_BYTES: u64 = 4096;
 pub(crate) struct EmergencySpace(Mutex<File>);
 
 impl EmergencySpace {
-    pub fn open(data_dir: &Path) -> io::Result<Self> {
+    pub fn open(directory: &Path) -> io::Result<Self> {
         let mut options = File::options();
         options.write(true).create(true).truncate(false);
-        Ok(Self(options.open(data_dir.join(FILE_NAME))?.into()))
+        Ok(Self(options.open(directory.join(FILE_NAME))?.into()))
     }
 
     /// Returns `byte_count` bytes to the file system, or `false` if fewer are left. It releases no

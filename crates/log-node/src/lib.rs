@@ -24,7 +24,7 @@ use celldb_storage::{LogOptions, LogStore, PageOptions};
 
 use crate::driver::Driver;
 use crate::emergency_space::EmergencySpace;
-use crate::free_space::FreeSpaceMonitor;
+use crate::free_space::{FreeSpaceMonitor, find_emergency_directory};
 pub use crate::page_thread::PageThread;
 use crate::proof_file::ProofFile;
 use crate::waiting_disk::WaitingDisk;
@@ -47,8 +47,8 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         tracing::warn!("{error}");
     }
     let DiskPlan { log_limit_bytes, required_disk_bytes, .. } = config.build_disk_plan(cell);
-    let emergency_space =
-        Arc::new(EmergencySpace::open(&node.data_dir).context("cannot open the emergency space")?);
+    let emergency_space = EmergencySpace::open(&find_emergency_directory(&node.data_dir));
+    let emergency_space = Arc::new(emergency_space.context("cannot open the emergency space")?);
     let log_disk =
         WaitingDisk::open(&node.data_dir.join(LOG_DIRECTORY), Some(emergency_space.clone()))?;
     let page_disk = WaitingDisk::open(&node.data_dir.join(PAGE_DIRECTORY), None)?;
@@ -56,7 +56,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         .context("cannot open the log")?;
     let page_options =
         PageOptions::from_limits(settings.get_log_cache_bytes() as usize, log_limit_bytes);
-    let pages = PageThread::start(page_disk, page_options)?;
+    let mut pages = PageThread::start(page_disk, page_options)?;
     tracing::info!(is_empty = report.is_empty, is_damaged = report.is_damaged, "opened the log");
 
     let options = LogServerOptions {
@@ -77,6 +77,6 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     celldb_archive::start_archiver(cell, node.id, &network)?;
     let free_space = FreeSpaceMonitor::open(&config, node, emergency_space)?;
     free_space.check_disk_size(required_disk_bytes)?;
-    free_space.update_server(&mut server)?;
+    free_space.report_space(&mut server, &mut pages)?;
     Driver::new(&network, server, proof_file, pages, free_space)?.run().await
 }

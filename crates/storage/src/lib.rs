@@ -18,5 +18,5 @@ pub use log::{
 };
 pub use pages::{
     CopyProgress, Direction, FetchToken, ForegroundWork, PageCommand, PageEvent, PageInspection,
-    PageJob, PageOptions, PageProgress, PageService, Transfer,
+    PageJob, PageOptions, PageProgress, PageService, PageSpace, Transfer,
 };

@@ -55,6 +55,11 @@ impl SmallDisk {
         Self(directory)
     }
 
+    pub fn get_free_mib(&self) -> u64 {
+        let usage = statvfs(self.0.path()).unwrap();
+        (usage.f_bavail * usage.f_frsize) >> 20
+    }
+
     /// Creates the file `filler`, which takes all free space but `free_mib`.
     pub fn set_free_space(&self, free_mib: u64) {
         let usage = statvfs(self.0.path()).unwrap();

@@ -26,6 +26,7 @@ mod move_workload;
 mod moves;
 mod offline;
 mod outdated_maps;
+mod page_space;
 mod placement;
 mod processes;
 mod quarantine;

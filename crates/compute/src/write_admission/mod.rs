@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use celldb_engine::LogError;
 use celldb_protocol::{DatabaseId, Round};
-use celldb_replication::Capacity;
+use celldb_replication::{Capacity, Writer};
 
 pub(crate) use self::log_quota::LogQuota;
 use self::space_throttle::SpaceThrottle;
@@ -16,6 +16,8 @@ use crate::group_log::GroupLog;
 
 /// A payment is about 2 KB.
 const MIN_BULK_COMMIT_BYTES: usize = 32 << 10;
+/// A client's commit of this size must also fit on every page replica. A staged batch has about 1 MiB.
+const MIN_LOAD_COMMIT_BYTES: usize = 256 << 10;
 const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A commit holds locks while it waits, so it is refused after 10 s.
 const MAX_SPACE_POLL_COUNT: usize = 500;
@@ -62,9 +64,9 @@ impl WriteAdmission {
     /// Charges `payload` to every limit, unless it does not fit on the replicas' disks.
     pub fn admit_commit(&self, log: &GroupLog, payload: &[u8]) -> Result<(), LogError> {
         // A small commit fits into the replicas' reserve, and `wait_for_capacity` has admitted it.
-        let size_mib = u32::try_from(payload.len() >> 20).unwrap_or(u32::MAX);
-        if size_mib > 0 {
-            check_disk_space(log, size_mib)?;
+        if payload.len() >= MIN_BULK_COMMIT_BYTES {
+            let is_load = self.client_limits.is_some() && payload.len() >= MIN_LOAD_COMMIT_BYTES;
+            check_bulk_space(log, payload.len(), is_load)?;
         }
         if let Some(tracker) = log.find_tracker(self.database) {
             tracker.record_commit(payload);
@@ -78,9 +80,23 @@ impl WriteAdmission {
     }
 }
 
-fn check_disk_space(log: &GroupLog, size_mib: u32) -> Result<(), LogError> {
-    let has_space = log.use_writer(|writer| writer.has_disk_space(size_mib))?;
-    has_space.then_some(()).ok_or(LogError::DiskFull)
+/// The replicas' reports of their space do not include the records that are still in this node's
+/// writers, which may share disks.
+fn check_bulk_space(log: &GroupLog, byte_count: usize, is_load: bool) -> Result<(), LogError> {
+    let uncommitted_bytes: usize = (log.client.borrow_owner().list_writers())
+        .map(|(_, writer)| writer.get_uncommitted_bytes())
+        .sum();
+    let size_mib = u32::try_from((uncommitted_bytes + byte_count) >> 20).unwrap_or(u32::MAX).max(1);
+    check_disk_space(log, |writer| {
+        writer.has_disk_space(size_mib) && (!is_load || writer.has_page_space(size_mib))
+    })
+}
+
+fn check_disk_space(
+    log: &GroupLog,
+    has_space: impl FnOnce(&mut Writer) -> bool,
+) -> Result<(), LogError> {
+    log.use_writer(has_space)?.then_some(()).ok_or(LogError::DiskFull)
 }
 
 fn find_rate_limit(log: &GroupLog) -> Option<u64> {
@@ -92,7 +108,7 @@ async fn wait_for_space(throttle: &SpaceThrottle, log: &GroupLog) -> Result<(), 
         if !throttle.is_exceeded(|| find_rate_limit(log)) {
             return Ok(());
         }
-        check_disk_space(log, 0)?;
+        check_disk_space(log, |writer| writer.has_disk_space(0))?;
         tokio::time::sleep(SPACE_POLL_INTERVAL).await;
     }
     Err(LogError::DiskFull)

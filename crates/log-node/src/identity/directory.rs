@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::legacy;
-use crate::{LOG_DIRECTORY, PAGE_DIRECTORY};
+use crate::{LOG_DIRECTORY, PAGE_DIRECTORY, emergency_space};
 
 const FILE_NAME: &str = "identity";
 const FORMAT_VERSION: &str = "1";
@@ -162,14 +162,19 @@ fn read_label(subdirectory: &Path) -> anyhow::Result<Label> {
     Ok(Label::Intact(serde_json::from_str(json)?))
 }
 
-/// Returns whether `subdirectory` has a file besides the identity. A mount point has `lost+found`.
+/// Returns whether `subdirectory` has a file besides the identity and the emergency space. A mount
+/// point has `lost+found`.
 fn has_data(subdirectory: &Path) -> io::Result<bool> {
     if !subdirectory.try_exists()? {
         return Ok(false);
     }
     for entry in fs::read_dir(subdirectory)? {
         let path = entry?.path();
-        if path.is_file() && path.file_stem().is_some_and(|stem| stem != FILE_NAME) {
+        if path.is_file()
+            && path
+                .file_stem()
+                .is_some_and(|stem| stem != FILE_NAME && stem != emergency_space::FILE_NAME)
+        {
             return Ok(true);
         }
     }

@@ -89,7 +89,11 @@ fn get_group(command: &PageCommand) -> Option<GroupId> {
         | PageCommand::StartCopy { group, .. }
         | PageCommand::Fetch { group, .. }
         | PageCommand::ReadDatabase { group, .. } => Some(*group),
-        PageCommand::Peer { .. } | PageCommand::ReportLatency(..) | PageCommand::Tick => None,
+        PageCommand::Peer { .. }
+        | PageCommand::ReportLatency(..)
+        | PageCommand::ReportSpace(_)
+        | PageCommand::DiscardDeletedDatabases(_)
+        | PageCommand::Tick => None,
     }
 }
 

@@ -5,11 +5,13 @@ use celldb_protocol::LogSpace;
 
 use crate::time::{TICKS_PER_SECOND, Tick};
 
-/// The state of the file system, whatever has filled it.
+/// The state of the file systems of the log and of the pages, whatever has filled them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FreeSpace {
-    /// The free space beyond the reserve.
+    /// The free space beyond the reserve on the file system of the pages.
     pub usable_bytes: u64,
+    /// This node's share of the same on the file system of the log.
+    pub usable_log_bytes: u64,
     /// The log nodes that share `usable_bytes`, including this one.
     pub node_count: u64,
     /// The node keeps fewer records for the archiver.
@@ -19,8 +21,13 @@ pub struct FreeSpace {
 }
 
 impl FreeSpace {
-    pub const UNLIMITED: Self =
-        Self { usable_bytes: u64::MAX, node_count: 1, is_scarce: false, max_commit_mib: u32::MAX };
+    pub const UNLIMITED: Self = Self {
+        usable_bytes: u64::MAX,
+        usable_log_bytes: u64::MAX,
+        node_count: 1,
+        is_scarce: false,
+        max_commit_mib: u32::MAX,
+    };
 }
 
 pub struct DiskSpace {
@@ -55,7 +62,9 @@ impl DiskSpace {
     pub fn get_log_space(&self) -> LogSpace {
         LogSpace {
             log_bytes: self.log_bytes,
-            limit_bytes: self.log_limit_bytes,
+            limit_bytes: self
+                .log_limit_bytes
+                .min(self.log_bytes.saturating_add(self.free_space.usable_log_bytes)),
             free_bytes: self.get_unreserved_bytes() / self.free_space.node_count,
         }
     }

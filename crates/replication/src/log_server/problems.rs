@@ -27,12 +27,17 @@ impl LogServer {
         let deferred_bytes: u64 = self.pages.list_feeds().map(GroupFeed::get_deferred_bytes).sum();
         let is_disk_stalled = self.replicas.disk.is_stalled(self.environment.now);
         let deferred_mib = deferred_bytes.div_ceil(1 << 20);
+        let space_problem = match self.pages.list_feeds().find(|feed| feed.is_out_of_space()) {
+            _ if deferred_mib > 0 => {
+                Some(format!("has no space to copy {deferred_mib} MiB of pages"))
+            }
+            Some(feed) if feed.get_progress().copy.is_some() => {
+                Some("has no space to copy further pages".to_owned())
+            }
+            feed => feed.map(|_| "has no space to write pages".to_owned()),
+        };
         [
-            (
-                "no_space_for_pages",
-                (deferred_mib > 0)
-                    .then(|| format!("has no space to copy {deferred_mib} MiB of pages")),
-            ),
+            ("no_space_for_pages", space_problem),
             ("disk_stalled", is_disk_stalled.then(|| "its disk is stalled".to_owned())),
             (
                 "no_majority",

@@ -185,6 +185,21 @@ impl Writer {
             || self.has_quorum_with_disk_space(size_mib)
     }
 
+    /// Returns whether such a commit would take no page replica into its reserve. Unlike the log, pages
+    /// cannot skip a commit. A replica that is already full counts as failed, like one that is down.
+    pub fn has_page_space(&self, size_mib: u32) -> bool {
+        self.followers.iter().all(|follower| {
+            !follower.member.keeps_pages
+                || !follower.is_responsive(self.now)
+                || follower.is_disk_full
+                || follower.has_disk_space(size_mib)
+        })
+    }
+
+    pub fn get_uncommitted_bytes(&self) -> usize {
+        self.tail.get_byte_count()
+    }
+
     pub fn list_page_sources(&self) -> impl Iterator<Item = PageSource> {
         self.followers.iter().filter(|follower| follower.member.keeps_pages).map(|follower| {
             PageSource {

@@ -37,6 +37,10 @@ impl Tail {
         Lsn(self.commit_lsn.0 + self.records.len() as u64)
     }
 
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
     pub fn exceeds_window(&self) -> bool {
         self.byte_count >= WINDOW_BYTES
     }

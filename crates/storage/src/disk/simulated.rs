@@ -1,6 +1,6 @@
 //! An in-memory [`Disk`] that loses power, fails operations, flips bits and rolls back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -53,6 +53,8 @@ struct FileState {
     current: Content,
     durable: Content,
     unsynced_changes: Vec<Change>,
+    /// A read of the byte at one of these offsets fails, until it is overwritten.
+    unreadable_offsets: BTreeSet<u64>,
 }
 
 enum Change {
@@ -140,6 +142,18 @@ impl SimulatedDisk {
         }
     }
 
+    /// Makes every read of the byte at `offset` of the file `name` fail, or succeed again.
+    pub fn set_unreadable(&self, name: &str, offset: u64, is_unreadable: bool) {
+        let mut state = self.lock();
+        let file = state.find_inode(name).and_then(|inode| state.get_file(inode));
+        let offsets = &mut file.expect("the file `name` exists").unreadable_offsets;
+        if is_unreadable {
+            offsets.insert(offset)
+        } else {
+            offsets.remove(&offset)
+        };
+    }
+
     pub fn take_snapshot(&self) -> DiskSnapshot {
         self.lock().take_snapshot()
     }
@@ -214,7 +228,7 @@ impl DiskState {
         *self = DiskState { next_inode, operation_count, ..DiskState::default() };
         for (name, content) in &snapshot.0 {
             let (current, durable) = (content.clone(), content.clone());
-            let inode = self.add_file(FileState { current, durable, unsynced_changes: Vec::new() });
+            let inode = self.add_file(FileState { current, durable, ..FileState::default() });
             self.names.insert(name.clone(), inode);
         }
         self.durable_names = self.names.clone();
@@ -351,6 +365,10 @@ impl SimulatedFile {
     fn apply(&self, change: Change) -> io::Result<()> {
         let mut state = self.disk.start_operation()?;
         let file = state.get_file(self.inode)?;
+        if let Change::Write { offset, data } = &change {
+            let range = *offset..offset + data.len() as u64;
+            file.unreadable_offsets.retain(|offset| !range.contains(offset));
+        }
         file.current.apply(&change);
         file.unsynced_changes.push(change);
         Ok(())
@@ -360,7 +378,11 @@ impl SimulatedFile {
 impl DiskFile for SimulatedFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.disk.start_operation()?;
-        let content = &state.get_file(self.inode)?.current;
+        let FileState { current: content, unreadable_offsets, .. } = state.get_file(self.inode)?;
+        if let Some(offset) = unreadable_offsets.range(offset..offset + buffer.len() as u64).next()
+        {
+            return Err(io::Error::other(format!("injected read error at offset {offset}")));
+        }
         if offset + buffer.len() as u64 > content.length {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }

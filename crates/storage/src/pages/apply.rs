@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use celldb_protocol::commit::{Commit, CommitError};
-use celldb_protocol::{DatabaseId, Lsn, Record, RecordKind};
+use celldb_protocol::{Lsn, Record, RecordKind};
 
 use super::change::{Change, PageKey};
 use super::group::GroupPages;
@@ -53,11 +53,6 @@ impl GroupPages {
         self.has_unflushed_changes = true;
     }
 
-    pub fn remove_database(&mut self, database: DatabaseId) {
-        let listing = DatabaseListing { database, page_count: 0, changed_lsn: Lsn::ZERO };
-        self.state.catalog.update_database(listing);
-    }
-
     fn apply_record(&mut self, record: Record) {
         let partial_payloads = &mut self.unapplied.partial_payloads;
         self.checkpoint.applied_bytes += record.payload.len() as u64;
@@ -82,7 +77,7 @@ impl GroupPages {
                 tracing::error!(group = %self.id, lsn = %record.lsn, %error, "cannot apply a commit");
                 self.is_halted = true;
                 self.repairs.clear();
-                self.buffer.discard_active_changes();
+                self.buffer.discard_active_changes(|_| true);
                 self.context.cache.borrow_mut().remove_group(self.id);
             }
         }
@@ -92,6 +87,9 @@ impl GroupPages {
     fn apply_commit(&mut self, lsn: Lsn, payload: &[u8]) -> Result<(), CommitError> {
         let commit = Commit::decode(payload)?;
         let Commit { database, page_count, .. } = commit;
+        if page_count > 0 && self.context.is_deleted(database) {
+            return Ok(());
+        }
         self.state.catalog.update_database(DatabaseListing {
             database,
             page_count,

@@ -49,8 +49,10 @@ impl WriteBuffer {
         self.frozen = None;
     }
 
-    pub fn discard_active_changes(&mut self) {
-        (self.active, self.active_bytes) = Default::default();
+    pub fn discard_active_changes(&mut self, is_discarded: impl Fn(PageKey) -> bool) {
+        for (_, change) in self.active.extract_if(|key, _| is_discarded(*key)) {
+            self.active_bytes -= change.get_memory_bytes();
+        }
     }
 
     pub fn is_flushing(&self) -> bool {

@@ -28,7 +28,7 @@ pub struct CheckpointState {
     pub is_flush_requested: bool,
     is_flushing: bool,
     /// It starts when no other sync of the group runs.
-    is_sync_requested: bool,
+    pub is_sync_requested: bool,
     is_syncing: bool,
 }
 
@@ -44,6 +44,9 @@ impl PageService {
     }
 
     pub(super) fn get_retired_limit(&self) -> u64 {
+        if self.context.space.get().is_below_reserve() {
+            return self.context.options.table_bytes;
+        }
         let stored_bytes: u64 =
             self.list_groups().map(|group| group.store.count_table_bytes()).sum();
         (stored_bytes / RETIRED_DIVISOR)
@@ -54,7 +57,8 @@ impl PageService {
     /// Call it once per tick.
     pub(super) fn request_checkpoints(&mut self) {
         self.request_sync_for_space();
-        if self.list_groups().any(|group| group.checkpoint.is_flushing) {
+        if self.list_groups().any(|group| group.checkpoint.is_flushing && !group.is_out_of_space())
+        {
             return;
         }
         let Some(group) = self.select_checkpoint_group() else { return };

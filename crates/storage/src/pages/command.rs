@@ -1,13 +1,15 @@
 //! The inputs and outputs of the page service.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use celldb_protocol::page::FetchedPages;
 use celldb_protocol::transfer::FetchId;
-use celldb_protocol::{DatabaseId, GroupId, Lsn, NodeId, PageNumber, Record};
+use celldb_protocol::{CellMap, DatabaseId, GroupId, Lsn, NodeId, PageNumber, Record};
 use serde::{Deserialize, Serialize};
 
+use super::PageSpace;
 use super::pacer::ForegroundWork;
 
 /// Times are counts of [`PageCommand::Tick`]. `from_limits` assumes a tick every 10 ms.
@@ -100,6 +102,11 @@ pub enum PageCommand {
     },
     /// Copies and scrubbing slow down while they raise these latencies.
     ReportLatency(ForegroundWork, Duration),
+    /// Flushes wait while they would leave too little of the reserve. It is unlimited at first.
+    ReportSpace(PageSpace),
+    /// Frees the pages of the databases that this committed map shows to be deleted, without waiting
+    /// for their last records or for a flush.
+    DiscardDeletedDatabases(Arc<CellMap>),
     Tick,
 }
 
@@ -145,6 +152,8 @@ pub struct PageProgress {
     pub damaged_page_count: usize,
     /// Whether every page has been read since the group was loaded.
     pub is_scrubbed: bool,
+    /// Whether a flush waits for free disk space.
+    pub is_out_of_space: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -6,7 +6,8 @@ use super::PageService;
 use super::device::Cause;
 use super::flush::write_table;
 use super::group::{GroupPages, SharedGroup};
-use super::store::{MergeStep, StepOutput};
+use super::salvage::replace_unreadable_records;
+use super::store::{MergeStep, MergeUrgency, StepOutput};
 
 /// Per node. Each takes a thread, and memory for about three tables.
 const MAX_STEP_COUNT: usize = 2;
@@ -20,6 +21,8 @@ const DISCARDS_PER_TICK: usize = 4;
 pub struct CompactionState {
     pub last_write_tick: u64,
     has_running_step: bool,
+    /// Whether that step waits for repairs. It then keeps no other group from merging.
+    is_awaiting_repair: bool,
     has_running_discard: bool,
     /// Selects among the group's merges in turn.
     step_count: usize,
@@ -32,18 +35,27 @@ impl PageService {
     pub(super) fn plan_compaction(&mut self) {
         let options = &self.context.options;
         let mut may_discard = self.list_groups().all(|group| !group.compaction.has_running_discard);
+        let is_out_of_space = self.list_groups().any(|group| group.is_out_of_space());
         for mut group in self.groups.values().map(|group| group.borrow_mut()) {
-            let is_idle = group.is_idle();
-            group.store.plan_merge(options.table_bytes, is_idle);
+            let urgency = match (is_out_of_space, group.is_idle()) {
+                (true, _) => MergeUrgency::OutOfSpace,
+                (false, true) => MergeUrgency::Idle,
+                (false, false) => MergeUrgency::Active,
+            };
+            group.store.plan_merge(options.table_bytes, urgency);
             group.store.free_retired_tables(&self.context.indexes);
-            may_discard = may_discard && !group.start_discard(is_idle);
+            may_discard = may_discard && !group.start_discard();
         }
     }
 
     /// Continues the merges of the group that has waited the longest.
     pub(super) fn start_merge_step(&mut self) {
-        let step_count =
-            self.list_groups().filter(|group| group.compaction.has_running_step).count();
+        let step_count = self
+            .list_groups()
+            .filter(|group| {
+                group.compaction.has_running_step && !group.compaction.is_awaiting_repair
+            })
+            .count();
         let waiting_groups = self.groups.values().filter(|group| {
             !group.borrow().compaction.has_running_step && group.borrow().store.is_merging()
         });
@@ -69,11 +81,12 @@ async fn run_step(group: &SharedGroup, output_index: usize) -> io::Result<()> {
     let (context, files) = (group.borrow().context.clone(), group.borrow().store.files.clone());
     let table_bytes = context.options.table_bytes;
     let migration_step = group.borrow().store.plan_migration_step(output_index, table_bytes);
+    let mut index_result = Ok(());
     let MergeStep { output, end_key } = match migration_step {
         Some(step) => step,
         None => {
             let mut inputs = group.borrow().store.list_merge_inputs(output_index);
-            inputs.load_indexes(&context.indexes, &context.device, &files).await?;
+            index_result = inputs.load_indexes(&context.indexes, &context.device, &files).await;
             inputs.plan_step(&group.borrow().store.state.catalog, table_bytes)
         }
     };
@@ -82,8 +95,14 @@ async fn run_step(group: &SharedGroup, output_index: usize) -> io::Result<()> {
             Some(table).filter(|table| group.borrow().store.has_table(table))
         }
         StepOutput::Rewritten { mut batch, max_lsn, is_oldest } => {
-            // A record that cannot be read now may be intact, and the only copy.
-            batch.read_records(&context.device, &files, Cause::Compaction.into()).await?;
+            let result =
+                batch.read_records(&context.device, &files, Cause::Compaction.into()).await;
+            if let Err(error) = index_result.and(result) {
+                tracing::warn!(group = %group.borrow().id, %error, "a merge waits for repairs");
+                group.borrow_mut().compaction.is_awaiting_repair = true;
+                replace_unreadable_records(group, &mut batch).await;
+                group.borrow_mut().compaction.is_awaiting_repair = false;
+            }
             let merge_records = move || batch.merge_records(max_lsn, is_oldest);
             write_table(group, Cause::Compaction, merge_records).await?
         }
@@ -103,13 +122,15 @@ impl GroupPages {
     }
 
     /// Returns whether there were excess spare extents.
-    fn start_discard(&mut self, is_idle: bool) -> bool {
-        let kept_bytes = match is_idle {
-            true => 0,
-            false => {
-                self.store.count_table_bytes() / SPARE_DIVISOR
-                    + SPARE_TABLE_COUNT * self.context.options.table_bytes
-            }
+    fn start_discard(&mut self) -> bool {
+        let min_kept_bytes = SPARE_TABLE_COUNT * self.context.options.table_bytes;
+        let kept_bytes = if self.is_idle() {
+            0
+        } else if self.context.space.get().is_below_reserve() {
+            // Another program may take all that a merge returns.
+            if self.store.is_merging() { min_kept_bytes } else { 0 }
+        } else {
+            min_kept_bytes + self.store.count_table_bytes() / SPARE_DIVISOR
         };
         if self.store.space.get_spare_bytes() <= kept_bytes {
             return false;

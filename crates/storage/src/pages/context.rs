@@ -2,7 +2,10 @@
 
 use std::cell::{Cell, RefCell};
 use std::io;
+use std::sync::Arc;
 
+use celldb_protocol::CellMap;
+use futures_channel::oneshot;
 use futures_executor::LocalSpawner;
 use futures_util::task::LocalSpawnExt;
 use metrics::Counter;
@@ -12,7 +15,7 @@ use super::device::Device;
 use super::message::RangeRequest;
 use super::pacer::Pacer;
 use super::store::IndexCache;
-use super::{PageEvent, PageOptions};
+use super::{PageEvent, PageOptions, PageSpace};
 
 /// How far the records for which fetches wait may take the write buffers past their memory.
 const MAX_EXCESS_BYTES: usize = 64 << 20;
@@ -25,7 +28,13 @@ pub struct Context {
     pub pacer: RefCell<Pacer>,
     /// The size of all write buffers at the last poll.
     pub buffered_bytes: Cell<usize>,
+    /// The last report, less what flushes have taken since.
+    pub space: Cell<PageSpace>,
+    /// That of the last [`DiscardDeletedDatabases`](super::PageCommand::DiscardDeletedDatabases).
+    pub map: RefCell<Option<Arc<CellMap>>>,
     pub tick: Cell<u64>,
+    /// Dropping a sender resumes its task.
+    tick_senders: RefCell<Vec<oneshot::Sender<()>>>,
     pub events: RefCell<Vec<PageEvent>>,
     /// The first error of a task.
     pub failure: RefCell<Option<io::Error>>,
@@ -43,13 +52,27 @@ impl Context {
             options,
             device: Device::new(),
             cache: PageCache::new().into(),
+            space: Cell::new(PageSpace::UNLIMITED),
+            map: RefCell::default(),
             tick: Cell::new(0),
+            tick_senders: RefCell::default(),
             events: RefCell::default(),
             failure: RefCell::default(),
             hit_counter: metrics::counter!("celldb_log_page_hits_total"),
             miss_counter: metrics::counter!("celldb_log_page_misses_total"),
             spawner,
         }
+    }
+
+    pub fn start_tick(&self) {
+        self.tick.update(|tick| tick + 1);
+        self.tick_senders.take();
+    }
+
+    pub async fn wait_for_tick(&self) {
+        let (sender, receiver) = oneshot::channel();
+        self.tick_senders.borrow_mut().push(sender);
+        receiver.await.ok();
     }
 
     pub fn has_backlog(&self) -> bool {

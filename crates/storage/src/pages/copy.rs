@@ -93,6 +93,11 @@ impl GroupPages {
         self.copy.get_or_insert(copy);
     }
 
+    /// Returns whether a copy runs for which a peer has listed its pages.
+    pub fn has_copy_source(&self) -> bool {
+        self.copy.is_some() && self.state.copy_plan.is_some()
+    }
+
     /// Call it once per tick.
     pub fn advance_copy(&mut self) {
         let Some(mut copy) = self.copy.take() else { return };
@@ -141,7 +146,7 @@ impl GroupPages {
                 plan.unrequested_ranges.push_back(range);
             }
         }
-        deleted_databases.into_iter().for_each(|database| self.remove_database(database));
+        catalog.remove_databases(|database| deleted_databases.contains(&database));
         // The catalog is now that of `lsn`, even if applying continues from an older LSN.
         self.state.complete_lsn = self.state.complete_lsn.max(lsn);
         self.state.copy_plan = Some(plan);

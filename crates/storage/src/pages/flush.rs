@@ -10,6 +10,7 @@ use super::PageService;
 use super::buffer::Changes;
 use super::change::PageKey;
 use super::device::Cause;
+use super::free_space::reserve_flush_space;
 use super::group::{GroupPages, SharedGroup};
 use super::state::Catalog;
 use super::store::{EncodedTable, MAX_RECORD_COUNT, Table, TableBuilder};
@@ -64,23 +65,31 @@ impl GroupPages {
         self.has_unflushed_changes = false;
         let (group, context) = (self.share(), self.context.clone());
         async move {
-            let write_chunk = async |keys: Vec<PageKey>| {
-                let (changes, max_lsn) = (changes.clone(), state.get_max_lsn());
-                write_table(&group, Cause::Flush, move || encode_table(&changes, &keys, max_lsn))
-                    .await
-            };
             let is_long = changes.len() > MAX_INLINE_CHANGE_COUNT;
             let plan_tables = {
                 let (changes, state, table_bytes) =
                     (changes.clone(), state.clone(), context.options.table_bytes);
                 move || split_keys(&changes, &state.catalog, table_bytes)
             };
-            let chunks = stream::iter(context.device.run_computation(is_long, plan_tables).await?);
-            let results: Vec<_> =
-                chunks.map(write_chunk).buffered(CONCURRENT_TABLE_COUNT).collect().await;
+            let chunks = context.device.run_computation(is_long, plan_tables).await?;
+            let table_count = chunks.len();
+            let write_chunk = async |mut keys: Vec<PageKey>| {
+                // Changes that nobody needs any more must not keep the flush waiting.
+                let count_bytes = || {
+                    keys.retain(|key| !group.borrow().is_removed && !context.is_deleted(key.0));
+                    keys.iter().map(|key| changes[key].get_memory_bytes() as u64).sum()
+                };
+                reserve_flush_space(&group, table_count, count_bytes).await;
+                let (changes, max_lsn) = (changes.clone(), state.get_max_lsn());
+                write_table(&group, Cause::Flush, move || encode_table(&changes, &keys, max_lsn))
+                    .await
+            };
+            let writes = stream::iter(chunks).map(write_chunk);
+            let results: Vec<_> = writes.buffered(CONCURRENT_TABLE_COUNT).collect().await;
             let tables =
                 results.into_iter().filter_map(Result::transpose).collect::<io::Result<_>>()?;
             group.borrow_mut().store.add_run(tables, state);
+            group.borrow_mut().discard_deleted_databases();
             group.borrow_mut().buffer.finish_flush();
             context.device.run_computation(is_long, || drop(changes)).await
         }

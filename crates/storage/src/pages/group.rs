@@ -40,6 +40,8 @@ pub struct GroupPages {
     pub buffer: WriteBuffer,
     /// Of `buffer` or of `state`.
     pub has_unflushed_changes: bool,
+    /// The tables of the running flush that wait for free disk space.
+    pub waiting_table_count: usize,
     pub store: Store,
     /// The newest durable one.
     pub manifest: Manifest,
@@ -80,6 +82,7 @@ impl GroupPages {
                 state,
                 buffer: WriteBuffer::default(),
                 has_unflushed_changes: false,
+                waiting_table_count: 0,
                 store,
                 manifest,
                 manifest_writer: manifest_writer.into(),
@@ -125,6 +128,10 @@ impl GroupPages {
         self.copy.is_none() && !self.is_halted && !self.is_removed && self.state.is_complete()
     }
 
+    pub fn is_out_of_space(&self) -> bool {
+        self.waiting_table_count > 0
+    }
+
     pub fn report_progress(&mut self) {
         let copy_progress = self.state.copy_plan.as_ref().map(|plan| plan.progress);
         let progress = PageProgress {
@@ -136,6 +143,7 @@ impl GroupPages {
             copy: self.copy.is_some().then(|| copy_progress.unwrap_or_default()),
             damaged_page_count: self.repairs.len(),
             is_scrubbed: self.scrub.has_finished_first_pass(),
+            is_out_of_space: self.is_out_of_space(),
         };
         if self.reported_progress.replace(progress) != Some(progress) && !self.is_removed {
             self.context.emit_event(PageEvent::Progress { group: self.id, progress });

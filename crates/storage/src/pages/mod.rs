@@ -19,9 +19,11 @@ mod command;
 mod compaction;
 mod context;
 mod copy;
+mod deletion;
 mod device;
 mod files;
 mod flush;
+mod free_space;
 mod group;
 mod inspection;
 mod message;
@@ -29,6 +31,7 @@ mod pacer;
 mod read;
 mod repair;
 mod request;
+mod salvage;
 mod scrub;
 mod state;
 mod store;
@@ -49,6 +52,7 @@ pub use self::command::{
 };
 use self::context::Context;
 pub use self::device::{Direction, PageJob, Transfer};
+pub use self::free_space::PageSpace;
 use self::group::{GroupPages, SharedGroup};
 pub use self::inspection::PageInspection;
 use self::message::{PageBody, PageMessage};
@@ -161,6 +165,13 @@ impl PageService {
             PageCommand::ReportLatency(work, latency) => {
                 self.context.pacer.borrow_mut().record_latency(work, latency)
             }
+            PageCommand::ReportSpace(space) => self.context.space.set(space),
+            PageCommand::DiscardDeletedDatabases(map) => {
+                self.context.map.replace(Some(map));
+                for mut group in self.groups.values().map(|group| group.borrow_mut()) {
+                    group.discard_deleted_databases();
+                }
+            }
             PageCommand::Tick => self.handle_tick(),
         }
         Ok(())
@@ -218,7 +229,7 @@ impl PageService {
     }
 
     fn handle_tick(&mut self) {
-        self.context.tick.update(|tick| tick + 1);
+        self.context.start_tick();
         let tick = self.context.tick.get();
         self.context.device.remove_expired_requests(tick);
         self.context.pacer.borrow_mut().start_tick(tick);

@@ -92,6 +92,9 @@ impl GroupPages {
 
     fn serve_request(&self, request: Request, deadline_tick: u64) {
         match request {
+            Request::Fetch { database, .. } if self.context.is_deleted(database) => {
+                request.refuse(&self.context);
+            }
             Request::Fetch { token, database, pages } => self.spawn_read(async move |group| {
                 let requester = Requester { cause: Cause::Fetch, database, deadline_tick };
                 let pages = (read_pages(group, &pages, requester).await)

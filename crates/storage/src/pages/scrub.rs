@@ -79,11 +79,15 @@ impl GroupPages {
     /// A copy makes the group unreadable, and may leave damaged pages as they are. If some are known,
     /// or a step is under way that could find some, the pages count as unverified again.
     pub fn abandon_repairs(&mut self) {
-        let is_reading = self.scrub.is_reading;
-        if is_reading || !self.repairs.is_empty() {
-            self.scrub = ScrubState { is_reading, ..ScrubState::new(self.state.scrub_key) };
+        if self.scrub.is_reading || !self.repairs.is_empty() {
+            self.restart_scrub();
         }
         self.repairs.clear();
+    }
+
+    pub fn restart_scrub(&mut self) {
+        let is_reading = self.scrub.is_reading;
+        self.scrub = ScrubState { is_reading, ..ScrubState::new(self.state.scrub_key) };
     }
 
     fn can_scrub(&self) -> bool {

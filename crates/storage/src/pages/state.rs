@@ -81,6 +81,13 @@ impl Catalog {
         })
     }
 
+    pub fn remove_databases(&mut self, is_removed: impl Fn(DatabaseId) -> bool) {
+        let listings = self.list_databases().filter(|listing| is_removed(listing.database));
+        for listing in Vec::from_iter(listings) {
+            self.update_database(DatabaseListing { page_count: 0, ..listing });
+        }
+    }
+
     /// Creates or resizes a database, or deletes it if its `page_count` is 0.
     pub fn update_database(&mut self, listing: DatabaseListing) {
         let previous = match listing.page_count {

@@ -1,6 +1,7 @@
 //! The page service against a model, with a fault at every disk operation.
 
 mod copies;
+mod full_disk;
 mod history;
 mod migration;
 mod replica;

@@ -7,7 +7,7 @@ use celldb_protocol::page::FetchedPages;
 use celldb_protocol::transfer::FetchId;
 use celldb_protocol::{BootId, DatabaseId, Lsn, NodeId};
 use celldb_storage::{
-    Direction, PageCommand, PageEvent, PageJob, PageOptions, PageProgress, PageService,
+    Direction, PageCommand, PageEvent, PageJob, PageOptions, PageProgress, PageService, PageSpace,
     SimulatedDisk, StorageError,
 };
 use rand::SeedableRng;
@@ -45,6 +45,8 @@ pub struct Replica {
     random: SmallRng,
     /// A write of a table that would take the disk past this size waits.
     pub max_disk_bytes: u64,
+    /// If set, each tick reports it to the service, with the free space.
+    pub reserve_bytes: Option<u64>,
     pub service: PageService,
 }
 
@@ -68,6 +70,7 @@ impl Replica {
             outbox: Vec::new(),
             jobs: Vec::new(),
             max_disk_bytes: u64::MAX,
+            reserve_bytes: None,
             random: SmallRng::seed_from_u64(node.into()),
             service: PageService::open(Arc::new(disk.clone()), options)?,
         };
@@ -131,7 +134,15 @@ impl Replica {
     /// Runs some jobs, and starts the next tick.
     pub fn run_tick(&mut self) -> Result<(), StorageError> {
         self.run_jobs(JOBS_PER_TICK)?;
+        if let Some(reserve_bytes) = self.reserve_bytes {
+            let space = PageSpace { free_bytes: self.get_free_bytes(), reserve_bytes };
+            self.handle(PageCommand::ReportSpace(space))?;
+        }
         self.handle(PageCommand::Tick)
+    }
+
+    pub fn get_free_bytes(&self) -> u64 {
+        self.max_disk_bytes.saturating_sub(self.disk.get_allocated_bytes())
     }
 
     pub fn wait_for_checkpoint(&mut self) {

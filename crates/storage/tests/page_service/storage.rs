@@ -1,12 +1,12 @@
 //! Tables, merges and the space that they take.
 
 use celldb_protocol::{DatabaseId, Lsn};
-use celldb_storage::{Disk, PageInspection};
+use celldb_storage::{Disk, PageInspection, PageOptions};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::history::{GROUP, History};
-use crate::replica::Replica;
+use crate::replica::{Replica, build_small_options};
 use crate::{DATABASE, PAGE_SIZE, TABLE_FILE, build_one_database, damage_page, exchange_messages};
 
 /// Changes random pages of `DATABASE` from `first_page` on, three per commit and tick.
@@ -108,6 +108,55 @@ fn merge_does_not_revive_version_below_damaged_table() {
         (0..10).for_each(|_| _ = exchange_messages(&mut replica, &mut peer).unwrap());
         assert_eq!(replica.verify_pages(&history), 0);
     }
+}
+
+/// Returns a replica whose next merge reads the bytes at `offsets` of its table file, and fails to.
+fn prepare_unreadable_table(history: &mut History, offsets: &[u64]) -> Replica {
+    let disk = Replica::from_history(0, history).disk;
+    offsets.iter().for_each(|offset| disk.set_unreadable(TABLE_FILE, *offset, true));
+    let options = PageOptions { scrub_pages_per_tick: 0, ..build_small_options() };
+    let mut replica = Replica::open_with_options(0, &disk, options).unwrap();
+    change_pages(&mut replica, history, 0, 500);
+    replica
+}
+
+#[test]
+fn merge_repairs_unreadable_records_from_peer() {
+    let whole_table = Vec::from_iter((PAGE_SIZE..8 * PAGE_SIZE).step_by(512));
+    for offsets in [&[2 * PAGE_SIZE][..], &whole_table] {
+        let mut history = History::with_hexadecimal_pages(DATABASE, 60);
+        let mut replica = prepare_unreadable_table(&mut history, offsets);
+        let mut peer = Replica::from_history(1, &history);
+        (0..300).for_each(|_| _ = exchange_messages(&mut replica, &mut peer).unwrap());
+        assert!(replica.disk.get_allocated_bytes() < peer.disk.get_allocated_bytes() * 5 / 4);
+        assert_eq!(Replica::open(0, &replica.disk).unwrap().verify_pages(&history), 0);
+    }
+}
+
+#[test]
+fn merge_keeps_unreadable_records_that_no_peer_supplies() {
+    let mut history = History::with_hexadecimal_pages(DATABASE, 60);
+    let mut replica = prepare_unreadable_table(&mut history, &[2 * PAGE_SIZE]);
+    assert!(replica.verify_pages(&history) > 0);
+    replica.disk.set_unreadable(TABLE_FILE, 2 * PAGE_SIZE, false);
+    change_pages(&mut replica, &mut history, 0, 100);
+    assert_eq!(replica.verify_pages(&history), 0);
+}
+
+#[test]
+fn opens_group_with_unreadable_header_and_manifest() {
+    let history = build_one_database(6);
+    let disk = Replica::from_history(0, &history).disk;
+    disk.set_unreadable(TABLE_FILE, 0, true);
+    let names = ["00001.manifest0", "00001.manifest1"];
+    for name in names {
+        disk.set_unreadable(name, 0, true);
+        assert_eq!(Replica::open(0, &disk).unwrap().progress.applied_lsn, history.get_last_lsn());
+    }
+    names.iter().for_each(|name| disk.set_unreadable(name, 0, true));
+    assert!(Replica::open(0, &disk).is_err());
+    disk.set_unreadable(names[0], 0, false);
+    assert_eq!(Replica::open(0, &disk).unwrap().progress.applied_lsn, history.get_last_lsn());
 }
 
 #[test]

@@ -37,6 +37,8 @@ struct GroupCatchUp {
     peers: Vec<NodeId>,
     backfill: Backfill,
     last_turn_at: Tick,
+    /// Whether the last request was for the pages alone, because the log has no space.
+    bypasses_log: bool,
 }
 
 impl CatchUp {
@@ -126,7 +128,7 @@ impl CatchUp {
         let is_valid = are_records_valid(group, first_lsn, &records)
             && records.last().is_some_and(|record| record.lsn <= commit_lsn || is_retired);
         self.pacer.record_backfill(&records);
-        if is_valid && is_retired {
+        if is_valid && (is_retired || state.bypasses_log) {
             pages.apply_records(group, records);
         } else if is_valid {
             replicas.store_backfill(group, &records);
@@ -147,14 +149,16 @@ impl GroupCatchUp {
         environment: &mut Environment,
     ) -> bool {
         let (group, metadata) = (hosted.group, hosted.replica.get_metadata());
-        let Some(hole) = list_missing_records(hosted, replicas, pages).into_iter().next() else {
-            return false;
-        };
-        let is_truncated = *hole.start() <= metadata.truncate_lsn;
+        let holes = list_missing_records(hosted, replicas, pages);
         // With a full disk, only a checkpoint can free space, and only the pages can lead to one.
-        if environment.space.is_disk_full() && pages.get_feed(group).is_none() {
-            return false;
-        }
+        self.bypasses_log = environment.space.is_disk_full();
+        let hole = if self.bypasses_log {
+            find_page_records(group, &holes, pages)
+        } else {
+            holes.into_iter().next()
+        };
+        let Some(hole) = hole else { return false };
+        let is_truncated = *hole.start() <= metadata.truncate_lsn;
         let mut sources =
             self.peers.iter().copied().filter(|peer| health.get_heartbeat(*peer).is_some());
         if let BackfillStep::Requested = self.backfill.request_records(
@@ -195,6 +199,17 @@ impl GroupCatchUp {
         let step = self.backfill.request_records(group, lsns, &history, sources, environment);
         matches!(step, BackfillStep::Requested)
     }
+}
+
+/// Returns the records in `holes` that the pages of `group` need next, if they can take them now.
+fn find_page_records(
+    group: GroupId,
+    holes: &[RangeInclusive<Lsn>],
+    pages: &PageFeed,
+) -> Option<RangeInclusive<Lsn>> {
+    let next_lsn = pages.get_feed(group)?.get_next_lsn()?;
+    let hole = holes.iter().find(|hole| hole.contains(&next_lsn))?;
+    (!pages.has_backlog || pages.is_urgent(group)).then_some(next_lsn..=*hole.end())
 }
 
 /// Returns whether the node copies a group that has fewer current copies than `group`, but some.

@@ -82,7 +82,10 @@ impl RepairPlanner {
     pub fn observe_cell(&mut self, map: &CellMap, connectivity: &Connectivity, now: Tick) {
         let health = connectivity.health;
         for node in map.list_nodes(Role::Log) {
-            if health.get_heartbeat(node).is_some_and(|heartbeat| heartbeat.is_healthy) {
+            // Pages that cannot be written hold up the truncation like a node that is down.
+            if (health.get_heartbeat(node))
+                .is_some_and(|heartbeat| heartbeat.is_healthy && !heartbeat.is_out_of_page_space)
+            {
                 self.unhealthy_since.remove(&node);
             } else {
                 self.unhealthy_since.entry(node).or_insert(now);

@@ -55,6 +55,10 @@ impl GroupFeed {
             && commit_lsn.0.saturating_sub(self.fed_lsn.0) <= MAX_CURRENT_LAG
     }
 
+    pub fn is_out_of_space(&self) -> bool {
+        self.get_progress().is_out_of_space
+    }
+
     pub fn is_lagging(&self) -> bool {
         self.delayed_commit.is_some_and(|(_, delay)| delay > MAX_FEED_DELAY)
     }

@@ -78,14 +78,20 @@ impl PageFeed {
         self.feeds.entry(group).and_modify(|feed| feed.record_writes(records));
     }
 
-    /// Passes one tick's records to the page service: first those for which a fetch waits, even if
-    /// it has a backlog, and then those of all groups in turn. The group that goes first rotates.
+    /// Returns whether the records of `group` are passed on even during a backlog. That includes the
+    /// cell map, without which no database could be deleted to end the backlog of a full disk.
+    pub fn is_urgent(&self, group: GroupId) -> bool {
+        group == GroupId::MAP || self.feeds.get(&group).is_some_and(GroupFeed::is_awaited)
+    }
+
+    /// Passes one tick's records to the page service: first the urgent ones, and then those of all
+    /// groups in turn. The group that goes first rotates.
     pub fn tick(&mut self, replicas: &mut ReplicaHost, now: Tick) {
         let mut groups: Vec<_> = self.feeds.keys().copied().collect();
         groups.rotate_left(now as usize % self.feeds.len().max(1));
         self.budget_bytes = FEED_BYTES_PER_TICK;
-        self.feed_groups(&groups, GroupFeed::is_awaited, replicas);
-        while !self.has_backlog && self.feed_groups(&groups, |_| true, replicas) {}
+        self.feed_groups(&groups, Self::is_urgent, replicas);
+        while !self.has_backlog && self.feed_groups(&groups, |_, _| true, replicas) {}
         for (group, feed) in &mut self.feeds {
             feed.tick(replicas.get_commit_lsn(*group), self.has_backlog);
         }
@@ -101,7 +107,7 @@ impl PageFeed {
     ) {
         self.apply_records(group, records);
         if !self.has_backlog {
-            self.feed_groups(&[group], |_| true, replicas);
+            self.feed_groups(&[group], |_, _| true, replicas);
         }
     }
 
@@ -191,12 +197,12 @@ impl PageFeed {
     fn feed_groups(
         &mut self,
         groups: &[GroupId],
-        is_selected: fn(&GroupFeed) -> bool,
+        is_selected: fn(&Self, GroupId) -> bool,
         replicas: &mut ReplicaHost,
     ) -> bool {
         let previous_budget = self.budget_bytes;
         for group in groups {
-            if self.budget_bytes > 0 && self.feeds.get(group).is_some_and(is_selected) {
+            if self.budget_bytes > 0 && is_selected(self, *group) {
                 self.feed_records(*group, replicas);
             }
         }

@@ -147,17 +147,24 @@ impl StoredCheckpoint {
     /// Writes nothing. Returns `None` unless all files of a checkpoint are present and match.
     pub fn open(disk: &dyn Disk, group: GroupId) -> Result<Option<Self>, StorageError> {
         let (mut manifest_files, mut candidates) = (Vec::new(), Vec::new());
+        let mut read_result = Ok(());
         for name in MANIFEST_EXTENSIONS.map(|extension| format_name(group, extension)) {
             let Some(file) = allow_not_found(disk.open_file(&name))? else { return Ok(None) };
             let mut bytes = vec![0; file.get_length()? as usize];
-            file.read_at(0, &mut bytes)?;
+            if let Err(error) = file.read_at(0, &mut bytes) {
+                tracing::warn!(name, %error, "cannot read a manifest");
+                (read_result, bytes) = (Err(error), Vec::new());
+            }
             let manifest =
                 decode_manifest(&name, &bytes)?.filter(|manifest| manifest.group == group);
             candidates.extend(manifest.map(|manifest| (manifest, bytes, manifest_files.len())));
             manifest_files.push(file);
         }
         let newest = candidates.into_iter().max_by_key(|(manifest, ..)| manifest.sequence);
-        let Some((manifest, manifest_bytes, file_index)) = newest else { return Ok(None) };
+        // Files that cannot be read now may be intact, and the only copy.
+        let Some((manifest, manifest_bytes, file_index)) = newest else {
+            return Ok(read_result.map(|()| None)?);
+        };
         manifest_files.swap(0, file_index);
 
         let migration = manifest.store.migration.as_ref();
@@ -166,7 +173,7 @@ impl StoredCheckpoint {
         let legacy_file = open_legacy_file(disk, &manifest)?;
         if table_file.is_some() != needs_tables || legacy_file.is_some() != migration.is_some() {
             tracing::error!(%group, "a page file is missing, short or does not match its manifest");
-            return Ok(None);
+            return Ok(read_result.map(|()| None)?);
         }
         Ok(Some(Self { manifest, manifest_bytes, manifest_files, table_file, legacy_file }))
     }
@@ -185,37 +192,41 @@ type OpenResult = Result<Option<Arc<dyn DiskFile>>, StorageError>;
 fn open_table_file(disk: &dyn Disk, manifest: &Manifest) -> OpenResult {
     let Manifest { group, sequence, ref store } = *manifest;
     let name = format_name(group, TABLE_EXTENSION);
-    open_matching_file(disk, &name, store.get_min_file_length(), |header: TableFileHeader| {
-        header.group == group && (sequence..=sequence + 1).contains(&header.sequence)
+    open_matching_file(disk, &name, store.get_min_file_length(), |file| {
+        // Records of another checkpoint fail verification, so an unreadable header risks nothing.
+        let Ok(bytes) = read_first_block(file) else { return Ok(true) };
+        Ok(TableFileHeader::decode(&name, &bytes)?.is_some_and(|header| {
+            header.group == group && (sequence..=sequence + 1).contains(&header.sequence)
+        }))
     })
 }
 
 fn open_legacy_file(disk: &dyn Disk, manifest: &Manifest) -> OpenResult {
     let Some(migration) = &manifest.store.migration else { return Ok(None) };
     let name = format_name(manifest.group, LEGACY_EXTENSION);
-    open_matching_file(
-        disk,
-        &name,
-        migration.layout.get_file_length(),
-        |header: LegacyFileHeader| {
+    open_matching_file(disk, &name, migration.layout.get_file_length(), |file| {
+        Ok(LegacyFileHeader::decode(&name, &read_first_block(file)?)?.is_some_and(|header| {
             header.group == manifest.group && header.sequence >= migration.sequence
-        },
-    )
+        }))
+    })
 }
 
-fn open_matching_file<H: Header>(
+fn open_matching_file(
     disk: &dyn Disk,
     name: &str,
     min_length: u64,
-    is_match: impl FnOnce(H) -> bool,
+    is_match: impl FnOnce(&dyn DiskFile) -> Result<bool, StorageError>,
 ) -> OpenResult {
     let Some(file) = allow_not_found(disk.open_file(name))? else { return Ok(None) };
     if file.get_length()? < min_length.max(BLOCK_SIZE as u64) {
         return Ok(None);
     }
+    Ok(is_match(&*file)?.then_some(file))
+}
+
+fn read_first_block(file: &dyn DiskFile) -> io::Result<[u8; BLOCK_SIZE]> {
     let mut bytes = [0; BLOCK_SIZE];
-    file.read_at(0, &mut bytes)?;
-    Ok(H::decode(name, &bytes)?.is_some_and(is_match).then_some(file))
+    file.read_at(0, &mut bytes).map(|()| bytes)
 }
 
 fn allow_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use celldb_protocol::{Lsn, PAGE_SIZE};
+use itertools::Itertools;
 
 use super::StoreFiles;
 use super::index::IndexEntry;
@@ -18,7 +19,8 @@ pub(super) enum Location {
     Record(Arc<Table>, IndexEntry),
     /// The offset of a page in a file of format 1.
     Legacy(u64),
-    /// The page is in the key range of a table whose index is damaged.
+    /// The page is in the key range of a table whose index is damaged. Only
+    /// [`RecordBatch::replace_page`] gives it bytes.
     Lost,
 }
 
@@ -93,6 +95,19 @@ impl RecordBatch {
             }
         }
         outcome
+    }
+
+    /// Returns the pages with a record that [`Self::read_records`] has left empty.
+    pub fn list_unreadable_pages(&self) -> Vec<PageKey> {
+        let records = self.0.iter().filter(|record| record.bytes.is_empty());
+        records.map(|record| record.key).dedup().collect()
+    }
+
+    /// Replaces the records of `key` with the whole `page`. The keys must ascend.
+    pub fn replace_page(&mut self, key: PageKey, page: Bytes) {
+        let start = self.0.partition_point(|record| record.key < key);
+        let end = self.0.partition_point(|record| record.key <= key);
+        self.0.splice(start..end, [BatchRecord { key, location: Location::Lost, bytes: page }]);
     }
 
     /// Returns the effect of `records`, which are those of one page. If one of them is damaged, the

@@ -19,6 +19,7 @@ mod usage;
 use std::io;
 use std::sync::Arc;
 
+use celldb_protocol::DatabaseId;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,7 @@ pub use self::index_cache::IndexCache;
 pub use self::locate::Locator;
 pub use self::merge::{MergeStep, StepOutput};
 pub use self::migration::Migration;
+pub use self::policy::MergeUrgency;
 use self::run::Run;
 use self::space::SpaceMap;
 pub use self::table::{EncodedTable, MAX_RECORD_COUNT, Table, TableBuilder};
@@ -143,7 +145,7 @@ impl Store {
     pub fn add_run(&mut self, tables: Vec<Arc<Table>>, state: Arc<GroupState>) {
         let previous_state = std::mem::replace(&mut self.state, state);
         if self.state.catalog.get_removed_page_count()
-            > previous_state.catalog.get_removed_page_count()
+            != previous_state.catalog.get_removed_page_count()
         {
             self.remove_unused_tables();
         }
@@ -151,6 +153,18 @@ impl Store {
         tables.into_iter().for_each(|table| run.push_table(table));
         self.runs.extend((!run.is_empty()).then_some(run));
         self.has_changed = true;
+    }
+
+    /// Returns whether the store had pages of a database that `is_removed`.
+    pub fn remove_databases(&mut self, is_removed: impl Fn(DatabaseId) -> bool) -> bool {
+        let has_pages =
+            self.state.catalog.list_databases().any(|listing| is_removed(listing.database));
+        if has_pages {
+            Arc::make_mut(&mut self.state).catalog.remove_databases(is_removed);
+            self.remove_unused_tables();
+            self.has_changed = true;
+        }
+        has_pages
     }
 
     /// Frees the extents of the retired tables to which nothing else refers (PAGE-3).

@@ -17,18 +17,36 @@ const MIN_ACTIVE_GARBAGE_TABLE_COUNT: u64 = 4;
 const BACKLOG_RUN_COUNT: usize = 3 * MAX_RUN_COUNT;
 const BACKLOG_GARBAGE_TABLE_COUNT: u64 = 128;
 
+/// Decides how much garbage is worth a merge of all runs.
+#[derive(Clone, Copy, Debug)]
+pub enum MergeUrgency {
+    Active,
+    Idle,
+    /// A flush of the node waits for free disk space.
+    OutOfSpace,
+}
+
 impl Store {
     /// Starts a merge of the runs that are in none, if one is due.
-    pub fn plan_merge(&mut self, table_bytes: u64, is_idle: bool) {
+    pub fn plan_merge(&mut self, table_bytes: u64, urgency: MergeUrgency) {
         let first_index = (self.runs.iter().rposition(|run| run.input_count > 0))
             .map_or(usize::from(self.migration.is_some()), |index| index + 1);
         let (garbage_bytes, live_bytes) = self.estimate_garbage();
-        let max_garbage_bytes = match is_idle {
-            true => live_bytes * IDLE_GARBAGE_PERCENT / 100,
-            false => (live_bytes * ACTIVE_GARBAGE_PERCENT / 100)
-                .max(table_bytes * MIN_ACTIVE_GARBAGE_TABLE_COUNT),
+        let max_idle_bytes = live_bytes * IDLE_GARBAGE_PERCENT / 100;
+        let has_excess_garbage = match urgency {
+            MergeUrgency::Active => {
+                garbage_bytes
+                    > (live_bytes * ACTIVE_GARBAGE_PERCENT / 100)
+                        .max(table_bytes * MIN_ACTIVE_GARBAGE_TABLE_COUNT)
+            }
+            MergeUrgency::Idle => garbage_bytes > max_idle_bytes,
+            // The pages that a copy has yet to receive hide as many superseded ones from the estimate.
+            MergeUrgency::OutOfSpace => {
+                garbage_bytes > max_idle_bytes.min(table_bytes)
+                    || (self.state.copy_plan.is_some() && self.runs.len() > 1)
+            }
         };
-        let input_count = if first_index == 0 && garbage_bytes > max_garbage_bytes {
+        let input_count = if first_index == 0 && has_excess_garbage {
             Some(self.runs.len())
         } else {
             count_runs_to_merge(&self.runs[first_index..])

@@ -1,0 +1,125 @@
+//! Page replicas whose disks differ in size, and a `log/` that is a mount of its own. Mounting needs
+//! root; otherwise the tests skip.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use celldb_control::get_status;
+use celldb_control::status::NodeStatus;
+use celldb_protocol::map::Role;
+use tokio_postgres::Client;
+
+use crate::full_disk::{
+    DISK_FULL, SmallDisk, enter_mount_namespace, generate_incompressible_bytes,
+};
+use crate::harness::{TestRegion, connect, get_sqlstate, read_value, wait_until, write_value};
+
+/// The page replica in zone a of the first, the third and every other database.
+const NODE: &str = "cell1-log-a1";
+const DISK_MIB: u64 = 96;
+const RESERVE_MIB: u64 = DISK_MIB / 8;
+const ROWS_PER_MIB: u64 = 256;
+
+/// Starts a cell with two data groups, in which `subdirectory` of [`NODE`] is on `disk`.
+async fn start_region(disk: &SmallDisk, subdirectory: &str) -> TestRegion {
+    TestRegion::start_with(1, |config, directory| {
+        let cell = &mut config.cells[0];
+        (cell.settings.group_count, cell.settings.log_disk_limit_mib) = (2, Some(4096));
+        let node = cell.nodes.iter_mut().find(|node| node.name == NODE).unwrap();
+        node.data_dir = directory.join("small-node");
+        fs::create_dir_all(&node.data_dir).unwrap();
+        fs::create_dir(disk.get_path("mount")).unwrap();
+        symlink(disk.get_path("mount"), node.data_dir.join(subdirectory)).unwrap();
+    })
+    .await
+}
+
+async fn create_documents(test: &TestRegion, name: &str) -> Client {
+    let client = connect(&test.create_database(name).await).await.unwrap();
+    client.batch_execute("CREATE TABLE documents (body bytea)").await.unwrap();
+    client
+}
+
+async fn insert_documents(client: &Client, row_count: u64) -> Result<u64, String> {
+    let sql = format!(
+        "INSERT INTO documents SELECT substr($1::bytea, 1, 3840) FROM generate_series(1, {row_count})"
+    );
+    client.execute(&sql, &[&generate_incompressible_bytes()]).await.map_err(get_sqlstate)
+}
+
+async fn get_node_status(test: &TestRegion) -> NodeStatus {
+    let nodes = get_status(test.get_config()).await.unwrap().nodes;
+    nodes.into_iter().find(|node| node.name == NODE).unwrap()
+}
+
+fn check_that_no_write_has_waited(test: &TestRegion) {
+    let log = fs::read_to_string(test.region.get_log_path(NODE)).unwrap();
+    assert!(!log.contains("waits for free disk space"), "{log}");
+}
+
+#[tokio::test]
+async fn returning_page_replica_keeps_its_reserve_and_recovers_after_deletion() {
+    let Some(()) = enter_mount_namespace() else { return };
+    let disk = SmallDisk::mount_with_size(DISK_MIB);
+    let test = start_region(&disk, "pages").await;
+    let url = test.create_database("shop").await;
+    write_value(&url, 7).await;
+    test.create_database("unused").await;
+    let client = create_documents(&test, "runaway").await;
+    test.region.kill_node(NODE).unwrap();
+    for _ in 0..DISK_MIB * 3 / 2 {
+        wait_until("the owner has noticed that the node is down", async || {
+            insert_documents(&client, ROWS_PER_MIB).await.is_ok()
+        })
+        .await;
+    }
+    test.region.start_node(NODE).unwrap();
+    wait_until("the node reports that its pages do not fit", async || {
+        let problems = get_node_status(&test).await.problems;
+        problems.iter().any(|problem| problem.starts_with("has no space to"))
+    })
+    .await;
+    check_that_no_write_has_waited(&test);
+
+    test.run("db delete runaway").await.unwrap();
+    test.wait_until_healthy().await;
+    wait_until("the space returns", async || disk.get_free_mib() > DISK_MIB * 3 / 4).await;
+    let nodes = test.get_config().cells[0].list_nodes(Role::Log);
+    for node in nodes.filter(|node| node.zone == "c") {
+        test.region.kill_node(&node.name).unwrap();
+    }
+    assert_eq!(read_value(&url).await, Ok(7));
+    check_that_no_write_has_waited(&test);
+}
+
+#[tokio::test]
+async fn load_stops_before_smallest_page_replica_is_full() {
+    let Some(()) = enter_mount_namespace() else { return };
+    let disk = SmallDisk::mount_with_size(4 * DISK_MIB);
+    let test = start_region(&disk, "pages").await;
+    let other_client = create_documents(&test, "shop").await;
+    test.create_database("unused").await;
+    let client = create_documents(&test, "runaway").await;
+    disk.set_free_space(4 * RESERVE_MIB * 3 / 2);
+    wait_until("the load is refused", async || {
+        insert_documents(&client, ROWS_PER_MIB).await == Err(DISK_FULL.to_owned())
+    })
+    .await;
+    assert!(!get_node_status(&test).await.log.unwrap().is_disk_full);
+    assert_eq!(insert_documents(&other_client, 1).await, Ok(1));
+}
+
+#[tokio::test]
+async fn reserve_follows_file_system_of_log() {
+    let Some(()) = enter_mount_namespace() else { return };
+    let disk = SmallDisk::mount_with_size(DISK_MIB);
+    let test = start_region(&disk, "log").await;
+    assert!(disk.get_path("mount/emergency-space").exists());
+    disk.set_free_space(0);
+    wait_until("the node reports a full disk", async || {
+        get_node_status(&test).await.log.is_some_and(|log| log.is_disk_full)
+    })
+    .await;
+    fs::remove_file(disk.get_path("filler")).unwrap();
+    test.wait_until_healthy().await;
+}
