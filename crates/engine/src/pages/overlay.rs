@@ -4,7 +4,6 @@ use std::collections::hash_map::Entry;
 use std::rc::Rc;
 
 use celldb_protocol::{Page, PageNumber};
-use fixedbitset::FixedBitSet;
 use rustc_hash::FxHashMap;
 
 use super::PageMap;
@@ -18,29 +17,47 @@ pub(crate) struct Overlay {
     undo_logs: Vec<UndoLog>,
     /// The number of page versions in `undo_logs`.
     undo_page_count: usize,
-    staged: StagedPages,
+    /// The pages that have moved from the overlay to the store.
+    staged: PageSet,
 }
 
-/// The pages that have moved from the overlay to the store. Savepoints share it until it changes.
-#[derive(Clone, Default)]
-struct StagedPages {
-    pages: Option<Rc<FixedBitSet>>,
-}
+/// A sparse set of pages: 64 bits for each block that has one.
+#[derive(Default)]
+struct PageSet(FxHashMap<PageNumber, u64>);
 
-impl StagedPages {
+impl PageSet {
     fn contains(&self, page_number: PageNumber) -> bool {
-        self.pages.as_ref().is_some_and(|pages| pages.contains(page_number as usize))
+        self.0.get(&(page_number / 64)).is_some_and(|bits| bits >> (page_number % 64) & 1 == 1)
     }
 
-    fn insert(&mut self, page_number: PageNumber) {
-        Rc::make_mut(self.pages.get_or_insert_default()).grow_and_insert(page_number as usize);
+    /// Returns whether the page is new to the set.
+    fn insert(&mut self, page_number: PageNumber) -> bool {
+        let is_new = !self.contains(page_number);
+        *self.0.entry(page_number / 64).or_default() |= 1 << (page_number % 64);
+        is_new
     }
+
+    fn add_pages(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(block, bits)| *self.0.entry(block).or_default() |= bits);
+    }
+
+    fn remove_pages(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(block, bits)| *self.0.entry(block).or_default() &= !bits);
+    }
+}
+
+/// A page of the overlay that can move to the store.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct StageablePage {
+    pub number: PageNumber,
+    /// The last savepoint before the page's last write.
+    savepoint_index: Option<usize>,
 }
 
 struct UndoLog {
     page_count: u32,
-    /// The store has the only copy of the savepoint's version of these pages.
-    staged: StagedPages,
+    /// The pages whose first staged version was written after the savepoint and before the next one.
+    staged: PageSet,
     /// What the overlay held at the savepoint, for each page that was first written after it and
     /// before the next savepoint.
     pages: FxHashMap<PageNumber, Option<Rc<Page>>>,
@@ -86,41 +103,59 @@ impl Overlay {
     pub(super) fn list_stageable_pages(
         &self,
         is_unused: impl Fn(PageNumber) -> bool,
-    ) -> impl Iterator<Item = PageNumber> {
-        self.pages.keys().copied().filter(move |&page_number| {
-            is_unused(page_number)
-                && self.undo_logs.last().is_none_or(|undo_log| {
-                    undo_log.pages.contains_key(&page_number)
-                        && !undo_log.staged.contains(page_number)
-                })
+    ) -> impl Iterator<Item = StageablePage> {
+        let mut savepoint_indexes = FxHashMap::default();
+        for (index, undo_log) in self.undo_logs.iter().enumerate() {
+            savepoint_indexes.extend(undo_log.pages.keys().map(|&number| (number, index)));
+        }
+        self.pages.keys().copied().filter_map(move |number| {
+            let savepoint_index = savepoint_indexes.get(&number).copied();
+            let is_needed = |index: usize| {
+                self.is_staged(number) && !self.undo_logs[index].staged.contains(number)
+            };
+            (is_unused(number) && !savepoint_index.is_some_and(is_needed))
+                .then_some(StageablePage { number, savepoint_index })
         })
     }
 
-    /// Moves stageable pages to an overlay of their own.
-    pub(super) fn take_for_staging(&mut self, page_numbers: &[PageNumber]) -> Self {
+    /// Copies `pages` to an overlay of their own.
+    pub(super) fn copy_for_staging(&self, pages: &[StageablePage]) -> Self {
         let mut batch = Self::default();
-        for &page_number in page_numbers {
-            let page = self.pages.remove(&page_number).expect("a stageable page is in the overlay");
-            batch.write_page(page_number, page);
-            self.staged.insert(page_number);
-            // A rollback has nothing to remove any more, and the undo log must not grow.
-            if let Some(undo_log) = self.undo_logs.last_mut()
-                && undo_log.pages.get(&page_number).is_some_and(Option::is_none)
-            {
-                undo_log.pages.remove(&page_number);
-            }
-        }
+        pages
+            .iter()
+            .for_each(|page| batch.write_page(page.number, self.pages[&page.number].clone()));
         batch
     }
 
+    /// Drops `pages`, which the store now has.
+    pub(super) fn mark_staged(&mut self, pages: &[StageablePage]) {
+        for &StageablePage { number, savepoint_index } in pages {
+            self.pages.remove(&number).into_iter().for_each(recycle_page);
+            let is_new = self.staged.insert(number);
+            let Some(undo_log) = savepoint_index.map(|index| &mut self.undo_logs[index]) else {
+                continue;
+            };
+            if is_new {
+                undo_log.staged.insert(number);
+            }
+            // A rollback has nothing to remove any more, and the undo log must not grow.
+            if undo_log.pages.get(&number).is_some_and(Option::is_none) {
+                undo_log.pages.remove(&number);
+            }
+        }
+    }
+
     pub fn create_savepoint(&mut self) {
-        let (page_count, staged) = (self.page_count, self.staged.clone());
+        let (page_count, staged) = (self.page_count, PageSet::default());
         self.undo_logs.push(UndoLog { page_count, staged, pages: FxHashMap::default() });
     }
 
     /// Keeps the first `savepoint_count` savepoints and all writes.
     pub fn release_savepoints(&mut self, savepoint_count: usize) {
         for released in self.undo_logs.split_off(savepoint_count) {
+            if let Some(undo_log) = self.undo_logs.last_mut() {
+                undo_log.staged.add_pages(released.staged);
+            }
             for (page_number, previous) in released.pages {
                 self.undo_page_count -= usize::from(previous.is_some());
                 self.record_undo(page_number, previous);
@@ -131,7 +166,8 @@ impl Overlay {
     /// Undoes the writes since the savepoint at `index`, which stays open.
     pub fn roll_back_to_savepoint(&mut self, index: usize) {
         for undone in self.undo_logs.split_off(index).into_iter().rev() {
-            (self.page_count, self.staged) = (undone.page_count, undone.staged);
+            self.page_count = undone.page_count;
+            self.staged.remove_pages(undone.staged);
             for (page_number, previous) in undone.pages {
                 self.undo_page_count -= usize::from(previous.is_some());
                 match previous {

@@ -11,9 +11,10 @@
 
 use std::rc::Rc;
 
-use celldb_protocol::{PAGE_SIZE, PageNumber};
+use celldb_protocol::PAGE_SIZE;
 use celldb_sql_types::SqlResult;
 
+use super::overlay::StageablePage;
 use super::reservation::Reservation;
 use super::{Overlay, PageMap, Snapshot};
 use crate::EngineOptions;
@@ -53,8 +54,7 @@ impl Stager {
         }
     }
 
-    /// Stages pages of `overlay`, which lies on `snapshot`. After an error,
-    /// the writes since the last savepoint must be rolled back.
+    /// Stages pages of `overlay`, which lies on `snapshot`.
     pub fn stage_pages(
         &mut self,
         scope: StagingScope,
@@ -73,7 +73,8 @@ impl Stager {
         for batch in self.select_pages(scope, overlay, reservation).chunks(self.batch_page_count) {
             interrupt.check()?;
             interrupt.wait(snapshot.store.log.wait_for_capacity())??;
-            snapshot.stage_batch(overlay.take_for_staging(batch), reservation, interrupt)?;
+            snapshot.stage_batch(overlay.copy_for_staging(batch), reservation, interrupt)?;
+            overlay.mark_staged(batch);
             metrics::counter!("celldb_compute_staged_pages_total").increment(batch.len() as u64);
         }
         let page_count = overlay.pages.len();
@@ -87,10 +88,10 @@ impl Stager {
         scope: StagingScope,
         overlay: &Overlay,
         reservation: &Reservation,
-    ) -> Vec<PageNumber> {
+    ) -> Vec<StageablePage> {
         let (rewritten, mut selected): (Vec<_>, Vec<_>) = overlay
             .list_stageable_pages(|page_number| reservation.contains(page_number))
-            .partition(|&page_number| overlay.is_staged(page_number));
+            .partition(|page| overlay.is_staged(page.number));
         if scope == StagingScope::All || rewritten.len() > self.max_rewritten_page_count {
             selected.extend(rewritten);
         }

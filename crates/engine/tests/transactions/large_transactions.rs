@@ -202,6 +202,24 @@ fn keeps_the_version_of_a_savepoint_whether_or_not_it_is_staged() {
     }
 }
 
+#[test]
+fn stages_the_pages_of_earlier_savepoints_that_stay_open() {
+    run_large_test(|fixture| {
+        let [client] = fixture.begin(&format!("BEGIN; {CREATE_NOTES}"));
+        for first_id in (1..20_000).step_by(400) {
+            client.run_all(&format!("SAVEPOINT; {}", format_insert(first_id, first_id + 399)));
+        }
+        assert_eq!(client.run(CHECK_NOTES), format_expected_check(20_000));
+        for row_count in [16_000, 12_000] {
+            client.run_all(&format!("{}ROLLBACK TO", "RELEASE; ".repeat(9)));
+            assert_eq!(client.run(CHECK_NOTES), format_expected_check(row_count));
+            client.run_all("RELEASE");
+        }
+        client.run_all(&format!("{}; COMMIT", format_insert(12_001, 13_000)));
+        assert_eq!(fixture.take_over().run(CHECK_NOTES), format_expected_check(13_000));
+    });
+}
+
 /// Changes the notes at random. `row_counts` has the count at each open savepoint and the current one.
 fn run_random_step(client: &Client, row_counts: &mut Vec<u64>, random: &mut StdRng) {
     let mut row_count = row_counts.pop().unwrap();
