@@ -9,3 +9,8 @@
 **Fix.** A full request extends to the end of its statement and to a Sync that follows. Only a fetch from a held cursor forbids the repetition.
 
 **Test.** `a_full_request_ends_with_its_statement` in `crates/postgres-wire/tests/decoders.rs`.
+
+**Pipelines.** A transaction of several statements was still cut at 256 KiB. That size now only keeps further
+transactions out of a request, and the first one may have 8 MiB. A retry needs all of the input in memory, so some
+bound must stay. This one lets about 64 such pipelines fit into half of the default `session_memory_mib`, beyond which
+the gateway would end their connections.

@@ -5,8 +5,11 @@ use celldb_sql_types::{SqlResult, sql_error};
 /// The limit on one message in either direction.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
-/// A request ends with the statement that reaches this size, even without a Sync.
+/// At this size, a request takes no further transaction.
 const FULL_REQUEST_BYTES: usize = 256 << 10;
+/// A request ends with the statement that reaches this size, even without a Sync. Its transaction
+/// then spans requests, and cannot be retried.
+const MAX_PIPELINE_BYTES: usize = 8 << 20;
 
 /// The tags of one statement's messages, in order. Only a whole statement can be retried.
 const STATEMENT_TAGS: [u8; 5] = *b"PBDES";
@@ -80,7 +83,9 @@ impl RequestScanner {
     }
 
     fn is_full(&self, input: &[u8]) -> bool {
-        if self.scanned_length < FULL_REQUEST_BYTES {
+        let max_length =
+            if self.request_length > 0 { FULL_REQUEST_BYTES } else { MAX_PIPELINE_BYTES };
+        if self.scanned_length < max_length {
             return false;
         }
         let find_index = |tag: &u8| STATEMENT_TAGS.iter().position(|other| other == tag);

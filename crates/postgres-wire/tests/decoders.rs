@@ -152,24 +152,30 @@ fn mutated_input_never_panics() {
 
 #[test]
 fn a_full_request_ends_with_its_statement() {
-    let create_input = |tags: &str| {
+    let create_input = |tags: &str, large_length: usize| {
         let mut input = Vec::new();
         for (index, tag) in tags.bytes().enumerate() {
-            let length = if index == 1 { 300_000 } else { 0 };
+            let length = if index == 1 { large_length } else { 0 };
             celldb_postgres_wire::backend::write_message(&mut input, tag, |body| {
                 body.extend(vec![0; length])
             });
         }
         input
     };
+    let (full_length, max_length) = (300_000, 8 << 20);
     let cases = [
-        ("PBDESB", Some("PBDES")),
-        ("PBEBES", Some("PBE")),
-        ("PBBB", Some("PB")),
-        ("PB", None),
-        ("ddd", Some("dd")),
+        (full_length, "PBDESB", Some("PBDES")),
+        (full_length, "PBEBESBES", Some("PBEBES")),
+        (full_length, "SBEBES", Some("S")),
+        (full_length, "PBBB", None),
+        (full_length, "ddd", Some("dd")),
+        (max_length, "PBDESB", Some("PBDES")),
+        (max_length, "PBEBES", Some("PBE")),
+        (max_length, "PBBB", Some("PB")),
+        (max_length, "PB", None),
     ];
-    for (tags, expected) in cases {
+    for (large_length, tags, expected) in cases {
+        let create_input = |tags| create_input(tags, large_length);
         let length = RequestScanner::default().take_request(&create_input(tags)).unwrap();
         assert_eq!(length, expected.map(|tags| create_input(tags).len()), "{tags}");
     }
