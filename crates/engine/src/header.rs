@@ -6,7 +6,7 @@ mod setval_marks;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use celldb_sql::catalog::{Catalog, Sequence};
+use celldb_sql::catalog::{Catalog, MAX_SEQUENCE_COUNT, Sequence};
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,8 @@ use crate::connection::SchemaFingerprint;
 use crate::pages::MAX_HEADER_SIZE;
 
 const FORMAT_VERSION: u8 = 1;
-const MAX_SEQUENCE_COUNT: usize = 1000;
+/// Bounds the sequences that one transaction creates or restarts.
+const MAX_UNCOMMITTED_COUNT: usize = 10 * MAX_SEQUENCE_COUNT;
 const MAX_RETIRED_COUNT: usize = 4 * MAX_SEQUENCE_COUNT;
 // A sequence takes at most 16 bytes, and the other fields fewer than 64 without `setval` marks.
 const _: () = assert!((MAX_SEQUENCE_COUNT + 1) * 16 + 64 <= MAX_HEADER_SIZE);
@@ -89,6 +90,10 @@ pub(crate) struct Header {
     pub schema: SchemaFingerprint,
     /// By `Sequence::state_id`.
     sequences: BTreeMap<u32, SequenceState>,
+    /// The positions of new and restarted sequences. Only their transaction sees them, and a takeover
+    /// ends it, so they are logged with its commit.
+    #[serde(skip)]
+    uncommitted_positions: Rc<BTreeMap<u32, Position>>,
     /// The sequences of `schema`. Empty until this owner changes the schema, before which no
     /// snapshot has other definitions.
     #[serde(skip)]
@@ -134,7 +139,7 @@ impl Header {
         let state_ids = catalog.get_sequences().map(|sequence| sequence.state_id);
         let sequences: BTreeMap<_, _> = state_ids
             .chain([TRANSACTION_IDS.state_id])
-            .filter_map(|id| Some((id, *self.sequences.get(&id)?)))
+            .filter_map(|id| Some((id, self.find_state_by_id(id)?)))
             .collect();
         let retired = (self.sequences.iter())
             .filter(|(id, _)| !sequences.contains_key(id))
@@ -143,7 +148,15 @@ impl Header {
         let retired_positions = retired[retired.len().saturating_sub(MAX_RETIRED_COUNT)..].into();
         let sequence_definitions = catalog.get_sequences().cloned().collect();
         let setval_marks = self.setval_marks.clone();
-        Self { schema, sequences, sequence_definitions, retired_positions, setval_marks }
+        let uncommitted_positions = Rc::default();
+        Self {
+            schema,
+            sequences,
+            uncommitted_positions,
+            sequence_definitions,
+            retired_positions,
+            setval_marks,
+        }
     }
 
     /// Returns whether `sequence`, from a snapshot with an older schema, is still defined that way.
@@ -170,12 +183,12 @@ impl Header {
         position: Position,
         append: impl FnOnce(&[u8]) -> SqlResult<()>,
     ) -> SqlResult<()> {
-        if self.sequences.range(TRANSACTION_IDS.state_id + 1..).count() >= MAX_SEQUENCE_COUNT
-            && !self.sequences.contains_key(&sequence.state_id)
+        if self.uncommitted_positions.len() >= MAX_UNCOMMITTED_COUNT
+            && self.find_state_by_id(sequence.state_id).is_none()
         {
             return Err(sql_error!(
                 PROGRAM_LIMIT_EXCEEDED,
-                "a database can have at most {MAX_SEQUENCE_COUNT} sequences"
+                "a transaction can create or restart at most {MAX_UNCOMMITTED_COUNT} sequences"
             ));
         }
         self.log_state(
@@ -224,7 +237,7 @@ impl Header {
 
     /// Returns whether the sequence is where `sequence_move` has left it.
     pub fn is_last_move(&self, sequence_move: &SequenceMove) -> bool {
-        let state = self.sequences.get(&sequence_move.state_id);
+        let state = self.find_state_by_id(sequence_move.state_id);
         state.is_some_and(|state| state.get_position() == sequence_move.to)
     }
 
@@ -238,8 +251,9 @@ impl Header {
         if !self.is_last_move(sequence_move) {
             return Ok(());
         }
+        let is_uncommitted = !self.sequences.contains_key(&state_id);
         match self.sequences.get_mut(&state_id).and_then(|state| state.reservation.as_mut()) {
-            _ if has_setval => {
+            _ if has_setval || is_uncommitted => {
                 self.log_state(state_id, SequenceState { logged: from, reservation: None }, append)?
             }
             Some(reservation) => reservation.position = from,
@@ -265,8 +279,15 @@ impl Header {
         self.get_sequence_position(&TRANSACTION_IDS).ok().map(|position| position.value)
     }
 
+    fn find_state_by_id(&self, state_id: u32) -> Option<SequenceState> {
+        self.sequences.get(&state_id).copied().or_else(|| {
+            let &logged = self.uncommitted_positions.get(&state_id)?;
+            Some(SequenceState { logged, reservation: None })
+        })
+    }
+
     fn find_state(&self, sequence: &Sequence) -> SqlResult<SequenceState> {
-        self.sequences.get(&sequence.state_id).copied().ok_or_else(|| {
+        self.find_state_by_id(sequence.state_id).ok_or_else(|| {
             let name = &sequence.name;
             sql_error!(
                 SERIALIZATION_FAILURE,
@@ -281,6 +302,10 @@ impl Header {
         state: SequenceState,
         append: impl FnOnce(&[u8]) -> SqlResult<()>,
     ) -> SqlResult<()> {
+        if !self.sequences.contains_key(&state_id) {
+            Rc::make_mut(&mut self.uncommitted_positions).insert(state_id, state.get_position());
+            return Ok(());
+        }
         let mut header = self.clone();
         header.sequences.insert(state_id, state);
         append(&header.encode()).map(|()| *self = header)

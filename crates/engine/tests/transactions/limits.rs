@@ -189,3 +189,23 @@ fn charges_notices_to_their_database() {
         assert_eq!(client.settings.notices.borrow().len(), 2);
     });
 }
+
+#[test]
+fn restarts_and_replaces_all_sequences_in_one_transaction() {
+    run_test(|fixture| {
+        let format_all = |statement: &str| {
+            let statements = (0..1000).map(|index| statement.replace('$', &index.to_string()));
+            Vec::from_iter(statements).join(";")
+        };
+        let (client, create) = (fixture.connect(), format_all("CREATE SEQUENCE ids$ MINVALUE 0"));
+        client.run_all(&format!("BEGIN; {create}; SELECT nextval('ids0'); COMMIT"));
+        assert_eq!(client.run("CREATE SEQUENCE excess_ids"), "54000");
+        let restart = format_all("ALTER SEQUENCE ids$ RESTART WITH 9000000000000000000");
+        client.run_all(&format!("BEGIN; {restart}; SELECT nextval('ids0'); ROLLBACK"));
+        assert_eq!(client.run("SELECT nextval('ids0')"), "1");
+        client.run_all(&format!("BEGIN; {restart}; COMMIT"));
+        let drop = format_all("DROP SEQUENCE ids$");
+        client.run_all(&format!("BEGIN; {drop}; {create}; SELECT nextval('ids999'); COMMIT"));
+        assert_eq!(fixture.take_over().run("SELECT nextval('ids999'), nextval('ids0')"), "1|0");
+    });
+}

@@ -51,6 +51,9 @@ pub type Oid = u32;
 /// Identifies a column within its table. Clients see it as `attnum`. It is never reused.
 pub type ColumnId = i16;
 
+/// The positions of all sequences must fit into the header of a database.
+pub const MAX_SEQUENCE_COUNT: usize = 1000;
+
 #[derive(Clone, Debug)]
 pub struct Catalog {
     objects: Rc<BTreeMap<Oid, Rc<Entry>>>,

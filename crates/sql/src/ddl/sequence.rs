@@ -7,7 +7,7 @@ use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
 use super::SchemaEditor;
 use super::column::resolve_column;
-use crate::catalog::{Object, Oid, Sequence, SequenceOwner};
+use crate::catalog::{MAX_SEQUENCE_COUNT, Object, Oid, Sequence, SequenceOwner};
 use crate::execute::SequenceChange;
 
 impl SchemaEditor<'_> {
@@ -62,6 +62,12 @@ impl SchemaEditor<'_> {
         owner: Option<SequenceOwner>,
         options: &[SequenceOption],
     ) -> SqlResult<Oid> {
+        if self.catalog.get_sequences().count() >= MAX_SEQUENCE_COUNT {
+            return Err(sql_error!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "a database can have at most {MAX_SEQUENCE_COUNT} sequences"
+            ));
+        }
         let id = self.catalog.allocate_member_id(&name)?;
         self.host.clear_session_sequence_value(id);
         let mut sequence = Sequence {
