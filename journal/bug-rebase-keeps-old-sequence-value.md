@@ -27,26 +27,39 @@ a serial key could overlap.
 
 **The hash was not enough.** A tester of the fix (a model) posted +50 and -50 beside an open withdrawal.
 The replay read another row with an equal balance. And if a rebase came between `nextval` and the insert,
-there was no earlier write to compare. The compiler therefore lists the scans that look for a table's
-newest row, with their equality filters. Just before the commit, one query for each checks that no
-row of the transaction sorts before a foreign one of the same partition. Own rows are recognized by the values
-that the transaction has obtained, so this also works when it is pinned.
+there was no earlier write to compare.
 
-Failing whenever the table has a later insert was rejected: ledgers of different accounts, each under its
-own lock, could then never overlap. A callback for each scanned row would be exact, but would change the
-plans of all ordered queries.
+**Second failed attempt: a list of query shapes.** The compiler listed the scans that look for a table's newest
+row, and the commit compared the values of their ordering column. Testers (models) lost postings with every shape
+that was not listed: an expression, a `numeric` or rounded column, a descending sequence, a join, `DISTINCT ON`,
+`UNION ALL`. It also gave 40001 without a conflict, because it told own rows from others by their values.
+
+**Fix.** No value of a row is compared any more, and an unknown form of query counts as a conflict.
+
+- Each commit publishes when it last called each source, and the rowids that it wrote. A rebase collects the
+  commits that called a source after this transaction's first call.
+- Every occurrence of a table is a scan, unless it is a look-up by a unique key. If such commits have written
+  its table, a probe asks SQLite whether one of their rows meets the scan's conditions, with the joined and outer
+  tables. A locking scan needs no probe, because its locks show what it has read, also under a `LIMIT`.
+- `now()` moves with the snapshot until its first use, and a discarded run gives up its transaction id. Without
+  that, each waiter for an account's lock whose row has a `created_at` would fail.
+- A statement that saw the later row in its first run has queued. It fails only if a column by which it may order
+  can hold the early value, so an idempotency key with a time can still precede the lock.
+
+**Rejected.** Failing whenever the table has a later insert: ledgers of different accounts could never overlap.
+A callback for each scanned row: it changes all plans, and a scan without an index visits all accounts.
+Failing a plain insert behind a later row that another transaction has computed: PostgreSQL allows that at
+`SERIALIZABLE`, and inserts with a serial key must not fail.
 
 The same tester found a false 40001: an insert reused the rowid that its statement had deleted, and the
 hash took the deletion for that of a provisional row.
 
-**What remains.** An order that the compiler does not see has only the hash: one over an expression or a
-`numeric` column, a descending sequence, or a sort in the client.
-
 **Cost.** Such statements read their rows back. Plain inserts, and updates without subqueries or
 functions, do not. Interactive transactions can get 40001 where they committed a value from a newer
-snapshot. An insert with a serial key after a credit makes that credit exclusive.
+snapshot. An insert with a serial key after a credit makes that credit exclusive. Each plan keeps a copy of its scans'
+conditions. A condition that a probe cannot use, such as one with `current_setting`, makes other accounts conflict.
+`now()` can be later than in PostgreSQL.
 
-**Tests.** `ordered_inputs` in the engine's `transactions` suite, and
-`passes_seeds_with_writes_that_no_answer_shows`, which failed at its first seed without the fix.
-
-**False conflicts of the order check.** It tells own rows from others by their values. The independent tester of that change (a model) got 40001 for a transfer that locks `WHERE id IN (...) ORDER BY id`, and even in a lone session. The check now skips such a lock order, and a table that no commit has changed since the transaction began. `transfer_that_locks_its_accounts_in_order_commits_beside_others` and `takes_no_own_row_for_that_of_a_concurrent_commit` show it. Other false conflicts remain, and so do ledgers whose order the check does not recognize; both are among the README's known issues.
+**Tests.** `ordered_inputs` in the engine's `transactions` suite, `passes_seeds_with_writes_that_no_answer_shows`,
+and `each_posting_continues_the_previous_one`, which draws the ordering value and the query. With the list of shapes, it
+failed at its third seed.

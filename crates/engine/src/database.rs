@@ -18,6 +18,7 @@ use crate::header::{Header, Position, SequenceMove};
 use crate::interrupt::Interrupt;
 use crate::locks::LockTable;
 use crate::memory::{MemoryBudget, open_memory_account};
+use crate::ordered_commits::OrderedCommits;
 use crate::pages::PageStore;
 use crate::recent_commits::RecentCommits;
 use crate::row_watch::RowWatch;
@@ -41,6 +42,7 @@ pub(crate) struct DatabaseState {
     pub sessions: SessionTable,
     pub locks: LockTable,
     pub recent_commits: RefCell<RecentCommits>,
+    pub ordered_commits: RefCell<OrderedCommits>,
     pub row_watch: RefCell<Weak<RowWatch>>,
     pub header: RefCell<Header>,
     /// The last record of this database, be it a transaction or a sequence reservation.
@@ -69,6 +71,7 @@ impl Database {
             sessions: SessionTable::default(),
             locks: LockTable::default(),
             recent_commits: RefCell::default(),
+            ordered_commits: RefCell::default(),
             row_watch: RefCell::default(),
             header: RefCell::default(),
             last_lsn: Cell::default(),

@@ -275,10 +275,6 @@ impl Header {
         Ok(self.advance_sequence(&TRANSACTION_IDS, append)?.to.value)
     }
 
-    pub fn find_last_transaction_id(&self) -> Option<i64> {
-        self.get_sequence_position(&TRANSACTION_IDS).ok().map(|position| position.value)
-    }
-
     fn find_state_by_id(&self, state_id: u32) -> Option<SequenceState> {
         self.sequences.get(&state_id).copied().or_else(|| {
             let &logged = self.uncommitted_positions.get(&state_id)?;

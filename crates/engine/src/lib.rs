@@ -21,6 +21,7 @@ mod interrupt;
 mod locks;
 mod log;
 mod memory;
+mod ordered_commits;
 mod page_pins;
 mod pages;
 mod pool;

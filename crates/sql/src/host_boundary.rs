@@ -10,8 +10,8 @@ use celldb_sql_types::{Cost, SqlError, SqlResult, TimeZone, Timestamp};
 
 use crate::catalog::{Oid, Sequence};
 use crate::{
-    ActivityHost, AdvisoryRequest, Host, IndexBuild, KeyId, LockMark, LockMode, OrderedScan,
-    RaiseLevel, RowId, SettingDescription, TableHost, TableLock, WaitPolicy,
+    ActivityHost, AdvisoryRequest, Host, IndexBuild, KeyId, LockMark, LockMode, RaiseLevel, RowId,
+    RowProbe, SettingDescription, TableHost, TableLock, TableScan, TableWrite, WaitPolicy,
 };
 
 thread_local! {
@@ -49,7 +49,8 @@ macro_rules! delegate_methods {
 impl TableHost for TrackedHost<'_> {
     delegate_methods! {
         fn open_tables(tables: &[TableLock], is_self_contained: bool) -> SqlResult<()>;
-        fn record_ordered_scan(scan: OrderedScan);
+        fn record_write(write: TableWrite);
+        fn record_scan(scan: &TableScan, probe: &mut RowProbe) -> SqlResult<()>;
         fn lock_table_explicitly(lock: TableLock, should_wait: bool) -> SqlResult<bool>;
         fn begin_definition() -> SqlResult<()>;
         fn lock_table(lock: TableLock) -> SqlResult<()>;

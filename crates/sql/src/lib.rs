@@ -32,7 +32,9 @@ mod tree;
 pub use activity::{
     ActivityHost, ActivityState, LockStatus, LockedObject, SessionActivity, SessionSignal,
 };
-pub use execute::{OrderedScan, TransactionState, execute};
+pub use execute::{
+    ColumnMask, RowProbe, TableScan, TableWrite, TransactionState, ValueSource, execute,
+};
 pub use explanation::Explanation;
 pub use host::{
     AdvisoryKey, AdvisoryRequest, CursorPosition, Host, KeyId, LockMark, LockMode, RaiseLevel,

@@ -3,8 +3,8 @@
 pub use celldb_sql_parser::ast::LockMode as TableLockMode;
 use celldb_sql_types::SqlResult;
 
-use crate::OrderedScan;
 use crate::catalog::Oid;
+use crate::{RowProbe, TableScan, TableWrite};
 
 /// A lock on a table, a view or a sequence. The modes conflict as they do in PostgreSQL.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,8 +23,13 @@ pub trait TableHost {
     /// so that no other execution must see the same version of the tables.
     fn open_tables(&self, tables: &[TableLock], is_self_contained: bool) -> SqlResult<()>;
 
-    /// Follows [`open_tables`](Self::open_tables) for each such scan of the execution.
-    fn record_ordered_scan(&self, _scan: OrderedScan) {}
+    /// Follows [`open_tables`](Self::open_tables) for each insert and update of the execution.
+    fn record_write(&self, _write: TableWrite) {}
+
+    /// Follows [`open_tables`](Self::open_tables) for each scan of the execution.
+    fn record_scan(&self, _scan: &TableScan, _probe: &mut RowProbe) -> SqlResult<()> {
+        Ok(())
+    }
 
     /// Implements `LOCK TABLE`. Returns whether the lock is held, which it is if `should_wait`.
     fn lock_table_explicitly(&self, lock: TableLock, should_wait: bool) -> SqlResult<bool>;

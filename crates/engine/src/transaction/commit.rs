@@ -4,11 +4,11 @@ use celldb_sql::TransactionState;
 use celldb_sql_types::{SqlError, SqlResult};
 
 use super::attempts::Attempts;
-use super::ordered_values::check_row_order;
 use super::run::{FinishedRun, RunKind};
 use super::workspace::Workspace;
 use super::{Transaction, TransactionContext};
 use crate::connection::SchemaFingerprint;
+use crate::ordered_commits::WrittenRows;
 use crate::{MAX_RECEIPT_RESULT_SIZE, Receipt};
 
 /// The replay of a transaction with this many locks yields, so other commits would overtake it.
@@ -127,7 +127,6 @@ fn try_commit(
     assert!(workspace.is_valid, "TXN-1 violated: the overlay does not match the history");
     let TransactionContext { session, locks, .. } = context;
     let connection = &workspace.connection;
-    check_row_order(context, workspace)?;
     let checks = run_deferred_checks(context, workspace);
     if checks.is_stale(context) {
         return Ok(Some(checks));
@@ -135,6 +134,7 @@ fn try_commit(
     if checks.result.is_err() {
         return checks.keep(context)?.0.map(|()| None);
     }
+    context.ordered_values.borrow().check_row_order()?;
     let mut pending_checks = Some(checks);
     let confirm = || {
         locks.assert_locks_held();
@@ -149,11 +149,16 @@ fn try_commit(
         session.database.try_commit(connection, receipt.as_ref(), &session.interrupt, confirm)?
     {
         locks.publish_commit(lsn);
+        // By TXN-4, it has locked each existing row that it has changed.
+        let list_rows =
+            || (locks.list_written_rows().into_iter()).chain(workspace.inserted_rows.list_rows());
         if let Some(watch) = session.database.row_watch.borrow().upgrade() {
-            // By TXN-4, it has locked each existing row that it has changed.
-            watch.add_rows(locks.list_locked_rows().into_iter());
-            watch.add_rows(workspace.inserted_rows.list_rows());
+            watch.add_rows(list_rows());
         }
+        context.ordered_values.borrow_mut().publish_commit(lsn, || match locks.is_pinned() {
+            true => WrittenRows::Tables(locks.tables.borrow().list_written_tables().collect()),
+            false => WrittenRows::Rows(list_rows().collect()),
+        });
         session.observe_database();
     }
     Ok(pending_checks)

@@ -60,6 +60,8 @@ pub(super) struct Effects {
     restore_settings: Option<SettingsRestorer>,
     previous_state: TransactionState,
     previous_lock_count: usize,
+    previous_source_count: usize,
+    previous_id: Option<i64>,
 }
 
 impl Effects {
@@ -76,6 +78,8 @@ impl Effects {
             restore_settings: None,
             previous_state: connection.get_transaction_state(),
             previous_lock_count: transaction.locks.get_lock_count(),
+            previous_source_count: transaction.ordered_values.borrow().count_sources(),
+            previous_id: transaction.id.get(),
         }
     }
 
@@ -95,6 +99,8 @@ impl Effects {
             restore_settings: _,
             previous_state: _,
             previous_lock_count: _,
+            previous_source_count: _,
+            previous_id: _,
         } = self;
         for notice in notices {
             match notice {
@@ -124,8 +130,12 @@ impl Effects {
             restore_settings,
             previous_state,
             previous_lock_count,
+            previous_source_count,
+            previous_id,
         } = self;
-        let TransactionContext { session, locks, .. } = transaction;
+        let TransactionContext { session, locks, ordered_values, id, .. } = transaction;
+        ordered_values.borrow_mut().truncate_sources(previous_source_count);
+        id.set(previous_id);
         restore_settings.into_iter().for_each(|restore| restore());
         connection.restore_transaction_state(&previous_state);
         locks.retain_later_locks(previous_lock_count);

@@ -5,13 +5,12 @@ use std::time::{Duration, SystemTime};
 use celldb_sql::catalog::Sequence;
 use celldb_sql::{
     AdvisoryRequest, Host, KeyId, LockMark, LockMode, Plan, RaiseLevel, RowId, SettingDescription,
-    WaitPolicy,
+    ValueSource, WaitPolicy,
 };
 use celldb_sql_types::{Cost, SqlError, SqlResult, TimeZone, Timestamp, sql_error};
 use rand::RngCore;
 
-use super::inputs::{AmbientSettings, Call, Reply};
-use super::ordered_values::ValueSource;
+use super::inputs::{AmbientSettings, Call, Inputs, Reply};
 use super::row_changes::hash_row;
 use super::run::Run;
 use super::{Isolation, TransactionContext};
@@ -52,7 +51,7 @@ impl Run<'_> {
 
     fn record_time(&self, time: Timestamp) -> Timestamp {
         self.transaction.has_ordered_input.set(true);
-        self.findings.borrow_mut().ordered_values.add_value(&ValueSource::Clock, time.0);
+        self.transaction.ordered_values.borrow_mut().add_time(time);
         time
     }
 
@@ -127,11 +126,17 @@ impl Run<'_> {
 
 impl Host for Run<'_> {
     fn get_transaction_time(&self) -> Timestamp {
-        self.record_time(self.transaction.start_time)
+        let time = self.transaction.ordered_values.borrow().get_transaction_time();
+        self.record_time(time)
     }
 
     fn get_statement_time(&self) -> Timestamp {
-        self.record_time(self.inputs.statement_time)
+        let Inputs { statement_time, is_statement_time_fixed, .. } = self.inputs;
+        if !is_statement_time_fixed.replace(true) {
+            statement_time
+                .update(|time| self.transaction.ordered_values.borrow().move_to_snapshot(time));
+        }
+        self.record_time(statement_time.get())
     }
 
     fn get_clock_time(&self) -> Timestamp {
@@ -198,11 +203,9 @@ impl Host for Run<'_> {
         self.begin_ordered_call()?;
         let new_id = session.database.allocate_transaction_id();
         session.observe_header();
-        // A discarded run does not return its id.
         new_id.inspect(|&new_id| {
             id.set(Some(new_id));
-            let values = &mut self.transaction.ordered_use.borrow_mut().values;
-            values.add_value(&ValueSource::TransactionIds, new_id);
+            self.transaction.ordered_values.borrow_mut().add_value(ValueSource::TransactionIds);
         })
     }
 
@@ -235,7 +238,10 @@ impl Host for Run<'_> {
             self.wait_for_sequence_position(sequence)?;
             let value =
                 self.effects.borrow_mut().advance_sequence(&self.transaction.session, sequence)?;
-            self.findings.borrow_mut().ordered_values.add_sequence_value(sequence, value);
+            self.transaction
+                .ordered_values
+                .borrow_mut()
+                .add_value(ValueSource::Sequence(sequence.id));
             Ok(value)
         })
     }
@@ -304,11 +310,13 @@ impl Host for Run<'_> {
         let lock = Lock { target: LockTarget::Row(row), mode: Mode::Row(mode) };
         if policy == WaitPolicy::SkipLocked {
             let try_lock = || self.acquire_lock(lock, false);
-            return self.inputs.skipped_rows.lock_or_skip(row, try_lock);
-        }
-        if !self.acquire_lock(lock, policy == WaitPolicy::Wait)? {
+            if !self.inputs.skipped_rows.lock_or_skip(row, try_lock)? {
+                return Ok(false);
+            }
+        } else if !self.acquire_lock(lock, policy == WaitPolicy::Wait)? {
             return Err(sql_error!(LOCK_NOT_AVAILABLE, "could not obtain lock on row"));
         }
+        self.check_locked_row(row);
         let precedes_write = matches!(mode, LockMode::NoKeyUpdate | LockMode::Delete);
         if precedes_write && is_read_committed && !self.is_pinned() {
             self.record_row_hash(row)?;

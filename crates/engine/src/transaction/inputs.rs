@@ -5,6 +5,7 @@
 use std::any::Any;
 use std::cell::{Cell, OnceCell, RefCell};
 
+use celldb_protocol::Lsn;
 use celldb_sql::{AdvisoryRequest, CursorPosition, SessionSignal, SettingDescription};
 use celldb_sql_types::{SqlError, SqlResult, TimeZone, Timestamp};
 use rand::SeedableRng;
@@ -101,7 +102,11 @@ struct Recording {
 }
 
 pub(super) struct Inputs {
-    pub statement_time: Timestamp,
+    pub statement_time: Cell<Timestamp>,
+    /// Until then, `statement_time` moves with the snapshot.
+    pub is_statement_time_fixed: Cell<bool>,
+    /// The snapshot on which the original run has begun.
+    pub snapshot_lsn: Lsn,
     pub settings: AmbientSettings,
     is_read_only: bool,
     /// The number of rows after which a query stops.
@@ -119,11 +124,14 @@ pub(super) struct Inputs {
 impl Inputs {
     pub fn new(
         statement_time: Timestamp,
+        snapshot_lsn: Lsn,
         context: &dyn SessionContext,
         is_read_only: bool,
     ) -> Self {
         Self {
-            statement_time,
+            statement_time: Cell::new(statement_time),
+            is_statement_time_fixed: Cell::new(false),
+            snapshot_lsn,
             settings: AmbientSettings::from_context(context),
             is_read_only,
             fetch_limit: u64::MAX,

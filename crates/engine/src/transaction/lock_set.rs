@@ -409,9 +409,10 @@ impl LockSet {
         }
     }
 
-    pub fn list_locked_rows(&self) -> Vec<RowId> {
-        let get_row = |lock: &Lock| match lock.target {
-            LockTarget::Row(row) => Some(row),
+    /// Returns the rows whose locks permit a change.
+    pub fn list_written_rows(&self) -> Vec<RowId> {
+        let get_row = |lock: &Lock| match (lock.target, lock.mode) {
+            (LockTarget::Row(row), Mode::Row(mode)) if mode > LockMode::Share => Some(row),
             _ => None,
         };
         self.locks.borrow().iter().filter_map(get_row).collect()
@@ -541,10 +542,7 @@ impl LockSet {
         match database.store.get_oldest_snapshot_lsn().filter(|_| !self.is_pinned()) {
             Some(oldest_snapshot_lsn) => {
                 recent_commits.add_commit(lsn, &self.locks.borrow(), oldest_snapshot_lsn);
-                let tables = self.tables.borrow();
-                let writes =
-                    tables.list_uses().filter(|table| table.mode > TableLockMode::RowShare);
-                recent_commits.add_written_tables(lsn, writes.map(|table| table.table_id));
+                recent_commits.add_written_tables(lsn, self.tables.borrow().list_written_tables());
             }
             None => recent_commits.forget_commits(lsn),
         }

@@ -10,7 +10,8 @@
 //!   and fails with 40001 unless the client would have seen the same. With TXN-1, a writer is
 //!   equivalent to one that ran alone at its commit, and a reader to one that ran at its snapshot.
 //!   Sequence values, times and the transaction id date from before the rebase, so a transaction
-//!   that has obtained one must also write the same values again.
+//!   that has obtained one must also write the same values again, and keep them in the order of the
+//!   rows that it has read ([`ordered_values`]).
 //! - TXN-3: a statement that locks a row or key that has changed since the snapshot is discarded
 //!   and runs again after a rebase, so writers of one row queue instead of failing.
 //! - TXN-4: a transaction holds all its locks when it commits, so no rebase finds a locked row changed.
@@ -46,7 +47,6 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use celldb_protocol::Lsn;
 use celldb_sql::TableLock;
 use celldb_sql::catalog::{Catalog, Oid};
 use celldb_sql_types::{SqlError, SqlResult, SqlState, Timestamp, sql_error};
@@ -57,7 +57,7 @@ use crate::session::SessionState;
 use history::History;
 use inputs::Inputs;
 pub(crate) use lock_set::LockSet;
-use ordered_values::OrderedUse;
+use ordered_values::OrderedValues;
 use pinning::{Prefix, PrefixState};
 pub use savepoints::Savepoint;
 use savepoints::SavepointMark;
@@ -85,9 +85,6 @@ pub struct TransactionOptions {
 struct TransactionContext {
     session: Rc<SessionState>,
     options: TransactionOptions,
-    start_time: Timestamp,
-    /// The head at `start_time`.
-    start_lsn: Lsn,
     locks: Rc<LockSet>,
     /// Whether the next statement should run on the newest version.
     should_refresh: Cell<bool>,
@@ -95,7 +92,7 @@ struct TransactionContext {
     id: Cell<Option<i64>>,
     /// Whether a run has obtained a sequence value, a time or the transaction id.
     has_ordered_input: Cell<bool>,
-    ordered_use: RefCell<OrderedUse>,
+    ordered_values: Rc<RefCell<OrderedValues>>,
     /// Whether a run has stopped because its statement must run in a pinned transaction.
     needs_pinning: Cell<bool>,
     /// See [`Attempts::may_reader_continue`](attempts::Attempts::may_reader_continue).
@@ -110,7 +107,9 @@ struct TransactionContext {
 
 impl TransactionContext {
     fn create_inputs(&self) -> Inputs {
-        Inputs::new(self.start_time, &*self.session.context, self.options.is_read_only)
+        let values = self.ordered_values.borrow();
+        let (time, lsn) = (values.get_transaction_time(), values.get_snapshot_lsn());
+        Inputs::new(time, lsn, &*self.session.context, self.options.is_read_only)
     }
 
     /// A transaction for which this is false never delays the writers of its own accord.
@@ -146,14 +145,15 @@ impl Transaction {
     pub(crate) fn new(session: Rc<SessionState>, options: TransactionOptions) -> Self {
         let context = TransactionContext {
             locks: LockSet::new(&session, options.is_exclusive),
-            start_lsn: session.database.store.get_head().lsn,
+            ordered_values: OrderedValues::new(
+                &session.database,
+                options.isolation == Isolation::Serializable,
+            ),
             session,
             options,
-            start_time: host::read_clock(),
             should_refresh: Cell::new(false),
             id: Cell::new(None),
             has_ordered_input: Cell::new(false),
-            ordered_use: RefCell::default(),
             needs_pinning: Cell::new(false),
             may_reader_continue: Cell::new(true),
             is_serialized_at_snapshot: false,
@@ -177,7 +177,7 @@ impl Transaction {
 
     /// Returns the value of `now()`.
     pub fn get_start_time(&self) -> Timestamp {
-        self.context.start_time
+        self.context.ordered_values.borrow().get_transaction_time()
     }
 
     pub fn get_options(&self) -> TransactionOptions {
@@ -201,6 +201,8 @@ impl Transaction {
             ));
         }
         self.context.options = options;
+        self.context.ordered_values.borrow_mut().is_serializable =
+            options.isolation == Isolation::Serializable;
         Ok(())
     }
 

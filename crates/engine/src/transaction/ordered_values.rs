@@ -1,147 +1,309 @@
-//! Keeps a serializable transaction from storing a row behind newer ones whose order it depends on.
+//! Keeps the sequence values, times and id of a serializable transaction in its serial order.
 //!
-//! It takes effect at its commit, with sequence values and times that may be lower than those of
-//! earlier commits. That matters if it has looked for the newest row of the same table, as a ledger
-//! with a running balance does. Equal results on both snapshots do not rule that out.
+//! The transaction takes effect at its commit, but has obtained these values before. A *later commit*
+//! is one that precedes it, although it has obtained a later value from one of the same sources.
+//!
+//! - A value that is first obtained on some snapshot follows those of all commits in that snapshot.
+//!   For this, `now()` moves with the snapshot until the transaction first obtains a time.
+//! - A transaction fails if it writes to a table that it scans, and a scan has read a row of a later
+//!   commit. The next such scan would find the two rows in the opposite of their commit order.
+//!
+//! A statement that saw the later commit from its first run has normally queued behind it. Its scan
+//! counts only if the late source can fill one of its ordering columns.
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
 use std::ops::RangeInclusive;
+use std::rc::Rc;
 
-use celldb_sql::catalog::Sequence;
-use celldb_sql::{OrderedScan, TableLockMode};
-use celldb_sql_types::SqlResult;
+use celldb_protocol::Lsn;
+use celldb_sql::catalog::Oid;
+use celldb_sql::{ColumnMask, RowId, RowProbe, TableScan, TableWrite, ValueSource};
+use celldb_sql_types::{SqlResult, Timestamp};
+use smallvec::SmallVec;
 
-use super::workspace::Workspace;
-use super::{TransactionContext, create_serialization_error, read_clock};
+use super::run::Run;
+use super::{create_serialization_error, read_clock};
+use crate::database::DatabaseState;
+use crate::ordered_commits::{CallPositions, MAX_HISTORY_BYTES, OrderedCommit, WrittenRows};
 
-/// Beyond this, the last range of a source also covers the values of other transactions.
-const MAX_RANGE_COUNT: usize = 256;
-/// Beyond this, a scan stands for all its partitions.
-const MAX_SCAN_COUNT: usize = 1000;
+const ALL_ROWIDS: RangeInclusive<i64> = i64::MIN..=i64::MAX;
 
-#[derive(Clone, PartialEq)]
-pub(super) enum ValueSource {
-    Clock,
-    TransactionIds,
-    Sequence(Sequence),
+/// What all runs of a transaction, kept or not, have done with one table.
+#[derive(Default)]
+struct TableUse {
+    table_id: Oid,
+    /// `None` if there was no scan.
+    ordering_columns: Option<ColumnMask>,
+    updated_columns: ColumnMask,
+    has_inserts: bool,
 }
 
-/// The values that a run or a transaction has obtained.
-#[derive(Default)]
-pub(super) struct OrderedValues(Vec<(ValueSource, Vec<RangeInclusive<i64>>)>);
+pub(super) struct OrderedValues {
+    database: Rc<DatabaseState>,
+    /// At READ COMMITTED, the values only matter to other transactions.
+    pub is_serializable: bool,
+    /// The newest snapshot so far, or the head at `BEGIN`.
+    snapshot_lsn: Lsn,
+    /// Whether `database` keeps the commits after `snapshot_lsn` for this transaction.
+    is_registered: bool,
+    /// When `snapshot_lsn` last changed.
+    snapshot_time: Timestamp,
+    /// In the order of the calls, without those of discarded runs. The clock has the value of `now()`.
+    first_calls: CallPositions,
+    last_calls: CallPositions,
+    later_commits: Vec<Rc<OrderedCommit>>,
+    later_commit_bytes: usize,
+    /// Any commit after this LSN may be a later one that `later_commits` lacks.
+    overflow_lsn: Option<Lsn>,
+    tables: SmallVec<[TableUse; 4]>,
+    has_read_later_row: bool,
+}
 
 impl OrderedValues {
-    pub fn add_value(&mut self, source: &ValueSource, value: i64) {
-        self.add_range(|other| other == source, || source.clone(), value..=value);
+    pub fn new(database: &Rc<DatabaseState>, is_serializable: bool) -> Rc<RefCell<Self>> {
+        Rc::new(RefCell::new(Self {
+            database: database.clone(),
+            is_serializable,
+            snapshot_lsn: database.store.get_head().lsn,
+            is_registered: false,
+            snapshot_time: read_clock(),
+            first_calls: CallPositions::new(),
+            last_calls: CallPositions::new(),
+            later_commits: Vec::new(),
+            later_commit_bytes: 0,
+            overflow_lsn: None,
+            tables: SmallVec::new(),
+            has_read_later_row: false,
+        }))
     }
 
-    pub fn add_sequence_value(&mut self, sequence: &Sequence, value: i64) {
-        let is_source = |source: &ValueSource| matches!(source, ValueSource::Sequence(other) if other.state_id == sequence.state_id);
-        self.add_range(is_source, || ValueSource::Sequence(sequence.clone()), value..=value);
+    pub fn get_size(&self) -> usize {
+        self.later_commit_bytes
     }
 
-    pub fn append(&mut self, later: Self) {
-        for (source, ranges) in later.0 {
-            for range in ranges {
-                self.add_range(|other| *other == source, || source.clone(), range);
-            }
+    pub fn get_snapshot_lsn(&self) -> Lsn {
+        self.snapshot_lsn
+    }
+
+    /// Follows each move of the workspace to the version `lsn`.
+    pub fn advance_snapshot(&mut self, lsn: Lsn) {
+        if self.is_serializable && lsn > self.snapshot_lsn {
+            self.snapshot_time = read_clock();
+            self.collect_later_commits(lsn);
+        }
+        self.database.ordered_commits.borrow_mut().add_snapshot(lsn);
+        self.unregister();
+        (self.snapshot_lsn, self.is_registered) = (lsn, true);
+    }
+
+    fn unregister(&mut self) {
+        if std::mem::take(&mut self.is_registered) {
+            self.database.ordered_commits.borrow_mut().remove_snapshot(self.snapshot_lsn);
         }
     }
 
-    fn add_range(
-        &mut self,
-        is_source: impl Fn(&ValueSource) -> bool,
-        create_source: impl FnOnce() -> ValueSource,
-        range: RangeInclusive<i64>,
-    ) {
-        let Some((_, ranges)) = self.0.iter_mut().find(|(source, _)| is_source(source)) else {
-            return self.0.push((create_source(), vec![range]));
-        };
-        let (start, end, is_full) = (*range.start(), *range.end(), ranges.len() >= MAX_RANGE_COUNT);
-        if ranges.iter().any(|known| known.contains(&start) && known.contains(&end)) {
+    fn collect_later_commits(&mut self, lsn: Lsn) {
+        if self.first_calls.is_empty() || self.overflow_lsn.is_some() {
             return;
         }
-        match ranges.last_mut() {
-            Some(last) if is_full || last.end().checked_add(1) == Some(start) => {
-                *last = start.min(*last.start())..=end.max(*last.end());
+        let history = self.database.ordered_commits.borrow();
+        let commits = history.list_commits(self.snapshot_lsn);
+        let is_complete = commits.is_some();
+        for commit in commits.into_iter().flatten().take_while(|commit| commit.lsn <= lsn) {
+            if list_late_sources(&self.first_calls, commit).next().is_some() {
+                self.later_commit_bytes += commit.get_size();
+                self.later_commits.push(commit.clone());
             }
-            _ => ranges.push(range),
+        }
+        if !is_complete {
+            self.overflow_lsn = Some(self.snapshot_lsn);
+        } else if self.later_commit_bytes > MAX_HISTORY_BYTES {
+            self.overflow_lsn = Some(lsn);
+        }
+    }
+
+    /// Returns the value that `now()` has, or would get at its first call.
+    pub fn get_transaction_time(&self) -> Timestamp {
+        find_position(&self.first_calls, ValueSource::Clock).map_or(self.snapshot_time, Timestamp)
+    }
+
+    /// Returns `time`, unless the snapshot has got other commits since then.
+    pub fn move_to_snapshot(&self, time: Timestamp) -> Timestamp {
+        Timestamp(time.0.max(self.snapshot_time.0))
+    }
+
+    /// Follows a call that has returned `time`.
+    pub fn add_time(&mut self, time: Timestamp) {
+        self.add_call(ValueSource::Clock, self.snapshot_time.0, time.0);
+    }
+
+    /// Follows a call of `nextval` or the first of `txid_current`.
+    pub fn add_value(&mut self, source: ValueSource) {
+        let position = self.database.ordered_commits.borrow_mut().allocate_position();
+        self.add_call(source, position, position);
+    }
+
+    fn add_call(&mut self, source: ValueSource, first_position: i64, position: i64) {
+        if find_position(&self.first_calls, source).is_none() {
+            self.first_calls.push((source, first_position));
+        }
+        match self.last_calls.iter_mut().find(|(other, _)| *other == source) {
+            Some((_, last_position)) => *last_position = position.max(*last_position),
+            None => self.last_calls.push((source, position)),
+        }
+    }
+
+    pub fn count_sources(&self) -> usize {
+        self.first_calls.len()
+    }
+
+    /// Forgets all but the first `source_count` sources, which only a discarded run has called.
+    pub fn truncate_sources(&mut self, source_count: usize) {
+        self.first_calls.truncate(source_count);
+    }
+
+    fn get_table(&mut self, table_id: Oid) -> &mut TableUse {
+        let index = self.tables.binary_search_by_key(&table_id, |table| table.table_id);
+        let index = index.unwrap_or_else(|index| {
+            self.tables.insert(index, TableUse { table_id, ..TableUse::default() });
+            index
+        });
+        &mut self.tables[index]
+    }
+
+    pub fn add_write(&mut self, write: TableWrite) {
+        let table = self.get_table(write.table_id);
+        match write.updated_columns {
+            Some(columns) => table.updated_columns = table.updated_columns | columns,
+            None => table.has_inserts = true,
+        }
+    }
+
+    /// Returns the rows of later commits that `scan` must not read, in ascending order. The original
+    /// run of its statement has seen the commits up to `seen_lsn`.
+    fn list_later_rows(&self, scan: &TableScan, seen_lsn: Lsn) -> Vec<RangeInclusive<i64>> {
+        let is_ordering_source =
+            |source| scan.ordering_sources.as_ref().is_none_or(|sources| sources.contains(&source));
+        let is_relevant = |commit: &&Rc<OrderedCommit>| {
+            commit.lsn > seen_lsn
+                || list_late_sources(&self.first_calls, commit).any(is_ordering_source)
+        };
+        let has_changed = |lsn| {
+            lsn < self.snapshot_lsn
+                && self.database.recent_commits.borrow().has_changed_table(scan.table_id, lsn)
+        };
+        if self.overflow_lsn.is_some_and(has_changed) {
+            return vec![ALL_ROWIDS];
+        }
+        let mut rowids = Vec::new();
+        for commit in self.later_commits.iter().filter(is_relevant) {
+            match &commit.rows {
+                WrittenRows::Rows(rows) => rowids.extend(
+                    rows.iter().filter(|row| row.table_id == scan.table_id).map(|row| row.rowid),
+                ),
+                WrittenRows::Tables(ids) if ids.contains(&scan.table_id) => {
+                    return vec![ALL_ROWIDS];
+                }
+                WrittenRows::Tables(_) => {}
+            }
+        }
+        rowids.sort_unstable();
+        let runs = rowids.chunk_by(|rowid, next| rowid.abs_diff(*next) <= 1);
+        runs.map(|run| run[0]..=run[run.len() - 1]).collect()
+    }
+
+    /// Precedes the commit, after the last run on the version that the commit will follow.
+    pub fn check_row_order(&self) -> SqlResult<()> {
+        let may_store_order = |table: &TableUse| {
+            (table.ordering_columns).is_some_and(|columns| {
+                table.has_inserts || columns.intersects(table.updated_columns)
+            })
+        };
+        if self.has_read_later_row && self.tables.iter().any(may_store_order) {
+            return Err(create_serialization_error().with_detail(
+                "This transaction writes to a table that it has searched, and has read a row of a \
+                 transaction with a later sequence value, time or id.",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Tells the transactions on older snapshots about the commit at `lsn`.
+    pub fn publish_commit(&mut self, lsn: Lsn, list_rows: impl FnOnce() -> WrittenRows) {
+        self.unregister();
+        let history = &mut *self.database.ordered_commits.borrow_mut();
+        if !self.last_calls.is_empty() && history.has_snapshots() {
+            let last_calls = std::mem::take(&mut self.last_calls);
+            history.add_commit(OrderedCommit { lsn, last_calls, rows: list_rows() });
         }
     }
 }
 
+impl Drop for OrderedValues {
+    fn drop(&mut self) {
+        self.unregister();
+    }
+}
+
+fn find_position(calls: &CallPositions, source: ValueSource) -> Option<i64> {
+    calls.iter().find(|(other, _)| *other == source).map(|&(_, position)| position)
+}
+
+/// Returns the sources that `commit` has called after `first_calls`.
+fn list_late_sources(
+    first_calls: &CallPositions,
+    commit: &OrderedCommit,
+) -> impl Iterator<Item = ValueSource> {
+    first_calls.iter().filter_map(|&(source, position)| {
+        (find_position(&commit.last_calls, source)? >= position).then_some(source)
+    })
+}
+
+/// The rows of later commits that the locking scans of a run may reach.
 #[derive(Default)]
-pub(super) struct OrderedUse {
-    /// Those of the kept runs. A discarded run returns its sequence values.
-    pub values: OrderedValues,
-    scans: BTreeSet<OrderedScan>,
-}
+pub(super) struct WatchedRows(Vec<(Oid, Vec<RangeInclusive<i64>>)>);
 
-impl OrderedUse {
-    pub fn add_scan(&mut self, mut scan: OrderedScan) {
-        if self.scans.len() >= MAX_SCAN_COUNT {
-            scan.forget_values();
+impl Run<'_> {
+    /// Implements [`TableHost::record_scan`](celldb_sql::TableHost::record_scan).
+    pub(super) fn check_scan(&self, scan: &TableScan, probe: &mut RowProbe) -> SqlResult<()> {
+        let later_rows = {
+            let values = &mut *self.transaction.ordered_values.borrow_mut();
+            let columns = values.get_table(scan.table_id).ordering_columns.get_or_insert_default();
+            *columns = *columns | scan.ordering_columns;
+            if values.has_read_later_row {
+                return Ok(());
+            }
+            let seen_lsn =
+                if self.is_original() { values.snapshot_lsn } else { self.inputs.snapshot_lsn };
+            values.list_later_rows(scan, seen_lsn)
+        };
+        // The locks show where the scan has stopped at its `LIMIT`.
+        if scan.is_locking && !self.is_pinned() {
+            let (WatchedRows(watched), rows) =
+                (&mut *self.watched_rows.borrow_mut(), (scan.table_id, later_rows));
+            if !rows.1.is_empty() && !watched.contains(&rows) {
+                watched.push(rows);
+            }
+            return Ok(());
         }
-        self.scans.insert(scan);
-    }
-}
-
-/// Precedes the commit, on the version that it will follow.
-pub(super) fn check_row_order(
-    context: &TransactionContext,
-    workspace: &Workspace,
-) -> SqlResult<()> {
-    let OrderedUse { values, scans } = &*context.ordered_use.borrow();
-    let connection = &workspace.connection;
-    let is_written = |scan: &&OrderedScan| {
-        let tables = context.locks.tables.borrow();
-        tables
-            .list_uses()
-            .any(|table| table.table_id == scan.table_id && table.mode > TableLockMode::RowShare)
-    };
-    // An earlier commit has no later sequence value or time.
-    let has_concurrent_commit =
-        |scan: &&OrderedScan| context.locks.is_table_stale(scan.table_id, context.start_lsn);
-    for scan in scans.iter().filter(is_written).filter(has_concurrent_commit) {
-        for (source, ranges) in &values.0 {
-            let Some(last_value) = find_last_value(context, source, scan) else { continue };
-            let first_value = ranges.iter().map(|range| *range.start()).min().unwrap_or(last_value);
-            let is_own = |value| ranges.iter().any(|range| range.contains(&value));
-            if connection.use_sqlite(|sqlite| {
-                scan.has_later_foreign_row(
-                    sqlite,
-                    &connection.catalog,
-                    first_value..=last_value,
-                    is_own,
-                )
-            })? {
-                return Err(create_serialization_error().with_detail(
-                    "Another transaction has stored a row with a later sequence value or time, in a \
-                     table whose newest row this transaction has looked for.",
-                ));
+        for rowids in later_rows {
+            if probe(rowids)? {
+                self.transaction.ordered_values.borrow_mut().has_read_later_row = true;
+                break;
             }
         }
+        Ok(())
     }
-    Ok(())
-}
 
-/// Returns the highest value that `source` has issued, unless it cannot fill the column of `scan`.
-fn find_last_value(
-    context: &TransactionContext,
-    source: &ValueSource,
-    scan: &OrderedScan,
-) -> Option<i64> {
-    let header = context.session.database.header.borrow();
-    match (source, scan.is_timestamp) {
-        (ValueSource::Clock, true) => Some(read_clock().0),
-        (ValueSource::TransactionIds, false) => header.find_last_transaction_id(),
-        (ValueSource::Sequence(sequence), false) => {
-            let fills_other_column = sequence.owner.is_some_and(|owner| {
-                (owner.table_id, owner.column_id) != (scan.table_id, scan.column_id)
-            });
-            let position = header.get_sequence_position(sequence).ok();
-            position.filter(|_| !fills_other_column).map(|position| position.value)
+    /// Follows each lock on a row of another transaction.
+    pub(super) fn check_locked_row(&self, row: RowId) {
+        let is_watched = |(table_id, ranges): &(Oid, Vec<RangeInclusive<i64>>)| {
+            let index = ranges.partition_point(|range| *range.end() < row.rowid);
+            *table_id == row.table_id
+                && ranges.get(index).is_some_and(|range| range.contains(&row.rowid))
+        };
+        if self.watched_rows.borrow().0.iter().any(is_watched) {
+            self.transaction.ordered_values.borrow_mut().has_read_later_row = true;
         }
-        _ => None,
     }
 }

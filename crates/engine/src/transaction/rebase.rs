@@ -50,7 +50,7 @@ impl Transaction {
         let can_pin = !self.history.is_discarded() && locks.can_pin(options.isolation);
         let needs_rebase = match &self.workspace {
             None => {
-                self.workspace = Some(Workspace::open(session)?);
+                self.workspace = Some(Workspace::open(&self.context)?);
                 can_pin || !self.history.steps.is_empty()
             }
             Some(workspace) if can_pin || !workspace.is_valid => true,

@@ -22,7 +22,7 @@ use smallvec::SmallVec;
 use super::effects::Effects;
 use super::inputs::{AmbientSettings, Inputs};
 use super::lock_set::LockingMode;
-use super::ordered_values::OrderedValues;
+use super::ordered_values::WatchedRows;
 use super::output::RowBuffer;
 use super::table_host::Grant;
 use super::workspace::Workspace;
@@ -64,7 +64,6 @@ pub(super) struct RunFindings {
     /// At READ COMMITTED, the [`hash_row`](super::row_changes::hash_row) of each committed row before
     /// the run's first write to it.
     pub row_hashes: FxHashMap<RowId, u64>,
-    pub ordered_values: OrderedValues,
     /// The tables that it has opened.
     pub table_ids: SmallVec<[Oid; 4]>,
     /// Whether it has done something that a replay must do again.
@@ -95,6 +94,7 @@ pub(super) struct Run<'a> {
     /// `inputs.settings`, with the changes that `set_config` has made during the run.
     pub settings: RefCell<AmbientSettings>,
     pub findings: RefCell<RunFindings>,
+    pub watched_rows: RefCell<WatchedRows>,
     /// For the calls that the run records in `inputs`. The history is charged for them afterwards.
     pub recording_charge: MemoryCharge,
     pub random_generator: RefCell<Option<Box<StdRng>>>,
@@ -143,6 +143,7 @@ impl<'a> Run<'a> {
             effects: RefCell::new(Effects::new(transaction, &workspace.connection.sql)),
             settings: RefCell::new(inputs.settings.clone()),
             findings: RefCell::default(),
+            watched_rows: RefCell::default(),
             recording_charge: MemoryCharge::new(&transaction.session.database.memory),
             random_generator: RefCell::default(),
             omitted_lock_count: Cell::new(0),

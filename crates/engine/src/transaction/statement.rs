@@ -52,15 +52,15 @@ impl Transaction {
         sink: &mut dyn RowSink,
     ) -> SqlResult<CommandTag> {
         let is_first = !std::mem::replace(&mut self.has_run_statement, true);
-        let statement_time = (self.copy_time.filter(|_| plan.is_row_insert()))
-            .unwrap_or_else(|| if is_first { self.context.start_time } else { read_clock() });
-        self.copy_time = plan.is_row_insert().then_some(statement_time);
+        let copy_time = self.copy_time.take().filter(|_| plan.is_row_insert());
+        let statement_time = copy_time
+            .unwrap_or_else(|| if is_first { self.get_start_time() } else { read_clock() });
         self.context.session.interrupt.check_cancellation()?;
         self.prefetch_pages(&plan, parameters)?;
         self.acquire_statement_locks(&plan)?;
 
         let mut attempts = Attempts::default();
-        let (run, mut trace, inputs) = loop {
+        let (run, trace, inputs) = loop {
             if plan.is_ddl() || self.context.needs_pinning.take() {
                 self.pin_for_definition(plan.get_table_locks())?;
             }
@@ -68,6 +68,7 @@ impl Transaction {
             let workspace = self.update_workspace_for(Some(&plan))?;
             update_plan(&mut plan, &workspace.connection.catalog)?;
             let inputs = self.create_statement_inputs(&plan, statement_time, sink);
+            inputs.is_statement_time_fixed.set(copy_time.is_some());
             let is_guarded = self.prepare_prefix(&plan)?;
             let kind = if is_guarded { RunKind::Guarded } else { select_run_kind(&plan) };
             let depth = self.savepoints.len();
@@ -90,6 +91,7 @@ impl Transaction {
             }
         };
         drop(attempts);
+        self.copy_time = plan.is_row_insert().then(|| inputs.statement_time.get());
 
         let (context, workspace) = self.split_workspace();
         let has_run_definition = workspace.runs_definition.take();
@@ -97,8 +99,6 @@ impl Transaction {
             workspace.connection.schema = None;
         }
         let (result, rows) = run.keep(context)?;
-        let ordered_values = std::mem::take(&mut trace.findings.ordered_values);
-        context.ordered_use.borrow_mut().values.append(ordered_values);
         workspace.is_outdated = false;
         workspace.has_changes |= trace.has_changes;
         if has_run_definition && result.is_ok() {
@@ -119,7 +119,7 @@ impl Transaction {
         sink: &dyn RowSink,
     ) -> Inputs {
         let mut inputs = self.context.create_inputs();
-        inputs.statement_time = statement_time;
+        inputs.statement_time.set(statement_time);
         inputs.cursor_position = sink.get_cursor_position();
         // Without a cursor, nobody can fetch the rows beyond the limit.
         if plan.has_effects_per_row() || inputs.cursor_position.is_none() {
@@ -270,7 +270,8 @@ impl Transaction {
                 _ => self.pin().map(|()| self.history.discard())?,
             }
         }
-        self.history_charge.resize(self.history.get_size())
+        let later_commit_bytes = self.context.ordered_values.borrow().get_size();
+        self.history_charge.resize(self.history.get_size() + later_commit_bytes)
     }
 }
 

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use celldb_sql::TableLockMode::{AccessExclusive, AccessShare};
 use celldb_sql::catalog::Oid;
-use celldb_sql::{IndexBuild, OrderedScan, Plan, TableHost, TableLock};
+use celldb_sql::{IndexBuild, Plan, RowProbe, TableHost, TableLock, TableScan, TableWrite};
 use celldb_sql_types::{SqlResult, sql_error};
 
 use super::lock_set::LockingMode;
@@ -170,11 +170,12 @@ impl TableHost for Run<'_> {
         self.open_pinned_tables(tables, may_read_snapshot, is_self_contained)
     }
 
-    fn record_ordered_scan(&self, scan: OrderedScan) {
-        let TransactionContext { options, ordered_use, .. } = self.transaction;
-        if options.isolation == Isolation::Serializable {
-            ordered_use.borrow_mut().add_scan(scan);
-        }
+    fn record_write(&self, write: TableWrite) {
+        self.transaction.ordered_values.borrow_mut().add_write(write);
+    }
+
+    fn record_scan(&self, scan: &TableScan, probe: &mut RowProbe) -> SqlResult<()> {
+        self.check_scan(scan, probe)
     }
 
     fn lock_table_explicitly(&self, lock: TableLock, should_wait: bool) -> SqlResult<bool> {

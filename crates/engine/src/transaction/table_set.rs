@@ -67,6 +67,12 @@ impl TableSet {
         self.tables.iter().map(|table| TableLock { table_id: table.id, mode: table.mode })
     }
 
+    pub fn list_written_tables(&self) -> impl Iterator<Item = Oid> {
+        self.list_uses()
+            .filter(|table| table.mode > TableLockMode::RowShare)
+            .map(|table| table.table_id)
+    }
+
     /// Returns whether a step before the current one may have written the table `table_id`.
     pub fn has_earlier_write(&mut self, table_id: Oid) -> bool {
         self.get_table(table_id).first_locking_step < self.step_index

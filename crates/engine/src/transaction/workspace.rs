@@ -1,6 +1,6 @@
 //! A snapshot with a transaction's private writes on top, held in one SQLite connection.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use celldb_protocol::Lsn;
@@ -11,6 +11,7 @@ use super::TransactionContext;
 use super::history::{ReadSet, SavepointCommand};
 use super::inputs::Inputs;
 use super::lock_set::LockSet;
+use super::ordered_values::OrderedValues;
 use super::output::RunOutput;
 use super::row_changes::{InsertedRows, RowChange, apply_changes, capture_changes, hash_writes};
 use super::run::{FinishedRun, Run, RunFindings, RunKind};
@@ -54,16 +55,22 @@ pub(super) struct Workspace {
     pub inserted_rows: InsertedRows,
     /// The length of `inserted_rows` at each open savepoint.
     savepoints: Vec<usize>,
+    /// Those of the transaction, which must learn of each new snapshot.
+    ordered_values: Rc<RefCell<OrderedValues>>,
 }
 
 impl Workspace {
     /// Opens an empty workspace on the newest version.
-    pub fn open(session: &SessionState) -> SqlResult<Self> {
+    pub fn open(transaction: &TransactionContext) -> SqlResult<Self> {
+        let TransactionContext { session, ordered_values, .. } = transaction;
         let connection = session.database.acquire_connection(session.interrupt.clone());
         session.observe_database();
         let connection = connection?;
+        let snapshot_lsn = connection.get_view().get_snapshot_lsn();
+        ordered_values.borrow_mut().advance_snapshot(snapshot_lsn);
         Ok(Self {
-            snapshot_lsn: Cell::new(connection.get_view().get_snapshot_lsn()),
+            snapshot_lsn: Cell::new(snapshot_lsn),
+            ordered_values: ordered_values.clone(),
             is_outdated: false,
             connection,
             has_changes: false,
@@ -96,6 +103,7 @@ impl Workspace {
         self.connection.roll_back()?;
         self.connection.get_view().attach(store.open_snapshot(), session.interrupt.clone());
         self.snapshot_lsn.set(store.get_head().lsn);
+        self.ordered_values.borrow_mut().advance_snapshot(self.get_snapshot_lsn());
         session.observe_database();
         Ok(())
     }
@@ -131,6 +139,8 @@ impl Workspace {
         // This drops the unchanged pages in SQLite's cache.
         self.connection.use_sqlite(rusqlite::Connection::release_memory)?;
         self.connection.get_view().replace_snapshot(snapshot);
+        let lsn = self.connection.get_view().get_snapshot_lsn();
+        self.ordered_values.borrow_mut().advance_snapshot(lsn);
         session.observe_database();
         Ok(())
     }

@@ -228,3 +228,204 @@ fn takes_no_own_row_for_that_of_a_concurrent_commit() {
         assert_eq!(client.run("COMMIT"), "COMMIT");
     });
 }
+
+/// Each is the definition of `position`, and the sort key that puts the newest row first.
+const DERIVED_POSITIONS: [(&str, &str); 5] = [
+    ("bigserial", "position + 0 DESC"),
+    ("numeric DEFAULT nextval('ascending')", "position DESC"),
+    ("bigint DEFAULT nextval('descending')", "position"),
+    ("text DEFAULT 'P' || to_char(nextval('ascending'), 'FM0000')", "position DESC"),
+    ("float8 DEFAULT extract(epoch FROM now())", "position DESC"),
+];
+/// Each computes the balance of the account `$account` from the rows in the order `$order`.
+const DERIVED_QUERIES: [&str; 11] = [
+    "SELECT balance FROM postings WHERE account = $account ORDER BY $order LIMIT 1",
+    "SELECT balance FROM postings WHERE account = $account ORDER BY $order LIMIT 1 FOR SHARE",
+    "SELECT balance FROM (SELECT DISTINCT ON (account) * FROM postings ORDER BY account, $order) p
+     WHERE account = $account",
+    "SELECT balance FROM (SELECT *, rank() OVER (PARTITION BY account ORDER BY $order) FROM postings) p
+     WHERE rank = 1 AND account = $account",
+    "SELECT (array_agg(balance ORDER BY $order))[1] FROM postings WHERE account IN ($account, 9)",
+    "SELECT balance FROM (TABLE postings UNION ALL TABLE postings) p WHERE account = $account
+     ORDER BY $order LIMIT 1",
+    "WITH p AS (SELECT * FROM postings WHERE account = $account) SELECT balance FROM p
+     ORDER BY $order LIMIT 1",
+    "SELECT p.balance FROM accounts JOIN postings p ON account = id WHERE id + 0 = $account
+     ORDER BY $order LIMIT 1",
+    "SELECT p.balance FROM accounts LEFT JOIN postings p ON account = id WHERE id = $account
+     ORDER BY $order LIMIT 1",
+    "SELECT p.balance FROM accounts, LATERAL (SELECT balance FROM postings WHERE account = id
+     ORDER BY $order LIMIT 1) p WHERE id = $account",
+    "SELECT balance FROM postings WHERE account = (SELECT id FROM accounts WHERE id = $account)
+     ORDER BY $order LIMIT 1",
+];
+
+fn create_derived_postings(fixture: &Fixture, position_column: &str) {
+    fixture.connect().run_all("CREATE SEQUENCE ascending; CREATE SEQUENCE descending INCREMENT -1");
+    create_postings(fixture, position_column);
+}
+
+#[test]
+fn rejects_posting_behind_later_ones_in_any_order_and_only_in_its_account() {
+    for (column, order) in DERIVED_POSITIONS {
+        for query in DERIVED_QUERIES {
+            run_test(move |fixture| {
+                create_derived_postings(&fixture, column);
+                let query = query.replace("$order", order);
+                for (other_account, expected) in [(2, "COMMIT"), (1, "40001")] {
+                    let [client] =
+                        fixture.begin(&format!("BEGIN; {}", format_posting(&query, 1, -8)));
+                    for amount in [50, -50] {
+                        fixture.connect().run_all(&format_posting(&query, other_account, amount));
+                    }
+                    assert_eq!(client.run("COMMIT"), expected, "{column}, {query}");
+                }
+            });
+        }
+    }
+}
+
+#[test]
+fn rejects_posting_that_has_seen_a_row_with_a_later_position() {
+    for (column, order) in DERIVED_POSITIONS {
+        // The last two leave the order to the client, and to a comparison of two rows.
+        let other_queries = [
+            "SELECT * FROM postings",
+            "SELECT a.balance FROM postings a LEFT JOIN postings b ON b.position > a.position
+             WHERE b.position IS NULL",
+        ];
+        for query in DERIVED_QUERIES.into_iter().chain(other_queries) {
+            run_test(move |fixture| {
+                create_derived_postings(&fixture, column);
+                let query = query.replace("$order", order).replace("$account", "1");
+                let [client] = fixture.begin("BEGIN; INSERT INTO postings (account) VALUES (3)");
+                fixture.connect().run_all("INSERT INTO postings (account) VALUES (1)");
+                fixture.connect().run_all(CREDIT);
+                client.run_all(&format!("SELECT FROM accounts FOR UPDATE; {query}"));
+                assert_eq!(client.run("COMMIT"), "40001", "{column}, {query}");
+            });
+        }
+    }
+}
+
+#[test]
+fn rejects_posting_if_either_position_is_from_an_update_or_a_pinned_transaction() {
+    let query = "SELECT balance FROM postings ORDER BY position DESC LIMIT 1";
+    let update = format!(
+        "UPDATE postings SET position = DEFAULT, balance = ({query}) - 8 WHERE account = 1"
+    );
+    let insert = format_posting(query, 1, -8);
+    let neutral_insert = format_posting(query, 2, 0);
+    let late_insert = format!("INSERT INTO postings VALUES (lastval(), 1, ({query}) - 8)");
+    let draw_position = "SELECT nextval('postings_position_seq')".to_owned();
+    let pin = "CREATE TABLE drafts (id int)";
+    for (first_statement, other_statements, last_statements) in [
+        (update, neutral_insert.clone(), "SELECT".to_owned()),
+        (
+            insert,
+            "UPDATE postings SET position = DEFAULT WHERE account = 2".into(),
+            "SELECT".into(),
+        ),
+        (
+            draw_position.clone(),
+            format!("BEGIN; {pin}; {neutral_insert}; COMMIT"),
+            late_insert.clone(),
+        ),
+        (draw_position, neutral_insert, format!("{pin}; {late_insert}")),
+    ] {
+        run_test(move |fixture| {
+            create_postings(&fixture, "bigserial");
+            let [client] = fixture.begin(&format!("BEGIN; {first_statement}"));
+            fixture.connect().run_all(&other_statements);
+            client.run_all(&last_statements);
+            assert_eq!(client.run("COMMIT"), "40001", "{first_statement}, {other_statements}");
+        });
+    }
+}
+
+#[test]
+fn posting_that_has_waited_for_its_account_gets_a_later_time_and_id() {
+    for column in [
+        "timestamptz DEFAULT now()",
+        "timestamptz DEFAULT statement_timestamp()",
+        "bigint DEFAULT txid_current()",
+    ] {
+        run_test(move |fixture| {
+            create_postings(&fixture, column);
+            let [first, second] = fixture.begin("BEGIN; SELECT 1");
+            second.run_all("SELECT FROM accounts WHERE id = 1 FOR UPDATE");
+            // Its discarded run has obtained a position.
+            let posting = first.start_blocked(
+                "WITH draft AS (INSERT INTO postings (account) VALUES (3) RETURNING account)
+                 UPDATE accounts SET balance = 0 FROM draft WHERE id = account - 2",
+            );
+            let second_posting = format_posting(BALANCE_QUERIES[0], 1, 50);
+            second.run_all(&format!("{second_posting}; {CREDIT}; COMMIT"));
+            assert_eq!(posting.finish(), "UPDATE 1");
+            first.run_all(&format!("{}; COMMIT", format_posting(BALANCE_QUERIES[0], 1, -80)));
+            assert_eq!(fixture.run("SELECT get_balance(1)"), "70", "{column}");
+        });
+    }
+}
+
+#[test]
+fn keeps_the_transaction_time_once_it_is_obtained() {
+    for begin in ["BEGIN; SELECT clock_timestamp()", crate::harness::BEGIN_READ_COMMITTED] {
+        run_test(move |fixture| {
+            let [client] = fixture.begin(begin);
+            let later_time = fixture.run("UPDATE accounts SET balance = 1 RETURNING now()");
+            client.run_all("SELECT FROM accounts FOR UPDATE");
+            let time = later_time.split(", ").next().unwrap();
+            assert_eq!(client.run(&format!("SELECT now() <= '{time}'")), "t", "{begin}");
+        });
+    }
+}
+
+#[test]
+fn accepts_an_early_value_that_orders_no_row_of_a_scan() {
+    const RECORD_REQUEST: &str = "INSERT INTO requests DEFAULT VALUES";
+    const LOCK_ACCOUNT: &str = "UPDATE accounts SET balance = balance - 1 WHERE id = 1";
+    for query in [
+        "SELECT sum(balance), count(*) FROM postings WHERE account = 1 AND balance <> 0",
+        "SELECT * FROM postings WHERE account = 1 ORDER BY position DESC LIMIT 1",
+        "SELECT * FROM postings WHERE account = 1 ORDER BY position DESC LIMIT 1 FOR UPDATE",
+        "SELECT * FROM postings WHERE position = 3",
+    ] {
+        run_test(move |fixture| {
+            create_postings(
+                &fixture,
+                "bigserial PRIMARY KEY, created_at timestamptz DEFAULT now()",
+            );
+            fixture
+                .connect()
+                .run_all("CREATE TABLE requests (id serial, time timestamptz DEFAULT now())");
+            let [first, second] = fixture.begin(&format!("BEGIN; {RECORD_REQUEST}"));
+            for client in [second, first] {
+                client.run_all(&format!(
+                    "{LOCK_ACCOUNT}; {query}; INSERT INTO postings (account) VALUES (1)"
+                ));
+                assert_eq!(client.run("COMMIT"), "COMMIT", "{query}");
+            }
+        });
+    }
+}
+
+#[test]
+fn accepts_later_rows_that_a_lock_or_a_filter_has_not_reached() {
+    for query in [
+        "SELECT * FROM jobs WHERE id IN (1, 2) ORDER BY updated_at FOR UPDATE",
+        "SELECT * FROM jobs ORDER BY updated_at LIMIT 1 FOR UPDATE SKIP LOCKED",
+        "SELECT * FROM jobs WHERE id < 3 ORDER BY updated_at DESC",
+    ] {
+        run_test(move |fixture| {
+            fixture.connect().run_all(
+                "CREATE TABLE jobs (id serial PRIMARY KEY, updated_at timestamptz DEFAULT now());
+                 INSERT INTO jobs SELECT FROM generate_series(1, 3)",
+            );
+            let touch = "UPDATE jobs SET updated_at = now() WHERE id =";
+            let [client] = fixture.begin(&format!("BEGIN; {query}; {touch} 1"));
+            fixture.connect().run_all(&format!("{touch} 3; INSERT INTO jobs DEFAULT VALUES"));
+            assert_eq!(client.run("COMMIT"), "COMMIT", "{query}");
+        });
+    }
+}

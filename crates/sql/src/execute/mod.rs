@@ -3,16 +3,17 @@
 //! A query is one SQLite statement. A modification reads its source rows with a query, computes
 //! and checks each new row in Rust, and writes it with a statement that addresses one rowid.
 
+mod access_analysis;
 mod evaluate;
 mod foreign_key;
 mod hash_grouping;
 mod merge;
 mod notification;
-mod ordered_scan;
 mod procedural;
 mod program;
 mod search;
 mod subplan;
+mod table_access;
 mod table_writer;
 mod transaction_state;
 mod trigger;
@@ -27,13 +28,13 @@ use celldb_sql_types::{SqlResult, Type, Value, encode_storage, sql_error};
 
 pub(crate) use foreign_key::ForeignKeyState;
 pub(crate) use hash_grouping::GroupTable;
-pub use ordered_scan::OrderedScan;
 pub(crate) use procedural::{
     CallHistory, ProceduralState, call_for_rows, call_for_value, check_sql_function,
     record_return_clause,
 };
 pub(crate) use program::Program;
 pub(crate) use subplan::SubplanRuns;
+pub use table_access::{ColumnMask, RowProbe, TableScan, TableWrite, ValueSource};
 pub(crate) use transaction_state::SequenceChange;
 pub use transaction_state::TransactionState;
 pub(crate) use trigger::run_with_truncate_triggers;

@@ -9,8 +9,8 @@ use super::evaluate::Inputs;
 use super::foreign_key::{KeyEvents, process_events};
 use super::hash_grouping::HashGrouping;
 use super::merge::MergeClauses;
-use super::ordered_scan::OrderedScanPlan;
 use super::subplan::{Subplan, SubplanRuns};
+use super::table_access::TableAccess;
 use super::trigger::TriggerSet;
 use super::write::{StatementState, WritePlan};
 use crate::catalog::Catalog;
@@ -40,7 +40,7 @@ pub(crate) struct Program {
     /// checked with the deferred ones.
     pub is_copy: bool,
     pub table_locks: Vec<TableLock>,
-    ordered_scans: Vec<OrderedScanPlan>,
+    table_access: TableAccess,
     /// It calls a function of the user's, or writes a table that has a trigger.
     pub may_run_functions: bool,
 }
@@ -64,7 +64,7 @@ impl Program {
         eager_calls: Vec<Expr>,
         catalog: &Catalog,
     ) -> SqlResult<Self> {
-        let ordered_scans = OrderedScanPlan::find_all(&statement);
+        let table_access = TableAccess::new(&statement, catalog);
         let tree::Statement {
             common_tables,
             mut stored_tables,
@@ -126,7 +126,7 @@ impl Program {
             merge_clauses,
             is_copy: false,
             table_locks,
-            ordered_scans,
+            table_access,
             may_run_functions,
         })
     }
@@ -221,9 +221,7 @@ impl Program {
         for call in &self.eager_calls {
             executor.evaluate(call, inputs)?;
         }
-        for scan in &self.ordered_scans {
-            executor.environment.host.record_ordered_scan(scan.bind_values(executor, inputs));
-        }
+        self.table_access.report_to_host(executor, parameters)?;
         if let Some(grouping) = &self.hash_grouping
             && let Some(row_count) = grouping.run(executor, inputs, sink)?
         {

@@ -5,6 +5,7 @@
 mod checker;
 mod history;
 mod index_builds;
+mod ledgers;
 mod model;
 mod operation;
 mod ordered_transfers;

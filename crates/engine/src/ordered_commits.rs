@@ -1,0 +1,97 @@
+//! The commits that have obtained sequence values, times or ids, with the rows that they have written.
+//! Each is kept until no open transaction has an older snapshot.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+
+use celldb_protocol::Lsn;
+use celldb_sql::catalog::Oid;
+use celldb_sql::{RowId, ValueSource};
+use smallvec::SmallVec;
+
+/// Bounds the commits that a database keeps, and those that one transaction keeps.
+pub(crate) const MAX_HISTORY_BYTES: usize = 4 << 20;
+
+/// Each position orders one call among those of its source. For the clock, it is the time.
+pub(crate) type CallPositions = SmallVec<[(ValueSource, i64); 2]>;
+
+pub(crate) enum WrittenRows {
+    Rows(Box<[RowId]>),
+    /// A pinned transaction does not record its rows.
+    Tables(Box<[Oid]>),
+}
+
+pub(crate) struct OrderedCommit {
+    pub lsn: Lsn,
+    pub last_calls: CallPositions,
+    pub rows: WrittenRows,
+}
+
+impl OrderedCommit {
+    pub fn get_size(&self) -> usize {
+        size_of::<Self>()
+            + match &self.rows {
+                WrittenRows::Rows(rows) => size_of_val(&**rows),
+                WrittenRows::Tables(table_ids) => size_of_val(&**table_ids),
+            }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct OrderedCommits {
+    /// In the order of their LSNs.
+    commits: VecDeque<Rc<OrderedCommit>>,
+    size: usize,
+    /// The last commit that was dropped while a transaction still needed it.
+    horizon: Lsn,
+    /// The number of open transactions with each snapshot.
+    snapshot_counts: BTreeMap<Lsn, usize>,
+    call_count: i64,
+}
+
+impl OrderedCommits {
+    /// Returns the position of a new call of `nextval` or `txid_current`.
+    pub fn allocate_position(&mut self) -> i64 {
+        self.call_count += 1;
+        self.call_count
+    }
+
+    /// Keeps the commits after `lsn`, until [`remove_snapshot`](Self::remove_snapshot).
+    pub fn add_snapshot(&mut self, lsn: Lsn) {
+        *self.snapshot_counts.entry(lsn).or_default() += 1;
+    }
+
+    pub fn remove_snapshot(&mut self, lsn: Lsn) {
+        match self.snapshot_counts.get_mut(&lsn) {
+            Some(count @ 2..) => *count -= 1,
+            _ => _ = self.snapshot_counts.remove(&lsn),
+        }
+        let Some(&oldest_lsn) = self.snapshot_counts.keys().next() else {
+            return *self = Self { call_count: self.call_count, ..Self::default() };
+        };
+        while let Some(commit) = self.commits.pop_front_if(|commit| commit.lsn <= oldest_lsn) {
+            self.size -= commit.get_size();
+        }
+    }
+
+    pub fn has_snapshots(&self) -> bool {
+        !self.snapshot_counts.is_empty()
+    }
+
+    pub fn add_commit(&mut self, commit: OrderedCommit) {
+        self.size += commit.get_size();
+        self.commits.push_back(Rc::new(commit));
+        while let Some(commit) = self.commits.pop_front_if(|_| self.size > MAX_HISTORY_BYTES) {
+            (self.size, self.horizon) = (self.size - commit.get_size(), commit.lsn);
+        }
+    }
+
+    /// Returns the commits after `snapshot_lsn`, or `None` if some of them have been dropped.
+    pub fn list_commits(
+        &self,
+        snapshot_lsn: Lsn,
+    ) -> Option<impl Iterator<Item = &Rc<OrderedCommit>>> {
+        let index = self.commits.partition_point(|commit| commit.lsn <= snapshot_lsn);
+        (self.horizon <= snapshot_lsn).then(|| self.commits.range(index..))
+    }
+}

@@ -1,0 +1,439 @@
+//! Finds the [`TableAccess`] of a statement.
+//!
+//! Every occurrence of a table is a scan of all its rows, ordered by all columns that it reads. The
+//! rules here only narrow that, so a form that they do not know costs precision and no correctness.
+
+use std::cell::OnceCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use celldb_sql_parser::ast::{JoinKind, TriggerOperation};
+use celldb_sql_types::Category;
+
+use super::table_access::{
+    ColumnMask, Condition, Restriction, ScanPlan, TableAccess, TableScan, TableWrite, ValueSource,
+};
+use crate::catalog::{Catalog, Column, ColumnId, Oid, Table};
+use crate::routine::internal;
+use crate::tree::{
+    Action, AggregateFunction, Assignment, Comparison, Expr, ExprKind, Field, FromItem,
+    InsertSource, Modification, Query, QueryBody, Select, SourceId, Statement, Step,
+};
+
+/// The aggregates whose result tells nothing about the order of their arguments.
+const ADDITIVE_AGGREGATES: [&str; 3] = ["avg", "count", "sum"];
+
+/// What a value may be used for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Usage {
+    /// It is tested alone, matched for equality, added up, or returned from a row already chosen.
+    Neutral,
+    Ordering,
+    /// It is a rowid, whose row is locked.
+    Locking,
+}
+
+/// Who reads the outputs of a query.
+#[derive(Clone, Copy)]
+enum Consumer {
+    Unknown,
+    /// The query around the `FROM` item with this id.
+    Item(SourceId),
+}
+
+struct Analysis<'a> {
+    catalog: &'a Catalog,
+    access: TableAccess,
+    /// Each with a column id for a table, and with an index for a subquery.
+    column_uses: BTreeSet<(SourceId, Usage, i32)>,
+}
+
+impl TableAccess {
+    pub fn new(statement: &Statement, catalog: &Catalog) -> Self {
+        let mut analysis =
+            Analysis { catalog, access: Self::default(), column_uses: BTreeSet::new() };
+        let stored_steps = statement.stored_tables.iter().map(|table| &table.step);
+        for step in stored_steps.chain([&statement.main]) {
+            match step {
+                Step::Query(query) => analysis.add_independent_query(query),
+                Step::Modification(modification) => analysis.add_modification(modification),
+            }
+        }
+        let subplans = statement.subplans.iter().map(|subplan| &subplan.query);
+        for query in subplans.chain(statement.common_tables.iter().map(|table| &table.query)) {
+            analysis.add_independent_query(query);
+        }
+        analysis.access
+    }
+}
+
+impl Analysis<'_> {
+    fn add_modification(&mut self, modification: &Modification) {
+        let Modification { table_id, action, returning, .. } = modification;
+        let mut expressions = Vec::from_iter(returning);
+        let (search, assignments) = match action {
+            Action::Insert { source, on_conflict } => {
+                self.access.writes.push(TableWrite { table_id: *table_id, updated_columns: None });
+                match source {
+                    InsertSource::Values(rows) => expressions.extend(rows.iter().flatten()),
+                    InsertSource::Query { query, row, .. } => {
+                        self.add_independent_query(query);
+                        expressions.extend(row);
+                    }
+                }
+                for update in on_conflict.iter().flat_map(|conflict| &conflict.update) {
+                    expressions.extend(update.assignments.iter().map(|item| &item.value));
+                    expressions.extend(&update.filter);
+                }
+                (None, &[][..])
+            }
+            Action::Update { search, assignments } => {
+                let updated_columns = Some(self.find_updated_columns(modification, assignments));
+                self.access.writes.push(TableWrite { table_id: *table_id, updated_columns });
+                (Some(search), &assignments[..])
+            }
+            Action::Delete { search } => (Some(search), &[][..]),
+        };
+        expressions.extend(assignments.iter().map(|assignment| &assignment.value));
+        let target = FromItem::Table { id: SourceId::TARGET, table_id: *table_id };
+        let items = Vec::from_iter(
+            search.into_iter().flat_map(|search| [&target].into_iter().chain(&search.joined)),
+        );
+        let filter = search.and_then(|search| search.filter.as_ref());
+        self.column_uses.insert((SourceId::TARGET, Usage::Locking, 0));
+        let uses = expressions.into_iter().map(|expr| (expr, Usage::Neutral));
+        self.add_block(&items, filter, uses, Restriction::default());
+        self.column_uses.retain(|(source, ..)| *source != SourceId::TARGET);
+    }
+
+    fn find_updated_columns(
+        &self,
+        Modification { table_id, rules, .. }: &Modification,
+        assignments: &[Assignment],
+    ) -> ColumnMask {
+        let has_trigger = (self.catalog.get_triggers()).any(|trigger| {
+            trigger.table_id == *table_id
+                && trigger.is_before
+                && trigger.operations.contains(&TriggerOperation::Update)
+        });
+        match self.catalog.get_table(*table_id) {
+            Ok(table) if !has_trigger => (assignments.iter().chain(&rules.generated_columns))
+                .map(|assignment| table.columns[assignment.column_index].id)
+                .collect(),
+            _ => ColumnMask::ALL,
+        }
+    }
+
+    fn add_independent_query(&mut self, query: &Query) {
+        self.add_query(query, Consumer::Unknown, &Restriction::default());
+    }
+
+    fn add_query(&mut self, query: &Query, consumer: Consumer, outer: &Restriction) {
+        query.common_tables.iter().for_each(|table| self.add_independent_query(&table.query));
+        match &query.body {
+            QueryBody::Select(select) => self.add_select(select, consumer, outer),
+            QueryBody::Values(rows) => {
+                rows.iter().flatten().for_each(|expr| self.add_expr(expr, Usage::Ordering, outer))
+            }
+            QueryBody::SetOperation { operands, .. } => {
+                operands.iter().for_each(|operand| self.add_query(operand, consumer, outer))
+            }
+        }
+    }
+
+    fn add_select(&mut self, select: &Select, consumer: Consumer, outer: &Restriction) {
+        let mut restriction = outer.clone();
+        if let Consumer::Item(id) = consumer {
+            let move_inside = |condition: &Rc<Condition>| match condition.sources.contains(&id) {
+                true => push_down(&condition.expr, id, select).map(create_condition),
+                false => Some(Rc::clone(condition)),
+            };
+            restriction.conditions = outer.conditions.iter().filter_map(move_inside).collect();
+        }
+        let get_usage = |index: usize| match consumer {
+            Consumer::Item(id) => [Usage::Locking, Usage::Ordering]
+                .into_iter()
+                .find(|&usage| self.column_uses.contains(&(id, usage, index as i32)))
+                .unwrap_or(Usage::Neutral),
+            Consumer::Unknown if select.limit.is_some() && is_sorted(select) => Usage::Neutral,
+            Consumer::Unknown => Usage::Ordering,
+        };
+        let outputs = select.outputs.iter().enumerate();
+        let mut uses = Vec::from_iter(outputs.map(|(index, expr)| (expr, get_usage(index))));
+        uses.extend(select.order_by.iter().map(|key| (&key.expr, Usage::Ordering)));
+        if let Some(grouping) = &select.grouping {
+            uses.extend(grouping.keys.iter().map(|key| (key, Usage::Neutral)));
+            uses.extend(grouping.having.iter().flat_map(list_condition_uses));
+        }
+        for count in select.limit.iter().chain(&select.offset) {
+            self.add_expr(count, Usage::Ordering, &Restriction::default());
+        }
+        self.add_block(&Vec::from_iter(&select.from), select.filter.as_ref(), uses, restriction);
+    }
+
+    /// Adds the join of `items`, and the expressions `uses` that are computed from its rows.
+    fn add_block<'e>(
+        &mut self,
+        items: &[&'e FromItem],
+        filter: Option<&'e Expr>,
+        uses: impl IntoIterator<Item = (&'e Expr, Usage)>,
+        mut restriction: Restriction,
+    ) {
+        let mut block = Block { conditions: Vec::from_iter(filter), ..Block::default() };
+        items.iter().for_each(|item| block.add_item(item));
+        let optional_ids = Vec::from_iter(
+            (block.optional_items.iter())
+                .flat_map(|(item, _)| item.get_leaves())
+                .filter_map(FromItem::get_id),
+        );
+        for item in &block.required_items {
+            if let FromItem::Table { id, table_id } = item {
+                restriction.tables.push((*id, *table_id));
+            }
+        }
+        let conjuncts = block.conditions.iter().flat_map(|condition| condition.get_conjuncts());
+        restriction.conditions.extend(conjuncts.cloned().map(create_condition));
+        // A condition can hold just because an outer join has found no row.
+        (restriction.conditions)
+            .retain(|condition| !condition.sources.iter().any(|id| optional_ids.contains(id)));
+
+        let conditions = block.conditions.iter().chain(&block.full_join_conditions);
+        let arguments = block.required_items.iter().filter_map(|item| match item {
+            FromItem::Function { call, .. } => Some((&call.arguments, Usage::Ordering)),
+            _ => None,
+        });
+        let conditions = conditions.flat_map(|condition| list_condition_uses(condition));
+        for (expr, usage) in uses.into_iter().chain(conditions).chain(arguments) {
+            self.add_expr(expr, usage, &restriction);
+        }
+        // The condition of an outer join may order the rows of any other item.
+        for condition in block.optional_items.iter().filter_map(|(_, condition)| *condition) {
+            list_condition_uses(condition).for_each(|(expr, usage)| self.add_columns(expr, usage));
+        }
+        for &(item, condition) in block.optional_items.iter().rev() {
+            self.add_block(&[item], condition, [], restriction.clone());
+        }
+        for item in block.required_items {
+            match item {
+                FromItem::Table { id, table_id } => self.add_table(*id, *table_id, &restriction),
+                FromItem::Subquery { id, query } => {
+                    self.add_query(query, Consumer::Item(*id), &restriction)
+                }
+                FromItem::CommonTable { .. }
+                | FromItem::Function { .. }
+                | FromItem::Computed { .. }
+                | FromItem::Join(_) => {}
+            }
+        }
+    }
+
+    fn add_expr(&mut self, expr: &Expr, usage: Usage, restriction: &Restriction) {
+        self.add_columns(expr, usage);
+        for query in list_subqueries(expr) {
+            // A row of a subquery also matters if it makes the condition around that query false.
+            let mut restriction = restriction.clone();
+            restriction.conditions.retain(|condition| !condition.expr.has_subquery());
+            self.add_query(query, Consumer::Unknown, &restriction);
+        }
+    }
+
+    /// Adds the columns of `expr` outside its subqueries.
+    fn add_columns(&mut self, expr: &Expr, usage: Usage) {
+        let operand_usage = match &expr.kind {
+            ExprKind::Column(column) => {
+                let number = match column.field {
+                    Field::Table { id, .. } => id.into(),
+                    Field::Output(index) => index as i32,
+                    Field::Rowid if usage == Usage::Locking => 0,
+                    Field::Rowid | Field::HasConflict => return,
+                };
+                self.column_uses.insert((column.source, usage, number));
+                return;
+            }
+            ExprKind::Call { callee, .. } if callee.get_name() == internal::LOCK_ROW.name => {
+                Usage::Locking
+            }
+            ExprKind::Aggregate(aggregate) => {
+                let name = match &aggregate.function {
+                    AggregateFunction::Native { name, .. } => name,
+                    AggregateFunction::Custom(callee) => callee.get_name(),
+                };
+                let is_additive = aggregate.window.is_none() && ADDITIVE_AGGREGATES.contains(&name);
+                if is_additive { Usage::Neutral } else { Usage::Ordering }
+            }
+            ExprKind::Compare { .. } | ExprKind::CompareRows { .. } => get_test_usage(expr),
+            _ => usage,
+        };
+        expr.get_operands()
+            .into_iter()
+            .for_each(|operand| self.add_columns(operand, operand_usage));
+    }
+
+    fn add_table(&mut self, source: SourceId, table_id: Oid, restriction: &Restriction) {
+        let Ok(table) = self.catalog.get_table(table_id) else { return };
+        if is_key_lookup(table, source, restriction) {
+            return;
+        }
+        let ordering_columns = Vec::from_iter(table.columns.iter().filter(|column| {
+            self.column_uses.contains(&(source, Usage::Ordering, column.id.into()))
+                && !matches!(column.data_type.get_category(), Category::Boolean | Category::Enum)
+        }));
+        let find_source = |column: &&Column| self.find_value_source(table_id, column);
+        let scan = TableScan {
+            table_id,
+            ordering_columns: ordering_columns.iter().map(|column| column.id).collect(),
+            ordering_sources: ordering_columns.iter().map(find_source).collect(),
+            is_locking: self.column_uses.contains(&(source, Usage::Locking, 0)),
+        };
+        let (restriction, probe) = (restriction.clone(), OnceCell::new());
+        self.access.scans.push(ScanPlan { scan, source, restriction, probe });
+    }
+
+    /// Returns `None` if `column` may hold the values of any source.
+    fn find_value_source(&self, table_id: Oid, column: &Column) -> Option<ValueSource> {
+        if column.data_type.get_category() == Category::DateTime {
+            return Some(ValueSource::Clock);
+        }
+        let sequence = self.catalog.get_sequences().find(|sequence| {
+            sequence
+                .owner
+                .is_some_and(|owner| (owner.table_id, owner.column_id) == (table_id, column.id))
+        });
+        sequence.map(|sequence| ValueSource::Sequence(sequence.id))
+    }
+}
+
+/// The operands of the joins of one query.
+#[derive(Default)]
+struct Block<'e> {
+    /// Those that have a row in each row of the join. None is a join itself.
+    required_items: Vec<&'e FromItem>,
+    /// The nullable operands, each with the condition that its rows must meet to have an effect.
+    optional_items: Vec<(&'e FromItem, Option<&'e Expr>)>,
+    /// Each row of the join meets them.
+    conditions: Vec<&'e Expr>,
+    full_join_conditions: Vec<&'e Expr>,
+}
+
+impl<'e> Block<'e> {
+    fn add_item(&mut self, item: &'e FromItem) {
+        let FromItem::Join(join) = item else { return self.required_items.push(item) };
+        let (left, right, condition) = (&join.left, &join.right, join.condition.as_ref());
+        match join.kind {
+            JoinKind::Inner => {
+                self.conditions.extend(condition);
+                self.add_item(left);
+                self.add_item(right);
+            }
+            JoinKind::Left => {
+                self.add_item(left);
+                self.optional_items.push((right, condition));
+            }
+            JoinKind::Right => {
+                self.add_item(right);
+                self.optional_items.push((left, condition));
+            }
+            JoinKind::Full => {
+                self.optional_items.extend([(left, None), (right, None)]);
+                self.full_join_conditions.extend(condition);
+            }
+        }
+    }
+}
+
+fn create_condition(expr: Expr) -> Rc<Condition> {
+    fn add_sources(expr: &Expr, sources: &mut BTreeSet<SourceId>) {
+        sources.extend(expr.as_column().map(|column| column.source));
+        let outer_columns = expr.get_query().map(|query| query.find_outer_references().columns);
+        let operands = expr.get_operands().into_iter().chain(outer_columns.iter().flatten());
+        operands.for_each(|operand| add_sources(operand, sources));
+    }
+    let mut sources = BTreeSet::new();
+    add_sources(&expr, &mut sources);
+    Rc::new(Condition { expr, sources: sources.into_iter().collect() })
+}
+
+/// Returns the subqueries of `expr` that no other one contains.
+fn list_subqueries(expr: &Expr) -> Vec<&Query> {
+    let inner_queries = expr.get_operands().into_iter().flat_map(list_subqueries);
+    expr.get_query().into_iter().chain(inner_queries).collect()
+}
+
+fn list_condition_uses(condition: &Expr) -> impl Iterator<Item = (&Expr, Usage)> {
+    condition.get_conjuncts().into_iter().map(|conjunct| (conjunct, get_test_usage(conjunct)))
+}
+
+/// A test orders no rows if it has only one column, or is an equality of two.
+fn get_test_usage(test: &Expr) -> Usage {
+    let is_column = |operand: &Expr| operand.skip_relabeling().as_column().is_some();
+    let is_match = matches!(&test.kind, ExprKind::Compare { operator: Comparison::Equal, left, right } if is_column(left) && is_column(right));
+    let first_column = OnceCell::new();
+    let has_second_operand = test.contains(&|node| {
+        node.get_query().is_some()
+            || node.as_column().is_some_and(|column| *first_column.get_or_init(|| column) != column)
+    });
+    if is_match || !has_second_operand { Usage::Neutral } else { Usage::Ordering }
+}
+
+fn is_sorted(select: &Select) -> bool {
+    !select.order_by.is_empty()
+        || matches!(select.find_only_item(), Some(FromItem::Subquery { query, .. }) if query.as_select().is_some_and(is_sorted))
+}
+
+/// Rewrites `condition` on the outputs of `select`, the item `id`, as one on the rows of its `FROM`.
+/// Returns `None` if a row that fails it could still affect an output row that meets it.
+fn push_down(condition: &Expr, id: SourceId, select: &Select) -> Option<Expr> {
+    let separates_rows = |output: &Expr| {
+        let mixes_values = |node: &Expr| match &node.kind {
+            ExprKind::Aggregate(aggregate) => aggregate
+                .window
+                .as_ref()
+                .is_some_and(|window| !window.partition_by.contains(output)),
+            _ => false,
+        };
+        output.skip_relabeling().as_column().is_some()
+            && select.grouping.as_ref().is_none_or(|grouping| grouping.keys.contains(output))
+            && !select.get_projection().any(|expr| expr.contains(&mixes_values))
+    };
+    let (mut condition, mut is_valid) =
+        (condition.clone(), select.limit.is_none() && select.offset.is_none());
+    condition.replace_columns(&mut |node| {
+        if let Some(column) = node.as_column().filter(|column| column.source == id) {
+            match column.field {
+                Field::Output(index) if select.outputs.get(index).is_some_and(separates_rows) => {
+                    *node = select.outputs[index].clone()
+                }
+                _ => is_valid = false,
+            }
+        }
+    });
+    is_valid.then_some(condition)
+}
+
+/// Returns whether `restriction` lists the values of each column of a unique key of `source`.
+fn is_key_lookup(table: &Table, source: SourceId, restriction: &Restriction) -> bool {
+    let has_given_values = |id: ColumnId| {
+        let is_key = |expr: &Expr| {
+            (expr.skip_relabeling().as_column()).is_some_and(|column| {
+                matches!(column.field, Field::Table { id: other, .. } if other == id)
+                    && column.source == source
+            })
+        };
+        let is_given = |expr: &Expr| !expr.references(|column| column.source == source);
+        let gives_values = |condition: &Expr| match &condition.kind {
+            ExprKind::Compare { operator: Comparison::Equal, left, right } => {
+                (is_key(left) && is_given(right)) || (is_key(right) && is_given(left))
+            }
+            ExprKind::InList { operand, list } => is_key(operand) && list.iter().all(is_given),
+            ExprKind::InQuery { operands, query } => {
+                operands.iter().any(is_key) && query.find_outer_references().columns.is_empty()
+            }
+            _ => false,
+        };
+        (restriction.conditions.iter())
+            .any(|condition| condition.sources == [source] && gives_values(&condition.expr))
+    };
+    let keys = (table.indexes.iter())
+        .filter(|index| index.is_unique && index.is_built() && index.predicate.is_none());
+    keys.filter_map(|index| index.get_column_ids()).any(|ids| ids.into_iter().all(has_given_values))
+}
