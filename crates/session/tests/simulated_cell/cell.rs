@@ -21,6 +21,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tokio::task::{LocalSet, spawn_local};
+use tokio::time::MissedTickBehavior;
 
 use crate::log::EpochLog;
 use crate::network::{Endpoint, Inbox, Network};
@@ -124,6 +125,8 @@ impl Gateway {
 
     async fn run(self: Rc<Self>, mut inbox: Inbox) {
         let mut interval = tokio::time::interval(HEARTBEAT_INTERVAL);
+        // As in a gateway process, a long turn counts as one tick.
+        interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 biased;

@@ -187,9 +187,8 @@ fn overload_refuses_statements_but_keeps_transaction_boundaries() {
         sleep_millis(100).await;
         drop(hold);
         // Virtual time stands still while tasks are ready, so the test makes each turn take long.
-        // A ping needs several turns, so longer ones would end the link instead of the wait.
-        for _ in 0..80 {
-            tokio::time::advance(HEARTBEAT_INTERVAL / 4).await;
+        for _ in 0..20 {
+            tokio::time::advance(HEARTBEAT_INTERVAL).await;
         }
         let mut commit_count = 0;
         for client in &mut clients {
