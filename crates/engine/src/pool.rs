@@ -18,6 +18,7 @@ use crate::EngineOptions;
 use crate::connection::{Connection, SchemaFingerprint};
 use crate::interrupt::Interrupt;
 use crate::pages::{RootPages, Snapshot};
+use crate::preemption::run_preemptible;
 use crate::vfs::{View, measure_schema_bytes};
 
 const TRANSACTION_REFUSAL: Refusal = Refusal {
@@ -151,8 +152,10 @@ impl ConnectionPool {
     }
 
     pub fn load_catalog(&self, connection: &mut Connection) -> SqlResult<()> {
-        connection.catalog =
-            connection.check_result(self.catalogs.load(connection.sql.get_sqlite()))?;
+        // Decoding a function parses its body, which may be long.
+        let load = || self.catalogs.load(connection.sql.get_sqlite());
+        let result = run_preemptible(&connection.get_view().get_interrupt()?, load);
+        connection.catalog = connection.check_result(result)?;
         connection.root_pages = None;
         connection.schema_bytes = measure_schema_bytes(connection.sql.get_sqlite());
         Ok(())

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use celldb_sql::{is_in_host, run_with_host_flag};
 use celldb_sql_types::{
     Cost, SqlError, SqlResult, Workers, count_steps, reset_step_count, run_with_cost,
-    set_interrupt_handler, set_workers, sql_error,
+    set_failure_handler, set_interrupt_handler, set_workers, sql_error,
 };
 
 use crate::interrupt::Interrupt;
@@ -88,6 +88,7 @@ pub(crate) fn clear_scope() {
 /// Connects [`count_steps`], the offloading of work and memory charges to the running statement.
 pub(crate) fn install_handlers() {
     set_interrupt_handler(|| check_job_cancellation().and_then(|()| check_running_scope()));
+    set_failure_handler(fail_statement);
     set_workers(&ScopeWorkers);
     celldb_quota::set_account_source(|| {
         find_job_account().or_else(|| Some(find_interrupt()?.get_memory_account().clone()))

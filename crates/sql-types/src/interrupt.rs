@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::sync::OnceLock;
 
-use crate::SqlResult;
+use crate::{SqlError, SqlResult};
 
 /// A step takes 10 ns to 1 µs, such as comparing two values or compiling one token.
 const STEPS_PER_CHECK: usize = 4096;
@@ -11,6 +11,7 @@ const STEPS_PER_CHECK: usize = 4096;
 pub const BYTES_PER_STEP: usize = 32;
 
 static HANDLER: OnceLock<fn() -> SqlResult<()>> = OnceLock::new();
+static FAILURE_HANDLER: OnceLock<fn(SqlError)> = OnceLock::new();
 
 thread_local! {
     static STEP_COUNT: Cell<usize> = const { Cell::new(0) };
@@ -19,6 +20,16 @@ thread_local! {
 /// Sets the function that [`count_steps`] calls, unless the process already has one.
 pub fn set_interrupt_handler(handler: fn() -> SqlResult<()>) {
     HANDLER.get_or_init(|| handler);
+}
+
+/// Sets the function that [`fail_statement`] calls, unless the process already has one.
+pub fn set_failure_handler(handler: fn(SqlError)) {
+    FAILURE_HANDLER.get_or_init(|| handler);
+}
+
+/// Gives `error` the effect of a cancellation, so that no caller ignores or caches it.
+pub fn fail_statement(error: &SqlError) {
+    FAILURE_HANDLER.get().inspect(|handler| handler(error.clone()));
 }
 
 /// Restarts the count, so that a short computation that follows is never interrupted.

@@ -62,7 +62,8 @@ pub use function::{
 };
 pub use inet::Inet;
 pub use interrupt::{
-    BYTES_PER_STEP, check_interrupt, count_steps, reset_step_count, set_interrupt_handler,
+    BYTES_PER_STEP, check_interrupt, count_steps, fail_statement, reset_step_count,
+    set_failure_handler, set_interrupt_handler,
 };
 pub use json::{Jsonb, assign_json_subscripts};
 pub use numeric::Numeric;

@@ -1,7 +1,9 @@
 //! Rows that a statement holds in memory.
 
 use celldb_quota::WorkingMemory;
-use celldb_sql_types::{Cost, RowIterator, SqlResult, Value, drop_in_background, sql_error};
+use celldb_sql_types::{
+    Cost, RowIterator, SqlResult, Value, count_steps, drop_in_background, sql_error,
+};
 
 use crate::RowSink;
 
@@ -18,6 +20,7 @@ pub(crate) struct RowBuffer {
 
 impl RowBuffer {
     pub fn push(&mut self, row: Vec<Value>) -> SqlResult<()> {
+        count_steps(row.len())?;
         self.budget.charge(&row)?;
         self.cost += Cost::of_row(&row);
         self.rows.push(row);

@@ -173,6 +173,10 @@ impl View {
         self.failure.set(Some(error));
     }
 
+    pub fn get_interrupt(&self) -> SqlResult<Rc<Interrupt>> {
+        self.use_attachment(|attachment| Ok(Rc::clone(&attachment.interrupt)))
+    }
+
     pub(super) fn check_interrupt(&self) -> SqlResult<()> {
         self.attachment.borrow().as_ref().map_or(Ok(()), |attachment| attachment.interrupt.check())
     }

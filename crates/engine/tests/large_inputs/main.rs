@@ -4,6 +4,7 @@ mod harness;
 mod poll_time;
 mod samples;
 
+mod compilation;
 mod registry;
 mod sorted_aggregates;
 mod statements;

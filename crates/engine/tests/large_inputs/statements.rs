@@ -115,6 +115,28 @@ fn long_statements_yield() {
 }
 
 #[test]
+fn long_bodies_and_their_results_yield() {
+    run_test(|fixture| {
+        let body = |count| format!("$$ DECLARE x int; BEGIN {} END $$", "x := 1;".repeat(count));
+        let function = "FUNCTION assign() RETURNS void LANGUAGE plpgsql";
+        fixture.run(&format!("CREATE {function} AS {}", body(10_000)));
+        fixture.run(
+            "CREATE FUNCTION list_numbers() RETURNS SETOF int LANGUAGE plpgsql
+             AS $$ BEGIN RETURN QUERY SELECT generate_series(1, 100000); END $$",
+        );
+        let sums = join_numbers(1500, ",", |n| format!("sum(g + {n})"));
+        let statements = [
+            format!("DO {}", body(50_000)),
+            // The catalog decodes the changed function, and so parses its body.
+            "COMMENT ON FUNCTION assign IS 'changed'".to_owned(),
+            "SELECT * FROM list_numbers() LIMIT 1".to_owned(),
+            format!("SELECT {sums} FROM generate_series(1, 2) g GROUP BY ROLLUP (g)"),
+        ];
+        fixture.check_statements(statements, AllowedErrors::None);
+    });
+}
+
+#[test]
 fn moving_aggregates_equal_those_computed_for_each_frame() {
     run_test(|fixture| {
         fixture.run(

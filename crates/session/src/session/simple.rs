@@ -5,8 +5,8 @@ use std::rc::Rc;
 use celldb_postgres_wire::Format;
 use celldb_protocol::session::Phase;
 use celldb_sql::{Plan, is_data_statement};
-use celldb_sql_parser::parse_statements;
-use celldb_sql_types::{SqlError, SqlResult, Value, sql_error};
+use celldb_sql_parser::{ParsedStatement, parse_statements};
+use celldb_sql_types::{SqlError, SqlResult, Value, count_steps, sql_error};
 
 use super::Session;
 use super::commit::{Completion, Position};
@@ -104,7 +104,7 @@ pub fn check_no_parameters(plan: &Plan) -> SqlResult<()> {
 }
 
 /// Returns at least one command, and the text of each.
-fn split_commands(text: &str) -> SqlResult<Vec<(Command, &str)>> {
+fn split_commands<'a>(text: &'a str) -> SqlResult<Vec<(Command, &'a str)>> {
     if is_data_statement(text) {
         return Ok(vec![(Command::Data, text)]);
     }
@@ -112,10 +112,12 @@ fn split_commands(text: &str) -> SqlResult<Vec<(Command, &str)>> {
     if statements.is_empty() {
         return Ok(vec![(Command::Empty, text)]);
     }
-    Ok(statements
-        .into_iter()
-        .map(|parsed| (Command::from_statement(parsed.statement), parsed.text))
-        .collect())
+    let convert = |parsed: ParsedStatement<'a>| {
+        // An error fails the caller's `run_preemptible`, once all trees have been freed.
+        count_steps(parsed.text.len()).ok();
+        (Command::from_statement(parsed.statement), parsed.text)
+    };
+    Ok(statements.into_iter().map(convert).collect())
 }
 
 /// Makes the position of an error in `text` relative to `query_text`, which contains `text`.

@@ -1,4 +1,4 @@
-//! Run-time settings. Changes are transactional, so each version is an immutable [`Values`].
+//! Run-time settings. Changes are transactional, so a [`Values`] is copied on write.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -15,12 +15,16 @@ use celldb_sql_types::{IntervalStyle, SqlResult, TimeZone, sql_error};
 
 /// The limit on the names and values that one session sets.
 const MAX_SETTING_BYTES: usize = 1 << 20;
+/// Bounds the time for which a copy or a comparison of the settings holds the event loop.
+const MAX_SETTING_COUNT: usize = 32_768;
 
 /// The memory of one entry of a [`ValueMap`], apart from its texts.
 const ENTRY_BYTES: usize = 64;
 
 /// Keys are lowercase names, and values are normalized. Versions share their texts.
 type ValueMap = BTreeMap<Rc<str>, Rc<str>>;
+/// The values of one name for the session and for the transaction.
+type Entries = (Option<Rc<str>>, Option<Rc<str>>);
 
 /// One version of a session's settings.
 #[derive(Clone)]
@@ -30,6 +34,8 @@ pub struct Values {
     session: ValueMap,
     /// Set by `SET LOCAL`.
     local: ValueMap,
+    /// The length of the names and values in `session` and `local`.
+    byte_count: usize,
     // The other fields are parsed from the maps.
     pub time_zone: TimeZone,
     pub statement_timeout: Option<Duration>,
@@ -48,8 +54,28 @@ pub struct Settings {
 }
 
 impl Values {
-    fn new(startup: Rc<ValueMap>, session: ValueMap, local: ValueMap) -> SqlResult<Rc<Self>> {
-        let get_value = |name| find_in_maps([&local, &session, &startup], name).unwrap_or_default();
+    fn new(startup: Rc<ValueMap>, session: ValueMap) -> SqlResult<Rc<Self>> {
+        let mut values = Self {
+            byte_count: session.iter().map(|(name, value)| name.len() + value.len()).sum(),
+            startup,
+            session,
+            local: ValueMap::new(),
+            time_zone: TimeZone::default(),
+            statement_timeout: None,
+            lock_timeout: None,
+            idle_in_transaction_timeout: None,
+            default_modes: TransactionModes {
+                isolation_level: IsolationLevel::Serializable,
+                is_read_only: false,
+            },
+        };
+        values.parse_fields()?;
+        Ok(Rc::new(values))
+    }
+
+    fn parse_fields(&mut self) -> SqlResult<()> {
+        let maps = [&self.local, &self.session, &*self.startup];
+        let get_value = |name| find_in_maps(maps, name).unwrap_or_default();
         let get_timeout =
             |name| parse_timeout(get_value(name)).filter(|timeout| !timeout.is_zero());
         let isolation_level = parse_isolation_level(get_value("default_transaction_isolation"));
@@ -57,20 +83,43 @@ impl Values {
             "iso_8601" => IntervalStyle::Iso8601,
             _ => IntervalStyle::Postgres,
         };
-        Ok(Rc::new(Self {
-            time_zone: TimeZone::parse_setting(get_value("timezone"))?
-                .with_interval_style(interval_style),
-            statement_timeout: get_timeout("statement_timeout"),
-            lock_timeout: get_timeout("lock_timeout"),
-            idle_in_transaction_timeout: get_timeout("idle_in_transaction_session_timeout"),
-            default_modes: TransactionModes {
-                isolation_level: isolation_level.unwrap_or(IsolationLevel::Serializable),
-                is_read_only: get_value("default_transaction_read_only") == "on",
-            },
-            startup,
-            session,
-            local,
-        }))
+        self.time_zone =
+            TimeZone::parse_setting(get_value("timezone"))?.with_interval_style(interval_style);
+        self.statement_timeout = get_timeout("statement_timeout");
+        self.lock_timeout = get_timeout("lock_timeout");
+        self.idle_in_transaction_timeout = get_timeout("idle_in_transaction_session_timeout");
+        self.default_modes = TransactionModes {
+            isolation_level: isolation_level.unwrap_or(IsolationLevel::Serializable),
+            is_read_only: get_value("default_transaction_read_only") == "on",
+        };
+        Ok(())
+    }
+
+    /// Replaces the entries of `name` in `session` and `local`, and returns the previous ones.
+    fn replace_entries(&mut self, name: &str, entries: Entries) -> Entries {
+        let mut replace = |map: &mut ValueMap, entry: Option<Rc<str>>| {
+            let measure = |entry: &Option<Rc<str>>| {
+                entry.as_ref().map_or(0, |value| name.len() + value.len())
+            };
+            self.byte_count += measure(&entry);
+            let previous = match entry {
+                Some(value) => map.insert(name.into(), value),
+                None => map.remove(name),
+            };
+            self.byte_count -= measure(&previous);
+            previous
+        };
+        (replace(&mut self.session, entries.0), replace(&mut self.local, entries.1))
+    }
+
+    fn check_limits(&self) -> SqlResult<()> {
+        if self.byte_count > MAX_SETTING_BYTES || self.session.len() > MAX_SETTING_COUNT {
+            return Err(sql_error!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "settings exceed the limit of {MAX_SETTING_BYTES} bytes or {MAX_SETTING_COUNT} names"
+            ));
+        }
+        Ok(())
     }
 
     fn find_value(&self, name: &str) -> Option<&str> {
@@ -130,7 +179,7 @@ impl Settings {
             startup.insert(name.as_str().into(), normalize_value(name, value, user)?.into());
         }
         startup.insert("session_authorization".into(), user.into());
-        let values = Values::new(Rc::new(startup), ValueMap::new(), ValueMap::new())?;
+        let values = Values::new(Rc::new(startup), ValueMap::new())?;
         Ok(Self {
             current: Rc::clone(&values),
             committed: values,
@@ -153,7 +202,7 @@ impl Settings {
         let mut startup: ValueMap = database_values.into_iter().map(convert_entry).collect();
         startup.extend(ValueMap::clone(&self.current.startup));
         let session = session_values.into_iter().map(convert_entry).collect();
-        self.current = Values::new(Rc::new(startup), session, ValueMap::new())?;
+        self.current = Values::new(Rc::new(startup), session)?;
         self.committed = Rc::clone(&self.current);
         Ok(())
     }
@@ -203,26 +252,23 @@ impl Settings {
 
     /// Sets the setting with the lowercase `name`, or resets it if `value` is `None`.
     pub fn set_value(&mut self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<()> {
-        let Values { startup, session, local, .. } = &*self.current;
+        let Values { startup, session, .. } = &*self.current;
         let reset_value = find_in_maps([startup; 3], name).unwrap_or_default();
         let user = find_in_maps([startup; 3], "session_authorization").unwrap_or_default();
         let value = normalize_value(name, value.unwrap_or(reset_value), user)?;
-        let (mut session, mut local) = (session.clone(), local.clone());
-        // As in PostgreSQL, a custom setting exists, with an empty value, once it has been set.
-        if self.current.find_value(name).is_none() {
-            session.insert(name.into(), Rc::default());
-        }
-        local.remove(name);
-        if is_local { &mut local } else { &mut session }.insert(name.into(), value.into());
-        let size: usize =
-            session.iter().chain(&local).map(|(name, value)| name.len() + value.len()).sum();
-        if size > MAX_SETTING_BYTES {
-            return Err(sql_error!(
-                PROGRAM_LIMIT_EXCEEDED,
-                "settings exceed the limit of {MAX_SETTING_BYTES} bytes"
-            ));
-        }
-        self.replace_maps(session, local)
+        let entries = if is_local {
+            // As in PostgreSQL, a custom setting exists, with an empty value, once it has been set.
+            let is_new = self.current.find_value(name).is_none();
+            (session.get(name).cloned().or_else(|| is_new.then(Rc::default)), Some(value.into()))
+        } else {
+            (Some(value.into()), None)
+        };
+        // Only the first change of a statement copies the maps.
+        let values = Rc::make_mut(&mut self.current);
+        let previous_entries = values.replace_entries(name, entries);
+        values.check_limits().and_then(|()| values.parse_fields()).inspect_err(|_| {
+            values.replace_entries(name, previous_entries);
+        })
     }
 
     /// Implements `RESET ALL`.
@@ -234,16 +280,14 @@ impl Settings {
         if reset_session == *session && local.is_empty() {
             return Ok(());
         }
-        self.replace_maps(reset_session, ValueMap::new())
+        self.current = Values::new(Rc::clone(startup), reset_session)?;
+        Ok(())
     }
 
     pub fn commit(&mut self) {
         if !self.current.local.is_empty() {
-            let values = Values::new(
-                Rc::clone(&self.current.startup),
-                self.current.session.clone(),
-                ValueMap::new(),
-            );
+            let values =
+                Values::new(Rc::clone(&self.current.startup), self.current.session.clone());
             // Every value in the maps has been parsed before, so this cannot fail.
             self.current = values.unwrap_or_else(|_| Rc::clone(&self.committed));
         }
@@ -266,7 +310,7 @@ impl Settings {
     pub fn roll_back_to(&mut self, mut values: Rc<Values>) {
         for name in self.current.session.keys() {
             if values.find_value(name).is_none() {
-                Rc::make_mut(&mut values).session.insert(name.clone(), Rc::default());
+                Rc::make_mut(&mut values).replace_entries(name, (Some(Rc::default()), None));
             }
         }
         self.current = values;
@@ -295,11 +339,6 @@ impl Settings {
             (Severity::Notice, Some("warning" | "error")) | (Severity::Warning, Some("error"))
         )
     }
-
-    fn replace_maps(&mut self, session: ValueMap, local: ValueMap) -> SqlResult<()> {
-        self.current = Values::new(Rc::clone(&self.current.startup), session, local)?;
-        Ok(())
-    }
 }
 
 /// Returns the column name that `SHOW name` uses.
@@ -315,4 +354,38 @@ pub fn parse_isolation_level(text: &str) -> Option<IsolationLevel> {
 
 pub fn format_isolation_level(level: IsolationLevel) -> &'static str {
     ISOLATION_LEVEL_NAMES[level as usize]
+}
+
+#[cfg(test)]
+mod tests {
+    use celldb_sql_types::SqlState;
+
+    use super::*;
+
+    #[test]
+    fn only_the_first_change_copies_the_values() {
+        let mut settings = Settings::new("tenant", &[]).unwrap();
+        settings.set_value("app.first", Some("1"), false).unwrap();
+        let address = Rc::as_ptr(settings.get_values());
+        settings.set_value("app.second", Some("2"), true).unwrap();
+        assert_eq!(Rc::as_ptr(settings.get_values()), address);
+        assert_eq!(settings.get_committed_values().find_value("app.first"), None);
+    }
+
+    #[test]
+    fn a_change_beyond_a_limit_has_no_effect() {
+        let mut settings = Settings::new("tenant", &[]).unwrap();
+        for index in 0..MAX_SETTING_COUNT {
+            settings.set_value(&format!("app.n{index}"), Some("x"), false).unwrap();
+        }
+        let half = "y".repeat(MAX_SETTING_BYTES / 2);
+        settings.set_value("app.n0", Some(&half), true).unwrap();
+        for (name, value, expected) in [("app.new", "y", None), ("app.n1", &half, Some("x"))] {
+            let error = settings.set_value(name, Some(value), false).unwrap_err();
+            assert_eq!(error.state, SqlState::PROGRAM_LIMIT_EXCEEDED);
+            assert_eq!(settings.find_value(name).as_deref(), expected);
+        }
+        settings.set_value("app.n0", None, false).unwrap();
+        settings.set_value("app.n1", Some(&half), false).unwrap();
+    }
 }

@@ -58,7 +58,7 @@ pub enum Definition {
         if_exists: bool,
         is_cascade: bool,
     },
-    Do(super::procedural::Body),
+    Do(std::sync::Arc<super::procedural::Body>),
     /// `ALTER` of an object of any kind. The parser accepts only the actions of that kind.
     Alter {
         kind: ObjectKind,

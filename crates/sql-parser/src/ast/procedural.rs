@@ -1,16 +1,26 @@
 //! The body of a function or of `DO`. A body in the language `sql` uses the same tree as PL/pgSQL.
 
-use celldb_sql_types::{SqlError, SqlResult, SqlState};
+use celldb_sql_types::{Cost, SqlError, SqlResult, SqlState, drop_in_background};
 
 use super::{Definition, QualifiedName, Statement, TypeName};
 
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Debug, Default, PartialEq)]
 pub struct Body {
     pub block: Block,
     pub name_priority: NamePriority,
     /// The only fields in which the row that a trigger returns can differ from `NEW` or `OLD`, or
     /// `None` if any can.
     pub assigned_fields: Option<Vec<String>>,
+    /// The approximate memory of `block`.
+    pub byte_count: usize,
+}
+
+impl Drop for Body {
+    fn drop(&mut self) {
+        if Cost::of_copied_bytes(self.byte_count).is_high() {
+            drop_in_background(std::mem::take(&mut self.block));
+        }
+    }
 }
 
 /// What a name means if both a column and a variable have it.

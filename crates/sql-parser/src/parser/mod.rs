@@ -27,11 +27,19 @@ mod type_name;
 use std::fmt::Display;
 use std::str::FromStr;
 
-use celldb_sql_types::{Cost, SqlError, SqlResult, count_steps, run_with_cost, sql_error};
+use celldb_quota::WorkingMemory;
+use celldb_sql_types::{
+    Cost, SqlError, SqlResult, SqlState, count_steps, fail_statement, run_with_cost, sql_error,
+};
 
 use crate::ast::Position;
 use crate::lexer::{Lexer, Token, TokenKind};
 use crate::{MAX_NESTING_DEPTH, MAX_TOKEN_COUNT};
+
+/// The approximate memory of a token and of its part of the syntax tree.
+const BYTES_PER_TOKEN: usize = 128;
+/// Likewise for a statement, a subquery or an expression of PL/pgSQL, apart from its tokens.
+const BYTES_PER_STATEMENT: usize = 1024;
 
 pub(crate) struct Parser<'a> {
     text: &'a str,
@@ -46,12 +54,22 @@ pub(crate) struct Parser<'a> {
 
 impl<'a> Parser<'a> {
     /// Applies `parse` to `text`, all of which it must consume.
-    pub(crate) fn parse_all<T>(
+    pub(crate) fn parse_all<T: Send>(
         text: &'a str,
-        parse: impl FnOnce(&mut Self) -> SqlResult<T>,
+        parse: impl FnOnce(&mut Self) -> SqlResult<T> + Send,
     ) -> SqlResult<T> {
-        let read_tokens = || Lexer::new(text).take(MAX_TOKEN_COUNT + 1).collect::<SqlResult<_>>();
-        let tokens: Vec<_> = run_with_cost(Cost::of_bytes(text.len()), read_tokens)?;
+        // A worker also frees the tokens, and the tree after an error.
+        let cost = Cost::of_bytes(text.len());
+        run_with_cost(cost, || Self::parse_text(text, parse)).inspect_err(|error| {
+            if error.state == SqlState::OUT_OF_MEMORY {
+                fail_statement(error);
+            }
+        })
+    }
+
+    fn parse_text<T>(text: &'a str, parse: impl FnOnce(&mut Self) -> SqlResult<T>) -> SqlResult<T> {
+        let tokens: Vec<_> =
+            Lexer::new(text).take(MAX_TOKEN_COUNT + 1).collect::<SqlResult<_>>()?;
         if tokens.len() > MAX_TOKEN_COUNT {
             let error = sql_error!(
                 STATEMENT_TOO_COMPLEX,
@@ -62,11 +80,23 @@ impl<'a> Parser<'a> {
                 .with_position(1));
         }
         let mut parser = Self { text, tokens, index: 0, depth: 0, deepest: 0 };
+        let mut memory = WorkingMemory::default();
+        memory.resize(parser.estimate_tree_bytes())?;
         let result = parse(&mut parser)?;
         match parser.peek(0) {
             None => Ok(result),
             Some(_) => Err(parser.create_syntax_error()),
         }
+    }
+
+    /// Returns the approximate memory of the tokens and of the syntax trees that they become.
+    fn estimate_tree_bytes(&self) -> usize {
+        let is_statement = |token: &&Token| match &token.kind {
+            TokenKind::Word(word) => word == "select",
+            kind => matches!(kind, TokenKind::Punctuation(";")),
+        };
+        let statement_count = self.tokens.iter().filter(is_statement).count();
+        self.tokens.len() * BYTES_PER_TOKEN + statement_count * BYTES_PER_STATEMENT
     }
 
     fn peek(&self, distance: usize) -> Option<&TokenKind<'a>> {

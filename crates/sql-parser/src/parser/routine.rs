@@ -153,7 +153,7 @@ impl Parser<'_> {
             return Err(self.create_unsupported_error("DO in the language sql"));
         }
         parse_body(&text, Language::PlPgSql)
-            .map(Definition::Do)
+            .map(|body| Definition::Do(body.into()))
             .map_err(|error| error.with_position(position.0))
     }
 

@@ -1,7 +1,7 @@
 //! Grouping sets and the `GROUPING` function, as a union with one aggregate query for each set.
 
 use celldb_sql_parser::ast::{self, SetOperator};
-use celldb_sql_types::{SqlError, SqlResult, Type, Value, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, Type, Value, count_steps, sql_error};
 
 use super::call::create_internal_call;
 use super::limits::check_list_length;
@@ -54,6 +54,7 @@ impl UnionColumns<'_> {
             || self.keys.contains(expr)
             || is_input(expr)
         {
+            count_steps(self.values.len())?;
             let index = self.values.iter().take_while(|value| *value != expr).count();
             let column = Expr::from_column(self.id, Field::Output(index), expr.data_type, true);
             let value = std::mem::replace(expr, column.with_type_modifier(expr.type_modifier));

@@ -3,7 +3,8 @@
 //! A short text can stand for an exponentially large tree, so everything that repeats a subtree
 //! is counted here.
 
-use celldb_sql_types::{SqlResult, count_steps, sql_error};
+use celldb_quota::WorkingMemory;
+use celldb_sql_types::{SqlResult, count_steps, fail_statement, sql_error};
 
 use super::Binder;
 use crate::tree::{Expr, Query};
@@ -12,16 +13,19 @@ use crate::tree::{Expr, Query};
 /// because views and common tables add to the depth.
 const MAX_DEPTH: usize = 500;
 const MAX_NODE_COUNT: usize = 2_000_000;
+/// The approximate memory of a node, with its syntax and the copies that planning makes.
+const BYTES_PER_NODE: usize = 400;
 /// Binding a call compares its arguments with every overload.
 const STEPS_PER_NODE: usize = 8;
 /// PostgreSQL's limit on outputs. It also bounds the lists whose items are compared in pairs.
 pub(super) const MAX_LIST_LENGTH: usize = 1664;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(super) struct TreeSize {
     depth: usize,
     peak_depth: usize,
     node_count: usize,
+    memory: WorkingMemory,
 }
 
 /// The size of a subtree that SQLite expands at each reference to it.
@@ -56,7 +60,7 @@ impl Binder<'_> {
         &mut self,
         bind: impl FnOnce(&mut Self) -> SqlResult<T>,
     ) -> SqlResult<(T, SubtreeSize)> {
-        let TreeSize { depth, peak_depth, node_count } = self.size;
+        let TreeSize { depth, peak_depth, node_count, .. } = self.size;
         self.size.peak_depth = depth;
         let result = bind(self)?;
         let size = SubtreeSize {
@@ -86,6 +90,8 @@ impl Binder<'_> {
                 "the statement has more than {MAX_NODE_COUNT} elements, with its views and common tables"
             ));
         }
+        let byte_count = self.size.node_count * BYTES_PER_NODE;
+        self.size.memory.resize(byte_count).inspect_err(fail_statement)?;
         count_steps(node_count * STEPS_PER_NODE)
     }
 

@@ -182,7 +182,7 @@ pub struct Extension {
 pub struct StoredBody {
     pub language: Language,
     pub text: String,
-    pub tree: Body,
+    pub tree: Rc<Body>,
     /// The keywords and identifiers in `text`.
     words: BTreeSet<String>,
     /// Present for the expression of `RETURN` or `WHEN`. As in PostgreSQL, the names in a body that
@@ -211,7 +211,7 @@ impl TryFrom<(Language, String)> for StoredBody {
     type Error = SqlError;
 
     fn try_from((language, text): (Language, String)) -> SqlResult<Self> {
-        let tree = parse_body(&text, language)?;
+        let tree = parse_body(&text, language)?.into();
         let words = Lexer::new(&text).filter_map(|token| match token.map(|token| token.kind) {
             Ok(TokenKind::Word(word) | TokenKind::QuotedIdentifier(word)) => {
                 Some(Ok(word.into_owned()))

@@ -9,7 +9,7 @@ use std::collections::{HashMap, VecDeque};
 use std::rc::{Rc, Weak};
 
 use celldb_sql_parser::ast::IndexOptions;
-use celldb_sql_types::{SqlError, SqlResult, sql_error};
+use celldb_sql_types::{BYTES_PER_STEP, SqlError, SqlResult, count_steps, sql_error};
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -104,6 +104,7 @@ impl CatalogCache {
         let catalog = self.catalogs.find_or_create(hash, || {
             let mut catalog = Catalog { hash, next_id, ..Catalog::default() };
             for (id, bytes) in read_object_rows(connection).map_err(convert_error)? {
+                count_steps(bytes.len() / BYTES_PER_STEP)?;
                 let hash = compute_hash(&bytes);
                 catalog.put_entry(self.entries.find_or_create(hash, || {
                     Ok(Entry {

@@ -9,7 +9,7 @@ use super::{Query, SourceId};
 use crate::catalog::{ColumnId, Oid, Table, TypeDescriptor};
 use crate::routine::Callee;
 
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub(crate) struct Expr {
     pub kind: ExprKind,
     pub data_type: Type,
@@ -18,6 +18,14 @@ pub(crate) struct Expr {
     pub nominal_oid: Option<Oid>,
     /// Where an untyped string literal is written. Other expressions have no position.
     pub position: Position,
+}
+
+impl Clone for Expr {
+    /// May yield, like [`Expr::get_operands`].
+    fn clone(&self) -> Self {
+        count_steps(1).ok();
+        Self { kind: self.kind.clone(), ..*self }
+    }
 }
 
 /// Expressions that compute the same value are equal, whatever their `nominal_oid`.

@@ -38,6 +38,7 @@ impl Parser<'_> {
             block: Block { instructions, ..Block::default() },
             name_priority: NamePriority::SqlFunction,
             assigned_fields: None,
+            byte_count: self.estimate_tree_bytes(),
         })
     }
 
@@ -81,6 +82,7 @@ impl Parser<'_> {
             block,
             name_priority: name_priority.unwrap_or_default(),
             assigned_fields: parser.assigned_fields,
+            byte_count: self.estimate_tree_bytes(),
         })
     }
 }

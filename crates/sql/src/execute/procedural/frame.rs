@@ -75,7 +75,7 @@ impl Frame {
     /// Removes the variables from the index `variable_count` on.
     pub fn truncate(&mut self, variable_count: usize) {
         if let Some(first) = self.variables.get(variable_count) {
-            self.values.truncate(first.first_index);
+            self.values.drain(first.first_index..).for_each(|mut value| value.discard_long_array());
         }
         self.variables.truncate(variable_count);
     }

@@ -16,6 +16,7 @@ mod undo;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+use celldb_quota::WorkingMemory;
 use celldb_sql_parser::ast::Language;
 use celldb_sql_parser::ast::procedural::{Body, NamePriority};
 use celldb_sql_types::{RowIterator, SqlError, SqlResult, Type, Value, Volatility, sql_error};
@@ -265,7 +266,7 @@ impl<'a> Interpreter<'a> {
         self.is_volatile || self.get_state().has_volatile_call.get()
     }
 
-    fn run_function(self, function: &Function) -> SqlResult<Vec<Vec<Value>>> {
+    fn run_function(self, function: &Function) -> SqlResult<RowBuffer> {
         let owner_id = &self.get_state().search_path_owner_id;
         let own_id = function.search_path.as_ref().map(|_| function.id);
         let outer_id = owner_id.replace(own_id.or(owner_id.get()));
@@ -275,7 +276,7 @@ impl<'a> Interpreter<'a> {
     }
 
     /// Returns the rows of the result. A null row is no row.
-    fn run_body(mut self, body: &Body) -> SqlResult<Vec<Vec<Value>>> {
+    fn run_body(mut self, body: &Body) -> SqlResult<RowBuffer> {
         if !self.is_sql {
             self.frame.declare_found();
         }
@@ -299,7 +300,7 @@ impl<'a> Interpreter<'a> {
                 }
             }
         }
-        Ok(self.result_rows.into_rows())
+        Ok(self.result_rows)
     }
 }
 
@@ -308,11 +309,11 @@ fn call_function<'a>(
     callee: &Callee,
     arguments: &[Value],
     environment: &Environment<'a>,
-) -> SqlResult<(&'a Function, Vec<Vec<Value>>)> {
+) -> SqlResult<(&'a Function, RowBuffer)> {
     let function =
         environment.catalog.get_function(callee.get_user_function_id().unwrap_or_default())?;
     if function.is_strict && has_null(arguments) {
-        return Ok((function, Vec::new()));
+        return Ok((function, RowBuffer::default()));
     }
     let (rows, access) = environment.connection.procedural.enter_call(|| {
         Interpreter::for_function(environment, function, arguments)?.run_function(function)
@@ -326,8 +327,8 @@ pub(crate) fn call_for_value(
     arguments: &[Value],
     environment: &Environment,
 ) -> SqlResult<Value> {
-    let (function, mut rows) = call_function(callee, arguments, environment)?;
-    Ok(match rows.pop() {
+    let (function, rows) = call_function(callee, arguments, environment)?;
+    Ok(match rows.into_rows().pop() {
         Some(row) if function.returns_row() => {
             let names =
                 function.get_columns(environment.catalog).into_iter().map(|column| column.name);
@@ -343,14 +344,16 @@ pub(crate) fn call_for_rows(
     environment: &Environment,
 ) -> SqlResult<RowIterator> {
     let (function, mut rows) = call_function(callee, &arguments, environment)?;
-    if rows.is_empty() && !function.returns_set {
-        rows.push(vec![Value::Null; callee.result_types.len()]);
+    if rows.get_rows().is_empty() && !function.returns_set {
+        rows.push(vec![Value::Null; callee.result_types.len()])?;
     }
-    Ok(Box::new(rows.into_iter().map(Ok)))
+    Ok(rows.into_row_iterator())
 }
 
 /// Runs `DO`.
 pub(super) fn run_anonymous_block(body: &Body, environment: &Environment) -> SqlResult<()> {
+    let mut memory = WorkingMemory::default();
+    memory.resize(body.byte_count)?;
     environment
         .connection
         .procedural

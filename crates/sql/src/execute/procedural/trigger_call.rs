@@ -10,6 +10,7 @@ use crate::ResultColumn;
 use crate::bind::Shape;
 use crate::catalog::{Column, Oid, Trigger};
 use crate::environment::Environment;
+use crate::row_buffer::RowBuffer;
 
 /// One reason to fire a trigger. The rows are absent for a statement.
 #[derive(Clone)]
@@ -113,8 +114,9 @@ pub(in crate::execute) fn fire_trigger(
     let function = environment.catalog.get_function(trigger.function_id)?;
     let interpreter = prepare_trigger_call(trigger, event, environment)?;
     let state = &environment.connection.procedural;
-    let (rows, access) =
-        state.enter_trigger(|| state.enter_call(|| Ok(interpreter.run_function(function))))?;
+    let (rows, access) = state.enter_trigger(|| {
+        state.enter_call(|| Ok(interpreter.run_function(function).map(RowBuffer::into_rows)))
+    })?;
     // An `AFTER` trigger may have failed only because the later rows of a `COPY` are missing.
     let checked =
         rows.as_ref().map_or(Ok(()), |_| environment.check_trigger_call(function, &access));
