@@ -15,3 +15,5 @@
 **Test.** `restore::names::restores_times_after_move_during_outage`, in `crates/celldb/tests/operations`.
 
 **After a second move.** A second tester of the operator's tools (a model) had 25 of 1,000 random restores refused, all within one interval after a cutover. Once the destination had itself moved or been deleted, it counted as an unrelated database of the same name. For a restore by time it no longer does, because the replay accepts the state at the cutover only within the tolerance. `restores_time_of_cutover_after_second_move` shows it.
+
+**Before the first base.** The same tester lost a cell whose archiver had noticed a moved database, but had not finished its base. The documented recovery failed with "has no base yet". A restore now replays such a copy from an empty image, under the same proof. If a lost cell's archive has only part of the copy, the former cell's last state is the result. `recovers_moved_database_whose_first_base_is_unfinished` covers both.

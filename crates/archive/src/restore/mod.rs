@@ -24,7 +24,7 @@ pub use self::import::import_image;
 use self::namesakes::ArchivedDatabase;
 use self::rebuild::{ProgressCallback, Rebuild};
 use self::replay::Replay;
-use self::source::{Source, find_destination, find_source};
+use self::source::{Source, find_destination, find_origin, find_source};
 use crate::LiveHistories;
 use crate::format::state::Watermark;
 
@@ -73,16 +73,26 @@ pub async fn rebuild_database(
 ) -> anyhow::Result<(DatabaseImage, RestorePoint)> {
     let source = find_source(config, request).await?;
     let rebuild = Rebuild::start(&source.database, request).await?;
-    let Some(base) = rebuild.load_newest_base(&mut report_progress).await? else {
-        match rebuild.explain_missing_base().await? {}
+    let replay = match rebuild.load_newest_base(&mut report_progress).await? {
+        Some(base) => Some(rebuild.replay_log(base, &mut report_progress).await?),
+        None => None,
     };
-    let replay = rebuild.replay_log(base, &mut report_progress).await?;
+    let first_lsn = source.database.get_state().get_first_whole_lsn().unwrap_or_default();
+    if replay.as_ref().is_none_or(|replay| replay.get_last_lsn() < first_lsn)
+        && let Some(result) =
+            rebuild_from_origin(config, request, &source, &mut report_progress).await?
+    {
+        return Ok(result);
+    }
+    let Some(replay) = replay else { match rebuild.explain_missing_base().await? {} };
     if replay.destination.is_some()
         && !replay.is_within_tolerance()
         && let RestoreTarget::Time(_) = request.target
         && let Some(copy) = find_destination(config, request, &source.database).await
         && let Some(replay) =
             replay_copy(&copy, request, &replay.image, &mut report_progress).await?
+        && replay.destination.is_none()
+        && !has_reached_end(&copy, request, &replay)
     {
         return replay.finish(copy.id);
     }
@@ -90,7 +100,36 @@ pub async fn rebuild_database(
     replay.finish(source.database.id)
 }
 
-/// Replays the `copy` of a move to a time before its archiver noticed the cutover. Returns `None`
+/// Rebuilds the destination of a move whose own archive does not show that it is whole at the target.
+/// If its cell was lost before the copy was archived, the result is the state at the cutover.
+async fn rebuild_from_origin<'a>(
+    config: &'a RegionConfig,
+    request: &RestoreRequest,
+    source: &Source<'a>,
+    report_progress: ProgressCallback<'_>,
+) -> anyhow::Result<Option<(DatabaseImage, RestorePoint)>> {
+    let copy = &source.database;
+    if matches!(request.target, RestoreTarget::Lsn(_)) || source.possible_successor.is_some() {
+        return Ok(None);
+    }
+    let Some(origin) = find_origin(config, request, copy).await? else { return Ok(None) };
+    let rebuild = Rebuild::start(&origin, request).await?;
+    let Some(base) = rebuild.load_newest_base(report_progress).await? else { return Ok(None) };
+    let origin_replay = rebuild.replay_log(base, report_progress).await?;
+    if origin_replay.destination.is_none() {
+        return Ok(None);
+    }
+    let is_lost = copy.group.is_adopted && copy.get_state().deletion_time.is_none();
+    match replay_copy(copy, request, &origin_replay.image, report_progress).await? {
+        Some(replay) if replay.destination.is_none() => replay.finish(copy.id).map(Some),
+        None if is_lost && matches!(request.target, RestoreTarget::Latest) => {
+            origin_replay.finish(origin.id).map(Some)
+        }
+        _ => Ok(None),
+    }
+}
+
+/// Replays the `copy` of a move to a target before its first base or its known cutover. Returns `None`
 /// unless the result is whole: a client has changed it, or it has the pages of `moved_image`.
 async fn replay_copy(
     copy: &ArchivedDatabase<'_>,
@@ -105,8 +144,7 @@ async fn replay_copy(
     };
     let replay = rebuild.replay_log(base, report_progress).await?;
     let is_whole = replay.has_changed_page || replay.image.has_same_content(moved_image)?;
-    let has_ended = replay.destination.is_some() || has_reached_end(copy, request, &replay);
-    Ok((is_whole && !has_ended).then_some(replay))
+    Ok(is_whole.then_some(replay))
 }
 
 /// Returns whether `database` may have lost its name by the target of `request`.

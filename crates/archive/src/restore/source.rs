@@ -65,7 +65,9 @@ pub(super) async fn find_source<'a>(
         && !needs_live_database
         && !select_newest(&namesakes, target.get_max_time()).is_some_and(is_existing)
     {
-        namesakes.extend(list_departures(config, request, cell).await?);
+        let other_cells = list_archived_cells(config, None)?.into_iter();
+        let other_cells = other_cells.filter(|other| other.name != *cell);
+        namesakes.extend(list_departures(other_cells, request, cell).await);
     }
     let is_known = namesakes.iter().any(ArchivedDatabase::is_whole);
     let database = match (select_newest(&namesakes, target.get_max_time()), first_error) {
@@ -115,15 +117,25 @@ pub(super) async fn find_destination<'a>(
     list_namesakes(&groups, &request.name).find(|copy| database.has_moved_to(copy))
 }
 
-/// Returns the databases of the requested name that have moved to `destination`, as far as the
-/// archives of the other cells are readable. Its own archive may have ended before they arrived.
-async fn list_departures<'a>(
+/// Returns the database of which `copy` is the destination, if its archive is readable.
+pub(super) async fn find_origin<'a>(
     config: &'a RegionConfig,
     request: &RestoreRequest,
-    destination: &str,
-) -> anyhow::Result<Vec<ArchivedDatabase<'a>>> {
+    copy: &ArchivedDatabase<'a>,
+) -> anyhow::Result<Option<ArchivedDatabase<'a>>> {
     let cells = list_archived_cells(config, None)?.into_iter();
-    let reads = cells.filter(|cell| cell.name != destination).map(|cell| {
+    let departures = list_departures(cells, request, &copy.group.cell.name).await;
+    Ok(departures.into_iter().find(|database| database.has_moved_to(copy)))
+}
+
+/// Returns the databases of the requested name that have moved to `destination`, as far as the
+/// archives of `cells` are readable. Its own archive may have ended before they arrived.
+async fn list_departures<'a>(
+    cells: impl Iterator<Item = &'a CellConfig>,
+    request: &RestoreRequest,
+    destination: &str,
+) -> Vec<ArchivedDatabase<'a>> {
+    let reads = cells.map(|cell| {
         timeout(OTHER_CATALOG_TIMEOUT, read_catalog(cell, &request.live_histories, None))
     });
     let catalogs = join_all(reads).await.into_iter().flatten();
@@ -131,5 +143,5 @@ async fn list_departures<'a>(
     let departures = list_namesakes(&groups, &request.name).filter(|database| {
         database.find_destination().is_some_and(|(cell, _)| cell == destination)
     });
-    Ok(departures.collect())
+    departures.collect()
 }

@@ -124,14 +124,8 @@ async fn prefers_successor_to_moved_database_that_was_noticed_later() {
     assert_eq!(restore_value(&region, "").await, Ok(2));
 }
 
-#[tokio::test]
-async fn recovers_database_that_lost_cell_had_not_archived_since_its_move() {
-    let (region, store) = MockS3::start_cells(2, |_| {}).await;
-    create_archived_database(&region, 1).await;
-    write_value(&region.create_database("--cell cell2 other").await, 2).await;
-    wait_until_current(&region).await;
-    store.set_rule(deny_writes_of_cell2);
-    region.run("db move --cell cell2 shop").await.unwrap();
+/// Empties every directory of cell2, ends the store's faults, and adopts the cell's former history.
+async fn replace_cell2(region: &TestRegion, store: &MockS3) {
     let nodes = &region.get_config().cells[1].nodes;
     for node in nodes {
         region.region.kill_node(&node.name).unwrap();
@@ -141,8 +135,54 @@ async fn recovers_database_that_lost_cell_had_not_archived_since_its_move() {
     nodes.iter().for_each(|node| region.region.start_node(&node.name).unwrap());
     region.restart_node("control");
     region.region.wait_until_serving().await.unwrap();
-    adopt_only_history(&region, "cell2").await;
+    adopt_only_history(region, "cell2").await;
+    wait_until_current(region).await;
+}
+
+#[tokio::test]
+async fn recovers_moved_database_whose_first_base_is_unfinished() {
+    // The log of a large database is uploaded apart from the heads, and may be unfinished too.
+    for (denied_directory, row_count, expected) in [("/pages/", 0, 2), ("/changes/", 20_000, 1)] {
+        let (region, store) = MockS3::start_cells(2, |_| {}).await;
+        create_archived_database(&region, 1).await;
+        let client = connect(region.run("db url shop").await.unwrap().trim_end()).await.unwrap();
+        let sql = format!(
+            "CREATE TABLE padding AS
+             SELECT repeat(md5(n::text), 30) FROM generate_series(1, {row_count}) AS n"
+        );
+        client.batch_execute(&sql).await.unwrap();
+        wait_until_current(&region).await;
+        store.set_rule(|_| Verdict::Deny);
+        let client =
+            connect(region.run("db move --cell cell2 shop").await.unwrap().trim_end()).await;
+        client.unwrap().batch_execute("UPDATE item SET value = 2").await.unwrap();
+        store.set_rule(move |operation| {
+            let is_denied = ["/pages/", denied_directory].map(|key| operation.key.contains(key));
+            if is_denied.contains(&true) { deny_writes_of_cell2(operation) } else { Verdict::Serve }
+        });
+        wait_until_cell_is_current(&region.get_config().cells[0]).await;
+        let seconds = celldb_archive::Timestamp::now().as_second() + 2;
+        wait_until("the heads of cell2 have the change", async || {
+            let history = region.run("archive list --cell cell2").await.unwrap();
+            let end_time = history.trim_end().rsplit_once("end=").unwrap().1;
+            history.contains(" databases=1 ")
+                && end_time.parse::<celldb_archive::Timestamp>().unwrap().as_second() >= seconds
+        })
+        .await;
+        replace_cell2(&region, &store).await;
+        assert_eq!(restore_value(&region, "--source-cell cell2").await, Ok(expected));
+    }
+}
+
+#[tokio::test]
+async fn recovers_database_that_lost_cell_had_not_archived_since_its_move() {
+    let (region, store) = MockS3::start_cells(2, |_| {}).await;
+    create_archived_database(&region, 1).await;
+    write_value(&region.create_database("--cell cell2 other").await, 2).await;
     wait_until_current(&region).await;
+    store.set_rule(deny_writes_of_cell2);
+    region.run("db move --cell cell2 shop").await.unwrap();
+    replace_cell2(&region, &store).await;
 
     assert_eq!(region.run("db list --archived --cell cell2").await.unwrap(), "other\nshop\n");
     for options in ["", "--source-cell cell2"] {
