@@ -88,3 +88,11 @@ Loops that touch neither celldb nor the kernel have the same effect as the storm
 Neither separate cores nor a rate limit showed that a shared router keeps the bound, because the machine's network stays shared. So a router now belongs to one cell, and `config check` refuses sharing that the file does not accept by name. It costs three more processes per cell, and clients lose the one address for all cells. In return such a router needs no routing table, and so no control.
 
 Nodes still start with a shared layout, because refusing would turn an upgrade into an outage. `celldb dev` keeps shared routers: one machine isolates nothing either way, and scripts rely on their names. The p99 ratio through per-cell routers has not been measured.
+
+## Routers per cell, on one machine
+
+The template gives each cell its own routers, and that layout had never been measured. This method was fixed before the run.
+
+- `scripts/measure_isolation.py --scenarios cell` on 32 cores. Cell A has 4 cores, cell B 12, each cell's three routers 2, B's clients 4 and A's clients 8. The machine has one disk, so B has it, and A's data is in memory.
+- There are three runs of seven rounds. A round has a pair for each fault and one without: 3 s of baseline, then 3 s of the fault.
+- **The statistic is the geometric mean of the 21 ratios of a fault and a path,** with a 95% percentile bootstrap. The promise is established where the upper bound is at most 1.10.

@@ -38,6 +38,7 @@ from comparison.region import (
     start_bench,
     start_region,
 )
+from multihost.isolation import format_estimate
 
 Condition = Callable[[], AbstractContextManager[object]]
 
@@ -183,7 +184,8 @@ def compare_conditions(
     """Returns a table with a column for each observer's URLs.
 
     Each run is compared with a run without a fault just before it. In the first row neither run of
-    a pair has a fault, so its ratios are the noise.
+    a pair has a fault, so its ratios are the noise. A cell of the table has the median p99, and the
+    geometric mean of the ratios with its 95% confidence interval.
     """
     rate = experiment.rate / len(observers)
 
@@ -205,7 +207,10 @@ def compare_conditions(
 
     def format_cell(runs: tuple[tuple[float, float], ...]) -> str:
         ratios = [p99 / normal_p99 for normal_p99, p99 in runs]
-        return f"{statistics.median(p99 for _, p99 in runs):.1f} ms, {format_range(ratios, 2)}"
+        estimate = format_estimate(
+            lambda indexes: statistics.geometric_mean(ratios[index] for index in indexes), len(runs)
+        )
+        return f"{statistics.median(p99 for _, p99 in runs):.1f} ms, {estimate}"
 
     rows = [[title, *observers], ["---"] * (1 + len(observers))]
     rows += [[name, *map(format_cell, zip(*runs, strict=True))] for name, runs in pairs.items()]
@@ -234,12 +239,12 @@ def run_tenant_scenario(experiment: Experiment) -> list[str]:
 def run_cell_scenario(experiment: Experiment) -> list[str]:
     region = experiment.region
     urls = region.create_databases(CELL_A, "faulty", 2 * DATABASE_COUNT)
-    urls = replace_hosts(urls, region.list_router_addresses(None))
+    urls = replace_hosts(urls, region.list_router_addresses(CELL_A))
     normal_urls, abuser_urls = urls[:DATABASE_COUNT], urls[DATABASE_COUNT:]
     routed_urls = region.create_databases(CELL_B, "routed", DATABASE_COUNT)
     observers = {
         "B's p99, ratio: direct": region.create_databases(CELL_B, "direct", DATABASE_COUNT),
-        "router": replace_hosts(routed_urls, region.list_router_addresses(None)),
+        "router": replace_hosts(routed_urls, region.list_router_addresses(CELL_B)),
     }
     overload_rate = 9 * experiment.rate
     conditions: list[tuple[str, Condition]] = [
@@ -266,6 +271,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--repeats", type=int, default=3, help="pairs of runs; default: %(default)s")
     add("--base-port", type=int, default=7800, help="default: %(default)s")
     add("--data-dir", type=Path, help="on the disk to test; default: the temporary directory")
+    add("--other-data-dir", type=Path, help="for the cell that is overloaded; default: --data-dir")
     return parser.parse_args()
 
 
@@ -287,10 +293,14 @@ def main() -> None:
     *cell_cpus, router_cpus, observer_cpus, abuser_cpus = split_cpus()
     runners = [run_overload_scenario, run_tenant_scenario, run_cell_scenario]
     executable, port = arguments.celldb.resolve(), arguments.base_port
-    with (
-        tempfile.TemporaryDirectory(dir=arguments.data_dir) as directory,
-        start_region(executable, Path(directory).resolve(), port, cell_cpus, router_cpus) as region,
-    ):
+    with ExitStack() as stack:
+        directories = [
+            Path(stack.enter_context(tempfile.TemporaryDirectory(dir=parent))).resolve()
+            for parent in (arguments.other_data_dir or arguments.data_dir, arguments.data_dir)
+        ]
+        region = stack.enter_context(
+            start_region(executable, directories, port, cell_cpus, router_cpus)
+        )
         options = (arguments.rate, arguments.duration, arguments.repeats)
         experiment = Experiment(region, observer_cpus, abuser_cpus, *options)
         for name, run_scenario in zip(SCENARIOS, runners, strict=True):

@@ -1,8 +1,10 @@
 """A local region whose cells have separate cores, and benchmarks that run in the background."""
 
+import itertools
 import json
 import os
 import re
+import shutil
 import signal
 import statistics
 import subprocess
@@ -19,6 +21,9 @@ from .system import has_exited, run_command, run_server, wait_until
 
 Node = dict[str, Any]
 Report = dict[str, Any]
+
+# Above the ports that `celldb dev` assigns.
+ROUTER_PORT_OFFSET = 150
 
 
 def format_cpus(cpus: list[int]) -> str:
@@ -86,13 +91,9 @@ class Region:
     def list_nodes(self, **attributes: str) -> list[Node]:
         return [node for node in self.nodes if attributes.items() <= node.items()]
 
-    def list_router_addresses(self, cell: str | None) -> list[str]:
-        """Returns the routers' ports for `cell`, or their shared ports."""
+    def list_router_addresses(self, cell: str) -> list[str]:
         routers = tomllib.loads(self.config_path.read_text())["routers"]
-        return [
-            router["cell_addresses"][cell] if cell else router["client_address"]
-            for router in routers
-        ]
+        return [router["client_address"] for router in routers if router["cell"] == cell]
 
 
 @contextmanager
@@ -102,6 +103,7 @@ def run_region(
     """Runs `celldb dev` with `options`, which sizes the cells for `cpus`."""
     command: list[str | Path] = [executable, "dev", "--data-dir", directory / "region", *options]
     nodes_path = directory / "region/nodes.json"
+    nodes_path.unlink(missing_ok=True)
     server = run_server(command, format_cpus(cpus), directory / "dev.log", signal.SIGTERM)
     with server, ExitStack() as restarted_nodes:
         wait_until(nodes_path.exists, "nodes.json from celldb dev")
@@ -109,24 +111,45 @@ def run_region(
         yield Region(executable, directory / "region/region.toml", nodes, restarted_nodes)
 
 
+def format_routers(cells: list[str], zones: list[str], first_port: int) -> str:
+    """Returns the configuration of one router per cell and zone."""
+    ports = itertools.count(first_port)
+    return "".join(
+        f'[[routers]]\nname = "{cell}-router-{zone}"\ncell = "{cell}"\nzone = "{zone}"\n'
+        f'address = "127.0.0.1:{next(ports)}"\nclient_address = "127.0.0.1:{next(ports)}"\n'
+        f'data_dir = "{cell}-router-{zone}"\n\n'
+        for cell, zone in itertools.product(cells, zones)
+    )
+
+
 @contextmanager
 def start_region(
-    executable: Path, directory: Path, port: int, cell_cpus: list[list[int]], other_cpus: list[int]
+    executable: Path,
+    directories: list[Path],
+    port: int,
+    cell_cpus: list[list[int]],
+    router_cpus: list[int],
 ) -> Iterator[Region]:
-    """Starts one cell on each of `cell_cpus`, and the routers and control on `other_cpus`.
+    """Starts one cell on each of `cell_cpus`, with its data in the same entry of `directories`.
 
-    Each cell's relay threads, and the routers' other threads, get their own CPUs if there are
-    enough.
+    Each cell has its own routers, on an equal share of `router_cpus` if there are enough.
     """
-    options = [f"--base-port={port}", f"--cells={len(cell_cpus)}"]
-    with run_region(executable, directory, cell_cpus[0], options) as region:
-        share_count = len(cell_cpus) + 1
-        shares = [other_cpus[index::share_count] or other_cpus for index in range(share_count)]
-        pin_nodes(region.nodes, shares[-1])
-        for index, cpus in enumerate(cell_cpus):
-            cell = f"cell{index + 1}"
+    cells = [f"cell{index + 1}" for index in range(len(cell_cpus))]
+    options = [f"--base-port={port}", f"--cells={len(cells)}"]
+    with run_region(executable, directories[0], cell_cpus[0], options) as region:
+        text = region.config_path.read_text()
+    for node in region.nodes:
+        shutil.rmtree(node["data_dir"], ignore_errors=True)
+    routers = format_routers(cells, tomllib.loads(text)["zones"], port + ROUTER_PORT_OFFSET)
+    text = text[: text.index("[[routers]]")] + routers + text[text.index("[[cells]]") :]
+    for cell, directory in zip(cells, directories, strict=True):
+        text = text.replace(f'data_dir = "{cell}-', f'data_dir = "{directory}/{cell}-')
+    region.config_path.write_text(text)
+    with run_region(executable, directories[0], cell_cpus[0], []) as region:
+        for index, (cell, cpus) in enumerate(zip(cells, cell_cpus, strict=True)):
             pin_cell(region.list_nodes(cell=cell), cpus)
-            pin_nodes(region.list_nodes(role="router"), shares[index], thread_suffix=cell)
+            cell_routers = [n for n in region.nodes if n["name"].startswith(f"{cell}-router-")]
+            pin_nodes(cell_routers, router_cpus[index :: len(cells)] or router_cpus)
         yield region
 
 
@@ -139,13 +162,11 @@ def pin_cell(nodes: list[Node], cpus: list[int]) -> None:
         pin_nodes([node], [cpu])
 
 
-def pin_nodes(nodes: list[Node], cpus: list[int], thread_suffix: str = "") -> None:
-    """Pins the threads whose names end with `thread_suffix`."""
+def pin_nodes(nodes: list[Node], cpus: list[int]) -> None:
     for node in nodes:
         for thread in Path(f"/proc/{node['pid']}/task").iterdir():
             with suppress(FileNotFoundError, ProcessLookupError):
-                if (thread / "comm").read_text().strip().endswith(thread_suffix):
-                    os.sched_setaffinity(int(thread.name), cpus)
+                os.sched_setaffinity(int(thread.name), cpus)
 
 
 def replace_hosts(urls: list[str], addresses: list[str]) -> list[str]:
