@@ -13,3 +13,5 @@
 **Cost.** The kept data is charged to the database's memory. If that is short, or the data is larger, a conflict still gives 40001.
 
 **Test.** `repeats_copy_outside_a_block_after_a_conflict`.
+
+**A bug of the fix.** Its independent tester (a model) changed a column from `integer` to `real` during a binary `COPY`. The rollback released the table, and the second run stored 500 as 7.0e-43. A `COPY` whose columns have changed now gets the 40001. `does_not_repeat_copy_with_other_column_types` shows it.

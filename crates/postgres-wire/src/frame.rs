@@ -56,6 +56,8 @@ pub struct RequestScanner {
     scanned_length: usize,
     request_length: usize,
     last_tag: u8,
+    /// Whether the last statement came in an Execute message. A Sync or a Flush then follows CopyDone.
+    is_extended: bool,
     is_terminated: bool,
 }
 
@@ -98,8 +100,10 @@ impl RequestScanner {
         while !self.is_terminated && !self.is_full(input) {
             let Some(frame) = split_frame(&input[self.scanned_length..])? else { break };
             self.last_tag = frame.tag;
+            self.is_extended = frame.tag == b'E' || (self.is_extended && frame.tag != b'Q');
             match frame.tag {
                 b'X' => self.is_terminated = true,
+                b'c' if self.is_extended => self.scanned_length += frame.get_encoded_length(),
                 b'P' | b'B' | b'D' | b'E' | b'C' => {
                     self.scanned_length += frame.get_encoded_length()
                 }

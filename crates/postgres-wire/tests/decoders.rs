@@ -180,3 +180,17 @@ fn a_full_request_ends_with_its_statement() {
         assert_eq!(length, expected.map(|tags| create_input(tags).len()), "{tags}");
     }
 }
+
+#[test]
+fn copy_done_waits_for_the_sync_of_an_extended_copy() {
+    for (tags, expected) in [("Qdc", ["Q", "d", "c"]), ("PBESdcS", ["PBES", "d", "cS"])] {
+        let (mut scanner, mut input, mut requests) = (RequestScanner::default(), vec![], vec![]);
+        for tag in tags.bytes() {
+            celldb_postgres_wire::backend::write_message(&mut input, tag, |_| {});
+            if let Some(length) = scanner.take_request(&input).unwrap() {
+                requests.push(String::from_iter(input.drain(..length).step_by(5).map(char::from)));
+            }
+        }
+        assert_eq!(requests, expected);
+    }
+}

@@ -31,7 +31,7 @@ pub struct CopyIn {
 
 /// One run of a `COPY FROM`.
 pub(super) struct RowLoader {
-    plan: Rc<Plan>,
+    pub plan: Rc<Plan>,
     decoder: CopyDecoder,
     wire_format: Format,
     /// For the incomplete row that `decoder` keeps between requests.

@@ -71,9 +71,17 @@ impl Session {
         let Some(restart) = restart else { return step(self, loader) };
         let mut result = restart.conflict.take().map_or_else(|| step(self, loader), Err);
         while let Err(error) = result {
-            self.roll_back_copy(error)?;
-            result = self.create_row_loader(&restart.target, &restart.options).and_then(|new| {
-                *loader = new;
+            let conflict = self.roll_back_copy(error)?;
+            let new_loader = self.create_row_loader(&restart.target, &restart.options);
+            // The rollback has released the table, and the data is encoded for its former columns.
+            if new_loader
+                .as_ref()
+                .is_ok_and(|new| new.plan.get_columns() != loader.plan.get_columns())
+            {
+                return Err(conflict);
+            }
+            result = new_loader.and_then(|new_loader| {
+                *loader = new_loader;
                 restart
                     .data
                     .chunks(CHUNK_BYTES)

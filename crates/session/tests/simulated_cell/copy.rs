@@ -121,26 +121,27 @@ fn sends_no_tag_for_the_last_statement_of_a_failed_commit() {
     });
 }
 
+const RATE_SCHEMA: &str = "CREATE TABLE rates AS SELECT 1 AS rate;
+    CREATE TABLE payments (id serial PRIMARY KEY, item integer REFERENCES items, rate integer);
+    CREATE FUNCTION set_rate() RETURNS trigger LANGUAGE plpgsql AS
+        'BEGIN SELECT rate INTO NEW.rate FROM rates; RETURN NEW; END';
+    CREATE TRIGGER set_rate BEFORE INSERT ON payments FOR EACH ROW EXECUTE FUNCTION set_rate();
+    INSERT INTO items VALUES (1), (2), (3)";
+const COPY_PAYMENTS: &str = "COPY payments (item) FROM STDIN";
+
 #[test]
 fn repeats_copy_outside_a_block_after_a_conflict() {
-    const SCHEMA: &str = "CREATE TABLE rates AS SELECT 1 AS rate;
-        CREATE TABLE payments (id serial PRIMARY KEY, item integer REFERENCES items, rate integer);
-        CREATE FUNCTION set_rate() RETURNS trigger LANGUAGE plpgsql AS
-            'BEGIN SELECT rate INTO NEW.rate FROM rates; RETURN NEW; END';
-        CREATE TRIGGER set_rate BEFORE INSERT ON payments FOR EACH ROW EXECUTE FUNCTION set_rate();
-        INSERT INTO items VALUES (1), (2), (3)";
-    const COPY: &str = "COPY payments (item) FROM STDIN";
     // A change of the second row's parent moves the conflict from the commit to that row.
     for change in ["", "DELETE FROM items WHERE id = 2; INSERT INTO items VALUES (2)"] {
         for is_extended in [false, true] {
             run_scenario(async move |cell| {
                 let (mut loader, mut writer) =
                     (connect_with_table(&cell).await, Client::connect(&cell, 1).await);
-                loader.query(SCHEMA).await;
+                loader.query(RATE_SCHEMA).await;
                 let (start, end) = (Messages::new(), Messages::new().copy_data(b"3\n").copy_done());
                 let (start, end) = match is_extended {
-                    true => (start.run(COPY).sync(), end.sync()),
-                    false => (start.query(COPY), end),
+                    true => (start.run(COPY_PAYMENTS).sync(), end.sync()),
+                    false => (start.query(COPY_PAYMENTS), end),
                 };
                 loader.send(start).await;
                 loader.send(Messages::new().copy_data(b"1\n")).await;
@@ -152,6 +153,21 @@ fn repeats_copy_outside_a_block_after_a_conflict() {
             });
         }
     }
+}
+
+#[test]
+fn does_not_repeat_copy_with_other_column_types() {
+    run_scenario(async |cell| {
+        let (mut loader, mut writer) =
+            (connect_with_table(&cell).await, Client::connect(&cell, 1).await);
+        loader.query(RATE_SCHEMA).await;
+        loader.query(COPY_PAYMENTS).await;
+        loader.send(Messages::new().copy_data(b"1\n")).await;
+        writer.query("UPDATE rates SET rate = 2").await;
+        writer.submit(Messages::new().query("ALTER TABLE payments DROP item, ADD item real"));
+        sleep_millis(100).await;
+        assert_eq!(loader.send(Messages::new().copy_done()).await, "ERROR 40001; idle");
+    });
 }
 
 #[test]
