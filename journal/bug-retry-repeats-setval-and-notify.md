@@ -12,6 +12,4 @@
 
 **Cost.** `NOTIFY` without a write takes a commit, and waits for whatever stops writers. The header keeps the marks of 32 sessions, or 4 at 1,000 sequences; if one was evicted after a request was sent, each `setval` in its retry gets 40001. The marks follow the header's other fields, where earlier releases ignore them, so its version stays.
 
-**Not covered.** A retry repeats `pg_cancel_backend` and `pg_terminate_backend`. A receipt would make them wait for the very session that they are meant to stop.
-
 **Test.** `a_retry_does_not_repeat_setval` in `crates/session/tests/simulated_cell/failover.rs`, and `a_retry_does_not_repeat_or_deny_a_notification` in `session_state.rs`.

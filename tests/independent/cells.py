@@ -36,13 +36,13 @@ def get_cells(region: Region, database: Database) -> list[str]:
     return [e["cell"] for e in region.get_status()["databases"] if e["name"] == database.name]
 
 
-def finish_move(region: Region, database: Database) -> None:
+def finish_move(region: Region, database: Database, *options: str) -> None:
     """Repeats the command, which a fault may have ended before or after the move began."""
     destination = database.next_cell = OTHER_CELL[database.cells[-1]]
 
     def has_moved() -> bool:
         with contextlib.suppress(ChildProcessError):
-            region.run_command("db", "move", "--cell", destination, database.name)
+            region.run_command("db", "move", *options, "--cell", destination, database.name)
         return get_cells(region, database) == [destination]
 
     wait_until(has_moved, 60, f"the move of {database.name} to {destination}")

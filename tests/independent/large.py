@@ -100,7 +100,7 @@ def move_during_large_transaction(fault: Fault) -> None:
     for phase in ("loading", "loaded"):
         wait_for_phase(fault, phase)
         start_time = time.monotonic()
-        finish_move(fault.region, fault.target)
+        finish_move(fault.region, fault.target, "--force")
         print(f"  moved in {time.monotonic() - start_time:.1f} s")
 
 

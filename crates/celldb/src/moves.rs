@@ -12,6 +12,9 @@ pub struct MoveArgs {
     /// The destination cell
     #[arg(long, visible_alias = "to", required_unless_present_any = ["cancel", "drop_forwards"])]
     cell: Option<String>,
+    /// End the transactions and advisory locks that keep postponing the cutover
+    #[arg(long, requires = "cell")]
+    force: bool,
     /// Stop the moves of these databases, unless they are already decided
     #[arg(long, conflicts_with = "cell")]
     cancel: bool,
@@ -31,12 +34,20 @@ pub async fn run(config: &RegionConfig, arguments: MoveArgs) -> anyhow::Result<(
     };
     for name in &arguments.names {
         let report_progress = |progress| eprintln!("{name}: {}", describe_progress(progress));
-        writeln!(stdout(), "{}", move_database(config, name, cell, report_progress).await?)?;
+        writeln!(
+            stdout(),
+            "{}",
+            move_database(config, name, cell, arguments.force, report_progress).await?
+        )?;
     }
     Ok(())
 }
 
 fn describe_progress(progress: Option<MoveProgress>) -> String {
+    if progress.is_some_and(|progress| progress.is_postponed) {
+        return "waiting for transactions or advisory locks, which `db connections` shows"
+            .to_owned();
+    }
     let Some(progress) = progress.filter(|progress| progress.total_page_count > 0) else {
         return "waiting for its owner or the destination".to_owned();
     };

@@ -2,12 +2,15 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use celldb_engine::{Database, Engine};
+use celldb_postgres_wire::backend::{create_password_error, create_revocation_error};
+use celldb_protocol::credentials::Login;
 use celldb_protocol::session::ServedGroup;
 use celldb_protocol::{CellMap, DatabaseId, Epoch, GroupId};
 use celldb_session::DatabaseDirectory;
+use celldb_sql_types::SqlResult;
 use rustc_hash::FxHashMap;
 
 use crate::database_log::DatabaseLogHandle;
@@ -145,6 +148,16 @@ impl DatabaseDirectory for Directory {
 
     fn list_covered_groups(&self) -> Vec<GroupId> {
         self.client.borrow_owner().list_covered_groups()
+    }
+
+    fn check_login(&self, database: DatabaseId, login: Login, is_new: bool) -> SqlResult<()> {
+        match self.client.get_map().databases.get(&database) {
+            Some(entry) if is_new && entry.credentials.is_replaced(login, SystemTime::now()) => {
+                Err(create_password_error(&login.access.format_user_name(&entry.user)))
+            }
+            Some(entry) if entry.credentials.is_revoked(login) => Err(create_revocation_error()),
+            _ => Ok(()),
+        }
     }
 
     fn open_database(

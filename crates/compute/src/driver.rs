@@ -62,6 +62,7 @@ impl Driver {
                 map = self.maps.wait_for_new_map() => {
                     self.directory.close_deleted_databases(&map);
                     self.client.borrow_owner().update_map(map);
+                    self.sessions.end_revoked_sessions();
                 }
             }
             while let Some(event) = self.log_channel.1.try_recv() {

@@ -19,6 +19,7 @@ mod log_client;
 mod moves;
 mod pacing;
 mod reader_thread;
+mod scratch_disk;
 mod watchdog;
 mod write_admission;
 
@@ -100,6 +101,12 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         balancer,
         client.clone(),
         sessions.clone(),
+    ));
+    tokio::task::spawn_local(scratch_disk::drain_after_failure(
+        node.id,
+        network.clone(),
+        client.clone(),
+        scratch_disk::start_probes(node.data_dir.clone())?,
     ));
     let mover = Mover::new(
         config.clone(),

@@ -22,11 +22,13 @@ const REFRESH_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Moves the database `name` to `cell`, and returns its new URL. Once per second it passes the
 /// state of the copy to `report_progress`, or `None` while no owner reports one. It must run on a
-/// `LocalSet`. Dropping it does not stop the move.
+/// `LocalSet`. Dropping it does not stop the move. If `is_forced`, the cutover may end transactions
+/// and advisory locks for as long as this function runs.
 pub async fn move_database(
     config: &RegionConfig,
     name: &str,
     cell: &str,
+    is_forced: bool,
     report_progress: impl FnMut(Option<MoveProgress>),
 ) -> anyhow::Result<String> {
     let request = Request::BeginMove { name: name.to_owned(), cell: cell.to_owned() };
@@ -36,7 +38,7 @@ pub async fn move_database(
     if source.cell == cell {
         return Ok(apply_operation(config, &Operation::GetUrl, &[name.to_owned()]).await?.concat());
     }
-    let forward = wait_for_forward(config, &source, map_version, report_progress)
+    let forward = wait_for_forward(config, &source, map_version, is_forced, report_progress)
         .await
         .with_context(|| format!("cannot move database {name:?} to {cell}"))?;
     // A running control process then lists the new cell as soon as this function has returned.
@@ -55,6 +57,7 @@ async fn wait_for_forward(
     config: &RegionConfig,
     source: &DatabaseAddress,
     map_version: u64,
+    is_forced: bool,
     mut report_progress: impl FnMut(Option<MoveProgress>),
 ) -> anyhow::Result<Forward> {
     let network = Network::connect(config, &source.cell)?;
@@ -68,7 +71,7 @@ async fn wait_for_forward(
             () = network.wait_for_rebuild() => bail!("{} was rebuilt from empty disks", source.cell),
         };
         let Ok(map) = result else {
-            report_progress(find_progress(&network, source.database).await);
+            report_progress(find_progress(&network, source.database, is_forced).await);
             continue;
         };
         if let Some(forward) = map.moves.forwards.get(&source.database) {
@@ -83,8 +86,16 @@ async fn wait_for_forward(
     }
 }
 
-async fn find_progress(network: &Network, database: DatabaseId) -> Option<MoveProgress> {
-    let request = MoveMessage::GetProgress(database);
+async fn find_progress(
+    network: &Network,
+    database: DatabaseId,
+    is_forced: bool,
+) -> Option<MoveProgress> {
+    let request = if is_forced {
+        MoveMessage::ForceCutover(database)
+    } else {
+        MoveMessage::GetProgress(database)
+    };
     let requests = network
         .list_peers(Role::Compute)
         .into_iter()

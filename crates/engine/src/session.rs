@@ -5,6 +5,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use celldb_protocol::Lsn;
+use celldb_protocol::sequence_values::SequenceValues;
 use celldb_protocol::session::RequestPoint;
 use celldb_sql::{KeySearch, Plan, RaiseLevel, SessionActivity, SessionSignal, SettingDescription};
 use celldb_sql_types::{SqlError, SqlResult, StoredValue, TimeZone, Value};
@@ -14,7 +15,7 @@ use crate::database::DatabaseState;
 use crate::interrupt::Interrupt;
 use crate::locks::{Acquisition, Lock, LockOwner};
 use crate::preemption::run_preemptible;
-use crate::session_changes::{SequenceValues, SessionChanges};
+use crate::session_changes::SessionChanges;
 use crate::transaction::LockSet;
 use crate::{Receipt, Transaction, TransactionOptions};
 
@@ -43,6 +44,22 @@ pub trait SessionContext {
     /// Returns whether the session may see the statements of other users, and signal their sessions.
     fn is_owner(&self) -> bool;
     fn handle_signal(&self, signal: SessionSignal);
+    /// Precedes each signal to a session, and fails if it could be a repetition. It may block.
+    fn prepare_signal(&self) -> SqlResult<()> {
+        Ok(())
+    }
+    /// Blocks to list the sessions of the database that have not been opened in this engine.
+    fn list_detached_sessions(&self) -> SqlResult<Vec<SessionActivity>> {
+        Ok(Vec::new())
+    }
+    /// Returns the user of such a session. It may block.
+    fn find_detached_user(&self, _process_id: i32) -> SqlResult<Option<String>> {
+        Ok(None)
+    }
+    /// Ends such a session, and returns whether it has been found earlier in this statement.
+    fn terminate_detached_session(&self, _process_id: i32) -> bool {
+        false
+    }
     fn send_notice(&self, notice: SqlError);
     /// Sends the `message` of `RAISE` to the client with the severity `level`.
     fn send_raised(&self, level: RaiseLevel, message: SqlError);
@@ -145,6 +162,23 @@ impl Session {
     /// Returns whether the session holds advisory locks, which do not survive a takeover.
     pub fn has_session_locks(&self) -> bool {
         self.0.advisory_locks.borrow().list_session_locks().next().is_some()
+    }
+
+    /// Returns the values with which another owner can continue the session. Those of the open
+    /// transaction's new sequences are included only if it `is_committing`.
+    pub fn get_sequence_values(&self, is_committing: bool) -> SequenceValues {
+        let mut values = self.0.sequence_values.borrow().clone();
+        values.finish_creations(is_committing);
+        values
+    }
+
+    pub fn restore_sequence_values(&self, values: SequenceValues) {
+        self.0.sequence_values.replace(values);
+    }
+
+    /// Must follow the end of each transaction.
+    pub fn finish_sequence_creations(&self, is_committed: bool) {
+        self.0.sequence_values.borrow_mut().finish_creations(is_committed);
     }
 
     /// Returns whether another session waits for one of this session's locks.

@@ -3,6 +3,7 @@
 //! The server undoes them when it discards work of which the client has seen nothing, which is one
 //! run of a statement or one attempt of a transaction.
 
+use celldb_protocol::sequence_values::SequenceValues;
 use celldb_sql_types::SqlResult;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -11,32 +12,6 @@ use crate::advisory_locks::{LockScope, decrement_count};
 use crate::header::SequenceMove;
 use crate::locks::Lock;
 use crate::session::SessionState;
-
-/// The results of `currval` and `lastval`.
-#[derive(Clone, Default)]
-pub(crate) struct SequenceValues {
-    values: SmallVec<[(u32, i64); 4]>,
-    /// The sequence of the last `nextval`.
-    pub last_sequence_id: Option<u32>,
-}
-
-impl SequenceValues {
-    pub fn get_value(&self, sequence_id: u32) -> Option<i64> {
-        self.values.iter().find(|(id, _)| *id == sequence_id).map(|&(_, value)| value)
-    }
-
-    pub fn remove_value(&mut self, sequence_id: u32) {
-        self.values.retain(|(id, _)| *id != sequence_id);
-        self.last_sequence_id.take_if(|id| *id == sequence_id);
-    }
-
-    pub fn set_value(&mut self, sequence_id: u32, value: i64) {
-        match self.values.iter_mut().find(|(id, _)| *id == sequence_id) {
-            Some((_, old_value)) => *old_value = value,
-            None => self.values.push((sequence_id, value)),
-        }
-    }
-}
 
 /// An undo log, whose size is bounded by the numbers of sequences and of held advisory locks.
 #[derive(Default)]

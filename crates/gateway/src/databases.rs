@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use celldb_postgres_wire::backend::create_revocation_error;
 use celldb_protocol::credentials::Login;
 use celldb_protocol::map::DatabaseEntry;
 use celldb_protocol::moves::Forward;
@@ -104,7 +105,7 @@ pub fn find_entry(map: &CellMap, id: DatabaseId) -> Option<&DatabaseEntry> {
 /// Fails if a session with `login` may not use the database `id`.
 pub fn check_session(map: &CellMap, id: DatabaseId, login: Login) -> SqlResult<()> {
     if find_entry(map, id).is_some_and(|entry| entry.credentials.is_revoked(login)) {
-        return Err(sql_error!(ADMIN_SHUTDOWN, "the password of this connection was revoked"));
+        return Err(create_revocation_error());
     }
     check_quarantine(map, id)
 }

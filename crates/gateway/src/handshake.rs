@@ -2,13 +2,13 @@
 
 use std::time::SystemTime;
 
-use celldb_postgres_wire::backend::{self, Authentication};
+use celldb_postgres_wire::backend::{self, Authentication, create_password_error};
 use celldb_postgres_wire::startup::{Startup, StartupPacket};
 use celldb_postgres_wire::{Reader, split_frame};
 use celldb_protocol::DatabaseId;
 use celldb_protocol::credentials::{Access, Login};
 use celldb_protocol::session::CancelKey;
-use celldb_sql_types::{SqlError, decode_utf8, sql_error};
+use celldb_sql_types::{decode_utf8, sql_error};
 use tokio::io::AsyncWriteExt;
 
 use crate::clients::has_operator_name;
@@ -78,10 +78,6 @@ pub async fn authenticate_client(
         }
     }
     Err(create_password_error(&startup.user).into())
-}
-
-pub fn create_password_error(user: &str) -> SqlError {
-    sql_error!(INVALID_PASSWORD, "password authentication failed for user \"{user}\"")
 }
 
 /// Also returns the data for channel binding, if the connection has any.

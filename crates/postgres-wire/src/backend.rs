@@ -122,6 +122,19 @@ pub fn write_authentication(output: &mut Vec<u8>, kind: Authentication, data: &[
     });
 }
 
+/// Returns the error with which `pg_terminate_backend` ends a session.
+pub fn create_termination_error() -> SqlError {
+    sql_error!(ADMIN_SHUTDOWN, "terminating connection due to administrator command")
+}
+
+pub fn create_password_error(user: &str) -> SqlError {
+    sql_error!(INVALID_PASSWORD, "password authentication failed for user \"{user}\"")
+}
+
+pub fn create_revocation_error() -> SqlError {
+    sql_error!(ADMIN_SHUTDOWN, "the password of this connection was revoked")
+}
+
 pub fn write_backend_key(output: &mut Vec<u8>, process_id: i32, secret: i32) {
     write_message(output, b'K', |output| {
         output.extend_from_slice(&process_id.to_be_bytes());

@@ -109,6 +109,13 @@ impl Credentials {
         }
     }
 
+    /// Returns whether a later password has replaced that of `login`, without an overlap at `time`.
+    pub fn is_replaced(&self, login: Login, time: SystemTime) -> bool {
+        self.find_credential(login.access).is_some_and(|credential| {
+            credential.list_passwords(time).all(|password| password.number > login.password_number)
+        })
+    }
+
     pub fn is_revoked(&self, login: Login) -> bool {
         self.find_credential(login.access)
             .is_some_and(|credential| login.password_number < credential.first_unrevoked_number)

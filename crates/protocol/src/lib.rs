@@ -24,6 +24,7 @@ pub mod page;
 pub mod quarantine;
 mod record;
 pub mod routing;
+pub mod sequence_values;
 pub mod session;
 pub mod transfer;
 

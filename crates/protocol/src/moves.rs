@@ -132,6 +132,8 @@ pub struct MovedTo {
 pub enum MoveMessage {
     GetProgress(DatabaseId),
     Progress(Option<MoveProgress>),
+    /// Like `GetProgress`, and lets the running attempt end transactions and advisory locks.
+    ForceCutover(DatabaseId),
 }
 
 /// How far the current pass of a copy is.
@@ -139,6 +141,8 @@ pub enum MoveMessage {
 pub struct MoveProgress {
     /// Pass 0 copies every page, and each later one the pages that have changed meanwhile.
     pub pass_index: u32,
+    /// Whether the cutover waits for transactions or advisory locks.
+    pub is_postponed: bool,
     pub copied_page_count: usize,
     pub total_page_count: usize,
 }

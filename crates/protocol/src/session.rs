@@ -144,6 +144,33 @@ pub enum ToCompute {
     Acknowledge(AttachmentId, u32),
     Cancel(AttachmentId),
     Close(AttachmentId),
+    /// Answers the oldest unanswered [`ToGateway::Call`] of the link.
+    Answer(CallAnswer),
+}
+
+/// A question of an owner. Its answer also shows that the gateway has every earlier message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GatewayCall {
+    ConfirmReplies,
+    /// Sets [`Retry::has_signal`]. It is refused if the request has gone to a later attachment.
+    RecordSignal(AttachmentId),
+    ListDetachedSessions(DatabaseId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CallAnswer {
+    Done,
+    Refused,
+    Sessions(Vec<DetachedSession>),
+}
+
+/// A session that has sent nothing to its present owner, or over its present link.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DetachedSession {
+    pub id: SessionId,
+    pub process_id: i32,
+    pub user: String,
+    pub application_name: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -168,6 +195,9 @@ pub enum ToGateway {
     Terminate(AttachmentId, Bytes),
     /// Whole NotificationResponse messages for a session that is between transactions.
     Notification(AttachmentId, Bytes),
+    Call(GatewayCall),
+    /// Applies `pg_terminate_backend` to a [`DetachedSession`], even if it has attached since.
+    TerminateDetached(SessionId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -211,6 +241,10 @@ pub struct Retry {
     pub message_offset: u32,
     /// The request may be what makes its owners fail, so it is resolved but does not run again.
     pub is_quarantined: bool,
+    /// An attempt may have cancelled or terminated a session, which a retry must not repeat.
+    pub has_signal: bool,
+    /// The client has asked for a cancellation, and no reply has reported it yet.
+    pub is_cancelled: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -263,6 +297,13 @@ pub enum TransactionState {
     Failed,
 }
 
+impl TransactionState {
+    /// Returns whether a change of owner fails the transaction.
+    pub fn has_statements(self) -> bool {
+        matches!(self, Self::Implicit | Self::Explicit)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TransactionModes {
     pub isolation_level: IsolationLevel,
@@ -301,6 +342,13 @@ pub enum StateChange {
     SessionLocks(bool),
     /// Sets [`SessionState::database_settings`].
     DatabaseSettings(Vec<(String, String)>),
+    SequenceValues {
+        /// The changed entries of [`SessionState::sequence_values`]. `None` removes one.
+        values: Vec<(u32, Option<i64>)>,
+        last_sequence_id: Option<u32>,
+    },
+    /// The reply has the error of a cancelled statement. Clears [`Retry::is_cancelled`].
+    CancellationReported,
 }
 
 /// A part of a request.
@@ -331,6 +379,10 @@ pub struct SessionState {
     /// The results of committed `SET` statements.
     pub settings: Vec<(String, String)>,
     pub statements: BTreeMap<Bytes, SavedStatement>,
+    /// By sequence id, the results of `currval` as of the last point outside a transaction.
+    pub sequence_values: BTreeMap<u32, i64>,
+    /// The sequence of `lastval` at that point.
+    pub last_sequence_id: Option<u32>,
     /// Session-level advisory locks, the channels of `LISTEN` and temporary objects cannot be
     /// restored, so a session that has any ends instead.
     pub has_session_locks: bool,
@@ -364,6 +416,16 @@ impl SessionState {
                 StateChange::Settings(settings) => self.settings = settings,
                 StateChange::DatabaseSettings(settings) => self.database_settings = Some(settings),
                 StateChange::SessionLocks(has_locks) => self.has_session_locks = has_locks,
+                StateChange::CancellationReported => {}
+                StateChange::SequenceValues { values, last_sequence_id } => {
+                    self.last_sequence_id = last_sequence_id;
+                    for (id, value) in values {
+                        match value {
+                            Some(value) => self.sequence_values.insert(id, value),
+                            None => self.sequence_values.remove(&id),
+                        };
+                    }
+                }
             }
         }
     }

@@ -7,13 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use celldb_engine::{Database, block_on};
 use celldb_event_loop::ThinkTimer;
-use celldb_postgres_wire::backend::encode_session_error;
+use celldb_postgres_wire::backend::{create_termination_error, encode_session_error};
 use celldb_protocol::GroupId;
 use celldb_protocol::session::{
-    AttachmentId, FRAGMENT_BYTES, HOLD_TIMEOUT, LINK_BACKLOG_BYTES, Reply, ToGateway, count_ticks,
+    AttachmentId, CallAnswer, FRAGMENT_BYTES, HOLD_TIMEOUT, LINK_BACKLOG_BYTES, Reply, ToGateway,
+    count_ticks,
 };
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 use tokio::task::JoinHandle;
 
 use crate::gate::GateCondition;
@@ -130,8 +131,7 @@ impl Attachment {
 
     /// Handles `pg_terminate_backend`.
     pub fn terminate_on_request(&self) {
-        let message = "terminating connection due to administrator command";
-        self.terminate(&sql_error!(ADMIN_SHUTDOWN, "{message}"));
+        self.terminate(&create_termination_error());
     }
 
     pub fn terminate_without_quorum(&self) {
@@ -242,6 +242,27 @@ impl Attachment {
                 self.has_stopped_excluding.set(true);
             }
             block_on(self.signals.changed.notified());
+        }
+    }
+
+    /// Blocks until a gateway has answered a call. Returns `None` if its link has ended.
+    pub fn wait_for_answer(
+        &self,
+        mut answer: oneshot::Receiver<CallAnswer>,
+    ) -> SqlResult<Option<CallAnswer>> {
+        loop {
+            self.engine.check_interrupt()?;
+            self.check_open()?;
+            let result = block_on(async {
+                tokio::select! {
+                    biased;
+                    result = &mut answer => Some(result),
+                    () = self.signals.changed.notified() => None,
+                }
+            });
+            if let Some(result) = result {
+                return Ok(result.ok());
+            }
         }
     }
 

@@ -7,15 +7,19 @@ use std::time::Duration;
 use celldb_engine::{Receipt, SessionContext, SettingsRestorer};
 use celldb_postgres_wire::backend::{self, Severity};
 use celldb_protocol::credentials::Access;
-use celldb_protocol::session::{RequestPoint, SessionKey, SessionState};
+use celldb_protocol::sequence_values::SequenceValues;
+use celldb_protocol::session::{RequestPoint, SessionKey, SessionState, StateChange};
 use celldb_sql::{RaiseLevel, SearchPath, SessionActivity, SessionSignal, SettingDescription};
 use celldb_sql_types::{SqlError, SqlResult, SqlState, TimeZone};
 
 use crate::activity::Activity;
 use crate::attachment::Attachment;
+use crate::detached::DetachedSessions;
+use crate::link::LinkTable;
 use crate::receipt;
 use crate::settings::{Settings, Values};
 use crate::setval::SetvalGuard;
+use crate::signal_guard::SignalGuard;
 
 /// Further notices of the same statement are dropped.
 const MAX_NOTICE_COUNT: usize = 1000;
@@ -28,6 +32,10 @@ pub struct Context {
     pub activity: RefCell<Activity>,
     pub attachment: RefCell<Weak<Attachment>>,
     pub setval_guard: SetvalGuard,
+    pub signal_guard: SignalGuard,
+    pub detached_sessions: DetachedSessions,
+    /// The sequence values that the receipt of the running commit reports.
+    pub receipt_sequence_values: RefCell<SequenceValues>,
     /// The settings that the receipt of the running commit reports.
     pub receipt_settings: Cell<Option<Rc<Values>>>,
     user: String,
@@ -41,7 +49,11 @@ pub struct Context {
 
 impl Context {
     /// Fails if a startup setting is invalid.
-    pub fn new(session_key: SessionKey, state: &SessionState) -> SqlResult<Self> {
+    pub fn new(
+        session_key: SessionKey,
+        state: &SessionState,
+        links: Rc<RefCell<LinkTable>>,
+    ) -> SqlResult<Self> {
         let mut startup_settings = state.startup_settings.clone();
         if state.login.access == Access::ReadOnly {
             startup_settings.push(("default_transaction_read_only".into(), "on".into()));
@@ -53,6 +65,9 @@ impl Context {
             activity: RefCell::new(Activity::new(state.process_id)),
             attachment: RefCell::default(),
             setval_guard: SetvalGuard::new(session_key, state.lsn_offset),
+            signal_guard: SignalGuard::default(),
+            detached_sessions: DetachedSessions::new(links),
+            receipt_sequence_values: RefCell::default(),
             receipt_settings: Cell::default(),
             user: state.user.clone(),
             database_name: state.database_name.clone(),
@@ -61,6 +76,10 @@ impl Context {
             search_path: RefCell::default(),
             notices: RefCell::default(),
         })
+    }
+
+    fn get_attachment(&self) -> Rc<Attachment> {
+        self.attachment.borrow().upgrade().expect("a running session keeps its attachment")
     }
 
     pub fn get_search_path(&self) -> SearchPath {
@@ -174,6 +193,22 @@ impl SessionContext for Context {
         }
     }
 
+    fn prepare_signal(&self) -> SqlResult<()> {
+        self.signal_guard.admit_signal(&self.get_attachment())
+    }
+
+    fn list_detached_sessions(&self) -> SqlResult<Vec<SessionActivity>> {
+        self.detached_sessions.list_sessions(&self.get_attachment())
+    }
+
+    fn find_detached_user(&self, process_id: i32) -> SqlResult<Option<String>> {
+        self.detached_sessions.find_user(&self.get_attachment(), process_id)
+    }
+
+    fn terminate_detached_session(&self, process_id: i32) -> bool {
+        self.detached_sessions.terminate_session(process_id)
+    }
+
     fn prepare_setval(&self) -> SqlResult<Option<RequestPoint>> {
         self.setval_guard.admit_call().map(Some)
     }
@@ -181,9 +216,13 @@ impl SessionContext for Context {
     fn complete_receipt(&self, mut receipt: Receipt) -> Receipt {
         let reported = self.receipt_settings.take();
         let settings = self.settings.borrow();
-        if let Some(change) =
-            reported.as_ref().and_then(|old| settings.get_values().find_change(old))
-        {
+        let engine = &self.get_attachment().engine;
+        let changes = [
+            reported.as_ref().and_then(|old| settings.get_values().find_change(old)),
+            engine.get_sequence_values(true).find_change(&self.receipt_sequence_values.borrow()),
+            engine.has_session_locks().then_some(StateChange::SessionLocks(true)),
+        ];
+        for change in changes.into_iter().flatten() {
             receipt.result = receipt::append_change(&receipt.result, change).unwrap_or_default();
         }
         self.receipt_settings.set(reported);

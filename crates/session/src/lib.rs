@@ -9,6 +9,7 @@ mod allocation;
 mod attachment;
 mod context;
 mod copy;
+mod detached;
 #[cfg(debug_assertions)]
 pub mod fault_injection;
 mod gate;
@@ -25,6 +26,7 @@ mod server;
 mod session;
 mod settings;
 mod setval;
+mod signal_guard;
 mod spool;
 
 pub use allocation::{CountingAllocator, take_largest_allocation};

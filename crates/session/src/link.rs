@@ -1,16 +1,17 @@
 //! The compute node's end of the links to gateways.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use bytes::Bytes;
 use celldb_protocol::session::{
-    AttachmentId, Envelope, HOLD_TIMEOUT, LinkId, Request, SessionId, SessionMessage, ToGateway,
-    count_ticks, join_fragments,
+    AttachmentId, CallAnswer, Envelope, GatewayCall, HOLD_TIMEOUT, LinkId, Request, SessionId,
+    SessionMessage, ToGateway, count_ticks, join_fragments,
 };
 use celldb_protocol::{BootId, NodeId};
 use celldb_transport::Sender;
+use tokio::sync::oneshot;
 
 /// A closed link stays in the table as a fence against its own delayed messages. The table has one
 /// entry per gateway process, so an entry is evicted only after this many gateway restarts.
@@ -42,6 +43,10 @@ pub struct Link {
     silent_tick_count: Cell<u32>,
     is_closed: Cell<bool>,
     uploads: RefCell<BTreeMap<SessionId, Upload>>,
+    /// The unanswered calls, each with the number of messages that precede it.
+    calls: RefCell<VecDeque<(u64, oneshot::Sender<CallAnswer>)>>,
+    /// The gateway is known to have this many messages.
+    confirmed_count: Cell<u64>,
 }
 
 /// The fragments of a request that has not arrived yet.
@@ -58,6 +63,31 @@ impl Link {
             let envelope = Envelope { link: self.id, index, body };
             self.sender.send(self.next_hop, &SessionMessage::ToGateway(envelope));
         }
+    }
+
+    /// The receiver fails within a tick of the link's end.
+    pub fn call_gateway(&self, call: GatewayCall) -> oneshot::Receiver<CallAnswer> {
+        let (sender, receiver) = oneshot::channel();
+        if !self.is_closed() {
+            self.calls.borrow_mut().push_back((self.sent_count.get(), sender));
+            self.send(ToGateway::Call(call));
+        }
+        receiver
+    }
+
+    pub fn handle_answer(&self, answer: CallAnswer) {
+        if let Some((message_count, sender)) = self.calls.borrow_mut().pop_front() {
+            self.confirmed_count.set(message_count);
+            drop(sender.send(answer));
+        }
+    }
+
+    pub fn get_sent_count(&self) -> u64 {
+        self.sent_count.get()
+    }
+
+    pub fn get_confirmed_count(&self) -> u64 {
+        self.confirmed_count.get()
     }
 
     pub fn get_queued_bytes(&self) -> usize {
@@ -95,6 +125,9 @@ impl Link {
     /// An upload is abandoned without notice when its session attaches to another node.
     fn handle_tick(&self) {
         self.silent_tick_count.update(|count| count.saturating_add(1));
+        if self.is_closed() {
+            self.calls.take();
+        }
         self.uploads.borrow_mut().retain(|_, upload| {
             upload.silent_tick_count += 1;
             !self.is_closed() && upload.silent_tick_count < count_ticks(HOLD_TIMEOUT)
@@ -130,6 +163,8 @@ impl LinkTable {
                 silent_tick_count: Cell::new(0),
                 is_closed: Cell::new(false),
                 uploads: RefCell::default(),
+                calls: RefCell::default(),
+                confirmed_count: Cell::new(0),
             };
             self.links.insert(key, Rc::new(link));
         }
@@ -142,6 +177,10 @@ impl LinkTable {
         link.received_count.set(index + 1);
         link.silent_tick_count.set(0);
         Some(Rc::clone(link))
+    }
+
+    pub fn list_open_links(&self) -> Vec<Rc<Link>> {
+        self.links.values().filter(|link| !link.is_closed()).cloned().collect()
     }
 
     pub fn count_upload_bytes(&self) -> usize {

@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use celldb_engine::block_on;
 use celldb_protocol::Round;
+use celldb_protocol::sequence_values::SequenceValues;
 use celldb_protocol::session::{Progress, Reply, Retry, StateChange};
 use celldb_quota::{Account, Charge};
 use celldb_sql_types::SqlResult;
@@ -33,6 +34,8 @@ pub struct Output {
     pub settings: Rc<Values>,
     /// The version that the gateway has.
     saved_settings: Rc<Values>,
+    /// What the gateway has once it has applied `progress`.
+    pub sequence_values: SequenceValues,
     /// The length of `buffer` at the start of the last transaction that can be restarted.
     pub earlier_bytes: usize,
     /// The sizes of the latest replies of the request, which the gateway may still hold.
@@ -50,6 +53,7 @@ pub struct OutputMark {
     /// Without its changes.
     progress: Progress,
     settings: Rc<Values>,
+    sequence_values: SequenceValues,
 }
 
 impl Output {
@@ -61,6 +65,7 @@ impl Output {
             reply_count: 0,
             saved_settings: Rc::clone(&settings),
             settings,
+            sequence_values: SequenceValues::default(),
             earlier_bytes: 0,
             unread_sizes: VecDeque::new(),
             unread_charge: account.create_charge(),
@@ -85,6 +90,14 @@ impl Output {
         self.settings.find_change(&self.saved_settings)
     }
 
+    /// Adds the changes of `currval` and `lastval` to the progress. `is_committing` is whether the
+    /// progress takes effect only together with the commit of the open transaction.
+    pub fn record_sequence_values(&mut self, is_committing: bool) {
+        let values = self.attachment.engine.get_sequence_values(is_committing);
+        self.progress.changes.extend(values.find_change(&self.sequence_values));
+        self.sequence_values = values;
+    }
+
     pub fn create_mark(&self) -> OutputMark {
         OutputMark {
             reply_count: self.reply_count,
@@ -92,6 +105,7 @@ impl Output {
             change_count: self.progress.changes.len(),
             progress: Progress { changes: Vec::new(), ..self.progress },
             settings: Rc::clone(&self.settings),
+            sequence_values: self.sequence_values.clone(),
         }
     }
 
@@ -104,7 +118,7 @@ impl Output {
         let mut changes = std::mem::take(&mut self.progress.changes);
         changes.truncate(mark.change_count);
         self.progress = Progress { changes, ..mark.progress };
-        self.settings = mark.settings;
+        (self.settings, self.sequence_values) = (mark.settings, mark.sequence_values);
         true
     }
 
@@ -152,12 +166,14 @@ impl Output {
         let changes = self.progress.changes.split_off(mark.change_count);
         let (progress, settings) =
             (Progress { changes, ..self.progress }, Rc::clone(&self.settings));
+        let sequence_values = self.sequence_values.clone();
         self.roll_back(mark.clone());
         let result = self.flush(is_cancellable);
         *mark = self.create_mark();
         self.buffer.extend(buffer);
         let changes = [std::mem::take(&mut self.progress.changes), progress.changes].concat();
         (self.progress, self.settings) = (Progress { changes, ..progress }, settings);
+        self.sequence_values = sequence_values;
         result.map(|()| true)
     }
 

@@ -1,13 +1,15 @@
 //! The read-only user, and the rotation and revocation of passwords.
 
+use celldb_config::{Address, Secret};
 use celldb_protocol::map::Role;
-
-use celldb_config::Secret;
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
 
 use crate::harness::{
     TestRegion, connect, get_sqlstate, read_value, replace_hosts, run_with_config, wait_until,
     write_value,
 };
+use crate::outdated_maps::run_proxy;
 
 /// Runs a command that prints a URL, and waits until the gateway has the new password.
 async fn create_url(region: &TestRegion, arguments: &str) -> String {
@@ -134,4 +136,31 @@ async fn prints_only_urls_that_work() {
         tokio::join!(run_with_config(&path, "db move --cell cell2 shop"), rotate_during_move);
     let error = result.unwrap_err();
     assert!(error.contains("has moved to cell2, but its URL is unknown"), "{error}");
+}
+
+#[tokio::test]
+async fn gateway_without_log_nodes_serves_no_replaced_or_revoked_password() {
+    let region = TestRegion::start(1).await;
+    let url = region.create_database("shop").await;
+    write_value(&url, 1).await;
+    let (mut config, mut proxies) = (region.get_config().clone(), JoinSet::new());
+    for node in config.cells[0].nodes.iter_mut().filter(|node| node.role == Role::Log) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = Address::from(listener.local_addr().unwrap());
+        proxies.spawn(run_proxy(listener, std::mem::replace(&mut node.address, address)));
+    }
+    std::fs::write(region.directory.path().join("launch.toml"), config.to_toml().unwrap()).unwrap();
+    let gateway = config.cells[0].list_nodes(Role::Gateway).next().unwrap();
+    region.restart_node(&gateway.name);
+    let url = replace_hosts(&url, gateway.client_address.as_ref().unwrap());
+    wait_until("the gateway serves", async || read_value(&url).await == Ok(1)).await;
+    let client = connect(&url).await.unwrap();
+    proxies.shutdown().await;
+
+    region.run("db rotate-password shop").await.unwrap();
+    wait_until("the old password is refused", async || is_refused(&url).await).await;
+    client.batch_execute("TABLE item").await.unwrap();
+    region.run("db revoke-old-passwords shop").await.unwrap();
+    wait_until("the session ends", async || client.batch_execute("TABLE item").await.is_err())
+        .await;
 }

@@ -335,6 +335,32 @@ async fn keeps_serving_while_destination_is_frozen_and_cancels_move() {
     workload.verify(&new_url).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn waits_for_advisory_lock_and_transaction() {
+    let region = TestRegion::start(2).await;
+    let url = region.create_database("--cell cell1 shop").await;
+    let client = connect(&url).await.unwrap();
+    client
+        .batch_execute("CREATE TABLE item (id serial); SELECT pg_advisory_lock(1)")
+        .await
+        .unwrap();
+    let (_, command) = region.move_until_step(["cell1", "cell2"], STEPS[1]);
+    let wait_for_postponement = || {
+        let wait_for_log = region.watch_logs("cell1", "postponed the cutover");
+        tokio::task::spawn_blocking(wait_for_log)
+    };
+    wait_for_postponement().await.unwrap();
+    let sql = "BEGIN; INSERT INTO item DEFAULT VALUES; SELECT pg_advisory_unlock(1)";
+    client.batch_execute(sql).await.unwrap();
+    // A forced cutover happens after five.
+    for _ in 0..6 {
+        wait_for_postponement().await.unwrap();
+    }
+    client.batch_execute("COMMIT").await.unwrap();
+    command.await.unwrap().unwrap();
+    assert_eq!(client.query_one("SELECT lastval()", &[]).await.unwrap().get::<_, i64>(0), 1);
+}
+
 /// Kills cell2 while an open transaction postpones the cutover of `shop`, whose copy is complete.
 async fn kill_destination_before_cutover(region: &TestRegion, url: &str) {
     let holder = connect(url).await.unwrap();
@@ -610,7 +636,7 @@ async fn resolves_commit_from_its_receipt_in_the_new_cell() {
         holder.batch_execute("DELETE FROM item; INSERT INTO item VALUES (1)").await.unwrap();
     };
 
-    region.move_database("shop", "cell2").await;
+    region.run("db move --force --cell cell2 shop").await.unwrap();
     request.await.unwrap().unwrap();
     assert_eq!(holder.batch_execute("COMMIT").await.map_err(get_sqlstate), Err("40001".to_owned()));
     assert_eq!(read_values().await, [2, 3]);
@@ -760,7 +786,7 @@ async fn measure_write_pause() {
         tokio::time::sleep(Duration::from_secs(2)).await;
         let (config, move_start_time) = (region.get_config().clone(), Instant::now());
         let run_move =
-            async move || celldb_control::move_database(&config, "shop", cell, drop).await;
+            async move || celldb_control::move_database(&config, "shop", cell, false, drop).await;
         url = run_on_event_loop(run_move).await.unwrap().unwrap();
         let move_time = move_start_time.elapsed();
         tokio::time::sleep(Duration::from_secs(2)).await;

@@ -47,7 +47,7 @@ impl SecondControl {
     }
 }
 
-async fn run_proxy(listener: TcpListener, target: Address) {
+pub async fn run_proxy(listener: TcpListener, target: Address) {
     let mut relays = JoinSet::new();
     while let Ok((mut client, _)) = listener.accept().await {
         if let Ok(mut server) = TcpStream::connect(target.as_tuple()).await {

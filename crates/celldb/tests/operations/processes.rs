@@ -1,9 +1,11 @@
-//! How a node treats its standard error.
+//! How a node treats its standard error and its scratch disk.
 
+use std::fs;
 use std::io::{ErrorKind, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 
+use celldb_control::get_status;
 use celldb_protocol::map::Role;
 use tokio::process::Child;
 
@@ -37,4 +39,35 @@ async fn nodes_take_over_and_exit_while_log_reader_is_stalled() {
     let (mut child, _reader) = start_with_stalled_reader(&test, "unknown");
     wait_until("the node has exited", async || child.try_wait().unwrap().is_some()).await;
     assert_eq!(child.wait().await.unwrap().code(), Some(1));
+}
+
+#[tokio::test]
+async fn compute_node_restores_missing_directory_and_leaves_failed_one() {
+    let test = TestRegion::start(1).await;
+    let url = test.create_database("shop").await;
+    write_value(&url, 1).await;
+    let get_owner = async || get_status(test.get_config()).await.unwrap().databases.remove(0).owner;
+    wait_until("the database has an owner", async || get_owner().await.is_some()).await;
+    let name = get_owner().await.unwrap();
+    let data_dir = &test.get_config().get_node(&name).unwrap().1.data_dir;
+    fs::rename(data_dir, test.directory.path().join("removed")).unwrap();
+    wait_until("the directory exists again", async || data_dir.is_dir()).await;
+
+    // The node may create the directory between the two steps.
+    wait_until("a file has replaced the directory", async || {
+        fs::remove_dir_all(data_dir).and_then(|()| fs::write(data_dir, "")).is_ok()
+    })
+    .await;
+    wait_until("the node is drained and impaired", async || {
+        let mut nodes = get_status(test.get_config()).await.unwrap().nodes.into_iter();
+        nodes.any(|node| {
+            node.name == name && node.is_drained && node.problems.concat().contains("data_dir")
+        })
+    })
+    .await;
+    wait_until("another node owns the database", async || {
+        get_owner().await.is_some_and(|owner| owner != name)
+    })
+    .await;
+    assert_eq!(read_value(&url).await, Ok(1));
 }

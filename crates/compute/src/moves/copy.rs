@@ -4,17 +4,17 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use celldb_engine::DatabaseLog;
 use celldb_protocol::map_service::MapChange;
 use celldb_protocol::moves::{MoveChange, MoveCheckpoint, MoveProgress};
 use celldb_protocol::page::get_page_lsn;
 use celldb_protocol::{Lsn, PageNumber};
-use celldb_session::HoldScope;
+use celldb_session::{HoldScope, RequestHold};
 use celldb_transport::{MapClient, PageImporter};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
 use super::{ChangeTracker, MAP_TIMEOUT, Move};
@@ -28,8 +28,10 @@ const CUTOVER_TIMEOUT: Duration = Duration::from_millis(400);
 /// Lets the clients work off their backlog between two pauses.
 const CUTOVER_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_CUTOVER_COUNT: u32 = 8;
-/// After this many, a cutover aborts the open transactions with 40001, as a takeover does.
+/// After this many, a forced cutover ends transactions and advisory locks, as a takeover does.
 const MAX_POSTPONEMENT_COUNT: u32 = 5;
+/// Any other move is aborted once its cutover has waited for them this long.
+const POSTPONEMENT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Throttled passes halve, so a copy that converges needs far fewer.
 const MAX_PASS_COUNT: u32 = 200;
 /// Each checkpoint changes the map, so the first pass has at most this many, at least 16 MiB apart.
@@ -119,8 +121,9 @@ impl<'a> DatabaseCopy<'a> {
 
     /// Slows the writers down if they change pages more than half as fast as those are copied.
     async fn copy_changes(&mut self, max_page_count: usize) -> anyhow::Result<()> {
+        let max_pass_count = self.pass_count + MAX_PASS_COUNT;
         while self.tracker.count_pages() > max_page_count {
-            if self.pass_count >= MAX_PASS_COUNT {
+            if self.pass_count >= max_pass_count {
                 bail!(
                     "the database changes faster than it is copied, after {MAX_PASS_COUNT} passes"
                 );
@@ -135,23 +138,45 @@ impl<'a> DatabaseCopy<'a> {
         Ok(())
     }
 
-    /// Closes the database when few pages remain to be copied, and if possible no transaction is open.
+    /// Closes the database when few pages remain to be copied. Unless the move is forced, no
+    /// transaction is open then, and no advisory lock is held.
     async fn suspend_database(&mut self, max_page_count: usize) -> anyhow::Result<Suspension> {
-        let (mover, log) = (&self.task.mover, &self.task.log);
-        let mut postponement_count = 0;
+        let Move { mover, log, attempt, .. } = self.task;
+        let (mut postponement_count, mut deadline) = (0, None);
         loop {
             self.copy_changes(max_page_count).await?;
             self.tracker.stop_throttling();
             self.task.check_move_state()?;
-            let hold = mover.sessions.hold_requests(HoldScope::Database(log.database));
-            if hold.wait_until_idle().await || postponement_count == MAX_POSTPONEMENT_COUNT {
+            let is_forced = mover.forced_attempts.borrow().contains(attempt);
+            let hold = self.hold_idle_database(postponement_count > 0).await;
+            if hold.is_some() || (is_forced && postponement_count >= MAX_POSTPONEMENT_COUNT) {
                 return Ok(mover.directory.suspend_database(log));
             }
-            drop(hold);
-            info!("postponed the cutover, because a transaction is open");
+            let deadline = *deadline.get_or_insert(Instant::now() + POSTPONEMENT_TIMEOUT);
+            ensure!(
+                is_forced || Instant::now() < deadline,
+                "transactions or advisory locks have postponed the cutover for \
+                 {POSTPONEMENT_TIMEOUT:?}; `db move --force` ends them"
+            );
+            info!(
+                "postponed the cutover, because a transaction is open or an advisory lock is held"
+            );
+            mover.attempts.borrow_mut().entry(*attempt).or_default().is_postponed = true;
             postponement_count += 1;
             sleep(CUTOVER_RETRY_DELAY).await;
         }
+    }
+
+    /// Returns a hold under which the cutover ends no transaction and no lock, if one can be reached.
+    async fn hold_idle_database(&self, should_drain: bool) -> Option<RequestHold<'a>> {
+        let (sessions, database) = (&self.task.mover.sessions, self.task.log.database);
+        let scope = HoldScope::Database(database);
+        let hold = if should_drain {
+            sessions.drain_and_hold_requests(scope).await
+        } else {
+            sessions.hold_requests(scope)
+        };
+        (hold.wait_until_idle().await && !sessions.has_advisory_locks(database)).then_some(hold)
     }
 
     /// Returns `None` if it has let the database resume.
@@ -184,6 +209,7 @@ impl<'a> DatabaseCopy<'a> {
         let (task, min_lsn) = (self.task, self.task.log.get_last_lsn());
         let mut progress = MoveProgress {
             pass_index: self.pass_count,
+            is_postponed: false,
             copied_page_count: 0,
             total_page_count: page_numbers.len(),
         };

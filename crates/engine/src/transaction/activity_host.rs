@@ -36,14 +36,20 @@ impl Run<'_> {
 impl ActivityHost for Run<'_> {
     fn list_sessions(&self) -> SqlResult<Vec<SessionActivity>> {
         self.make_call(Call::ListSessions, || {
+            let mut detached_rows = self.transaction.session.context.list_detached_sessions()?;
             let mut rows = Vec::new();
             for session in self.transaction.session.database.sessions.list_sessions() {
                 let Some(mut row) = session.context.describe_activity() else { continue };
                 row.awaited_lock = session.lock_owner.find_awaited_object();
-                if !self.has_privileges_of(&row.user_name) {
-                    row.query = "<insufficient privilege>".to_owned();
-                }
                 rows.push(row);
+            }
+            // A session may have attached since its gateway answered. Both lists are ordered.
+            detached_rows.retain(|detached| {
+                rows.binary_search_by_key(&detached.process_id, |row| row.process_id).is_err()
+            });
+            rows.append(&mut detached_rows);
+            for row in rows.iter_mut().filter(|row| !self.has_privileges_of(&row.user_name)) {
+                row.query = "<insufficient privilege>".to_owned();
             }
             Ok(rows)
         })
@@ -64,9 +70,18 @@ impl ActivityHost for Run<'_> {
 
     fn signal_session(&self, process_id: i32, signal: SessionSignal) -> SqlResult<bool> {
         self.make_call(Call::SignalSession { process_id, signal }, || {
+            let context = &self.transaction.session.context;
+            context.prepare_signal()?;
             let sessions = &self.transaction.session.database.sessions;
-            let Some(target) = sessions.find_session(process_id)? else { return Ok(false) };
-            if !self.has_privileges_of(&target.context.get_user_name()) {
+            let detached_user = match sessions.find_session(process_id)? {
+                Some(_) => None,
+                None => context.find_detached_user(process_id)?,
+            };
+            // The session may have attached meanwhile.
+            let user =
+                sessions.find_session(process_id)?.map(|target| target.context.get_user_name());
+            let Some(user) = user.or(detached_user) else { return Ok(false) };
+            if !self.has_privileges_of(&user) {
                 return Err(sql_error!(
                     INSUFFICIENT_PRIVILEGE,
                     "permission denied to signal session {process_id}, which has another user"

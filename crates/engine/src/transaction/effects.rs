@@ -171,6 +171,10 @@ impl Effects {
             if let Ok(Some(target)) = session.database.sessions.find_session(process_id) {
                 target.context.handle_signal(signal);
                 changes.add_signal();
+            } else if signal == SessionSignal::Terminate
+                && session.context.terminate_detached_session(process_id)
+            {
+                changes.add_signal();
             }
         }
         for (lock, count) in self.pending_unlocks.drain() {
@@ -283,7 +287,10 @@ impl Effects {
 
     /// A rollback frees ids, so any session may have a value from an earlier sequence with this one.
     pub fn clear_sequence_value(&mut self, session: &SessionState, sequence_id: u32) {
-        self.session_changes.update_values(session, |values| values.remove_value(sequence_id));
+        self.session_changes.update_values(session, |values| {
+            values.remove_value(sequence_id);
+            values.created_ids.push(sequence_id);
+        });
         for other in session.database.sessions.list_sessions() {
             other.sequence_values.borrow_mut().remove_value(sequence_id);
         }

@@ -4,7 +4,7 @@ use std::io;
 use std::rc::Rc;
 use std::time::SystemTime;
 
-use celldb_postgres_wire::backend::encode_session_error;
+use celldb_postgres_wire::backend::{create_password_error, encode_session_error};
 use celldb_protocol::credentials::Login;
 use celldb_protocol::session::HOLD_TIMEOUT;
 use celldb_sql_types::{SqlError, SqlResult, SqlState};
@@ -14,7 +14,6 @@ use tokio::time::timeout;
 use super::{ForwardRequest, Offer, OfferReply};
 use crate::connection::Connection;
 use crate::gateway::Gateway;
-use crate::handshake::create_password_error;
 use crate::stream::ClientStream;
 
 /// Serves a stream that a gateway of another cell has opened.

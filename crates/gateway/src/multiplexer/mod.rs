@@ -9,6 +9,7 @@
 //! 2. with a [`Retry`](celldb_protocol::session::Retry), so that the owner first looks for the
 //!    receipt of a commit by an earlier attempt.
 
+mod calls;
 mod eviction;
 mod link;
 mod moves;
@@ -18,7 +19,7 @@ mod session;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use celldb_postgres_wire::backend::encode_session_error;
+use celldb_postgres_wire::backend::{create_termination_error, encode_session_error};
 use celldb_protocol::session::{
     AttachmentId, Envelope, LinkId, Reply, ServedGroup, SessionId, SessionMessage, SessionState,
     ToCompute, ToGateway,
@@ -91,6 +92,7 @@ struct RelayOffer {
 pub struct Multiplexer {
     options: MultiplexerOptions,
     sessions: FxHashMap<SessionId, Session>,
+    database_sessions: BTreeSet<(DatabaseId, SessionId)>,
     /// The sessions that have a request.
     busy_sessions: BTreeSet<SessionId>,
     /// The sessions that have session-level advisory locks.
@@ -118,6 +120,7 @@ impl Multiplexer {
             links: options.compute_nodes.iter().map(create_link).collect(),
             options,
             sessions: FxHashMap::default(),
+            database_sessions: BTreeSet::new(),
             busy_sessions: BTreeSet::new(),
             lock_holders: BTreeSet::new(),
             last_session_id: 0,
@@ -146,6 +149,7 @@ impl Multiplexer {
         self.last_session_id += 1;
         let id = SessionId(self.last_session_id);
         self.sessions.insert(id, Session::new(id, group, database, state));
+        self.database_sessions.insert((database, id));
         id
     }
 
@@ -157,7 +161,9 @@ impl Multiplexer {
     fn remove_session(&mut self, id: SessionId) -> Option<Session> {
         self.busy_sessions.remove(&id);
         self.lock_holders.remove(&id);
-        self.sessions.remove(&id)
+        let session = self.sessions.remove(&id)?;
+        self.database_sessions.remove(&(session.database, id));
+        Some(session)
     }
 
     /// Ends a session with `error`. Its state becomes 08007 if a request may have committed (I4).
@@ -365,6 +371,12 @@ impl Multiplexer {
             ToGateway::Terminate(id, error) => {
                 if self.find_attached(id).is_some() {
                     self.terminate_session(id.session, error);
+                }
+            }
+            ToGateway::Call(call) => self.answer_call(link_id, call),
+            ToGateway::TerminateDetached(id) => {
+                if self.sessions.contains_key(&id) {
+                    self.abort_session(id, create_termination_error());
                 }
             }
             ToGateway::LinkClosed => {}

@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use celldb_protocol::session::{
-    Attachment, AttachmentId, FRAGMENT_BYTES, LinkId, Phase, Reply, Request, Retry, SavedStatement,
-    ServedGroup, SessionId, SessionState, StateChange, ToCompute, TransactionState, join_fragments,
+    Attachment, AttachmentId, DetachedSession, FRAGMENT_BYTES, LinkId, Phase, Reply, Request,
+    Retry, SavedStatement, ServedGroup, SessionId, SessionState, StateChange, ToCompute,
+    TransactionState, join_fragments,
 };
 use celldb_protocol::{BootId, DatabaseId, Epoch, GroupId, Lsn};
 use celldb_sql_types::{SqlError, sql_error};
@@ -17,13 +18,16 @@ const MAX_OWNER_FAILURE_COUNT: u32 = 2;
 /// The memory of a saved statement, apart from its name, text and parameter types.
 const STATEMENT_OVERHEAD_BYTES: usize = 160;
 
+/// PostgreSQL's limit for `application_name`.
+const MAX_APPLICATION_NAME_BYTES: usize = 63;
+
 /// Attachments up to this size are not paced. Those of 20,000 sessions fit in the transport's queue.
 const SMALL_ATTACHMENT_BYTES: usize = 4 << 10;
 
 pub(super) struct Session {
     pub id: AttachmentId,
     pub group: GroupId,
-    database: DatabaseId,
+    pub database: DatabaseId,
     state: SessionState,
     /// The size of the settings and the named statements in `state`.
     named_state_bytes: usize,
@@ -180,11 +184,31 @@ impl Session {
 
     /// Returns whether the end of `link` would abort work of the session or release its locks.
     pub fn depends_on_link(&self, link: LinkId) -> bool {
+        self.is_bound_to(link)
+            && (self.binding.is_some_and(|binding| self.is_sent_to(binding))
+                || self.has_open_transaction()
+                || self.state.has_session_locks)
+    }
+
+    /// Returns `None` if the session is attached over `link`, or has not finished its login.
+    pub fn describe_if_detached(&self, link: LinkId) -> Option<DetachedSession> {
+        let state = &self.state;
+        let database_settings = state.database_settings.as_ref();
+        let settings = database_settings.filter(|_| !self.is_bound_to(link))?.iter();
+        let name = (settings.chain(&state.startup_settings).chain(&state.settings))
+            .rfind(|(name, _)| name == "application_name")
+            .map_or("", |(_, value)| value);
+        Some(DetachedSession {
+            id: self.id.session,
+            process_id: state.process_id,
+            user: state.user.clone(),
+            application_name: name[..name.floor_char_boundary(MAX_APPLICATION_NAME_BYTES)].into(),
+        })
+    }
+
+    fn is_bound_to(&self, link: LinkId) -> bool {
         self.binding.is_some_and(|binding| {
             (binding.epoch.node, binding.link_generation) == (link.compute, link.generation)
-                && (self.is_sent_to(binding)
-                    || self.has_open_transaction()
-                    || self.state.has_session_locks)
         })
     }
 
@@ -197,12 +221,18 @@ impl Session {
 
     fn get_state_bytes(&self) -> usize {
         let unnamed = self.state.statements.first_key_value().filter(|(name, _)| name.is_empty());
-        self.named_state_bytes + unnamed.map_or(0, measure_statement)
+        self.named_state_bytes
+            + unnamed.map_or(0, measure_statement)
+            + self.state.sequence_values.len() * size_of::<(u32, i64)>()
     }
 
     /// Prepares to send the current request to `route`, attaching if necessary.
     pub fn begin_attempt(&mut self, route: ServedGroup, binding: Binding) {
         let Some(request) = &mut self.request else { return };
+        // Only the next owner can tell whether an earlier attempt has used the cancellation.
+        if let Some(retry) = &mut request.retry {
+            retry.is_cancelled |= std::mem::take(&mut request.is_cancelled);
+        }
         // An owner that is alive detaches its sessions, which clears the binding.
         if let Some(retry) = &mut request.retry
             && self.binding.is_some_and(|previous| previous.epoch.boot != binding.epoch.boot)
@@ -251,6 +281,9 @@ impl Session {
         let retry = request.retry.as_mut()?;
         retry.reply_count += 1;
         retry.message_offset = reply.progress.message_offset;
+        if reply.progress.changes.contains(&StateChange::CancellationReported) {
+            (request.is_cancelled, retry.is_cancelled) = (false, false);
+        }
         request.held_tick_count = 0;
         let has_named_change = reply.progress.changes.iter().any(changes_named_state);
         self.state.apply_progress(reply.progress, &request.data);
@@ -276,6 +309,7 @@ fn changes_named_state(change: &StateChange) -> bool {
     match change {
         StateChange::Parse { name, .. } => name.length > 0,
         StateChange::Deallocate { name } => !name.is_empty(),
+        StateChange::SequenceValues { .. } | StateChange::CancellationReported => false,
         _ => true,
     }
 }

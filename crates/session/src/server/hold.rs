@@ -1,13 +1,19 @@
 //! Holds the requests that would begin a transaction, so that the open ones can finish.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use celldb_protocol::session::GatewayCall;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{HoldScope, QueuedJob, SessionServer, Slot};
 
 /// The longest that new transactions are held while the open ones finish.
 const IDLE_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
+/// The longest that they are held after that, until the gateways have the last replies.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(100);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// The furthest ahead that a hold is planned, and so the longest that a session waits for it.
 const MAX_DRAIN_DURATION: Duration = Duration::from_secs(10);
@@ -16,7 +22,7 @@ const MAX_DRAIN_DURATION: Duration = Duration::from_secs(10);
 pub(super) struct Drain {
     scope: HoldScope,
     deadline: Instant,
-    deferred_jobs: Vec<QueuedJob>,
+    deferred_jobs: RefCell<Vec<QueuedJob>>,
 }
 
 /// Dropping it ends the hold. The held requests begin with the next message from any gateway.
@@ -35,32 +41,48 @@ impl SessionServer {
     /// Like [`hold_requests`](Self::hold_requests), but first lets long transactions run out.
     ///
     /// If they overlap, no moment is free of them, and holding everything until they end would stall
-    /// the short ones. Here each session waits at most as long as its own transactions take. Only
-    /// one call may run at a time, and it must not be cancelled.
+    /// the short ones. Here each session waits at most as long as its own transactions take. The
+    /// call must not be cancelled.
     pub async fn drain_and_hold_requests(&self, scope: HoldScope) -> RequestHold<'_> {
         let deadline = self.predict_idle_time(scope).min(Instant::now() + MAX_DRAIN_DURATION);
-        let previous =
-            self.drain.replace(Some(Drain { scope, deadline, deferred_jobs: Vec::new() }));
-        assert!(previous.is_none(), "{scope:?} is drained while another drain runs");
+        let drain = Rc::new(Drain { scope, deadline, deferred_jobs: RefCell::default() });
+        self.drains.borrow_mut().push(Rc::clone(&drain));
         while deadline.min(self.predict_idle_time(scope)) > Instant::now() {
             sleep(IDLE_POLL_INTERVAL).await;
         }
         let hold = self.hold_requests(scope);
-        let jobs = self.drain.take().into_iter().flat_map(|drain| drain.deferred_jobs);
-        jobs.for_each(|job| self.queue_job(job));
+        self.drains.borrow_mut().retain(|other| !Rc::ptr_eq(other, &drain));
+        drain.deferred_jobs.take().into_iter().for_each(|job| self.queue_job(job));
         hold
     }
 
-    /// Returns `job`, unless its transaction would outlast the current drain.
+    /// Returns `job`, unless its transaction would outlast a drain.
     pub(super) fn defer_long_job(&self, job: QueuedJob) -> Option<QueuedJob> {
-        if let Some(drain) = self.drain.borrow_mut().as_mut()
-            && job.slot.is_in(drain.scope)
-            && Instant::now() + job.slot.work.get_expected_duration() > drain.deadline
-        {
-            drain.deferred_jobs.push(job);
-            return None;
+        let is_outlasted = |drain: &&Rc<Drain>| {
+            job.slot.is_in(drain.scope)
+                && Instant::now() + job.slot.work.get_expected_duration() > drain.deadline
+        };
+        let drains = self.drains.borrow();
+        let Some(drain) = drains.iter().find(is_outlasted) else { return Some(job) };
+        drain.deferred_jobs.borrow_mut().push(job);
+        None
+    }
+
+    /// Waits until the gateways have the replies that have ended transactions and locks in `scope`.
+    /// A gateway that learned of the next owner first would take those for lost.
+    async fn confirm_replies(&self, scope: HoldScope) {
+        let mut answers = BTreeMap::new();
+        for slot in self.slots.borrow().values().filter(|slot| slot.is_in(scope)) {
+            let link = &slot.attachment.link;
+            if link.get_confirmed_count() < slot.required_message_count.get() {
+                let call_gateway = || link.call_gateway(GatewayCall::ConfirmReplies);
+                answers.entry((link.id.gateway, link.id.gateway_boot)).or_insert_with(call_gateway);
+            }
         }
-        Some(job)
+        for answer in answers.into_values() {
+            // The end of a link has detached its sessions.
+            drop(answer.await);
+        }
     }
 
     /// Counts the sessions in `scope` that have an open transaction or a running request.
@@ -89,7 +111,7 @@ impl Slot {
 }
 
 impl RequestHold<'_> {
-    /// Returns whether the open transactions have finished in time.
+    /// Returns whether the open transactions have finished in time, and their gateways know it.
     pub async fn wait_until_idle(&self) -> bool {
         let deadline = Instant::now() + IDLE_WAIT_TIMEOUT;
         let is_idle = || self.server.count_open_transactions(self.scope) == 0;
@@ -97,6 +119,8 @@ impl RequestHold<'_> {
             sleep(IDLE_POLL_INTERVAL).await;
         }
         is_idle()
+            && timeout(CONFIRMATION_TIMEOUT, self.server.confirm_replies(self.scope)).await.is_ok()
+            && is_idle()
     }
 
     /// Leaves the end of a group's hold to [`SessionServer::drop_group`].

@@ -14,13 +14,14 @@ use std::time::{Duration, Instant};
 use celldb_config::CellSettings;
 use celldb_engine::{Database, count_coroutines};
 use celldb_postgres_wire::backend::encode_session_error;
+use celldb_protocol::credentials::Login;
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_protocol::session::{
     self as messages, AttachmentId, Envelope, Request, ServedGroup, SessionKey, SessionMessage,
     ToCompute, ToGateway, count_ticks,
 };
 use celldb_protocol::{DatabaseId, Epoch, GroupId, NodeId};
-use celldb_sql_types::sql_error;
+use celldb_sql_types::{SqlResult, sql_error};
 use celldb_transport::{ActivityMeter, Channel, Event, Network, Receiver};
 use rustc_hash::FxHashMap;
 
@@ -56,6 +57,12 @@ pub trait DatabaseDirectory {
     /// Returns `None` unless the node serves `group` in exactly `epoch`.
     fn open_database(&self, group: GroupId, epoch: Epoch, database: DatabaseId)
     -> Option<Database>;
+
+    /// Fails if the node's cell map forbids `login`, which a gateway with an older map has accepted.
+    /// `is_new` is whether the session has yet to finish its login.
+    fn check_login(&self, _database: DatabaseId, _login: Login, _is_new: bool) -> SqlResult<()> {
+        Ok(())
+    }
 }
 
 /// The receiving half of the `Session` channel.
@@ -78,11 +85,15 @@ impl EventSource for Receiver<SessionMessage> {
 /// An attached session.
 struct Slot {
     key: SessionKey,
+    login: Login,
     attachment: Rc<Attachment>,
     /// Empty while a request has the session.
     session: Cell<Option<Box<Session>>>,
     /// [`Session::has_session_state`] as of the end of the last request.
     has_session_state: Cell<bool>,
+    /// Until the gateway has this many messages of the link, its copy of the session may still be in
+    /// a transaction or have locks that have ended here.
+    required_message_count: Cell<u64>,
     work: WorkTimer,
     quorum_watch: QuorumWatch,
     /// When the latest request arrived.
@@ -108,13 +119,13 @@ pub struct SessionServer {
     directory: Rc<dyn DatabaseDirectory>,
     shared: Rc<SharedState>,
     silence_tick_count: u32,
-    links: RefCell<LinkTable>,
+    links: Rc<RefCell<LinkTable>>,
     /// A closed slot stays until its request has stopped, so that a retry can wait for that.
     slots: RefCell<FxHashMap<SessionKey, Rc<Slot>>>,
     /// The slots that have an admitted request, a transaction block or advisory locks.
     active_slots: RefCell<FxHashMap<SessionKey, Rc<Slot>>>,
     queue: RefCell<AdmissionQueue<QueuedJob>>,
-    drain: RefCell<Option<Drain>>,
+    drains: RefCell<Vec<Rc<Drain>>>,
     max_coroutine_count: Cell<usize>,
     request_counter: metrics::Counter,
     refusal_counter: metrics::Counter,
@@ -127,11 +138,11 @@ impl SessionServer {
             directory,
             shared: Rc::new(SharedState::new(settings)),
             silence_tick_count: count_ticks(settings.get_failure_timeout()),
-            links: RefCell::default(),
+            links: Rc::default(),
             slots: RefCell::default(),
             active_slots: RefCell::default(),
             queue: RefCell::new(AdmissionQueue::new()),
-            drain: RefCell::default(),
+            drains: RefCell::default(),
             max_coroutine_count: Cell::new(MAX_COROUTINE_COUNT),
             request_counter: metrics::counter!("celldb_compute_requests_total"),
             refusal_counter: metrics::counter!("celldb_compute_refused_requests_total"),
@@ -227,6 +238,26 @@ impl SessionServer {
         slots.values().any(|slot| slot.attachment.group == group && slot.has_session_state.get())
     }
 
+    /// Returns whether a session of `database` holds a session-level advisory lock.
+    pub fn has_advisory_locks(&self, database: DatabaseId) -> bool {
+        self.active_slots.borrow().values().any(|slot| {
+            let Attachment { database: other, engine, .. } = &*slot.attachment;
+            other.get_id() == database && engine.has_session_locks()
+        })
+    }
+
+    /// Ends the sessions whose passwords are revoked, without waiting for their gateways' maps.
+    pub fn end_revoked_sessions(&self) {
+        let slots: Vec<_> = self.slots.borrow().values().cloned().collect();
+        for slot in slots {
+            let database = slot.attachment.database.get_id();
+            if let Err(error) = self.directory.check_login(database, slot.login, false) {
+                slot.attachment.terminate(&error);
+                self.remove_if_finished(&slot);
+            }
+        }
+    }
+
     /// Closes the links to and through `gateway`, which releases the locks of their sessions.
     pub fn disconnect_gateway(&self, gateway: NodeId) {
         self.links.borrow_mut().handle_disconnect(gateway);
@@ -298,6 +329,7 @@ impl SessionServer {
                     slot.attachment.cancel_on_request();
                 }
             }
+            ToCompute::Answer(answer) => link.handle_answer(answer),
             ToCompute::Close(id) => {
                 drop(link.take_upload(id));
                 if let Some(slot) = self.find_slot(&link, id) {
@@ -380,11 +412,15 @@ impl SessionServer {
             session: request.state.original_key.unwrap_or(key),
             lsn_offset: request.state.lsn_offset,
         };
-        let context =
-            Context::new(receipt_key.session, &request.state).map(Rc::new).inspect_err(|error| {
+        let (login, is_new) = (request.state.login, request.state.database_settings.is_none());
+        let context = (self.directory.check_login(request.database, login, is_new))
+            .and_then(|()| {
+                Context::new(receipt_key.session, &request.state, Rc::clone(&self.links))
+            })
+            .map(Rc::new)
+            .inspect_err(|error| {
                 // The first request of a session commits nothing.
-                let is_in_doubt =
-                    request.retry.is_some() && request.state.database_settings.is_some();
+                let is_in_doubt = request.retry.is_some() && !is_new;
                 link.send(ToGateway::Terminate(
                     id,
                     encode_session_error(error, is_in_doubt).into(),
@@ -399,9 +435,11 @@ impl SessionServer {
         let session = Cell::new(Some(Box::new(session)));
         Some(Rc::new(Slot {
             key,
+            login,
             attachment,
             session,
             has_session_state: Cell::new(false),
+            required_message_count: Cell::new(0),
             work: WorkTimer::default(),
             quorum_watch: QuorumWatch::default(),
             arrival_time: Cell::new(Instant::now()),
@@ -413,6 +451,7 @@ impl SessionServer {
         job.is_refused = admission.is_refused;
         self.request_counter.increment(1);
         self.refusal_counter.increment(job.is_refused.into());
+        let was_restorable = !slot.work.is_open() && !slot.has_session_state.get();
         slot.work.begin_work();
         slot.quorum_watch.restart();
         if !slot.attachment.is_closed() {
@@ -428,6 +467,9 @@ impl SessionServer {
                 run_attributed_request(slot.attachment.database.get_id(), session.run_job(job))
                     .await;
             std::mem::forget(guard);
+            if !was_restorable || session.has_partial_replies() {
+                slot.required_message_count.set(slot.attachment.link.get_sent_count());
+            }
             server.finish_job(&slot, session);
         });
     }

@@ -188,6 +188,7 @@ impl Session {
         self.context.write_notices(&mut self.output.buffer);
         self.context.settings.borrow_mut().commit();
         self.portals.commit();
+        self.attachment.engine.finish_sequence_creations(true);
         self.output.gate.finish_transaction(true);
         self.finish_temporary_drop(true);
         self.block.finish();
@@ -228,6 +229,7 @@ impl Session {
             self.output.progress.transaction =
                 chained_modes.map_or(TransactionState::Idle, TransactionState::Begun);
             self.output.settings = Rc::clone(self.context.settings.borrow().get_values());
+            self.output.record_sequence_values(true);
             if !needs_receipt {
                 break (mark, None);
             }
@@ -255,6 +257,7 @@ impl Session {
         if receipt.is_some() {
             self.attachment.wait_for_acknowledgement(self.output.reply_count, true)?;
             self.context.receipt_settings.set(Some(Rc::clone(&self.output.settings)));
+            self.context.receipt_sequence_values.replace(self.output.sequence_values.clone());
             self.attachment.record_possible_commit();
         }
         match self.block.take_transaction() {
@@ -266,6 +269,7 @@ impl Session {
     pub(super) fn roll_back_transaction(&mut self) {
         self.context.settings.borrow_mut().roll_back();
         self.portals.roll_back();
+        self.attachment.engine.finish_sequence_creations(false);
         self.output.gate.finish_transaction(false);
         self.finish_temporary_drop(false);
         self.block.finish();

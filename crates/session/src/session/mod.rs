@@ -30,6 +30,7 @@ use celldb_engine::run_coroutine;
 use celldb_postgres_wire::backend::{self, Severity};
 use celldb_postgres_wire::frontend::FrontendMessage;
 use celldb_postgres_wire::{Frame, split_frame};
+use celldb_protocol::sequence_values::SequenceValues;
 use celldb_protocol::session::{
     Phase, Retry, SessionKey, SessionState, StateChange, TransactionState,
 };
@@ -53,6 +54,7 @@ use crate::reader::{Backoff, ReaderClient};
 use crate::receipt::{self, ReceiptKey};
 use crate::settings::Values;
 use crate::setval::create_repeated_setval_error;
+use crate::signal_guard::create_repeated_signal_error;
 
 const PLAN_CACHE_BYTES: usize = 128 << 20;
 const STEPS_PER_TIME_CHECK: u32 = 32;
@@ -197,9 +199,12 @@ impl Session {
 
     /// Returns whether another owner could continue the session's transaction block, if it has one.
     pub fn is_transaction_restorable(&self) -> bool {
-        use TransactionState::{Explicit, Implicit};
-        !self.has_open_transaction()
-            && !matches!(self.output.progress.transaction, Implicit | Explicit)
+        !self.has_open_transaction() && !self.output.progress.transaction.has_statements()
+    }
+
+    /// Returns whether the last request has been answered in several replies.
+    pub fn has_partial_replies(&self) -> bool {
+        self.output.reply_count > 1
     }
 
     /// Returns whether the session has state outside transactions that no other owner can restore.
@@ -247,6 +252,7 @@ impl Session {
         self.block.refusal = find_refusal(false, retry);
         self.output.begin_request(job.arrival_round, retry);
         self.context.setval_guard.begin_request(job.sequence);
+        self.context.signal_guard.begin_request(retry);
         if let Some(restoration) = job.restoration {
             self.restore_state(*restoration, &job.data)?;
         }
@@ -287,6 +293,7 @@ impl Session {
 
     fn report_statement(&self, text: &str) {
         self.context.activity.borrow_mut().begin_statement(text, self.is_idle());
+        self.context.detached_sessions.clear_answers();
     }
 
     fn finish_request(&mut self) {
@@ -301,6 +308,7 @@ impl Session {
         self.attachment.engine.stop_excluding_writers();
         (self.block.is_exclusive, self.block.database_lock_timeout) = (false, None);
         self.statements.finish_request();
+        self.context.detached_sessions.clear_answers();
         self.block.release_unused_snapshot();
         self.record_progress();
     }
@@ -354,13 +362,17 @@ impl Session {
             matches!(self.output.progress.phase, Phase::Query { .. })
                 || point.statement_version != self.statements.get_version()
         };
-        (error.state == SqlState::SERIALIZATION_FAILURE && *error != create_repeated_setval_error())
+        (error.state == SqlState::SERIALIZATION_FAILURE
+            && ![create_repeated_setval_error(), create_repeated_signal_error()].contains(error))
             || (*error == SqlError::changed_result_type()
                 && self.restart_point.as_ref().is_some_and(has_parsed))
     }
 
     fn report_error(&mut self, error: &SqlError, is_ready: bool) {
         self.attachment.clear_cancellation();
+        if error.state == SqlState::QUERY_CANCELED {
+            self.output.progress.changes.push(StateChange::CancellationReported);
+        }
         self.context.write_notices(&mut self.output.buffer);
         backend::write_error(&mut self.output.buffer, Severity::Error, error);
         self.portals.fail_running();
@@ -387,6 +399,9 @@ impl Session {
         self.output.progress.transaction = self.block.get_state(self.portals.has_bound_portal());
         self.output.settings = Rc::clone(self.context.settings.borrow().get_committed_values());
         self.context.setval_guard.record_progress(&self.output.progress);
+        if !self.output.progress.transaction.has_statements() {
+            self.output.record_sequence_values(false);
+        }
         let has_locks = self.attachment.engine.has_session_locks()
             || self.has_temporary_objects
             || self.listener.is_some();
@@ -512,6 +527,11 @@ impl Session {
             Phase::CopyQuery { .. } => self.report_error(&create_takeover_error(), true),
             Phase::Ready | Phase::SkipToSync | Phase::Query { .. } => {}
         }
+        if retry.is_some_and(|retry| retry.is_cancelled)
+            && !self.output.progress.changes.contains(&StateChange::CancellationReported)
+        {
+            self.attachment.cancel_on_request();
+        }
         Ok(())
     }
 
@@ -526,6 +546,11 @@ impl Session {
             state.database_settings.take().unwrap_or_default(),
             std::mem::take(&mut state.settings),
         )?;
+        self.output.sequence_values = SequenceValues::from_state(state);
+        // The client may have seen later values in the transaction that is lost.
+        if !state.transaction.has_statements() {
+            self.attachment.engine.restore_sequence_values(self.output.sequence_values.clone());
+        }
         self.output.restore_settings(self.context.settings.borrow().get_values());
         self.statements.restore(std::mem::take(&mut state.statements), &self.attachment.engine)
     }

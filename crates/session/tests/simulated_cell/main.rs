@@ -11,6 +11,7 @@ mod effects;
 mod explain;
 mod failover;
 mod faults;
+mod handoffs;
 mod interleavings;
 mod load_limits;
 mod log;

@@ -1,0 +1,196 @@
+//! What sessions keep, and what others can do to them, when the owner changes.
+
+use std::time::Duration;
+
+use celldb_session::HoldScope;
+
+use crate::cell::{COMPUTE_NODES, GATEWAYS, GROUP, LAST_PROCESS_ID, run_scenario, sleep_millis};
+use crate::client::{Client, Messages};
+
+const CURRENT_VALUES: &str = "SELECT lastval() AS a, currval('first') AS b";
+
+#[test]
+fn sequence_values_follow_the_session() {
+    let cases = [
+        ("SELECT nextval('first'), nextval('second')", "<a,b>; (10,1); SELECT 1"),
+        ("SELECT nextval('first'), setval('first', 7)", "<a,b>; (7,7); SELECT 1"),
+        ("BEGIN; SELECT nextval('first'); ROLLBACK", "<a,b>; (1,1); SELECT 1"),
+        (
+            "SELECT nextval('first'); CREATE SEQUENCE third START 30; SELECT nextval('third')",
+            "<a,b>; (30,1); SELECT 1",
+        ),
+        (
+            "SELECT nextval('first'); BEGIN; CREATE SEQUENCE third; SELECT nextval('third'); ROLLBACK",
+            "ERROR 55000",
+        ),
+    ];
+    for (statements, expected) in cases {
+        run_scenario(async |cell| {
+            let (mut client, mut other) =
+                (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
+            other.query("CREATE SEQUENCE first; CREATE SEQUENCE second START 10").await;
+            client.query(statements).await;
+            for _ in 0..2 {
+                cell.fail_over(true);
+                // It gets the id of a sequence whose creation has been rolled back.
+                other.query("CREATE SEQUENCE IF NOT EXISTS later").await;
+                let answer = client.query(CURRENT_VALUES).await;
+                assert!(answer.contains(expected), "{statements}: {answer}");
+            }
+            client.query("DISCARD ALL").await;
+            cell.fail_over(true);
+            assert!(client.query(CURRENT_VALUES).await.contains("ERROR 55000"));
+        });
+    }
+}
+
+#[test]
+fn a_receipt_has_the_sequence_values_of_its_commit_and_its_deferred_triggers() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        let setup = "CREATE SEQUENCE first; CREATE SEQUENCE second START 10; CREATE TABLE items (id bigint);
+            CREATE FUNCTION draw() RETURNS trigger LANGUAGE plpgsql
+                AS 'BEGIN PERFORM nextval(''second''); RETURN NULL; END';
+            CREATE CONSTRAINT TRIGGER draw AFTER INSERT ON items INITIALLY DEFERRED
+                FOR EACH ROW EXECUTE FUNCTION draw()";
+        assert!(!client.query(setup).await.contains("ERROR"));
+        cell.network.set_cut(COMPUTE_NODES[0], GATEWAYS[0], true);
+        client.submit(Messages::new().query("INSERT INTO items VALUES (nextval('first'))"));
+        sleep_millis(50).await;
+        cell.fail_over(true);
+        assert_eq!(client.receive().await, "INSERT 0 1; idle");
+        assert_eq!(client.query(CURRENT_VALUES).await, "<a,b>; (10,1); SELECT 1; idle");
+    });
+}
+
+#[test]
+fn a_lost_transaction_leaves_no_outdated_sequence_value() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        client.query("CREATE SEQUENCE first; SELECT nextval('first')").await;
+        client.query("BEGIN; SELECT nextval('first')").await;
+        for _ in 0..2 {
+            cell.fail_over(true);
+            client.query("ROLLBACK").await;
+            assert!(client.query(CURRENT_VALUES).await.contains("ERROR 55000"));
+        }
+    });
+}
+
+#[test]
+fn a_session_that_has_been_idle_since_a_takeover_is_listed_and_terminated() {
+    run_scenario(async |cell| {
+        let mut idle = Client::connect(&cell, 1).await;
+        let process_id = LAST_PROCESS_ID.get();
+        idle.query("SET application_name = 'pool'").await;
+        let mut operator = Client::connect(&cell, 0).await;
+        let list = "SELECT pid, application_name AS name, state FROM pg_stat_activity WHERE pid <> pg_backend_pid()";
+        let expected = format!("<pid,name,state>; ({process_id},pool,idle); SELECT 1; idle");
+        assert_eq!(operator.query(list).await, expected);
+        cell.fail_over(true);
+        assert_eq!(operator.query(list).await, expected);
+        let terminate = format!("SELECT pg_terminate_backend({process_id}) AS a");
+        assert_eq!(operator.query(&terminate).await, "<a>; (t); SELECT 1; idle");
+        assert_eq!(idle.receive().await, "FATAL 57P01");
+        assert_eq!(operator.query(list).await, "<pid,name,state>; SELECT 0; idle");
+    });
+}
+
+#[test]
+fn a_dark_gateway_does_not_block_the_list_of_sessions() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        for node in [COMPUTE_NODES[0], GATEWAYS[0]] {
+            cell.network.set_cut(GATEWAYS[1], node, true);
+        }
+        let count = "SELECT count(*) FROM pg_stat_activity";
+        assert_eq!(client.query(count).await, "<count>; (1); SELECT 1; idle");
+    });
+}
+
+#[test]
+fn a_retry_does_not_repeat_a_cancellation() {
+    run_scenario(async |cell| {
+        let mut target = Client::connect(&cell, 1).await;
+        let cancel =
+            format!("SELECT pg_cancel_backend({}); SELECT pg_sleep(1)", LAST_PROCESS_ID.get());
+        let mut operator = Client::connect(&cell, 0).await;
+        let sleep = "DO 'BEGIN PERFORM pg_sleep(5); END'";
+        target.submit(Messages::new().query(sleep));
+        sleep_millis(50).await;
+        operator.submit(Messages::new().query(&cancel));
+        assert_eq!(target.receive().await, "ERROR 57014; idle");
+        target.submit(Messages::new().query(sleep));
+        sleep_millis(50).await;
+        cell.network.reset_connection(GATEWAYS[0], COMPUTE_NODES[0], true);
+        assert!(operator.receive().await.ends_with("ERROR 40001; idle"));
+        assert_eq!(target.receive().await, "DO; idle");
+        assert!(!operator.query(&cancel).await.contains("ERROR"));
+    });
+}
+
+#[test]
+fn a_handoff_waits_until_the_gateway_knows_that_a_lock_or_transaction_has_ended() {
+    let cases = [
+        (
+            "SELECT pg_advisory_lock(1)",
+            "SELECT pg_advisory_unlock(1) AS a",
+            "<a>; (t); SELECT 1; idle",
+        ),
+        ("BEGIN; SELECT count(*) FROM pg_class", "COMMIT", "COMMIT; idle"),
+    ];
+    for (first, second, expected) in cases {
+        run_scenario(async |cell| {
+            let mut client = Client::connect(&cell, 0).await;
+            client.query(first).await;
+            cell.network.delay_messages(COMPUTE_NODES[0], GATEWAYS[0], Duration::from_millis(80));
+            client.submit(Messages::new().query(second));
+            sleep_millis(30).await;
+            let server = &cell.get_owner().server;
+            let hold = server.hold_requests(HoldScope::Group(GROUP));
+            assert!(hold.wait_until_idle().await && !server.has_session_state(GROUP));
+            cell.fail_over(true);
+            assert_eq!(client.receive().await, expected);
+        });
+    }
+}
+
+#[test]
+fn a_receipt_reports_the_lock_of_a_deferred_trigger() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        let setup = "CREATE TABLE items (id int);
+            CREATE FUNCTION take_lock() RETURNS trigger LANGUAGE plpgsql
+                AS 'BEGIN PERFORM pg_advisory_lock(1); RETURN NULL; END';
+            CREATE CONSTRAINT TRIGGER take_lock AFTER INSERT ON items INITIALLY DEFERRED
+                FOR EACH ROW EXECUTE FUNCTION take_lock()";
+        client.query(setup).await;
+        cell.network.set_cut(COMPUTE_NODES[0], GATEWAYS[0], true);
+        client.submit(Messages::new().query("INSERT INTO items VALUES (1)"));
+        sleep_millis(50).await;
+        cell.fail_over(true);
+        assert_eq!(client.receive().await, "FATAL 08007");
+    });
+}
+
+#[test]
+fn a_cancellation_fails_one_statement_although_its_request_is_retried() {
+    // The error is in a receipt, in a reply that the gateway has, or in neither.
+    for second in ["INSERT INTO items VALUES (1)", "SELECT repeat('x', 70000)", ""] {
+        run_scenario(async |cell| {
+            let mut client = Client::connect(&cell, 0).await;
+            client.query("CREATE TABLE items (id int)").await;
+            let sleep = "DO 'BEGIN PERFORM pg_sleep(5); END'";
+            client.submit(Messages::new().query(sleep).query(second).query(sleep));
+            sleep_millis(50).await;
+            client.cancel();
+            sleep_millis(500).await;
+            cell.fail_over(true);
+            let answer = client.receive().await;
+            assert!(
+                answer.starts_with("ERROR 57014; idle") && answer.ends_with("DO; idle"),
+                "{second}"
+            );
+        });
+    }
+}
