@@ -10,8 +10,10 @@
 
 **Failed attempt.** The first fix took the median of the first five replies. A second independent tester (a model) showed that the writer's own zone replies first, so three wrong clocks decided: slow ones misdated bases, and fast ones made a day unrestorable. A reading now waits until the missing replies cannot move the median by more than 1 s, and a base gets no time below the head's. `clock::tests::outvotes_wrong_zone_that_replies_first` in `crates/archive` shows the first rule.
 
+**Large cells.** That rule took any five log nodes for a majority, although one zone of the planned cell has 13. A model found it while it searched for code that takes every log node for a member of the map. With 12 wrong clocks in one zone, ten minutes were not restorable by time. Only the map's members now count, also for the agreement on a store and for the newest map. `ignores_wrong_clocks_of_a_zone_with_many_log_nodes` shows it.
+
 **Rejected.** A writer that resigns when it disagrees with the store would let one wrong clock on a file server stop all backups. Clamping times to the previous head's is wrong after a step forward: commits of the present would seem to lie in the future.
 
-**Cost.** One more message to each log node per poll, and two per base. Concurrent callers share a request, because 600 new databases otherwise kept the polls waiting. Backups pause while no majority of the log nodes answers and agrees.
+**Cost.** One more message to each member of the map per poll, and two per base. Concurrent callers share a request, because 600 new databases otherwise kept the polls waiting. Backups pause while no majority of them answers and agrees.
 
 **Tests.** `restore::clocks`, in `crates/celldb/tests/operations`, which offsets the clocks of real processes.

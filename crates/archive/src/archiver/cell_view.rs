@@ -16,7 +16,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout_at};
 
 use super::clock::{CellClock, ClockReading};
-use super::peer_client::compute_majority;
+use super::peer_client::{compute_majority, list_voters};
 use super::timeline::{Observation, find_log_end, merge_log_ends};
 
 /// How long a poll waits for the other nodes once most have replied, as they may be dark.
@@ -158,7 +158,8 @@ impl CellObserver {
             None => channel.fetch_map(node).await?,
         };
         // A minority may have an old map, whose members know nothing of the present.
-        if map_versions.len() < compute_majority(&map) {
+        let voters = list_voters(&map).into_iter().filter(|node| map_versions.contains_key(node));
+        if voters.count() < compute_majority(&map) {
             return None;
         }
         let clock = self.clock.read_time(&map).await.ok()?;

@@ -1,5 +1,5 @@
-//! The time of the cell: the median of its log nodes' clocks. Every time in the archive derives from
-//! it, so a minority of wrong clocks neither misdates a commit nor expires a backup.
+//! The time of the cell: the median clock of the map's members. Every time in the archive derives
+//! from it, so a minority of wrong clocks neither misdates a commit nor expires a backup.
 
 use std::time::{Duration, SystemTime};
 
@@ -51,7 +51,7 @@ impl CellClock {
 
     async fn request_time(&self, map: &CellMap) -> Option<ClockReading> {
         let is_sufficient = |replies: &[_]| is_median_certain(replies, compute_majority(map));
-        let replies = self.client.collect_replies(is_sufficient).await?;
+        let replies = self.client.collect_replies(map, is_sufficient).await?;
         let (local_time, instant) = (read_local_clock(), Instant::now());
         let time = Timestamp::UNIX_EPOCH.checked_add(select_time(&replies, local_time, instant));
         Some(ClockReading { time: time.ok()?, instant })

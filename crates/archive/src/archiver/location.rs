@@ -107,7 +107,7 @@ impl Archiver {
             matches.count() >= compute_majority(&map)
         };
         let deadline = Instant::now() + AGREEMENT_TIMEOUT;
-        while self.peer_client.collect_replies(has_majority).await.is_none() {
+        while self.peer_client.collect_replies(&map, has_majority).await.is_none() {
             ensure!(
                 Instant::now() < deadline,
                 "most log nodes find another store at the location, or none; it is a directory \

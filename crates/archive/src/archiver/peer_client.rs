@@ -1,11 +1,10 @@
-//! Asks the archivers of all log nodes for what no single node is trusted with.
+//! Asks the archivers of the cell map's members for what no single node is trusted with.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use celldb_protocol::archive::{ArchiveMessage, ArchiverStatus};
-use celldb_protocol::map::Role;
-use celldb_protocol::{CellMap, GroupId};
+use celldb_protocol::{CellMap, GroupId, NodeId};
 use celldb_transport::{Channel, Event, Network, Receiver, Sender};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
@@ -13,7 +12,6 @@ use tokio::time::{Instant, timeout_at};
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct PeerClient {
-    network: Network,
     channel: Mutex<(Sender<ArchiveMessage>, Receiver<ArchiveMessage>)>,
 }
 
@@ -24,25 +22,30 @@ pub(super) struct PeerReply {
     pub receive_time: Instant,
 }
 
-/// Returns the size of a majority of the log nodes, without the spares of a large cell.
+/// Returns the log nodes that count toward a majority. No zone has a majority of them, whereas one
+/// zone of a large cell has more log nodes than that.
+pub(super) fn list_voters(map: &CellMap) -> BTreeSet<NodeId> {
+    map.groups[&GroupId::MAP].members.iter().map(|member| member.node).collect()
+}
+
 pub(super) fn compute_majority(map: &CellMap) -> usize {
-    map.groups[&GroupId::MAP].members.len() / 2 + 1
+    list_voters(map).len() / 2 + 1
 }
 
 impl PeerClient {
     pub fn new(network: &Network) -> Self {
-        let channel = network.open_client_channel(Channel::Control).into();
-        Self { network: network.clone(), channel }
+        Self { channel: network.open_client_channel(Channel::Control).into() }
     }
 
     /// Returns the replies as soon as they satisfy `is_sufficient`, or `None` if they never do.
     pub async fn collect_replies(
         &self,
+        map: &CellMap,
         is_sufficient: impl Fn(&[PeerReply]) -> bool,
     ) -> Option<Vec<PeerReply>> {
         let (sender, receiver) = &mut *self.channel.lock().await;
         while receiver.try_recv().is_some() {}
-        let mut nodes = BTreeSet::from_iter(self.network.list_peers(Role::Log));
+        let mut nodes = list_voters(map);
         let (request_id, send_time, mut replies) = (rand::random(), Instant::now(), Vec::new());
         nodes.iter().for_each(|&node| sender.send(node, &ArchiveMessage::GetStatus(request_id)));
         while !is_sufficient(&replies) {

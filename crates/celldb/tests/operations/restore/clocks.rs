@@ -6,7 +6,8 @@ use std::process::Command;
 use std::time::Duration;
 
 use celldb_archive::Timestamp;
-use celldb_config::NodeConfig;
+use celldb_config::{Address, NodeConfig, PortReservation, RegionConfig};
+use celldb_protocol::NodeId;
 use celldb_protocol::map::Role;
 use tempfile::TempDir;
 use tokio::time::sleep;
@@ -25,6 +26,10 @@ struct Clocks(TempDir);
 
 impl Clocks {
     async fn start_region() -> (TestRegion, Self) {
+        Self::start_region_with(|_| {}).await
+    }
+
+    async fn start_region_with(edit_config: impl FnOnce(&mut RegionConfig)) -> (TestRegion, Self) {
         let directory = tempfile::tempdir().unwrap();
         let library = directory.path().join("clock_offset.so");
         let mut command = Command::new("cc");
@@ -33,6 +38,7 @@ impl Clocks {
         let environment = [("LD_PRELOAD", &*library), ("CLOCK_OFFSET_DIRECTORY", directory.path())];
         let environment = environment.map(|(name, path)| (name.into(), path.display().to_string()));
         let region = TestRegion::start_with_environment(1, environment.into(), |config, path| {
+            edit_config(config);
             enable_archive(config, path);
             config.cells[0].settings.archive_check_interval_ms = 500;
             for node in config.cells[0].list_nodes(Role::Log) {
@@ -76,6 +82,37 @@ async fn ignores_wrong_clock_of_any_one_node() {
     wait_until_current(&region).await;
 
     region.run("db delete shop").await.unwrap();
+    wait_until_current(&region).await;
+    for (entry_count, time_option) in (0..).zip(&time_options) {
+        assert_eq!(restore(&region, time_option).await, Ok(entry_count));
+    }
+}
+
+/// The zone has most of the cell's log nodes, but only three members of the map.
+#[tokio::test]
+async fn ignores_wrong_clocks_of_a_zone_with_many_log_nodes() {
+    const EXTRA_NODE_COUNT: u16 = 9;
+    let ports = PortReservation::reserve(EXTRA_NODE_COUNT).unwrap();
+    let (region, clocks) = Clocks::start_region_with(|config| {
+        let template = config.cells[0].list_nodes(Role::Log).next().unwrap().clone();
+        config.cells[0].nodes.extend((0..EXTRA_NODE_COUNT).map(|index| NodeConfig {
+            id: NodeId(100 + u32::from(index)),
+            name: format!("extra-{index}"),
+            address: Address::new("127.0.0.1", ports.get_base_port() + index),
+            data_dir: template.data_dir.with_file_name(format!("extra-{index}")),
+            ..template.clone()
+        }));
+    })
+    .await;
+    let (client, mut time_options) = (create_source(&region).await, Vec::new());
+    let nodes = Vec::from_iter(list_log_nodes(&region).filter(|node| node.zone == "a"));
+    wait_until_archived(&region, 0).await;
+    for _ in 0..3 {
+        time_options.push(format!("--time {}", Timestamp::now()));
+        clocks.run_with_offset(&nodes, 600, add_entries(&client, 1)).await;
+        wait_until_current(&region).await;
+    }
+    time_options.push(wait_past_tolerance().await);
     wait_until_current(&region).await;
     for (entry_count, time_option) in (0..).zip(&time_options) {
         assert_eq!(restore(&region, time_option).await, Ok(entry_count));
