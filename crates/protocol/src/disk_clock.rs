@@ -38,6 +38,11 @@ impl DiskClock {
         self.value += 1;
     }
 
+    /// Raises the value of every group that is not stopped to `min_value`.
+    pub fn raise_value(&mut self, min_value: u64) {
+        self.value = self.value.max(min_value);
+    }
+
     /// Raises the value of every group to that in `other`. Returns whether any changed.
     pub fn merge(&mut self, other: &Self) -> bool {
         let value = self.value.max(other.value);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::credentials::Credentials;
+use crate::disk_clock::DiskClocks;
 use crate::heartbeat::Progress;
 use crate::history::EpochSpan;
 use crate::log::ReplicaState;
@@ -33,8 +34,8 @@ pub enum MapMessage {
         request_id: u64,
         outcome: ChangeOutcome,
     },
-    /// Asks a log node to send [`MapChange::ReadVersion`] to the owner of the map, and to pass the
-    /// `ChangeReply` on.
+    /// Asks a log node to send [`MapChange::ReadVersion`] to the owner of the map, and to answer
+    /// with `RelayedVersion`.
     RelayReadVersion {
         request_id: u64,
     },
@@ -42,6 +43,13 @@ pub enum MapMessage {
     Status(LogNodeStatus),
     /// The archive holds each group's records up to its LSN, so the node need not keep them.
     Archived(Vec<(GroupId, Lsn)>),
+    /// The result of a quorum read. `disk_clocks` are the relay's, and may expose an old disk that
+    /// no other member of its groups can.
+    RelayedVersion {
+        request_id: u64,
+        version: u64,
+        disk_clocks: DiskClocks,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -12,12 +12,10 @@ pub const CLOCK_REPORT_PERIOD: u64 = 5;
 
 /// Updates `clocks` from a heartbeat that `sender` has sent.
 ///
-/// A log node that has read the cell map replaces its entry even by a lower one. Only a cold start
-/// with all members leads to that, after the whole cell was restored from snapshots.
+/// No entry ever decreases. After a restore from snapshots, each log node raises its own counter
+/// for the groups that it has recovered.
 pub fn witness_disk_clock(clocks: &mut DiskClocks, sender: NodeId, heartbeat: &Heartbeat) {
-    if let Heartbeat::Log(heartbeat) = heartbeat
-        && heartbeat.map_version > 0
-    {
-        clocks.set_clock(sender, heartbeat.disk_clock.clone());
+    if let Heartbeat::Log(heartbeat) = heartbeat {
+        clocks.merge_clock(sender, &heartbeat.disk_clock);
     }
 }

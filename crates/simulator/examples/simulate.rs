@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use celldb_simulator::{
     Statistics, Violation, run_seed, run_seed_with_leases, run_seed_with_outages,
-    run_seed_with_partial_failures,
+    run_seed_with_partial_failures, run_seed_with_rollbacks,
 };
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
@@ -28,15 +28,26 @@ struct Arguments {
     /// Draw cold starts with late nodes, and failures during page copies
     #[arg(long, conflicts_with_all = ["read_leases", "partial_failures"])]
     outages: bool,
+    /// Draw cold starts with two old disks, in cells of 9 to 18 log nodes
+    #[arg(long, conflicts_with_all = ["read_leases", "partial_failures", "outages"])]
+    rollbacks: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { first_seed, seed_count, threads, read_leases, partial_failures, outages } =
-        Arguments::parse();
+    let Arguments {
+        first_seed,
+        seed_count,
+        threads,
+        read_leases,
+        partial_failures,
+        outages,
+        rollbacks,
+    } = Arguments::parse();
     let run = match (read_leases, partial_failures, outages) {
         (true, _, _) => run_seed_with_leases,
         (_, true, _) => run_seed_with_partial_failures,
         (_, _, true) => run_seed_with_outages,
+        _ if rollbacks => run_seed_with_rollbacks,
         _ => run_seed,
     };
     if let Ok(filter) = EnvFilter::try_from_default_env() {

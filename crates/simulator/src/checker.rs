@@ -133,10 +133,10 @@ impl Checker {
             ) => {
                 self.min_map_versions.entry(*request_id).or_insert(self.map_version);
             }
-            Message::Map(MapMessage::ChangeReply {
-                request_id,
-                outcome: ChangeOutcome::Applied { version },
-            }) => {
+            Message::Map(
+                MapMessage::ChangeReply { request_id, outcome: ChangeOutcome::Applied { version } }
+                | MapMessage::RelayedVersion { request_id, version, .. },
+            ) => {
                 let expected = self.min_map_versions[request_id];
                 if *version < expected {
                     return Err(Violation::StaleMap { expected, actual: *version });

@@ -38,7 +38,7 @@ pub use checker::{Statistics, Ticket};
 pub use database::{Access, Outcome};
 pub use fault::{Crash, Fault};
 pub use network::{Envelope, Impairment, NetworkConditions};
-pub use outages::run_seed_with_outages;
+pub use outages::{run_seed_with_outages, run_seed_with_rollbacks};
 pub use partial_failure::run_seed_with_partial_failures;
 pub use run::{RandomRun, run_seed, run_seed_with_leases};
 pub use time::{SECOND, Step};

@@ -4,7 +4,7 @@
 use celldb_protocol::map::Role;
 use celldb_protocol::{GroupId, NodeId};
 use rand::rngs::SmallRng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
 use crate::database::get_group;
@@ -24,6 +24,20 @@ pub fn run_seed_with_outages(seed: u64) -> Result<Statistics, Violation> {
             5 => (3, OutageRun::restart_survivors_early),
             _ => (random.random_range(3..=4), OutageRun::stop_survivors_in_turn),
         };
+    run_cell(log_nodes_per_zone, run_outages, random)
+}
+
+/// Like [`run_seed_with_outages`], for a cold start past the fault budget in a cell of any size.
+pub fn run_seed_with_rollbacks(seed: u64) -> Result<Statistics, Violation> {
+    let mut random = SmallRng::seed_from_u64(seed);
+    run_cell(random.random_range(3..=6), OutageRun::start_with_old_disks, random)
+}
+
+fn run_cell(
+    log_nodes_per_zone: u32,
+    run_outages: fn(&mut OutageRun) -> Result<(), Violation>,
+    mut random: SmallRng,
+) -> Result<Statistics, Violation> {
     let options = CellOptions {
         log_nodes_per_zone,
         group_count: log_nodes_per_zone as u16,
@@ -87,11 +101,39 @@ impl OutageRun {
         self.send_requests(12 * SECOND)
     }
 
+    /// Two members of a group miss some writes. After a power loss, two others start from snapshots
+    /// that lack them too, and the last two are late.
+    fn start_with_old_disks(&mut self) -> Result<(), Violation> {
+        let mut members = self.choose_members();
+        members.shuffle(&mut self.random);
+        let (stopped_nodes, old_nodes, late_nodes) = (&members[..2], &members[2..4], &members[4..]);
+        self.stop_nodes(stopped_nodes.to_vec());
+        let mut other_nodes = self.list_log_nodes();
+        other_nodes.retain(|node| !members.contains(node));
+        old_nodes.iter().for_each(|&node| self.cell.start_fault(&Fault::TakeBackup { node }));
+        // Either the other log nodes or the compute nodes keep the evidence.
+        let loses_compute_disks: bool = self.random.random();
+        if !loses_compute_disks {
+            self.start_fault(Fault::Cut { senders: old_nodes.to_vec(), recipients: other_nodes });
+        }
+        self.send_requests(2 * SECOND)?;
+
+        self.stop_nodes(self.cell.list_nodes());
+        self.cell.restart_nodes(old_nodes, Crash::Rollback);
+        if loses_compute_disks {
+            let compute_nodes = Vec::from_iter(self.cell.get_map().list_nodes(Role::Compute));
+            self.cell.restart_nodes(&compute_nodes, Crash::EmptyDisk);
+        }
+        self.cell.run_for(SECOND / 10)?;
+        self.end_faults();
+        self.stop_nodes(late_nodes.to_vec());
+        self.cell.environment.checker.count_event("cold starts with two old disks");
+        self.send_requests(12 * SECOND)
+    }
+
     /// Starts three to six members of a group with empty disks, and later with their own.
     fn start_without_disks(&mut self) -> Result<(), Violation> {
-        let group =
-            GroupId(self.random.random_range(1..=self.cell.environment.options.group_count));
-        let members = self.cell.get_placement(group).members.iter().map(|member| member.node);
+        let members = self.choose_members().into_iter();
         let node_count = [3, 4, 5, 6, 6, 6, 6, 6][self.random.random_range(0..8)];
         let nodes = members.choose_multiple(&mut self.random, node_count);
         self.stop_nodes(self.cell.list_nodes());
@@ -166,6 +208,13 @@ impl OutageRun {
             self.cell.run_for(SECOND / 5)?;
         }
         Ok(())
+    }
+
+    /// Returns the members of a random data group.
+    fn choose_members(&mut self) -> Vec<NodeId> {
+        let group =
+            GroupId(self.random.random_range(1..=self.cell.environment.options.group_count));
+        self.cell.get_placement(group).members.iter().map(|member| member.node).collect()
     }
 
     fn list_log_nodes(&self) -> Vec<NodeId> {

@@ -2,7 +2,7 @@
 
 use celldb_simulator::{
     Statistics, Violation, run_seed, run_seed_with_leases, run_seed_with_outages,
-    run_seed_with_partial_failures,
+    run_seed_with_partial_failures, run_seed_with_rollbacks,
 };
 
 const SAFETY_EVENTS: &[&str] = &[
@@ -72,6 +72,11 @@ fn passes_seeds_0_to_119_with_outages() {
         "restarts during repairs",
     ];
     check_seeds(0..120, run_seed_with_outages, &expected_events);
+}
+
+#[test]
+fn passes_seeds_0_to_39_with_rollbacks() {
+    check_seeds(0..40, run_seed_with_rollbacks, &["cold starts with two old disks"]);
 }
 
 #[test]

@@ -356,6 +356,9 @@ impl LogServer {
     }
 
     fn handle_map_message(&mut self, sender: NodeId, message: MapMessage) {
+        if let MapMessage::RelayedVersion { disk_clocks, .. } = &message {
+            self.replicas.merge_disk_clocks(sender, disk_clocks);
+        }
         match message {
             MapMessage::GetStatus => {
                 let status = self.build_status();
@@ -366,7 +369,10 @@ impl LogServer {
                     self.replicas.set_archived_lsn(group, lsn);
                 }
             }
-            _ => self.map_service.handle_message(sender, message, &mut self.environment),
+            _ => {
+                let clock_store = &self.replicas.disk.clock;
+                self.map_service.handle_message(sender, message, clock_store, &mut self.environment)
+            }
         }
     }
 

@@ -3,12 +3,37 @@
 use celldb_protocol::log::{LogBody, LogMessage, ReplicaState};
 use celldb_protocol::{GroupId, NodeId};
 use celldb_replication::Message;
-use celldb_simulator::{Cell, CellOptions, Crash, Fault, SECOND};
+use celldb_simulator::{Cell, CellOptions, Crash, Fault, SECOND, Violation};
 
 use crate::harness::*;
 
 /// They expose old disks, unless their own are empty.
 const COMPUTE_NODES: [u32; 3] = [9, 10, 11];
+
+/// With five log nodes per zone, these are the ones that are no members of the map.
+const LARGE_CELL_MEMBERS: [u32; 6] = [3, 4, 8, 9, 13, 14];
+
+/// Returns a cell that has had one write, and in which [`GROUP`] has [`LARGE_CELL_MEMBERS`].
+fn start_large_cell() -> Result<Cell, Violation> {
+    let mut cell = Cell::new(1, CellOptions { log_nodes_per_zone: 5, ..CellOptions::default() });
+    write_page(&mut cell)?;
+    change_members(&mut cell, LARGE_CELL_MEMBERS)?;
+    cell.verify_replicas()?;
+    cell.run_for(2 * SECOND)?;
+    Ok(cell)
+}
+
+fn take_backups(cell: &mut Cell, nodes: &[u32]) {
+    nodes.iter().for_each(|&node| cell.start_fault(&Fault::TakeBackup { node: NodeId(node) }));
+}
+
+/// Stops all nodes until no message is in flight. They start again in the next step.
+fn cut_power(cell: &mut Cell) -> TestResult {
+    let stop = start_fault(cell, Fault::Stop { nodes: cell.list_nodes(), crash: Crash::PowerLoss });
+    cell.run_for(SECOND / 10)?;
+    cell.end_fault(&stop);
+    Ok(())
+}
 
 fn get_map_state(cell: &Cell, node: u32) -> Option<ReplicaState> {
     cell.get_replica_status(NodeId(node), GroupId::MAP).map(|replica| replica.state)
@@ -178,6 +203,65 @@ fn compute_node_exposes_two_old_disks_while_the_current_ones_are_late() -> TestR
     assert_eq!(cell.list_owners(GROUP), []);
     cell.end_fault(&late_start);
     assert_eq!(read_write_count(&mut cell)?, 2);
+    Ok(())
+}
+
+/// Nodes 8 and 9 read the map without a recovery, and no log node that starts knows that they are old.
+#[test]
+fn compute_node_exposes_old_disks_of_nodes_that_are_no_map_members() -> TestResult {
+    let mut cell = start_large_cell()?;
+    let outage = stop_nodes(&mut cell, &[13, 14], Crash::PowerLoss);
+    let cut = cut_links(&mut cell, &[8, 9], &[0, 1, 2, 5, 6, 7, 10, 11, 12]);
+    take_backups(&mut cell, &[8, 9]);
+    assert_eq!(write_page(&mut cell)?, 2);
+    cell.run_for(SECOND)?;
+
+    let late_start = stop_nodes(&mut cell, &[3, 4], Crash::PowerLoss);
+    cut_power(&mut cell)?;
+    cell.restart_nodes(&list_nodes(&[8, 9]), Crash::Rollback);
+    [outage, cut].iter().for_each(|fault| cell.end_fault(fault));
+    cell.run_for(20 * SECOND)?;
+    assert_eq!([8, 9].map(|node| get_state(&cell, node)), [Some(ReplicaState::Recovering); 2]);
+    cell.end_fault(&late_start);
+    assert_eq!(read_write_count(&mut cell)?, 2);
+    Ok(())
+}
+
+/// The members agree with each other, and are all present.
+#[test]
+fn map_members_expose_old_disks_of_a_group_that_they_are_not_in() -> TestResult {
+    let mut cell = start_large_cell()?;
+    take_backups(&mut cell, &LARGE_CELL_MEMBERS);
+    assert_eq!(write_page(&mut cell)?, 2);
+    cell.run_for(SECOND)?;
+    cut_power(&mut cell)?;
+    cell.restart_nodes(&list_nodes(&LARGE_CELL_MEMBERS), Crash::Rollback);
+    cell.run_for(20 * SECOND)?;
+    assert_eq!(
+        LARGE_CELL_MEMBERS.map(|node| get_state(&cell, node)),
+        [Some(ReplicaState::Incomplete); 6]
+    );
+    Ok(())
+}
+
+/// No record commits after the snapshots, but the restarts advance the counters.
+#[test]
+fn cell_that_was_restored_from_snapshots_later_starts_without_a_zone() -> TestResult {
+    let mut cell = start_cell()?;
+    cell.run_for(5 * SECOND)?;
+    take_backups(&mut cell, &LOG_NODES);
+    for _ in 0..30 {
+        cell.restart_nodes(&[NodeId(7)], Crash::Kill);
+        cell.run_for(3 * SECOND)?;
+    }
+    cut_power(&mut cell)?;
+    cell.restart_nodes(&list_nodes(&LOG_NODES), Crash::Rollback);
+    assert_eq!(read_write_count(&mut cell)?, 1);
+    cell.run_for(2 * SECOND)?;
+
+    stop_nodes(&mut cell, &[0, 1, 2], Crash::PowerLoss);
+    cut_power(&mut cell)?;
+    assert_eq!(read_write_count(&mut cell)?, 1);
     Ok(())
 }
 

@@ -85,6 +85,20 @@ fn map_returns_to_nine_members_and_then_survives_the_loss_of_another_zone() -> T
     cell.verify_map()
 }
 
+#[test]
+fn map_regains_its_members_as_quickly_after_many_outages() -> TestResult {
+    let mut cell = start_cell()?;
+    for outage_index in 0..12 {
+        let loss = stop_nodes(&mut cell, &[0, 1, 2, 3, OWNER.0], Crash::PowerLoss);
+        cell.run_for(4 * SECOND)?;
+        assert_eq!(list_map_members(&cell).len(), 7);
+        cell.end_fault(&loss);
+        cell.run_for(3 * SECOND)?;
+        assert_eq!(list_map_members(&cell), LOG_NODES, "outage_index={outage_index}");
+    }
+    Ok(())
+}
+
 /// The removed member has no part in the map's last commits, so it cannot expose an old disk.
 #[test]
 fn four_members_start_with_a_fifth_and_not_with_a_removed_member() -> TestResult {

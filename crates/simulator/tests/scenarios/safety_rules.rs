@@ -122,7 +122,7 @@ fn replica_that_lost_its_disk_refuses_closed_generation() {
 fn restarted_node_does_not_vote_by_map_that_was_not_read_by_quorum() -> TestResult {
     let mut cell = start_cell()?;
     let is_quorum_read = |envelope: &Envelope| {
-        matches!(envelope.message, Message::Map(MapMessage::ChangeReply { .. }))
+        matches!(envelope.message, Message::Map(MapMessage::RelayedVersion { .. }))
     };
     cell.hold_messages(is_quorum_read);
     cell.restart_nodes(&[NodeId(4)], Crash::PowerLoss);

@@ -3,11 +3,15 @@
 //! Committed maps spread between log nodes by version. After a restart the copy is used only once
 //! it is as new as a version that was read by quorum. Otherwise a node with a lost disk could vote
 //! in a generation that it had already helped to close.
+//!
+//! The version comes with the disk clocks of a node that has received them the same way, or that
+//! has recovered the map. So what the map's members know about old disks precedes every recovery.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use celldb_protocol::map_service::{ChangeOutcome, MapChange, MapMessage};
+use celldb_protocol::disk_clock::DiskClocks;
+use celldb_protocol::map_service::{ChangeOutcome, MapMessage};
 use celldb_protocol::{CellMap, NodeId};
 
 use crate::Outbox;
@@ -47,38 +51,32 @@ impl MapFollower {
             return;
         }
         let (request_id, outbox) = (environment.options.boot.0, &mut environment.outbox);
-        if let Some(map_owner) = map_owner {
-            send_version_request(map_owner, request_id, outbox);
-        }
-        if let Some(relay) = relay {
-            outbox.send_map(relay, MapMessage::RelayReadVersion { request_id });
+        for node in [map_owner, relay].into_iter().flatten() {
+            outbox.send_map(node, MapMessage::RelayReadVersion { request_id });
         }
     }
 
-    pub fn relay_version_request(
-        &mut self,
-        peer: NodeId,
-        request_id: u64,
-        map_owner: NodeId,
-        outbox: &mut Outbox,
-    ) {
+    pub fn record_relayed_request(&mut self, peer: NodeId, request_id: u64) {
         self.relayed_requests.insert(peer, request_id);
-        send_version_request(map_owner, request_id, outbox);
     }
 
     pub fn handle_change_reply(
         &mut self,
         request_id: u64,
         outcome: ChangeOutcome,
-        environment: &mut Environment,
+        disk_clocks: &DiskClocks,
+        outbox: &mut Outbox,
     ) {
         let ChangeOutcome::Applied { version } = outcome else { return };
+        for (peer, _) in self.relayed_requests.extract_if(.., |_, id| *id == request_id) {
+            let disk_clocks = disk_clocks.clone();
+            outbox.send_map(peer, MapMessage::RelayedVersion { request_id, version, disk_clocks });
+        }
+    }
+
+    pub fn handle_version(&mut self, request_id: u64, version: u64, environment: &Environment) {
         if request_id == environment.options.boot.0 {
             self.required_version.get_or_insert(version);
-        }
-        for (peer, _) in self.relayed_requests.extract_if(.., |_, id| *id == request_id) {
-            let reply = MapMessage::ChangeReply { request_id, outcome: outcome.clone() };
-            environment.outbox.send_map(peer, reply);
         }
     }
 
@@ -105,8 +103,4 @@ impl MapFollower {
             self.unanswered_requests.clear();
         }
     }
-}
-
-fn send_version_request(map_owner: NodeId, request_id: u64, outbox: &mut Outbox) {
-    outbox.send_map(map_owner, MapMessage::Change { request_id, change: MapChange::ReadVersion });
 }

@@ -22,6 +22,7 @@ pub(super) struct MapMembership {
     replace_delay: Tick,
     absent_since: BTreeMap<NodeId, Tick>,
     /// A node with bad links can look healthy, and yet fail to recover each time that it is added.
+    /// Its entry lasts until it votes.
     additions: BTreeMap<NodeId, Backoff>,
 }
 
@@ -41,6 +42,11 @@ impl MapMembership {
             health.get_report(node, GroupId::MAP).is_some()
                 || heartbeats.any(|heartbeat| heartbeat.healthy_owners.contains(&node))
         };
+        for member in members {
+            if health.get_report(member.node, GroupId::MAP).is_some() {
+                self.additions.remove(&member.node);
+            }
+        }
         self.absent_since = (members.iter())
             .filter(|member| hears_majority && !is_heard(member.node))
             .map(|member| {

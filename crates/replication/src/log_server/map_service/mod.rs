@@ -17,13 +17,14 @@ use std::sync::Arc;
 
 use celldb_protocol::heartbeat::{Heartbeat, LogHeartbeat};
 use celldb_protocol::map::{GroupPlacement, Role};
-use celldb_protocol::map_service::MapMessage;
+use celldb_protocol::map_service::{MapChange, MapMessage};
 use celldb_protocol::{CellMap, GroupId, NodeId};
 
 use self::follower::MapFollower;
 use self::owner::MapOwner;
 pub use self::placement::{MAP_PLACEMENT_KEY, load_map_placement, store_map_placement};
 use super::environment::{Environment, LogServerOptions};
+use super::replica_host::DiskClockStore;
 use crate::owner::HealthView;
 use crate::time::HEARTBEAT_TICKS;
 use crate::{Message, Outbox};
@@ -58,6 +59,7 @@ impl MapService {
         &mut self,
         sender: NodeId,
         message: MapMessage,
+        clock_store: &DiskClockStore,
         environment: &mut Environment,
     ) {
         match message {
@@ -71,16 +73,21 @@ impl MapService {
                 self.map_owner.handle_change(sender, request_id, &change, &mut environment.outbox)
             }
             MapMessage::ChangeReply { request_id, outcome } => {
-                self.follower.handle_change_reply(request_id, outcome, environment)
+                let (clocks, outbox) = (clock_store.copy_public_clocks(), &mut environment.outbox);
+                self.follower.handle_change_reply(request_id, outcome, &clocks, outbox)
+            }
+            MapMessage::RelayedVersion { request_id, version, .. } => {
+                self.follower.handle_version(request_id, version, environment)
             }
             MapMessage::RelayReadVersion { request_id } => {
-                if let Some(map_owner) = self.map_owner.find_owner() {
-                    self.follower.relay_version_request(
-                        sender,
-                        request_id,
-                        map_owner,
-                        &mut environment.outbox,
-                    );
+                let Some(owner) = self.map_owner.find_owner() else { return };
+                self.follower.record_relayed_request(sender, request_id);
+                let (change, outbox) = (MapChange::ReadVersion, &mut environment.outbox);
+                // A message to itself would miss the batch that the next poll starts.
+                if owner == environment.options.node {
+                    self.map_owner.handle_change(owner, request_id, &change, outbox);
+                } else {
+                    outbox.send_map(owner, MapMessage::Change { request_id, change });
                 }
             }
             MapMessage::GetStatus | MapMessage::Status(_) | MapMessage::Archived(_) => {}

@@ -67,6 +67,13 @@ impl DiskClockStore {
         &self.durable_clock
     }
 
+    /// Returns the clocks that a message may carry without waiting for a flush.
+    pub fn copy_public_clocks(&self) -> DiskClocks {
+        let mut clocks = self.clocks.clone();
+        clocks.set_clock(self.node, self.durable_clock.clone());
+        clocks
+    }
+
     pub fn record_peer_clock(&mut self, peer: NodeId, clock: &DiskClock) {
         self.has_unwritten_changes |= self.clocks.merge_clock(peer, clock);
     }
@@ -95,7 +102,8 @@ impl DiskClockStore {
 
     /// Stores the clocks if they changed. If `is_voting` and the log was written, this node's counter
     /// advances, except in `recovering_groups`: an old disk must not catch up with its peers' copies
-    /// by idling, and an empty one must not outdate the disk that it stands in for.
+    /// by idling, and an empty one must not outdate the disk that it stands in for. It also advances
+    /// to a higher value that a compute node reports.
     pub fn advance(
         &mut self,
         is_voting: bool,
@@ -109,12 +117,18 @@ impl DiskClockStore {
         if recovering_groups.is_empty() || !is_voting {
             self.deferred_advance_count = 0;
         }
+        let witnessed_values =
+            self.witnessed_clocks.values().map(|clocks| clocks.get_clock(self.node).get_value());
+        let witnessed_value = witnessed_values.max().unwrap_or(0);
+        let is_due = store.get_write_position() > self.written_at
+            || witnessed_value > self.clocks.get_clock(self.node).get_value();
         if !recovering_groups.is_empty() && self.deferred_advance_count < MAX_DEFERRED_ADVANCE_COUNT
         {
             self.deferred_advance_count += 1;
-        } else if is_voting && store.get_write_position() > self.written_at {
+        } else if is_voting && is_due {
             let mut clock = self.clocks.get_clock(self.node).clone();
             clock.advance(recovering_groups);
+            clock.raise_value(witnessed_value);
             self.clocks.set_clock(self.node, clock);
             self.has_unwritten_changes = true;
         }

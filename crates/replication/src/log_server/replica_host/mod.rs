@@ -19,6 +19,7 @@ use celldb_protocol::{CellMap, Epoch, GroupId, Lsn, NodeId, Record};
 use celldb_storage::{LogStore, OpenReport};
 
 use self::disk_clock::DISK_CLOCK_KEY;
+pub use self::disk_clock::DiskClockStore;
 use self::flush_proof::FLUSH_ID_KEY;
 pub use self::flush_proof::FlushProof;
 pub use self::hosted_replica::HostedReplica;
@@ -252,7 +253,8 @@ impl ReplicaHost {
         Replica::open(node, boot, group, metadata, Lsn::ZERO, Vec::new())
     }
 
-    fn merge_disk_clocks(&mut self, peer: NodeId, clocks: &DiskClocks) {
+    /// Marks the replicas as incomplete for which `clocks` prove the disk old, and stores `clocks`.
+    pub fn merge_disk_clocks(&mut self, peer: NodeId, clocks: &DiskClocks) {
         if self.disk.clock.is_disk_old(clocks) {
             tracing::warn!(%peer, "this disk is older than what a peer has seen of it");
             for hosted in self.replicas.values_mut() {
