@@ -9,6 +9,17 @@ job that had committed since.
 
 **Failed attempt.** A replay skipped the rows that were new to it, until it had reached those that the original run claimed. The argument was that their writers had held them locked. The independent tester of that change (a model) drained a queue without a `LIMIT` and closed its batch, while another transaction added an earlier job to the open batch. Both committed, which is write skew. The change was undone.
 
-**Still open.** Skipping new rows can be right only if the original scan stopped at its `LIMIT`, which the engine is not told.
+**No fix without skipping.** The worker could precede the late job's transaction in the serial order, but a reader
+between their commits sees the late job and the unclaimed one. Readers never wait or fail. The only serial order is
+thus that of the commits, in which the claim skips a row that an overlapping transaction had locked. A replay already
+did that for rows whose lock the original run had met.
 
-**Tests.** `claim_that_has_run_out_of_rows_notices_a_new_row` guards against the write skew, and `tests/known_issues/applications/job_queue_worker_exits.py` shows the bug.
+**Fix.** The compiler reports the `LIMIT` of a query with `SKIP LOCKED`. A replay skips the rows that commits have written
+since the original run, if every such query of the statement reaches its `LIMIT` in both runs. The commit fails if
+the writer of a skipped row has read a table that the worker writes, which is the cycle of write skew.
+
+**What still gets 40001.** A claim that locks rows of two tables, is correlated or has an `OFFSET`; a producer that searches the queue;
+and an older job that becomes eligible through another row, as when procrastinate frees a job's lock.
+
+**Tests.** `claim_that_has_reached_its_limit_skips_an_older_row_unless_that_is_write_skew` and
+`claim_that_has_run_out_of_rows_notices_a_new_row`. Two procrastinate workers then ran 1,698 jobs in 60 s without an error.

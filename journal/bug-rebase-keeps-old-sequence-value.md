@@ -43,6 +43,7 @@ that was not listed: an expression, a `numeric` or rounded column, a descending 
   tables. A locking scan needs no probe, because its locks show what it has read, also under a `LIMIT`.
 - `now()` moves with the snapshot until its first use, and a discarded run gives up its transaction id. Without
   that, each waiter for an account's lock whose row has a `created_at` would fail.
+- The input `'now'` of a parameter or a `COPY` counts as a call of `now()`.
 - A statement that saw the later row in its first run has queued. It fails only if a column by which it may order
   can hold the early value, so an idempotency key with a time can still precede the lock.
 

@@ -1,4 +1,4 @@
-//! The commits that have obtained sequence values, times or ids, with the rows that they have written.
+//! The recent commits, with the order of their sequence values, times and ids, and with their rows.
 //! Each is kept until no open transaction has an older snapshot.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -25,6 +25,8 @@ pub(crate) struct OrderedCommit {
     pub lsn: Lsn,
     pub last_calls: CallPositions,
     pub rows: WrittenRows,
+    /// The tables that it has searched, or read by a key without a lock.
+    pub read_table_ids: SmallVec<[Oid; 4]>,
 }
 
 impl OrderedCommit {

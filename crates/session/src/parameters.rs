@@ -7,14 +7,14 @@ use celldb_postgres_wire::frontend::Bind;
 use celldb_sql::catalog::Catalog;
 use celldb_sql::{Plan, PlanCache};
 use celldb_sql_types::{
-    FixedTimeContext, SqlResult, Type, Value, decode_utf8, parse_binary, parse_text,
+    SqlResult, TimeContext, Type, Value, decode_utf8, parse_binary, parse_text,
 };
 
 /// `find_object` returns the OID for the text of a `regclass` or a similar type.
 pub fn decode_parameters(
     bind: Bind<'_>,
     types: &[Type],
-    time_context: &FixedTimeContext,
+    time_context: &dyn TimeContext,
     mut find_object: impl FnMut(&str, Type) -> SqlResult<u32>,
 ) -> SqlResult<Vec<Value>> {
     let mut parameters = Vec::with_capacity(types.len());
@@ -38,7 +38,7 @@ pub fn prepare_simple_statement(
     plans: &PlanCache,
     text: &str,
     catalog: &Rc<Catalog>,
-    time_context: &FixedTimeContext,
+    time_context: &dyn TimeContext,
 ) -> SqlResult<(Rc<Plan>, Vec<Value>)> {
     match plans.prepare_with_literals(text, catalog, time_context) {
         Some(query) => Ok(query),

@@ -51,6 +51,9 @@ impl TableHost for TrackedHost<'_> {
         fn open_tables(tables: &[TableLock], is_self_contained: bool) -> SqlResult<()>;
         fn record_write(write: TableWrite);
         fn record_scan(scan: &TableScan, probe: &mut RowProbe) -> SqlResult<()>;
+        fn record_lookup(table_id: Oid);
+        fn begin_claim(row_limit: Option<u64>);
+        fn end_claim();
         fn lock_table_explicitly(lock: TableLock, should_wait: bool) -> SqlResult<bool>;
         fn begin_definition() -> SqlResult<()>;
         fn lock_table(lock: TableLock) -> SqlResult<()>;

@@ -31,6 +31,16 @@ pub trait TableHost {
         Ok(())
     }
 
+    /// Follows [`open_tables`](Self::open_tables) for each look-up by a unique key that locks no row.
+    fn record_lookup(&self, _table_id: Oid) {}
+
+    /// Precedes an execution with `SKIP LOCKED`. If it locks `row_limit` different rows that way, it
+    /// has stopped at its `LIMIT`. The executions that it starts end before it.
+    fn begin_claim(&self, _row_limit: Option<u64>) {}
+
+    /// Follows that execution, also after an error.
+    fn end_claim(&self) {}
+
     /// Implements `LOCK TABLE`. Returns whether the lock is held, which it is if `should_wait`.
     fn lock_table_explicitly(&self, lock: TableLock, should_wait: bool) -> SqlResult<bool>;
 

@@ -72,7 +72,8 @@ impl Attempts {
         if !session.has_commit_lock() {
             let is_revocable = options.isolation == Isolation::Serializable
                 && !locks.is_pinned()
-                && !locks.is_exclusive();
+                && !locks.is_exclusive()
+                && !transaction.locks_its_reads();
             self.revocation_flag = is_revocable.then(Rc::default);
             let commit_lock = &session.database.store.commit_lock;
             commit_lock.acquire(&session.interrupt, self.revocation_flag.clone())?;

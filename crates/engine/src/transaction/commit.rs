@@ -135,6 +135,11 @@ fn try_commit(
         return checks.keep(context)?.0.map(|()| None);
     }
     context.ordered_values.borrow().check_row_order()?;
+    context
+        .ordered_values
+        .borrow()
+        .claims
+        .check_skips(locks.tables.borrow().list_written_tables())?;
     let mut pending_checks = Some(checks);
     let confirm = || {
         locks.assert_locks_held();

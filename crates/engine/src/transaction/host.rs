@@ -45,12 +45,11 @@ impl Run<'_> {
 
     /// Precedes a value that grows with each call. PostgreSQL's row locks would put it in commit order.
     fn begin_ordered_call(&self) -> SqlResult<()> {
-        self.transaction.has_ordered_input.set(true);
+        self.transaction.ordered_values.borrow_mut().has_ordered_input = true;
         self.upgrade_blind_locks()
     }
 
     fn record_time(&self, time: Timestamp) -> Timestamp {
-        self.transaction.has_ordered_input.set(true);
         self.transaction.ordered_values.borrow_mut().add_time(time);
         time
     }
@@ -310,7 +309,7 @@ impl Host for Run<'_> {
         let lock = Lock { target: LockTarget::Row(row), mode: Mode::Row(mode) };
         if policy == WaitPolicy::SkipLocked {
             let try_lock = || self.acquire_lock(lock, false);
-            if !self.inputs.skipped_rows.lock_or_skip(row, try_lock)? {
+            if !self.claim_row(row, try_lock)? {
                 return Ok(false);
             }
         } else if !self.acquire_lock(lock, policy == WaitPolicy::Wait)? {

@@ -113,6 +113,8 @@ pub(super) struct Inputs {
     pub fetch_limit: u64,
     pub cursor_position: Option<CursorPosition>,
     pub skipped_rows: SkippedRows,
+    /// Whether a query with `SKIP LOCKED` may have run out of rows in the original run.
+    pub has_exhausted_claim: Cell<bool>,
     /// The error with which the client's sink has refused a row, and the index of that row.
     pub sink_failure: RefCell<Option<(u64, SqlError)>>,
     /// Whether an exception handler has released locks of the original run.
@@ -137,6 +139,7 @@ impl Inputs {
             fetch_limit: u64::MAX,
             cursor_position: None,
             skipped_rows: SkippedRows::default(),
+            has_exhausted_claim: Cell::new(false),
             sink_failure: RefCell::default(),
             has_undone_locks: Cell::new(false),
             random_seed: OnceCell::new(),

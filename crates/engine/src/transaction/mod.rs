@@ -23,6 +23,7 @@
 
 mod activity_host;
 mod attempts;
+mod claims;
 mod commit;
 mod effects;
 mod history;
@@ -47,9 +48,11 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use celldb_sql::TableLock;
 use celldb_sql::catalog::{Catalog, Oid};
-use celldb_sql_types::{SqlError, SqlResult, SqlState, Timestamp, sql_error};
+use celldb_sql::{TableLock, TableLockMode};
+use celldb_sql_types::{
+    SqlError, SqlResult, SqlState, TimeContext, TimeZone, Timestamp, sql_error,
+};
 
 pub use self::host::read_clock;
 use crate::memory::MemoryCharge;
@@ -57,7 +60,7 @@ use crate::session::SessionState;
 use history::History;
 use inputs::Inputs;
 pub(crate) use lock_set::LockSet;
-use ordered_values::OrderedValues;
+use ordered_values::{InputContext, OrderedValues};
 use pinning::{Prefix, PrefixState};
 pub use savepoints::Savepoint;
 use savepoints::SavepointMark;
@@ -90,11 +93,11 @@ struct TransactionContext {
     should_refresh: Cell<bool>,
     /// Assigned by the first call of `txid_current`.
     id: Cell<Option<i64>>,
-    /// Whether a run has obtained a sequence value, a time or the transaction id.
-    has_ordered_input: Cell<bool>,
     ordered_values: Rc<RefCell<OrderedValues>>,
     /// Whether a run has stopped because its statement must run in a pinned transaction.
     needs_pinning: Cell<bool>,
+    /// Whether a validation has had to start again, and now locks the tables that it reads.
+    has_repeated_validation: Cell<bool>,
     /// See [`Attempts::may_reader_continue`](attempts::Attempts::may_reader_continue).
     may_reader_continue: Cell<bool>,
     /// See [`Transaction::serialize_at_snapshot`].
@@ -115,6 +118,14 @@ impl TransactionContext {
     /// A transaction for which this is false never delays the writers of its own accord.
     fn may_write(&self) -> bool {
         !self.options.is_read_only && self.session.context.is_owner()
+    }
+
+    /// Returns whether its statements lock the rows that they find, or read only by key in tables in
+    /// which they lock rows. The work of their replay then follows that of their original runs.
+    fn locks_its_reads(&self) -> bool {
+        let is_only_read = |table: TableLock| table.mode == TableLockMode::AccessShare;
+        !self.ordered_values.borrow().has_unlocked_scan
+            && !self.locks.tables.borrow().list_uses().any(is_only_read)
     }
 
     fn is_in_prefix(&self, table_id: Oid) -> bool {
@@ -153,8 +164,8 @@ impl Transaction {
             options,
             should_refresh: Cell::new(false),
             id: Cell::new(None),
-            has_ordered_input: Cell::new(false),
             needs_pinning: Cell::new(false),
+            has_repeated_validation: Cell::new(false),
             may_reader_continue: Cell::new(true),
             is_serialized_at_snapshot: false,
             prefix: RefCell::default(),
@@ -175,9 +186,9 @@ impl Transaction {
         }
     }
 
-    /// Returns the value of `now()`.
-    pub fn get_start_time(&self) -> Timestamp {
-        self.context.ordered_values.borrow().get_transaction_time()
+    /// Returns the context for input that the session parses, in which `'now'` is a call of `now()`.
+    pub fn create_time_context(&self, time_zone: TimeZone) -> impl TimeContext + use<> {
+        InputContext { time_zone, values: self.context.ordered_values.clone() }
     }
 
     pub fn get_options(&self) -> TransactionOptions {

@@ -18,9 +18,10 @@ use std::rc::Rc;
 use celldb_protocol::Lsn;
 use celldb_sql::catalog::Oid;
 use celldb_sql::{ColumnMask, RowId, RowProbe, TableScan, TableWrite, ValueSource};
-use celldb_sql_types::{SqlResult, Timestamp};
+use celldb_sql_types::{SqlResult, TimeContext, TimeZone, Timestamp};
 use smallvec::SmallVec;
 
+use super::claims::Claims;
 use super::run::Run;
 use super::{create_serialization_error, read_clock};
 use crate::database::DatabaseState;
@@ -36,6 +37,7 @@ struct TableUse {
     ordering_columns: Option<ColumnMask>,
     updated_columns: ColumnMask,
     has_inserts: bool,
+    has_unlocked_lookup: bool,
 }
 
 pub(super) struct OrderedValues {
@@ -57,6 +59,10 @@ pub(super) struct OrderedValues {
     overflow_lsn: Option<Lsn>,
     tables: SmallVec<[TableUse; 4]>,
     has_read_later_row: bool,
+    pub has_unlocked_scan: bool,
+    /// Whether any run has obtained a value, or has read the position of a sequence.
+    pub has_ordered_input: bool,
+    pub claims: Claims,
 }
 
 impl OrderedValues {
@@ -74,11 +80,14 @@ impl OrderedValues {
             overflow_lsn: None,
             tables: SmallVec::new(),
             has_read_later_row: false,
+            has_unlocked_scan: false,
+            has_ordered_input: false,
+            claims: Claims::default(),
         }))
     }
 
     pub fn get_size(&self) -> usize {
-        self.later_commit_bytes
+        self.later_commit_bytes + self.claims.get_size()
     }
 
     pub fn get_snapshot_lsn(&self) -> Lsn {
@@ -103,22 +112,28 @@ impl OrderedValues {
     }
 
     fn collect_later_commits(&mut self, lsn: Lsn) {
-        if self.first_calls.is_empty() || self.overflow_lsn.is_some() {
+        if self.first_calls.is_empty() && self.claims.is_empty() {
             return;
         }
         let history = self.database.ordered_commits.borrow();
         let commits = history.list_commits(self.snapshot_lsn);
         let is_complete = commits.is_some();
         for commit in commits.into_iter().flatten().take_while(|commit| commit.lsn <= lsn) {
-            if list_late_sources(&self.first_calls, commit).next().is_some() {
+            self.claims.add_commit(commit);
+            if self.overflow_lsn.is_none()
+                && list_late_sources(&self.first_calls, commit).next().is_some()
+            {
                 self.later_commit_bytes += commit.get_size();
                 self.later_commits.push(commit.clone());
             }
         }
         if !is_complete {
-            self.overflow_lsn = Some(self.snapshot_lsn);
+            self.claims.stop_skipping();
+        }
+        if !is_complete && !self.first_calls.is_empty() {
+            self.overflow_lsn.get_or_insert(self.snapshot_lsn);
         } else if self.later_commit_bytes > MAX_HISTORY_BYTES {
-            self.overflow_lsn = Some(lsn);
+            self.overflow_lsn.get_or_insert(lsn);
         }
     }
 
@@ -134,6 +149,7 @@ impl OrderedValues {
 
     /// Follows a call that has returned `time`.
     pub fn add_time(&mut self, time: Timestamp) {
+        self.has_ordered_input = true;
         self.add_call(ValueSource::Clock, self.snapshot_time.0, time.0);
     }
 
@@ -169,6 +185,10 @@ impl OrderedValues {
             index
         });
         &mut self.tables[index]
+    }
+
+    pub fn add_lookup(&mut self, table_id: Oid) {
+        self.get_table(table_id).has_unlocked_lookup = true;
     }
 
     pub fn add_write(&mut self, write: TableWrite) {
@@ -232,9 +252,18 @@ impl OrderedValues {
     pub fn publish_commit(&mut self, lsn: Lsn, list_rows: impl FnOnce() -> WrittenRows) {
         self.unregister();
         let history = &mut *self.database.ordered_commits.borrow_mut();
-        if !self.last_calls.is_empty() && history.has_snapshots() {
+        if history.has_snapshots() {
+            let is_read =
+                |table: &&TableUse| table.ordering_columns.is_some() || table.has_unlocked_lookup;
+            let read_table_ids =
+                self.tables.iter().filter(is_read).map(|table| table.table_id).collect();
             let last_calls = std::mem::take(&mut self.last_calls);
-            history.add_commit(OrderedCommit { lsn, last_calls, rows: list_rows() });
+            history.add_commit(OrderedCommit {
+                lsn,
+                last_calls,
+                rows: list_rows(),
+                read_table_ids,
+            });
         }
     }
 }
@@ -242,6 +271,28 @@ impl OrderedValues {
 impl Drop for OrderedValues {
     fn drop(&mut self) {
         self.unregister();
+    }
+}
+
+/// See [`Transaction::create_time_context`](super::Transaction::create_time_context).
+pub(super) struct InputContext {
+    pub time_zone: TimeZone,
+    pub values: Rc<RefCell<OrderedValues>>,
+}
+
+impl TimeContext for InputContext {
+    fn get_time_zone(&self) -> TimeZone {
+        self.time_zone.clone()
+    }
+
+    fn get_transaction_time(&self) -> Timestamp {
+        let values = &mut *self.values.borrow_mut();
+        if !values.is_registered {
+            values.advance_snapshot(values.database.store.get_head().lsn);
+        }
+        let time = values.get_transaction_time();
+        values.add_time(time);
+        time
     }
 }
 
@@ -270,6 +321,7 @@ impl Run<'_> {
             let values = &mut *self.transaction.ordered_values.borrow_mut();
             let columns = values.get_table(scan.table_id).ordering_columns.get_or_insert_default();
             *columns = *columns | scan.ordering_columns;
+            values.has_unlocked_scan |= !scan.is_locking;
             if values.has_read_later_row {
                 return Ok(());
             }

@@ -269,7 +269,10 @@ fn replay_statement(
             return Ok(());
         }
     }
-    let max_check_count = *check_count * MAX_REPLAY_WORK_RATIO + EXTRA_REPLAY_CHECK_COUNT;
+    let max_check_count = match context.locks_its_reads() && !plan.may_run_functions() {
+        true => u64::MAX / 2,
+        false => *check_count * MAX_REPLAY_WORK_RATIO + EXTRA_REPLAY_CHECK_COUNT,
+    };
     let (run, trace) = context.session.interrupt.limit_replay(max_check_count, || {
         workspace.run_statement(context, kind, (plan, parameters), inputs, None)
     });
@@ -283,7 +286,7 @@ fn replay_statement(
     workspace.has_changes |= trace.has_changes;
     if !*is_rolled_back && outcome.result.is_ok() {
         let new_hash = workspace.hash_hidden_writes(&trace)?;
-        if *write_hash != new_hash && context.has_ordered_input.get() {
+        if *write_hash != new_hash && context.ordered_values.borrow().has_ordered_input {
             return Err(create_serialization_error()
                 .with_detail(
                     "Another transaction has changed rows from which this transaction has computed \

@@ -19,6 +19,7 @@ use rand::rngs::StdRng;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::claims::OpenClaim;
 use super::effects::Effects;
 use super::inputs::{AmbientSettings, Inputs};
 use super::lock_set::LockingMode;
@@ -95,6 +96,8 @@ pub(super) struct Run<'a> {
     pub settings: RefCell<AmbientSettings>,
     pub findings: RefCell<RunFindings>,
     pub watched_rows: RefCell<WatchedRows>,
+    /// The innermost comes last.
+    pub open_claims: RefCell<Vec<OpenClaim>>,
     /// For the calls that the run records in `inputs`. The history is charged for them afterwards.
     pub recording_charge: MemoryCharge,
     pub random_generator: RefCell<Option<Box<StdRng>>>,
@@ -144,11 +147,12 @@ impl<'a> Run<'a> {
             settings: RefCell::new(inputs.settings.clone()),
             findings: RefCell::default(),
             watched_rows: RefCell::default(),
+            open_claims: RefCell::default(),
             recording_charge: MemoryCharge::new(&transaction.session.database.memory),
             random_generator: RefCell::default(),
             omitted_lock_count: Cell::new(0),
             unlocked_reads: RefCell::default(),
-            has_locked_reads: Cell::new(false),
+            has_locked_reads: Cell::new(transaction.has_repeated_validation.take()),
             state: Cell::new(RunState::Tentative),
             may_follow_newer_holder: Cell::new(false),
             has_slept_past_commit: Cell::new(false),

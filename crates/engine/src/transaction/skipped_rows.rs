@@ -1,7 +1,7 @@
 //! The decisions of `SKIP LOCKED` in one statement, recorded so that a replay makes the same.
 //!
-//! A replay skips a row as often as the original run did, even if it is free by then. It skips no row
-//! that is new to it: a statement that has run out of rows must notice a phantom.
+//! A replay skips a row as often as the original run did, even if it is free by then. For a row that is
+//! new to it, see [`claims`](super::claims).
 
 use std::cell::RefCell;
 

@@ -53,8 +53,13 @@ impl Transaction {
     ) -> SqlResult<CommandTag> {
         let is_first = !std::mem::replace(&mut self.has_run_statement, true);
         let copy_time = self.copy_time.take().filter(|_| plan.is_row_insert());
-        let statement_time = copy_time
-            .unwrap_or_else(|| if is_first { self.get_start_time() } else { read_clock() });
+        let statement_time = copy_time.unwrap_or_else(|| {
+            if is_first {
+                self.context.ordered_values.borrow().get_transaction_time()
+            } else {
+                read_clock()
+            }
+        });
         self.context.session.interrupt.check_cancellation()?;
         self.prefetch_pages(&plan, parameters)?;
         self.acquire_statement_locks(&plan)?;
@@ -69,7 +74,7 @@ impl Transaction {
             update_plan(&mut plan, &workspace.connection.catalog)?;
             let inputs = self.create_statement_inputs(&plan, statement_time, sink);
             inputs.is_statement_time_fixed.set(copy_time.is_some());
-            let is_guarded = self.prepare_prefix(&plan)?;
+            let is_guarded = self.prepare_prefix(&plan)? || plan.only_validates_rows();
             let kind = if is_guarded { RunKind::Guarded } else { select_run_kind(&plan) };
             let depth = self.savepoints.len();
             let (context, workspace) = self.split_workspace();
@@ -128,7 +133,7 @@ impl Transaction {
         inputs
     }
 
-    /// Undoes `run`, which began at the savepoint `depth`, and prepares a run that needs no guard.
+    /// Undoes `run`, which began at the savepoint `depth`, and prepares a run that cannot become stale.
     fn discard_guarded_run(&mut self, run: FinishedRun<CommandTag>, depth: usize) -> SqlResult<()> {
         let (context, workspace) = self.split_workspace();
         if workspace.runs_definition.take() {
@@ -138,7 +143,8 @@ impl Transaction {
         workspace.apply_savepoint_command(&SavepointCommand::Release { depth })?;
         let result = run.discard(context, workspace);
         workspace.is_valid = true;
-        result.and_then(|_| self.lock_and_apply_prefix())
+        result?;
+        if self.has_pending_prefix() { self.lock_and_apply_prefix() } else { Ok(()) }
     }
 
     /// Takes the table locks with which `plan` begins, after which no other transaction can change

@@ -127,6 +127,11 @@ impl Run<'_> {
             if locks
                 .is_table_stale(table_id, self.workspace.connection.get_view().get_snapshot_lsn())
             {
+                if self.kind == RunKind::Guarded && self.plan.is_some_and(Plan::only_validates_rows)
+                {
+                    self.transaction.has_repeated_validation.set(true);
+                    return self.stop_as_stale();
+                }
                 return Err(create_serialization_error());
             }
         }
@@ -176,6 +181,18 @@ impl TableHost for Run<'_> {
 
     fn record_scan(&self, scan: &TableScan, probe: &mut RowProbe) -> SqlResult<()> {
         self.check_scan(scan, probe)
+    }
+
+    fn record_lookup(&self, table_id: Oid) {
+        self.transaction.ordered_values.borrow_mut().add_lookup(table_id);
+    }
+
+    fn begin_claim(&self, row_limit: Option<u64>) {
+        self.open_claim(row_limit);
+    }
+
+    fn end_claim(&self) {
+        self.close_claim();
     }
 
     fn lock_table_explicitly(&self, lock: TableLock, should_wait: bool) -> SqlResult<bool> {

@@ -149,6 +149,42 @@ fn slow_replay_loses_the_commit_lock() {
 }
 
 #[test]
+fn slow_replay_that_locks_its_reads_keeps_the_commit_lock() {
+    run_test(|fixture| {
+        fixture.connect().run_all(
+            "CREATE TABLE archive (id int PRIMARY KEY, content text);
+             INSERT INTO archive SELECT n, repeat('x', 1000) FROM generate_series(1, 2000) AS n",
+        );
+        let fixture = fixture.take_over();
+        let [client] = fixture.begin(&format!(
+            "BEGIN; {INSERT_MANY};
+             UPDATE archive SET content = '' WHERE id = (SELECT balance FROM accounts WHERE id = 1)"
+        ));
+        fixture.connect().run_all("UPDATE accounts SET balance = 1500 WHERE id = 1");
+        fixture.log.set_fetches_paused(true);
+        let commit = client.start_blocked("COMMIT");
+        let credit = fixture.connect().start_blocked(CREDIT);
+        sleep(Duration::from_secs(6));
+        fixture.log.set_fetches_paused(false);
+        assert_eq!([commit.finish(), credit.finish()], ["COMMIT", "UPDATE 1"]);
+        assert_eq!(fixture.run("SELECT id FROM archive WHERE content = ''"), "1500");
+    });
+}
+
+#[test]
+fn replay_that_locks_its_reads_may_do_more_work_than_its_first_run() {
+    run_test(|fixture| {
+        fixture.connect().run_all("CREATE TABLE archive (id int)");
+        let [client] = fixture.begin(&format!(
+            "BEGIN; {CREDIT}; DELETE FROM archive
+             WHERE (SELECT count(*) FROM generate_series(id, 2000)) = 0"
+        ));
+        fixture.connect().run_all("INSERT INTO archive SELECT generate_series(1, 2000)");
+        assert_eq!(client.run("COMMIT"), "COMMIT");
+    });
+}
+
+#[test]
 fn reader_that_keeps_taking_new_locks_delays_no_commit() {
     run_interleaved_test(|fixture| {
         let body = "BEGIN FOR counter IN 1..300 LOOP

@@ -354,3 +354,45 @@ fn claim_that_has_run_out_of_rows_notices_a_new_row() {
         });
     }
 }
+
+#[test]
+fn claim_that_has_reached_its_limit_skips_an_older_row_unless_that_is_write_skew() {
+    let format_claim = |limit| {
+        format!(
+            "DELETE FROM accounts WHERE id IN
+             (SELECT id FROM accounts ORDER BY id LIMIT {limit} FOR UPDATE SKIP LOCKED) RETURNING id"
+        )
+    };
+    let (claim, add_row) = (format_claim(1), "INSERT INTO accounts VALUES (0, 7)");
+    let add_row_if_open = "INSERT INTO accounts SELECT 0, 7 FROM batches WHERE id = 1 AND is_open";
+    let close = "UPDATE batches SET is_open = false";
+    for (own_statements, other_statement, expected) in [
+        (claim.clone(), add_row, "COMMIT"),
+        (format!("{}; {claim}; {close}", format_claim(2)), add_row, "COMMIT"),
+        (claim.clone(), add_row_if_open, "COMMIT"),
+        (format!("{claim}; {close}"), add_row_if_open, "40001"),
+        (format!("{}; {claim}", format_claim(3)), add_row, "40001"),
+        (claim.replace("LIMIT 1", "LIMIT ALL"), add_row, "40001"),
+        (claim.replace("SKIP LOCKED", ""), add_row, "40001"),
+        ("SELECT drain_accounts()".to_owned(), add_row, "40001"),
+    ] {
+        run_test(move |fixture| {
+            let function = format!(
+                "CREATE FUNCTION drain_accounts() RETURNS int LANGUAGE plpgsql AS $$
+                 DECLARE claimed_id int; total int := 0;
+                 BEGIN LOOP {} INTO claimed_id; EXIT WHEN NOT found; total := total + 1; END LOOP;
+                 RETURN total; END $$",
+                format_claim(1)
+            );
+            assert_eq!(fixture.run(&function), "CREATE FUNCTION");
+            fixture.connect().run_all(
+                "CREATE TABLE batches (id int PRIMARY KEY, is_open bool);
+                 INSERT INTO batches VALUES (1, true)",
+            );
+            let [worker] = fixture.begin(&format!("BEGIN; {own_statements}"));
+            fixture.connect().run_all(other_statement);
+            assert_eq!(worker.run("COMMIT"), expected, "{own_statements}, {other_statement}");
+            assert_eq!(fixture.run("SELECT balance FROM accounts WHERE id = 0"), "7");
+        });
+    }
+}

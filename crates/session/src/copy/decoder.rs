@@ -8,8 +8,7 @@ use super::{BINARY_SIGNATURE, BINARY_TRAILER, END_MARKER};
 use celldb_postgres_wire::{MAX_MESSAGE_BYTES, Reader};
 use celldb_sql::ResultColumn;
 use celldb_sql_types::{
-    FixedTimeContext, SqlError, SqlResult, Type, Value, decode_utf8, parse_binary, parse_text,
-    sql_error,
+    SqlError, SqlResult, TimeContext, Type, Value, decode_utf8, parse_binary, parse_text, sql_error,
 };
 use memchr::{memchr2, memchr3};
 
@@ -32,7 +31,7 @@ struct LineScan {
 pub struct CopyDecoder {
     options: CopyOptions,
     columns: Vec<ResultColumn>,
-    time_context: FixedTimeContext,
+    time_context: Box<dyn TimeContext>,
     input: Vec<u8>,
     /// The start of the first row in `input` that has not been read.
     offset: usize,
@@ -49,13 +48,13 @@ impl CopyDecoder {
     pub fn new(
         options: CopyOptions,
         columns: Vec<ResultColumn>,
-        time_context: FixedTimeContext,
+        time_context: impl TimeContext + 'static,
     ) -> Self {
         let has_header = options.format == CopyFormat::Binary || options.header != Header::Absent;
         Self {
             options,
             columns,
-            time_context,
+            time_context: Box::new(time_context),
             input: Vec::new(),
             offset: 0,
             has_all_input: false,
@@ -238,7 +237,7 @@ impl CopyDecoder {
                 if self.section == Section::Header { Type::Text } else { column.data_type };
             row.push(match field.is_null {
                 true => Value::Null,
-                false => parse_text(decode_utf8(&self.content)?, data_type, &self.time_context)?,
+                false => parse_text(decode_utf8(&self.content)?, data_type, &*self.time_context)?,
             });
         }
         if is_finished {

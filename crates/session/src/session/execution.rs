@@ -9,7 +9,7 @@ use celldb_postgres_wire::backend::EmptyMessage;
 use celldb_sql::catalog::Catalog;
 use celldb_sql::{CommandTag, CursorPosition, Plan, PlanCache, ResultColumn, RowSink};
 use celldb_sql_parser::ast::{SessionStatement, Statement};
-use celldb_sql_types::{FixedTimeContext, SqlError, SqlResult, Type, Value, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, TimeContext, Type, Value, sql_error};
 
 use super::Session;
 use super::commit::Completion;
@@ -68,9 +68,8 @@ impl Session {
         }
     }
 
-    pub(super) fn get_time_context(&mut self) -> FixedTimeContext {
-        let transaction_time = self.block.get_start_time(&mut self.output.gate);
-        FixedTimeContext { time_zone: self.context.get_time_zone(), transaction_time }
+    pub(super) fn get_time_context(&mut self) -> impl TimeContext + use<> {
+        self.block.create_time_context(&mut self.output.gate)
     }
 
     /// Fixes the parameter types, the result columns and the values of the literals of `command`.

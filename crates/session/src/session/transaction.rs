@@ -3,14 +3,14 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use celldb_engine::{Isolation, Transaction, TransactionOptions};
+use celldb_engine::{Isolation, SessionContext, Transaction, TransactionOptions};
 use celldb_postgres_wire::backend::TransactionStatus;
 use celldb_protocol::credentials::Access;
 use celldb_protocol::session::{IsolationLevel, TransactionModes, TransactionState};
 use celldb_quota::{Account, Charge};
 use celldb_sql::CursorPosition;
 use celldb_sql_parser::ast::ChannelCommand;
-use celldb_sql_types::{SqlError, SqlResult, Timestamp, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, TimeContext, sql_error};
 
 use crate::context::Context;
 use crate::gate::OutputGate;
@@ -204,8 +204,9 @@ impl TransactionBlock {
         Ok(self.get_transaction(gate))
     }
 
-    pub fn get_start_time(&mut self, gate: &mut OutputGate) -> Timestamp {
-        self.get_transaction(gate).get_start_time()
+    pub fn create_time_context(&mut self, gate: &mut OutputGate) -> impl TimeContext + use<> {
+        let time_zone = self.context.get_time_zone();
+        self.get_transaction(gate).create_time_context(time_zone)
     }
 
     /// Drops a transaction that has only read the catalog.

@@ -111,3 +111,21 @@ fn validation_and_create_table_as_delay_no_writer_although_they_call_a_function(
         });
     }
 }
+
+#[test]
+fn the_parameter_now_orders_a_ledger_like_the_function() {
+    run_scenario(async |cell| {
+        let (mut first, mut second) =
+            (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
+        first.query("CREATE TABLE entries (time timestamptz, balance int)").await;
+        first.query("INSERT INTO entries VALUES ('2020-01-01', 100)").await;
+        let insert =
+            "INSERT INTO entries SELECT $1, balance + $2 FROM entries ORDER BY time DESC LIMIT 1";
+        let post =
+            |amount| Messages::new().parse("", insert).run_prepared("", &["now", amount]).sync();
+        first.query("BEGIN").await;
+        assert!(first.send(post("-80")).await.contains("INSERT 0 1"));
+        assert!(second.send(post("0")).await.contains("INSERT 0 1"));
+        assert_eq!(first.query("COMMIT").await, "ERROR 40001; idle");
+    });
+}

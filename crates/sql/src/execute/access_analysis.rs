@@ -12,6 +12,7 @@ use celldb_sql_types::Category;
 
 use super::table_access::{
     ColumnMask, Condition, Restriction, ScanPlan, TableAccess, TableScan, TableWrite, ValueSource,
+    is_repeatable,
 };
 use crate::catalog::{Catalog, Column, ColumnId, Oid, Table};
 use crate::routine::internal;
@@ -131,7 +132,12 @@ impl Analysis<'_> {
     fn add_query(&mut self, query: &Query, consumer: Consumer, outer: &Restriction) {
         query.common_tables.iter().for_each(|table| self.add_independent_query(&table.query));
         match &query.body {
-            QueryBody::Select(select) => self.add_select(select, consumer, outer),
+            QueryBody::Select(select) => {
+                if let Some(limit) = find_claim_limit(query, select) {
+                    self.access.claim_limit = Some(Box::new(limit.clone()));
+                }
+                self.add_select(select, consumer, outer)
+            }
             QueryBody::Values(rows) => {
                 rows.iter().flatten().for_each(|expr| self.add_expr(expr, Usage::Ordering, outer))
             }
@@ -251,6 +257,7 @@ impl Analysis<'_> {
                 return;
             }
             ExprKind::Call { callee, .. } if callee.get_name() == internal::LOCK_ROW.name => {
+                self.access.skipping_lock_count += usize::from(internal::skips_locked_rows(callee));
                 Usage::Locking
             }
             ExprKind::Aggregate(aggregate) => {
@@ -271,7 +278,9 @@ impl Analysis<'_> {
 
     fn add_table(&mut self, source: SourceId, table_id: Oid, restriction: &Restriction) {
         let Ok(table) = self.catalog.get_table(table_id) else { return };
+        let is_locking = self.column_uses.contains(&(source, Usage::Locking, 0));
         if is_key_lookup(table, source, restriction) {
+            self.access.looked_up_table_ids.extend((!is_locking).then_some(table_id));
             return;
         }
         let ordering_columns = Vec::from_iter(table.columns.iter().filter(|column| {
@@ -283,7 +292,7 @@ impl Analysis<'_> {
             table_id,
             ordering_columns: ordering_columns.iter().map(|column| column.id).collect(),
             ordering_sources: ordering_columns.iter().map(find_source).collect(),
-            is_locking: self.column_uses.contains(&(source, Usage::Locking, 0)),
+            is_locking,
         };
         let (restriction, probe) = (restriction.clone(), OnceCell::new());
         self.access.scans.push(ScanPlan { scan, source, restriction, probe });
@@ -373,6 +382,18 @@ fn get_test_usage(test: &Expr) -> Usage {
             || node.as_column().is_some_and(|column| *first_column.get_or_init(|| column) != column)
     });
     if is_match || !has_second_operand { Usage::Neutral } else { Usage::Ordering }
+}
+
+/// Returns the `LIMIT` of `select`, the body of `query`, if each row that it locks counts toward it.
+fn find_claim_limit<'a>(query: &Query, select: &'a Select) -> Option<&'a Expr> {
+    let lock = select.filter.as_ref()?.get_callee()?;
+    select.limit.as_ref().filter(|limit| {
+        internal::skips_locked_rows(lock)
+            && select.offset.is_none()
+            && !limit.is_row_dependent()
+            && is_repeatable(limit)
+            && query.find_outer_references().columns.is_empty()
+    })
 }
 
 fn is_sorted(select: &Select) -> bool {

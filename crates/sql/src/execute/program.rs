@@ -221,7 +221,18 @@ impl Program {
         for call in &self.eager_calls {
             executor.evaluate(call, inputs)?;
         }
-        self.table_access.report_to_host(executor, parameters)?;
+        self.table_access.report_execution(executor, inputs, || {
+            self.run_on_open_tables(executor, inputs, sink, events)
+        })
+    }
+
+    fn run_on_open_tables(
+        &self,
+        executor: Executor,
+        inputs: &Inputs,
+        sink: &mut dyn RowSink,
+        events: &mut KeyEvents,
+    ) -> SqlResult<u64> {
         if let Some(grouping) = &self.hash_grouping
             && let Some(row_count) = grouping.run(executor, inputs, sink)?
         {
@@ -231,7 +242,7 @@ impl Program {
             executor
                 .environment
                 .subplans
-                .replace(Some(Rc::new(SubplanRuns::new(&self.subplans, parameters))));
+                .replace(Some(Rc::new(SubplanRuns::new(&self.subplans, inputs.parameters))));
         }
         let stored_rows = &executor.environment.stored_rows;
         if self.stored_table_count > 0 {

@@ -102,6 +102,12 @@ pub(super) struct ScanPlan {
 pub(super) struct TableAccess {
     pub scans: Vec<ScanPlan>,
     pub writes: Vec<TableWrite>,
+    /// The tables in which it finds rows by a unique key, and does not lock them.
+    pub looked_up_table_ids: Vec<Oid>,
+    /// The number of lock calls with `SKIP LOCKED`.
+    pub skipping_lock_count: usize,
+    /// The `LIMIT` above such a call, if its query runs only once.
+    pub claim_limit: Option<Box<Expr>>,
 }
 
 /// The inputs of a probe: its first and its last rowid.
@@ -112,15 +118,32 @@ const fn create_bound(index: usize) -> ColumnRef {
 }
 
 impl TableAccess {
-    /// Precedes the steps of an execution, so that each probe sees the rows that they see.
-    pub fn report_to_host(&self, executor: Executor, parameters: &[Value]) -> SqlResult<()> {
+    /// Calls `execute`. The probes precede it, so that they see the rows that it sees.
+    pub fn report_execution<T>(
+        &self,
+        executor: Executor,
+        inputs: &Inputs,
+        execute: impl FnOnce() -> SqlResult<T>,
+    ) -> SqlResult<T> {
         let host = executor.environment.host;
         self.writes.iter().for_each(|&write| host.record_write(write));
-        self.scans.iter().try_for_each(|plan| {
+        self.looked_up_table_ids.iter().for_each(|&table_id| host.record_lookup(table_id));
+        for plan in &self.scans {
             host.record_scan(&plan.scan, &mut |rowids| {
-                run_with_host_flag(false, || plan.may_read_rows(executor, parameters, rowids))
-            })
-        })
+                run_with_host_flag(false, || {
+                    plan.may_read_rows(executor, inputs.parameters, rowids)
+                })
+            })?;
+        }
+        if self.skipping_lock_count == 0 {
+            return execute();
+        }
+        let limit = self.claim_limit.as_ref().filter(|_| self.skipping_lock_count == 1);
+        let limit = limit.and_then(|limit| executor.evaluate(limit, inputs).ok()?.as_int());
+        host.begin_claim(limit.and_then(|limit| limit.try_into().ok()));
+        let result = execute();
+        host.end_claim();
+        result
     }
 }
 
@@ -185,7 +208,7 @@ impl ScanPlan {
 }
 
 /// Returns whether `expr` has no effect, and needs nothing else of its statement than the parameters.
-fn is_repeatable(expr: &Expr) -> bool {
+pub(super) fn is_repeatable(expr: &Expr) -> bool {
     let needs_statement = |callee: &Callee| {
         callee.volatility != Volatility::Immutable
             || callee.get_user_function_id().is_some()

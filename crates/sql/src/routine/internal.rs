@@ -475,6 +475,12 @@ pub fn get_lock_options(table_id: u32, mode: LockMode, policy: WaitPolicy) -> Ve
     vec![table_id.into(), mode as i64, policy_index as i64]
 }
 
+/// Returns whether `callee` is a [`LOCK_ROW`] with `SKIP LOCKED`.
+pub fn skips_locked_rows(callee: &Callee) -> bool {
+    callee.get_name() == LOCK_ROW.name
+        && matches!(callee.options[..], [_, _, index] if WAIT_POLICIES[index as usize] == WaitPolicy::SkipLocked)
+}
+
 fn lock_row(callee: &Callee, arguments: &[Value], environment: &Environment) -> SqlResult<Value> {
     let (&[Value::Int(rowid)], &[table_id, mode_index, policy_index]) =
         (arguments, &callee.options[..])

@@ -1,0 +1,143 @@
+//! Lets the replay of a *claim*, a query with `SKIP LOCKED` and `LIMIT`, keep the rows that it has locked.
+//!
+//! A row that an overlapping transaction has written was locked by it, so a claim may skip that row.
+//! The replay does so under two conditions, without which the skip could be write skew:
+//!
+//! - Every claim of the statement reaches its `LIMIT`. One that runs out of rows shows that none is left.
+//! - The row's writer has read no table that this transaction writes, except locked rows by their keys.
+
+use std::rc::Rc;
+
+use celldb_protocol::Lsn;
+use celldb_sql::RowId;
+use celldb_sql::catalog::Oid;
+use celldb_sql_types::SqlResult;
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
+
+use super::create_serialization_error;
+use super::run::Run;
+use crate::ordered_commits::{MAX_HISTORY_BYTES, OrderedCommit, WrittenRows};
+
+type Writers = SmallVec<[Rc<OrderedCommit>; 1]>;
+
+/// One running execution with `SKIP LOCKED`.
+pub(super) struct OpenClaim {
+    row_limit: Option<u64>,
+    locked_rows: FxHashSet<RowId>,
+    has_skipped_new_row: bool,
+}
+
+/// What the claims of one transaction know about other commits.
+#[derive(Default)]
+pub(super) struct Claims {
+    table_ids: SmallVec<[Oid; 2]>,
+    /// The commits that have written each row of those tables since the first claim.
+    writers: FxHashMap<RowId, Writers>,
+    has_unknown_writer: bool,
+    size: usize,
+    /// The tables that the writers of the skipped rows have read.
+    read_table_ids: FxHashSet<Oid>,
+    /// Whether a claim has skipped a new row and then run out of rows.
+    has_missed_row: bool,
+}
+
+impl Claims {
+    pub fn is_empty(&self) -> bool {
+        self.table_ids.is_empty()
+    }
+
+    pub fn get_size(&self) -> usize {
+        self.size
+    }
+
+    pub fn add_commit(&mut self, commit: &Rc<OrderedCommit>) {
+        let is_claimed = |table_id: &Oid| self.table_ids.contains(table_id);
+        let rows = match &commit.rows {
+            WrittenRows::Rows(rows) => {
+                Vec::from_iter(rows.iter().filter(|row| is_claimed(&row.table_id)))
+            }
+            WrittenRows::Tables(ids) if ids.iter().any(is_claimed) => return self.stop_skipping(),
+            WrittenRows::Tables(_) => return,
+        };
+        if rows.is_empty() || self.has_unknown_writer {
+            return;
+        }
+        self.size += commit.get_size() + rows.len() * size_of::<(RowId, Writers)>();
+        if self.size > MAX_HISTORY_BYTES {
+            return self.stop_skipping();
+        }
+        rows.into_iter().for_each(|&row| self.writers.entry(row).or_default().push(commit.clone()));
+    }
+
+    /// Follows a commit whose rows are unknown.
+    pub fn stop_skipping(&mut self) {
+        (self.writers, self.size, self.has_unknown_writer) = (FxHashMap::default(), 0, true);
+    }
+
+    /// Returns whether to skip `row`, because a commit after `snapshot_lsn` has written it.
+    fn try_skip_row(&mut self, row: RowId, snapshot_lsn: Lsn) -> bool {
+        let writers = self.writers.get(&row).into_iter().flatten();
+        let mut writers = writers.filter(|writer| writer.lsn > snapshot_lsn);
+        self.read_table_ids.extend(writers.clone().flat_map(|writer| &writer.read_table_ids));
+        writers.next().is_some()
+    }
+
+    /// Precedes the commit of a transaction that has written the tables `written_ids`.
+    pub fn check_skips(&self, mut written_ids: impl Iterator<Item = Oid>) -> SqlResult<()> {
+        if self.has_missed_row || written_ids.any(|id| self.read_table_ids.contains(&id)) {
+            return Err(create_serialization_error().with_detail(
+                "Another transaction has written a row that SKIP LOCKED would return.",
+            ));
+        }
+        Ok(())
+    }
+}
+
+impl Run<'_> {
+    pub(super) fn open_claim(&self, row_limit: Option<u64>) {
+        let claim =
+            OpenClaim { row_limit, locked_rows: FxHashSet::default(), has_skipped_new_row: false };
+        self.open_claims.borrow_mut().push(claim);
+    }
+
+    pub(super) fn close_claim(&self) {
+        let Some(claim) = self.open_claims.borrow_mut().pop() else { return };
+        if claim.row_limit == Some(claim.locked_rows.len() as u64) {
+            return;
+        }
+        if self.is_original() {
+            self.inputs.has_exhausted_claim.set(true);
+        } else if claim.has_skipped_new_row && !self.is_stale() {
+            self.transaction.ordered_values.borrow_mut().claims.has_missed_row = true;
+        }
+    }
+
+    /// Implements `SKIP LOCKED`. Returns whether `row` is locked, which only `try_lock` can make it.
+    pub(super) fn claim_row(
+        &self,
+        row: RowId,
+        try_lock: impl FnOnce() -> SqlResult<bool>,
+    ) -> SqlResult<bool> {
+        if let Some(claim) = self.open_claims.borrow_mut().last_mut()
+            && claim.row_limit.is_some()
+        {
+            let claims = &mut self.transaction.ordered_values.borrow_mut().claims;
+            if !claims.table_ids.contains(&row.table_id) {
+                claims.table_ids.push(row.table_id);
+            }
+            if !self.is_original()
+                && !self.inputs.has_exhausted_claim.get()
+                && claims.try_skip_row(row, self.inputs.snapshot_lsn)
+            {
+                claim.has_skipped_new_row = true;
+                return Ok(false);
+            }
+        }
+        let is_locked = self.inputs.skipped_rows.lock_or_skip(row, try_lock)?;
+        if let Some(claim) = self.open_claims.borrow_mut().last_mut() {
+            claim.locked_rows.extend(is_locked.then_some(row));
+        }
+        Ok(is_locked)
+    }
+}
