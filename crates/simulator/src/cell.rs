@@ -354,6 +354,7 @@ impl Node {
                 if let Some(proof) = process.new_flush_proof.take() {
                     self.machine.flush_proof = Some(proof);
                     self.machine.is_log_disk_replaced = false;
+                    self.machine.is_backup_current = false;
                 }
                 process.recovery_check.observe_server(
                     id,

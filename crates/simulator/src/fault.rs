@@ -114,6 +114,7 @@ impl Cell {
             Fault::TakeBackup { node } => {
                 let machine = &mut self.nodes[node.0 as usize].machine;
                 machine.backup = machine.disks.each_ref().map(|disk| disk.take_snapshot());
+                machine.is_backup_current = !machine.is_log_disk_replaced;
             }
             Fault::ForceTakeover { node, group } => {
                 let epoch = self.get_epoch(group);
@@ -205,7 +206,10 @@ impl Cell {
             Crash::LogRollback => [Some(log_backup), None],
             Crash::PageRollback => [None, Some(page_backup)],
         };
-        node.machine.is_log_disk_replaced |= snapshots[0].is_some();
+        if snapshots[0].is_some() {
+            node.machine.is_log_disk_replaced =
+                crash == Crash::EmptyDisk || !node.machine.is_backup_current;
+        }
         for (disk, snapshot) in node.machine.disks.iter().zip(snapshots) {
             match snapshot {
                 Some(snapshot) => disk.restore_snapshot(snapshot),

@@ -39,8 +39,10 @@ pub(crate) struct Machine {
     pub has_injected_error: bool,
     /// It is in memory, so only a power loss removes it.
     pub flush_proof: Option<FlushProof>,
-    /// Whether the log's disk has been replaced since `flush_proof` was stored.
+    /// Whether the log's disk has been replaced by one that lacks the flush of `flush_proof`.
     pub is_log_disk_replaced: bool,
+    /// Whether `backup` has that flush.
+    pub is_backup_current: bool,
     /// What a compute node has stored.
     pub witnessed_clocks: DiskClocks,
 }

@@ -1,7 +1,7 @@
 //! Checks that a restarted replica votes only once it has every record that had committed.
 //!
 //! A replica that resumes its old incarnation is exempt, like one that was paused, if its machine has
-//! kept both the flush proof and the log's disk.
+//! kept both the flush proof and a disk with that flush.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,11 +1,11 @@
 //! One simulation, derived entirely from a seed.
 
-use celldb_protocol::map::MAP_MEMBERS_PER_ZONE;
-use celldb_protocol::map_service::MapChange;
+use celldb_protocol::log::ReplicaState;
 use celldb_protocol::{GroupId, NodeId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use crate::cell::Process;
 use crate::schedule::{FaultBudget, FaultSchedule};
 use crate::time::SECOND;
 use crate::{Cell, CellOptions, Crash, Fault, NetworkConditions, Statistics, Violation};
@@ -89,12 +89,12 @@ fn run_cell(options: CellOptions, random: SmallRng) -> Result<Statistics, Violat
         1 => lose_zone_and_node(&mut cell, &budget)?,
         _ => Vec::new(),
     };
-    let may_wait = lost_nodes == budget.zone_nodes && is_map_member_missing(&cell, &lost_nodes);
+    let is_zone_loss = lost_nodes == budget.zone_nodes;
     let loss = Fault::Stop { nodes: lost_nodes, crash: Crash::PowerLoss };
     cell.start_fault(&loss);
     let verify_service = |cell: &mut Cell| cell.verify_databases().and_then(|()| cell.verify_map());
     match verify_service(&mut cell) {
-        Err(Violation::Timeout { .. }) if may_wait => {
+        Err(Violation::Timeout { .. }) if is_zone_loss && needs_another_map_member(&cell) => {
             cell.environment.checker.count_event("cold starts that wait for a zone");
             cell.end_fault(&loss);
             verify_service(&mut cell)?;
@@ -105,13 +105,18 @@ fn run_cell(options: CellOptions, random: SmallRng) -> Result<Statistics, Violat
     Ok(cell.summarize_run())
 }
 
-/// Returns whether the map lacks a member outside `zone_nodes`, or may be about to. Such a node counts
-/// against the budget, so a survivor's restart can wait for the zone.
-fn is_map_member_missing(cell: &Cell, zone_nodes: &[NodeId]) -> bool {
-    let members = cell.get_placement(GroupId::MAP).members.iter();
-    let mut changes = cell.map_client.pending_changes.values();
-    members.filter(|member| !zone_nodes.contains(&member.node)).count() < 2 * MAP_MEMBERS_PER_ZONE
-        || changes.any(|change| matches!(change, MapChange::SetMapMembers { .. }))
+/// Returns whether a replica of the map has to recover while only a bare majority of its members
+/// runs. That takes a map of fewer than nine, and no recovery is safe then.
+fn needs_another_map_member(cell: &Cell) -> bool {
+    cell.list_nodes().into_iter().any(|node| {
+        let Process::Log(process) = &cell.nodes[node.0 as usize].process else { return false };
+        let members = Vec::from_iter(process.server.list_map_members());
+        let running_members = members.iter().filter(|member| cell.get_status(**member).is_some());
+        running_members.count() <= members.len() / 2 + 1
+            && cell.get_replica_status(node, GroupId::MAP).is_some_and(|replica| {
+                matches!(replica.state, ReplicaState::Recovering | ReplicaState::Incomplete)
+            })
+    })
 }
 
 /// A node that restarts counts against the budget, so the survivors recover first.

@@ -102,40 +102,35 @@ fn repair_waits_for_lease() -> TestResult {
     assert_no_answer(&mut cell, read)
 }
 
-#[test]
-fn restarted_replicas_assume_lease() -> TestResult {
-    let mut cell = start_cell_with_lease()?;
+fn verify_assumed_lease(mut cell: Cell, node: u32, crash: Crash) -> TestResult {
     isolate_owner(&mut cell)?;
-    // The owner of the map would first have to copy the map's pages.
-    assert_ne!(cell.get_epoch(GroupId::MAP).node, NodeId(1));
-    cell.restart_nodes(&list_nodes(&[1]), Crash::EmptyDisk);
-    cell.hold_messages(|envelope| {
-        envelope.sender == NodeId(1) && matches!(get_body(envelope), Some(LogBody::Promise { .. }))
+    cell.restart_nodes(&[NodeId(node)], crash);
+    cell.hold_messages(move |envelope| {
+        envelope.sender == NodeId(node)
+            && matches!(get_body(envelope), Some(LogBody::Promise { .. }))
     });
     force_takeover(&mut cell);
     cell.run_for(SECOND / 3)?;
-    assert_eq!(get_state(&cell, 1), Some(ReplicaState::Voting));
+    assert_eq!(get_state(&cell, node), Some(ReplicaState::Voting));
     assert!(cell.take_held_messages().is_empty());
     let read = read_after_successor_write(&mut cell)?;
     assert_no_answer(&mut cell, read)
 }
 
 #[test]
+fn restarted_replicas_assume_lease() -> TestResult {
+    let cell = start_cell_with_lease()?;
+    assert_ne!(cell.get_epoch(GroupId::MAP).node, NodeId(1));
+    verify_assumed_lease(cell, 1, Crash::EmptyDisk)
+}
+
+/// It has no backup, so its log is empty. It keeps its pages: copying those of the map would outlast
+/// the lease.
+#[test]
 fn emptied_map_owner_assumes_lease() -> TestResult {
-    let mut cell = start_cell_with_lease()?;
+    let cell = start_cell_with_lease()?;
     assert_eq!(cell.get_epoch(GroupId::MAP).node, NodeId(0));
-    isolate_owner(&mut cell)?;
-    cell.restart_nodes(&list_nodes(&[0]), Crash::EmptyDisk);
-    cell.hold_messages(|envelope| {
-        envelope.sender == NodeId(0) && matches!(get_body(envelope), Some(LogBody::Promise { .. }))
-    });
-    force_takeover(&mut cell);
-    cell.run_for(SECOND / 3)?;
-    assert!(cell.take_held_messages().is_empty());
-    let read = read_after_successor_write(&mut cell)?;
-    assert_no_answer(&mut cell, read)?;
-    assert_eq!(get_state(&cell, 0), Some(ReplicaState::Voting));
-    Ok(())
+    verify_assumed_lease(cell, 0, Crash::LogRollback)
 }
 
 #[test]

@@ -259,6 +259,21 @@ fn survivor_does_not_resume_from_a_copy_of_its_disk() -> TestResult {
     Ok(())
 }
 
+/// Node 6 lags behind, which a replica that resumes may do.
+#[test]
+fn survivor_resumes_from_a_copy_that_has_its_last_flush() -> TestResult {
+    let mut cell = start_cell()?;
+    stop_nodes(&mut cell, &[9, 10, 11], Crash::PowerLoss);
+    cell.start_fault(&Fault::TakeBackup { node: NodeId(6) });
+    let stop = stop_nodes(&mut cell, &[6], Crash::Rollback);
+    cell.submit_map_change(MapChange::NameHistory(1));
+    cell.wait_until("the change has committed", |cell| cell.get_map().history_id.is_some())?;
+    cell.run_for(SECOND / 2)?;
+    stop_nodes(&mut cell, &[0, 1, 2, 3], Crash::PowerLoss);
+    cell.end_fault(&stop);
+    cell.verify_map()
+}
+
 /// A known limit: after a reboot, nothing proves that the disk is current.
 #[test]
 #[should_panic(expected = "Timeout")]
