@@ -429,3 +429,18 @@ fn accepts_later_rows_that_a_lock_or_a_filter_has_not_reached() {
         });
     }
 }
+
+#[test]
+fn a_condition_that_is_too_large_to_copy_restricts_no_scan() {
+    for (value_count, expected) in [(100, "COMMIT"), (30_000, "40001")] {
+        run_test(move |fixture| {
+            create_postings(&fixture, "bigserial");
+            let values = Vec::from_iter((3..value_count).map(|value| value.to_string())).join(",");
+            let query =
+                format!("SELECT max(balance) FROM all_postings WHERE account IN (1, {values})");
+            let [client] = fixture.begin(&format!("BEGIN; {}", format_posting(&query, 1, 0)));
+            fixture.connect().run_all("INSERT INTO postings (account) VALUES (2)");
+            assert_eq!(client.run("COMMIT"), expected);
+        });
+    }
+}

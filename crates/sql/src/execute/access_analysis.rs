@@ -24,6 +24,10 @@ use crate::tree::{
 /// The aggregates whose result tells nothing about the order of their arguments.
 const ADDITIVE_AGGREGATES: [&str; 3] = ["avg", "count", "sum"];
 
+/// Each subquery gets a copy of the conditions around it. Beyond this total, it gets none, so that the
+/// work and the memory stay linear in the size of the statement.
+const MAX_COPIED_NODE_COUNT: usize = 20_000;
+
 /// What a value may be used for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Usage {
@@ -47,12 +51,17 @@ struct Analysis<'a> {
     access: TableAccess,
     /// Each with a column id for a table, and with an index for a subquery.
     column_uses: BTreeSet<(SourceId, Usage, i32)>,
+    copied_node_count: usize,
 }
 
 impl TableAccess {
     pub fn new(statement: &Statement, catalog: &Catalog) -> Self {
-        let mut analysis =
-            Analysis { catalog, access: Self::default(), column_uses: BTreeSet::new() };
+        let mut analysis = Analysis {
+            catalog,
+            access: Self::default(),
+            column_uses: BTreeSet::new(),
+            copied_node_count: 0,
+        };
         let stored_steps = statement.stored_tables.iter().map(|table| &table.step);
         for step in stored_steps.chain([&statement.main]) {
             match step {
@@ -148,13 +157,15 @@ impl Analysis<'_> {
     }
 
     fn add_select(&mut self, select: &Select, consumer: Consumer, outer: &Restriction) {
-        let mut restriction = outer.clone();
+        let mut restriction = self.copy_restriction(outer);
         if let Consumer::Item(id) = consumer {
-            let move_inside = |condition: &Rc<Condition>| match condition.sources.contains(&id) {
+            let move_inside = |condition: Rc<Condition>| match condition.sources.contains(&id) {
+                true if !self.try_copy_nodes(condition.node_count) => None,
                 true => push_down(&condition.expr, id, select).map(create_condition),
-                false => Some(Rc::clone(condition)),
+                false => Some(condition),
             };
-            restriction.conditions = outer.conditions.iter().filter_map(move_inside).collect();
+            restriction.conditions =
+                restriction.conditions.into_iter().filter_map(move_inside).collect();
         }
         let get_usage = |index: usize| match consumer {
             Consumer::Item(id) => [Usage::Locking, Usage::Ordering]
@@ -198,6 +209,10 @@ impl Analysis<'_> {
             }
         }
         let conjuncts = block.conditions.iter().flat_map(|condition| condition.get_conjuncts());
+        let conjuncts = conjuncts.filter(|conjunct| {
+            !conjunct.has_subquery()
+                || (self.try_copy_nodes(0) && self.try_copy_nodes(count_nodes(conjunct)))
+        });
         restriction.conditions.extend(conjuncts.cloned().map(create_condition));
         // A condition can hold just because an outer join has found no row.
         (restriction.conditions)
@@ -209,16 +224,21 @@ impl Analysis<'_> {
             _ => None,
         });
         let conditions = conditions.flat_map(|condition| list_condition_uses(condition));
+        // A row of a subquery also matters if it makes the condition around that query false.
+        let mut subquery_restriction = restriction.clone();
+        subquery_restriction.conditions.retain(|condition| !condition.has_subquery);
         for (expr, usage) in uses.into_iter().chain(conditions).chain(arguments) {
-            self.add_expr(expr, usage, &restriction);
+            self.add_expr(expr, usage, &subquery_restriction);
         }
         // The condition of an outer join may order the rows of any other item.
         for condition in block.optional_items.iter().filter_map(|(_, condition)| *condition) {
             list_condition_uses(condition).for_each(|(expr, usage)| self.add_columns(expr, usage));
         }
         for &(item, condition) in block.optional_items.iter().rev() {
-            self.add_block(&[item], condition, [], restriction.clone());
+            let restriction = self.copy_restriction(&restriction);
+            self.add_block(&[item], condition, [], restriction);
         }
+        let restriction = Rc::new(restriction);
         for item in block.required_items {
             match item {
                 FromItem::Table { id, table_id } => self.add_table(*id, *table_id, &restriction),
@@ -236,10 +256,20 @@ impl Analysis<'_> {
     fn add_expr(&mut self, expr: &Expr, usage: Usage, restriction: &Restriction) {
         self.add_columns(expr, usage);
         for query in list_subqueries(expr) {
-            // A row of a subquery also matters if it makes the condition around that query false.
-            let mut restriction = restriction.clone();
-            restriction.conditions.retain(|condition| !condition.expr.has_subquery());
-            self.add_query(query, Consumer::Unknown, &restriction);
+            self.add_query(query, Consumer::Unknown, restriction);
+        }
+    }
+
+    /// Returns whether the budget permits a copy of `node_count` nodes.
+    fn try_copy_nodes(&mut self, node_count: usize) -> bool {
+        self.copied_node_count += node_count;
+        self.copied_node_count <= MAX_COPIED_NODE_COUNT
+    }
+
+    fn copy_restriction(&mut self, restriction: &Restriction) -> Restriction {
+        match self.try_copy_nodes(restriction.tables.len() + restriction.conditions.len()) {
+            true => restriction.clone(),
+            false => Restriction::default(),
         }
     }
 
@@ -276,7 +306,7 @@ impl Analysis<'_> {
             .for_each(|operand| self.add_columns(operand, operand_usage));
     }
 
-    fn add_table(&mut self, source: SourceId, table_id: Oid, restriction: &Restriction) {
+    fn add_table(&mut self, source: SourceId, table_id: Oid, restriction: &Rc<Restriction>) {
         let Ok(table) = self.catalog.get_table(table_id) else { return };
         let is_locking = self.column_uses.contains(&(source, Usage::Locking, 0));
         if is_key_lookup(table, source, restriction) {
@@ -359,7 +389,14 @@ fn create_condition(expr: Expr) -> Rc<Condition> {
     }
     let mut sources = BTreeSet::new();
     add_sources(&expr, &mut sources);
-    Rc::new(Condition { expr, sources: sources.into_iter().collect() })
+    let (node_count, has_subquery) = (count_nodes(&expr), expr.has_subquery());
+    Rc::new(Condition { expr, sources: sources.into_iter().collect(), node_count, has_subquery })
+}
+
+fn count_nodes(expr: &Expr) -> usize {
+    let mut node_count = 0;
+    expr.visit(&mut |_| node_count += 1);
+    node_count
 }
 
 /// Returns the subqueries of `expr` that no other one contains.

@@ -81,6 +81,8 @@ pub(super) struct Condition {
     pub expr: Expr,
     /// The `FROM` items outside `expr` to which it refers.
     pub sources: Vec<SourceId>,
+    pub node_count: usize,
+    pub has_subquery: bool,
 }
 
 /// What must hold for a row to affect a statement: some rows of `tables` meet all `conditions`.
@@ -94,7 +96,7 @@ pub(super) struct Restriction {
 pub(super) struct ScanPlan {
     pub scan: TableScan,
     pub source: SourceId,
-    pub restriction: Restriction,
+    pub restriction: Rc<Restriction>,
     pub probe: OnceCell<Option<Box<SqliteQuery>>>,
 }
 
@@ -168,7 +170,7 @@ impl ScanPlan {
 
     /// Returns a query for the rows between [`ROWID_BOUNDS`] that meet the restriction.
     fn create_probe(&self, catalog: &Catalog) -> Option<Box<SqliteQuery>> {
-        let Restriction { tables, conditions } = &self.restriction;
+        let Restriction { tables, conditions } = &*self.restriction;
         let is_table = |source: &SourceId| tables.iter().any(|(id, _)| id == source);
         let mut conditions = Vec::from_iter(conditions.iter().filter(|condition| {
             condition.sources.iter().all(is_table) && is_repeatable(&condition.expr)
