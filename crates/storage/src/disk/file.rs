@@ -4,15 +4,17 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
+
+use rustix::fs::{AtFlags, Dir, Mode, OFlags, openat, renameat, unlinkat};
 
 use super::{Disk, DiskFile};
 use crate::StorageError;
 
-/// A directory that this process holds an exclusive lock on until the value is dropped.
+/// A directory that this process holds an exclusive lock on until the value is dropped. Files are
+/// found through its descriptor, so they stay together if the path comes to name another mount.
 pub struct FileDisk {
-    path: PathBuf,
     directory: File,
 }
 
@@ -24,10 +26,15 @@ impl FileDisk {
         create_directory_durably(&path).map_err(describe)?;
         let directory = File::open(&path).map_err(describe)?;
         match directory.try_lock() {
-            Ok(()) => Ok(FileDisk { path, directory }),
+            Ok(()) => Ok(FileDisk { directory }),
             Err(TryLockError::WouldBlock) => Err(StorageError::Locked { path }),
             Err(TryLockError::Error(source)) => Err(describe(source)),
         }
+    }
+
+    fn open_with_flags(&self, name: &str, flags: OFlags) -> io::Result<Arc<dyn DiskFile>> {
+        let (flags, mode) = (flags | OFlags::RDWR | OFlags::CLOEXEC, Mode::from_raw_mode(0o666));
+        Ok(disable_readahead(openat(&self.directory, name, flags, mode)?.into()))
     }
 }
 
@@ -49,30 +56,29 @@ fn disable_readahead(file: File) -> Arc<dyn DiskFile> {
 
 impl Disk for FileDisk {
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        let mut options = File::options();
-        options.read(true).write(true).create(true).truncate(true);
-        Ok(disable_readahead(options.open(self.path.join(name))?))
+        self.open_with_flags(name, OFlags::CREATE | OFlags::TRUNC)
     }
 
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(disable_readahead(File::options().read(true).write(true).open(self.path.join(name))?))
+        self.open_with_flags(name, OFlags::empty())
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
-            names.extend(entry?.file_name().into_string());
+        for entry in Dir::read_from(&self.directory)? {
+            names.extend(entry?.file_name().to_str().map(str::to_owned));
         }
+        names.retain(|name| name != "." && name != "..");
         names.sort();
         Ok(names)
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
-        fs::rename(self.path.join(old_name), self.path.join(new_name))
+        Ok(renameat(&self.directory, old_name, &self.directory, new_name)?)
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        Ok(unlinkat(&self.directory, name, AtFlags::empty())?)
     }
 
     fn sync_directory(&self) -> io::Result<()> {
@@ -92,7 +98,7 @@ impl DiskFile for File {
     /// Bypasses the page cache, where the file system allows that.
     #[cfg(target_os = "linux")]
     fn write_zeros(&self, offset: u64, length: u64) -> io::Result<()> {
-        use rustix::fs::{OFlags, fcntl_setfl};
+        use rustix::fs::fcntl_setfl;
 
         use super::BLOCK_SIZE;
 
@@ -123,13 +129,13 @@ impl DiskFile for File {
     #[cfg(target_os = "linux")]
     fn enable_direct_io(&self) {
         if self.get_read_alignment() <= super::BLOCK_SIZE {
-            let _ = rustix::fs::fcntl_setfl(self, rustix::fs::OFlags::DIRECT);
+            let _ = rustix::fs::fcntl_setfl(self, OFlags::DIRECT);
         }
     }
 
     #[cfg(target_os = "linux")]
     fn get_read_alignment(&self) -> usize {
-        use rustix::fs::{AtFlags, StatxFlags, statx};
+        use rustix::fs::{StatxFlags, statx};
 
         // Both fields are 0 before Linux 6.1, and without direct I/O.
         let status = statx(self, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN).ok();
@@ -167,5 +173,26 @@ impl DiskFile for File {
     #[cfg(not(target_os = "linux"))]
     fn discard_range(&self, _offset: u64, _length: u64) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keeps_its_directory_when_path_names_another() {
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path().join("log");
+        let disk = FileDisk::open(&path).unwrap();
+        disk.create_file("first").unwrap();
+        fs::rename(&path, parent.path().join("detached")).unwrap();
+        fs::create_dir(&path).unwrap();
+        disk.create_file("second").unwrap();
+        disk.open_file("first").unwrap();
+        disk.remove_file("first").unwrap();
+        disk.rename_file("second", "third").unwrap();
+        assert_eq!(disk.list_files().unwrap(), ["third"]);
+        assert_eq!(fs::read_dir(path).unwrap().count(), 0);
     }
 }
