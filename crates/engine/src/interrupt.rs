@@ -114,6 +114,10 @@ impl Interrupt {
         }
     }
 
+    pub fn get_tenant(&self) -> &Rc<Tenant> {
+        &self.tenant
+    }
+
     pub fn get_memory_account(&self) -> &Account {
         &self.tenant.memory
     }

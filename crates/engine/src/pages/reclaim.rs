@@ -15,6 +15,7 @@ use celldb_protocol::page::stamp_page;
 use celldb_protocol::{PAGE_SIZE, Page, PageNumber};
 use celldb_sql_types::SqlResult;
 use fixedbitset::FixedBitSet;
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::sqlite_file::{AllocationState, FIRST_PAGE_NUMBER, Trunk};
@@ -24,7 +25,7 @@ use crate::run_coroutine;
 use crate::scheduler::Tenant;
 
 /// Fewer freed pages (4 MiB) are left for SQLite to use again.
-const MIN_FREED_PAGE_COUNT: u32 = 1024;
+pub(super) const MIN_FREED_PAGE_COUNT: u32 = 1024;
 /// Also spares a table that is emptied and filled again at once.
 const PASS_DELAY: Duration = Duration::from_secs(5);
 /// Together, these reclaim 200 MiB a second.
@@ -80,6 +81,25 @@ impl PageStore {
             store.reclaimer.written_pages.take();
             store.reclaimer.is_running.set(false);
         }));
+    }
+
+    /// Reclaims the pages that a transaction has abandoned, once the result is dropped. The next writer
+    /// would free them too, but there may be none, and they may have filled the disks.
+    pub(super) fn schedule_cleanup(self: &Rc<Self>, tenant: &Rc<Tenant>) -> oneshot::Sender<()> {
+        let (store, tenant) = (Rc::downgrade(self), Rc::downgrade(tenant));
+        let (sender, receiver) = oneshot::channel();
+        tokio::task::spawn_local(async move {
+            receiver.await.ok();
+            sleep(PASS_DELAY).await;
+            let Some((store, tenant)) = store.upgrade().zip(tenant.upgrade()) else { return };
+            run_coroutine(move || {
+                if store.free_abandoned_pages(&Interrupt::new(tenant.clone())).is_ok() {
+                    store.start_due_reclamation(&tenant);
+                }
+            })
+            .await;
+        });
+        sender
     }
 
     fn run_reclamation_pass(self: &Rc<Self>, interrupt: &Interrupt) -> SqlResult<()> {

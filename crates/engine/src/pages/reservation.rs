@@ -15,7 +15,9 @@ use std::rc::Rc;
 use celldb_protocol::{Lsn, PAGE_SIZE, Page, PageNumber};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use fixedbitset::FixedBitSet;
+use tokio::sync::oneshot;
 
+use super::reclaim::MIN_FREED_PAGE_COUNT;
 use super::sqlite_file::{
     AllocationState, FIRST_PAGE_NUMBER, LOCK_BYTE_PAGE_NUMBER, PageList, Trunk,
     create_empty_database,
@@ -38,6 +40,8 @@ pub(super) struct Reservation {
     /// The pages that came from the free list, which snapshots before `last_reuse_lsn` may use.
     reused_pages: FixedBitSet,
     pub last_reuse_lsn: Lsn,
+    /// Present once the pages are many enough to be reclaimed.
+    cleanup_trigger: Option<oneshot::Sender<()>>,
 }
 
 impl Reservation {
@@ -56,6 +60,7 @@ impl Reservation {
             trunks: Vec::new(),
             reused_pages: FixedBitSet::new(),
             last_reuse_lsn: Lsn::ZERO,
+            cleanup_trigger: None,
         })
     }
 
@@ -117,6 +122,11 @@ impl Reservation {
             self.last_reuse_lsn = lsn;
         }
         self.trunks.extend(trunks);
+        if self.cleanup_trigger.is_none()
+            && self.pages.count_ones(..) >= MIN_FREED_PAGE_COUNT as usize
+        {
+            self.cleanup_trigger = Some(self.store.schedule_cleanup(interrupt.get_tenant()));
+        }
         Ok(())
     }
 }

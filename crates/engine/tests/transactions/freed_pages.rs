@@ -35,6 +35,23 @@ fn zeroes_pages_of_dropped_table_and_of_deleted_rows() {
 }
 
 #[test]
+fn zeroes_pages_of_abandoned_load_without_later_writer() {
+    run_large_test(|fixture| {
+        fixture.connect().run_all(CREATE_NOTES);
+        let [writer] = fixture.begin(&format!("BEGIN; {}", format_insert(1, 10_000)));
+        sleep(3 * PASS_DELAY);
+        assert!(count_stored_pages(&fixture) > 2000);
+        writer.run_all("ROLLBACK");
+        sleep(3 * PASS_DELAY);
+        let page_count = count_stored_pages(&fixture);
+        assert!(page_count < 50, "page_count={page_count}");
+        fixture.connect().run_all(&format_insert(1, 10_000));
+        sleep(3 * PASS_DELAY);
+        assert_eq!(fixture.take_over().run(CHECK_NOTES), format_expected_check(10_000));
+    });
+}
+
+#[test]
 fn keeps_pages_until_older_snapshot_ends() {
     run_large_test(|fixture| {
         load_notes(&fixture);
