@@ -8,8 +8,21 @@
 
 **Fix.** A clone differs in its newest pages, so the node inspects every database and publishes the 128 newest pages per group. It also says down to which LSN that list is complete, which exposes a page that only one side has changed. Pages that are ahead of every log are refused too.
 
-**What remains.** Only the first MiB of each database and one page per doubling are inspected, because a node can hold terabytes. A clone that changed no such page is still adopted. Page files of 0.1.0 have no random number or digest that would cover the rest.
+**Second cause.** That covered only the first MiB of each database and one page per doubling. It also said nothing where the real cell had written on: its newest pages were then all later than the clone's checkpoint, the oldest ones were common to both, and an incremental copy kept the clone's rows. Real processes of 0.1.0 showed that case.
 
-**Cost.** The first start on a 0.1.0 directory reads up to about 1 MiB per database.
+**Second fix.** Page files of 0.1.0 have no random number, so the node reads every page.
 
-**Tests.** `distinguishes_clone_that_differs_only_in_newer_databases` and `refuses_pages_that_are_ahead_of_every_log` in `celldb-log-node`.
+| The checkpoint of the pages | Evidence |
+|---|---|
+| Before the truncation of the node's log | None, so the pages are removed and copied whole. The truncation shows that three other replicas have later ones |
+| Within the log | The last commits before it must already be in the pages |
+| After every log | Refused. The node no longer adopts them while some log nodes are silent |
+| Any | A digest of each database must equal those of the replicas at whose checkpoints it was the same |
+
+A contradiction with the log is refused and not removed: a mistake in that check would otherwise delete all three copies.
+
+**What remains.** A clone is still adopted if its checkpoint is exactly at the truncation, and another replica has a later one in which the differing database and over 128 pages have changed. It is also adopted if its last 256 records repeat those of the real cell byte for byte, and the replicas are that far apart. Neither can occur if writes stop 30 s before the upgrade. Copying those pages too would copy a third of the cell at every upgrade under load, with only two copies meanwhile.
+
+**Cost.** The first start on a 0.1.0 directory reads all its pages. The time was not measured on a large one.
+
+**Tests.** `distinguishes_clone_that_differs_only_in_newer_databases`, `distinguishes_clone_that_differs_in_one_late_page`, `refuses_pages_that_are_ahead_of_every_log` and `refuses_pages_that_contradict_log_and_removes_those_behind_it` in `celldb-log-node`.

@@ -59,6 +59,16 @@ pub struct GroupSample {
     /// `versions` has every inspected page that is newer than this. `None` promises nothing.
     #[serde(default)]
     pub max_unlisted_lsn: Option<Lsn>,
+    /// Of the databases whose pages are all intact, and none ahead of the checkpoint.
+    #[serde(default)]
+    pub digests: BTreeMap<DatabaseId, DatabaseDigest>,
+}
+
+/// Covers every page of a database.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseDigest {
+    pub max_lsn: Lsn,
+    pub hash: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

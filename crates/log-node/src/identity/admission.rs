@@ -165,13 +165,14 @@ impl Survey {
             .filter_map(|origin| origin.legacy.as_ref().filter(|other| *other != fingerprint))
             .filter_map(|other| compare_samples(&fingerprint.page_sample, &other.page_sample))
             .partition(|is_similar| *is_similar);
+        let is_ahead = has_pages_ahead_of_logs(fingerprint, related_origins);
         if (different.len() > similar.len() && (different.len() > 1 || self.is_complete()))
-            || (self.is_complete() && has_pages_ahead_of_logs(fingerprint, related_origins))
+            || (self.is_complete() && is_ahead)
         {
             return Err(Refusal::UnrelatedPages);
         }
         let is_empty = fingerprint.page_sample.values().all(|group| group.versions.is_empty());
-        Ok(!similar.is_empty() || is_empty || self.is_complete())
+        Ok((!similar.is_empty() && !is_ahead) || is_empty || self.is_complete())
     }
 
     /// Returns the directories that share a writer with `fingerprint`, directly or through others.
@@ -342,6 +343,7 @@ mod tests {
                 is_in_log: false,
                 versions: Vec::new(),
                 max_unlisted_lsn: None,
+                digests: [].into(),
             };
             let legacy = survey.origins.get_mut(&NodeId(0)).unwrap().legacy.as_mut().unwrap();
             legacy.page_sample.insert(GroupId(1), sample);

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::legacy;
+use super::unverified_pages::remove_unverified_pages;
 use crate::{LOG_DIRECTORY, PAGE_DIRECTORY, emergency_space};
 
 const FILE_NAME: &str = "identity";
@@ -79,6 +80,9 @@ impl DataDirectory {
     /// Labels both subdirectories before it assigns either, so that a crash in between does not
     /// leave one that looks foreign.
     pub fn assign_incarnation(&mut self, incarnation: CellIncarnation) -> anyhow::Result<()> {
+        if self.get_origin().legacy.is_some() {
+            remove_unverified_pages(&self.subdirectories[0], &self.subdirectories[1])?;
+        }
         self.store_identity()?;
         self.identity.origin.incarnation = Some(incarnation);
         self.store_identity()

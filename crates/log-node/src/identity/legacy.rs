@@ -76,6 +76,11 @@ pub(super) fn read_origin(
     Ok(DirectoryOrigin { incarnation: None, proposal, legacy: Some(fingerprint) })
 }
 
+pub(super) fn decode_truncate_lsn(metadata: &[u8]) -> anyhow::Result<Lsn> {
+    let ReplicaMetadata::Version0 { truncate_lsn, .. } = decode(metadata)?;
+    Ok(truncate_lsn)
+}
+
 /// Returns the lowest hashes of the password salts in the cell map of `page_directory`. A map that is
 /// absent, damaged or older than `min_lsn` yields none: its passwords may all have changed since.
 fn sample_map(page_directory: &Path, min_lsn: Lsn) -> anyhow::Result<BTreeSet<u64>> {

@@ -7,6 +7,7 @@ mod admission;
 mod directory;
 mod legacy;
 mod page_sample;
+mod unverified_pages;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;

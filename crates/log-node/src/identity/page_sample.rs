@@ -5,17 +5,16 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::path::Path;
 
-use celldb_protocol::identity::{GroupSample, PageVersion};
+use celldb_protocol::identity::{DatabaseDigest, GroupSample, PageVersion};
 use celldb_protocol::page::{get_page_lsn, verify_page};
 use celldb_protocol::{GroupId, Lsn, PageNumber};
 use celldb_storage::{FileDisk, PageInspection};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// These hold the schema and the first tables of a database. After them, one page per doubling is
-/// inspected.
-const INSPECTED_PAGE_COUNT: PageNumber = 256;
+const PAGES_PER_READ: PageNumber = 1024;
 /// Per group. The first pages of the oldest databases are those that two checkpoints most likely
 /// share.
 const OLDEST_DATABASE_COUNT: usize = 3;
@@ -34,26 +33,51 @@ pub(super) fn sample_pages(
     let (disk, mut sample) = (FileDisk::open(page_directory)?, PageSample::new());
     for group in PageInspection::list_groups(&disk)?.into_iter().filter(|id| *id != GroupId::MAP) {
         let Some(checkpoint) = PageInspection::open(&disk, group)? else { continue };
-        let (mut versions, mut is_intact) = (Vec::new(), checkpoint.is_complete());
-        for database in checkpoint.list_databases() {
-            let later_pages =
-                (INSPECTED_PAGE_COUNT.ilog2()..PageNumber::BITS).map(|shift| 1 << shift);
-            for page_number in (0..INSPECTED_PAGE_COUNT).chain(later_pages) {
-                let Some(page) = checkpoint.read_page(database, page_number)? else { break };
-                if verify_page(&page, database, page_number) {
-                    let (lsn, hash) = (get_page_lsn(&page), xxh3_64(&page));
-                    versions.push(PageVersion { page: (database, page_number), lsn, hash });
-                } else {
-                    is_intact = false;
-                }
-            }
-        }
-        let max_unlisted_lsn = Some(select_versions(&mut versions)).filter(|_| is_intact);
-        let checkpoint_lsn = checkpoint.get_lsn();
-        let is_in_log = lsn_bounds.get(&group).is_some_and(|(_, last)| *last >= checkpoint_lsn);
-        sample.insert(group, GroupSample { checkpoint_lsn, is_in_log, versions, max_unlisted_lsn });
+        let last_lsn = lsn_bounds.get(&group).map(|(_, last)| *last);
+        sample.insert(group, sample_group(&checkpoint, last_lsn)?);
     }
     Ok(sample)
+}
+
+/// Reads every page. `last_lsn` is the end of the group's log.
+fn sample_group(checkpoint: &PageInspection, last_lsn: Option<Lsn>) -> io::Result<GroupSample> {
+    let checkpoint_lsn = checkpoint.get_lsn();
+    let (mut versions, mut digests) = (Vec::new(), BTreeMap::new());
+    let (mut max_unlisted_lsn, mut is_intact) = (Lsn::ZERO, checkpoint.is_complete());
+    for database in checkpoint.list_databases() {
+        let (mut digest, mut is_database_intact) =
+            (DatabaseDigest::default(), checkpoint.is_complete());
+        for first_page in (0..).step_by(PAGES_PER_READ as usize) {
+            let pages = checkpoint.read_pages(database, first_page..first_page + PAGES_PER_READ)?;
+            for (page_number, page) in (first_page..).zip(&pages) {
+                if verify_page(page, database, page_number) {
+                    let (lsn, hash) = (get_page_lsn(page), xxh3_64(page));
+                    versions.push(PageVersion { page: (database, page_number), lsn, hash });
+                    digest = DatabaseDigest {
+                        max_lsn: digest.max_lsn.max(lsn),
+                        hash: digest.hash ^ hash,
+                    };
+                } else {
+                    is_database_intact = false;
+                }
+            }
+            max_unlisted_lsn = max_unlisted_lsn.max(select_versions(&mut versions));
+            if pages.len() < PAGES_PER_READ as usize {
+                break;
+            }
+        }
+        is_intact &= is_database_intact;
+        if is_database_intact && digest.max_lsn <= checkpoint_lsn {
+            digests.insert(database, digest);
+        }
+    }
+    Ok(GroupSample {
+        checkpoint_lsn,
+        is_in_log: last_lsn >= Some(checkpoint_lsn),
+        versions,
+        max_unlisted_lsn: Some(max_unlisted_lsn).filter(|_| is_intact),
+        digests,
+    })
 }
 
 /// Keeps the first pages of the oldest databases, and the newest pages. Returns an LSN after which
@@ -84,7 +108,10 @@ pub(super) fn compare_samples(first: &PageSample, second: &PageSample) -> Option
         if second.versions.is_empty() && first.is_in_log {
             continue;
         }
-        if lacks_version(first, second) || lacks_version(second, first) {
+        if lacks_version(first, second)
+            || lacks_version(second, first)
+            || has_other_digest(first, second)
+        {
             return Some(false);
         }
         let has_common_version = has_common_version.get_or_insert(false);
@@ -103,6 +130,15 @@ pub(super) fn compare_samples(first: &PageSample, second: &PageSample) -> Option
     has_common_version
 }
 
+/// Returns whether a database differs that has not changed between the two checkpoints.
+fn has_other_digest(first: &GroupSample, second: &GroupSample) -> bool {
+    let common_lsn = first.checkpoint_lsn.min(second.checkpoint_lsn);
+    first.digests.iter().any(|(database, digest)| {
+        (second.digests.get(database))
+            .is_some_and(|other| digest.max_lsn.max(other.max_lsn) <= common_lsn && digest != other)
+    })
+}
+
 /// Returns whether `later` has a page version that `earlier` would list if both had one history. In
 /// the other direction, a missing page may have been removed in between.
 fn lacks_version(earlier: &GroupSample, later: &GroupSample) -> bool {
@@ -115,10 +151,72 @@ fn lacks_version(earlier: &GroupSample, later: &GroupSample) -> bool {
 }
 
 #[cfg(test)]
-mod tests {
-    use celldb_protocol::DatabaseId;
+pub(super) mod tests {
+    use std::sync::Arc;
+
+    use celldb_protocol::commit::CommitEncoder;
+    use celldb_protocol::page::stamp_page;
+    use celldb_protocol::{DatabaseId, PAGE_SIZE, Record, RecordKind};
+    use celldb_storage::{PageCommand, PageEvent, PageJob, PageOptions, PageService};
 
     use super::*;
+
+    /// Each commit fills some pages with one byte.
+    type Commits = [(std::ops::Range<PageNumber>, u8)];
+
+    /// Creates a database of 1,500 pages at LSN 1, and then makes `commits`.
+    pub fn build_records(commits: &Commits) -> Vec<Record> {
+        let commits = [(0..1500, 0)].into_iter().chain(commits.iter().cloned());
+        Vec::from_iter(commits.zip((1..).map(Lsn)).map(|((numbers, byte), lsn)| {
+            let mut encoder = CommitEncoder::new(DatabaseId(1), 1500);
+            for number in numbers {
+                let mut page = [byte; PAGE_SIZE];
+                stamp_page(&mut page, DatabaseId(1), number, lsn);
+                encoder.add_page(number, None, &page);
+            }
+            Record::new(GroupId(1), lsn, RecordKind::Final, encoder.finish())
+        }))
+    }
+
+    pub fn write_page_files(commits: &Commits) -> tempfile::TempDir {
+        let (group, records, directory) =
+            (GroupId(1), build_records(commits), tempfile::tempdir().unwrap());
+        let (disk, last_lsn) =
+            (FileDisk::open(directory.path()).unwrap(), Lsn(records.len() as u64));
+        let options = PageOptions::from_limits(64 << 20, 1 << 30);
+        let mut service = PageService::open(Arc::new(disk), options).unwrap();
+        service.handle(PageCommand::AddGroup { group, peers: Vec::new() }).unwrap();
+        service.handle(PageCommand::Apply { group, records }).unwrap();
+        let (mut events, mut jobs) = (Vec::new(), Vec::new());
+        let is_checkpoint = |event| matches!(event, PageEvent::Progress { progress, .. } if progress.checkpoint_lsn == last_lsn);
+        while !events.drain(..).any(is_checkpoint) {
+            jobs.drain(..).for_each(PageJob::run);
+            service.handle(PageCommand::Tick).unwrap();
+            service.poll(&mut events, &mut jobs).unwrap();
+        }
+        directory
+    }
+
+    fn sample_files(commits: &Commits) -> PageSample {
+        sample_pages(write_page_files(commits).path(), &BTreeMap::new()).unwrap()
+    }
+
+    #[test]
+    fn distinguishes_clone_that_differs_in_one_late_page() {
+        let sample = sample_files(&[(1300..1301, 1), (600..900, 1)]);
+        for (commits, expected) in [
+            (&[(1300..1301, 1)][..], true),
+            (&[(1300..1301, 1), (600..900, 1)], true),
+            (&[(1300..1301, 1), (600..900, 1), (0..1, 2), (1200..1400, 2)], true),
+            (&[(1300..1301, 1), (600..900, 2)], false),
+            // The newest pages are the same.
+            (&[(1300..1301, 2), (600..900, 1)], false),
+        ] {
+            let other = sample_files(commits);
+            assert_eq!(compare_samples(&sample, &other), Some(expected), "{commits:?}");
+            assert_eq!(compare_samples(&other, &sample), Some(expected), "{commits:?}");
+        }
+    }
 
     /// Each of `pages` is an LSN and a hash.
     fn build_sample(group: u16, checkpoint_lsn: u64, pages: &[(u64, u64)]) -> PageSample {
@@ -135,6 +233,7 @@ mod tests {
                 is_in_log: false,
                 versions: versions.collect(),
                 max_unlisted_lsn: None,
+                digests: [].into(),
             },
         )]
         .into()
@@ -153,8 +252,17 @@ mod tests {
             pages.map(|(page, (lsn, hash))| PageVersion { page, lsn, hash }).collect();
         let max_unlisted_lsn = Some(select_versions(&mut versions));
         let checkpoint_lsn = Lsn(1 + changes.len() as u64);
-        [(GroupId(1), GroupSample { checkpoint_lsn, is_in_log: false, versions, max_unlisted_lsn })]
-            .into()
+        [(
+            GroupId(1),
+            GroupSample {
+                checkpoint_lsn,
+                is_in_log: false,
+                versions,
+                max_unlisted_lsn,
+                digests: [].into(),
+            },
+        )]
+        .into()
     }
 
     #[test]

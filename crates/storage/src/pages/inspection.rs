@@ -1,6 +1,7 @@
 //! Reads a directory's pages without starting a page service.
 
 use std::io;
+use std::ops::Range;
 use std::pin::pin;
 
 use celldb_protocol::{DatabaseId, GroupId, Lsn, Page, PageNumber};
@@ -50,26 +51,41 @@ impl PageInspection {
 
     /// Returns the unverified page, if it exists.
     pub fn read_page(&self, database: DatabaseId, number: PageNumber) -> io::Result<Option<Page>> {
-        if !self.store.state.catalog.has_page((database, number)) {
-            return Ok(None);
-        }
-        let mut task = pin!(self.assemble_page((database, number)));
+        Ok(self.read_pages(database, number..number + 1)?.pop())
+    }
+
+    /// Returns those of the pages that exist, unverified.
+    pub fn read_pages(
+        &self,
+        database: DatabaseId,
+        numbers: Range<PageNumber>,
+    ) -> io::Result<Vec<Page>> {
+        let end = numbers.end.min(self.store.state.catalog.get_page_count(database));
+        let keys = Vec::from_iter((numbers.start..end).map(|number| (database, number)));
+        let mut task = pin!(self.assemble_pages(&keys));
         loop {
             match task.as_mut().now_or_never() {
-                Some(result) => return result.map(Some),
+                Some(result) => return result,
                 None => self.device.take_jobs().into_iter().for_each(PageJob::run),
             }
         }
     }
 
-    async fn assemble_page(&self, key: PageKey) -> io::Result<Page> {
+    /// Deletes the files of `group`, whose pages are then copied from a peer.
+    pub fn remove_group(disk: &dyn Disk, group: GroupId) -> io::Result<()> {
+        files::remove_group_files(disk, group)
+    }
+
+    async fn assemble_pages(&self, keys: &[PageKey]) -> io::Result<Vec<Page>> {
         let (mut locator, requester) = (Locator::new(&self.indexes), Cause::Scrub.into());
         loop {
             let mut batch = RecordBatch::default();
-            let records = locator.locate_page(&self.store, key, &mut batch);
+            let locate_page = |key: &PageKey| locator.locate_page(&self.store, *key, &mut batch);
+            let records = Vec::from_iter(keys.iter().map(locate_page));
             if locator.is_complete() {
                 batch.read_records(&self.device, &self.store.files, requester).await?;
-                return Ok(*batch.decode_change(records).into_page());
+                let changes = records.into_iter().map(|records| batch.decode_change(records));
+                return Ok(changes.map(|change| *change.into_page()).collect());
             }
             locator.load_missing_indexes(&self.device, &self.store.files, requester).await?;
         }
