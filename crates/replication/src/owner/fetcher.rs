@@ -28,8 +28,9 @@ const MAX_HEDGE_BUDGET: usize = 32 * HEDGE_COST;
 #[derive(Debug)]
 struct PendingFetch {
     request: Fetch,
-    /// The replicas of the latest attempts, each once and the most recent last.
-    tried_sources: Vec<NodeId>,
+    /// The replicas of the latest attempts, each once and the most recent last, and when each was
+    /// sent its attempt.
+    tried_sources: Vec<(NodeId, Tick)>,
     /// The replica of the last attempt, until it refuses.
     awaited_source: Option<NodeId>,
     attempt_count: usize,
@@ -75,6 +76,9 @@ impl Fetcher {
         let commit_lsn = writers.get(&fetch.request.group)?.get_commit_lsn();
         let pages = pages.filter(|pages| verify_reply(&fetch.request, pages, commit_lsn));
         if pages.is_some() {
+            if let Some((_, sent_at)) = fetch.tried_sources.iter().find(|tried| tried.0 == source) {
+                self.sources.record_latency(now - sent_at);
+            }
             fetch.end_attempt(&mut self.sources);
             self.pending.remove(&id);
             self.hedge_debt = self.hedge_debt.saturating_sub(1);
@@ -123,11 +127,12 @@ impl PendingFetch {
         now: Tick,
         outbox: &mut Outbox,
     ) {
+        let tried_nodes: Vec<_> = self.tried_sources.iter().map(|(node, _)| *node).collect();
         self.awaited_source =
-            sources.select_source(writer.list_page_sources(), zone, &self.tried_sources, now);
+            sources.select_source(writer.list_page_sources(), zone, &tried_nodes, now);
         if let Some(source) = self.awaited_source {
-            self.tried_sources.retain(|tried| *tried != source);
-            self.tried_sources.push(source);
+            self.tried_sources.retain(|tried| tried.0 != source);
+            self.tried_sources.push((source, now));
             sources.add_pages(source, self.request.page_numbers.len(), now);
             outbox.send_transfer(source, TransferMessage::Fetch(self.request.clone()));
         }

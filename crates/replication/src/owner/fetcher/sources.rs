@@ -7,8 +7,10 @@ use celldb_protocol::{NodeId, ZoneId};
 use crate::time::{RETRY_TICKS, TICKS_PER_SECOND, Tick};
 use crate::writer::PageSource;
 
-/// A log node that has answered no fetch for this long is not working through a queue.
+/// A log node that has answered no fetch for this long, and for twice the usual latency, is not
+/// working through a queue.
 pub(super) const SILENCE_TICKS: Tick = RETRY_TICKS / 2;
+const LATENCY_SAMPLE_COUNT: Tick = 8;
 /// A silent log node gets one fetch in this interval, which shows when it has recovered.
 const PROBE_TICKS: Tick = TICKS_PER_SECOND;
 /// A disk reads about this many queued pages in the round trip to another zone.
@@ -31,11 +33,15 @@ impl SourceLoad {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct SourceLoads(BTreeMap<NodeId, SourceLoad>);
+pub(super) struct SourceLoads {
+    loads: BTreeMap<NodeId, SourceLoad>,
+    /// A moving average of the latency of successful attempts, times [`LATENCY_SAMPLE_COUNT`].
+    latency_sum: Tick,
+}
 
 impl SourceLoads {
     pub fn add_pages(&mut self, source: NodeId, page_count: usize, now: Tick) {
-        let load = self.0.entry(source).or_default();
+        let load = self.loads.entry(source).or_default();
         if !load.owes_reply() {
             load.active_at = now;
         }
@@ -44,18 +50,25 @@ impl SourceLoads {
     }
 
     pub fn remove_pages(&mut self, source: NodeId, page_count: usize) {
-        self.0.entry(source).or_default().awaited_page_count -= page_count;
+        self.loads.entry(source).or_default().awaited_page_count -= page_count;
     }
 
     pub fn record_reply(&mut self, source: NodeId, now: Tick) {
-        let load = self.0.entry(source).or_default();
+        let load = self.loads.entry(source).or_default();
         (load.active_at, load.is_unanswered) = (now, false);
     }
 
+    pub fn record_latency(&mut self, latency: Tick) {
+        self.latency_sum += latency;
+        self.latency_sum -= self.latency_sum.div_ceil(LATENCY_SAMPLE_COUNT);
+    }
+
+    /// While every replica has a queue, a pause of one is normal, and another would not be faster.
     pub fn is_silent(&self, source: NodeId, now: Tick) -> bool {
-        self.0
+        let limit = SILENCE_TICKS.max(2 * self.latency_sum / LATENCY_SAMPLE_COUNT);
+        self.loads
             .get(&source)
-            .is_some_and(|load| load.owes_reply() && now - load.active_at >= SILENCE_TICKS)
+            .is_some_and(|load| load.owes_reply() && now - load.active_at >= limit)
     }
 
     /// Returns the candidate that should answer soonest. A repeated fetch visits all of them in turn:
@@ -68,7 +81,7 @@ impl SourceLoads {
         now: Tick,
     ) -> Option<NodeId> {
         let best = candidates.min_by_key(|candidate| {
-            let load = self.0.get(&candidate.node).copied().unwrap_or_default();
+            let load = self.loads.get(&candidate.node).copied().unwrap_or_default();
             let is_silent = self.is_silent(candidate.node, now) && now - load.sent_at < PROBE_TICKS;
             let distance = if Some(candidate.zone) == zone { 0 } else { REMOTE_PAGE_COUNT };
             (
@@ -126,6 +139,17 @@ mod tests {
         loads.record_reply(NodeId(1), PROBE_TICKS);
         loads.remove_pages(NodeId(1), 1);
         assert_eq!(select_node(&loads, &[], PROBE_TICKS + SILENCE_TICKS), 1);
+    }
+
+    #[test]
+    fn silence_is_relative_to_the_usual_latency() {
+        let mut loads = SourceLoads::default();
+        loads.add_pages(NodeId(1), 1, 0);
+        (0..50).for_each(|_| loads.record_latency(TICKS_PER_SECOND / 2));
+        assert!(!loads.is_silent(NodeId(1), TICKS_PER_SECOND / 2));
+        assert!(loads.is_silent(NodeId(1), TICKS_PER_SECOND));
+        (0..50).for_each(|_| loads.record_latency(0));
+        assert!(loads.is_silent(NodeId(1), SILENCE_TICKS));
     }
 
     #[test]
