@@ -16,6 +16,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from random import Random
 
+import call_positions
 from namesakes import generate_namesake_statements
 from nested_queries import generate_nested_statements
 from psycopg import pq
@@ -29,6 +30,18 @@ MAX_REFUSAL_RATIO = 0.02
 STATEMENTS_PER_DATA_SET = 500
 NESTED_STATEMENTS_PER_DATA_SET = 100
 INDEPENDENT_STATEMENTS_PER_DATA_SET = 150
+CALL_STATEMENTS_PER_DATA_SET = 100
+# Many of the composed positions have no known call count.
+MAX_CALL_REFUSAL_RATIO = 0.5
+# Each entry lists the planner methods to disable.
+PLAN_VARIANTS = (
+    "",
+    "hashjoin",
+    "hashjoin mergejoin",
+    "nestloop",
+    "seqscan",
+    "indexscan bitmapscan",
+)
 TIME_ZONES = ("UTC", "America/New_York", "Asia/Kolkata")
 Answer = dict[str, object]
 
@@ -76,6 +89,15 @@ def execute_statement(connection: PGconn, statement: Statement) -> tuple[Answer,
     answer |= describe_result(result, statement)
     answer["status"] = pq.TransactionStatus(connection.transaction_status).name
     return answer, decode_text(result.error_field(pq.DiagnosticField.MESSAGE_PRIMARY)) or ""
+
+
+def count_calls(connection: PGconn, sql: str, disabled_methods: str = "") -> Answer:
+    """Returns the error of `sql`, or the number of calls with each tag."""
+    settings = [f"SET LOCAL enable_{method} = off" for method in disabled_methods.split()]
+    script = "; ".join(["BEGIN", *settings, sql, call_positions.CALL_COUNT_QUERY])
+    answer, _ = execute_statement(connection, Statement(script))
+    connection.exec_(b"ROLLBACK")
+    return answer
 
 
 @dataclass
@@ -147,11 +169,26 @@ class Comparison:
             if not self.compare(statement, may_refuse=True):
                 print(f"  with --seed {seed}")
 
-    def report_counts(self) -> bool:
+    def run_call_statements(self, seed: int) -> None:
+        """Expects a refusal, or the call counts of one of PostgreSQL's plans."""
+        self.compare(Statement(call_positions.SCHEMA))
+        for sql in call_positions.generate_call_statements(seed, CALL_STATEMENTS_PER_DATA_SET):
+            actual = count_calls(self.celldb, sql)
+            if actual.get("error") == REFUSAL_STATE:
+                self.counts["refused"] += 1
+            elif any(count_calls(self.postgres, sql, plan) == actual for plan in PLAN_VARIANTS):
+                self.counts["same"] += 1
+            else:
+                self.counts["different"] += 1
+                print(f"different: {sql}\n  expected: {count_calls(self.postgres, sql)}")
+                print(f"  actual: {actual}\n  with --seed {seed}")
+        self.compare(Statement(call_positions.CLEANUP))
+
+    def report_counts(self, max_refusal_ratio: float = MAX_REFUSAL_RATIO) -> bool:
         """Returns whether no answer differed, and few statements were refused."""
         same, refused, different = (self.counts[key] for key in ("same", "refused", "different"))
         print(f"same={same} refused={refused} different={different}")
-        return different == 0 and refused <= MAX_REFUSAL_RATIO * same
+        return different == 0 and refused <= max_refusal_ratio * same
 
     def compare_tables(self) -> bool:
         return all(self.compare(Statement(f"TABLE {table}")) for table in TABLES)
@@ -171,20 +208,23 @@ def main() -> int:
     parser.add_argument("celldb_url")
     parser.add_argument("postgres_url")
     parser.add_argument("--seed", type=int, default=1, help="the seed of the first data set")
-    parser.add_argument("--data-sets", type=int, default=10, help="each has about 1,450 statements")
+    parser.add_argument("--data-sets", type=int, default=10, help="each has about 1,550 statements")
     arguments = parser.parse_args()
     comparison = Comparison(
         open_connection(arguments.celldb_url), open_connection(arguments.postgres_url)
     )
     # These have their own counts, so that they do not raise the refusals allowed for the others.
     independent = Comparison(comparison.celldb, comparison.postgres)
+    calls = Comparison(comparison.celldb, comparison.postgres)
     for seed in range(arguments.seed, arguments.seed + arguments.data_sets):
         comparison.run_data_set(seed)
         comparison.run_nested_statements(seed)
         for generate in (generate_namesake_statements, generate_effect_statements):
             statements = generate(seed, INDEPENDENT_STATEMENTS_PER_DATA_SET)
             independent.run_independent_statements(statements, seed)
-    return int(not all([comparison.report_counts(), independent.report_counts()]))
+        calls.run_call_statements(seed)
+    results = [comparison.report_counts(), independent.report_counts()]
+    return int(not all([*results, calls.report_counts(MAX_CALL_REFUSAL_RATIO)]))
 
 
 if __name__ == "__main__":

@@ -150,6 +150,7 @@ impl Binder<'_> {
                     let node_count = self.count_inlined_nodes(&query);
                     let is_inlinable = !query.is_volatile()
                         && !query.has_volatile_expression()
+                        && !query.has_callee(&|callee| self.is_effectful_callee(callee))
                         && node_count <= MAX_INLINED_NODE_COUNT;
                     let is_materialized =
                         if is_inlinable { table.is_materialized } else { Some(true) };

@@ -63,14 +63,14 @@ fn find_membership_negation(operator: &str, quantifier: Quantifier) -> Option<bo
     }
 }
 
-fn connect(create_kind: fn(Vec<Expr>) -> ExprKind, mut conditions: Vec<Expr>) -> Expr {
-    match conditions.len() {
-        1 => conditions.swap_remove(0),
-        _ => Expr::from_condition(create_kind(conditions)),
-    }
-}
-
 impl Binder<'_> {
+    fn connect(&self, create_kind: fn(Vec<Expr>) -> ExprKind, mut conditions: Vec<Expr>) -> Expr {
+        match conditions.len() {
+            1 => conditions.swap_remove(0),
+            _ => Expr::from_condition(create_kind(self.order_operands(conditions))),
+        }
+    }
+
     pub(super) fn apply_operator(
         &mut self,
         symbol: &str,
@@ -184,7 +184,7 @@ impl Binder<'_> {
         let tests =
             pairs.into_iter().map(|(left, right)| Expr::from_comparison(operator, left, right));
         let create_kind = if operator == Comparison::Equal { ExprKind::And } else { ExprKind::Or };
-        Ok(connect(create_kind, tests.collect()))
+        Ok(self.connect(create_kind, tests.collect()))
     }
 
     pub(super) fn bind_is_distinct(
@@ -205,7 +205,7 @@ impl Binder<'_> {
                 right: Box::new(right),
             })
         });
-        Ok(connect(ExprKind::Or, tests.collect()))
+        Ok(self.connect(ExprKind::Or, tests.collect()))
     }
 
     pub(super) fn bind_between(
@@ -226,9 +226,9 @@ impl Binder<'_> {
                 self.bind_binary(above, operand, low)?,
                 self.bind_binary(below, operand, high)?,
             ];
-            ranges.push(connect(inner, bounds));
+            ranges.push(self.connect(inner, bounds));
         }
-        Ok(connect(outer, ranges))
+        Ok(self.connect(outer, ranges))
     }
 
     /// Returns whether one type for `operand` and all `values` would change a comparison.
@@ -283,7 +283,8 @@ impl Binder<'_> {
     ) -> SqlResult<Expr> {
         if is_row(operand) || list.len() == 1 {
             let tests = list.iter().map(|value| self.bind_binary("=", operand, value));
-            return Ok(connect(ExprKind::Or, tests.collect::<SqlResult<_>>()?));
+            let tests = tests.collect::<SqlResult<_>>()?;
+            return Ok(self.connect(ExprKind::Or, tests));
         }
         let (mut operand, mut list) = (self.bind_expr(operand)?, self.bind_exprs(list)?);
         // PostgreSQL gives a common type only to the values without columns.
@@ -302,7 +303,7 @@ impl Binder<'_> {
                 Expr::from_condition(ExprKind::InList { operand: Box::new(operand), list }),
             );
         }
-        Ok(connect(ExprKind::Or, tests))
+        Ok(self.connect(ExprKind::Or, tests))
     }
 
     pub(super) fn bind_nullif(&mut self, left: &ast::Expr, right: &ast::Expr) -> SqlResult<Expr> {
@@ -433,6 +434,14 @@ impl Binder<'_> {
         }
         match find_membership_negation(symbol, quantifier) {
             Some(is_negated) => Ok(self.create_in_query(operands, query)?.negate_if(is_negated)),
+            // PostgreSQL reads the subquery only until a row decides the result.
+            None if self.has_effects_per_row(&query)
+                || self.reads_table(&query, |table| table.has_effects_per_row) =>
+            {
+                Err(SqlError::unsupported(format!(
+                    "a function with side effects in the subquery of {symbol} ANY or ALL"
+                )))
+            }
             None if operands.len() == 1 => {
                 let array = self.collect_array(query, |mut columns| columns.swap_remove(0))?;
                 self.apply_quantifier(symbol, quantifier, operands.swap_remove(0), array)

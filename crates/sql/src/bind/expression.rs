@@ -168,7 +168,8 @@ impl Binder<'_> {
                 let operand = binder.bind_condition(operand, keyword)?;
                 Ok(binder.add_guard(operand))
             });
-            Ok(Expr::from_condition(create_kind(operands.collect::<SqlResult<_>>()?)))
+            let operands = operands.collect::<SqlResult<_>>()?;
+            Ok(Expr::from_condition(create_kind(binder.order_operands(operands))))
         })
     }
 
@@ -183,8 +184,10 @@ impl Binder<'_> {
         };
         match test {
             IsTest::Null if let Some(fields) = self.bind_row_fields(operand)? => {
-                Ok(Expr::from_conjuncts(fields.into_iter().map(test_null).collect())
-                    .unwrap_or(Expr::from_constant(Value::Bool(true), Type::Bool)))
+                Ok(Expr::from_conjuncts(
+                    self.order_operands(fields.into_iter().map(test_null).collect()),
+                )
+                .unwrap_or(Expr::from_constant(Value::Bool(true), Type::Bool)))
             }
             IsTest::Null => match self.bind_expr(operand)? {
                 record @ Expr { data_type: Type::Record, .. } => {
@@ -336,6 +339,7 @@ impl Binder<'_> {
                 .apply_operator("+", vec![index, Expr::from_constant(Value::Int(1), Type::Int4)])?;
         }
         let (array, element_type) = Self::check_subscripted(array, operand)?;
+        let index = self.skip_for_null_array(index, &array)?;
         let descriptor = match self.catalog.find_element_composite(array.get_type()) {
             Some(composite) => TypeDescriptor::from_relation(composite.id),
             None => TypeDescriptor { type_modifier: array.type_modifier, ..element_type.into() },
@@ -378,10 +382,13 @@ impl Binder<'_> {
         let (array, _) = Self::check_subscripted(self.bind_expr(operand)?, operand)?;
         let array_type = array.data_type;
         let mut bind_bound = |bound: Option<_>, default: i32| match bound {
-            Some(bound) => self.bind_array_index(bound),
+            Some(bound) => self
+                .bind_array_index(bound)
+                .and_then(|bound| self.skip_for_null_array(bound, &array)),
             None => Ok(Expr::from_constant(Value::Int(default.into()), Type::Int4)),
         };
-        let arguments = vec![array, bind_bound(lower, 1)?, bind_bound(upper, i32::MAX)?];
+        let (lower, upper) = (bind_bound(lower, 1)?, bind_bound(upper, i32::MAX)?);
+        let arguments = vec![array, lower, upper];
         Ok(create_internal_call(&internal::SLICE, arguments, array_type))
     }
 

@@ -51,8 +51,9 @@ impl Binder<'_> {
                 update,
             });
         }
-        modification.copy_filter =
-            self.bind_filter(insert.copy_filter.as_ref(), Clause::CopyFilter)?;
+        modification.copy_filter = self
+            .bind_filter(insert.copy_filter.as_ref(), Clause::CopyFilter)?
+            .map(|filter| self.sequence_effects(filter));
         let is_generated = |column: ColumnRef| matches!(column.field, Field::Table { index, .. } if table.columns[index].is_generated());
         if modification.copy_filter.as_ref().is_some_and(|filter| filter.references(is_generated)) {
             return Err(SqlError::unsupported("a generated column in COPY FROM WHERE conditions"));
@@ -163,7 +164,8 @@ impl Binder<'_> {
     ) -> SqlResult<ConflictUpdate> {
         self.add_namespace(Range::from_table(table, Some("excluded"), SourceId::EXCLUDED).into())?;
         let assignments = self.bind_assignments(table, assignments)?;
-        let filter = self.bind_filter(filter, Clause::Where)?;
+        let filter =
+            self.bind_filter(filter, Clause::Where)?.map(|filter| self.sequence_effects(filter));
         self.get_scope_mut().namespaces.pop();
         Ok(ConflictUpdate { assignments, filter })
     }

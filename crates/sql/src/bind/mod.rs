@@ -2,6 +2,7 @@
 
 mod aggregate;
 mod call;
+mod call_count;
 mod coercion;
 mod collation;
 mod common_table;
@@ -245,7 +246,7 @@ impl<'a> Binder<'a> {
             .map(|with| self.finish_with(with, main.find_source_query()))
             .transpose()?
             .unwrap_or_default();
-        let has_early_effects = matches!(&main, Step::Query(query) if self.has_early_effects(query, &common_tables, true));
+        let has_early_effects = self.check_call_counts(&main, &common_tables)?;
         let stored_tables = std::mem::take(&mut self.stored_tables);
         Ok(Statement {
             common_tables,

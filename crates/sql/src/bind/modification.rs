@@ -106,7 +106,9 @@ impl<'a> Binder<'a> {
         self.get_scope_mut().namespaces.rotate_right(1);
         let mut scan = Select {
             from: joined,
-            filter: self.bind_filter(filter, Clause::Where)?,
+            filter: self
+                .bind_filter(filter, Clause::Where)?
+                .map(|filter| self.postpone_effects(filter)),
             ..Select::default()
         };
         self.control_scan_effects(&mut scan, true)?;

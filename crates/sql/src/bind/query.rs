@@ -84,9 +84,6 @@ impl Binder<'_> {
             .iter_mut()
             .for_each(|key| key.expr = self.create_order_key(key.expr.take()));
         self.bind_limits(&mut select, query)?;
-        if !is_set_operation {
-            self.check_limited_effects(&select, query.order_by.is_empty())?;
-        }
         let select = if query.has_ties { self.rewrite_ties(select)? } else { select };
         Ok(Query { columns, ..Query::from_select(select) })
     }
@@ -162,8 +159,26 @@ impl Binder<'_> {
             )
         });
         let columns = columns.collect();
+        let mut operands = [left, right];
+        let start = (operator != SetOperator::Union)
+            .then(|| self.share_set_operands(operator, &mut operands))
+            .flatten();
+        let combined = Query { columns, ..self.apply_set_operator(operator, is_all, operands) };
+        let Some(limit) = start else { return Ok(combined) };
+        let columns = combined.columns.clone();
+        let select = Select::from_subquery(self.allocate_source_id(), combined);
+        Ok(Query { columns, ..Query::from_select(Select { limit: Some(limit), ..select }) })
+    }
+
+    /// Returns a query whose columns the caller must describe.
+    fn apply_set_operator(
+        &mut self,
+        operator: SetOperator,
+        is_all: bool,
+        [left, right]: [Query; 2],
+    ) -> Query {
         if is_all && operator != SetOperator::Union {
-            return Ok(Query { columns, ..self.combine_multisets(operator, left, right) });
+            return self.combine_multisets(operator, left, right);
         }
         let mut operands = match left.body {
             QueryBody::SetOperation { operator: left_operator, is_all: is_left_all, operands }
@@ -176,7 +191,7 @@ impl Binder<'_> {
         };
         operands.push(right);
         let body = QueryBody::SetOperation { operator, is_all, operands };
-        Ok(Query { common_tables: Vec::new(), body, columns })
+        Query { common_tables: Vec::new(), body, columns: Vec::new() }
     }
 
     pub(super) fn resolve_unknown_columns(&mut self, query: Query) -> SqlResult<Query> {

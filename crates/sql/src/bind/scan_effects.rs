@@ -19,12 +19,16 @@ impl Binder<'_> {
         select: &mut Select,
         has_target: bool,
     ) -> SqlResult<()> {
-        if matches!(select.from[..], [] | [FromItem::Table { .. }]) {
-            return Ok(());
+        if !matches!(select.from[..], [] | [FromItem::Table { .. }]) {
+            self.memoize_lateral_calls(select, has_target)?;
         }
-        self.memoize_lateral_calls(select, has_target)?;
         self.hoist_guards(select);
         Ok(())
+    }
+
+    /// Returns whether SQLite may merge the current query into an outer one.
+    fn may_be_merged(&self) -> bool {
+        self.list_query_scopes().nth(1).is_some() || !self.bindings.ranges.is_empty()
     }
 
     /// PostgreSQL also tests the conjuncts of `having` that read no row before the scan.
@@ -32,7 +36,9 @@ impl Binder<'_> {
         let own_ids = &self.get_scope().source_ids;
         let is_guard = |conjunct: &&Expr| {
             !conjunct.references(|column| own_ids.contains(&column.source))
-                && !conjunct.contains(&Expr::is_aggregate)
+                && !conjunct.contains(&|node| {
+                    node.is_aggregate() || matches!(node.kind, ExprKind::InQuery { .. })
+                })
                 && !conjunct.is_volatile()
         };
         let guards: Vec<_> = having.get_conjuncts().into_iter().filter(is_guard).cloned().collect();
@@ -48,15 +54,18 @@ impl Binder<'_> {
         let leaves = select.from.iter().flat_map(FromItem::get_leaves);
         let mut own_ids: Vec<_> = leaves.filter_map(FromItem::get_id).collect();
         own_ids.extend(self.get_scope().source_ids.iter().filter(|&&id| id == SourceId::TARGET));
-        let may_be_copied = self.subquery_depth > 0;
+        // SQLite may also merge a subquery in `FROM` or a view into an outer join.
+        let may_be_copied = self.subquery_depth > 0 || self.may_be_merged();
         let is_guard = |conjunct: &Expr| {
             (conjunct.has_subquery() || may_be_copied)
                 && !conjunct.references(|column| own_ids.contains(&column.source))
                 && !conjunct.has_callee(&is_volatile_function)
         };
-        if !list_scan_conditions(select).iter().any(|conjunct| is_guard(conjunct))
+        if !self.may_call_effects()
+            || !list_scan_conditions(select).iter().any(|conjunct| is_guard(conjunct))
             || !self.has_effects(&Query::from_select(Select {
                 from: select.from.clone(),
+                filter: select.filter.clone(),
                 ..Select::default()
             }))
         {
@@ -102,11 +111,9 @@ impl Binder<'_> {
                 }
                 continue;
             }
-            // An outer query may add items, if SQLite merges this one into it.
-            let may_be_merged =
-                self.list_query_scopes().nth(1).is_some() || !self.bindings.ranges.is_empty();
+            // An outer query may add items.
             let is_needed = has_other_items
-                || (may_be_merged
+                || (self.may_be_merged()
                     && self.has_effects(&query)
                     && key_items.iter().all(|item| has_row_number(item)));
             let Some(references) = self.find_subplan_references(&query).filter(|_| is_needed)

@@ -34,7 +34,9 @@ impl Binder<'_> {
                 self.select_copied_columns(select.outputs, columns, &syntax.items)?;
         }
 
-        select.filter = self.bind_filter(syntax.filter.as_ref(), Clause::Where)?;
+        select.filter = self
+            .bind_filter(syntax.filter.as_ref(), Clause::Where)?
+            .map(|filter| self.postpone_effects(filter));
         let having = self.bind_filter(syntax.having.as_ref(), Clause::Having)?;
         select.order_by = self.bind_order_by(&query.order_by, &mut select.outputs, &columns)?;
         self.check_volatile_calls(&select, having.as_ref())?;
@@ -67,10 +69,6 @@ impl Binder<'_> {
             &mut distinct_keys,
             Grouping { keys, having },
             &syntax.grouping_sets,
-        )?;
-        self.check_limited_effects(
-            &select,
-            query.order_by.is_empty() && syntax.distinct == Distinct::All,
         )?;
         if !distinct_keys.is_empty() {
             self.check_no_output_effects(&select, "DISTINCT ON")?;
@@ -124,11 +122,7 @@ impl Binder<'_> {
         clause: Clause,
     ) -> SqlResult<Option<Expr>> {
         self.set_clause(clause);
-        let filter =
-            filter.map(|filter| self.bind_condition(filter, clause.get_name())).transpose()?;
-        Ok(filter.map(
-            |filter| if clause == Clause::Where { self.postpone_effects(filter) } else { filter },
-        ))
+        filter.map(|filter| self.bind_condition(filter, clause.get_name())).transpose()
     }
 
     /// Binds a select list or `RETURNING`.

@@ -6,15 +6,18 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use celldb_sql_parser::ast::SetOperator;
 use celldb_sql_types::{SqlResult, Type, Volatility, count_steps};
 
 use super::Binder;
-use super::call::get_types;
+use super::call::{create_internal_call, get_types};
 use super::expression::create_scalar_subquery;
 use super::rewrite::get_function_columns;
 use crate::routine::{Builtin, Callee, internal, subplan};
 use crate::sqlite::MAX_FUNCTION_COLUMN_COUNT;
-use crate::tree::{CommonTable, Expr, FromItem, OuterReferences, Query, Select, SourceId, Subplan};
+use crate::tree::{
+    CommonTable, Expr, FromItem, Grouping, OuterReferences, Query, Select, SourceId, Subplan,
+};
 
 pub(super) struct BoundSubplan {
     pub subplan: Subplan,
@@ -102,6 +105,38 @@ impl Binder<'_> {
         }
         let id = self.allocate_source_id();
         self.evaluate_once(id, &query).map(|item| query.create_reader(id, item)).unwrap_or(query)
+    }
+
+    /// SQLite stops `INTERSECT` and `EXCEPT` at the last row that can be in the result, and PostgreSQL
+    /// reads all rows. Moves the `operands` that have side effects to subplans, and returns a value for
+    /// `LIMIT` that runs them and limits nothing.
+    pub(super) fn share_set_operands(
+        &mut self,
+        operator: SetOperator,
+        operands: &mut [Query; 2],
+    ) -> Option<Expr> {
+        let mut readers = Vec::new();
+        for operand in operands {
+            // PostgreSQL moves an outer condition into the operands of `INTERSECT`.
+            if !self.may_call_effects()
+                || !self.has_effects(operand)
+                || (operator == SetOperator::Intersect && self.has_effects_per_row(operand))
+            {
+                continue;
+            }
+            let id = self.allocate_source_id();
+            let Some(item) = self.evaluate_once(id, operand) else { continue };
+            *operand = operand.create_reader(id, item.clone());
+            let output = Expr::from_integer(-1);
+            let select = Select {
+                outputs: vec![output],
+                from: vec![item],
+                grouping: Some(Grouping::default()),
+                ..Select::default()
+            };
+            readers.push(create_scalar_subquery(Query::from_select(select)));
+        }
+        (!readers.is_empty()).then(|| create_internal_call(&internal::LEAST, readers, Type::Int8))
     }
 
     /// Keeps SQLite from merging a subquery in `FROM` that has a guard into an outer join. One with

@@ -1,16 +1,19 @@
 //! Rejects queries in which SQLite would call a volatile function more or less often than PostgreSQL.
 
-use celldb_sql_types::{SqlError, SqlResult, Type, Value};
+use celldb_sql_parser::ast::Language;
+use celldb_sql_types::{SqlError, SqlResult, Type, Value, Volatility};
 
 use super::Binder;
 use super::common_table::TableProperties;
 use super::rewrite::is_volatile_call;
 use crate::catalog::Function;
 use crate::routine::{Callee, has_side_effect, internal, subplan};
-use crate::tree::{
-    AggregateFunction, ColumnRef, CommonTable, Expr, ExprKind, Field, FromItem, Query, QueryBody,
-    Select,
-};
+use crate::tree::{AggregateFunction, Expr, ExprKind, FromItem, Query, QueryBody, Select};
+
+/// PostgreSQL's default `COST` of a function, in operator calls.
+const USER_FUNCTION_COST: usize = 100;
+/// A correlated subquery that reads one page.
+const SUBQUERY_COST: usize = 400;
 
 impl Binder<'_> {
     /// Includes the joins of subqueries, common tables and unions, which SQLite may flatten.
@@ -34,7 +37,7 @@ impl Binder<'_> {
         }
     }
 
-    fn is_effectful_callee(&self, callee: &Callee) -> bool {
+    pub(super) fn is_effectful_callee(&self, callee: &Callee) -> bool {
         match (subplan::find_index(callee), self.find_user_function(callee)) {
             (Some(index), _) => self.subplans[index].has_effects,
             (_, Some(function)) => self.may_have_side_effects(function),
@@ -49,7 +52,11 @@ impl Binder<'_> {
     }
 
     /// Returns whether `predicate` holds for an outer common table that `query` reads.
-    fn reads_table(&self, query: &Query, predicate: fn(TableProperties) -> bool) -> bool {
+    pub(super) fn reads_table(
+        &self,
+        query: &Query,
+        predicate: fn(TableProperties) -> bool,
+    ) -> bool {
         let leaves = query.list_queries().into_iter().flat_map(Query::get_leaves);
         leaves.filter_map(|item| self.find_table_properties(item)).any(predicate)
     }
@@ -89,68 +96,21 @@ if matches!(&call.function, AggregateFunction::Custom(callee) if callee.get_name
     /// Returns whether PostgreSQL could skip side effects of `query` by reading only its first rows.
     pub(super) fn has_effects_per_row(&self, query: &Query) -> bool {
         let is_repeated = |callee: &Callee| self.is_repeated_effect(callee);
-        let is_per_row = |item: &FromItem| match item {
-            // A function computes all its rows at once.
-            FromItem::Function { call, .. } => {
-                call.arguments.references(|_| true)
-                    && query.get_leaves().nth(1).is_some()
-                    && is_repeated(&call.callee)
-            }
-            _ => self.is_subplan_with_effects_per_row(item),
+        let has_item_per_row = |block: &Query| {
+            block.get_leaves().any(|item| match item {
+                // A function computes all its rows at once.
+                FromItem::Function { call, .. } => {
+                    (call.is_inner_loop || call.arguments.references(|_| true))
+                        && block.get_leaves().nth(1).is_some()
+                        && is_repeated(&call.callee)
+                }
+                _ => self.is_subplan_with_effects_per_row(item),
+            })
         };
         self.findings.has_effects_per_row
             && query.may_return_many_rows()
             && (query.get_expressions().iter().any(|expr| expr.has_callee(&is_repeated))
-                || query.list_queries().into_iter().flat_map(Query::get_leaves).any(is_per_row))
-    }
-
-    /// Returns whether `query` has side effects for rows that PostgreSQL would compute only when
-    /// they are fetched. `tables` are the outer common tables. Unless `is_streamed`, all rows of
-    /// `query` are computed at once.
-    pub(super) fn has_early_effects(
-        &self,
-        query: &Query,
-        tables: &[CommonTable],
-        is_streamed: bool,
-    ) -> bool {
-        if !self.findings.has_effects_per_row {
-            return false;
-        } else if !is_streamed && self.has_effects_per_row(query) {
-            return true;
-        }
-        let search = |inner, is_streamed| self.has_early_effects(inner, tables, is_streamed);
-        let select = match &query.body {
-            QueryBody::Select(select)
-                if select.grouping.is_none() && select.order_by.is_empty() =>
-            {
-                select
-            }
-            QueryBody::SetOperation { operands, is_all: true, .. } => {
-                return operands.iter().any(|operand| search(operand, true));
-            }
-            _ => return false,
-        };
-        query.get_leaves().any(|item| match item {
-            FromItem::Subquery { query, .. } => {
-                search(query, select.find_only_item().is_some() || !query.has_volatile_expression())
-            }
-            FromItem::CommonTable { common_table_id, .. } => {
-                let table = tables
-                    .iter()
-                    .chain(&query.common_tables)
-                    .find(|table| table.id == *common_table_id);
-                table.is_some_and(|table| {
-                    let earlier_count =
-                        tables.iter().take_while(|other| other.id != table.id).count();
-                    self.has_early_effects(
-                        &table.query,
-                        &tables[..earlier_count],
-                        table.is_materialized != Some(true),
-                    )
-                })
-            }
-            _ => self.is_subplan_with_effects_per_row(item),
-        })
+                || query.list_queries().into_iter().any(has_item_per_row))
     }
 
     fn is_subplan_with_effects_per_row(&self, item: &FromItem) -> bool {
@@ -170,24 +130,69 @@ if matches!(&call.function, AggregateFunction::Custom(callee) if callee.get_name
         Ok(())
     }
 
-    /// PostgreSQL moves a condition on the other outputs of a subquery ahead of its side effects.
-    fn check_filtered_effects(&self, item: &FromItem, filter: Option<&Expr>) -> SqlResult<()> {
-        let FromItem::Subquery { id, query } = item else { return Ok(()) };
-        let QueryBody::Select(inner) = &query.body else { return Ok(()) };
-        let is_volatile = |column: ColumnRef| {
-            column.source != *id
-                || matches!(column.field, Field::Output(index) if inner.outputs.get(index).is_some_and(Expr::is_volatile))
-        };
-        let is_movable =
-            |conjunct: &Expr| conjunct.references(|_| true) && !conjunct.references(is_volatile);
-        if inner.limit.is_none()
-            && inner.offset.is_none()
-            && !inner.from.is_empty()
-            && filter.into_iter().flat_map(Expr::get_conjuncts).any(is_movable)
-        {
-            self.check_no_output_effects(inner, "an outer WHERE condition")?;
+    /// Moves the constant `operands` of `AND` or `OR` ahead of those with side effects, which
+    /// PostgreSQL removes while it plans if a constant decides the result.
+    pub(super) fn order_operands(&self, mut operands: Vec<Expr>) -> Vec<Expr> {
+        if operands.iter().any(|operand| self.has_effectful_call(operand)) {
+            // The plan of an expression in a function does not depend on the variables.
+            let is_variable = |node: &Expr| {
+                matches!(node.kind, ExprKind::Parameter(_))
+                    && self.get_variable_priority().is_some()
+            };
+            operands.sort_by_cached_key(|operand| {
+                operand.is_row_dependent()
+                    || operand.get_volatility() != Volatility::Immutable
+                    || operand.contains(&is_variable)
+            });
         }
-        Ok(())
+        operands
+    }
+
+    /// Returns false only if no call that has been bound has side effects.
+    pub(super) fn may_call_effects(&self) -> bool {
+        self.findings.calls_user_function || self.findings.has_effects_per_row
+    }
+
+    pub(super) fn has_effectful_call(&self, expr: &Expr) -> bool {
+        self.may_call_effects()
+            && expr.contains(&|node| {
+                node.get_callee().is_some_and(|callee| self.is_effectful_callee(callee))
+                    || node.get_query().is_some_and(|query| self.has_effects(query))
+            })
+    }
+
+    /// Estimates the cost by which PostgreSQL sorts the conditions of a scan. It inlines most
+    /// functions in SQL that have no side effects.
+    fn estimate_cost(&self, condition: &Expr) -> usize {
+        let own_cost = match condition.get_callee().map(|callee| self.find_user_function(callee)) {
+            Some(Some(function))
+                if function.body.language == Language::PlPgSql
+                    || self.may_have_side_effects(function) =>
+            {
+                USER_FUNCTION_COST
+            }
+            Some(_) => 1,
+            None if condition
+                .get_query()
+                .is_some_and(|query| !query.find_outer_references().columns.is_empty()) =>
+            {
+                SUBQUERY_COST
+            }
+            None => matches!(
+                condition.kind,
+                ExprKind::Compare { .. }
+                    | ExprKind::IsDistinct { .. }
+                    | ExprKind::InList { .. }
+                    | ExprKind::InQuery { .. }
+            )
+            .into(),
+        };
+        own_cost
+            + condition
+                .get_operands()
+                .into_iter()
+                .map(|operand| self.estimate_cost(operand))
+                .sum::<usize>()
     }
 
     /// Moves the conjuncts of `filter` that have side effects or random values to its end, and hides
@@ -195,17 +200,31 @@ if matches!(&call.function, AggregateFunction::Custom(callee) if callee.get_name
     pub(super) fn postpone_effects(&self, filter: Expr) -> Expr {
         let is_per_row = |conjunct: &Expr| {
             conjunct.contains(&|node| {
-                node.get_callee().is_some_and(|callee| {
-                    callee.is_volatile()
-                        && (self.is_effectful_callee(callee) || callee.get_name() == "random")
-                })
-            })
+                node.get_callee().is_some_and(|callee| callee.get_name() == "random")
+            }) || (self.may_call_effects()
+                && conjunct
+                    .has_callee(&|callee| callee.is_volatile() && self.is_effectful_callee(callee)))
         };
-        if !is_per_row(&filter) {
+        if !is_per_row(&filter) && !self.has_effectful_call(&filter) {
             return filter;
         }
+        let mut conjuncts = Vec::new();
+        collect_conjuncts(&filter, false, &mut conjuncts);
+        conjuncts.sort_by_cached_key(|conjunct| self.estimate_cost(conjunct));
+        // A costly condition that follows a call of a function must not spare any of its calls.
+        let mut follows_call = false;
         let (postponed, mut conjuncts): (Vec<_>, Vec<_>) =
-            filter.get_conjuncts().into_iter().cloned().partition(is_per_row);
+            conjuncts.into_iter().partition(|conjunct| {
+                let is_costly = self.estimate_cost(conjunct) >= USER_FUNCTION_COST;
+                follows_call |= is_costly && is_per_row(conjunct);
+                is_per_row(conjunct)
+                    || (follows_call
+                        && conjunct.contains(&|node| {
+                            node.get_callee()
+                                .is_some_and(|callee| callee.get_user_function_id().is_some())
+                                && node.references(|_| true)
+                        }))
+            });
         let create_boolean = |value| Expr::from_constant(Value::Bool(value), Type::Bool);
         conjuncts.extend(postponed.into_iter().map(|conjunct| {
             Expr::from_condition(ExprKind::Case {
@@ -217,44 +236,31 @@ if matches!(&call.function, AggregateFunction::Custom(callee) if callee.get_name
         Expr::from_conjuncts(conjuncts).unwrap_or(filter)
     }
 
-    /// SQLite computes no outputs for the rows that `OFFSET` skips, and all rows of a volatile
-    /// subquery. `is_unsorted` says that `select` has neither `ORDER BY` nor `DISTINCT`.
-    pub(super) fn check_limited_effects(
-        &self,
-        select: &Select,
-        is_unsorted: bool,
-    ) -> SqlResult<()> {
-        if !self.findings.has_effects_per_row {
-            return Ok(());
+    /// PostgreSQL tests the conjuncts of a condition outside a scan in their order, until one is not true.
+    pub(super) fn sequence_effects(&self, condition: Expr) -> Expr {
+        if !self.has_effectful_call(&condition) {
+            return condition;
         }
-        let skips_rows = select
-            .offset
-            .as_ref()
-            .is_some_and(|offset| offset.as_constant() != Some(&Value::Int(0)));
-        if skips_rows {
-            self.check_no_output_effects(select, "OFFSET")?;
+        let mut conjuncts = Vec::new();
+        collect_conjuncts(&condition, false, &mut conjuncts);
+        let tests = self.order_operands(conjuncts).into_iter().map(|conjunct| {
+            Expr::from_condition(ExprKind::IsBoolean { operand: Box::new(conjunct), value: true })
+        });
+        Expr::from_conjuncts(tests.collect()).unwrap_or(condition)
+    }
+
+    /// PostgreSQL evaluates no subscript of a null array.
+    pub(super) fn skip_for_null_array(&mut self, subscript: Expr, array: &Expr) -> SqlResult<Expr> {
+        if !self.has_effectful_call(&subscript) {
+            return Ok(subscript);
         }
-        select
-            .from
-            .iter()
-            .flat_map(FromItem::get_leaves)
-            .try_for_each(|item| self.check_filtered_effects(item, select.filter.as_ref()))?;
-        let has_effects = |item: &FromItem| match item {
-            // SQLite stops a subquery that it has not materialized.
-            FromItem::Subquery { query, .. } => {
-                self.has_effects_per_row(query)
-                    && (query.has_volatile_expression() || !query.common_tables.is_empty())
-            }
-            _ => self.find_table_properties(item).is_some_and(|table| table.has_effects_per_row),
-        };
-        let may_stop_early = select.limit.is_some() && is_unsorted && select.grouping.is_none();
-        if may_stop_early && select.from.iter().flat_map(FromItem::get_leaves).any(has_effects) {
+        if array.is_volatile() {
             return Err(SqlError::unsupported(
-                "LIMIT around a subquery whose functions have side effects",
-            )
-            .with_hint("Write LIMIT inside the subquery."));
+                "a function with side effects in a subscript of a volatile array",
+            ));
         }
-        Ok(())
+        let is_null = Expr::from_condition(ExprKind::IsNull(Box::new(self.copy_expr(array)?)));
+        Ok(subscript.replace_with_null_if(is_null))
     }
 
     /// Checks `select` before it is rewritten. Its `HAVING` is still separate.
@@ -277,6 +283,17 @@ if matches!(&call.function, AggregateFunction::Custom(callee) if callee.get_name
             collect_volatile_aggregates(expr, &mut aggregates)?;
         }
         Ok(())
+    }
+}
+
+/// Lists the conjuncts of `condition` or of its negation, with `NOT` moved inside `OR` as in PostgreSQL.
+fn collect_conjuncts(condition: &Expr, is_negated: bool, conjuncts: &mut Vec<Expr>) {
+    match (&condition.kind, is_negated) {
+        (ExprKind::And(operands), false) | (ExprKind::Or(operands), true) => {
+            operands.iter().for_each(|operand| collect_conjuncts(operand, is_negated, conjuncts))
+        }
+        (ExprKind::Not(operand), _) => collect_conjuncts(operand, !is_negated, conjuncts),
+        _ => conjuncts.push(condition.clone().negate_if(is_negated)),
     }
 }
 

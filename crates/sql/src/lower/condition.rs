@@ -4,13 +4,13 @@ use celldb_sql_types::{SqlResult, Type};
 
 use super::Writer;
 use super::selectivity::COMMON_VALUE_FRACTION;
-use crate::routine::{Callee, Routine, internal};
-use crate::tree::{Expr, ExprKind, Field};
+use crate::routine::{Callee, Routine, internal, subplan};
+use crate::tree::{Expr, ExprKind, Field, Query};
 
 /// Each level of nested connectives doubles the text.
-const MAX_ORDERED_DEPTH: usize = 8;
+pub(crate) const MAX_ORDERED_DEPTH: usize = 8;
 /// SQLite limits the depth of expressions.
-const MAX_ORDERED_OPERAND_COUNT: usize = 64;
+pub(crate) const MAX_ORDERED_OPERAND_COUNT: usize = 64;
 
 impl Writer<'_> {
     pub(super) fn write_condition(&mut self, condition: &Expr) -> SqlResult<()> {
@@ -25,6 +25,7 @@ impl Writer<'_> {
         match &condition.kind {
             _ if condition.is_folded_to_null() => self.push("NULL"),
             ExprKind::And(operands) => self.write_connective(" AND ", operands),
+            // The order prevents an index search for each operand.
             ExprKind::Or(operands) if condition.has_subquery() && self.needs_order(operands) => {
                 self.write_in_order(operands, true)
             }
@@ -81,11 +82,30 @@ impl Writer<'_> {
         Ok(())
     }
 
+    /// Returns whether skipping `expr` may skip a volatile call, even that of a common table.
+    pub(super) fn may_have_effects(&self, expr: &Expr) -> bool {
+        expr.has_callee(&subplan::may_have_effects)
+            || expr.contains(&|node| {
+                node.get_query().is_some_and(|query| self.reads_volatile_table(query))
+            })
+    }
+
+    pub(super) fn reads_volatile_table(&self, query: &Query) -> bool {
+        !self.volatile_tables.is_empty()
+            && query
+                .find_outer_references()
+                .common_table_ids
+                .iter()
+                .any(|id| self.volatile_tables.contains(id))
+    }
+
     /// Returns whether one of `operands` must not run if an earlier one decides the result.
     fn needs_order(&self, operands: &[Expr]) -> bool {
         self.ordered_depth < MAX_ORDERED_DEPTH
             && operands.len() <= MAX_ORDERED_OPERAND_COUNT
-            && operands[1..].iter().any(Expr::is_volatile)
+            && (operands[1..].iter().any(|operand| self.may_have_effects(operand))
+  // SQLite evaluates an operand with a subquery last.
+ || (operands[0].has_subquery() && self.may_have_effects(&operands[0])))
     }
 
     /// Writes a connective that evaluates each operand at most once, from left to right. The text of

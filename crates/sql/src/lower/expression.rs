@@ -60,6 +60,14 @@ impl Writer<'_> {
             ExprKind::Cast { operand, callee: Some(callee) } => {
                 self.write_call(callee, std::slice::from_ref(operand))
             }
+            // SQLite skips an operand with a subquery if the other is null, except in a row.
+            ExprKind::Compare { operator, left, right }
+                if self.may_skip_effects(left, right) || self.may_skip_effects(right, left) =>
+            {
+                let [left, right] =
+                    [left, right].map(|operand| [Expr::clone(operand), Expr::from_integer(0)]);
+                self.write_row_comparison(&left, operator.get_symbol(), &right)
+            }
             ExprKind::Compare { operator, left, right } => {
                 self.write_comparison(left, operator.get_symbol(), right)
             }
@@ -120,6 +128,10 @@ impl Writer<'_> {
             return Ok(());
         }
         write!(self, " COLLATE {}", data_type.get_collation().get_name())
+    }
+
+    fn may_skip_effects(&self, operand: &Expr, other: &Expr) -> bool {
+        operand.has_subquery() && other.is_nullable() && self.may_have_effects(operand)
     }
 
     fn write_comparison(&mut self, left: &Expr, symbol: &str, right: &Expr) -> SqlResult<()> {
@@ -282,7 +294,7 @@ impl Writer<'_> {
         self.write_list(" ", operand, Self::write_key)?;
         for (test, result) in branches {
             self.push(" WHEN ")?;
-            if operand.is_some() || test.is_volatile() {
+            if operand.is_some() || self.may_have_effects(test) {
                 self.write_expr(test)?
             } else {
                 self.write_condition(test)?

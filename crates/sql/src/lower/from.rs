@@ -4,7 +4,7 @@ use celldb_sql_parser::ast::JoinKind;
 use celldb_sql_types::{SqlResult, Type};
 
 use super::Writer;
-use super::query::Role;
+use super::query::{Role, is_barrier};
 use super::stored_join::depends_only_on;
 use crate::routine::Callee;
 use crate::tree::{Expr, FromItem, Join, Query, QueryBody, Select, SourceId};
@@ -116,7 +116,7 @@ impl Writer<'_> {
         write!(self, "(WITH w{} AS NOT MATERIALIZED (", id.0)?;
         self.write_query_as(query, Role::Joined)?;
         match query.as_select() {
-            Some(Select { offset: Some(_), .. } | Select { is_barrier: true, .. }) => {}
+            Some(select) if select.offset.is_some() || is_barrier(select) => {}
             Some(Select { limit: Some(_), .. }) => self.push(" OFFSET 0")?,
             _ => self.push(" LIMIT -1 OFFSET 0")?,
         }

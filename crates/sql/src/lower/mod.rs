@@ -28,6 +28,7 @@ use std::fmt::{self, Write};
 use celldb_sql_types::{SqlResult, Type, sql_error};
 use rustc_hash::FxHashMap;
 
+pub(crate) use self::condition::{MAX_ORDERED_DEPTH, MAX_ORDERED_OPERAND_COUNT};
 use self::optional_filter::OptionalFilter;
 use self::query::Role;
 use crate::catalog::{Catalog, Table};
@@ -115,6 +116,8 @@ struct Writer<'a> {
     added_source_count: u32,
     /// The common tables that have `ORDER BY`.
     sorted_tables: Vec<SourceId>,
+    /// The common tables that reach a volatile call.
+    volatile_tables: Vec<SourceId>,
     /// The number of enclosing queries that are not items of `FROM`.
     subquery_depth: usize,
     full_join_count: usize,
@@ -146,6 +149,7 @@ impl<'a> Writer<'a> {
             open_common_tables: Vec::new(),
             added_source_count: 0,
             sorted_tables: Vec::new(),
+            volatile_tables: Vec::new(),
             subquery_depth: 0,
             full_join_count: 0,
             aggregate_count: 0,

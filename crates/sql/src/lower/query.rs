@@ -6,6 +6,7 @@ use celldb_sql_types::SqlResult;
 use super::Writer;
 use super::flattening::as_view;
 use super::index_layout::format_short_value;
+use crate::routine::subplan;
 use crate::tree::{
     CommonTable, Expr, ExprKind, FromItem, Grouping, Query, QueryBody, Select, SortKey,
 };
@@ -48,6 +49,9 @@ impl Writer<'_> {
             writer.unindexed_outputs.insert(*id, flags);
             write!(writer, "w{} AS {hint}", id.0)?;
             writer.open_common_tables.push(*id);
+            if query.has_callee(&subplan::may_have_effects) || writer.reads_volatile_table(query) {
+                writer.volatile_tables.push(*id);
+            }
             writer.sorted_tables.extend(
                 query.as_select().filter(|select| !select.order_by.is_empty()).map(|_| *id),
             );
@@ -92,7 +96,9 @@ impl Writer<'_> {
     fn write_set_operand(&mut self, operand: &Query, role: Role) -> SqlResult<()> {
         let is_plain =
             matches!(&operand.body, QueryBody::Select(select) if !select.has_trailing_clause());
-        if is_plain && operand.common_tables.is_empty() {
+        // SQLite would compute the outputs again as the keys by which it merges the operands.
+        let is_stored = role == Role::Compared && operand.has_volatile_expression();
+        if is_plain && !is_stored && operand.common_tables.is_empty() {
             return self.write_body(operand, role);
         }
         self.write_list("SELECT ", (1..).zip(&operand.columns), |writer, (number, column)| {
@@ -101,7 +107,11 @@ impl Writer<'_> {
             write!(writer, " AS column{number}")
         })?;
         self.push(if operand.columns.is_empty() { "SELECT NULL" } else { "" })?;
-        self.write_between(" FROM (", |writer| writer.write_query(operand), ")")
+        let (prefix, suffix) = match is_stored {
+            true => (" FROM (WITH operand AS MATERIALIZED (", ") SELECT * FROM operand)"),
+            false => (" FROM (", ")"),
+        };
+        self.write_between(prefix, |writer| writer.write_query(operand), suffix)
     }
 
     pub(super) fn register_tables(&mut self, select: &Select) -> SqlResult<()> {
@@ -206,16 +216,24 @@ impl Writer<'_> {
 
     /// SQLite never flattens a subquery that has an `OFFSET`.
     fn write_limits(&mut self, select: &Select) -> SqlResult<()> {
+        let is_barrier = is_barrier(select);
         match &select.limit {
             Some(limit) => self.write_wrapped(" LIMIT ", limit, "")?,
-            None if select.offset.is_some() || select.is_barrier => self.push(" LIMIT -1")?,
+            None if select.offset.is_some() || is_barrier => self.push(" LIMIT -1")?,
             None => {}
         }
         match &select.offset {
             Some(offset) => self.write_wrapped(" OFFSET ", offset, ""),
-            None => self.push(if select.is_barrier { " OFFSET 0" } else { "" }),
+            None => self.push(if is_barrier { " OFFSET 0" } else { "" }),
         }
     }
+}
+
+/// Flattening would compute an output again as a sort key, or apply an outer sort before `LIMIT`.
+pub(super) fn is_barrier(select: &Select) -> bool {
+    select.is_barrier
+        || select.order_by.iter().any(|key| key.expr.is_volatile())
+        || (select.limit.is_some() && select.order_by.is_empty())
 }
 
 /// Returns whether `condition` is not true when `expr` is null.

@@ -22,7 +22,12 @@ impl Writer<'_> {
         }
         self.push(")")?;
         if let Some(filter) = filter {
-            self.write_between(" FILTER (WHERE ", |writer| writer.write_condition(filter), ")")?;
+            let write = if self.may_have_effects(filter) {
+                Self::write_expr
+            } else {
+                Self::write_condition
+            };
+            self.write_between(" FILTER (WHERE ", |writer| write(writer, filter), ")")?;
         }
         window.iter().try_for_each(|window| self.write_window(window))
     }

@@ -55,6 +55,11 @@ pub fn find_index(callee: &Callee) -> Option<usize> {
     [ROWS.name, FIELD.name].contains(&callee.get_name()).then(|| get_index(callee))
 }
 
+/// Returns whether skipping `callee` may skip a volatile call, even one that runs once.
+pub fn may_have_effects(callee: &Callee) -> bool {
+    callee.is_volatile() || find_index(callee).is_some()
+}
+
 fn get_index(callee: &Callee) -> usize {
     callee.options[0] as usize
 }

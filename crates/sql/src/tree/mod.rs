@@ -8,6 +8,7 @@ mod modification;
 mod query;
 mod substitution;
 mod traversal;
+mod unique_key;
 
 pub(crate) use expression::*;
 pub(crate) use modification::*;

@@ -169,6 +169,8 @@ impl Query {
         self.visit_blocks(&mut |query| {
             is_found |=
                 query.as_select().is_some_and(|select| select.outputs.iter().any(reads_subplan))
+                || matches!(&query.body, QueryBody::Values(rows) if rows.iter().flatten().any(reads_subplan))
+|| query.get_leaves().any(|item| matches!(item, FromItem::Function { call, .. } if call.is_inner_loop && call.callee.is_volatile()))
         });
         is_found
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Expr, FromItem, Query, QueryBody, Select, SourceId};
+use super::{AggregateFunction, Expr, FromItem, Query, QueryBody, Select, SourceId};
 use crate::routine::Callee;
 
 /// What a query reads from the queries around it.
@@ -88,6 +88,15 @@ impl Query {
             }
         });
         references
+    }
+}
+
+impl AggregateFunction {
+    pub fn get_name(&self) -> &str {
+        match self {
+            Self::Native { name, .. } => name,
+            Self::Custom(callee) => callee.get_name(),
+        }
     }
 }
 

@@ -127,8 +127,8 @@ fn refuses_limits_that_would_change_the_number_of_side_effects() {
         "VALUES (nextval('numbers')), (nextval('numbers')) LIMIT 1",
         "SELECT DISTINCT ON (id) nextval('numbers') FROM item",
         "SELECT * FROM (SELECT id, nextval('numbers') FROM item) numbered WHERE id = 1",
-        "SELECT * FROM (SELECT nextval('numbers') FROM item) numbered LIMIT 1",
-        "WITH numbered AS (SELECT nextval('numbers') FROM item) SELECT * FROM numbered LIMIT 1",
+        "SELECT * FROM (SELECT nextval('numbers') FROM item) numbered, item LIMIT 1",
+        "WITH numbered AS (SELECT nextval('numbers') FROM item) SELECT FROM numbered, item LIMIT 1",
     ] {
         assert_unsupported(&mut database, statement);
     }
@@ -167,6 +167,45 @@ fn calls_writing_function_as_often_as_postgres() {
         ("UPDATE claim SET (id, note) = (SELECT pay, pay FROM pay(id))", 5),
         ("DELETE FROM claim RETURNING (SELECT pay(1))", 1),
         (
+            "SELECT count(*) FROM claim LEFT JOIN (SELECT * FROM pay(1) WHERE now() < '2000-01-01') AS paid ON pay = id",
+            0,
+        ),
+        ("UPDATE claim SET note = pay(id) FROM (VALUES (1), (2)) AS side", 10),
+        ("SELECT pay(id) > 0 AND 1 = 0 FROM claim", 0),
+        ("SELECT * FROM (SELECT pay(id) FROM claim) AS paid LIMIT 1", 1),
+        ("WITH paid AS (SELECT pay(id) FROM claim) TABLE paid LIMIT 1", 1),
+        ("SELECT note::int = (SELECT pay(id)) FROM claim", 5),
+        ("SELECT FROM claim WHERE (SELECT pay(id)) > 9 OR id > 0", 5),
+        ("SELECT FROM claim WHERE id = (SELECT pay(1)) + id AND NOT EXISTS (SELECT FROM claim)", 0),
+        ("SELECT FROM archive WHERE (SELECT pay(1)) > 0", 1),
+        ("SELECT (string_to_array(note, ','))[pay(id)] FROM claim", 0),
+        ("SELECT id FROM archive EXCEPT SELECT pay(id) FROM claim", 5),
+        ("SELECT 1 UNION ALL (SELECT pay(id) FROM claim ORDER BY 1)", 5),
+        ("SELECT count(*) FROM pay(1) HAVING 9 IN (SELECT id FROM claim)", 1),
+        (
+            "INSERT INTO claim VALUES (1) ON CONFLICT (id) DO UPDATE SET note = '' WHERE pay(1) > 0 AND claim.id > 1",
+            1,
+        ),
+        ("DO $$ DECLARE n int := pay(1) + NULL; BEGIN END $$", 0),
+        (
+            "WITH paid AS (SELECT pay(id) FROM claim WHERE id = 1) SELECT EXISTS (SELECT FROM paid WHERE pay > 0)",
+            1,
+        ),
+        (
+            "WITH paid AS (SELECT pay(id) FROM claim), saved AS (INSERT INTO archive TABLE paid) TABLE paid LIMIT 1",
+            5,
+        ),
+        ("WITH paid AS (SELECT pay(id) FROM claim) DELETE FROM claim WHERE id IN (TABLE paid)", 5),
+        (
+            "WITH paid AS (SELECT id, pay(id) FROM claim) SELECT FROM paid JOIN claim USING (id) WHERE id = 1",
+            5,
+        ),
+        (
+            "SELECT pay(id) FROM claim JOIN (VALUES (1), (2)) AS chosen (id) USING (id) ORDER BY id LIMIT 1",
+            1,
+        ),
+        ("SELECT FROM claim WHERE pay(id) > 1 ORDER BY id LIMIT 1 FOR UPDATE", 2),
+        (
             "WITH paid AS (SELECT * FROM pay(1)), saved AS (INSERT INTO archive TABLE paid) TABLE paid",
             1,
         ),
@@ -179,6 +218,29 @@ fn calls_writing_function_as_often_as_postgres() {
         database.run(statement).unwrap();
         assert_eq!(database.run("TABLE payout").unwrap().len(), expected_count, "{statement}");
     }
+}
+
+#[test]
+fn refuses_writing_function_where_its_call_count_is_unknown() {
+    let mut database = Database::new(PAYOUT_SCHEMA);
+    for statement in [
+        "WITH paid AS (SELECT pay(id) FROM claim) SELECT EXISTS (SELECT FROM paid WHERE pay > 0)",
+        "SELECT FROM (SELECT id FROM claim WHERE pay(id) > 0) AS paid WHERE id > 3",
+        "SELECT FROM claim JOIN (SELECT id, pay(id) FROM claim) AS paid USING (id) WHERE claim.id = 1",
+        "SELECT FROM archive JOIN claim USING (id) WHERE pay(claim.id) > 0",
+        "SELECT FROM claim LEFT JOIN pay(1) ON false",
+        "SELECT FROM claim LEFT JOIN (SELECT DISTINCT pay(id) FROM claim) AS paid ON pay = id",
+        "SELECT max(id) FROM claim WHERE pay(id) > 0",
+        "SELECT id IN (1, pay(id)) FROM claim",
+        "SELECT id > ANY (SELECT pay(id) FROM claim) FROM claim",
+        "SELECT lag(pay(id)) OVER () FROM claim",
+        "SELECT DISTINCT pay(id) FROM claim LIMIT 1",
+        "SELECT sum(pay(id)) FROM claim GROUP BY id LIMIT 1",
+    ] {
+        assert_unsupported(&mut database, statement);
+    }
+    // Job queues take advisory locks in such conditions.
+    database.compile("SELECT FROM archive JOIN claim USING (id) WHERE pg_try_advisory_xact_lock(claim.id) LIMIT 1").unwrap();
 }
 
 #[test]

@@ -122,7 +122,9 @@ fn find_expression(statement: &tree::Statement) -> Option<Expr> {
     let needs_sqlite = output.has_subquery()
         || output.contains(&Expr::is_window_call)
         || !statement.stored_tables.is_empty();
-    (is_bare && !needs_sqlite).then(|| output.clone())
+    let mut expression = (is_bare && !needs_sqlite).then(|| output.clone())?;
+    expression.fold_null_calls();
+    Some(expression)
 }
 
 fn find_output_fields(binder: &Binder, statement: &tree::Statement) -> Rc<[ResultColumn]> {

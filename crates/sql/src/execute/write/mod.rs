@@ -18,13 +18,13 @@ use super::search::{ColumnSet, FoundRow, RowSearch, find_target_columns};
 use super::table_writer::{Change, TableWriter};
 use super::trigger::TriggerSet;
 use crate::bind::check_join_filter;
-use crate::catalog::{IndexKey, IndexKeyValue, Oid, Table};
+use crate::catalog::{Oid, Table};
 use crate::lower::{Lowering, SqliteQuery};
 use crate::plan::Observation;
 use crate::row_buffer::MemoryBudget;
 use crate::tree::{
-    Action, Assignment, ColumnRef, Comparison, Expr, ExprKind, Field, FromItem, Modification,
-    Search, Select, SourceId, TableRules,
+    Action, Assignment, ColumnRef, Expr, Field, FromItem, Modification, Search, Select, SourceId,
+    TableRules,
 };
 use crate::{LockMode, RowId, RowSink, WaitPolicy};
 
@@ -231,10 +231,9 @@ fn plan_search(
     let observation = match observed_columns.as_ref().filter(|_| !assigns_subquery) {
         Some(columns) => Observation::Target {
             has_only_keys: columns.is_subset(&key_columns),
-            is_single_row: search
-                .filter
-                .as_ref()
-                .is_some_and(|filter| has_unique_key(table, filter)),
+            is_single_row: search.filter.as_ref().is_some_and(|filter| {
+                filter.fixes_unique_key(SourceId::TARGET, table, |value| !value.is_row_dependent())
+            }),
         },
         None => Observation::Anything,
     };
@@ -284,31 +283,6 @@ fn plan_search(
         Select { outputs, from: search.joined, filter: search.filter, ..Select::default() };
     let search = RowSearch::new(table, SourceId::TARGET, &columns, select, lowering)?;
     Ok((WriteAction::Modify { search, has_join, observation, operation }, joined_columns))
-}
-
-/// Returns whether `filter` compares each column of a unique index of `table` with a fixed value.
-fn has_unique_key(table: &Table, filter: &Expr) -> bool {
-    let find_column_id = |column: &Expr, value: &Expr| {
-        let ColumnRef { field: Field::Table { index, .. }, .. } =
-            column.skip_relabeling().as_column()?
-        else {
-            return None;
-        };
-        (!value.is_row_dependent()).then(|| table.columns[index].id)
-    };
-    let find_fixed_column_id = |conjunct: &Expr| match &conjunct.kind {
-        ExprKind::Compare { operator: Comparison::Equal, left, right } => {
-            find_column_id(left, right).or_else(|| find_column_id(right, left))
-        }
-        _ => None,
-    };
-    let fixed_ids =
-        Vec::from_iter(filter.get_conjuncts().into_iter().filter_map(find_fixed_column_id));
-    let is_fixed =
-        |key: &IndexKey| matches!(key.value, IndexKeyValue::Column(id) if fixed_ids.contains(&id));
-    (table.indexes.iter()).any(|index| {
-        index.is_unique && index.predicate.is_none() && index.keys.iter().all(is_fixed)
-    })
 }
 
 /// Returns the values that the search must compute besides the target's columns, and the
@@ -414,11 +388,15 @@ impl<'p> WriteRun<'_, 'p, '_> {
     ) -> SqlResult<()> {
         self.visit_row()?;
         let row_id = self.get_row_id(row.rowid);
-        if (has_join || self.state.defers_writes) && !self.state.changed_rows.insert(row_id) {
-            return Ok(());
-        }
         let (target, joined) = row.values.split_at(self.table.columns.len());
         let inputs = &Inputs { target, joined, ..*inputs };
+        if (has_join || self.state.defers_writes) && !self.state.changed_rows.insert(row_id) {
+            // PostgreSQL computes the new values before it finds that the row has been changed.
+            let RowOperation::Update(update) = operation else { return Ok(()) };
+            return update
+                .list_volatile_values()
+                .try_for_each(|value| self.executor.compute(value, inputs).map(drop));
+        }
         match operation {
             RowOperation::Update(update) => self.update_row(update, row.rowid, inputs).map(drop),
             RowOperation::Delete { writer, keys, triggers } => {

@@ -87,10 +87,12 @@ impl RowUpdate {
 
     /// Returns whether the update can change a unique key, or calls a volatile function.
     pub fn is_order_sensitive(&self) -> bool {
-        let is_volatile =
-            |value: &RowExpr| matches!(value, RowExpr::Direct(expr) if expr.is_volatile());
-        !self.writer.unique_indexes.is_empty()
-            || self.assignments.iter().any(|(_, value)| is_volatile(value))
+        !self.writer.unique_indexes.is_empty() || self.list_volatile_values().next().is_some()
+    }
+
+    pub(super) fn list_volatile_values(&self) -> impl Iterator<Item = &RowExpr> {
+        let values = self.assignments.iter().map(|(_, value)| value);
+        values.filter(|value| matches!(value, RowExpr::Direct(expr) if expr.is_volatile()))
     }
 
     pub fn reads_tables(&self) -> bool {
