@@ -78,6 +78,8 @@ struct Position {
     is_nullable: bool,
     /// SQLite may merge the query into one that has a guard, and test its own guards first.
     is_guarded: bool,
+    /// SQLite may merge the query into one with `DISTINCT`, and then omit a join.
+    is_distinct: bool,
     /// The reader is `EXISTS`, for which SQLite computes no outputs.
     skips_outputs: bool,
     /// One bit for each of the first outputs that no outer query reads.

@@ -162,6 +162,12 @@ impl<'q: 't, 't> Scan<'q, 't> {
         unread_outputs
     }
 
+    pub fn is_read(&self, item: &FromItem) -> bool {
+        self.readers
+            .iter()
+            .any(|reader| reader.references(|column| Some(column.source) == item.get_id()))
+    }
+
     pub fn find_leaf(&self, id: SourceId) -> Option<&'t FromItem> {
         self.leaves.iter().copied().find(|item| item.get_id() == Some(id))
     }
@@ -169,13 +175,14 @@ impl<'q: 't, 't> Scan<'q, 't> {
     /// Returns whether a planner may remove the nullable operand `item`, which nothing but its
     /// `condition` reads, because it cannot change the result.
     pub fn may_remove(&self, item: &FromItem, condition: Option<&Expr>) -> bool {
-        let FromItem::Subquery { id, query } = item else { return false };
+        let Some(id) = &item.get_id() else { return false };
+        let is_unique = matches!(item, FromItem::Subquery { query, .. } if may_be_unique(query));
         let own = condition.map(Expr::get_conjuncts).unwrap_or_default();
         let others = self
             .list_conditions()
             .filter(|other| !own.iter().any(|conjunct| std::ptr::eq(*conjunct, *other)));
         let mut readers = others.chain(self.readers.iter().copied());
-        (self.is_distinct || may_be_unique(query))
+        (self.is_distinct || is_unique)
             && !readers.any(|reader| reader.references(|column| column.source == *id))
     }
 }
@@ -351,7 +358,7 @@ impl<'q, 'a> Checker<'q, 'a> {
         }
     }
 
-    fn may_return_many_rows(&self, query: &Query) -> bool {
+    pub(super) fn may_return_many_rows(&self, query: &Query) -> bool {
         match &query.body {
             QueryBody::Select(select) => {
                 query.may_return_many_rows() && self.may_scan_many_rows(select)

@@ -97,7 +97,8 @@ impl<'q> Checker<'q, '_> {
         };
         let projection = select.get_projection().enumerate().filter(is_read).map(|(_, expr)| expr);
         scan.readers = projection.chain(having).chain(keys.into_iter().flatten()).collect();
-        (scan.is_distinct, scan.is_joined) = (select.is_distinct, position.is_joined);
+        (scan.is_distinct, scan.is_joined) =
+            (select.is_distinct || position.is_distinct, position.is_joined);
         for limit in select.limit.iter().chain(&select.offset) {
             self.check_expr(limit, position.enter_start(), &[])?;
         }
@@ -368,8 +369,13 @@ impl<'q> Checker<'q, '_> {
                 let row = position.enter_row(position.demand).enter_branch();
                 if let Some(condition) = &join.condition {
                     let row = match join.kind {
-                        JoinKind::Inner => row.add_count_mismatch(mismatch),
-                        _ => row.add_start_mismatch(mismatch),
+                        // PostgreSQL may remove an operand that nothing reads, together with the condition.
+                        JoinKind::Left | JoinKind::Right
+                            if !scan.is_read(&join.left) || !scan.is_read(&join.right) =>
+                        {
+                            row.add_start_mismatch(mismatch)
+                        }
+                        _ => row.add_count_mismatch(mismatch),
                     };
                     self.check_expr(condition, row, &scan.source_ids)?;
                 }
@@ -428,6 +434,7 @@ impl<'q> Checker<'q, '_> {
             FromItem::Subquery { id, query } => {
                 let mut conditions = scan.list_item_conditions(*id);
                 position.unread_outputs = scan.find_unread_outputs(*id);
+                position.is_distinct = scan.is_distinct;
                 let is_barrier = query.has_volatile_expression();
                 if is_barrier {
                     conditions.iter_mut().for_each(|condition| condition.is_blocked = true);
@@ -477,7 +484,13 @@ impl<'q> Checker<'q, '_> {
         let mut row = position.enter_start();
         if is_lateral {
             let mismatch = Mismatch::in_some_plans("in a lateral call of a join under a limit");
-            let demand = position.demand.require_all(mismatch.filter(|_| scan.leaves.len() > 2));
+            let demand = match scan.leaves[..] {
+                [FromItem::Subquery { query, .. }, _] if !self.may_return_many_rows(query) => {
+                    Demand::All
+                }
+                [_, _] => position.demand,
+                _ => position.demand.require_all(mismatch),
+            };
             row = position.enter_row(demand).enter_branch();
             row.loop_depth += 1;
             if !call.is_inner_loop
