@@ -34,7 +34,7 @@ impl Expr {
             }
             Between { operand, low, high, .. } => vec![operand, low, high],
             InList { operand, list, .. } => [&mut **operand].into_iter().chain(list).collect(),
-            Slice { operand, lower, upper } => {
+            Slice { operand, lower, upper, .. } => {
                 [operand].into_iter().chain(lower).chain(upper).map(Box::as_mut).collect()
             }
             Case { operand, branches, otherwise } => {
@@ -162,6 +162,8 @@ pub enum ExprKind {
         operand: Box<Expr>,
         lower: Option<Box<Expr>>,
         upper: Option<Box<Expr>>,
+        /// Another subscript follows without parentheses.
+        has_next_dimension: bool,
     },
     /// `(operand).name`.
     Field {

@@ -82,14 +82,19 @@ impl Parser<'_> {
         };
         self.expect("[")?;
         let kind = match (parse_bound(self)?, self.accept(":")) {
-            (lower, true) => ExprKind::Slice { operand, lower, upper: parse_bound(self)? },
+            (lower, true) => {
+                let upper = parse_bound(self)?;
+                ExprKind::Slice {
+                    operand,
+                    lower,
+                    upper,
+                    has_next_dimension: self.peek_symbol(1) == "[",
+                }
+            }
             (Some(index), false) => ExprKind::Subscript { operand, index },
             (None, false) => return Err(self.create_syntax_error()),
         };
         self.expect("]")?;
-        if matches!(kind, ExprKind::Slice { .. }) {
-            self.refuse(&["["], "a multidimensional array slice")?;
-        }
         Ok(kind)
     }
 

@@ -92,7 +92,10 @@ impl Binder<'_> {
             Syntax::Array(elements) => self.bind_array(elements, None),
             Syntax::Row(fields) => self.bind_row(fields),
             Syntax::Subscript { operand, index } => self.bind_subscript(operand, index),
-            Syntax::Slice { operand, lower, upper } => {
+            Syntax::Slice { has_next_dimension: true, .. } => {
+                Err(SqlError::unsupported("a multidimensional array slice"))
+            }
+            Syntax::Slice { operand, lower, upper, .. } => {
                 self.bind_slice(operand, lower.as_deref(), upper.as_deref())
             }
             Syntax::Field { operand, name } => self.bind_field(operand, name, position),

@@ -1,5 +1,6 @@
 //! Expressions and queries that are stored as text, so that the disk format does not depend on the
-//! syntax tree.
+//! syntax tree. Loading a catalog parses them, so the parser must accept whatever an earlier release
+//! has stored: a new refusal belongs in the binder.
 
 use std::rc::Rc;
 
