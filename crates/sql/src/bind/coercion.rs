@@ -96,7 +96,7 @@ impl Binder<'_> {
             value.data_type.get_element_type().unwrap_or(value.data_type) == Type::Bpchar
         };
         let [array, target, ..] = &mut arguments[..] else { return Ok(arguments) };
-        if !has_char(array) || !has_char(target) {
+        if !has_char(array) || !has_char(target) || self.bindings.has_legacy_comparisons {
             return Ok(arguments);
         }
         if matches!(name, "@>" | "<@" | "&&" | "array_position" | "array_positions") {

@@ -232,19 +232,21 @@ impl Binder<'_> {
     }
 
     /// Returns whether one type for `operand` and all `values` would change a comparison.
-    pub(super) fn needs_pairs(operand: &Expr, values: &[Expr]) -> bool {
-        let mut value_types = Vec::new();
+    pub(super) fn needs_pairs(&self, operand: &Expr, values: &[Expr]) -> bool {
+        let mut types = vec![operand.data_type];
         for value in values.iter().filter(|value| value.as_constant() != Some(&Value::Null)) {
-            if !value_types.contains(&value.data_type) {
-                value_types.push(value.data_type);
+            if !types[1..].contains(&value.data_type) {
+                types.push(value.data_type);
             }
         }
-        let mut pairs = value_types.into_iter().map(|value_type| {
+        let resolve_pair = |value_type| {
             let types = resolve_comparison("=", operand.data_type, value_type).ok()?;
             Some(types.map(|data_type| if data_type.is_integer() { Type::Int8 } else { data_type }))
-        });
-        let first = pairs.next();
-        !operand.is_volatile() && pairs.any(|pair| Some(pair) != first)
+        };
+        let common_pair = select_common_type(&types, "IN").ok().and_then(resolve_pair);
+        !self.bindings.has_legacy_comparisons
+            && !operand.is_volatile()
+            && types[1..].iter().any(|&value_type| resolve_pair(value_type) != common_pair)
     }
 
     /// Returns a comparison of a copy of `operand` with `value`.
@@ -287,12 +289,13 @@ impl Binder<'_> {
             return Ok(self.connect(ExprKind::Or, tests));
         }
         let (mut operand, mut list) = (self.bind_expr(operand)?, self.bind_exprs(list)?);
-        // PostgreSQL gives a common type only to the values without columns.
-        let has_column = |value: &mut Expr| value.references(|_| true);
+        // PostgreSQL gives a common type only to the values without columns, if there are several.
+        let has_column = |value: &Expr| value.references(|_| true);
 
         let mut tests = Vec::new();
-        if Self::needs_pairs(&operand, &list) {
-            for value in list.extract_if(.., has_column) {
+        if self.needs_pairs(&operand, &list) {
+            let is_single = list.iter().filter(|value| !has_column(value)).count() == 1;
+            for value in list.extract_if(.., |value| is_single || has_column(value)) {
                 tests.push(self.compare_copy(&operand, value)?);
             }
         }

@@ -439,7 +439,7 @@ impl Binder<'_> {
             tests.push(self.add_guard(test));
             results.push(self.bind_expr(result)?);
         }
-        if let Some(operand) = operand.take_if(|operand| Self::needs_pairs(operand, &tests)) {
+        if let Some(operand) = operand.take_if(|operand| self.needs_pairs(operand, &tests)) {
             tests = tests
                 .into_iter()
                 .map(|value| self.compare_copy(&operand, value))

@@ -45,7 +45,7 @@ impl Binder<'_> {
                 Type::Enum(_) | Type::Bpchar
             )
         };
-        types.iter().any(needs_type).then_some(types)
+        (types.iter().any(needs_type) && !self.bindings.has_legacy_comparisons).then_some(types)
     }
 
     /// Converts both operands of a comparison, or neither if the fields of one are unknown.

@@ -24,6 +24,11 @@ pub(crate) struct Bindings {
     pub literals: BTreeMap<u32, BoundLiteral>,
     /// What cannot be dropped without the definition.
     pub dependencies: BTreeSet<Item>,
+    /// The definition comes from a catalog of version 3 or earlier, and stored rows depend on its
+    /// values. It compares a list in one type, `char(n)` elements with their padding, and enums in
+    /// records by their labels.
+    #[serde(skip)]
+    pub has_legacy_comparisons: bool,
 }
 
 impl Bindings {
@@ -46,6 +51,7 @@ impl Bindings {
             calls: move_keys(&self.calls, &moves),
             literals: move_keys(&self.literals, &moves),
             dependencies: self.dependencies.clone(),
+            has_legacy_comparisons: self.has_legacy_comparisons,
         }
     }
 }

@@ -17,8 +17,8 @@ use sha2::{Digest, Sha256};
 use super::{Bindings, Catalog, ColumnId, Object, Oid};
 
 /// Version 1 has only tables, views, sequences and enums, and no [`Addition`]. Version 2 has no
-/// [`Bindings`].
-const FORMAT_VERSION: u8 = 3;
+/// [`Bindings`]. Version 3 has no [`Addition::LegacyComparisons`].
+const FORMAT_VERSION: u8 = 4;
 const FIRST_BOUND_FORMAT_VERSION: u8 = 3;
 const OLDEST_FORMAT_VERSION: u8 = 1;
 const HEADER_ID: Oid = 0;
@@ -221,6 +221,9 @@ enum Addition {
     BoundBody,
     /// In the order of [`Object::get_bindings_mut`].
     Bindings(Vec<Bindings>),
+    /// [`Bindings::has_legacy_comparisons`] of each expression of a table or a domain. Without this
+    /// addition, it holds for all.
+    LegacyComparisons(Vec<bool>),
 }
 
 fn list_additions(object: &Object) -> Vec<Addition> {
@@ -260,8 +263,22 @@ fn list_additions(object: &Object) -> Vec<Addition> {
         .into_iter()
         .map(|shared| Bindings::clone(shared))
         .collect();
-    additions.extend((!bindings.is_empty()).then_some(Addition::Bindings(bindings)));
+    if !bindings.is_empty() {
+        let flags = bindings.iter().map(|bindings| bindings.has_legacy_comparisons).collect();
+        additions.push(Addition::Bindings(bindings));
+        additions.extend(constrains_rows(object).then_some(Addition::LegacyComparisons(flags)));
+    }
     additions
+}
+
+fn constrains_rows(object: &Object) -> bool {
+    matches!(object, Object::Table(_) | Object::Domain(_))
+}
+
+fn set_legacy_comparisons(object: &mut Object, flags: impl IntoIterator<Item = bool>) {
+    for (bindings, flag) in object.get_bindings_mut().into_iter().zip(flags) {
+        Rc::make_mut(bindings).has_legacy_comparisons = flag;
+    }
 }
 
 /// Returns `None` if `object` has no such property.
@@ -283,6 +300,7 @@ fn apply_addition(object: &mut Object, addition: Addition) -> Option<()> {
         (Object::Function(function), Addition::BoundBody) => {
             function.body.bindings = Some(Rc::default());
         }
+        (object, Addition::LegacyComparisons(flags)) => set_legacy_comparisons(object, flags),
         (object, Addition::Bindings(list)) => {
             let mut list = list.into_iter();
             for bindings in object.get_bindings_mut() {
@@ -305,10 +323,15 @@ fn decode_object(bytes: &[u8], id: Oid) -> SqlResult<Object> {
     let (mut object, rest) =
         postcard::take_from_bytes(bytes).map_err(|error| create_decoding_error(error, id))?;
     let additions: Vec<Addition> = if rest.is_empty() { Vec::new() } else { decode(rest, id)? };
+    let is_legacy = constrains_rows(&object)
+        && !additions.iter().any(|addition| matches!(addition, Addition::LegacyComparisons(_)));
     for addition in additions {
         apply_addition(&mut object, addition).ok_or_else(|| {
             sql_error!(DATA_CORRUPTED, "catalog row {id} has a property that its object lacks")
         })?;
+    }
+    if is_legacy {
+        set_legacy_comparisons(&mut object, std::iter::repeat(true));
     }
     Ok(object)
 }

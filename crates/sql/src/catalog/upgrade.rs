@@ -59,7 +59,9 @@ impl Catalog {
             };
             for stored in object.get_expressions_mut() {
                 let bound = create_stored_expression(&stored.expr, &scope, self, None);
-                if let Some(bound) = skip_invalid(bound)? {
+                if let Some(mut bound) = skip_invalid(bound)? {
+                    Rc::make_mut(&mut bound.bindings).has_legacy_comparisons =
+                        stored.bindings.has_legacy_comparisons;
                     *stored = bound;
                 }
             }

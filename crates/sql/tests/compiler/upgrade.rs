@@ -36,7 +36,7 @@ fn writes_the_new_version_with_the_first_schema_change() {
 
         let objects: Vec<_> = database.catalog.get_objects().cloned().collect();
         database.run("CREATE TABLE added (); DROP TABLE added").unwrap();
-        assert_eq!(get_format_version(&database), 3);
+        assert_eq!(get_format_version(&database), 4);
         assert!(database.catalog.get_objects().eq(&objects));
     }
 }
