@@ -102,6 +102,17 @@ impl<'a> TokenEditor<'a> {
         }
     }
 
+    /// Removes the schema from each `schema.table.column` whose table is the name at `table_index`.
+    pub fn remove_schema_qualifiers(&mut self, table_index: usize) {
+        for index in 2..self.tokens.len() {
+            if self.get_identifier(index) == self.get_identifier(table_index)
+                && [index - 1, index + 1].iter().all(|&dot| self.get_symbol(dot) == ".")
+            {
+                self.replace_tokens(index - 2..=index - 1, String::new());
+            }
+        }
+    }
+
     pub fn insert_before(&mut self, index: usize, text: &str) {
         self.edits.entry(index).or_default().prefix += text;
     }

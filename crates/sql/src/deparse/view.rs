@@ -141,7 +141,11 @@ impl ViewPrinter<'_> {
         }
         match tokens.alias {
             Some(alias_index) => editor.replace_tokens(alias_index..=tokens.end, alias),
-            None => editor.insert_after(tokens.source_end, &format!(" {alias}")),
+            None => {
+                editor.insert_after(tokens.source_end, &format!(" {alias}"));
+                // A schema cannot qualify an alias.
+                editor.remove_schema_qualifiers(tokens.name);
+            }
         }
     }
 
