@@ -49,6 +49,15 @@ impl Binder<'_> {
         let mut arguments = self.coerce_arguments(arguments, &resolved)?;
         let mut sort_keys = self.bind_sort_keys(&call.order_by)?;
         if call.is_distinct {
+            // The keys of records follow the check of the keys against the arguments.
+            for key in &mut sort_keys {
+                if let Some(argument) = arguments
+                    .iter()
+                    .find(|argument| self.create_order_key((*argument).clone()) == key.expr)
+                {
+                    key.expr = argument.clone();
+                }
+            }
             // A key that matches an argument without its implicit cast sorts by the argument.
             for (argument, original_type) in arguments.iter().zip(original_types) {
                 if let ExprKind::Cast { operand, .. } = &argument.kind
@@ -59,6 +68,7 @@ impl Binder<'_> {
                 }
             }
             check_distinct_arguments(&arguments, &sort_keys)?;
+            self.order_distinct_records(resolved.function.name, &mut arguments, &mut sort_keys)?;
         }
         let (window, result_type) = (self.bind_over(call)?, resolved.result_type);
         // Equal values of a fixed scale are identical, so SQLite may find the extreme in an index.
@@ -91,6 +101,35 @@ impl Binder<'_> {
         )?;
         let expr = self.adapt_null_count(Expr { nominal_oid, ..expr })?;
         self.adapt_row_offset(expr)
+    }
+
+    /// Makes the aggregate `name` with `DISTINCT` compare its record `arguments` by their field types.
+    fn order_distinct_records(
+        &mut self,
+        name: &str,
+        arguments: &mut [Expr],
+        sort_keys: &mut Vec<SortKey>,
+    ) -> SqlResult<()> {
+        for argument in arguments {
+            if name == "count" {
+                *argument = self.create_order_key(argument.take());
+                continue;
+            }
+            self.check_orderable(argument)?;
+            if self.find_ordering_types(argument).is_some()
+                && sort_keys.iter().all(|key| key.expr != *argument)
+            {
+                sort_keys.push(SortKey {
+                    expr: self.copy_expr(argument)?,
+                    is_descending: false,
+                    is_nulls_first: false,
+                });
+            }
+        }
+        for key in sort_keys {
+            key.expr = self.create_order_key(key.expr.take());
+        }
+        Ok(())
     }
 
     /// Returns the domain or the row type that the polymorphic function `name` passes on.
@@ -204,7 +243,7 @@ impl Binder<'_> {
     fn bind_sort_keys(&mut self, keys: &[ast::OrderKey]) -> SqlResult<Vec<SortKey>> {
         let bind_key = |key: &ast::OrderKey| {
             let value = self.bind_key(&key.expr)?;
-            Ok(create_sort_key(self.create_order_key(value), key))
+            Ok(create_sort_key(self.create_sort_value(value)?, key))
         };
         keys.iter().map(bind_key).collect()
     }

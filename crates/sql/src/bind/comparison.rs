@@ -86,7 +86,7 @@ impl Binder<'_> {
             (Comparison::from_symbol(symbol), &mut operands[..])
             && is_native(&resolved)
         {
-            let (left, right) = self.create_order_keys(left.take(), right.take());
+            let (left, right) = self.create_order_keys(comparison, left.take(), right.take())?;
             return Ok(Expr::from_comparison(comparison, left, right));
         }
         Ok(self.fold(Expr::from_call(Callee::from_resolved(Routine::Operator, resolved), operands)))
@@ -177,8 +177,10 @@ impl Binder<'_> {
             .ok_or_else(|| SqlError::unsupported(format!("the operator {symbol} between rows")))?;
         let pairs = self.bind_pairs(symbol, left, right)?;
         if pairs.len() > 1 && !matches!(operator, Comparison::Equal | Comparison::NotEqual) {
-            let (left, right) =
-                pairs.into_iter().map(|(left, right)| self.create_order_keys(left, right)).unzip();
+            let (left, right) = pairs
+                .into_iter()
+                .map(|(left, right)| self.create_order_keys(operator, left, right))
+                .collect::<SqlResult<_>>()?;
             return Ok(Expr::from_condition(ExprKind::CompareRows { operator, left, right }));
         }
         let tests =
@@ -431,6 +433,9 @@ impl Binder<'_> {
         } else {
             vec![self.bind_expr(left)?]
         };
+        if operands.is_empty() {
+            return Err(SqlError::unsupported("comparing rows of zero length"));
+        }
         if operands.len() != query.columns.len() {
             let amount = if query.columns.len() > operands.len() { "many" } else { "few" };
             return Err(sql_error!(SYNTAX_ERROR, "subquery has too {amount} columns"));

@@ -1,10 +1,15 @@
 //! Conversions to row types, and to arrays of composite types.
 
-use celldb_sql_types::{CastContext, Category, NO_TYPMOD, SqlError, SqlResult, Type, sql_error};
+use celldb_sql_parser::ast;
+use celldb_sql_types::{
+    CastContext, Category, NO_TYPMOD, SqlError, SqlResult, Type, Value, sql_error,
+};
 
 use super::Binder;
 use super::call::{create_array, create_record};
+use super::recording::RowLiteral;
 use crate::catalog::{Oid, TypeDescriptor, ValueType};
+use crate::environment::CompileContext;
 use crate::routine::{Callee, internal};
 use crate::tree::{Expr, ExprKind};
 
@@ -52,6 +57,7 @@ impl Binder<'_> {
                 create_array(elements.collect::<SqlResult<_>>()?, source)
             }
             _ => {
+                self.record_row_literal(&value, id, target.data_type);
                 let callee = Callee::from_builtin(
                     &internal::PARSE_ROWS,
                     vec![Type::Text],
@@ -63,7 +69,46 @@ impl Binder<'_> {
                 )
             }
         };
-        Ok(result.with_type(target))
+        let result = result.with_type(target);
+        self.track_enum_fields(&result);
+        Ok(result)
+    }
+
+    /// Gives each untyped parameter among `fields` the type of its field in the row type of `id`.
+    pub(super) fn infer_field_types(&mut self, fields: &[ast::Expr], id: Oid) -> SqlResult<()> {
+        let columns = self.catalog.get_row_columns(id);
+        for (field, column) in fields.iter().zip(&columns).filter(|_| fields.len() == columns.len())
+        {
+            if matches!(field.kind, ast::ExprKind::Parameter(_))
+                && let parameter = self.bind_expr(field)?
+                && parameter.data_type == Type::Unknown
+            {
+                self.coerce(parameter, column.data_type)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Records `value` if it is a literal for the row type of `id` that depends on the session.
+    fn record_row_literal(&mut self, value: &Expr, id: Oid, target: Type) {
+        let Some(text) = value
+            .as_constant()
+            .and_then(Value::as_str)
+            .filter(|_| value.data_type == Type::Unknown)
+        else {
+            return;
+        };
+        let field_types =
+            self.catalog.get_row_columns(id).iter().map(|column| column.data_type).collect();
+        let literal =
+            RowLiteral { text: text.to_owned(), field_types, is_array: target != Type::Record };
+        let context = CompileContext::new(self.catalog);
+        if literal.evaluate_times(&context).is_ok() && context.is_session_dependent() {
+            self.findings.usage.has_time_literals = true;
+            if let Some(recording) = self.get_recording() {
+                recording.row_literals.insert(value.position.0, literal);
+            }
+        }
     }
 
     fn cast_fields(&mut self, fields: Vec<Expr>, id: Oid, context: CastContext) -> SqlResult<Expr> {

@@ -406,6 +406,10 @@ impl Binder<'_> {
             (Syntax::Array(elements), element_type @ Some(_)) => {
                 self.bind_array(elements, element_type)?
             }
+            (Syntax::Row(fields), _) if let ValueType::Row(id) = value_type => {
+                self.infer_field_types(fields, id)?;
+                self.bind_expr(operand)?
+            }
             _ => self.bind_expr(operand)?,
         };
         if let ValueType::Row(id) | ValueType::CompositeArray(id) = value_type {
@@ -481,6 +485,7 @@ impl Binder<'_> {
         let mut operands = self.bind_exprs(operands)?;
         let result_type = self.unify(&mut operands.iter_mut().collect::<Vec<_>>(), keyword)?;
         check_comparable(result_type.data_type)?;
+        operands.iter().try_for_each(|operand| self.check_orderable(operand))?;
         if operands.iter().any(|operand| self.find_ordering_types(operand).is_some()) {
             return Err(SqlError::unsupported(format!(
                 "{keyword} of records with an enum or a char(n) field"

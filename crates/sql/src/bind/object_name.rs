@@ -12,7 +12,7 @@ pub(crate) fn create_object_field_error() -> SqlError {
     SqlError::unsupported("printing a record with a field of type regclass or a similar type")
 }
 
-fn has_records(data_type: Type) -> bool {
+pub(super) fn has_records(data_type: Type) -> bool {
     data_type.get_element_type().unwrap_or(data_type) == Type::Record
 }
 
@@ -28,6 +28,7 @@ impl Binder<'_> {
     /// Counts `record`, which the statement constructs, until [`Binder::name_fields`] converts it.
     pub(super) fn track_record(&mut self, record: Expr) -> Expr {
         self.object_record_count += usize::from(self.has_object_field(&record));
+        self.track_enum_fields(&record);
         record
     }
 

@@ -68,6 +68,11 @@ impl Parameters {
         self
     }
 
+    pub(super) fn is_void(&self, number: u16) -> bool {
+        let entry = usize::from(number).checked_sub(1).and_then(|index| self.entries.get(index));
+        entry.is_some_and(|entry| entry.data_type == Type::Void)
+    }
+
     /// Gives the parameter `index` the domain or the row type of the variable that it stands for.
     pub(super) fn set_nominal_oid(&mut self, index: usize, nominal_oid: Option<Oid>) {
         if let Some(entry) = self.entries.get_mut(index) {

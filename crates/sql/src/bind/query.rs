@@ -79,10 +79,9 @@ impl Binder<'_> {
         {
             return Err(SqlError::unsupported("an expression in the ORDER BY of a set operation"));
         }
-        select
-            .order_by
-            .iter_mut()
-            .for_each(|key| key.expr = self.create_order_key(key.expr.take()));
+        for key in &mut select.order_by {
+            key.expr = self.create_sort_value(key.expr.take())?;
+        }
         self.bind_limits(&mut select, query)?;
         let select = if query.has_ties { self.rewrite_ties(select)? } else { select };
         Ok(Query { columns, ..Query::from_select(select) })

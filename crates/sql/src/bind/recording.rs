@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use celldb_sql_types::{
-    Category, SqlError, SqlResult, TimeContext, TimeZone, Type, format_text, parse_text,
+    Category, SqlError, SqlResult, TimeContext, TimeZone, Type, Value, format_text, parse_text,
+    split_record,
 };
 
 use super::{Binder, Parameters};
@@ -16,12 +17,62 @@ pub(crate) struct Recording {
     pub bindings: Bindings,
     /// The text of each literal that depends on the time or the time zone.
     pub(super) time_literals: BTreeMap<u32, String>,
+    /// The same for the literals of row types.
+    pub(super) row_literals: BTreeMap<u32, RowLiteral>,
     /// The distinct types of each string literal. The left operand of `BETWEEN` can have two.
     pub(super) literal_types: BTreeMap<u32, Vec<Type>>,
     /// A label or an object's name also has another type, so no binding can replace it.
     has_ambiguous_literal: bool,
     /// The text has `(value).*`, for which no binding lists the fields.
     pub(super) expands_row_value: bool,
+}
+
+/// A string literal for a row type, or for an array of one.
+#[derive(Clone, Debug)]
+pub(super) struct RowLiteral {
+    pub text: String,
+    pub field_types: Vec<Type>,
+    pub is_array: bool,
+}
+
+impl RowLiteral {
+    /// Returns the text with the values that its times have in the session `context`.
+    pub fn evaluate_times(&self, context: &dyn TimeContext) -> SqlResult<String> {
+        let evaluate_field = |(field, &data_type): (Option<String>, &Type)| {
+            let value = match field {
+                Some(text) if is_time(&data_type.get_element_type().unwrap_or(data_type)) => {
+                    parse_text(&text, data_type, context)?
+                }
+                field => field.map_or(Value::Null, Value::Text),
+            };
+            Ok((String::new(), value))
+        };
+        let evaluate_row = |row: Value| {
+            // A malformed row fails when the statement runs.
+            let fields = row
+                .as_str()
+                .and_then(split_record)
+                .filter(|fields| fields.len() == self.field_types.len());
+            let Some(fields) = fields else { return Ok(row) };
+            fields
+                .into_iter()
+                .zip(&self.field_types)
+                .map(evaluate_field)
+                .collect::<SqlResult<_>>()
+                .map(Value::Record)
+        };
+        let value = match self
+            .is_array
+            .then(|| parse_text(&self.text, Type::TEXT_ARRAY, context))
+            .transpose()?
+        {
+            Some(Value::Array(rows)) => {
+                Value::Array(rows.into_iter().map(evaluate_row).collect::<SqlResult<_>>()?)
+            }
+            _ => evaluate_row(Value::Text(self.text.clone()))?,
+        };
+        Ok(format_text(&value, &TimeZone::default()))
+    }
 }
 
 impl Recording {
@@ -89,6 +140,11 @@ impl Recording {
             };
             let text = format_text(&parse_text(text, data_type, context)?, &time_zone);
             bindings.literals.insert(position, BoundLiteral::Time(text));
+        }
+        for (&position, literal) in &self.row_literals {
+            bindings
+                .literals
+                .insert(position, BoundLiteral::Time(literal.evaluate_times(context)?));
         }
         Ok(bindings)
     }

@@ -44,13 +44,18 @@ impl Binder<'_> {
             self.bind_keys(&syntax.group_by, Clause::GroupBy, &mut select.outputs, &columns)?;
         check_distinct_set_keys(syntax, &keys, &select.outputs)?;
         let mut distinct_keys = self.bind_distinct(&syntax.distinct, &mut select, &columns)?;
-        for key in select
-            .order_by
-            .iter_mut()
-            .map(|key| &mut key.expr)
-            .chain(&mut distinct_keys)
-            .filter(|key| !key.is_volatile())
-        {
+        for key in &select.order_by {
+            self.check_orderable(&key.expr)?;
+            if key.expr.is_volatile()
+                && self.find_ordering_types(&key.expr).is_some()
+                && select.outputs.contains(&key.expr)
+            {
+                return Err(SqlError::unsupported(
+                    "ordering a volatile record with an enum or a char(n) field",
+                ));
+            }
+        }
+        for key in select.order_by.iter_mut().map(|key| &mut key.expr).chain(&mut distinct_keys) {
             *key = self.create_order_key(key.take());
         }
         self.bind_limits(&mut select, query)?;

@@ -10,10 +10,11 @@ use super::call::{
     find_declared_signature, get_types,
 };
 use super::expression::get_declared_columns;
+use super::object_name::has_records;
 use super::{Binder, Clause};
 use crate::catalog::{
-    ArgumentCasts, BoundCall, Function, FunctionResult, Object, Oid, SYSTEM_SCHEMA, TypeDescriptor,
-    ValueType,
+    ArgumentCasts, BoundCall, Catalog, Function, FunctionResult, Object, Oid, SYSTEM_SCHEMA,
+    TypeDescriptor, ValueType,
 };
 use crate::routine::{Callee, extension, internal, is_advisory_function};
 use crate::tree::Expr;
@@ -64,6 +65,18 @@ impl<'a> Candidate<'a> {
         is_complete.then_some(Self { function, input_indexes, types, expanded_index })
     }
 
+    /// Returns false if one of `arguments` has another row type than its parameter.
+    fn accepts_row_types(&self, arguments: &[Expr], catalog: &Catalog) -> bool {
+        let inputs: Vec<_> = self.function.get_inputs().collect();
+        arguments.iter().zip(&self.input_indexes).all(|(argument, &index)| {
+            let expected = inputs[index].value_type.describe(catalog);
+            !has_records(argument.data_type)
+                || argument.data_type != expected.data_type
+                || argument.nominal_oid.is_none()
+                || argument.nominal_oid == expected.nominal_oid
+        })
+    }
+
     fn describe_call(&self, argument_types: &[Type]) -> BoundCall {
         let argument_casts = list_casts(argument_types, &self.types);
         BoundCall::User { function_id: self.function.id, argument_casts }
@@ -85,6 +98,13 @@ impl<'a> Binder<'a> {
         if name == "count" && call.is_star {
             return Ok(None);
         }
+        // JDBC passes a parameter of type `void` for each output.
+        let is_void = |argument: &ast::Expr| matches!(argument.kind, ast::ExprKind::Parameter(number) if self.parameters.is_void(number));
+        if call.arguments.iter().any(is_void) {
+            let arguments =
+                call.arguments.iter().filter(|argument| !is_void(argument)).cloned().collect();
+            return self.bind_user_call(&ast::FunctionCall { arguments, ..call.clone() });
+        }
         let (functions, is_bound): (Vec<_>, _) =
             match self.bindings.calls.get(&call.name.position.0) {
                 Some(BoundCall::BuiltIn) => return Ok(None),
@@ -103,9 +123,24 @@ impl<'a> Binder<'a> {
         for (_, argument) in &call.named_arguments {
             arguments.push(self.bind_expr(argument)?);
         }
-        let types = get_types(&arguments);
+        let mut types = get_types(&arguments);
         let mut candidates: Vec<_> =
             functions.into_iter().filter_map(|function| Candidate::new(function, call)).collect();
+        if candidates.iter().any(|candidate| candidate.accepts_row_types(&arguments, self.catalog))
+        {
+            candidates.retain(|candidate| candidate.accepts_row_types(&arguments, self.catalog));
+        }
+        // An untyped argument can be the text of a row.
+        for (index, data_type) in types.iter_mut().enumerate() {
+            if let [first, others @ ..] = &candidates[..]
+                && *data_type == Type::Unknown
+                && has_records(first.types[index])
+                && others.iter().all(|other| other.types[index] == first.types[index])
+                && find_declared_signature(name, &get_types(&arguments)).is_none()
+            {
+                *data_type = first.types[index];
+            }
+        }
         // A function hides those of later schemas that take the same arguments in this call.
         let get_path_index = |candidate: &Candidate| {
             self.catalog.find_search_index(candidate.function.id, &call.name)
@@ -241,12 +276,14 @@ impl<'a> Binder<'a> {
         let callee = self.create_user_callee(function, get_types(&arguments), function.returns_set);
         self.check_set_call_position(&callee)?;
         let call = Expr::from_call(callee, arguments);
-        Ok(match function.get_result_type().map(|result| result.describe(self.catalog)) {
+        let call = match function.get_result_type().map(|result| result.describe(self.catalog)) {
             Some(result_type @ TypeDescriptor { nominal_oid: Some(_), .. }) => {
                 call.with_type(result_type)
             }
             _ => call,
-        })
+        };
+        self.track_enum_fields(&call);
+        Ok(call)
     }
 
     fn coerce_to_input(&mut self, value: Expr, input_type: ValueType) -> SqlResult<Expr> {

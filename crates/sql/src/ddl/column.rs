@@ -215,7 +215,7 @@ pub(super) fn append_column(
     TypeDescriptor { data_type, type_modifier, nominal_oid }: TypeDescriptor,
 ) -> SqlResult<()> {
     check_column_name(table, name)?;
-    check_column_type(name, data_type)?;
+    check_result_type(name, data_type, nominal_oid)?;
     if table.last_column_id == MAX_COLUMN_COUNT {
         return Err(sql_error!(
             TOO_MANY_COLUMNS,
@@ -226,6 +226,18 @@ pub(super) fn append_column(
     let column = Column::new(table.last_column_id, name, data_type, type_modifier);
     table.columns.push(Column { domain_id: nominal_oid, ..column });
     Ok(())
+}
+
+/// Like [`check_column_type`], for a value that may have the row type `nominal_oid`.
+pub(super) fn check_result_type(
+    name: &str,
+    data_type: Type,
+    nominal_oid: Option<Oid>,
+) -> SqlResult<()> {
+    if nominal_oid.is_some() && matches!(data_type, Type::Record | Type::RECORD_ARRAY) {
+        return Err(SqlError::unsupported("a column of a composite type"));
+    }
+    check_column_type(name, data_type)
 }
 
 pub(super) fn check_column_type(name: &str, data_type: Type) -> SqlResult<()> {

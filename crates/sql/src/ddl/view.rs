@@ -3,7 +3,7 @@
 use celldb_sql_parser::ast::{CreateView, ObjectKind};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
-use super::column::{MAX_COLUMN_COUNT, check_column_type};
+use super::column::{MAX_COLUMN_COUNT, check_result_type};
 use super::{SchemaEditor, create_wrong_kind_error};
 use crate::catalog::{Bindings, Item, Object, Oid, Relation, StoredQuery, View, ViewColumn};
 use crate::schema_support::record_query;
@@ -22,7 +22,7 @@ impl SchemaEditor<'_> {
         for crate::ResultColumn { name, data_type, type_modifier, nominal_oid, .. } in
             description.columns
         {
-            check_column_type(&name, data_type)?;
+            check_result_type(&name, data_type, nominal_oid)?;
             columns.push(ViewColumn {
                 name,
                 data_type,

@@ -42,7 +42,10 @@ impl Writer<'_> {
                     continue;
                 }
                 // Behind `CASE`, a call could not use an index on its expression.
-                if !guards.is_empty() && has_division(conjunct) && !self.must_stay(item) {
+                if !guards.is_empty()
+                    && (has_division(conjunct) || self.reads_quotient(conjunct, item))
+                    && !self.must_stay(item)
+                {
                     let branches = vec![(Expr::from_conjuncts(guards.clone())?, conjunct.clone())];
                     let otherwise = Box::new(Expr::from_constant(Value::Bool(false), Type::Bool));
                     let case =
@@ -57,6 +60,31 @@ impl Writer<'_> {
             }
         }
         Expr::from_conjuncts(guarded?)
+    }
+
+    /// Returns whether `expr` reads an output of `item` that has a division.
+    fn reads_quotient(&self, expr: &Expr, item: &FromItem) -> bool {
+        expr.references(|column| match (item, column.field) {
+            (FromItem::Subquery { id, query }, Field::Output(index)) if *id == column.source => {
+                self.is_quotient(query, index)
+            }
+            _ => false,
+        })
+    }
+
+    fn is_quotient(&self, query: &Query, index: usize) -> bool {
+        match &query.body {
+            QueryBody::Select(select) => select.outputs.get(index).is_some_and(|output| {
+                has_division(output)
+                    || query.get_leaves().any(|item| {
+                        output.as_column().is_some() && self.reads_quotient(output, item)
+                    })
+            }),
+            QueryBody::SetOperation { operands, .. } => {
+                operands.iter().any(|operand| self.is_quotient(operand, index))
+            }
+            QueryBody::Values(_) => false,
+        }
     }
 
     /// SQLite tests `EXISTS` for each outer row. If it would scan the outer table, and an index finds

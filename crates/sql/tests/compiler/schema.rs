@@ -119,3 +119,14 @@ fn limits_the_expansion_of_a_stored_expression() {
         Database::new("").run(&format!("CREATE TABLE t (a bool CHECK ({condition}))")).unwrap_err();
     assert_eq!(error.state, SqlState::STATEMENT_TOO_COMPLEX);
 }
+
+#[test]
+fn prints_no_schema_before_the_alias_of_a_renamed_table() {
+    let mut database = Database::new(
+        "CREATE TABLE orders (id int);
+         CREATE VIEW order_ids AS SELECT public.orders.id FROM public.orders;
+         ALTER TABLE orders RENAME TO purchases",
+    );
+    let definition = database.run("SELECT pg_get_viewdef('order_ids')").unwrap().concat();
+    database.run(&definition).unwrap();
+}

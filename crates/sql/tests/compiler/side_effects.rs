@@ -336,6 +336,10 @@ fn refuses_array_dimensions_and_record_extremes() {
         "SELECT (ARRAY[5, 6, 7])[1:2][2]",
         r#"SELECT * FROM jsonb_to_record('{"tags": [["a"], ["b"]]}') AS item (tags text[])"#,
         "SELECT greatest(ROW('open'::status), ROW('held'::status))",
+        "SELECT FROM unnest('{held,open}'::status[]) AS state ORDER BY ROW(1, ROW(state))",
+        "WITH pairs AS (SELECT ROW('open'::status) AS pair) SELECT pair < pair FROM pairs",
+        "SELECT ROW() IN (SELECT)",
+        "CREATE TABLE item (id int); CREATE VIEW whole_items AS SELECT item FROM item",
     ] {
         assert_unsupported(&mut database, statement);
     }

@@ -1,6 +1,6 @@
 //! Databases whose catalogs have format version 1 or 2.
 
-use celldb_sql::catalog::CatalogCache;
+use celldb_sql::catalog::{CatalogCache, Object, StoredQuery};
 use celldb_sql_types::SqlState;
 use tempfile::NamedTempFile;
 
@@ -145,4 +145,37 @@ fn binds_the_definitions_of_version_2() {
             assert_failure(&mut database, statement, SqlState::DEPENDENT_OBJECTS_STILL_EXIST);
         }
     }
+}
+
+#[test]
+fn loads_stored_text_that_the_binder_refuses() {
+    let query = "SELECT (ARRAY[5, 6, 7])[1:2][1]";
+    StoredQuery::try_from(query.to_owned()).unwrap();
+    assert_failure(&mut Database::new(""), query, SqlState::FEATURE_NOT_SUPPORTED);
+}
+
+#[test]
+fn keeps_the_comparisons_of_a_check_of_version_3() {
+    let mut database =
+        Database::new("CREATE TABLE merchant (codes char(4)[] CHECK (NOT codes @> '{USD}'))");
+    let insert = "INSERT INTO merchant VALUES ('{USD}')";
+    assert_failure(&mut database, insert, SqlState::CHECK_VIOLATION);
+
+    // Version 3 lacks the second of the two additions, which has three bytes.
+    let table =
+        database.catalog.get_objects().find(|object| matches!(object, Object::Table(_))).unwrap();
+    let (sqlite, id) = (database.connection.get_sqlite(), table.get_id());
+    let query = "SELECT definition FROM catalog WHERE id = ?1";
+    let mut row: Vec<u8> = sqlite.query_row(query, [id], |row| row.get(0)).unwrap();
+    row[postcard::to_stdvec(table).unwrap().len()] -= 1;
+    row.truncate(row.len() - 3);
+    sqlite.execute("UPDATE catalog SET definition = ?2 WHERE id = ?1", (id, row)).unwrap();
+    for change in
+        ["ALTER TABLE merchant RENAME codes TO currencies", "ALTER TABLE merchant ADD name text"]
+    {
+        database.catalog = CatalogCache::default().load(database.connection.get_sqlite()).unwrap();
+        database.run(insert).unwrap();
+        database.run(change).unwrap();
+    }
+    database.run(insert).unwrap();
 }
