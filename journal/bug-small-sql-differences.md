@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| An enum in a record sorted by its label | Records carry no field types | Sort keys and comparisons use a key with ranks. `greatest` is refused. Nested records, `DISTINCT` in an aggregate and records of unknown fields still sort by label |
+| An enum in a record sorted by its label | Records carry no field types | Sort keys and comparisons use a key with ranks. `greatest` is refused. So is the order of a nested record, or of one with unknown fields, in a statement that has such a record |
 | `DISTINCT` in a recursive term kept duplicates | SQLite runs the term for each row | A `UNION` with the iteration as a column |
 | A filter lost the order of a sorted subquery | A temporary index | `NOT INDEXED` |
 | Searches of `char(n)[]` compared the padding | They compare bytes | The arguments are trimmed or padded |
@@ -12,7 +12,7 @@
 | `$1.field` missed an assignment | A row parameter was two variables | `$1` reads the row variable |
 | Two `ON CONFLICT` parts with one key gave 23505 | Each part had its own deferred keys | The statement keeps them |
 | `.*` in `SET (a, b) = ROW(...)` and `VALUES` was one value | It was not expanded | It is |
-| A time or a label in `ROW(...)::type` followed the reader | The literal was bound as `text` | It keeps its position until the cast. The text form `'(...)'::type` is still parsed at each use |
+| A time or a label in `ROW(...)::type` followed the reader | The literal was bound as `text` | It keeps its position until the cast. The text form `'(...)'::type` is stored with its times evaluated |
 | A deferred key between temporary tables could not commit | The check lacked the session's path | It has it |
 | `SET CONSTRAINTS` reached a hidden schema | All schemas were searched | Only the first match counts |
 | `MERGE` fired `UPDATE OF` by the columns of one clause | Each clause is its own update | Each assigns the columns of all |
@@ -22,6 +22,12 @@
 | `json_populate_record` skipped domains | Their checks were not bound | Each column that is read is checked |
 | `to_timestamp` with quoted text after a space, `to_json` of an `oid`, `nulls_distinct`, `USING` for a generated column | Local mistakes | PostgreSQL's answers |
 | A subscript after a slice, a nested JSON array as `text[]` | Arrays have one dimension | 0A000 |
+| `CASE real WHEN 0.1` was true | Equal pairs still took the common type | Pairs whenever the common type differs |
+| Overloads that differ in a row type gave 42725, an untyped row argument 42883, and `ROW($1)::type` a `text` parameter | Resolution saw only `record` | It compares row types, and infers the fields' types |
+| JDBC's `CallableStatement` failed | Its `void` parameters counted as arguments | They are dropped |
+| A view with a whole row gave 42P16, and `ROW() IN (...)` XX000 | No check | 0A000 |
+| A quotient of a `UNION ALL` view failed on a filtered row | SQLite moves conditions into it in reverse order, and replaces a column with its constant | The condition is guarded, and the equality becomes a range |
+| The text of a view had `public.orders.id` after `orders` became an alias | The alias was added alone | The schema is removed |
 | `EXPLAIN` of 8,192 branches stalled a node; a view could have 1,650 columns | No limits | 54001 and 54011 |
 
-**Tests.** `tests/conformance/definition/row_types_and_arbiters.sql`, `refuses_array_dimensions_and_record_extremes` and `views_and_explained_plans_are_bounded`.
+**Tests.** `tests/conformance/definition/record_order_and_literals.sql`, `prints_no_schema_before_the_alias_of_a_renamed_table`, `tests/conformance/definition/row_types_and_arbiters.sql`, `refuses_array_dimensions_and_record_extremes` and `views_and_explained_plans_are_bounded`.

@@ -5,7 +5,9 @@ use celldb_sql_types::{SqlResult, Type, Value};
 use super::Writer;
 use super::index_use::{get_equal_operands, is_column, list_sources};
 use super::stored_join::depends_only_on;
-use crate::tree::{Expr, ExprKind, Field, FromItem, Query, QueryBody, Select, SourceId};
+use crate::tree::{
+    Comparison, Expr, ExprKind, Field, FromItem, Query, QueryBody, Select, SourceId,
+};
 
 /// Each guarded condition repeats this many at most.
 pub(super) const MAX_GUARD_COUNT: usize = 8;
@@ -50,9 +52,13 @@ impl Writer<'_> {
                     let otherwise = Box::new(Expr::from_constant(Value::Bool(false), Type::Bool));
                     let case =
                         Expr::from_condition(ExprKind::Case { operand: None, branches, otherwise });
-                    guarded.get_or_insert_with(|| {
-                        Vec::from_iter(conjuncts.iter().copied().cloned())
-                    })[index] = case;
+                    let guarded = guarded
+                        .get_or_insert_with(|| Vec::from_iter(conjuncts.iter().copied().cloned()));
+                    guarded[index] = case;
+                    guarded[..index]
+                        .iter_mut()
+                        .filter(|earlier| guards.contains(earlier))
+                        .for_each(convert_to_range);
                 }
                 if guards.len() < MAX_GUARD_COUNT {
                     guards.push(conjunct.clone());
@@ -232,4 +238,15 @@ pub(super) fn has_division(condition: &Expr) -> bool {
             .is_some_and(|callee| matches!(callee.get_name(), "/" | "%" | "mod" | "div"))
             && node.get_operands().last().is_some_and(|divisor| divisor.is_row_dependent())
     })
+}
+
+/// Rewrites an equality as a range. SQLite would replace its column with its constant in a guard.
+fn convert_to_range(condition: &mut Expr) {
+    if let ExprKind::Compare { operator: Comparison::Equal, left, right } = &condition.kind
+        && !condition.is_volatile()
+    {
+        let bounds = [Comparison::GreaterOrEqual, Comparison::LessOrEqual]
+            .map(|operator| Expr::from_comparison(operator, Expr::clone(left), Expr::clone(right)));
+        condition.kind = ExprKind::And(bounds.into());
+    }
 }

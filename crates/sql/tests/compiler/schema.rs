@@ -53,7 +53,7 @@ fn keeps_the_stored_format() {
 #[test]
 fn refuses_an_unknown_format_and_a_damaged_object() {
     for (change, expected_message) in [
-        ("definition = x'04' WHERE id = 0", "the catalog has format version 4, expected at most 3"),
+        ("definition = x'05' WHERE id = 0", "the catalog has format version 5, expected at most 4"),
         ("definition = x'03' WHERE id = 16384", "catalog row 16384 is invalid"),
     ] {
         let database = Database::new(SCHEMA);

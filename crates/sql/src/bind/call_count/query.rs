@@ -32,6 +32,7 @@ impl<'q> Checker<'q, '_> {
             position.is_joined = false;
         }
         if position.skips_outputs && query.as_select().is_none() {
+            position.skips_outputs = false;
             position = position.add_start_mismatch(Mismatch::in_every_plan("in this EXISTS"));
         }
         match &query.body {
