@@ -28,6 +28,11 @@
 | A view with a whole row gave 42P16, and `ROW() IN (...)` XX000 | No check | 0A000 |
 | A quotient of a `UNION ALL` view failed on a filtered row | SQLite moves conditions into it in reverse order, and replaces a column with its constant | The condition is guarded, and the equality becomes a range |
 | The text of a view had `public.orders.id` after `orders` became an alias | The alias was added alone | The schema is removed |
+| A chain after an error kept the modes of `SET TRANSACTION`, and the level could change after `DEALLOCATE` | The error did not undo them, and only a read counted as a query | PostgreSQL's rules |
+| A read-only transaction could not write a temporary table | The check ignored the table | Statements and `COPY` can. Functions and temporary sequences still get 25006 |
 | `EXPLAIN` of 8,192 branches stalled a node; a view could have 1,650 columns | No limits | 54001 and 54011 |
+
+**Open.** A prepared enum literal follows its text. A hash of the labels' ranks in the statement's description was written and withdrawn:
+it also fails every prepared statement after a migration replaces the enum or converts a `text` column, which PostgreSQL plans again.
 
 **Tests.** `tests/conformance/definition/record_order_and_literals.sql`, `prints_no_schema_before_the_alias_of_a_renamed_table`, `tests/conformance/definition/row_types_and_arbiters.sql`, `refuses_array_dimensions_and_record_extremes` and `views_and_explained_plans_are_bounded`.

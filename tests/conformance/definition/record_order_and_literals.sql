@@ -39,3 +39,35 @@ CREATE TABLE ratios (id int, divisor int);
 INSERT INTO ratios VALUES (1, 0), (2, 5);
 CREATE VIEW quotients AS SELECT id, 10 / divisor AS quotient FROM ratios UNION ALL SELECT 3, 3;
 SELECT quotient FROM quotients WHERE id = 2 AND quotient > 0;
+
+-- kind: modes
+BEGIN;
+SET TRANSACTION READ ONLY;
+-- error: 22012
+SELECT 1 / 0;
+ROLLBACK AND CHAIN;
+SHOW transaction_read_only;
+SET TRANSACTION READ ONLY;
+COMMIT AND CHAIN;
+-- error: 22012
+SELECT 1 / 0;
+ROLLBACK AND CHAIN;
+SHOW transaction_read_only;
+ROLLBACK;
+BEGIN ISOLATION LEVEL READ COMMITTED;
+DEALLOCATE ALL;
+-- error: 25001
+SET TRANSACTION ISOLATION LEVEL REPEATABLE READ;
+ROLLBACK;
+CREATE TEMPORARY TABLE scratch (id int);
+BEGIN READ ONLY;
+INSERT INTO scratch VALUES (1);
+-- stdin: "2\n"
+COPY scratch FROM STDIN;
+UPDATE scratch SET id = id + 1;
+COMMIT;
+TABLE scratch;
+BEGIN READ ONLY;
+-- error: 25006
+WITH removed AS (DELETE FROM scratch RETURNING id) INSERT INTO ratios TABLE removed;
+ROLLBACK;

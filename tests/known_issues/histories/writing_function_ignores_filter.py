@@ -8,25 +8,24 @@ from harness import IS_CONTROL, Client, Region, run_script
 SCHEMA = """
     CREATE TABLE accounts (id int PRIMARY KEY);
     INSERT INTO accounts VALUES (1), (2), (3), (4);
-    SET app.payouts_enabled = 'off';
     CREATE TABLE payouts (account_id int);
     CREATE FUNCTION create_payout(account_id int) RETURNS int LANGUAGE plpgsql AS $$
         BEGIN INSERT INTO payouts VALUES (account_id); RETURN account_id; END $$"""
-GUARDED_QUERY = (
-    "SELECT * FROM create_payout(1) paid WHERE current_setting('app.payouts_enabled') = 'on'"
-)
 
 # The trigger, the control, and the expected number of payouts.
 CASES = {
-    "filtered_exists": (
-        "WITH paid AS (SELECT create_payout(id) AS id FROM accounts) SELECT EXISTS (SELECT FROM paid WHERE id > 0)",
-        "SELECT EXISTS (SELECT FROM accounts WHERE create_payout(id) > 0)",
+    "only_row_of_filtered_join": (
+        """DO $$ DECLARE first_id int; BEGIN
+            WITH paid AS (SELECT id FROM accounts WHERE create_payout(id) = 1)
+            SELECT id INTO first_id FROM paid, abs(1); END $$""",
+        """DO $$ DECLARE first_id int; BEGIN
+            SELECT id INTO first_id FROM accounts WHERE create_payout(id) = 1; END $$""",
         1,
     ),
-    "guard_under_left_join": (
-        f"SELECT count(*) FROM accounts LEFT JOIN ({GUARDED_QUERY}) guarded ON paid = id",
-        GUARDED_QUERY,
-        0,
+    "constant_output_of_subquery": (
+        "SELECT (SELECT create_payout(id)) FROM (SELECT 1 AS id FROM accounts) constants",
+        "SELECT (SELECT create_payout(1)) FROM accounts",
+        1,
     ),
 }
 

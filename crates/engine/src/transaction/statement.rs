@@ -176,7 +176,8 @@ impl Transaction {
     }
 
     fn acquire_statement_locks(&mut self, plan: &Plan) -> SqlResult<()> {
-        let is_read_only = self.context.options.is_read_only;
+        let is_read_only = self.context.options.is_read_only
+            && !(self.context.session.context.is_owner() && plan.changes_only_temporary_tables());
         if plan.always_writes() {
             check_writable(is_read_only, plan.get_command())?;
         } else if plan.locks_rows() {

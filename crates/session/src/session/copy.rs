@@ -92,7 +92,7 @@ impl Session {
     ) -> SqlResult<RowLoader> {
         let plan =
             self.compile_on_locked_schema(|_, catalog| compile_row_insert(target, catalog))?;
-        if self.block.get_modes().is_read_only {
+        if self.block.get_modes().is_read_only && !plan.changes_only_temporary_tables() {
             return Err(sql_error!(
                 READ_ONLY_SQL_TRANSACTION,
                 "cannot execute COPY FROM in a read-only transaction"

@@ -33,6 +33,7 @@ impl Session {
         if !command.is_neutral() {
             self.block.record_statement();
         }
+        self.block.has_utility_snapshot |= command.needs_unused_snapshot();
         self.record_progress();
         Ok(self.start_statement_timer())
     }

@@ -99,6 +99,11 @@ impl Command {
         }
     }
 
+    /// Returns whether PostgreSQL takes a snapshot for the command, although it reads no table.
+    pub fn needs_unused_snapshot(&self) -> bool {
+        matches!(self, Self::Utility(statement) if matches!(**statement, Statement::Session(SessionStatement::Deallocate(_) | SessionStatement::Discard(_) | SessionStatement::Close(_))))
+    }
+
     /// Returns the text of the query that takes the parameters. `text` is the command's own text.
     pub fn find_query_text<'a>(&'a self, text: &'a str) -> Option<&'a str> {
         match self {

@@ -51,6 +51,10 @@ pub struct TransactionBlock {
     /// Also present in an idle session that has read the catalog for a Parse or Describe.
     transaction: Option<Transaction>,
     has_snapshot: bool,
+    /// The block has run a utility statement for which PostgreSQL takes a snapshot.
+    pub has_utility_snapshot: bool,
+    /// The default or chained modes, to which an error outside savepoints returns.
+    initial_modes: Option<TransactionModes>,
     savepoints: Vec<Savepoint>,
     engine: celldb_engine::Session,
     context: Rc<Context>,
@@ -68,6 +72,8 @@ impl TransactionBlock {
             refusal: None,
             transaction: None,
             has_snapshot: false,
+            has_utility_snapshot: false,
+            initial_modes: None,
             savepoints: Vec::new(),
             engine,
             context,
@@ -144,12 +150,14 @@ impl TransactionBlock {
         if self.status == Status::Idle {
             self.status = Status::Implicit;
             let modes = self.get_modes();
+            self.initial_modes = Some(modes);
             self.context.settings.borrow_mut().transaction_modes = Some(modes);
         }
     }
 
     /// Begins a block that has no statements yet. This fixes `now()`, but reads nothing.
     pub fn begin_explicit(&mut self, modes: TransactionModes, gate: &mut OutputGate) {
+        self.initial_modes.get_or_insert(modes);
         self.status = Status::Explicit;
         self.context.settings.borrow_mut().transaction_modes = Some(modes);
         self.take_transaction();
@@ -158,7 +166,7 @@ impl TransactionBlock {
 
     /// Implements `SET TRANSACTION`, and the modes of a `BEGIN` inside a block.
     pub fn set_modes(&mut self, modes: TransactionModes) -> SqlResult<()> {
-        let has_query = self.has_statements && self.has_snapshot;
+        let has_query = (self.has_statements && self.has_snapshot) || self.has_utility_snapshot;
         if has_query && modes.isolation_level != self.get_modes().isolation_level {
             return Err(sql_error!(
                 ACTIVE_SQL_TRANSACTION,
@@ -235,6 +243,11 @@ impl TransactionBlock {
 
     /// Enters the failed state. The locks since the last savepoint, or all, are released at once.
     pub fn fail(&mut self) {
+        if let Some(modes) =
+            self.savepoints.last().map(|savepoint| savepoint.modes).or(self.initial_modes)
+        {
+            self.context.settings.borrow_mut().transaction_modes = Some(modes);
+        }
         self.status = Status::Failed;
         self.has_statements = true;
         match &mut self.transaction {
@@ -247,6 +260,7 @@ impl TransactionBlock {
     pub fn finish(&mut self) {
         self.take_transaction();
         self.savepoints = Vec::new();
+        (self.has_utility_snapshot, self.initial_modes) = (false, None);
         self.context.setval_guard.has_call.set(false);
         self.status = Status::Idle;
         (self.is_lost, self.has_statements, self.is_exclusive) = (false, false, false);

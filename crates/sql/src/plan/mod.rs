@@ -315,6 +315,14 @@ impl Plan {
         }
     }
 
+    /// Returns whether a read-only transaction may run the statement, although it writes or locks rows.
+    pub fn changes_only_temporary_tables(&self) -> bool {
+        let mut table_ids = self.tables.written.iter().chain(&self.tables.locked).peekable();
+        matches!(self.kind, PlanKind::Program(_))
+            && table_ids.peek().is_some()
+            && table_ids.all(|&id| self.catalog.is_temporary(id))
+    }
+
     /// Returns whether the statement has `FOR UPDATE` or one of its weaker forms.
     pub fn locks_rows(&self) -> bool {
         self.locks_rows
