@@ -31,6 +31,8 @@ the operands of `INTERSECT` and `EXCEPT`, the order of conditions by cost, `ON C
 **Cost.** 366 of those refusals had the right count before, on that data. Most of the sample that was read depends on the data or on PostgreSQL's plan, such as a writing function in a join's condition.
 Of 34 ordinary statements written for the purpose, two stay refused: a lateral call in a join of three items under a `LIMIT`, and a call in `WHERE` beside `EXISTS`.
 
+**Open.** Those cases, and a row limit that equals the number of rows while a stored operand has later calls. Refusing the latter would refuse a driver's fetch of one row from any join with such a `WITH` query.
+
 **Not refused.** Whether an operand of a join runs when the join has no row depends on PostgreSQL's join order. Refusing that would refuse `UPDATE ... FROM f()`.
 
 **Tests.** `refuses_writing_function_where_its_call_count_is_unknown`, `calls_writing_function_as_often_as_postgres`, `refuses_to_discard_rows_that_had_side_effects`, `finds_writes_behind_defaults_domains_and_dynamic_statements` and `tests/differential/side_effects.py`.
