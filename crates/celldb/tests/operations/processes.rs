@@ -46,9 +46,14 @@ async fn compute_node_restores_missing_directory_and_leaves_failed_one() {
     let test = TestRegion::start(1).await;
     let url = test.create_database("shop").await;
     write_value(&url, 1).await;
-    let get_owner = async || get_status(test.get_config()).await.unwrap().databases.remove(0).owner;
-    wait_until("the database has an owner", async || get_owner().await.is_some()).await;
-    let name = get_owner().await.unwrap();
+    let get_owner = async || get_status(test.get_config()).await.unwrap().databases.pop()?.owner;
+    let mut owner = None;
+    wait_until("the database has an owner", async || {
+        owner = get_owner().await;
+        owner.is_some()
+    })
+    .await;
+    let name = owner.unwrap();
     let data_dir = &test.get_config().get_node(&name).unwrap().1.data_dir;
     fs::rename(data_dir, test.directory.path().join("removed")).unwrap();
     wait_until("the directory exists again", async || data_dir.is_dir()).await;
