@@ -23,4 +23,6 @@ The longest remaining polls take about 4.5 ms: copying the tree of 1,500 aggrega
 
 **Failed attempts.** One execution with a limit of 10 ms of ticks is not reliable: with 70 runnable threads on 32 cores, a poll that usually takes under 2 ms reached 8.3 ms in a run of 2,675 statements. An intermittent stall between 10 and 100 ms can therefore still pass. The machine has no hardware counters, and a count of steps cannot see code that counts none.
 
-**Test.** `work_that_ignores_its_cancellation_still_yields`, and the rest of `crates/engine/tests/large_inputs`. The suite failed with each of these: no steps in `numeric` arithmetic, 12 ms of computation in each engine's first execution only, and long system calls. It passed six of six runs at load averages of over 100.
+**Cost.** With the timer and three new tests, the suite took 103 s instead of 96 s, in one concurrent pair of runs.
+
+**Test.** `work_that_ignores_its_cancellation_still_yields`, and the rest of `crates/engine/tests/large_inputs`. The suite failed with each of these: no steps in `numeric` arithmetic, 12 ms of computation in each engine's first execution only, and long system calls. It passed nine of nine runs at load averages of over 100.
