@@ -74,6 +74,9 @@ pub trait SessionContext {
     }
 }
 
+/// Bounds the advisory locks that a retry takes in advance.
+const MAX_AWAITED_LOCK_COUNT: usize = 16;
+
 /// A cloneable handle. It runs one transaction at a time.
 #[derive(Clone)]
 pub struct Session(Rc<SessionState>);
@@ -89,6 +92,12 @@ pub(crate) struct SessionState {
     pub changes: RefCell<SessionChanges>,
     /// Those of the open transaction.
     pub transaction_locks: RefCell<Weak<LockSet>>,
+    /// The advisory locks for which the transaction has waited since the restart point.
+    awaited_locks: RefCell<Vec<Lock>>,
+    /// The `awaited_locks` of the attempt before the last restart.
+    retry_locks: RefCell<Vec<Lock>>,
+    /// See [`Session::take_lost_exclusion`].
+    has_lost_exclusion: Cell<bool>,
     visible_lsn: Cell<Lsn>,
     has_live_read: Cell<bool>,
 }
@@ -104,6 +113,9 @@ impl Session {
             sequence_values: RefCell::default(),
             changes: RefCell::default(),
             transaction_locks: RefCell::default(),
+            awaited_locks: RefCell::default(),
+            retry_locks: RefCell::default(),
+            has_lost_exclusion: Cell::default(),
             visible_lsn: Cell::default(),
             has_live_read: Cell::default(),
         });
@@ -193,9 +205,16 @@ impl Session {
         locks.is_some_and(|locks| locks.stop_excluding_writers())
     }
 
+    /// Returns whether a transaction has stopped excluding writers since the last call, in order to
+    /// wait for an advisory lock.
+    pub fn take_lost_exclusion(&self) -> bool {
+        self.0.has_lost_exclusion.take()
+    }
+
     /// Marks the state of sequences and advisory locks from which a transaction may run again.
     pub fn set_restart_point(&self) {
         self.0.changes.take();
+        self.0.awaited_locks.take();
     }
 
     /// Returns `false` if another session may have acted on a change since the restart point.
@@ -206,6 +225,7 @@ impl Session {
     /// Undoes what a rollback does not. It requires
     /// [`can_restore_restart_point`](Self::can_restore_restart_point).
     pub fn restore_restart_point(&self) -> SqlResult<()> {
+        self.0.retry_locks.replace(self.0.awaited_locks.take());
         self.0.changes.take().undo(&self.0)
     }
 
@@ -300,11 +320,40 @@ impl SessionState {
     ) -> SqlResult<bool> {
         self.advisory_locks.borrow().check_capacity()?;
         self.has_live_read.set(true);
-        let is_acquired = self.acquire_lock(lock, should_wait)? != Acquisition::Blocked;
-        if is_acquired {
-            self.advisory_locks.borrow_mut().add_lock(lock, scope);
+        if self.acquire_lock(lock, false)? == Acquisition::Blocked {
+            if !should_wait {
+                return Ok(false);
+            }
+            // The holder may be about to write.
+            let locks = self.transaction_locks.borrow().upgrade();
+            if locks.is_some_and(|locks| locks.stop_excluding_writers()) {
+                self.has_lost_exclusion.set(true);
+            }
+            self.wait_for_advisory_lock(lock)?;
         }
-        Ok(is_acquired)
+        self.advisory_locks.borrow_mut().add_lock(lock, scope);
+        Ok(true)
+    }
+
+    fn wait_for_advisory_lock(&self, lock: Lock) -> SqlResult<Acquisition> {
+        let acquisition = self.acquire_lock(lock, true)?;
+        let awaited_locks = &mut *self.awaited_locks.borrow_mut();
+        if awaited_locks.len() < MAX_AWAITED_LOCK_COUNT && !awaited_locks.contains(&lock) {
+            awaited_locks.push(lock);
+        }
+        Ok(acquisition)
+    }
+
+    /// Queues a retry for the advisory locks of its previous attempt before it reads anything, so that
+    /// their other holders cannot make it fail again.
+    pub fn acquire_retry_locks(&self) -> SqlResult<()> {
+        let locks = self.retry_locks.borrow().clone();
+        for lock in locks {
+            if self.wait_for_advisory_lock(lock)? == Acquisition::Granted {
+                self.database.locks.make_optional(&self.lock_owner, lock);
+            }
+        }
+        Ok(())
     }
 
     pub fn release_advisory_lock(&self, lock: Lock, scope: LockScope) {

@@ -5,6 +5,7 @@
 
 mod deadlock;
 mod mode;
+mod optional;
 mod queue;
 mod revocation;
 mod status;
@@ -92,6 +93,8 @@ pub(crate) struct LockOwner {
     granted: Notify,
     /// See [`revocation`].
     revoked_locks: RefCell<Vec<Lock>>,
+    /// See [`optional`].
+    optional_locks: RefCell<FxHashSet<Lock>>,
 }
 
 impl LockOwner {
@@ -183,8 +186,10 @@ impl LockTable {
         let queue = queues.entry(lock.target).or_default();
         let held_modes = queue.get_held_modes(owner);
         let request = Request { owner: owner.clone(), lock, held_modes: Cell::new(held_modes) };
+        let optional_locks = &mut *owner.optional_locks.borrow_mut();
+        let was_optional = !optional_locks.is_empty() && optional_locks.remove(&lock);
         if held_modes.contains(lock.mode) {
-            Acquisition::AlreadyHeld
+            if was_optional { Acquisition::Granted } else { Acquisition::AlreadyHeld }
         } else if queue.is_grantable(&request) {
             queue.grant_request(&request);
             Acquisition::Granted
@@ -243,7 +248,12 @@ impl LockTable {
         let cycle = CycleSearch::new(&self.queues.borrow()).find_cycle(owner);
         match cycle {
             None => {}
-            Some(Cycle::Deadlock) if self.revoke_from_blocked_writers() => {}
+            Some(Cycle::Deadlock)
+                if self.revoke_optional_locks() || self.revoke_from_blocked_writers() =>
+            {
+                // Those locks may not have been in this cycle.
+                self.graph_version.update(|version| version + 1);
+            }
             Some(Cycle::Deadlock) => {
                 return Err(sql_error!(DEADLOCK_DETECTED, "deadlock detected"));
             }

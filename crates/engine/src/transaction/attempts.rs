@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use celldb_sql_types::SqlResult;
 
-use super::lock_set::LockingMode;
+use super::lock_set::{LockSet, LockingMode};
 use super::run::Progress;
 use super::{Isolation, TransactionContext, create_serialization_error};
 use crate::session::SessionState;
@@ -13,6 +13,8 @@ use crate::session::SessionState;
 /// A statement runs again for each contended row that it waits for. Such an attempt gets further
 /// than the earlier ones, and this many of them count as one that does not.
 const PROGRESSING_ATTEMPT_RATIO: u32 = 8;
+/// See [`LockSet::is_starving`].
+const STARVING_ATTEMPT_COUNT: u32 = 3;
 /// A reader never delays a commit. After this many attempts, it stays on its snapshot.
 const MAX_READER_ATTEMPT_COUNT: u32 = 8;
 /// Under the commit lock, an attempt is overtaken only while it waits for another session.
@@ -27,6 +29,8 @@ pub(super) struct Attempts {
     lock_holder: Option<Rc<SessionState>>,
     /// Present if that lock is revocable.
     revocation_flag: Option<Rc<Cell<bool>>>,
+    /// Present if these attempts have set [`LockSet::is_starving`].
+    starving_locks: Option<Rc<LockSet>>,
 }
 
 impl Attempts {
@@ -47,6 +51,11 @@ impl Attempts {
             return Err(create_serialization_error().with_detail(
                 "The transaction takes too long to repeat between two other commits.",
             ));
+        }
+        if self.count_attempts() >= STARVING_ATTEMPT_COUNT
+            && !transaction.locks.is_starving.replace(true)
+        {
+            self.starving_locks = Some(transaction.locks.clone());
         }
         let options = &transaction.session.database.engine.options;
         if self.count_attempts() >= options.escalation.attempt_count
@@ -85,6 +94,7 @@ impl Attempts {
 
 impl Drop for Attempts {
     fn drop(&mut self) {
+        self.starving_locks.iter().for_each(|locks| locks.stop_starving());
         if let Some(session) = &self.lock_holder {
             session.release_commit_lock();
         }

@@ -345,7 +345,7 @@ impl Host for Run<'_> {
         self.workspace.connection.vfs.truncate_recording(mark.write_count);
         match self.is_stale() {
             true => self.transaction.locks.retain_later_locks(mark.lock_count),
-            false => self.transaction.locks.release_later_locks(mark.lock_count),
+            false => self.transaction.locks.give_up_later_locks(mark.lock_count),
         }
     }
 

@@ -53,6 +53,9 @@ pub(crate) struct LockSet {
     /// The locks of the discarded runs of the current statement. Each stays held, and returns to
     /// `locks` when it is requested again, so that `locks` has the order of the final run.
     retained_locks: RefCell<FxHashSet<Lock>>,
+    /// Whether attempts are being discarded without progress. The locks on rows and keys that a run
+    /// gives up then stay held as optional ones, so that a later run has all of them at once.
+    pub(super) is_starving: Cell<bool>,
 }
 
 impl LockSet {
@@ -67,6 +70,7 @@ impl LockSet {
             locks: RefCell::default(),
             blind_locks: RefCell::default(),
             retained_locks: RefCell::default(),
+            is_starving: Cell::new(false),
         });
         session.transaction_locks.replace(Rc::downgrade(&locks));
         locks
@@ -105,11 +109,29 @@ impl LockSet {
         if self.is_pinned() && self.session.has_commit_lock() {
             return Err(create_serialization_error());
         }
-        self.release_retained_locks();
+        self.retained_locks.take().into_iter().for_each(|lock| self.give_up_lock(lock));
         if self.mode.get() == LockingMode::Queued {
             self.withdraw_pinning_locks();
         }
         Ok(())
+    }
+
+    /// Releases a lock that the run has needed, and that the next run is likely to need again.
+    fn give_up_lock(&self, lock: Lock) {
+        match self.is_starving.get() && is_row_or_key(lock) {
+            true => self.session.database.locks.make_optional(&self.session.lock_owner, lock),
+            false => self.release_lock(lock),
+        }
+    }
+
+    /// Follows the last of the attempts that have set `is_starving`.
+    pub(super) fn stop_starving(&self) {
+        self.is_starving.set(false);
+        self.release_optional_locks(is_row_or_key);
+    }
+
+    pub(super) fn release_optional_locks(&self, is_selected: impl Fn(Lock) -> bool) {
+        self.session.database.locks.release_optional_locks(&self.session.lock_owner, is_selected);
     }
 
     /// Must precede any write or row lock.
@@ -126,6 +148,12 @@ impl LockSet {
 
     /// Excludes all other writers but a pinned one.
     pub fn lock_database_exclusively(&self, should_wait: bool) -> SqlResult<Acquisition> {
+        if self.is_exclusive()
+            && self.mode.get() == LockingMode::Reading
+            && !self.is_held(EXCLUSIVE_DATABASE)
+        {
+            self.session.acquire_retry_locks()?;
+        }
         let acquisition = self.request_lock(EXCLUSIVE_DATABASE, should_wait)?;
         if acquisition != Acquisition::Blocked {
             self.has_exclusive_database_lock.set(true);
@@ -142,6 +170,7 @@ impl LockSet {
     /// Turns an exclusive transaction into an ordinary one, whose row locks and history it has too.
     /// Returns whether it was exclusive.
     pub fn stop_excluding_writers(&self) -> bool {
+        self.release_optional_locks(|lock| matches!(lock.target, LockTarget::Advisory(_)));
         let was_exclusive = self.is_exclusive.take();
         if !was_exclusive || !self.has_exclusive_database_lock.get() {
             return was_exclusive;
@@ -172,6 +201,7 @@ impl LockSet {
     pub fn try_lock_database_exclusively(&self, timeout: Duration) -> SqlResult<bool> {
         let SessionState { database, lock_owner, interrupt, .. } = &*self.session;
         let locks = &database.locks;
+        self.session.acquire_retry_locks()?;
         if locks.is_locked(LockTarget::Maintenance) {
             return Ok(false);
         }
@@ -352,7 +382,7 @@ impl LockSet {
         }
         let acquisition = self.request_lock(lock, should_wait)?;
         if acquisition == Acquisition::Granted {
-            self.session.release_lock(lock);
+            self.give_up_lock(lock);
         }
         Ok(acquisition)
     }
@@ -425,6 +455,11 @@ impl LockSet {
     /// Releases all but the first `lock_count` locks. The database lock stays.
     pub fn release_later_locks(&self, lock_count: usize) {
         self.remove_later_locks(lock_count, |lock| self.release_lock(lock));
+    }
+
+    /// Like [`release_later_locks`](Self::release_later_locks), for an exception handler.
+    pub fn give_up_later_locks(&self, lock_count: usize) {
+        self.remove_later_locks(lock_count, |lock| self.give_up_lock(lock));
     }
 
     /// Moves all but the first `lock_count` locks to `retained_locks`.
@@ -553,8 +588,13 @@ impl LockSet {
     }
 }
 
+fn is_row_or_key(lock: Lock) -> bool {
+    matches!(lock.target, LockTarget::Row(_) | LockTarget::Key(_))
+}
+
 impl Drop for LockSet {
     fn drop(&mut self) {
+        self.release_optional_locks(|_| true);
         self.release_retained_locks();
         self.release_later_locks(0);
         if self.mode.get() >= LockingMode::Queued {

@@ -42,8 +42,8 @@ pub(super) enum PrefixState {
 }
 
 impl Transaction {
-    /// Pins the transaction before DDL that begins with `table_locks`. It waits neither for them while
-    /// it holds the maintenance lock, which their holders may need, nor the other way round.
+    /// Pins the transaction before DDL that begins with `table_locks`. Their holders may need the
+    /// maintenance lock, so it waits for them without that lock, and after one failure with an optional one.
     pub(super) fn pin_for_definition(&mut self, table_locks: &[TableLock]) -> SqlResult<()> {
         let (session, locks) = (&self.context.session, &self.context.locks);
         if locks.is_pinned() {
@@ -52,14 +52,20 @@ impl Transaction {
         self.check_replayable()?;
         locks.tables.borrow_mut().step_index = self.history.steps.len();
         let lock_count = locks.get_lock_count();
+        let SessionState { database, lock_owner, interrupt, .. } = &**session;
+        let mut is_first_attempt = true;
         loop {
             locks.prepare_to_wait()?;
-            session.probe_lock(Lock::MAINTENANCE, true)?;
-            locks.begin_writing(true)?;
-            for &lock in table_locks {
-                locks.hold_lock(Lock::on_table(lock), true)?;
+            if std::mem::take(&mut is_first_attempt) {
+                session.probe_lock(Lock::MAINTENANCE, true)?;
+            } else {
+                session.acquire_lock(Lock::MAINTENANCE, true)?;
+                database.locks.make_optional(lock_owner, Lock::MAINTENANCE);
             }
-            let SessionState { database, lock_owner, interrupt, .. } = &**session;
+            let lock_table = |&lock| locks.hold_lock(Lock::on_table(lock), true).map(drop);
+            (locks.begin_writing(true))
+                .and_then(|_| table_locks.iter().try_for_each(lock_table))
+                .inspect_err(|_| locks.release_optional_locks(|lock| lock == Lock::MAINTENANCE))?;
             let timeout = Some(MAINTENANCE_HANDOVER_TIMEOUT);
             match database.locks.wait_for_lock(lock_owner, Lock::MAINTENANCE, timeout, interrupt) {
                 Err(error) if error.state == SqlState::LOCK_NOT_AVAILABLE => {

@@ -320,7 +320,10 @@ impl<'a> Run<'a> {
 
     /// Locks a row or a key. Returns whether the lock is held, which it always is if `should_wait`.
     pub fn acquire_lock(&self, lock: Lock, should_wait: bool) -> SqlResult<bool> {
-        if self.kind == RunKind::ReplayWithoutLocks {
+        // A replay is serialized before any open writer of a row that has its key.
+        if self.kind == RunKind::ReplayWithoutLocks
+            || (lock.mode == Mode::KEY_PROBE && !self.is_original())
+        {
             return Ok(true);
         }
         if lock.mode != Mode::BLIND_UPDATE {

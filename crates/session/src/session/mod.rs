@@ -464,7 +464,8 @@ impl Session {
     }
 
     fn should_restart(&self) -> bool {
-        let has_stopped_excluding = self.attachment.has_stopped_excluding.take();
+        let has_stopped_excluding = self.attachment.has_stopped_excluding.take()
+            | self.attachment.engine.take_lost_exclusion();
         let is_futile =
             (self.block.is_exclusive && !has_stopped_excluding) || self.block.refusal.is_some();
         !is_futile && self.attachment.engine.can_restore_restart_point()

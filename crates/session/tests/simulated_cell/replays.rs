@@ -129,3 +129,34 @@ fn the_parameter_now_orders_a_ledger_like_the_function() {
         assert_eq!(first.query("COMMIT").await, "ERROR 40001; idle");
     });
 }
+
+#[test]
+fn a_retry_that_waits_for_an_advisory_lock_lets_its_holder_write() {
+    // In the second case, the retry takes another key than the first attempt.
+    for (key, next_key) in [("1", 1), ("(SELECT amount / 100 FROM prices)", 2)] {
+        run_scenario(async |cell| {
+            let (mut client, mut first, mut second) = (
+                Client::connect(&cell, 0).await,
+                Client::connect(&cell, 1).await,
+                Client::connect(&cell, 1).await,
+            );
+            let raise = "UPDATE prices SET amount = amount + 100";
+            client.query(SCHEMA).await;
+            first.query("BEGIN; SELECT pg_advisory_xact_lock(1)").await;
+            client.submit(Messages::new().query(&format!(
+                "BEGIN; TABLE prices; SELECT pg_advisory_xact_lock({key}); {raise}; COMMIT"
+            )));
+            sleep_millis(100).await;
+            second.submit(Messages::new().query(&format!(
+                "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT pg_advisory_xact_lock({next_key})"
+            )));
+            sleep_millis(100).await;
+            first.query(&format!("{raise}; COMMIT")).await;
+            second.receive().await;
+            sleep_millis(100).await;
+            assert_eq!(second.query(&format!("{raise}; COMMIT")).await, "UPDATE 1; COMMIT; idle");
+            let answer = client.receive().await;
+            assert!(answer.contains("(300)") && answer.ends_with("COMMIT; idle"), "{answer}");
+        });
+    }
+}
