@@ -10,6 +10,16 @@
 
 **Rejected.** Keeping the substitute for eight members, where five responders overlap every write quorum twice. They do not overlap the quorums of the previous or the next generation twice: three absent members and one old disk are a majority of seven.
 
-**Cost.** A map of seven needs five of its members for a cold start, and one of eight needs six. If a zone is lost before a returned node has been added again, a restart of a survivor waits for that zone. In the simulator, 3 of 1,500 seeds meet that window, and only such a run gets its zone back. `removed_member_that_returns_lets_four_members_start` was replaced by a test of the opposite.
+**Cost.** A map of seven needs five of its members for a cold start, and one of eight needs six. If a zone is lost before a returned node has been added again, a restart of a survivor waits for that zone. In the simulator, 13 of 6,000 seeds meet that window. A run gets its zone back only if a replica of the map is recovering while a bare majority of the members runs. `removed_member_that_returns_lets_four_members_start` was replaced by a test of the opposite.
+
+**Why the window stays.** The options were compared on paper.
+
+| Members | Option | Objection |
+|---|---|---|
+| Seven, of which four run | Recover from those four | The three absent members and the restarted one are a write quorum. If they committed a record and its disk then lost it, the four have the same bytes as if nothing had happened. That run is a zone plus one old disk, which must lose nothing |
+| Seven | Require two members outside the largest zone in each write quorum | With the first zone still dark, the map would then stop at the loss of one more node, which it survives today |
+| Eight, of which five run | Recover from those five, once a marker of this generation has committed | That rules out the previous generation, but not the next. A replica would have to decode its records to see that none changes the members. This may be safe, and was neither built nor model checked. A map has eight members only briefly, or while a node is still down |
+
+The window opens when a node returns and closes when it votes in the map. After 16 outages of a zone and a node in a row, a cell of real processes was healthy again within 1.2 to 3.4 s each time. A [back-off](bug-map-addition-backoff.md) had stretched that to minutes.
 
 **Tests.** `cold_starts::four_of_seven_map_members_wait_for_a_fifth_beside_a_removed_member` and `empty_disks_do_not_vouch_for_a_read_quorum_past_the_fault_budget`. The simulator missed it because runs that lose data kept other nodes away for at most 1 s, less than the grace period. It now checks every finished recovery against the committed log, and `--outages` draws late nodes: 7 of its first 100 seeds fail that way without the fix.

@@ -20,6 +20,6 @@ An admitted empty node is no evidence in a recovery: it counts only as [the one 
 
 It costs about 30 bytes in each frame, and one write to shared memory per flush. The effect on latency was not measured.
 
-**What remains.** A reboot in those 2 s leaves no proof, and still waits for a sixth log node. `rebooted_survivor_recovers_before_the_repair` shows it. The model check of a proven restart together with a change of the map's members did not end within 700 s on two busy cores.
+**What remains.** A reboot in those 2 s leaves no proof, and still waits for a sixth log node. `rebooted_survivor_recovers_before_the_repair` shows it. No rule closes that window safely. In a second run the four lost nodes are only cut off, and commit a change of the map with the rebooted one, whose disk then loses its last flush. The five survivors have the same bytes and get the same messages in both runs, so a rule that starts in the first loses that change in the second. Only a write quorum with two of the five would tell them apart, and then one more loss [stops every repair](map-membership.md#options). The model check of a proven restart together with a change of the map's members did not end within 700 s on two busy cores.
 
 **Tests.** `survivors_resume_if_their_processes_restart_before_the_repair`, `survivor_does_not_resume_from_a_copy_of_its_disk`, `checks_takeover_with_resumed_replica`, `map_membership::survivor_restarts_although_no_compute_node_has_demanded_a_repair`, and `empty_directory_joins_majority_of_current_map_members` in `celldb-log-node`.

@@ -214,7 +214,8 @@ fn compute_node_exposes_old_disks_of_nodes_that_are_no_map_members() -> TestResu
     let cut = cut_links(&mut cell, &[8, 9], &[0, 1, 2, 5, 6, 7, 10, 11, 12]);
     take_backups(&mut cell, &[8, 9]);
     assert_eq!(write_page(&mut cell)?, 2);
-    cell.run_for(SECOND)?;
+    // Compute nodes store the counters once a second.
+    cell.run_for(2 * SECOND)?;
 
     let late_start = stop_nodes(&mut cell, &[3, 4], Crash::PowerLoss);
     cut_power(&mut cell)?;
