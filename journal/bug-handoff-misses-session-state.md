@@ -16,7 +16,7 @@
 
 **Cause.** The gateway could learn of the next owner before the old one's last reply, so its copy of the session still had the lock. A cutover checked no locks.
 
-**Fix.** A hold ends with a round trip to each gateway that may lack such a reply. A cutover waits for locks and transactions, plans around long transactions as a handoff does, and aborts the move after 60 s. `db move --force` has the former behaviour.
+**Fix.** A hold ends with a round trip to each gateway that may lack such a reply. A cutover waits for locks and transactions, plans around long transactions as a handoff does, and aborts the move after 60 s. `db move --force` has the former behaviour. At first it also planned around long transactions, and so took 100 s beside a bulk load.
 
 **Not fixed.** A drain still forces its handoffs after 24 to 60 s, because [it must end](bug-drain-never-forces-handoff.md) before a restart. Handing locks over was considered and not built. The next owner could restore a lock only if nobody can have held it in between, which needs a record in the log and an expiry that both sides agree on, also across cells.
 

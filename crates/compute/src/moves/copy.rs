@@ -148,7 +148,7 @@ impl<'a> DatabaseCopy<'a> {
             self.tracker.stop_throttling();
             self.task.check_move_state()?;
             let is_forced = mover.forced_attempts.borrow().contains(attempt);
-            let hold = self.hold_idle_database(postponement_count > 0).await;
+            let hold = self.hold_idle_database(postponement_count > 0 && !is_forced).await;
             if hold.is_some() || (is_forced && postponement_count >= MAX_POSTPONEMENT_COUNT) {
                 return Ok(mover.directory.suspend_database(log));
             }
