@@ -15,3 +15,5 @@
 **Test.** `repeats_copy_outside_a_block_after_a_conflict`.
 
 **A bug of the fix.** Its independent tester (a model) changed a column from `integer` to `real` during a binary `COPY`. The rollback released the table, and the second run stored 500 as 7.0e-43. A `COPY` whose columns have changed now gets the 40001. `does_not_repeat_copy_with_other_column_types` shows it.
+
+The same tester got the notices of the discarded run too, which `repeated_copy_sends_only_the_notices_of_its_last_run` shows.

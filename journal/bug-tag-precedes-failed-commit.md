@@ -11,3 +11,5 @@
 **Cost.** A deferred constraint's error also replaces the tag, where PostgreSQL sends both. `statement_timeout` now covers the waits of such a commit. Tags of earlier statements in a pipeline, and one that a Flush has requested, still precede the commit.
 
 **Tests.** `sends_no_tag_for_the_last_statement_of_a_failed_commit`, and `copy_done_waits_for_the_sync_of_an_extended_copy` in `celldb-postgres-wire`.
+
+**A sibling.** The independent tester of the fix (a model) found that tokio-postgres ends a `COPY (INSERT ... RETURNING) TO STDOUT` at its CopyDone, which preceded the commit too. It now comes with the tag.

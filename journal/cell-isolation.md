@@ -96,3 +96,16 @@ The template gives each cell its own routers, and that layout had never been mea
 - `scripts/measure_isolation.py --scenarios cell` on 32 cores. Cell A has 4 cores, cell B 12, each cell's three routers 2, B's clients 4 and A's clients 8. The machine has one disk, so B has it, and A's data is in memory.
 - There are three runs of seven rounds. A round has a pair for each fault and one without: 3 s of baseline, then 3 s of the fault.
 - **The statistic is the geometric mean of the 21 ratios of a fault and a path,** with a 95% percentile bootstrap. The promise is established where the upper bound is at most 1.10.
+
+| Cell A | Direct | Through B's routers | Medians of the ratios, added afterwards |
+|---|---|---|---|
+| No fault | 0.85 (0.59-1.03) | 0.90 (0.67-1.04) | 1.00, 0.99 |
+| Ten times its load | 1.28 (1.08-1.65) | 1.34 (1.10-1.74) | 1.05, 1.09 |
+| Reconnect storm | 1.19 (1.00-1.44) | 1.24 (1.02-1.62) | 1.09, 1.08 |
+| Zone frozen | 0.91 (0.85-0.97) | 0.91 (0.86-0.96) | 0.96, 0.95 |
+| Cell frozen | 0.97 (0.94-1.01) | 0.96 (0.93-0.99) | 0.96, 0.97 |
+| Bad configuration | 1.00 (0.96-1.04) | 0.98 (0.95-1.01) | 0.99, 0.98 |
+
+**The overload and the storm miss the limit.** The first run was disturbed: its virtual cores waited 345 s for the host's, against 6 s and 3 s in the others, and one pair without a fault gave 0.05. But the two quiet runs also gave 1.10-1.14 on the direct path for both.
+
+No process, connection, disk or virtual core of A's is B's, and the direct path rises as much as the routed one. B's p99 also falls when A stops. That points to what the cells still share: the kernel's network stack, the memory, and the host's caches and hardware threads. It was not confirmed by a profile. On separate machines the direct path had no such rise, and routers per cell remain unmeasured there.

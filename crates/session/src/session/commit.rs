@@ -17,6 +17,10 @@ use crate::receipt;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Completion {
     Command(CommandTag),
+    /// A `COPY TO`. Some drivers take its CopyDone for the outcome.
+    CopyOut {
+        row_count: Option<u64>,
+    },
     Message(EmptyMessage),
     /// A `COMMIT` that is still to be carried out.
     Commit {
@@ -35,6 +39,10 @@ impl Completion {
         match self {
             Self::Command(tag) => {
                 backend::write_command_complete(output, tag.command, tag.row_count)
+            }
+            Self::CopyOut { row_count } => {
+                backend::write_empty(output, EmptyMessage::CopyDone);
+                backend::write_command_complete(output, "COPY", row_count)
             }
             Self::Message(message) => backend::write_empty(output, message),
             Self::Commit { .. } => backend::write_command_complete(output, "COMMIT", None),

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use celldb_engine::SessionContext;
 use celldb_postgres_wire::Format;
-use celldb_postgres_wire::backend::{self, CopyResponse, EmptyMessage};
+use celldb_postgres_wire::backend::{self, CopyResponse};
 use celldb_postgres_wire::frontend::FrontendMessage;
 use celldb_protocol::session::{Phase, Progress};
 use celldb_quota::WorkingMemory;
@@ -63,8 +63,7 @@ impl Session {
         )?;
         let CommandTag { row_count, .. } = transaction.execute(&plan, &[], &mut encoder)?;
         encoder.finish();
-        backend::write_empty(&mut self.output.buffer, EmptyMessage::CopyDone);
-        Ok(Completion::Command(CommandTag { command: "COPY", row_count }))
+        Ok(Completion::CopyOut { row_count })
     }
 
     pub(super) fn begin_copy_in(

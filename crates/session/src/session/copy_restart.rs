@@ -69,9 +69,14 @@ impl Session {
         step: impl Fn(&mut Self, &mut RowLoader) -> SqlResult<()>,
     ) -> SqlResult<()> {
         let Some(restart) = restart else { return step(self, loader) };
+        let (reply_count, output_length) = (self.output.reply_count, self.output.buffer.len());
         let mut result = restart.conflict.take().map_or_else(|| step(self, loader), Err);
         while let Err(error) = result {
             let conflict = self.roll_back_copy(error)?;
+            // A commit that has failed leaves the notices of its run.
+            if self.output.reply_count == reply_count {
+                self.output.buffer.truncate(output_length);
+            }
             let new_loader = self.create_row_loader(&restart.target, &restart.options);
             // The rollback has released the table, and the data is encoded for its former columns.
             if new_loader

@@ -118,6 +118,8 @@ fn sends_no_tag_for_the_last_statement_of_a_failed_commit() {
         client.send(Messages::new().run("COPY parts FROM STDIN").sync()).await;
         let end = Messages::new().copy_data(b"1\n").copy_done().sync();
         assert_eq!(client.send(end).await, "ERROR 23503; idle");
+        let copy_out = "COPY (INSERT INTO parts VALUES (1) RETURNING id) TO STDOUT";
+        assert_eq!(client.query(copy_out).await, "copy out; ERROR 23503; idle");
     });
 }
 
@@ -153,6 +155,21 @@ fn repeats_copy_outside_a_block_after_a_conflict() {
             });
         }
     }
+}
+
+#[test]
+fn repeated_copy_sends_only_the_notices_of_its_last_run() {
+    run_scenario(async |cell| {
+        let (mut loader, mut writer) =
+            (connect_with_table(&cell).await, Client::connect(&cell, 1).await);
+        loader
+            .query(&RATE_SCHEMA.replace("RETURN NEW;", "RAISE NOTICE $$row$$; RETURN NEW;"))
+            .await;
+        loader.query(COPY_PAYMENTS).await;
+        loader.send(Messages::new().copy_data(b"1\n")).await;
+        writer.query("UPDATE rates SET rate = 2").await;
+        assert_eq!(loader.send(Messages::new().copy_done()).await, "NOTICE 00000; COPY 1; idle");
+    });
 }
 
 #[test]
