@@ -15,7 +15,9 @@
 - The node reports `has no space to write pages`. The map's owner counts it as failed, as it did when the full disk stalled the log, so that it is replaced after `replace_delay_ms`.
 - The reserve, `emergency-space` and the log's capacity follow the file systems of `log/` and `pages/`. They had followed `data_dir`.
 
-**Rejected.** A replica could discard its pages and copy them again, which would also pass a backlog that grows and then shrinks by `DROP TABLE`. Two replicas that did so at once would leave one copy. Such a replica waits for its replacement or for more space instead.
+**Rejected.** A replica could discard its pages at once and copy them again, which would also pass a backlog that grows and then shrinks by `DROP TABLE`. Two replicas that did so at once would leave one copy. Instead it counts as failed, so the other zones make second copies, and the log is truncated. Only then, and while three peers have current pages, it discards its own and copies them.
+
+**The first version was not enough.** On real processes, a replica that had got that far deferred its copy for ever. It reserved the uncompressed size, although the pages of the dropped table were zeros, and a deferred copy did not count as a failure. The reservation is now at most what a peer stores, and a node that defers a copy is replaced too.
 
 **Cost.** Checkpoints stop before the last block. While a flush waits, merges rewrite tables for less garbage than usual.
 

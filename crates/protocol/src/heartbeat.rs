@@ -86,7 +86,7 @@ pub struct LogHeartbeat {
     pub is_healthy: bool,
     /// Whether the sender's group commits or fetches take longer than usual.
     pub is_congested: bool,
-    /// Whether the sender cannot write its pages for lack of disk space.
+    /// Whether the sender cannot write or copy its pages for lack of disk space.
     pub is_out_of_page_space: bool,
     pub log_space: LogSpace,
     /// The nodes whose healthy [`OwnerHeartbeat`] the sender currently receives.
@@ -121,6 +121,8 @@ pub struct ReplicaReport {
     pub has_current_pages: bool,
     /// Zero for a tail replica. The size includes the pages that are being copied.
     pub usage: GroupUsage,
+    /// What the pages take on the disk, after compression and with garbage.
+    pub stored_page_bytes: u64,
 }
 
 /// Sent by a gateway to every compute node.

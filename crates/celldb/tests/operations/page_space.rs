@@ -57,6 +57,38 @@ fn check_that_no_write_has_waited(test: &TestRegion) {
     assert!(!log.contains("waits for free disk space"), "{log}");
 }
 
+/// Loads more pages than fit on the disk of [`NODE`] while that is down, and then starts it.
+async fn overload_page_replica(test: &TestRegion, client: &Client) {
+    test.region.kill_node(NODE).unwrap();
+    for _ in 0..DISK_MIB * 3 / 2 {
+        wait_until("the owner has noticed that the node is down", async || {
+            insert_documents(client, ROWS_PER_MIB).await.is_ok()
+        })
+        .await;
+    }
+    test.region.start_node(NODE).unwrap();
+}
+
+async fn wait_for_problem(test: &TestRegion, prefix: &str) {
+    wait_until(prefix, async || {
+        let problems = get_node_status(test).await.problems;
+        problems.iter().any(|problem| problem.starts_with(prefix))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn returning_page_replica_recovers_after_table_is_dropped() {
+    let Some(()) = enter_mount_namespace() else { return };
+    let disk = SmallDisk::mount_with_size(DISK_MIB);
+    let test = start_region(&disk, "pages").await;
+    let client = create_documents(&test, "runaway").await;
+    overload_page_replica(&test, &client).await;
+    wait_for_problem(&test, "has no space to").await;
+    client.batch_execute("DROP TABLE documents").await.unwrap();
+    test.wait_until_healthy().await;
+}
+
 #[tokio::test]
 async fn returning_page_replica_keeps_its_reserve_and_recovers_after_deletion() {
     let Some(()) = enter_mount_namespace() else { return };
@@ -65,20 +97,8 @@ async fn returning_page_replica_keeps_its_reserve_and_recovers_after_deletion() 
     let url = test.create_database("shop").await;
     write_value(&url, 7).await;
     test.create_database("unused").await;
-    let client = create_documents(&test, "runaway").await;
-    test.region.kill_node(NODE).unwrap();
-    for _ in 0..DISK_MIB * 3 / 2 {
-        wait_until("the owner has noticed that the node is down", async || {
-            insert_documents(&client, ROWS_PER_MIB).await.is_ok()
-        })
-        .await;
-    }
-    test.region.start_node(NODE).unwrap();
-    wait_until("the node reports that its pages do not fit", async || {
-        let problems = get_node_status(&test).await.problems;
-        problems.iter().any(|problem| problem.starts_with("has no space to"))
-    })
-    .await;
+    overload_page_replica(&test, &create_documents(&test, "runaway").await).await;
+    wait_for_problem(&test, "has no space to").await;
     check_that_no_write_has_waited(&test);
 
     test.run("db delete runaway").await.unwrap();

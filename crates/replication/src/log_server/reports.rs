@@ -44,7 +44,10 @@ impl LogServer {
                 && !self.peers.crash_loop.is_looping(),
             is_congested: self.replicas.disk.flush_latency.is_elevated()
                 || self.pages.fetch_latency.is_elevated(),
-            is_out_of_page_space: self.pages.list_feeds().any(GroupFeed::is_out_of_space),
+            is_out_of_page_space: self
+                .pages
+                .list_feeds()
+                .any(|feed| feed.is_out_of_space() || feed.get_deferred_bytes() > 0),
             log_space: self.environment.space.get_log_space(),
             healthy_owners: witness.list_healthy_owners(),
             impeded_owners: witness.list_impeded_owners(self.environment.options.node),
@@ -88,6 +91,7 @@ impl LogServer {
             has_current_pages: feed
                 .is_some_and(|feed| feed.is_current(hosted.replica.get_commit_lsn())),
             usage: feed.map(GroupFeed::get_usage).unwrap_or_default(),
+            stored_page_bytes: feed.map_or(0, |feed| feed.get_progress().stored_bytes),
         }
     }
 

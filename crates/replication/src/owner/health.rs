@@ -115,6 +115,15 @@ impl HealthView {
         sizes.max().map_or(0, |(_, page_bytes)| page_bytes)
     }
 
+    /// Returns the most disk space that any log node reports for current pages of `group`.
+    pub fn find_stored_page_bytes(&self, group: GroupId) -> Option<u64> {
+        let reports = self.heartbeats.keys().filter_map(|node| self.get_report(*node, group));
+        reports
+            .filter(|report| report.has_current_pages)
+            .map(|report| report.stored_page_bytes)
+            .max()
+    }
+
     pub fn count_missing_page_bytes(&self, log_node: NodeId, group: GroupId) -> u64 {
         let stored_bytes =
             self.get_report(log_node, group).map_or(0, |report| report.usage.page_bytes);

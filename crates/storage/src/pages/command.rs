@@ -146,6 +146,8 @@ pub struct PageProgress {
     pub is_readable: bool,
     /// The pages of all databases, including those that a running copy has yet to receive.
     pub page_count: u64,
+    /// What the pages take on the disk, after compression and with garbage.
+    pub stored_bytes: u64,
     /// `Some` while a copy runs.
     pub copy: Option<CopyProgress>,
     /// Pages that failed verification and wait for a peer.

@@ -140,6 +140,7 @@ impl GroupPages {
             checkpoint_lsn: self.get_checkpoint_lsn(),
             is_readable: self.is_readable(),
             page_count: self.state.catalog.get_total_page_count(),
+            stored_bytes: self.store.count_stored_bytes(),
             copy: self.copy.is_some().then(|| copy_progress.unwrap_or_default()),
             damaged_page_count: self.repairs.len(),
             is_scrubbed: self.scrub.has_finished_first_pass(),

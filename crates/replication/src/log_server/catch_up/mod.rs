@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 
 use celldb_protocol::history::EpochHistory;
 use celldb_protocol::map::{GroupPlacement, Role};
-use celldb_protocol::{CellMap, GroupId, Lsn, NodeId, Record};
+use celldb_protocol::{CellMap, GroupId, Lsn, NodeId, Record, ZONE_COUNT};
 
 use self::backfill::{Backfill, BackfillStep, list_holes};
 pub use self::congestion::LatencyMeter;
@@ -57,6 +57,7 @@ impl CatchUp {
     ) {
         let now = environment.now;
         self.groups.retain(|group, _| replicas.get_replica(*group).is_some());
+        self.discard_stuck_pages(replicas, pages, health);
         let mut request_count = self.count_allowed_requests(health, environment);
         if request_count == 0 || replicas.disk.is_stalled(now) {
             return;
@@ -87,6 +88,31 @@ impl CatchUp {
             });
             if request_count == 0 {
                 break;
+            }
+        }
+    }
+
+    /// Empties the pages that have no space for records which the group has already truncated, and that
+    /// enough peers have in a later version (I1). A copy then skips what has been dropped since.
+    fn discard_stuck_pages(
+        &self,
+        replicas: &ReplicaHost,
+        pages: &mut PageFeed,
+        health: &HealthView,
+    ) {
+        for (&group, state) in &self.groups {
+            if let Some(progress) = pages.get_feed(group).map(GroupFeed::get_progress)
+                && progress.is_out_of_space
+                && progress.copy.is_none()
+                && let Some(hosted) =
+                    replicas.get_replica(group).filter(|hosted| hosted.is_voting())
+                && progress.applied_lsn < hosted.replica.get_metadata().truncate_lsn
+                && state.peers.iter().filter(|peer| health.has_current_pages(**peer, group)).count()
+                    >= ZONE_COUNT
+            {
+                tracing::warn!(%group, "discarding outdated pages that have no space to catch up");
+                pages.remove_group(group);
+                pages.add_group(group, state.peers.clone());
             }
         }
     }
@@ -175,7 +201,7 @@ impl GroupCatchUp {
         if let Some(source) = source.or(first_source).filter(|_| is_truncated)
             && !has_more_urgent_copy(group, pages, health)
         {
-            pages.start_copy(group, source, health.get_page_bytes(group), &mut environment.space);
+            pages.start_copy(group, source, health, &mut environment.space);
         }
         false
     }

@@ -132,9 +132,16 @@ impl GroupFeed {
         if self.is_copy_deferred && self.is_blocked { self.copy_bytes } else { 0 }
     }
 
-    /// Reserves the space for a copy of pages whose size is `page_bytes`. Returns whether it fits.
-    pub fn try_start_copy(&mut self, page_bytes: u64, space: &mut DiskSpace) -> bool {
-        self.copy_bytes = page_bytes.saturating_sub(self.get_page_bytes());
+    /// Reserves the space for a copy of pages whose size is `page_bytes`, and which take
+    /// `stored_bytes` on a peer. Those of dropped data take almost nothing. Returns whether it fits.
+    pub fn try_start_copy(
+        &mut self,
+        page_bytes: u64,
+        stored_bytes: Option<u64>,
+        space: &mut DiskSpace,
+    ) -> bool {
+        let growth_bytes = page_bytes.saturating_sub(self.get_page_bytes());
+        self.copy_bytes = growth_bytes.min(stored_bytes.unwrap_or(u64::MAX));
         self.is_copy_deferred = !space.try_reserve_copy_space(self.copy_bytes);
         if !self.is_copy_deferred {
             self.progress.get_or_insert_default().copy = Some(Default::default());

@@ -16,6 +16,7 @@ use super::catch_up::LatencyMeter;
 use super::disk_space::DiskSpace;
 use super::replica_host::ReplicaHost;
 use crate::Outbox;
+use crate::owner::HealthView;
 use crate::time::Tick;
 
 /// Further fetches are refused until the page service has answered some.
@@ -120,16 +121,20 @@ impl PageFeed {
         }
     }
 
-    /// Starts to copy the pages of `group`, whose size is `page_bytes`, if they fit on the disk.
+    /// Starts to copy the pages of `group`, if they fit on the disk.
     pub fn start_copy(
         &mut self,
         group: GroupId,
         source: NodeId,
-        page_bytes: u64,
+        health: &HealthView,
         space: &mut DiskSpace,
     ) {
         if let Some(feed) = self.feeds.get_mut(&group)
-            && feed.try_start_copy(page_bytes, space)
+            && feed.try_start_copy(
+                health.get_page_bytes(group),
+                health.find_stored_page_bytes(group),
+                space,
+            )
         {
             let applied_lsn = feed.get_progress().applied_lsn;
             tracing::info!(%group, %source, %applied_lsn, "copying pages");

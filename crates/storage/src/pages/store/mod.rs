@@ -118,6 +118,13 @@ impl Store {
         self.sum_usage().extent_bytes
     }
 
+    /// Includes the whole source of a migration.
+    pub fn count_stored_bytes(&self) -> u64 {
+        let legacy_bytes =
+            self.migration.as_ref().map(|migration| migration.layout.get_file_length());
+        self.count_table_bytes() + legacy_bytes.unwrap_or(0)
+    }
+
     /// Returns the space that a checkpoint would free.
     pub fn get_retired_bytes(&self) -> u64 {
         self.retired_bytes
