@@ -20,16 +20,19 @@ const DISK_MIB: u64 = 96;
 const RESERVE_MIB: u64 = DISK_MIB / 8;
 const ROWS_PER_MIB: u64 = 256;
 
-/// Starts a cell with two data groups, in which `subdirectory` of [`NODE`] is on `disk`.
-async fn start_region(disk: &SmallDisk, subdirectory: &str) -> TestRegion {
+/// Starts a cell with two data groups, in which `subdirectory` of [`NODE`] and of its counterpart in
+/// zone b are on `disks`, as far as there are any.
+async fn start_region(disks: &[&SmallDisk], subdirectory: &str) -> TestRegion {
     TestRegion::start_with(1, |config, directory| {
         let cell = &mut config.cells[0];
         (cell.settings.group_count, cell.settings.log_disk_limit_mib) = (2, Some(4096));
-        let node = cell.nodes.iter_mut().find(|node| node.name == NODE).unwrap();
-        node.data_dir = directory.join("small-node");
-        fs::create_dir_all(&node.data_dir).unwrap();
-        fs::create_dir(disk.get_path("mount")).unwrap();
-        symlink(disk.get_path("mount"), node.data_dir.join(subdirectory)).unwrap();
+        for (name, disk) in [NODE, "cell1-log-b1"].into_iter().zip(disks) {
+            let node = cell.nodes.iter_mut().find(|node| node.name == name).unwrap();
+            node.data_dir = directory.join(format!("small-{name}"));
+            fs::create_dir_all(&node.data_dir).unwrap();
+            fs::create_dir(disk.get_path("mount")).unwrap();
+            symlink(disk.get_path("mount"), node.data_dir.join(subdirectory)).unwrap();
+        }
     })
     .await
 }
@@ -81,7 +84,7 @@ async fn wait_for_problem(test: &TestRegion, prefix: &str) {
 async fn returning_page_replica_recovers_after_table_is_dropped() {
     let Some(()) = enter_mount_namespace() else { return };
     let disk = SmallDisk::mount_with_size(DISK_MIB);
-    let test = start_region(&disk, "pages").await;
+    let test = start_region(&[&disk], "pages").await;
     let client = create_documents(&test, "runaway").await;
     overload_page_replica(&test, &client).await;
     wait_for_problem(&test, "has no space to").await;
@@ -93,7 +96,7 @@ async fn returning_page_replica_recovers_after_table_is_dropped() {
 async fn returning_page_replica_keeps_its_reserve_and_recovers_after_deletion() {
     let Some(()) = enter_mount_namespace() else { return };
     let disk = SmallDisk::mount_with_size(DISK_MIB);
-    let test = start_region(&disk, "pages").await;
+    let test = start_region(&[&disk], "pages").await;
     let url = test.create_database("shop").await;
     write_value(&url, 7).await;
     test.create_database("unused").await;
@@ -113,14 +116,18 @@ async fn returning_page_replica_keeps_its_reserve_and_recovers_after_deletion() 
 }
 
 #[tokio::test]
-async fn load_stops_before_smallest_page_replica_is_full() {
+async fn load_stops_before_second_page_replica_is_full() {
     let Some(()) = enter_mount_namespace() else { return };
-    let disk = SmallDisk::mount_with_size(4 * DISK_MIB);
-    let test = start_region(&disk, "pages").await;
+    let disks = [(); 2].map(|()| SmallDisk::mount_with_size(4 * DISK_MIB));
+    let test = start_region(&disks.each_ref(), "pages").await;
     let other_client = create_documents(&test, "shop").await;
     test.create_database("unused").await;
     let client = create_documents(&test, "runaway").await;
-    disk.set_free_space(4 * RESERVE_MIB * 3 / 2);
+    disks[0].set_free_space(4 * RESERVE_MIB * 3 / 2);
+    for _ in 0..4 {
+        assert_eq!(insert_documents(&client, ROWS_PER_MIB).await, Ok(ROWS_PER_MIB));
+    }
+    disks[1].set_free_space(4 * RESERVE_MIB * 3 / 2);
     wait_until("the load is refused", async || {
         insert_documents(&client, ROWS_PER_MIB).await == Err(DISK_FULL.to_owned())
     })
@@ -133,7 +140,7 @@ async fn load_stops_before_smallest_page_replica_is_full() {
 async fn reserve_follows_file_system_of_log() {
     let Some(()) = enter_mount_namespace() else { return };
     let disk = SmallDisk::mount_with_size(DISK_MIB);
-    let test = start_region(&disk, "log").await;
+    let test = start_region(&[&disk], "log").await;
     assert!(disk.get_path("mount/emergency-space").exists());
     disk.set_free_space(0);
     wait_until("the node reports a full disk", async || {

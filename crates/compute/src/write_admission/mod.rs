@@ -16,7 +16,7 @@ use crate::group_log::GroupLog;
 
 /// A payment is about 2 KB.
 const MIN_BULK_COMMIT_BYTES: usize = 32 << 10;
-/// A client's commit of this size must also fit on every page replica. A staged batch has about 1 MiB.
+/// A client's commit of this size must also fit on the page replicas. A staged batch has about 1 MiB.
 const MIN_LOAD_COMMIT_BYTES: usize = 256 << 10;
 const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A commit holds locks while it waits, so it is refused after 10 s.

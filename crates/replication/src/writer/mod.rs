@@ -185,15 +185,16 @@ impl Writer {
             || self.has_quorum_with_disk_space(size_mib)
     }
 
-    /// Returns whether such a commit would take no page replica into its reserve. Unlike the log, pages
-    /// cannot skip a commit. A replica that is already full counts as failed, like one that is down.
+    /// Returns false if such a commit would take a page replica into its reserve, and another lacks the
+    /// space too. Unlike the log, pages cannot skip a commit. One full disk must not stop a load, though,
+    /// nor must replicas that the load can no longer harm.
     pub fn has_page_space(&self, size_mib: u32) -> bool {
-        self.followers.iter().all(|follower| {
-            !follower.member.keeps_pages
-                || !follower.is_responsive(self.now)
-                || follower.is_disk_full
-                || follower.has_disk_space(size_mib)
-        })
+        let mut lacking = self.followers.iter().filter(|follower| {
+            follower.member.keeps_pages
+                && follower.is_responsive(self.now)
+                && !follower.has_disk_space(size_mib)
+        });
+        lacking.clone().count() < 2 || lacking.all(|follower| follower.is_disk_full)
     }
 
     pub fn get_uncommitted_bytes(&self) -> usize {
