@@ -30,9 +30,13 @@
 | The text of a view had `public.orders.id` after `orders` became an alias | The alias was added alone | The schema is removed |
 | A chain after an error kept the modes of `SET TRANSACTION`, and the level could change after `DEALLOCATE` | The error did not undo them, and only a read counted as a query | PostgreSQL's rules |
 | A read-only transaction could not write a temporary table | The check ignored the table | Statements and `COPY` can. Functions and temporary sequences still get 25006 |
+| Five valid forms gave 42601, such as `COLLATION FOR`, and `GROUPING` in a subquery 42803 | No rule named them | 0A000 |
 | `EXPLAIN` of 8,192 branches stalled a node; a view could have 1,650 columns | No limits | 54001 and 54011 |
 
 **Open.** A prepared enum literal follows its text. A hash of the labels' ranks in the statement's description was written and withdrawn:
 it also fails every prepared statement after a migration replaces the enum or converts a `text` column, which PostgreSQL plans again.
+
+Also reproduced and left: `UNION`, `CASE`, `COALESCE` and `ARRAY` accept rows of different types, and a `BEFORE` trigger's `WHEN` a generated column, which PostgreSQL rejects.
+A view gets 42883 once its function is replaced without `VARIADIC`. `SHOW transaction_deferrable` is always `off`. After `SS TZH`, `to_timestamp` reads a minus as a sign, and PostgreSQL as the separator.
 
 **Tests.** `tests/conformance/definition/record_order_and_literals.sql`, `prints_no_schema_before_the_alias_of_a_renamed_table`, `tests/conformance/definition/row_types_and_arbiters.sql`, `refuses_array_dimensions_and_record_extremes` and `views_and_explained_plans_are_bounded`.

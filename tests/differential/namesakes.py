@@ -1,4 +1,4 @@
-"""Generates statements in which tables, aliases, columns, variables and labels share their names.
+"""Generates statements in which tables, functions, aliases, columns and variables share their names.
 
 Each object holds another value, so the answer shows what a name has been resolved to.
 """
@@ -95,6 +95,49 @@ def generate_function_call(random: Random) -> Iterator[Statement]:
     yield Statement(f"DROP FUNCTION IF EXISTS north.{name}")
 
 
+def generate_write(random: Random) -> str:
+    schema = random.choice(("", "", "pg_temp.", *(f"{schema}." for schema in SCHEMAS)))
+    target, reference = schema + random.choice(NAMES), generate_reference(random)
+    alias, item = random.choice(("", f"AS {random.choice(NAMES)}")), generate_from_item(random, 0)
+    return random.choice(
+        (
+            f"UPDATE {target} {alias} SET id = concat({reference})",
+            f"UPDATE {target} {alias} SET id = concat({reference}) FROM {item}",
+            f"DELETE FROM {target} {alias} WHERE ({generate_query(random)}) LIKE 'north%'",
+            f"WITH item AS (SELECT 'with' AS id) INSERT INTO {target} (id) {generate_query(random)}",
+            f"INSERT INTO {target} (id) SELECT get_origin()",
+            f"TRUNCATE {target}",
+            f"ALTER TABLE {target} RENAME id TO renamed",
+        )
+    )
+
+
+def generate_hidden_write(random: Random) -> Iterator[Statement]:
+    """Writes beside a temporary table and functions of the same names, and reads all tables."""
+    schemas = (*SCHEMAS, "pg_temp")
+    paths = [", ".join(random.sample(schemas, random.randint(1, 3))) for _ in range(2)]
+    setup = [f"CREATE TEMPORARY TABLE {random.choice(NAMES)} AS SELECT 'temporary'::text AS id"]
+    setup += [
+        f"CREATE FUNCTION {schema}.get_origin() RETURNS text RETURN '{schema}'"
+        for schema in schemas
+    ]
+    write = generate_write(random)
+    if not write.startswith(("TRUNCATE", "ALTER")):
+        function_path = random.choice(("", f"SET search_path = {paths[0]}"))
+        function = (
+            f"CREATE FUNCTION north.run_write() RETURNS void LANGUAGE plpgsql {function_path} "
+            f"AS $$ BEGIN {write}; END $$"
+        )
+        write = random.choice((write, f"{function}; SELECT north.run_write()"))
+    tables = [f"{schema}.{name}" for schema in SCHEMAS for name in NAMES] + list(NAMES)
+    reads = " UNION ALL ".join(f"SELECT to_jsonb(source) FROM {table} source" for table in tables)
+    yield Statement(
+        f"BEGIN; {'; '.join(setup)}; SET LOCAL search_path = {paths[1]}; {write}; "
+        f"SET LOCAL search_path = {', '.join(SCHEMAS)}; {reads}"
+    )
+    yield Statement("ROLLBACK")
+
+
 def generate_namesake_statements(seed: int, count: int) -> Iterator[Statement]:
     random = Random(seed)
     yield Statement(format_schema(random))
@@ -113,4 +156,6 @@ def generate_namesake_statements(seed: int, count: int) -> Iterator[Statement]:
                 "TABLE north.report"
             )
             yield Statement("ROLLBACK")
+    for _ in range(count // 3):
+        yield from generate_hidden_write(random)
     yield Statement(f"RESET search_path; DROP SCHEMA {', '.join(SCHEMAS)} CASCADE")

@@ -143,6 +143,11 @@ fn names_unsupported_features() {
         ("PREPARE TRANSACTION 'a'", "two-phase commit"),
         ("COPY t FROM 'file'", "COPY with a server-side file or program"),
         ("CHECKPOINT", "CHECKPOINT"),
+        ("CREATE TABLE t (a int UNIQUE USING INDEX TABLESPACE s)", "TABLESPACE"),
+        ("CREATE TABLE t (a int, UNIQUE (a) USING INDEX TABLESPACE s)", "TABLESPACE"),
+        ("ALTER TABLE ALL IN TABLESPACE a SET TABLESPACE b", "TABLESPACE"),
+        ("SET XML OPTION DOCUMENT", "SET XML OPTION"),
+        ("SELECT COLLATION FOR (a)", "COLLATION FOR"),
     ] {
         let (state, _, message) = get_error(text);
         assert_eq!((state.as_str(), message), ("0A000", format!("{feature} is not supported")));

@@ -8,6 +8,7 @@ use crate::ast::{AlterAction, ColumnChange, Definition, EnumNeighbor, ObjectKind
 impl Parser<'_> {
     pub(super) fn parse_alter(&mut self) -> SqlResult<Definition> {
         let kind = self.parse_object_kind("ALTER")?;
+        self.refuse(&["all", "in", "tablespace"], "TABLESPACE")?;
         let if_exists =
             !matches!(kind, ObjectKind::Type | ObjectKind::Schema) && self.parse_if_exists();
         let name = self.parse_table_name()?;

@@ -23,6 +23,7 @@ const VALUE_FUNCTIONS: [ValueFunction; 11] = [
 
 impl Parser<'_> {
     pub(super) fn parse_primary(&mut self) -> SqlResult<Expr> {
+        self.refuse(&["collation", "for", "("], "COLLATION FOR")?;
         let position = self.get_position();
         let kind = match self.peek(0) {
             Some(&TokenKind::Number(text)) => {

@@ -41,6 +41,7 @@ impl Parser<'_> {
             let modes = self.parse_transaction_modes()?;
             return Ok(Statement::Session(SessionStatement::SetDefaultModes(modes)));
         }
+        self.refuse(&["xml", "option"], "SET XML OPTION")?;
         if is_scope(self) && self.accept("transaction") {
             self.refuse(&["snapshot"], "SET TRANSACTION SNAPSHOT")?;
             let modes = self.parse_transaction_modes()?;

@@ -258,7 +258,6 @@ impl Parser<'_> {
         let columns = self.parse_parenthesized_list(Self::parse_identifier)?;
         let included_columns = self.parse_included_columns()?;
         self.parse_storage_options()?;
-        self.refuse(&["using", "index", "tablespace"], "TABLESPACE")?;
         Ok(ConstraintKind::Key { is_primary, columns, included_columns, options })
     }
 
@@ -298,6 +297,7 @@ impl Parser<'_> {
         name: Option<String>,
         mut kind: ConstraintKind,
     ) -> SqlResult<ConstraintDefinition> {
+        self.refuse(&["using", "index", "tablespace"], "TABLESPACE")?;
         self.refuse(&["no", "inherit"], "NO INHERIT")?;
         let position = self.get_position();
         match (self.parse_deferral()?, &mut kind) {

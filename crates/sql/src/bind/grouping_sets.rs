@@ -114,7 +114,13 @@ impl Binder<'_> {
                 "GROUPING can have at most {MAX_KEY_COUNT} arguments"
             ));
         }
-        Ok(create_internal_call(&internal::GROUPING, self.bind_exprs(keys)?, Type::Int4))
+        let call = create_internal_call(&internal::GROUPING, self.bind_exprs(keys)?, Type::Int4);
+        let own_ids = &self.get_scope().source_ids;
+        if call.references(|_| true) && !call.references(|column| own_ids.contains(&column.source))
+        {
+            return Err(SqlError::unsupported("GROUPING over only the columns of an outer query"));
+        }
+        Ok(call)
     }
 
     /// Groups `select` by each of `sets`, which hold indexes into `grouping.keys`.

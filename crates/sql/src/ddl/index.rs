@@ -131,7 +131,7 @@ impl SchemaEditor<'_> {
                 }
             };
             match (method, key.operator_class.as_deref(), data_type) {
-                (IndexMethod::Gin, None, Type::Array(_))
+                (IndexMethod::Gin, None | Some("array_ops"), Type::Array(_))
                 | (IndexMethod::Gin, None | Some("jsonb_ops" | "jsonb_path_ops"), Type::Jsonb) => {
                     Ok(())
                 }

@@ -339,6 +339,7 @@ fn refuses_array_dimensions_and_record_extremes() {
         "SELECT FROM unnest('{held,open}'::status[]) AS state ORDER BY ROW(1, ROW(state))",
         "WITH pairs AS (SELECT ROW('open'::status) AS pair) SELECT pair < pair FROM pairs",
         "SELECT ROW() IN (SELECT)",
+        "SELECT (SELECT GROUPING(id)) FROM abs(1) AS id GROUP BY ROLLUP (id)",
         "CREATE TABLE item (id int); CREATE VIEW whole_items AS SELECT item FROM item",
     ] {
         assert_unsupported(&mut database, statement);

@@ -141,6 +141,7 @@ impl BodyParser<'_, '_> {
         self.sql.refuse_keywords("a variable declared as", &["alias", "cursor", "no", "scroll"])?;
         let is_constant = self.sql.accept("constant");
         let declared_type = self.parse_declared_type()?;
+        self.sql.refuse(&["collate"], "a variable with COLLATE")?;
         let is_not_null = self.sql.accept_sequence(&["not", "null"]);
         let default = self
             .sql
