@@ -24,6 +24,7 @@ A third tester (a model) found a filtered `EXISTS` and a guard under a `LEFT JOI
 | After, with a new seed | 4,000 | 2,988 | 1,005 | 4 |
 
 The rest failed in PostgreSQL. One of the four was then fixed. The others need PostgreSQL's propagation of constants, or a `NOT NULL` column tested for null.
+Another 6,000 gave 8 differences. Four were then fixed: `AND` inside `OR`, and correlated grouping sets. The others have a constant or unread output, or a lateral call over a repeating join.
 
 Given PostgreSQL's answer instead of a refusal: `SET` for a row that a join repeats, a constant after the call in `AND` or `OR`, a subquery beside a null, a subscript of a null array,
 the operands of `INTERSECT` and `EXCEPT`, the order of conditions by cost, `ON CONFLICT ... WHERE`, and a sorted operand of `UNION ALL`, which ran twice.

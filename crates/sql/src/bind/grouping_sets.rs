@@ -153,6 +153,16 @@ impl Binder<'_> {
         let input_query = Query::from_select(input.clone());
         let shared_input = (input_query.is_volatile() || self.has_limit(&input_query))
             .then(|| (self.allocate_source_id(), self.allocate_source_id()));
+        // SQLite would compute a correlated input again for each set.
+        if sets.len() > 1
+            && input_query.is_volatile()
+            && self.has_effects(&input_query)
+            && !input_query.find_outer_references().columns.is_empty()
+        {
+            return Err(SqlError::unsupported(
+                "a function with side effects below correlated grouping sets",
+            ));
+        }
         let mut input_columns = Vec::new();
         for set in sets {
             let keys: Vec<_> = set.iter().map(|&index| keys[index].clone()).collect();

@@ -99,13 +99,12 @@ impl Writer<'_> {
                 .any(|id| self.volatile_tables.contains(id))
     }
 
-    /// Returns whether one of `operands` must not run if an earlier one decides the result.
+    /// Returns whether it matters which of `operands` run. SQLite evaluates all operands of a value,
+    /// nested ones included, and those with a subquery last.
     fn needs_order(&self, operands: &[Expr]) -> bool {
         self.ordered_depth < MAX_ORDERED_DEPTH
             && operands.len() <= MAX_ORDERED_OPERAND_COUNT
-            && (operands[1..].iter().any(|operand| self.may_have_effects(operand))
-  // SQLite evaluates an operand with a subquery last.
- || (operands[0].has_subquery() && self.may_have_effects(&operands[0])))
+            && operands.iter().any(|operand| self.may_have_effects(operand))
     }
 
     /// Writes a connective that evaluates each operand at most once, from left to right. The text of

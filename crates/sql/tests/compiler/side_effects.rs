@@ -172,6 +172,7 @@ fn calls_writing_function_as_often_as_postgres() {
         ),
         ("UPDATE claim SET note = pay(id) FROM (VALUES (1), (2)) AS side", 10),
         ("SELECT pay(id) > 0 AND 1 = 0 FROM claim", 0),
+        ("SELECT (pay(id) > 4 AND pay(id) > 0) OR id > 9 FROM claim", 6),
         ("SELECT * FROM (SELECT pay(id) FROM claim) AS paid LIMIT 1", 1),
         ("WITH paid AS (SELECT pay(id) FROM claim) TABLE paid LIMIT 1", 1),
         ("SELECT note::int = (SELECT pay(id)) FROM claim", 5),
@@ -235,6 +236,7 @@ fn refuses_writing_function_where_its_call_count_is_unknown() {
         "SELECT id > ANY (SELECT pay(id) FROM claim) FROM claim",
         "SELECT lag(pay(id)) OVER () FROM claim",
         "SELECT DISTINCT pay(id) FROM claim LIMIT 1",
+        "SELECT ARRAY(SELECT pay FROM pay(id) GROUP BY ROLLUP (pay)) FROM claim",
         "SELECT sum(pay(id)) FROM claim GROUP BY id LIMIT 1",
     ] {
         assert_unsupported(&mut database, statement);
