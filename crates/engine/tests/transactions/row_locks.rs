@@ -396,3 +396,42 @@ fn claim_that_has_reached_its_limit_skips_an_older_row_unless_that_is_write_skew
         });
     }
 }
+
+#[test]
+fn outer_condition_restricts_the_locks_of_a_subquery_or_a_view() {
+    for (source, expected) in [
+        ("(SELECT * FROM accounts FOR UPDATE) AS locked", "1, 3"),
+        ("(SELECT * FROM accounts ORDER BY balance FOR UPDATE SKIP LOCKED) AS locked", "1, 3"),
+        ("(SELECT id FROM locked_accounts) AS locked JOIN (VALUES (1)) AS other ON true", "1, 3"),
+        ("(SELECT * FROM accounts ORDER BY id DESC LIMIT 2 FOR UPDATE) AS locked", "1"),
+    ] {
+        run_test(move |fixture| {
+            fixture
+                .connect()
+                .run_all("CREATE VIEW locked_accounts AS SELECT * FROM accounts FOR UPDATE");
+            let [client] = fixture.begin("BEGIN");
+            assert_eq!(client.run(&format!("SELECT id FROM {source} WHERE id = 2")), "2");
+            let free_ids =
+                fixture.run("SELECT id FROM accounts ORDER BY id FOR UPDATE SKIP LOCKED");
+            assert_eq!(free_ids, expected, "{source}");
+        });
+    }
+}
+
+#[test]
+fn function_that_reads_a_locking_view_runs_again_after_its_first_row() {
+    run_test(|fixture| {
+        fixture.connect().run_all(
+            "CREATE VIEW locked_account AS SELECT balance FROM accounts WHERE id = 1 FOR UPDATE",
+        );
+        let function = "CREATE FUNCTION get_balance(number int) RETURNS int LANGUAGE plpgsql AS $$
+            BEGIN IF number = 1 THEN RETURN 0; END IF; RETURN (SELECT balance FROM locked_account); END $$";
+        assert_eq!(fixture.run(function), "CREATE FUNCTION");
+        let [holder, waiter] = fixture.begin(crate::harness::BEGIN_READ_COMMITTED);
+        holder.run_all("UPDATE accounts SET balance = 7");
+        let query =
+            waiter.start_blocked("SELECT get_balance(number) FROM generate_series(1, 2) AS number");
+        holder.run_all("COMMIT");
+        assert_eq!(query.finish(), "0, 7");
+    });
+}

@@ -1,13 +1,13 @@
 //! Binding of `FOR UPDATE` and its weaker forms, as one lock call for each table.
 
 use celldb_sql_parser::ast::{self, JoinKind, LockStrength, WaitPolicy};
-use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, Type, count_steps, sql_error};
 
 use super::scope::{Range, RangeKind};
 use super::{Binder, Locate};
 use crate::catalog::Oid;
 use crate::routine::{Callee, internal};
-use crate::tree::{Expr, Field, FromItem, Query, QueryBody, Select, SourceId};
+use crate::tree::{Expr, Field, FromItem, Query, QueryBody, Select, SourceId, push_down};
 use crate::{LockMode, ResultColumn};
 
 /// A table whose rows are locked, and the expression for their rowids.
@@ -55,6 +55,62 @@ impl Binder<'_> {
         self.findings.tables.locked.extend(table_ids);
         Ok(locks)
     }
+
+    /// Copies the conditions of `select` into its locking subqueries, below their locks. As in
+    /// PostgreSQL, the rows that it rejects are then not locked.
+    pub(super) fn restrict_inner_locks(&mut self, select: &mut Select) -> SqlResult<()> {
+        let has_lock = |item: &FromItem| matches!(item, FromItem::Subquery { query, .. } if query.has_callee(&is_lock));
+        if !self.findings.locks_rows
+            || !select.from.iter().flat_map(FromItem::get_leaves).any(has_lock)
+        {
+            return Ok(());
+        }
+        for condition in select.filter.iter().flat_map(Expr::get_conjuncts) {
+            if !condition.is_volatile() && !condition.has_subquery() {
+                copy_below_locks(condition, &mut select.from, false);
+                count_steps(1)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn is_lock(callee: &Callee) -> bool {
+    callee.get_name() == internal::LOCK_ROW.name
+}
+
+/// Adds `condition` to the subquery in `items` to which it refers, if that or the query of `items`
+/// locks rows. Returns whether it has done so.
+fn copy_below_locks(condition: &Expr, items: &mut [FromItem], is_locked: bool) -> bool {
+    items.iter_mut().any(|item| match item {
+        FromItem::Join(join) => {
+            let is_left_required = matches!(join.kind, JoinKind::Inner | JoinKind::Left);
+            let is_right_required = matches!(join.kind, JoinKind::Inner | JoinKind::Right);
+            [(&mut join.left, is_left_required), (&mut join.right, is_right_required)]
+                .into_iter()
+                .any(|(operand, is_required)| {
+                    is_required
+                        && copy_below_locks(condition, std::slice::from_mut(operand), is_locked)
+                })
+        }
+        FromItem::Subquery { id, query }
+            if condition.references(|column| column.source == *id)
+                && !condition.references(|column| column.source != *id)
+                && (is_locked || query.has_callee(&is_lock)) =>
+        {
+            let QueryBody::Select(select) = &mut query.body else { return false };
+            let Some(condition) = push_down(condition, *id, select) else { return false };
+            let is_locked = is_locked
+                || select.filter.as_ref().is_some_and(|filter| filter.has_callee(&is_lock));
+            if !copy_below_locks(&condition, &mut select.from, is_locked) {
+                let filter = select.filter.take();
+                let conjuncts = filter.iter().flat_map(Expr::get_conjuncts).cloned();
+                select.filter = Expr::from_conjuncts(conjuncts.chain([condition]).collect());
+            }
+            true
+        }
+        _ => false,
+    })
 }
 
 pub(super) fn is_lateral_subquery(item: &FromItem) -> bool {

@@ -37,6 +37,7 @@ impl Binder<'_> {
         select.filter = self
             .bind_filter(syntax.filter.as_ref(), Clause::Where)?
             .map(|filter| self.postpone_effects(filter));
+        self.restrict_inner_locks(&mut select)?;
         let having = self.bind_filter(syntax.having.as_ref(), Clause::Having)?;
         select.order_by = self.bind_order_by(&query.order_by, &mut select.outputs, &columns)?;
         self.check_volatile_calls(&select, having.as_ref())?;

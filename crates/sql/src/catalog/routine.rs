@@ -309,7 +309,8 @@ impl Catalog {
     }
 
     /// Returns whether `is_match` holds for a word in the body of a volatile function: `function`
-    /// itself, or one that it reaches through functions, views, parameter defaults and domains.
+    /// itself, or one that it reaches through functions, views, parameter defaults and domains. The
+    /// locking clauses of those views count too.
     pub(crate) fn may_reach_word(
         &self,
         function: &Function,
@@ -338,6 +339,9 @@ impl Catalog {
                 ) => pending_ids
                     .extend(columns.iter().filter_map(|column| column.get_type().nominal_oid)),
                 Some(Object::View(view)) => {
+                    if list_lock_words(&view.query.text).any(|word| is_match(&word)) {
+                        return true;
+                    }
                     pending_ids.extend(view.query.bindings.list_object_ids())
                 }
                 _ => {}
@@ -345,4 +349,16 @@ impl Catalog {
         }
         false
     }
+}
+
+/// Returns the words of `text` that follow `FOR` or `KEY`, as the last one of a locking clause does.
+fn list_lock_words(text: &str) -> impl Iterator<Item = String> {
+    let mut follows_keyword = false;
+    Lexer::new(text).map_while(Result::ok).filter_map(move |token| {
+        let word =
+            if let TokenKind::Word(word) = token.kind { Some(word.into_owned()) } else { None };
+        let is_keyword = matches!(word.as_deref(), Some("for" | "key"));
+        let is_selected = std::mem::replace(&mut follows_keyword, is_keyword);
+        word.filter(|_| is_selected)
+    })
 }

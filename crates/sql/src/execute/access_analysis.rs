@@ -18,7 +18,7 @@ use crate::catalog::{Catalog, Column, ColumnId, Oid, Table};
 use crate::routine::internal;
 use crate::tree::{
     Action, AggregateFunction, Assignment, Comparison, Expr, ExprKind, Field, FromItem,
-    InsertSource, Modification, Query, QueryBody, Select, SourceId, Statement, Step,
+    InsertSource, Modification, Query, QueryBody, Select, SourceId, Statement, Step, push_down,
 };
 
 /// The aggregates whose result tells nothing about the order of their arguments.
@@ -436,36 +436,6 @@ fn find_claim_limit<'a>(query: &Query, select: &'a Select) -> Option<&'a Expr> {
 fn is_sorted(select: &Select) -> bool {
     !select.order_by.is_empty()
         || matches!(select.find_only_item(), Some(FromItem::Subquery { query, .. }) if query.as_select().is_some_and(is_sorted))
-}
-
-/// Rewrites `condition` on the outputs of `select`, the item `id`, as one on the rows of its `FROM`.
-/// Returns `None` if a row that fails it could still affect an output row that meets it.
-fn push_down(condition: &Expr, id: SourceId, select: &Select) -> Option<Expr> {
-    let separates_rows = |output: &Expr| {
-        let mixes_values = |node: &Expr| match &node.kind {
-            ExprKind::Aggregate(aggregate) => aggregate
-                .window
-                .as_ref()
-                .is_some_and(|window| !window.partition_by.contains(output)),
-            _ => false,
-        };
-        output.skip_relabeling().as_column().is_some()
-            && select.grouping.as_ref().is_none_or(|grouping| grouping.keys.contains(output))
-            && !select.get_projection().any(|expr| expr.contains(&mixes_values))
-    };
-    let (mut condition, mut is_valid) =
-        (condition.clone(), select.limit.is_none() && select.offset.is_none());
-    condition.replace_columns(&mut |node| {
-        if let Some(column) = node.as_column().filter(|column| column.source == id) {
-            match column.field {
-                Field::Output(index) if select.outputs.get(index).is_some_and(separates_rows) => {
-                    *node = select.outputs[index].clone()
-                }
-                _ => is_valid = false,
-            }
-        }
-    });
-    is_valid.then_some(condition)
 }
 
 /// Returns whether `restriction` lists the values of each column of a unique key of `source`.

@@ -13,6 +13,7 @@ mod unique_key;
 pub(crate) use expression::*;
 pub(crate) use modification::*;
 pub(crate) use query::*;
+pub(crate) use substitution::push_down;
 pub(crate) use traversal::OuterReferences;
 
 /// Identifies a `FROM` item or a common table within one statement.

@@ -2,7 +2,7 @@
 
 use celldb_sql_parser::ast::JoinKind;
 
-use super::{Expr, FromItem, Join, Query, QueryBody, Select};
+use super::{Expr, ExprKind, Field, FromItem, Join, Query, QueryBody, Select, SourceId};
 
 /// Receives each column reference and may replace it. The replacement is not searched.
 type ColumnVisitor<'a> = dyn FnMut(&mut Expr) + 'a;
@@ -82,4 +82,34 @@ impl FromItem {
             }
         }
     }
+}
+
+/// Rewrites `condition` on the outputs of `select`, the item `id`, as one on the rows of its `FROM`.
+/// Returns `None` if a row that fails it could still affect an output row that meets it.
+pub(crate) fn push_down(condition: &Expr, id: SourceId, select: &Select) -> Option<Expr> {
+    let separates_rows = |output: &Expr| {
+        let mixes_values = |node: &Expr| match &node.kind {
+            ExprKind::Aggregate(aggregate) => aggregate
+                .window
+                .as_ref()
+                .is_some_and(|window| !window.partition_by.contains(output)),
+            _ => false,
+        };
+        output.skip_relabeling().as_column().is_some()
+            && select.grouping.as_ref().is_none_or(|grouping| grouping.keys.contains(output))
+            && !select.get_projection().any(|expr| expr.contains(&mixes_values))
+    };
+    let (mut condition, mut is_valid) =
+        (condition.clone(), select.limit.is_none() && select.offset.is_none());
+    condition.replace_columns(&mut |node| {
+        if let Some(column) = node.as_column().filter(|column| column.source == id) {
+            match column.field {
+                Field::Output(index) if select.outputs.get(index).is_some_and(separates_rows) => {
+                    *node = select.outputs[index].clone()
+                }
+                _ => is_valid = false,
+            }
+        }
+    });
+    is_valid.then_some(condition)
 }
