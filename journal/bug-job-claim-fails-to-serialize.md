@@ -23,3 +23,6 @@ and an older job that becomes eligible through another row, as when procrastinat
 
 **Tests.** `claim_that_has_reached_its_limit_skips_an_older_row_unless_that_is_write_skew` and
 `claim_that_has_run_out_of_rows_notices_a_new_row`. Two procrastinate workers then ran 1,698 jobs in 60 s without an error.
+
+**A gap in the fix.** A tester (a model) got write skew with a producer that read its row `FOR SHARE`, because that lock ends
+with its commit. Locking look-ups and `ON CONFLICT` now count as reads. A job that is retried by an update can therefore fail a claim.

@@ -64,3 +64,8 @@ conditions. A condition that a probe cannot use, such as one with `current_setti
 **Tests.** `ordered_inputs` in the engine's `transactions` suite, `passes_seeds_with_writes_that_no_answer_shows`,
 and `each_posting_continues_the_previous_one`, which draws the ordering value and the query. With the list of shapes, it
 failed at its third seed.
+
+**Gaps that a tester of this change (a model) found.** A bound such as `id < NEW.id` or `created_at <= now()` hid exactly the later
+rows, so an inequality without a constant now orders its column and restricts no probe. A serial column can hold another
+sequence's values, so it counts as its own only if the row's writer has called that. Payments that find their account by an
+unrecognized form of key got 40001, so an increment is no longer taken for a position. One that assigns a computed balance still can.

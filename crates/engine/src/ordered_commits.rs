@@ -25,7 +25,7 @@ pub(crate) struct OrderedCommit {
     pub lsn: Lsn,
     pub last_calls: CallPositions,
     pub rows: WrittenRows,
-    /// The tables that it has searched, or read by a key without a lock.
+    /// The tables that it has searched, or read by a key.
     pub read_table_ids: SmallVec<[Oid; 4]>,
 }
 

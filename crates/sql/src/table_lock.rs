@@ -31,7 +31,7 @@ pub trait TableHost {
         Ok(())
     }
 
-    /// Follows [`open_tables`](Self::open_tables) for each look-up by a unique key that locks no row.
+    /// Follows [`open_tables`](Self::open_tables) for each look-up by a unique key.
     fn record_lookup(&self, _table_id: Oid) {}
 
     /// Precedes an execution with `SKIP LOCKED`. If it locks `row_limit` different rows that way, it

@@ -4,7 +4,7 @@
 //! The replay does so under two conditions, without which the skip could be write skew:
 //!
 //! - Every claim of the statement reaches its `LIMIT`. One that runs out of rows shows that none is left.
-//! - The row's writer has read no table that this transaction writes, except locked rows by their keys.
+//! - The row's writer has read no table that this transaction writes, except to check a foreign key.
 
 use std::rc::Rc;
 

@@ -37,7 +37,7 @@ struct TableUse {
     ordering_columns: Option<ColumnMask>,
     updated_columns: ColumnMask,
     has_inserts: bool,
-    has_unlocked_lookup: bool,
+    has_lookup: bool,
 }
 
 pub(super) struct OrderedValues {
@@ -188,7 +188,7 @@ impl OrderedValues {
     }
 
     pub fn add_lookup(&mut self, table_id: Oid) {
-        self.get_table(table_id).has_unlocked_lookup = true;
+        self.get_table(table_id).has_lookup = true;
     }
 
     pub fn add_write(&mut self, write: TableWrite) {
@@ -202,11 +202,18 @@ impl OrderedValues {
     /// Returns the rows of later commits that `scan` must not read, in ascending order. The original
     /// run of its statement has seen the commits up to `seen_lsn`.
     fn list_later_rows(&self, scan: &TableScan, seen_lsn: Lsn) -> Vec<RangeInclusive<i64>> {
-        let is_ordering_source =
-            |source| scan.ordering_sources.as_ref().is_none_or(|sources| sources.contains(&source));
+        // A column may have been filled from any source if its writer has not called its own.
+        let is_ordered_by = |commit: &OrderedCommit, source| {
+            let is_called = |&own: &ValueSource| {
+                own == ValueSource::Clock || find_position(&commit.last_calls, own).is_some()
+            };
+            (scan.ordering_sources.as_ref())
+                .is_none_or(|sources| sources.contains(&source) || !sources.iter().all(is_called))
+        };
         let is_relevant = |commit: &&Rc<OrderedCommit>| {
             commit.lsn > seen_lsn
-                || list_late_sources(&self.first_calls, commit).any(is_ordering_source)
+                || list_late_sources(&self.first_calls, commit)
+                    .any(|source| is_ordered_by(commit, source))
         };
         let has_changed = |lsn| {
             lsn < self.snapshot_lsn
@@ -253,8 +260,7 @@ impl OrderedValues {
         self.unregister();
         let history = &mut *self.database.ordered_commits.borrow_mut();
         if history.has_snapshots() {
-            let is_read =
-                |table: &&TableUse| table.ordering_columns.is_some() || table.has_unlocked_lookup;
+            let is_read = |table: &&TableUse| table.ordering_columns.is_some() || table.has_lookup;
             let read_table_ids =
                 self.tables.iter().filter(is_read).map(|table| table.table_id).collect();
             let last_calls = std::mem::take(&mut self.last_calls);

@@ -444,3 +444,27 @@ fn a_condition_that_is_too_large_to_copy_restricts_no_scan() {
         });
     }
 }
+
+#[test]
+fn an_early_value_counts_as_a_bound_and_in_the_serial_column_of_another_sequence() {
+    for (statement, expected) in [
+        ("SELECT sum(balance) FROM postings WHERE position < currval('requests_id_seq')", "40001"),
+        (
+            "SELECT FROM postings, requests WHERE position < id AND id = 1 FOR SHARE OF postings",
+            "40001",
+        ),
+        ("SELECT balance FROM postings ORDER BY position DESC LIMIT 1", "40001"),
+        ("SELECT * FROM accounts WHERE id = 1 OR id = 2 FOR UPDATE", "COMMIT"),
+    ] {
+        run_test(move |fixture| {
+            create_postings(&fixture, "bigserial");
+            fixture.connect().run_all("CREATE TABLE requests (id serial)");
+            let post = "INSERT INTO postings VALUES (lastval(), 1, 0)";
+            let debit = "UPDATE accounts SET balance = balance - 1 WHERE id = 1";
+            let [first, second] = fixture.begin("BEGIN; INSERT INTO requests DEFAULT VALUES");
+            second.run_all(&format!("{debit}; {post}; COMMIT"));
+            first.run_all(&format!("{debit}; {statement}; {post}"));
+            assert_eq!(first.run("COMMIT"), expected, "{statement}");
+        });
+    }
+}

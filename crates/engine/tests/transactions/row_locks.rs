@@ -371,6 +371,11 @@ fn claim_that_has_reached_its_limit_skips_an_older_row_unless_that_is_write_skew
         (format!("{}; {claim}; {close}", format_claim(2)), add_row, "COMMIT"),
         (claim.clone(), add_row_if_open, "COMMIT"),
         (format!("{claim}; {close}"), add_row_if_open, "40001"),
+        (
+            format!("{claim}; INSERT INTO batches VALUES (2, false)"),
+            "INSERT INTO accounts SELECT 0, 7 FROM batches WHERE id = 1 FOR SHARE",
+            "40001",
+        ),
         (format!("{}; {claim}", format_claim(3)), add_row, "40001"),
         (claim.replace("LIMIT 1", "LIMIT ALL"), add_row, "40001"),
         (claim.replace("SKIP LOCKED", ""), add_row, "40001"),

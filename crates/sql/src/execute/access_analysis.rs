@@ -12,12 +12,12 @@ use celldb_sql_types::Category;
 
 use super::table_access::{
     ColumnMask, Condition, Restriction, ScanPlan, TableAccess, TableScan, TableWrite, ValueSource,
-    is_repeatable,
+    is_repeatable, is_variable_bound,
 };
 use crate::catalog::{Catalog, Column, ColumnId, Oid, Table};
 use crate::routine::internal;
 use crate::tree::{
-    Action, AggregateFunction, Assignment, Comparison, Expr, ExprKind, Field, FromItem,
+    Action, AggregateFunction, Assignment, ColumnRef, Comparison, Expr, ExprKind, Field, FromItem,
     InsertSource, Modification, Query, QueryBody, Select, SourceId, Statement, Step, push_down,
 };
 
@@ -84,6 +84,7 @@ impl Analysis<'_> {
         let (search, assignments) = match action {
             Action::Insert { source, on_conflict } => {
                 self.access.writes.push(TableWrite { table_id: *table_id, updated_columns: None });
+                self.access.looked_up_table_ids.extend(on_conflict.as_ref().map(|_| *table_id));
                 match source {
                     InsertSource::Values(rows) => expressions.extend(rows.iter().flatten()),
                     InsertSource::Query { query, row, .. } => {
@@ -128,6 +129,7 @@ impl Analysis<'_> {
         });
         match self.catalog.get_table(*table_id) {
             Ok(table) if !has_trigger => (assignments.iter().chain(&rules.generated_columns))
+                .filter(|assignment| !is_increment(assignment))
                 .map(|assignment| table.columns[assignment.column_index].id)
                 .collect(),
             _ => ColumnMask::ALL,
@@ -310,7 +312,7 @@ impl Analysis<'_> {
         let Ok(table) = self.catalog.get_table(table_id) else { return };
         let is_locking = self.column_uses.contains(&(source, Usage::Locking, 0));
         if is_key_lookup(table, source, restriction) {
-            self.access.looked_up_table_ids.extend((!is_locking).then_some(table_id));
+            self.access.looked_up_table_ids.push(table_id);
             return;
         }
         let ordering_columns = Vec::from_iter(table.columns.iter().filter(|column| {
@@ -318,11 +320,15 @@ impl Analysis<'_> {
                 && !matches!(column.data_type.get_category(), Category::Boolean | Category::Enum)
         }));
         let find_source = |column: &&Column| self.find_value_source(table_id, column);
+        // The locks do not show the rows beyond a bound.
+        let has_bound = (restriction.conditions.iter()).any(|condition| {
+            condition.sources.contains(&source) && condition.expr.contains(&is_variable_bound)
+        });
         let scan = TableScan {
             table_id,
             ordering_columns: ordering_columns.iter().map(|column| column.id).collect(),
             ordering_sources: ordering_columns.iter().map(find_source).collect(),
-            is_locking,
+            is_locking: is_locking && (self.access.skipping_lock_count > 0 || !has_bound),
         };
         let (restriction, probe) = (restriction.clone(), OnceCell::new());
         self.access.scans.push(ScanPlan { scan, source, restriction, probe });
@@ -380,6 +386,21 @@ impl<'e> Block<'e> {
     }
 }
 
+/// Returns whether `assignment` only adds a given amount to its column, or subtracts one.
+fn is_increment(Assignment { column_index, value }: &Assignment) -> bool {
+    let mut value = value;
+    while let ExprKind::Cast { operand, .. } = &value.kind {
+        value = operand;
+    }
+    let is_own_column = |column: ColumnRef| {
+        column.source == SourceId::TARGET
+            && matches!(column.field, Field::Table { index, .. } if index == *column_index)
+    };
+    value.get_callee().is_some_and(|callee| ["+", "-"].contains(&callee.get_name()))
+        && value.references(is_own_column)
+        && is_repeatable(value)
+}
+
 fn create_condition(expr: Expr) -> Rc<Condition> {
     fn add_sources(expr: &Expr, sources: &mut BTreeSet<SourceId>) {
         sources.extend(expr.as_column().map(|column| column.source));
@@ -409,7 +430,7 @@ fn list_condition_uses(condition: &Expr) -> impl Iterator<Item = (&Expr, Usage)>
     condition.get_conjuncts().into_iter().map(|conjunct| (conjunct, get_test_usage(conjunct)))
 }
 
-/// A test orders no rows if it has only one column, or is an equality of two.
+/// A test orders no rows if it has only one column and no variable bound, or is an equality of two.
 fn get_test_usage(test: &Expr) -> Usage {
     let is_column = |operand: &Expr| operand.skip_relabeling().as_column().is_some();
     let is_match = matches!(&test.kind, ExprKind::Compare { operator: Comparison::Equal, left, right } if is_column(left) && is_column(right));
@@ -418,7 +439,11 @@ fn get_test_usage(test: &Expr) -> Usage {
         node.get_query().is_some()
             || node.as_column().is_some_and(|column| *first_column.get_or_init(|| column) != column)
     });
-    if is_match || !has_second_operand { Usage::Neutral } else { Usage::Ordering }
+    if is_match || !(has_second_operand || test.contains(&is_variable_bound)) {
+        Usage::Neutral
+    } else {
+        Usage::Ordering
+    }
 }
 
 /// Returns the `LIMIT` of `select`, the body of `query`, if each row that it locks counts toward it.

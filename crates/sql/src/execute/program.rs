@@ -131,6 +131,12 @@ impl Program {
         })
     }
 
+    /// For the statements of a foreign key, whose look-ups the constraint itself keeps valid.
+    pub(super) fn without_lookups(mut self) -> Self {
+        self.table_access.looked_up_table_ids.clear();
+        self
+    }
+
     /// See [`WritePlan::allow_streaming`].
     pub fn allow_streaming(&mut self) {
         for (step, _) in &mut self.steps {

@@ -15,7 +15,9 @@ use crate::catalog::{Catalog, ColumnId, Oid};
 use crate::host_boundary::run_with_host_flag;
 use crate::lower::{Lowering, SqliteQuery};
 use crate::routine::{Callee, internal};
-use crate::tree::{ColumnRef, Comparison, Expr, Field, FromItem, Query, Select, SourceId};
+use crate::tree::{
+    ColumnRef, Comparison, Expr, ExprKind, Field, FromItem, Query, Select, SourceId,
+};
 
 /// A probe joins no more tables than this.
 const MAX_PROBED_TABLE_COUNT: usize = 16;
@@ -104,7 +106,7 @@ pub(super) struct ScanPlan {
 pub(super) struct TableAccess {
     pub scans: Vec<ScanPlan>,
     pub writes: Vec<TableWrite>,
-    /// The tables in which it finds rows by a unique key, and does not lock them.
+    /// The tables in which it finds rows by a unique key.
     pub looked_up_table_ids: Vec<Oid>,
     /// The number of lock calls with `SKIP LOCKED`.
     pub skipping_lock_count: usize,
@@ -173,7 +175,9 @@ impl ScanPlan {
         let Restriction { tables, conditions } = &*self.restriction;
         let is_table = |source: &SourceId| tables.iter().any(|(id, _)| id == source);
         let mut conditions = Vec::from_iter(conditions.iter().filter(|condition| {
-            condition.sources.iter().all(is_table) && is_repeatable(&condition.expr)
+            condition.sources.iter().all(is_table)
+                && is_repeatable(&condition.expr)
+                && !condition.expr.contains(&is_variable_bound)
         }));
         // A table that no condition links to the scan may be empty without any effect on it.
         let mut sources = vec![self.source];
@@ -207,6 +211,17 @@ impl ScanPlan {
         let is_input = |column| ROWID_BOUNDS.contains(&column);
         lowering.lower_with_inputs(&query, &is_input).ok().map(Box::new)
     }
+}
+
+/// Returns whether `test` is an inequality without a constant. Its bound may be an early value of the
+/// transaction, which hides exactly the later rows.
+pub(super) fn is_variable_bound(test: &Expr) -> bool {
+    let (ExprKind::Compare { operator, .. } | ExprKind::CompareRows { operator, .. }) = &test.kind
+    else {
+        return false;
+    };
+    !matches!(operator, Comparison::Equal | Comparison::NotEqual)
+        && test.get_operands().iter().all(|operand| operand.as_constant().is_none())
 }
 
 /// Returns whether `expr` has no effect, and needs nothing else of its statement than the parameters.

@@ -125,7 +125,7 @@ impl<'a> Reference<'a> {
         let catalog = self.executor.environment.catalog;
         let statement =
             Binder::new(catalog, Parameters::new(&types)).bind_statement(&parsed.statement)?;
-        Program::new(statement, Vec::new(), catalog)
+        Program::new(statement, Vec::new(), catalog).map(Program::without_lookups)
     }
 
     fn format_statement(self, purpose: Purpose) -> SqlResult<String> {
