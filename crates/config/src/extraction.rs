@@ -33,7 +33,11 @@ impl RegionConfig {
             return Ok(text);
         }
         let mut config: Self = toml::from_str(&text).expect("the text has been parsed before");
-        let create_placeholder = |name: &str| Secret::new(format!("not on this machine: {name}"));
+        // A placeholder still derives secrets, such as the status page's token.
+        let create_placeholder = |name: &str| {
+            let suffix = String::from_utf8_lossy(Secret::generate().as_bytes()).into_owned();
+            Secret::new(format!("not on this machine: {name} {suffix}"))
+        };
         config.control.secret = create_placeholder(&self.control.name);
         for router in &mut config.routers {
             router.secret =

@@ -9,7 +9,7 @@ use celldb_protocol::map::Role;
 use celldb_protocol::moves::{DatabaseAddress, Forward, MoveMessage, MoveProgress, MoveState};
 use celldb_transport::{Channel, MapSubscription, Network};
 use futures_util::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::api::{Reply, Request};
 use crate::cell::MAP_TIMEOUT;
@@ -65,13 +65,15 @@ async fn wait_for_forward(
     timeout(MAP_TIMEOUT, maps.wait_for_version(map_version))
         .await
         .with_context(|| format!("{} does not answer; the move may still finish", source.cell))?;
+    let mut report_time = Instant::now() + PROGRESS_INTERVAL;
     loop {
         let result = tokio::select! {
-            result = timeout(PROGRESS_INTERVAL, maps.wait_for_new_map()) => result,
+            result = timeout_at(report_time, maps.wait_for_new_map()) => result,
             () = network.wait_for_rebuild() => bail!("{} was rebuilt from empty disks", source.cell),
         };
         let Ok(map) = result else {
             report_progress(find_progress(&network, source.database, is_forced).await);
+            report_time = Instant::now() + PROGRESS_INTERVAL;
             continue;
         };
         if let Some(forward) = map.moves.forwards.get(&source.database) {

@@ -10,7 +10,7 @@ use celldb_event_loop::run_on_event_loop;
 use celldb_protocol::import::{ImportMessage, ImportOutcome, ImportPages};
 use celldb_protocol::map::Role;
 use celldb_protocol::map_service::{MapChange, MapMessage};
-use celldb_protocol::moves::{IncomingMove, MoveAttempt, MoveChange};
+use celldb_protocol::moves::{IncomingMove, MoveAttempt, MoveChange, MoveMessage};
 use celldb_protocol::quarantine::{Crash, CrashCause};
 use celldb_protocol::{BootId, CellMap, DatabaseId, Epoch, GroupId, PAGE_SIZE};
 use celldb_transport::{Channel, MapClient, MapSubscription, Network};
@@ -359,6 +359,34 @@ async fn waits_for_advisory_lock_and_transaction() {
     client.batch_execute("COMMIT").await.unwrap();
     command.await.unwrap().unwrap();
     assert_eq!(client.query_one("SELECT lastval()", &[]).await.unwrap().get::<_, i64>(0), 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stops_forcing_when_its_command_has_ended() {
+    let region = TestRegion::start(2).await;
+    let client = connect(&region.create_database("--cell cell1 shop").await).await.unwrap();
+    client.batch_execute("SELECT pg_advisory_lock(1)").await.unwrap();
+    let cell = &region.get_config().cells[0];
+    let (_, command) = region.move_until_step(["cell1", "cell2"], "postponed the cutover");
+    // This is the only request of a `db move --force` that is interrupted.
+    let database = *region.read_map("cell1").await.databases.keys().next().unwrap();
+    let (network, request) = (
+        Network::connect(region.get_config(), "cell1").unwrap(),
+        MoveMessage::ForceCutover(database),
+    );
+    for node in cell.list_nodes(Role::Compute) {
+        network
+            .send_request(node.id, Channel::Move, &request, Duration::from_secs(30))
+            .await
+            .unwrap();
+    }
+    // A forced cutover happens after five.
+    for _ in 0..6 {
+        let wait_for_log = region.watch_logs("cell1", "postponed the cutover");
+        tokio::task::spawn_blocking(wait_for_log).await.unwrap();
+    }
+    client.batch_execute("SELECT pg_advisory_unlock(1)").await.unwrap();
+    command.await.unwrap().unwrap();
 }
 
 /// Kills cell2 while an open transaction postpones the cutover of `shop`, whose copy is complete.

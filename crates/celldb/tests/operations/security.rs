@@ -98,6 +98,8 @@ async fn processes_run_without_the_control_secret() {
     for process in config.list_processes().filter(is_selected) {
         let text = region.run(&format!("config extract {}", process.name)).await.unwrap();
         assert!(!contains(&text, &config.control.secret), "{}", process.name);
+        // The status page's token derives from the placeholder, which must not be predictable.
+        assert_ne!(text, region.run(&format!("config extract {}", process.name)).await.unwrap());
         for cell in &config.cells {
             let is_needed = process.cell == Some(&cell.name)
                 || matches!(process.role, Role::Gateway | Role::Compute);

@@ -30,6 +30,8 @@ const CUTOVER_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_CUTOVER_COUNT: u32 = 8;
 /// After this many, a forced cutover ends transactions and advisory locks, as a takeover does.
 const MAX_POSTPONEMENT_COUNT: u32 = 5;
+/// How long one request of `db move --force` applies. The command repeats it within 2 s.
+const FORCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Any other move is aborted once its cutover has waited for them this long.
 const POSTPONEMENT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Throttled passes halve, so a copy that converges needs far fewer.
@@ -142,14 +144,19 @@ impl<'a> DatabaseCopy<'a> {
     /// transaction is open then, and no advisory lock is held.
     async fn suspend_database(&mut self, max_page_count: usize) -> anyhow::Result<Suspension> {
         let Move { mover, log, attempt, .. } = self.task;
-        let (mut postponement_count, mut deadline) = (0, None);
+        let (mut forced_postponement_count, mut deadline) = (0, None);
         loop {
             self.copy_changes(max_page_count).await?;
             self.tracker.stop_throttling();
             self.task.check_move_state()?;
-            let is_forced = mover.forced_attempts.borrow().contains(attempt);
-            let hold = self.hold_idle_database(postponement_count > 0 && !is_forced).await;
-            if hold.is_some() || (is_forced && postponement_count >= MAX_POSTPONEMENT_COUNT) {
+            let is_forced = mover
+                .force_times
+                .borrow()
+                .get(attempt)
+                .is_some_and(|time| time.elapsed() < FORCE_TIMEOUT);
+            let hold = self.hold_idle_database(deadline.is_some() && !is_forced).await;
+            if hold.is_some() || (is_forced && forced_postponement_count >= MAX_POSTPONEMENT_COUNT)
+            {
                 return Ok(mover.directory.suspend_database(log));
             }
             let deadline = *deadline.get_or_insert(Instant::now() + POSTPONEMENT_TIMEOUT);
@@ -162,7 +169,7 @@ impl<'a> DatabaseCopy<'a> {
                 "postponed the cutover, because a transaction is open or an advisory lock is held"
             );
             mover.attempts.borrow_mut().entry(*attempt).or_default().is_postponed = true;
-            postponement_count += 1;
+            forced_postponement_count += u32::from(is_forced);
             sleep(CUTOVER_RETRY_DELAY).await;
         }
     }

@@ -24,7 +24,7 @@ use celldb_session::SessionServer;
 use celldb_transport::{
     Channel, Event, MapClient, MapClientError, MapSubscription, Network, PageImporter, set_problem,
 };
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
@@ -54,8 +54,8 @@ pub(crate) struct Mover {
     sessions: Rc<SessionServer>,
     copy_permits: Semaphore,
     attempts: RefCell<FxHashMap<MoveAttempt, MoveProgress>>,
-    /// Kept only in memory: `db move --force` repeats its request, also to the next owner.
-    forced_attempts: RefCell<FxHashSet<MoveAttempt>>,
+    /// When `db move --force` has last repeated its request, which also reaches the next owner.
+    force_times: RefCell<FxHashMap<MoveAttempt, Instant>>,
     /// Since when each database has been closed by its `MovedTo`, until its move has finished.
     decision_times: RefCell<FxHashMap<DatabaseId, Instant>>,
 }
@@ -92,7 +92,7 @@ impl Mover {
             sessions,
             copy_permits: Semaphore::new(MAX_CONCURRENT_COPY_COUNT),
             attempts: RefCell::default(),
-            forced_attempts: RefCell::default(),
+            force_times: RefCell::default(),
             decision_times: RefCell::default(),
         })
     }
@@ -108,7 +108,8 @@ impl Mover {
                 let matches = attempts.iter().filter(|(attempt, _)| attempt.database == database);
                 let latest = matches.max_by_key(|(attempt, _)| attempt.epoch);
                 if let MoveMessage::ForceCutover(_) = message {
-                    self.forced_attempts.borrow_mut().extend(latest.map(|(attempt, _)| *attempt));
+                    let entry = latest.map(|(attempt, _)| (*attempt, Instant::now()));
+                    self.force_times.borrow_mut().extend(entry);
                 }
                 sender.send(peer, &MoveMessage::Progress(latest.map(|(_, progress)| *progress)));
             }
@@ -175,7 +176,7 @@ impl Move {
             }
         }
         self.mover.attempts.borrow_mut().remove(&self.attempt);
-        self.mover.forced_attempts.borrow_mut().remove(&self.attempt);
+        self.mover.force_times.borrow_mut().remove(&self.attempt);
     }
 
     /// Returns the version of the source's map that has finished or aborted the move.
