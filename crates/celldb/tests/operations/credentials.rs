@@ -144,8 +144,10 @@ async fn gateway_without_log_nodes_serves_no_replaced_or_revoked_password() {
     let url = region.create_database("shop").await;
     write_value(&url, 1).await;
     let (mut config, mut proxies) = (region.get_config().clone(), JoinSet::new());
-    for node in config.cells[0].nodes.iter_mut().filter(|node| node.role == Role::Log) {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let ports = celldb_config::PortReservation::reserve(9).unwrap();
+    let log_nodes = config.cells[0].nodes.iter_mut().filter(|node| node.role == Role::Log);
+    for (node, port) in log_nodes.zip(ports.get_base_port()..) {
+        let listener = TcpListener::bind(("127.0.0.1", port)).await.unwrap();
         let address = Address::from(listener.local_addr().unwrap());
         proxies.spawn(run_proxy(listener, std::mem::replace(&mut node.address, address)));
     }

@@ -374,12 +374,13 @@ async fn stops_forcing_when_its_command_has_ended() {
         Network::connect(region.get_config(), "cell1").unwrap(),
         MoveMessage::ForceCutover(database),
     );
-    for node in cell.list_nodes(Role::Compute) {
-        network
-            .send_request(node.id, Channel::Move, &request, Duration::from_secs(30))
-            .await
-            .unwrap();
-    }
+    let send_requests = async {
+        for node in cell.list_nodes(Role::Compute) {
+            let timeout = Duration::from_secs(30);
+            network.send_request(node.id, Channel::Move, &request, timeout).await.unwrap();
+        }
+    };
+    tokio::task::LocalSet::new().run_until(send_requests).await;
     // A forced cutover happens after five.
     for _ in 0..6 {
         let wait_for_log = region.watch_logs("cell1", "postponed the cutover");
