@@ -25,6 +25,8 @@ pub(crate) struct OrderedCommit {
     pub lsn: Lsn,
     pub last_calls: CallPositions,
     pub rows: WrittenRows,
+    /// Follows the last statement that has written any of `rows`.
+    pub write_position: i64,
     /// The tables that it has searched, or read by a key.
     pub read_table_ids: SmallVec<[Oid; 4]>,
 }
@@ -52,7 +54,7 @@ pub(crate) struct OrderedCommits {
 }
 
 impl OrderedCommits {
-    /// Returns the position of a new call of `nextval` or `txid_current`.
+    /// Returns the position of a new call of `nextval` or `txid_current`, or of a statement.
     pub fn allocate_position(&mut self) -> i64 {
         self.call_count += 1;
         self.call_count

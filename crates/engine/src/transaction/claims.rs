@@ -1,6 +1,6 @@
 //! Lets the replay of a *claim*, a query with `SKIP LOCKED` and `LIMIT`, keep the rows that it has locked.
 //!
-//! A row that an overlapping transaction has written was locked by it, so a claim may skip that row.
+//! A row that an open transaction had written before the claim was locked, so the claim may skip it.
 //! The replay does so under two conditions, without which the skip could be write skew:
 //!
 //! - Every claim of the statement reaches its `LIMIT`. One that runs out of rows shows that none is left.
@@ -8,7 +8,6 @@
 
 use std::rc::Rc;
 
-use celldb_protocol::Lsn;
 use celldb_sql::RowId;
 use celldb_sql::catalog::Oid;
 use celldb_sql_types::SqlResult;
@@ -16,6 +15,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::create_serialization_error;
+use super::inputs::Inputs;
 use super::run::Run;
 use crate::ordered_commits::{MAX_HISTORY_BYTES, OrderedCommit, WrittenRows};
 
@@ -75,12 +75,16 @@ impl Claims {
         (self.writers, self.size, self.has_unknown_writer) = (FxHashMap::default(), 0, true);
     }
 
-    /// Returns whether to skip `row`, because a commit after `snapshot_lsn` has written it.
-    fn try_skip_row(&mut self, row: RowId, snapshot_lsn: Lsn) -> bool {
+    /// Returns whether to skip `row`, because it had an uncommitted write when the run of `inputs` began.
+    fn try_skip_row(&mut self, row: RowId, inputs: &Inputs) -> bool {
         let writers = self.writers.get(&row).into_iter().flatten();
-        let mut writers = writers.filter(|writer| writer.lsn > snapshot_lsn);
-        self.read_table_ids.extend(writers.clone().flat_map(|writer| &writer.read_table_ids));
-        writers.next().is_some()
+        let writers = writers.filter(|writer| writer.lsn > inputs.snapshot_lsn);
+        let was_locked =
+            writers.clone().any(|writer| writer.write_position < inputs.start_position);
+        if was_locked {
+            self.read_table_ids.extend(writers.flat_map(|writer| &writer.read_table_ids));
+        }
+        was_locked
     }
 
     /// Precedes the commit of a transaction that has written the tables `written_ids`.
@@ -128,7 +132,7 @@ impl Run<'_> {
             }
             if !self.is_original()
                 && !self.inputs.has_exhausted_claim.get()
-                && claims.try_skip_row(row, self.inputs.snapshot_lsn)
+                && claims.try_skip_row(row, self.inputs)
             {
                 claim.has_skipped_new_row = true;
                 return Ok(false);

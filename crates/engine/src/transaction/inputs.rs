@@ -107,6 +107,8 @@ pub(super) struct Inputs {
     pub is_statement_time_fixed: Cell<bool>,
     /// The snapshot on which the original run has begun.
     pub snapshot_lsn: Lsn,
+    /// Orders that beginning among the writes of other transactions.
+    pub start_position: i64,
     pub settings: AmbientSettings,
     is_read_only: bool,
     /// The number of rows after which a query stops.
@@ -127,6 +129,7 @@ impl Inputs {
     pub fn new(
         statement_time: Timestamp,
         snapshot_lsn: Lsn,
+        start_position: i64,
         context: &dyn SessionContext,
         is_read_only: bool,
     ) -> Self {
@@ -134,6 +137,7 @@ impl Inputs {
             statement_time: Cell::new(statement_time),
             is_statement_time_fixed: Cell::new(false),
             snapshot_lsn,
+            start_position,
             settings: AmbientSettings::from_context(context),
             is_read_only,
             fetch_limit: u64::MAX,

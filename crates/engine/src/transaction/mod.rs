@@ -112,7 +112,8 @@ impl TransactionContext {
     fn create_inputs(&self) -> Inputs {
         let values = self.ordered_values.borrow();
         let (time, lsn) = (values.get_transaction_time(), values.get_snapshot_lsn());
-        Inputs::new(time, lsn, &*self.session.context, self.options.is_read_only)
+        let position = self.session.database.ordered_commits.borrow_mut().allocate_position();
+        Inputs::new(time, lsn, position, &*self.session.context, self.options.is_read_only)
     }
 
     /// A transaction for which this is false never delays the writers of its own accord.

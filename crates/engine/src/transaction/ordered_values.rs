@@ -53,6 +53,7 @@ pub(super) struct OrderedValues {
     /// In the order of the calls, without those of discarded runs. The clock has the value of `now()`.
     first_calls: CallPositions,
     last_calls: CallPositions,
+    write_position: i64,
     later_commits: Vec<Rc<OrderedCommit>>,
     later_commit_bytes: usize,
     /// Any commit after this LSN may be a later one that `later_commits` lacks.
@@ -75,6 +76,7 @@ impl OrderedValues {
             snapshot_time: read_clock(),
             first_calls: CallPositions::new(),
             last_calls: CallPositions::new(),
+            write_position: 0,
             later_commits: Vec::new(),
             later_commit_bytes: 0,
             overflow_lsn: None,
@@ -151,6 +153,11 @@ impl OrderedValues {
     pub fn add_time(&mut self, time: Timestamp) {
         self.has_ordered_input = true;
         self.add_call(ValueSource::Clock, self.snapshot_time.0, time.0);
+    }
+
+    /// Follows a statement that has changed rows.
+    pub fn record_write(&mut self) {
+        self.write_position = self.database.ordered_commits.borrow_mut().allocate_position();
     }
 
     /// Follows a call of `nextval` or the first of `txid_current`.
@@ -268,6 +275,7 @@ impl OrderedValues {
                 lsn,
                 last_calls,
                 rows: list_rows(),
+                write_position: self.write_position,
                 read_table_ids,
             });
         }

@@ -394,12 +394,25 @@ fn claim_that_has_reached_its_limit_skips_an_older_row_unless_that_is_write_skew
                 "CREATE TABLE batches (id int PRIMARY KEY, is_open bool);
                  INSERT INTO batches VALUES (1, true)",
             );
+            let [producer] = fixture.begin(&format!("BEGIN; {other_statement}"));
             let [worker] = fixture.begin(&format!("BEGIN; {own_statements}"));
-            fixture.connect().run_all(other_statement);
+            assert_eq!(producer.run("COMMIT"), "COMMIT");
             assert_eq!(worker.run("COMMIT"), expected, "{own_statements}, {other_statement}");
             assert_eq!(fixture.run("SELECT balance FROM accounts WHERE id = 0"), "7");
         });
     }
+}
+
+#[test]
+fn claim_notices_a_row_that_was_inserted_after_it() {
+    run_test(|fixture| {
+        let [worker] = fixture.begin(
+            "BEGIN; DELETE FROM accounts WHERE id IN
+             (SELECT id FROM accounts ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id",
+        );
+        fixture.connect().run_all("INSERT INTO accounts VALUES (0, 7)");
+        assert_eq!(worker.run("COMMIT"), "40001");
+    });
 }
 
 #[test]
