@@ -27,4 +27,4 @@ and an older job that becomes eligible through another row, as when procrastinat
 **A gap in the fix.** A tester (a model) got write skew with a producer that read its row `FOR SHARE`, because that lock ends
 with its commit. Locking look-ups and `ON CONFLICT` now count as reads. A job that is retried by an update can therefore fail a claim.
 
-**A second gap.** The replay also skipped a row that was inserted after the claim, and so had never been locked. A reader could see that row without the worker's writes, which no serial order explains. A replay now skips a row only if its writer's last writing statement ended before the claim began. The writes of deferred triggers are not dated separately. The test above now opens its producer before the claim, and `claim_notices_a_row_that_was_inserted_after_it` expects 40001 for the other order.
+**A second gap.** The replay also skipped a row that was inserted after the claim, and so had never been locked. A reader could see that row without the worker's writes, which no serial order explains. A replay now skips a row only if its writer's last statement that wrote that table ended before the claim began. Dating only the writer's last write to any table made the workers exit again, because a payment defers its job first. The test above now opens its producer before the claim, and `claim_notices_a_row_that_was_inserted_after_it` expects 40001 for the other order.

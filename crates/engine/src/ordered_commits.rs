@@ -25,8 +25,8 @@ pub(crate) struct OrderedCommit {
     pub lsn: Lsn,
     pub last_calls: CallPositions,
     pub rows: WrittenRows,
-    /// Follows the last statement that has written any of `rows`.
-    pub write_position: i64,
+    /// For each table, the end of the last statement that has written it. Deferred triggers have none.
+    pub write_positions: SmallVec<[(Oid, i64); 4]>,
     /// The tables that it has searched, or read by a key.
     pub read_table_ids: SmallVec<[Oid; 4]>,
 }

@@ -79,8 +79,11 @@ impl Claims {
     fn try_skip_row(&mut self, row: RowId, inputs: &Inputs) -> bool {
         let writers = self.writers.get(&row).into_iter().flatten();
         let writers = writers.filter(|writer| writer.lsn > inputs.snapshot_lsn);
+        let is_earlier = |&(table_id, position): &(Oid, i64)| {
+            table_id == row.table_id && position < inputs.start_position
+        };
         let was_locked =
-            writers.clone().any(|writer| writer.write_position < inputs.start_position);
+            writers.clone().any(|writer| writer.write_positions.iter().any(is_earlier));
         if was_locked {
             self.read_table_ids.extend(writers.flat_map(|writer| &writer.read_table_ids));
         }

@@ -38,6 +38,8 @@ struct TableUse {
     updated_columns: ColumnMask,
     has_inserts: bool,
     has_lookup: bool,
+    /// `None` from the start of a write until the end of its statement.
+    write_position: Option<i64>,
 }
 
 pub(super) struct OrderedValues {
@@ -53,7 +55,6 @@ pub(super) struct OrderedValues {
     /// In the order of the calls, without those of discarded runs. The clock has the value of `now()`.
     first_calls: CallPositions,
     last_calls: CallPositions,
-    write_position: i64,
     later_commits: Vec<Rc<OrderedCommit>>,
     later_commit_bytes: usize,
     /// Any commit after this LSN may be a later one that `later_commits` lacks.
@@ -76,7 +77,6 @@ impl OrderedValues {
             snapshot_time: read_clock(),
             first_calls: CallPositions::new(),
             last_calls: CallPositions::new(),
-            write_position: 0,
             later_commits: Vec::new(),
             later_commit_bytes: 0,
             overflow_lsn: None,
@@ -155,9 +155,12 @@ impl OrderedValues {
         self.add_call(ValueSource::Clock, self.snapshot_time.0, time.0);
     }
 
-    /// Follows a statement that has changed rows.
-    pub fn record_write(&mut self) {
-        self.write_position = self.database.ordered_commits.borrow_mut().allocate_position();
+    /// Dates the writes of the statement that has just ended.
+    pub fn finish_statement(&mut self) {
+        let position = self.database.ordered_commits.borrow_mut().allocate_position();
+        for table in &mut self.tables {
+            table.write_position.get_or_insert(position);
+        }
     }
 
     /// Follows a call of `nextval` or the first of `txid_current`.
@@ -198,8 +201,9 @@ impl OrderedValues {
         self.get_table(table_id).has_lookup = true;
     }
 
-    pub fn add_write(&mut self, write: TableWrite) {
+    pub fn add_write(&mut self, write: TableWrite, is_original: bool) {
         let table = self.get_table(write.table_id);
+        table.write_position.take_if(|_| is_original);
         match write.updated_columns {
             Some(columns) => table.updated_columns = table.updated_columns | columns,
             None => table.has_inserts = true,
@@ -275,7 +279,11 @@ impl OrderedValues {
                 lsn,
                 last_calls,
                 rows: list_rows(),
-                write_position: self.write_position,
+                write_positions: self
+                    .tables
+                    .iter()
+                    .filter_map(|table| Some((table.table_id, table.write_position?)))
+                    .collect(),
                 read_table_ids,
             });
         }

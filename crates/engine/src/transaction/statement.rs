@@ -106,9 +106,7 @@ impl Transaction {
         let (result, rows) = run.keep(context)?;
         workspace.is_outdated = false;
         workspace.has_changes |= trace.has_changes;
-        if trace.has_changes {
-            context.ordered_values.borrow_mut().record_write();
-        }
+        context.ordered_values.borrow_mut().finish_statement();
         if has_run_definition && result.is_ok() {
             context.session.database.engine.pool.load_catalog(&mut workspace.connection)?;
         }

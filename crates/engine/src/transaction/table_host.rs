@@ -176,7 +176,7 @@ impl TableHost for Run<'_> {
     }
 
     fn record_write(&self, write: TableWrite) {
-        self.transaction.ordered_values.borrow_mut().add_write(write);
+        self.transaction.ordered_values.borrow_mut().add_write(write, self.is_original());
     }
 
     fn record_scan(&self, scan: &TableScan, probe: &mut RowProbe) -> SqlResult<()> {

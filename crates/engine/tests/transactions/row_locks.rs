@@ -392,11 +392,11 @@ fn claim_that_has_reached_its_limit_skips_an_older_row_unless_that_is_write_skew
             assert_eq!(fixture.run(&function), "CREATE FUNCTION");
             fixture.connect().run_all(
                 "CREATE TABLE batches (id int PRIMARY KEY, is_open bool);
-                 INSERT INTO batches VALUES (1, true)",
+                 INSERT INTO batches VALUES (1, true); CREATE TABLE payments (id int)",
             );
             let [producer] = fixture.begin(&format!("BEGIN; {other_statement}"));
             let [worker] = fixture.begin(&format!("BEGIN; {own_statements}"));
-            assert_eq!(producer.run("COMMIT"), "COMMIT");
+            producer.run_all("INSERT INTO payments VALUES (1); COMMIT");
             assert_eq!(worker.run("COMMIT"), expected, "{own_statements}, {other_statement}");
             assert_eq!(fixture.run("SELECT balance FROM accounts WHERE id = 0"), "7");
         });
