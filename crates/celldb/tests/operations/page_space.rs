@@ -88,6 +88,14 @@ async fn returning_page_replica_recovers_after_table_is_dropped() {
     let client = create_documents(&test, "runaway").await;
     overload_page_replica(&test, &client).await;
     wait_for_problem(&test, "has no space to").await;
+    // The release of the second copies starts an epoch. One just after the DROP is a known issue.
+    wait_until("the group has a new generation", async || {
+        test.get_config().cells[0].list_nodes(Role::Compute).any(|node| {
+            let log = fs::read_to_string(test.region.get_log_path(&node.name)).unwrap();
+            log.contains("took over group=1 epoch=1.")
+        })
+    })
+    .await;
     client.batch_execute("DROP TABLE documents").await.unwrap();
     test.wait_until_healthy().await;
 }

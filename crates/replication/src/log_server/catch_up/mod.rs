@@ -101,8 +101,10 @@ impl CatchUp {
         health: &HealthView,
     ) {
         for (&group, state) in &self.groups {
-            if let Some(progress) = pages.get_feed(group).map(GroupFeed::get_progress)
-                && progress.is_out_of_space
+            if let Some(feed) = pages.get_feed(group)
+                && let progress = feed.get_progress()
+                && (progress.is_out_of_space
+                    || (feed.get_deferred_bytes() > 0 && progress.stored_bytes > 0))
                 && progress.copy.is_none()
                 && let Some(hosted) =
                     replicas.get_replica(group).filter(|hosted| hosted.is_voting())
