@@ -3,6 +3,7 @@
 mod catalog;
 mod image;
 mod import;
+mod moves;
 mod namesakes;
 mod rebuild;
 mod replay;
@@ -21,10 +22,11 @@ use jiff::Timestamp;
 pub use self::catalog::{ArchivedNames, HistorySummary, list_archived_names, summarize_histories};
 pub use self::image::DatabaseImage;
 pub use self::import::import_image;
+use self::moves::{ReplayedDatabase, is_whole_from_base, replay_arrival, replay_destinations};
 use self::namesakes::ArchivedDatabase;
 use self::rebuild::{ProgressCallback, Rebuild};
 use self::replay::Replay;
-use self::source::{Source, find_destination, find_origin, find_source};
+use self::source::{Source, find_source};
 use crate::LiveHistories;
 use crate::format::state::Watermark;
 
@@ -72,79 +74,37 @@ pub async fn rebuild_database(
     mut report_progress: impl FnMut(usize, usize),
 ) -> anyhow::Result<(DatabaseImage, RestorePoint)> {
     let source = find_source(config, request).await?;
-    let rebuild = Rebuild::start(&source.database, request).await?;
-    let replay = match rebuild.load_newest_base(&mut report_progress).await? {
-        Some(base) => Some(rebuild.replay_log(base, &mut report_progress).await?),
-        None => None,
-    };
-    let first_lsn = source.database.get_state().get_first_whole_lsn().unwrap_or_default();
-    if replay.as_ref().is_none_or(|replay| replay.get_last_lsn() < first_lsn)
-        && let Some(result) =
-            rebuild_from_origin(config, request, &source, &mut report_progress).await?
-    {
-        return Ok(result);
-    }
-    let Some(replay) = replay else { match rebuild.explain_missing_base().await? {} };
-    if replay.destination.is_some()
-        && !replay.is_within_tolerance()
-        && let RestoreTarget::Time(_) = request.target
-        && let Some(copy) = find_destination(config, request, &source.database).await
-        && let Some(replay) =
-            replay_copy(&copy, request, &replay.image, &mut report_progress).await?
-        && replay.destination.is_none()
-        && !has_reached_end(&copy, request, &replay)
-    {
-        return replay.finish(copy.id);
-    }
-    require_requested_database(&source, request, &replay)?;
-    replay.finish(source.database.id)
+    let state = replay_source(config, request, &source, &mut report_progress).await?;
+    let state = replay_destinations(config, request, state, &mut report_progress).await?;
+    require_requested_database(&source, request, &state)?;
+    state.replay.finish(state.database.id)
 }
 
-/// Rebuilds the destination of a move whose own archive does not show that it is whole at the target.
-/// If its cell was lost before the copy was archived, the result is the state at the cutover.
-async fn rebuild_from_origin<'a>(
+async fn replay_source<'a>(
     config: &'a RegionConfig,
     request: &RestoreRequest,
     source: &Source<'a>,
     report_progress: ProgressCallback<'_>,
-) -> anyhow::Result<Option<(DatabaseImage, RestorePoint)>> {
-    let copy = &source.database;
-    if matches!(request.target, RestoreTarget::Lsn(_)) || source.possible_successor.is_some() {
-        return Ok(None);
-    }
-    let Some(origin) = find_origin(config, request, copy).await? else { return Ok(None) };
-    let rebuild = Rebuild::start(&origin, request).await?;
-    let Some(base) = rebuild.load_newest_base(report_progress).await? else { return Ok(None) };
-    let origin_replay = rebuild.replay_log(base, report_progress).await?;
-    if origin_replay.destination.is_none() {
-        return Ok(None);
-    }
-    let is_lost = copy.group.is_adopted && copy.get_state().deletion_time.is_none();
-    match replay_copy(copy, request, &origin_replay.image, report_progress).await? {
-        Some(replay) if replay.destination.is_none() => replay.finish(copy.id).map(Some),
-        None if is_lost && matches!(request.target, RestoreTarget::Latest) => {
-            origin_replay.finish(origin.id).map(Some)
+) -> anyhow::Result<ReplayedDatabase<'a>> {
+    let rebuild = Rebuild::start(&source.database, request).await?;
+    let base = rebuild.load_newest_base(report_progress).await?;
+    let has_base = base.is_some();
+    if let Some(base) = base {
+        let replay = rebuild.replay_log(base, report_progress).await?;
+        if is_whole_from_base(&source.database, &replay) {
+            return Ok(ReplayedDatabase { database: source.database.clone(), replay });
         }
-        _ => Ok(None),
     }
-}
-
-/// Replays the `copy` of a move to a target before its first base or its known cutover. Returns `None`
-/// unless the result is whole: a client has changed it, or it has the pages of `moved_image`.
-async fn replay_copy(
-    copy: &ArchivedDatabase<'_>,
-    request: &RestoreRequest,
-    moved_image: &DatabaseImage,
-    report_progress: ProgressCallback<'_>,
-) -> anyhow::Result<Option<Replay>> {
-    let rebuild = Rebuild::start(copy, request).await?;
-    let base = match rebuild.load_newest_base(report_progress).await? {
-        Some(base) => base,
-        None => rebuild.load_empty_base().await?,
-    };
-    let replay = rebuild.replay_log(base, report_progress).await?;
-    let is_whole = replay.has_changed_page || replay.image.has_same_content(moved_image)?;
-    Ok(is_whole.then_some(replay))
+    if let Some(state) = replay_arrival(config, request, source, report_progress).await? {
+        return Ok(state);
+    }
+    ensure!(
+        !has_base,
+        "database {:?} was being moved until LSN {}; an earlier --time restores a state before the move",
+        request.name,
+        source.database.get_state().get_first_whole_lsn().unwrap_or_default()
+    );
+    match rebuild.explain_missing_base().await? {}
 }
 
 /// Returns whether `database` may have lost its name by the target of `request`.
@@ -157,10 +117,14 @@ fn has_reached_end(database: &ArchivedDatabase, request: &RestoreRequest, replay
 fn require_requested_database(
     source: &Source<'_>,
     request: &RestoreRequest,
-    replay: &Replay,
+    ReplayedDatabase { database, replay }: &ReplayedDatabase<'_>,
 ) -> anyhow::Result<()> {
-    let (name, state) = (&request.name, source.database.get_state());
-    let is_final_state_valid = source.is_destination_lost || replay.is_within_tolerance();
+    let (name, state) = (&request.name, database.get_state());
+    // For the newest state, `replay_arrival` returns an origin only if its copy is lost.
+    let is_copy_lost =
+        matches!(request.target, RestoreTarget::Latest) && !database.is_same(&source.database);
+    let is_final_state_valid =
+        source.is_destination_lost || is_copy_lost || replay.is_within_tolerance();
     if let Some(cell) = replay.destination.as_ref().filter(|_| !is_final_state_valid) {
         bail!(
             "the database moved to {cell} at LSN {}, and no archive of that cell has it yet; an \
@@ -168,7 +132,7 @@ fn require_requested_database(
             replay.get_last_lsn().next()
         );
     }
-    let has_ended = has_reached_end(&source.database, request, replay)
+    let has_ended = has_reached_end(database, request, replay)
         || !replay.proves_existence(state.last_seen_time);
     if let Some(reason) = source.possible_successor.as_ref().filter(|_| has_ended) {
         bail!(
@@ -177,11 +141,6 @@ fn require_requested_database(
             replay.find_last_live_time(state.last_seen_time)
         );
     }
-    let first_lsn = state.get_first_whole_lsn().unwrap_or_default();
-    ensure!(
-        replay.get_last_lsn() >= first_lsn,
-        "database {name:?} was being moved until LSN {first_lsn}; an earlier --time restores a state before the move"
-    );
     Ok(())
 }
 

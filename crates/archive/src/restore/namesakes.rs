@@ -3,6 +3,7 @@
 //! Their lifetimes are disjoint, but an archiver notices a creation or a deletion any time later. So
 //! the order rests on identifiers, on the records of moves, and on times at which a database existed.
 
+use std::iter;
 use std::rc::Rc;
 
 use celldb_protocol::DatabaseId;
@@ -35,8 +36,9 @@ pub(super) fn select_newest<'a, 'b>(
     max_time: Timestamp,
 ) -> Option<&'b ArchivedDatabase<'a>> {
     let list_candidates = || namesakes.iter().filter(|database| database.was_whole_by(max_time));
-    let unreplaced = list_candidates()
-        .filter(|database| !list_candidates().any(|other| database.is_replaced_by(other)));
+    let unreplaced = list_candidates().filter(|database| {
+        !list_candidates().any(|other| database.is_replaced_by(other, namesakes))
+    });
     unreplaced.max_by_key(|database| database.get_min_end_time())
 }
 
@@ -85,9 +87,9 @@ impl ArchivedDatabase<'_> {
     }
 
     /// Returns whether the database is proven to have ended before `other` began.
-    pub fn precedes(&self, other: &Self) -> bool {
-        self.is_replaced_by(other)
-            || (!other.is_replaced_by(self)
+    pub fn precedes(&self, other: &Self, namesakes: &[Self]) -> bool {
+        self.is_replaced_by(other, namesakes)
+            || (!other.is_replaced_by(self, namesakes)
                 && self.get_state().creation_time <= other.get_min_end_time())
     }
 
@@ -100,8 +102,16 @@ impl ArchivedDatabase<'_> {
             && !is_earlier_incarnation
     }
 
-    fn is_replaced_by(&self, other: &Self) -> bool {
+    /// Returns whether one or more moves through `namesakes` lead from the database to `other`.
+    pub fn is_origin_of(&self, other: &Self, namesakes: &[Self]) -> bool {
+        let chain = iter::successors(Some(self), |database| {
+            namesakes.iter().find(|copy| database.has_moved_to(copy))
+        });
+        chain.take(namesakes.len()).any(|database| database.has_moved_to(other))
+    }
+
+    fn is_replaced_by(&self, other: &Self, namesakes: &[Self]) -> bool {
         (self.group.history.id == other.group.history.id && self.id < other.id)
-            || self.has_moved_to(other)
+            || self.is_origin_of(other, namesakes)
     }
 }

@@ -23,6 +23,8 @@ pub(super) struct Rebuild<'a> {
     request: &'a RestoreRequest,
     segments: SegmentBatches,
     limit: RestorePoint,
+    /// See [`Replay::limit_to_copied_pages`].
+    pub is_limited_to_copied_pages: bool,
 }
 
 /// A base whose pages have been read, and the log that follows it.
@@ -53,7 +55,7 @@ impl<'a> Rebuild<'a> {
             let (start_time, end_time) = (times.start(), times.end());
             bail!("the cell's clocks have shown the times from {start_time} to {end_time} twice");
         }
-        Ok(Self { database, request, segments, limit })
+        Ok(Self { database, request, segments, limit, is_limited_to_copied_pages: false })
     }
 
     /// Returns the newest intact base that has nothing from after the target.
@@ -101,6 +103,9 @@ impl<'a> Rebuild<'a> {
         let mut replay = Replay::new(image, base, self.limit, target.get_max_time(), tolerance);
         replay.is_lsn_selectable =
             self.database.is_live(self.request) || !matches!(target, RestoreTarget::Time(_));
+        if self.is_limited_to_copied_pages {
+            replay.limit_to_copied_pages();
+        }
         let mut read_count = list_chunks(0..base.page_count).count();
         let object_count = read_count + log.parts.len();
         let reads = stream::iter(&log.parts).map(|part| log.read_part(part));

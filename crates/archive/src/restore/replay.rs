@@ -35,6 +35,8 @@ pub(super) struct Replay {
     pub destination: Option<String>,
     /// Whether `--lsn` would select this database too.
     pub is_lsn_selectable: bool,
+    /// Whether the replay ends before the first commit that would set `has_changed_page`.
+    ends_before_changed_page: bool,
 }
 
 impl Replay {
@@ -60,7 +62,25 @@ impl Replay {
             has_changed_page: false,
             destination: None,
             is_lsn_selectable: true,
+            ends_before_changed_page: false,
         }
+    }
+
+    /// Makes the replay apply every commit that a move may have written, whatever its time.
+    pub fn limit_to_copied_pages(&mut self) {
+        (self.max_time, self.ends_before_changed_page) = (Timestamp::MAX, true);
+    }
+
+    /// Returns whether the replay has ended with a move that may be later than the state of `copy`.
+    pub fn may_have_moved_after(&self, copy: &Self) -> bool {
+        let batch = self.last_live_batch.filter(|_| self.destination.is_some());
+        batch.zip(copy.limit.time).is_some_and(|(batch, time)| time <= batch.end_time)
+    }
+
+    /// Records that the state has every commit that the state of `copy` has.
+    pub fn adopt_time(&mut self, copy: &Self) {
+        self.limit.time = self.limit.time.max(copy.limit.time);
+        self.tolerance = copy.tolerance;
     }
 
     /// Returns whether later batches would change nothing.
@@ -174,7 +194,12 @@ impl Replay {
             (self.destination, self.limit.lsn) = (Some(target.cell), first_lsn.previous());
             return Ok(());
         }
-        self.has_changed_page |= commit.clone().flatten().any(|delta| !delta.is_reset);
+        let has_changed_page = commit.clone().flatten().any(|delta| !delta.is_reset);
+        if has_changed_page && self.ends_before_changed_page {
+            self.limit.lsn = first_lsn.previous();
+            return Ok(());
+        }
+        self.has_changed_page |= has_changed_page;
         self.image.apply_commit(first_lsn, commit)
     }
 }

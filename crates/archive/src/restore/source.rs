@@ -60,7 +60,10 @@ pub(super) async fn find_source<'a>(
 
     let needs_live_database = live_location.is_some() && !matches!(target, RestoreTarget::Time(_));
     let mut namesakes = Vec::from_iter(list_namesakes(&groups, name));
-    let is_existing = |database: &ArchivedDatabase| database.get_state().deletion_time.is_none();
+    // The archive of a lost cell may have ended before the database left and returned.
+    let is_existing = |database: &ArchivedDatabase| {
+        database.get_state().deletion_time.is_none() && !database.group.is_adopted
+    };
     if let Some(cell) = &request.source_cell
         && !needs_live_database
         && !select_newest(&namesakes, target.get_max_time()).is_some_and(is_existing)

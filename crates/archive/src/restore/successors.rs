@@ -22,7 +22,7 @@ pub(super) fn find_possible_successor(
     namesakes: &[ArchivedDatabase],
     newest: &ArchivedDatabase,
 ) -> Option<String> {
-    if namesakes.iter().any(|other| may_follow(other, newest, request.target)) {
+    if namesakes.iter().any(|other| may_follow(other, newest, namesakes, request.target)) {
         return Some(
             "it was deleted and created again, and the archives cannot tell which of the two had \
              the name at that time"
@@ -78,16 +78,23 @@ pub(super) fn find_unknown_name<'a, 'b>(
     })
 }
 
-fn may_follow(other: &ArchivedDatabase, newest: &ArchivedDatabase, target: RestoreTarget) -> bool {
+fn may_follow<'a>(
+    other: &ArchivedDatabase<'a>,
+    newest: &ArchivedDatabase<'a>,
+    namesakes: &[ArchivedDatabase<'a>],
+    target: RestoreTarget,
+) -> bool {
     let state = other.get_state();
     // The replay decides whether the state at the cutover is recent enough for a time.
-    let is_continuation = newest.has_moved_to(other)
-        && (state.deletion_time.is_none() || matches!(target, RestoreTarget::Time(_)));
+    let is_continuation = match target {
+        RestoreTarget::Time(_) => newest.is_origin_of(other, namesakes),
+        _ => newest.has_moved_to(other) && state.deletion_time.is_none(),
+    };
     !other.is_same(newest)
         && state.arrival != Arrival::Copying
         && !is_continuation
         && state.absence_time < target.get_max_time()
-        && !other.precedes(newest)
+        && !other.precedes(newest, namesakes)
 }
 
 /// Returns whether the map of `cell` has had a database of the name that its archive lacks.

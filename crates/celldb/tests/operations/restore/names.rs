@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
+use celldb_config::ArchiveLocation;
 use celldb_protocol::map::Role;
 
 use super::mock_s3::{MockS3, Operation, Verdict};
@@ -191,6 +192,81 @@ async fn recovers_database_that_lost_cell_had_not_archived_since_its_move() {
     // The archive of cell1 alone cannot tell that the destination has no later state.
     let error = restore_value(&region, "--source-cell cell1").await.unwrap_err();
     assert!(error.contains("error: the database moved to cell2 "), "{error}");
+}
+
+async fn move_and_update(region: &TestRegion, cell: &str, value: i32) {
+    let url = region.run(&format!("db move --cell {cell} shop")).await.unwrap();
+    let client = connect(url.trim_end()).await.unwrap();
+    client.batch_execute(&format!("UPDATE item SET value = {value}")).await.unwrap();
+}
+
+fn is_base_write(operation: &Operation) -> bool {
+    operation.method == hyper::Method::PUT && operation.key.contains("/bases/")
+}
+
+#[tokio::test]
+async fn recovers_database_that_returned_to_lost_cell_without_base() {
+    for is_first_move_archived in [true, false] {
+        let (region, store) = MockS3::start_cells(2, |_| {}).await;
+        write_value(&region.create_database("--cell cell2 shop").await, 1).await;
+        wait_until_current(&region).await;
+        let deny_bases = |is_cell2_writable| {
+            store.set_rule(move |operation| match (is_base_write(operation), is_cell2_writable) {
+                (true, _) => Verdict::Deny,
+                (false, true) => Verdict::Serve,
+                (false, false) => deny_writes_of_cell2(operation),
+            });
+        };
+        deny_bases(is_first_move_archived);
+        move_and_update(&region, "cell1", 2).await;
+        if is_first_move_archived {
+            wait_until_cell_is_current(&region.get_config().cells[1]).await;
+        }
+        deny_bases(false);
+        move_and_update(&region, "cell2", 3).await;
+        wait_until_cell_is_current(&region.get_config().cells[0]).await;
+        replace_cell2(&region, &store).await;
+
+        assert_eq!(region.run("db list --archived --cell cell2").await.unwrap(), "shop\n");
+        for options in ["--source-cell cell2", ""] {
+            assert_eq!(restore_value(&region, options).await, Ok(2), "{options}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn restores_times_between_moves_during_outage() {
+    let (region, store) = MockS3::start_cells(2, |_| {}).await;
+    create_archived_database(&region, 1).await;
+    store.set_rule(|_| Verdict::Deny);
+    let mut time_options = Vec::new();
+    for (value, cell) in (2..).zip(["cell2", "cell1", "cell2"]) {
+        move_and_update(&region, cell, value).await;
+        time_options.push(wait_past_tolerance().await);
+    }
+    move_and_update(&region, "cell1", 5).await;
+    store.set_rule(|_| Verdict::Serve);
+    wait_until_current(&region).await;
+    for (value, options) in (2..).zip(&time_options) {
+        assert_eq!(restore_value(&region, options).await, Ok(value));
+    }
+}
+
+#[tokio::test]
+async fn restores_time_between_cutover_and_next_round_of_destination() {
+    let region = TestRegion::start_with(2, |config, directory| {
+        enable_archive(config, directory);
+        config.cells[1].archive = Some(ArchiveLocation::Directory(directory.join("archive2")));
+        config.cells[1].settings.archive_interval_ms = 6000;
+    })
+    .await;
+    create_archived_database(&region, 1).await;
+    let url = region.run("db move --cell cell2 shop").await.unwrap();
+    let time_option = wait_past_tolerance().await;
+    let client = connect(url.trim_end()).await.unwrap();
+    client.batch_execute("UPDATE item SET value = 2").await.unwrap();
+    wait_until_current(&region).await;
+    assert_eq!(restore_value(&region, &time_option).await, Ok(1));
 }
 
 #[tokio::test]
