@@ -10,4 +10,6 @@
 
 **Not covered.** asyncpg ignores the parameter, and so does any other driver without channel binding. A certificate that is signed with Ed25519 or RSA-PSS gets no binding.
 
+**Regression.** The independent tester of the operator's tools (a model) found that with such certificates the printed URL, `db export`, `db connections` and a restore under another name failed with `server did not use channel binding`. A URL now has `channel_binding=require` only if the certificate of every gateway and router permits binding. For one that is not on the machine, control's and the first of `ca.crt` decide, so a gateway that alone has such a certificate needs a copy of it there. The commands verify the certificate, and only prefer binding. Offering binding for these algorithms was rejected, because RFC 5929 defines no hash for Ed25519. `printed_url_and_commands_work_with_certificates_without_channel_binding` in the `operations` suite shows it.
+
 **Test.** `requires_tls_and_secret` and `router_serves_clients_with_and_without_tls_if_plaintext_is_allowed` in `crates/celldb/tests/operations/security.rs`, and `rejects_other_certificate_and_removed_offer` in `celldb-gateway`.

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use celldb_config::RegionConfig;
 use celldb_transport::{get_certificate_name, load_gateway_client_tls};
 use tokio::net::lookup_host;
-use tokio_postgres::config::SslMode;
+use tokio_postgres::config::{ChannelBinding, SslMode};
 use tokio_postgres::{Client, Config, NoTls};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
@@ -27,6 +27,8 @@ async fn open_connection(config: &RegionConfig, url: &str) -> anyhow::Result<Cli
         tokio::spawn(connection);
         return Ok(client);
     };
+    // The connector verifies the certificate, whose signature algorithm may permit no binding.
+    options.channel_binding(ChannelBinding::Prefer);
     let connector = MakeRustlsConnect::new(load_gateway_client_tls(&files)?);
     let (client, connection) = options.ssl_mode(SslMode::Require).connect(connector).await?;
     tokio::spawn(connection);

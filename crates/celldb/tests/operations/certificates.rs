@@ -88,6 +88,38 @@ async fn reports_expiry_and_loads_renewed_certificates_without_restart() {
     assert_eq!(region.region.reap_exited_nodes(), []);
 }
 
+/// Enables TLS with certificates that an authority has signed with Ed25519.
+fn enable_ed25519_tls(config: &mut RegionConfig, directory: &Path) {
+    enable_tls(config, directory);
+    let ca_path = config.security.get_tls_files(GATEWAY).unwrap().ca_certificate;
+    let (ca_params, ca_key) =
+        (build_authority_params(), KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap());
+    fs::write(ca_path, ca_params.self_signed(&ca_key).unwrap().pem()).unwrap();
+    let issuer = Issuer::new(ca_params, ca_key);
+    for process in config.list_processes() {
+        let files = config.security.get_tls_files(process.name).unwrap();
+        let names = [get_certificate_name(process.name), process.address.host.clone()];
+        let params = CertificateParams::new(names).unwrap();
+        let certificate = params.signed_by(&read_key(&files.key), &issuer).unwrap();
+        fs::write(files.certificate, certificate.pem()).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn printed_url_and_commands_work_with_certificates_without_channel_binding() {
+    let region = TestRegion::start_with(1, enable_ed25519_tls).await;
+    let (config, url) = (region.get_config(), region.create_database("shop").await);
+    tokio_postgres::connect(&url, build_connector(config)).await.map(drop).unwrap();
+    for command in ["db export shop", "db connections shop"] {
+        region.run(command).await.unwrap();
+    }
+    // Control's machine need not have the certificates of the gateways and routers.
+    for process in config.list_processes().filter(|process| process.client_address.is_some()) {
+        fs::remove_file(config.security.get_tls_files(process.name).unwrap().certificate).unwrap();
+    }
+    assert_eq!(region.run("db url shop").await.unwrap().trim_end(), url);
+}
+
 #[tokio::test]
 async fn ignores_and_refuses_files_whose_keys_do_not_match() {
     let region = TestRegion::start_with(1, enable_tls).await;

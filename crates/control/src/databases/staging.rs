@@ -7,6 +7,7 @@ use celldb_protocol::map_service::MapChange;
 
 use super::Databases;
 use super::creation::Visibility;
+use crate::credentials::select_tls_parameters;
 use crate::{DatabaseLocation, StagedDatabase};
 
 impl Databases {
@@ -32,7 +33,7 @@ impl Databases {
             .with_context(|| format!("another command is creating database {name:?}"))?;
         Ok(StagedDatabase {
             location: self.describe_location(&location),
-            url: self.build_url(&location),
+            url: self.build_url(&location, select_tls_parameters(&self.config)),
         })
     }
 
