@@ -75,6 +75,11 @@ impl DatabaseLog for DatabaseLogHandle {
         self.group_log.append(payload)
     }
 
+    fn append_freeing_commit(&self, payload: Bytes) -> Result<Lsn, LogError> {
+        self.admission.charge_commit(&self.group_log, &payload);
+        self.group_log.append(payload)
+    }
+
     fn get_committed_lsn(&self) -> Lsn {
         self.group_log.get_committed_lsn()
     }

@@ -19,6 +19,7 @@ use crate::heartbeat::HeartbeatThread;
 use crate::lease_clock::read_lease_clock;
 use crate::log_client::LogClient;
 use crate::pacing::RoundKind;
+use crate::write_admission::describe_space_shortage;
 
 /// A served group counts as stalled after this long without a completed round.
 const MAX_UNCONFIRMED_TICKS: u64 = 20 * HEARTBEAT_TICKS;
@@ -133,6 +134,7 @@ impl Driver {
     }
 
     fn publish_problems(&self) {
+        set_problem("no_commit_space", describe_space_shortage(&self.client));
         let owner = self.client.borrow_owner();
         let writers = owner.list_writers();
         let stalled_count = writers

@@ -1,7 +1,8 @@
 //! The node's [`Owner`], shared between the driver and the tasks that run SQL.
 
-use std::cell::{RefCell, RefMut};
+use std::cell::{Cell, RefCell, RefMut};
 use std::sync::Arc;
+use std::time::Instant;
 
 use celldb_engine::LogError;
 use celldb_protocol::page::FetchedPages;
@@ -14,6 +15,8 @@ use tokio::sync::{Notify, oneshot};
 use crate::pacing::RoundPacer;
 
 pub(crate) struct LogClient {
+    /// When a commit was last refused for lack of disk space.
+    pub space_refusal_time: Cell<Option<Instant>>,
     pub pacer: RoundPacer,
     pub uses_leases: bool,
     owner: RefCell<Owner>,
@@ -27,6 +30,7 @@ impl LogClient {
     pub fn new(owner: Owner, uses_leases: bool) -> Self {
         Self {
             uses_leases,
+            space_refusal_time: Cell::default(),
             pacer: RoundPacer::default(),
             owner: owner.into(),
             outbox: RefCell::default(),

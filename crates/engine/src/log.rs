@@ -36,6 +36,12 @@ pub trait DatabaseLog {
     /// durable. An error means that nothing was appended.
     fn append(&self, payload: Bytes) -> Result<Lsn, LogError>;
 
+    /// Like [`append`](Self::append), for a commit that frees far more pages than it writes. Nearly
+    /// full disks accept it.
+    fn append_freeing_commit(&self, payload: Bytes) -> Result<Lsn, LogError> {
+        self.append(payload)
+    }
+
     /// Returns the LSN up to which the log is durable on a write quorum.
     fn get_committed_lsn(&self) -> Lsn;
 

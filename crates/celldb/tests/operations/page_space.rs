@@ -145,6 +145,36 @@ async fn load_stops_before_second_page_replica_is_full() {
 }
 
 #[tokio::test]
+async fn reports_refused_loads_and_accepts_dropped_table() {
+    let Some(()) = enter_mount_namespace() else { return };
+    let disks = [(); 2].map(|()| SmallDisk::mount_with_size(16 * DISK_MIB));
+    let test = start_region(&disks.each_ref(), "pages").await;
+    let client = create_documents(&test, "runaway").await;
+    // The free list of these pages has more than 256 KiB.
+    for _ in 0..36 {
+        insert_documents(&client, 8 * ROWS_PER_MIB).await.unwrap();
+    }
+    wait_until("the replicas have written most pages", async || {
+        disks.iter().all(|disk| disk.get_free_mib() < 16 * DISK_MIB - 220)
+    })
+    .await;
+    // Loads stop at one and a half reserves, and these disks have 16 times the usual one.
+    disks.iter().for_each(|disk| disk.set_free_space(24 * RESERVE_MIB));
+    wait_until("the load is refused", async || {
+        insert_documents(&client, ROWS_PER_MIB).await == Err(DISK_FULL.to_owned())
+    })
+    .await;
+    wait_until("the status shows the refusals", async || {
+        let nodes = get_status(test.get_config()).await.unwrap().nodes;
+        let mut problems = nodes.iter().flat_map(|node| &node.problems);
+        problems.any(|problem| problem.starts_with("refuses commits"))
+    })
+    .await;
+    client.batch_execute("DROP TABLE documents").await.unwrap();
+    test.wait_until_healthy().await;
+}
+
+#[tokio::test]
 async fn reserve_follows_file_system_of_log() {
     let Some(()) = enter_mount_namespace() else { return };
     let disk = SmallDisk::mount_with_size(DISK_MIB);

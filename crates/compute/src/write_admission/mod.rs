@@ -4,7 +4,7 @@ mod log_quota;
 mod space_throttle;
 
 use std::cell::Cell;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use celldb_engine::LogError;
 use celldb_protocol::{DatabaseId, Round};
@@ -13,6 +13,7 @@ use celldb_replication::{Capacity, Writer};
 pub(crate) use self::log_quota::LogQuota;
 use self::space_throttle::SpaceThrottle;
 use crate::group_log::GroupLog;
+use crate::log_client::LogClient;
 
 /// A payment is about 2 KB.
 const MIN_BULK_COMMIT_BYTES: usize = 32 << 10;
@@ -21,6 +22,8 @@ const MIN_LOAD_COMMIT_BYTES: usize = 256 << 10;
 const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A commit holds locks while it waits, so it is refused after 10 s.
 const MAX_SPACE_POLL_COUNT: usize = 500;
+/// How long a refused commit is a problem of the node, although smaller ones fit.
+const REFUSAL_REPORT_DURATION: Duration = Duration::from_secs(10);
 
 pub(crate) struct WriteAdmission {
     database: DatabaseId,
@@ -68,6 +71,12 @@ impl WriteAdmission {
             let is_load = self.client_limits.is_some() && payload.len() >= MIN_LOAD_COMMIT_BYTES;
             check_bulk_space(log, payload.len(), is_load)?;
         }
+        self.charge_commit(log, payload);
+        Ok(())
+    }
+
+    /// Charges `payload` to every limit. Like a small commit, it may use the replicas' headroom.
+    pub fn charge_commit(&self, log: &GroupLog, payload: &[u8]) {
         if let Some(tracker) = log.find_tracker(self.database) {
             tracker.record_commit(payload);
         }
@@ -76,8 +85,24 @@ impl WriteAdmission {
             limits.space_throttle.record_append(payload.len(), || find_rate_limit(log));
             limits.is_loading.set(payload.len() >= MIN_BULK_COMMIT_BYTES);
         }
-        Ok(())
     }
+}
+
+/// Describes the refusals of commits for lack of space, if one was recent or the next load gets one.
+pub(crate) fn describe_space_shortage(client: &LogClient) -> Option<String> {
+    let is_refusal_recent = client
+        .space_refusal_time
+        .get()
+        .is_some_and(|time| time.elapsed() < REFUSAL_REPORT_DURATION);
+    let has_space = |writer: &Writer| writer.has_disk_space(1) && writer.has_page_space(1);
+    (is_refusal_recent
+        || !client.borrow_owner().list_writers().all(|(_, writer)| has_space(writer)))
+    .then(|| "refuses commits that the log nodes lack the disk space for".to_owned())
+}
+
+fn record_refusal(log: &GroupLog) -> LogError {
+    log.client.space_refusal_time.set(Some(Instant::now()));
+    LogError::DiskFull
 }
 
 /// The replicas' reports of their space do not include the records that are still in this node's
@@ -96,7 +121,7 @@ fn check_disk_space(
     log: &GroupLog,
     has_space: impl FnOnce(&mut Writer) -> bool,
 ) -> Result<(), LogError> {
-    log.use_writer(has_space)?.then_some(()).ok_or(LogError::DiskFull)
+    log.use_writer(has_space)?.then_some(()).ok_or_else(|| record_refusal(log))
 }
 
 fn find_rate_limit(log: &GroupLog) -> Option<u64> {
@@ -111,14 +136,14 @@ async fn wait_for_space(throttle: &SpaceThrottle, log: &GroupLog) -> Result<(), 
         check_disk_space(log, |writer| writer.has_disk_space(0))?;
         tokio::time::sleep(SPACE_POLL_INTERVAL).await;
     }
-    Err(LogError::DiskFull)
+    Err(record_refusal(log))
 }
 
 async fn wait_for_window(log: &GroupLog) -> Result<(), LogError> {
     loop {
         match log.use_writer(|writer| (writer.get_capacity(), writer.get_commit_lsn()))? {
             (Capacity::Available, _) => return Ok(()),
-            (Capacity::DiskFull, _) => return Err(LogError::DiskFull),
+            (Capacity::DiskFull, _) => return Err(record_refusal(log)),
             (Capacity::Exhausted, commit_lsn) => {
                 log.wait_for_quorum(commit_lsn.next(), Round(0)).await?
             }

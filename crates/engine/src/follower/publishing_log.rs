@@ -31,6 +31,11 @@ impl DatabaseLog for PublishingLog {
         self.log.append(payload.clone()).inspect(|_| self.feeds.publish_commit(&payload))
     }
 
+    fn append_freeing_commit(&self, payload: Bytes) -> Result<Lsn, LogError> {
+        let result = self.log.append_freeing_commit(payload.clone());
+        result.inspect(|_| self.feeds.publish_commit(&payload))
+    }
+
     fn get_committed_lsn(&self) -> Lsn {
         self.log.get_committed_lsn()
     }

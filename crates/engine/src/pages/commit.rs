@@ -13,6 +13,9 @@ use super::store::MAX_PAGES_PER_FETCH;
 use super::{HEADER_PAGE_COUNT, Overlay, PageMap, PageStore, Snapshot, Version};
 use crate::interrupt::Interrupt;
 
+/// Dropping a table writes one page of the free list for about 1,000 pages, and some of the catalog.
+const MIN_FREED_TO_WRITTEN_RATIO: usize = 16;
+
 /// A commit of fewer pages never yields, so that no other commit overtakes it.
 const PAGES_PER_INTERRUPT_CHECK: usize = 1024;
 
@@ -130,7 +133,11 @@ impl PageStore {
             stamp_page(Rc::make_mut(page), self.database, *page_number, first_lsn);
             encoder.set_trailer(*trailer_offset, page);
         }
-        let lsn = self.append_with_header(encoder, header)?;
+        let freed_page_count: usize = (pages.iter())
+            .map(|(page_number, page, _)| self.reclaimer.count_freed_pages(*page_number, page))
+            .sum();
+        let is_freeing = freed_page_count > MIN_FREED_TO_WRITTEN_RATIO * pages.len();
+        let lsn = self.append_with_header(encoder, header, is_freeing)?;
 
         self.preserve_pages(replaced, end_lsn);
         for (page_number, page, _) in pages {
@@ -147,6 +154,7 @@ impl PageStore {
         self.append_with_header(
             CommitEncoder::new(self.database, self.head.get().page_count),
             Some(header),
+            false,
         )
     }
 
@@ -154,6 +162,7 @@ impl PageStore {
         &self,
         mut encoder: CommitEncoder,
         header: Option<&[u8]>,
+        is_freeing: bool,
     ) -> SqlResult<Lsn> {
         let mut header_pages = header.map(split_header).unwrap_or_default();
         if !self.has_header.get() {
@@ -165,7 +174,10 @@ impl PageStore {
             stamp_page(Rc::make_mut(page), self.database, *page_number, first_lsn);
             encoder.add_page(*page_number, None, page);
         }
-        let lsn = self.log.append(encoder.finish())?;
+        let lsn = match is_freeing {
+            true => self.log.append_freeing_commit(encoder.finish())?,
+            false => self.log.append(encoder.finish())?,
+        };
         self.has_header.set(true);
         Ok(lsn)
     }

@@ -64,6 +64,15 @@ impl Reclaimer {
         }
     }
 
+    /// Returns by how many pages the free list grows if a commit writes `page`.
+    pub fn count_freed_pages(&self, page_number: PageNumber, page: &Page) -> usize {
+        if page_number != FIRST_PAGE_NUMBER {
+            return 0;
+        }
+        let free_page_count = AllocationState::decode(page).free.page_count;
+        free_page_count.saturating_sub(self.free_page_count.get()) as usize
+    }
+
     fn is_due(&self) -> bool {
         self.freed_page_count.get() >= MIN_FREED_PAGE_COUNT
     }
