@@ -46,10 +46,15 @@ pub fn format_summary(cell: &CellStatus) -> String {
     let describe =
         |QuarantinedDatabase { name, cause }: &_| format!("; QUARANTINED after {cause}: {name}");
     let quarantines: String = cell.quarantined_databases.iter().map(describe).collect();
+    let aborted_moves: String = (cell.aborted_group_moves.iter())
+        .map(|aborted| {
+            format!("; CANNOT MOVE {} out of its oversized group: {}", aborted.name, aborted.reason)
+        })
+        .collect();
     match cell.map_version {
         Some(_) => format!(
             "databases: {}/{}, groups with an owner: {owned_count}/{}, \
-             in repair: {repairing_count}{notes}{quarantines}",
+             in repair: {repairing_count}{notes}{quarantines}{aborted_moves}",
             cell.database_count,
             cell.database_limit,
             cell.groups.len()

@@ -90,7 +90,10 @@ impl Site {
 fn hide_database_names(status: &mut RegionStatus) {
     let names = status.cells.iter_mut().flat_map(|cell| {
         let busy_names = cell.busiest_databases.iter_mut().map(|database| &mut database.name);
-        busy_names.chain(cell.quarantined_databases.iter_mut().map(|database| &mut database.name))
+        let aborted_moves = cell.aborted_group_moves.iter_mut();
+        busy_names
+            .chain(cell.quarantined_databases.iter_mut().map(|database| &mut database.name))
+            .chain(aborted_moves.flat_map(|aborted| [&mut aborted.name, &mut aborted.reason]))
     });
     for text in names.chain(status.nodes.iter_mut().flat_map(|node| &mut node.problems)) {
         *text = "(needs the token)".to_owned();

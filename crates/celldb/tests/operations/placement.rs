@@ -103,6 +103,40 @@ async fn separates_tenants_that_outgrow_their_group() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reports_aborted_move_out_of_oversized_group() {
+    let (region, urls) = start_region().await;
+    let mut lock_holders = Vec::new();
+    for url in [&urls[0], &urls[6]] {
+        let client = connect(url).await.unwrap();
+        client.batch_execute("SELECT pg_advisory_lock(1)").await.unwrap();
+        lock_holders.push(client);
+    }
+    for url in [&urls[0], &urls[6]] {
+        let workload = grow_tenant(url).await;
+        workload.wait_for_commits().await;
+        workload.verify(url).await;
+    }
+    let find_moving_name = async || {
+        let map = region.read_map("cell1").await;
+        let database = map.moves.outgoing.keys().next();
+        database.map(|database| map.databases[database].name.clone())
+    };
+    wait_until("the move has begun", async || find_moving_name().await.is_some()).await;
+    // The lock aborts the move too, but only after a minute. Then there is nothing to cancel.
+    let name = find_moving_name().await.unwrap();
+    region.run(&format!("db move --cancel {name}")).await.ok();
+    wait_until("the status shows the aborted move", async || {
+        let status = region.run("status").await.unwrap_or_else(|output| output);
+        status.contains(&format!("CANNOT MOVE {name} out of its oversized group: "))
+    })
+    .await;
+    for client in lock_holders {
+        let row = client.query_one("SELECT pg_advisory_unlock(1)", &[]).await.unwrap();
+        assert!(row.get::<_, bool>(0));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn returns_disk_space_of_dropped_table() {
     let region = TestRegion::start(1).await;
     let url = region.create_database("shop").await;

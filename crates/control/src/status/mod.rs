@@ -40,6 +40,14 @@ pub struct CellStatus {
     /// Highest rate first.
     pub busiest_databases: Vec<DatabaseLoad>,
     pub quarantined_databases: Vec<QuarantinedDatabase>,
+    pub aborted_group_moves: Vec<AbortedGroupMove>,
+}
+
+/// A database that the cell has failed to move out of a group that is still too large.
+#[derive(Debug, Serialize)]
+pub struct AbortedGroupMove {
+    pub name: String,
+    pub reason: String,
 }
 
 #[derive(Debug, Serialize)]

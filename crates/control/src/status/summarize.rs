@@ -4,17 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use celldb_config::{CellConfig, NodeConfig, RegionConfig};
 use celldb_placement::capacity::{estimate_hot_mib, find_database_limit};
+use celldb_placement::is_group_oversized;
 use celldb_protocol::admin::{Activity, IMPEDES_OWNERS, MAX_BUSIEST_DATABASE_COUNT, ProcessStatus};
 use celldb_protocol::log::ReplicaState;
 use celldb_protocol::map::{GroupPlacement, MAP_MEMBERS_PER_ZONE, Member, Role};
 use celldb_protocol::map_service::{LogNodeStatus, ReplicaStatus};
+use celldb_protocol::moves::MoveState;
 use celldb_protocol::{CellMap, GroupId, Lsn, NodeId, ZONE_COUNT, ZoneId};
 use celldb_transport::can_dial_cell;
 
 use super::collect::{CellReport, ProcessReport};
 use super::{
-    ActivityStatus, CellStatus, DatabaseLoad, DatabaseStatus, GroupStatus, Health, LogStatus,
-    NodeStatus, QuarantinedDatabase, RegionStatus, ZoneStatus,
+    AbortedGroupMove, ActivityStatus, CellStatus, DatabaseLoad, DatabaseStatus, GroupStatus,
+    Health, LogStatus, NodeStatus, QuarantinedDatabase, RegionStatus, ZoneStatus,
 };
 use crate::compute_database_limit;
 
@@ -71,6 +73,9 @@ pub(super) fn add_cell(
             .map
             .iter()
             .flat_map(|map| list_quarantined_databases(map))
+            .collect(),
+        aborted_group_moves: (report.map.iter())
+            .flat_map(|map| list_aborted_group_moves(map, &cell.name))
             .collect(),
     });
 }
@@ -388,6 +393,15 @@ impl Summarizer<'_> {
     fn get_name(&self, node: NodeId) -> String {
         self.cell.find_node(node).map_or_else(|| format!("node-{node}"), |node| node.name.clone())
     }
+}
+
+fn list_aborted_group_moves(map: &CellMap, cell: &str) -> impl Iterator<Item = AbortedGroupMove> {
+    map.moves.outgoing.iter().filter_map(move |(database, outgoing)| {
+        let MoveState::Aborted { reason } = &outgoing.state else { return None };
+        let entry = map.databases.get(database)?;
+        (outgoing.destination == cell && is_group_oversized(map, entry.group))
+            .then(|| AbortedGroupMove { name: entry.name.clone(), reason: reason.clone() })
+    })
 }
 
 fn list_quarantined_databases(map: &CellMap) -> impl Iterator<Item = QuarantinedDatabase> {
