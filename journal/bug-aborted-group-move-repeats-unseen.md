@@ -1,6 +1,6 @@
 # A blocked move between groups repeated without bound, and unseen
 
-**Found by** a review of the rule that moves wait for advisory locks (a model).
+**Found by** a model, as a suspicion that a run on real processes confirmed.
 
 **How it showed.** Two growing databases of one group each held an advisory lock. In 150 s, the owner began three moves and aborted two.
 
