@@ -231,6 +231,18 @@ impl Session {
         Ok(())
     }
 
+    /// Runs the queries that have only been bound. Once the client has the reply to their Bind, they
+    /// must not show a later commit.
+    pub(super) fn spool_bound_queries(&mut self) -> SqlResult<()> {
+        while let Some(name) = self.portals.find_bound_query()
+            && self.block.check_usable().is_ok()
+        {
+            let _timer = self.begin_statement(&Command::Data)?;
+            self.spool_portal(&name)?;
+        }
+        Ok(())
+    }
+
     /// Runs the statement of the portal `name`, which keeps any rows that `destination` spools.
     fn start_portal(
         &mut self,
@@ -281,6 +293,9 @@ impl Session {
     }
 
     pub(super) fn handle_sync(&mut self) -> SqlResult<()> {
+        if self.block.status == Status::Explicit {
+            self.spool_bound_queries()?;
+        }
         // A retry that finds the commit's receipt runs this Sync again, to no effect but its reply.
         let next =
             Position { message_offset: self.output.progress.message_offset, phase: Phase::Ready };

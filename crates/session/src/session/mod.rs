@@ -334,9 +334,9 @@ impl Session {
                 Ok(())
             }
             FrontendMessage::Sync => self.handle_sync(),
+            FrontendMessage::Flush => self.spool_bound_queries(),
             // The client may still be sending the data of a COPY that has failed.
-            FrontendMessage::Flush
-            | FrontendMessage::CopyData(_)
+            FrontendMessage::CopyData(_)
             | FrontendMessage::CopyDone
             | FrontendMessage::CopyFail(_) => Ok(()),
         }

@@ -53,6 +53,23 @@ fn a_portal_has_the_rows_and_the_names_of_its_bind() {
 }
 
 #[test]
+fn a_portal_does_not_show_a_commit_after_its_bind() {
+    for begin in ["BEGIN", "BEGIN ISOLATION LEVEL READ COMMITTED"] {
+        run_scenario(async |cell| {
+            let (mut client, mut writer) =
+                (connect_with_table(&cell).await, Client::connect(&cell, 1).await);
+            client.query(begin).await;
+            let messages =
+                Messages::new().parse("", "SELECT id FROM items").bind("rows", "", 0, &[]);
+            assert_eq!(client.send(messages.sync()).await, "parsed; bound; open");
+            assert_eq!(writer.query("INSERT INTO items VALUES (1)").await, "INSERT 0 1; idle");
+            let answer = client.send(Messages::new().execute("rows", 0).sync()).await;
+            assert_eq!(answer, "SELECT 0; open", "{begin}");
+        });
+    }
+}
+
+#[test]
 fn a_prepared_call_does_not_convert_an_argument_to_a_former_parameter_type() {
     for (column_type, parameter_type, argument) in
         [("int", "bigint", "amount"), ("numeric", "real", "10.4900001")]
