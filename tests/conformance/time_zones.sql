@@ -37,6 +37,7 @@ SELECT '1.2345 seconds'::interval(2), (5 || ' days')::interval, 5 * INTERVAL '1 
 SELECT make_interval(days => 3), make_interval(hours := 1, secs := 1.5), make_interval(0, 1), make_date(2024, 2, 29), make_timestamptz(2024, 1, 1, 0, 0, 0, 'Asia/Tokyo');
 SELECT age(DATE '2024-03-01', DATE '2023-01-31'), age(TIMESTAMP '2024-01-01', '2024-03-15 12:00');
 SELECT to_date('31/01/2024', 'DD/MM/YYYY'), to_timestamp('2024-01-31 13:00', 'YYYY-MM-DD HH24:MI'), to_timestamp(1.5), to_char(DATE '2024-01-05', 'FMMonth DD, YYYY'), to_char(INTERVAL '25 hours', 'HH24:MI');
+SELECT input, to_timestamp('2024-01-31 10:00:00' || input, 'YYYY-MM-DD HH24:MI:SS TZH') FROM unnest(ARRAY['-05', ' -05', ' - 05', '+05', ' 05']) AS input;
 SELECT (DATE '2024-01-01', DATE '2024-02-01') OVERLAPS (DATE '2024-01-31', DATE '2024-03-01'), date_bin('15 minutes', TIMESTAMP '2024-01-01 10:44', '2024-01-01');
 SELECT day::date FROM generate_series(DATE '2024-01-31', DATE '2024-04-30', INTERVAL '1 month') AS day ORDER BY 1;
 SELECT generate_series(TIMESTAMP '2024-01-01', '2024-01-02', '12 hours');

@@ -65,7 +65,9 @@ fn is_separator(character: char) -> bool {
 
 fn is_numeric_pattern(token: &Token) -> bool {
     match token {
-        Token::Pattern { name, .. } => !["MONTH", "MON", "DAY", "DY", "AM", "PM"].contains(name),
+        Token::Pattern { name, .. } => {
+            !["MONTH", "MON", "DAY", "DY", "AM", "PM", "TZH"].contains(name)
+        }
         Token::Literal(character) => character.is_ascii_digit(),
     }
 }
@@ -75,31 +77,37 @@ impl Fields {
         let mut fields = Self::default();
         let tokens = split_template(template, PATTERNS)?;
         let mut rest = input.trim_start_matches(is_space);
-        // Spaces that were skipped after a field stand in for literal text of the template.
-        let mut skipped_spaces: usize = 0;
+        // Spaces that were skipped after a field stand in for literal text of the template. The
+        // count is negative if the input lacks separators.
+        let mut skipped_spaces: isize = 0;
         for (index, token) in tokens.iter().enumerate() {
             match *token {
                 _ if rest.is_empty() => break,
                 Token::Pattern { name: "FM", .. } => {}
                 Token::Pattern { name, .. } => {
                     let is_fixed_width = tokens.get(index + 1).is_some_and(is_numeric_pattern);
-                    let after_field = fields.read_field(
-                        name,
-                        rest.trim_start_matches(is_space),
-                        is_fixed_width,
-                    )?;
+                    let mut text = rest.trim_start_matches(is_space);
+                    skipped_spaces += (rest.len() - text.len()) as isize;
+                    // A minus that was skipped as a surplus separator is the sign of the offset.
+                    let preceding_text = &input[..input.len() - text.len()];
+                    if name == "TZH"
+                        && skipped_spaces > 0
+                        && !text.starts_with(['+', '-'])
+                        && let Some(before_sign) = preceding_text.strip_suffix('-')
+                    {
+                        text = &input[before_sign.len()..];
+                    }
+                    let after_field = fields.read_field(name, text, is_fixed_width)?;
                     rest = after_field.trim_start_matches(is_space);
-                    skipped_spaces = after_field.len() - rest.len();
+                    skipped_spaces = (after_field.len() - rest.len()) as isize;
                 }
                 Token::Literal(character) if is_separator(character) => {
-                    let is_before_offset = matches!(
-                        tokens.get(index + 1),
-                        Some(Token::Pattern { name: "TZH" | "OF", .. })
-                    );
+                    let is_before_offset =
+                        matches!(tokens.get(index + 1), Some(Token::Pattern { name: "OF", .. }));
                     if !(is_before_offset && rest.starts_with(['+', '-'])) {
                         match rest.strip_prefix(is_separator) {
                             Some(after_separator) => rest = after_separator,
-                            None => skipped_spaces = skipped_spaces.saturating_sub(1),
+                            None => skipped_spaces -= 1,
                         }
                     }
                 }
@@ -174,8 +182,11 @@ impl Fields {
                 let (is_negative, text) = split_sign(text);
                 self.offset_sign = if is_negative { -1 } else { 1 };
                 let rest;
-                (self.offset_hour, rest) =
-                    self::read_number(text, name, is_fixed_width.then_some(2))?;
+                (self.offset_hour, rest) = self::read_number(
+                    text.trim_start_matches(is_space),
+                    name,
+                    is_fixed_width.then_some(2),
+                )?;
                 match rest.strip_prefix(':').filter(|_| name == "OF") {
                     Some(minutes) => return self.read_field("TZM", minutes, is_fixed_width),
                     None => return Ok(rest),
