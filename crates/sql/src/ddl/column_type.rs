@@ -196,7 +196,10 @@ impl SchemaEditor<'_> {
         let has_changed_column = |ids: &[ColumnId]| ids.iter().any(|id| column_ids.contains(id));
         let table = self.get_table(table_id)?;
         for check in table.checks.iter().filter(|check| check.is_validated) {
-            self.validate_check(table, check)?;
+            if table.get_used_column_ids(&check.condition).iter().any(|id| column_ids.contains(id))
+            {
+                self.validate_check(table, check)?;
+            }
         }
         let own_keys = table.foreign_keys.iter().filter(|key| has_changed_column(&key.column_ids));
         let mut keys = self.catalog.get_referencing_keys(table_id);

@@ -156,8 +156,9 @@ fn loads_stored_text_that_the_binder_refuses() {
 
 #[test]
 fn keeps_the_comparisons_of_a_check_of_version_3() {
-    let mut database =
-        Database::new("CREATE TABLE merchant (codes char(4)[] CHECK (NOT codes @> '{USD}'))");
+    let mut database = Database::new(
+        "CREATE TABLE merchant (codes char(4)[] CHECK (NOT codes @> '{USD}'), rank int)",
+    );
     let insert = "INSERT INTO merchant VALUES ('{USD}')";
     assert_failure(&mut database, insert, SqlState::CHECK_VIOLATION);
 
@@ -170,9 +171,11 @@ fn keeps_the_comparisons_of_a_check_of_version_3() {
     row[postcard::to_stdvec(table).unwrap().len()] -= 1;
     row.truncate(row.len() - 3);
     sqlite.execute("UPDATE catalog SET definition = ?2 WHERE id = ?1", (id, row)).unwrap();
-    for change in
-        ["ALTER TABLE merchant RENAME codes TO currencies", "ALTER TABLE merchant ADD name text"]
-    {
+    for change in [
+        "ALTER TABLE merchant RENAME codes TO currencies",
+        "ALTER TABLE merchant ADD name text",
+        "ALTER TABLE merchant ALTER rank TYPE bigint",
+    ] {
         database.catalog = CatalogCache::default().load(database.connection.get_sqlite()).unwrap();
         database.run(insert).unwrap();
         database.run(change).unwrap();
