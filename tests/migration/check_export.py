@@ -32,6 +32,13 @@ CASES: dict[str, tuple[str, list[str]]] = {
         CREATE FUNCTION upper(varchar) RETURNS text IMMUTABLE RETURN 'other'""",
         ["INSERT INTO t VALUES ('b') RETURNING b"],
     ),
+    "view_with_refused_call": (
+        """CREATE TABLE t (a int);
+        CREATE FUNCTION add_row(int) RETURNS bool LANGUAGE sql
+            AS 'INSERT INTO t VALUES ($1) RETURNING true';
+        CREATE VIEW pairs AS SELECT t.a FROM t JOIN t AS other USING (a) WHERE add_row(t.a)""",
+        ["SELECT count(*) FROM pg_views WHERE viewname = 'pairs'"],
+    ),
     "domain_comment": (
         "CREATE DOMAIN amount AS int; COMMENT ON DOMAIN amount IS 'Cents'",
         ["SELECT obj_description('amount'::regtype, 'pg_type')"],

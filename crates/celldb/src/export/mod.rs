@@ -16,6 +16,7 @@ use anyhow::Context;
 use celldb_config::RegionConfig;
 use celldb_control::{Operation, apply_operation};
 use futures_util::TryStreamExt;
+use tokio_postgres::error::{DbError, SqlState};
 use tokio_postgres::{Client, Row};
 
 use crate::definition_text::{DATABASE_WORDS, ROLE_WORDS, has_any_word};
@@ -96,6 +97,14 @@ async fn write_dump(client: &Client, output: &mut impl Write) -> anyhow::Result<
 async fn check_views(client: &Client) -> anyhow::Result<()> {
     for query in generate_statements(client, &[queries::VIEW_SCANS]).await? {
         let result = client.prepare(&query).await;
+        // Only reading such a view is refused. Its definition loads.
+        let is_call_refusal = |error: &DbError| {
+            *error.code() == SqlState::FEATURE_NOT_SUPPORTED
+                && error.message().contains("side effects")
+        };
+        if result.as_ref().is_err_and(|error| error.as_db_error().is_some_and(is_call_refusal)) {
+            continue;
+        }
         result.with_context(|| format!("`{query}` fails; drop or replace the view"))?;
     }
     Ok(())
