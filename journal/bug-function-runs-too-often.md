@@ -32,8 +32,24 @@ the operands of `INTERSECT` and `EXCEPT`, the order of conditions by cost, `ON C
 **Cost.** 366 of those refusals had the right count before, on that data. Most of the sample that was read depends on the data or on PostgreSQL's plan, such as a writing function in a join's condition.
 Of 34 ordinary statements written for the purpose, two stay refused: a lateral call in a join of three items under a `LIMIT`, and a call in `WHERE` beside `EXISTS`.
 
-**Open.** Those cases, and a row limit that equals the number of rows while a stored operand has later calls. Refusing the latter would refuse a driver's fetch of one row from any join with such a `WITH` query.
+## Regressions and further counts
+
+A fourth tester (a model) found these.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A reading function was refused in a join, also in a view of an earlier release | The word `share` or `execute` counted as a write, and a column's name as a call | The parser records writes and locking clauses. A name is a call only before a parenthesis. `EXECUTE` whose strings have a query is accepted, and the interpreter refuses its first write |
+| `db export` failed on a view with a refused call | It took the view for invalid | It accepts that refusal |
+| A recursive `UNION` with a volatile function was refused | The term was materialized | SQLite does not merge a recursive term, so it stays plain |
+| A correlated `WITH` query with a reading function and two references was refused | Functions are volatile by default | It is accepted if its calls are repeatable |
+| Wrong counts for a set-returning function in SQL under `LIMIT`, an argument that inlining drops, an output beside a set-returning call, and a subquery of a constant column | The check did not model these | 0A000 |
+| `SELECT INTO` took the only row of a joined `WITH` query, whose condition ran for the later rows too | Only a discarded row was refused | If the call is in a condition, reaching the row limit is refused |
+
+**Cost.** `SELECT pay(1), generate_series(1, 2) LIMIT 1` had the right count, and is refused.
+
+**Open.** A further 6,000 statements gave 6 differences: two in a row that `IS NULL` tests, three with a constant or a guard over a join, and one `WITH` query whose two readers stop early.
+A function with `EXECUTE` whose write is invisible in its strings escapes the refusal if it is never called, although PostgreSQL might call it.
 
 **Not refused.** Whether an operand of a join runs when the join has no row depends on PostgreSQL's join order. Refusing that would refuse `UPDATE ... FROM f()`.
 
-**Tests.** `refuses_writing_function_where_its_call_count_is_unknown`, `calls_writing_function_as_often_as_postgres`, `refuses_to_discard_rows_that_had_side_effects`, `finds_writes_behind_defaults_domains_and_dynamic_statements` and `tests/differential/side_effects.py`.
+**Tests.** `refuses_writing_function_where_its_call_count_is_unknown`, `calls_writing_function_as_often_as_postgres`, `refuses_to_discard_rows_that_had_side_effects`, `accepts_reading_function_in_any_position`, `accepts_several_references_to_correlated_query_that_only_reads`, `refuses_dynamic_write_where_its_call_count_is_unknown`, `refuses_calls_that_postgres_folds_skips_or_repeats`, `view_with_refused_call` in `check_export.py`, `finds_writes_behind_defaults_domains_and_dynamic_statements` and `tests/differential/side_effects.py`.

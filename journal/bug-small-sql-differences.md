@@ -32,11 +32,15 @@
 | A read-only transaction could not write a temporary table | The check ignored the table | Statements and `COPY` can. Functions and temporary sequences still get 25006 |
 | Five valid forms gave 42601, such as `COLLATION FOR`, and `GROUPING` in a subquery 42803 | No rule named them | 0A000 |
 | `EXPLAIN` of 8,192 branches stalled a node; a view could have 1,650 columns | No limits | 54001 and 54011 |
+| After `SS TZH`, `to_timestamp` read a minus as the sign | The separator was not consumed | PostgreSQL's count of skipped separators |
+| A view got 42883 once its function was replaced without `VARIADIC` | A stored call does not record the expansion | The replacement gets 0A000 |
+| Changing a column's type failed with 23514 on an unrelated check of an earlier release | All checks were validated again, from their text | Only those that use the column are |
+| A portal showed a commit that followed its Bind | It ran at its Execute | It runs before the reply to a Flush or a Sync. Its errors and row locks come that early too |
 
 **Open.** A prepared enum literal follows its text. A hash of the labels' ranks in the statement's description was written and withdrawn:
 it also fails every prepared statement after a migration replaces the enum or converts a `text` column, which PostgreSQL plans again.
 
 Also reproduced and left: `UNION`, `CASE`, `COALESCE` and `ARRAY` accept rows of different types, and a `BEFORE` trigger's `WHEN` a generated column, which PostgreSQL rejects.
-A view gets 42883 once its function is replaced without `VARIADIC`. `SHOW transaction_deferrable` is always `off`. After `SS TZH`, `to_timestamp` reads a minus as a sign, and PostgreSQL as the separator.
+`SHOW transaction_deferrable` is always `off`. A bound portal whose functions have side effects still runs at its Execute.
 
-**Tests.** `tests/conformance/definition/record_order_and_literals.sql`, `prints_no_schema_before_the_alias_of_a_renamed_table`, `tests/conformance/definition/row_types_and_arbiters.sql`, `refuses_array_dimensions_and_record_extremes` and `views_and_explained_plans_are_bounded`.
+**Tests.** `tests/conformance/time_zones.sql`, `refuses_to_change_variadic_parameter_under_view`, `keeps_the_comparisons_of_a_check_of_version_3`, `a_portal_does_not_show_a_commit_after_its_bind`, `tests/conformance/definition/record_order_and_literals.sql`, `prints_no_schema_before_the_alias_of_a_renamed_table`, `tests/conformance/definition/row_types_and_arbiters.sql`, `refuses_array_dimensions_and_record_extremes` and `views_and_explained_plans_are_bounded`.

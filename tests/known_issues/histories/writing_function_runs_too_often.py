@@ -14,18 +14,11 @@ SCHEMA = """
 
 # The trigger, the control, and the expected number of payouts.
 CASES = {
-    "only_row_of_filtered_join": (
-        """DO $$ DECLARE first_id int; BEGIN
-            WITH paid AS (SELECT id FROM accounts WHERE create_payout(id) = 1)
-            SELECT id INTO first_id FROM paid, abs(1); END $$""",
-        """DO $$ DECLARE first_id int; BEGIN
-            SELECT id INTO first_id FROM accounts WHERE create_payout(id) = 1; END $$""",
-        1,
-    ),
-    "constant_output_of_subquery": (
-        "SELECT (SELECT create_payout(id)) FROM (SELECT 1 AS id FROM accounts) constants",
-        "SELECT (SELECT create_payout(1)) FROM accounts",
-        1,
+    "shared_query_under_false_condition": (
+        """SELECT FROM accounts, (WITH paid AS (SELECT FROM accounts, create_payout(id))
+            SELECT FROM paid WHERE EXISTS (TABLE paid)) shared WHERE 1 = 0""",
+        "SELECT FROM accounts, create_payout(id) WHERE 1 = 0",
+        0,
     ),
 }
 

@@ -11,6 +11,10 @@ pub struct Body {
     /// The only fields in which the row that a trigger returns can differ from `NEW` or `OLD`, or
     /// `None` if any can.
     pub assigned_fields: Option<Vec<String>>,
+    /// A static statement has a modification or a locking clause.
+    pub writes_rows: bool,
+    /// The body has `EXECUTE`.
+    pub has_dynamic_statement: bool,
     /// The approximate memory of `block`.
     pub byte_count: usize,
 }

@@ -50,6 +50,8 @@ pub(crate) struct Parser<'a> {
     depth: usize,
     /// An upper bound on the depth of any descendant of that node so far.
     deepest: usize,
+    /// A modification or a locking clause has been parsed.
+    writes_rows: bool,
 }
 
 impl<'a> Parser<'a> {
@@ -79,7 +81,7 @@ impl<'a> Parser<'a> {
                 .with_hint("Split the query, or pass its data with COPY or in array parameters.")
                 .with_position(1));
         }
-        let mut parser = Self { text, tokens, index: 0, depth: 0, deepest: 0 };
+        let mut parser = Self { text, tokens, index: 0, depth: 0, deepest: 0, writes_rows: false };
         let mut memory = WorkingMemory::default();
         memory.resize(parser.estimate_tree_bytes())?;
         let result = parse(&mut parser)?;

@@ -13,7 +13,7 @@ impl Parser<'_> {
     pub(super) fn parse_data_statement(&mut self) -> SqlResult<Statement> {
         self.parse_nested(|parser| {
             let with = parser.parse_with()?;
-
+            parser.writes_rows |= parser.is_at_any(&["insert", "update", "merge", "delete"]);
             match parser.peek_symbol(0) {
                 "insert" => parser.parse_insert(with).map(Statement::Insert),
                 "update" => parser.parse_update(with).map(Statement::Update),

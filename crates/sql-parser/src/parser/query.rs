@@ -248,6 +248,7 @@ impl Parser<'_> {
     }
 
     fn parse_locking(&mut self) -> SqlResult<Locking> {
+        self.writes_rows = true;
         let strength = self.expect_choice(&[
             (&["update"], LockStrength::Update),
             (&["no", "key", "update"], LockStrength::NoKeyUpdate),

@@ -269,13 +269,17 @@ matches!(item, FromItem::CommonTable { common_table_id, .. } if *common_table_id
                     None if properties.is_correlated
                         && is_volatile
                         && is_unrepeatable
-                        && reference_count > 1 =>
+                        && reference_count > 1
+                        && !self.is_query_repeatable(&table.query) =>
                     {
                         return Err(SqlError::unsupported(
                             "several references to a correlated, volatile WITH query",
                         ));
                     }
-                    None if is_volatile && has_several_readers => {
+                    None if is_volatile
+                        && has_several_readers
+                        && !self.is_query_repeatable(&table.query) =>
+                    {
                         return Err(SqlError::unsupported(format!(
                             "a volatile WITH query with more than {MAX_FUNCTION_COLUMN_COUNT} columns in this statement"
                         )));

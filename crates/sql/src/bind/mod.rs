@@ -51,6 +51,7 @@ use celldb_sql_types::{SqlResult, Type};
 
 pub(crate) use self::volatility::check_join_filter;
 pub(crate) use call::find_built_in_signature;
+pub(crate) use call_count::create_position_error;
 use common_table::VisibleTable;
 use limits::TreeSize;
 pub(crate) use name_use::{NameUse, QualifiedColumn};
@@ -249,13 +250,13 @@ impl<'a> Binder<'a> {
             .map(|with| self.finish_with(with, main.find_source_query()))
             .transpose()?
             .unwrap_or_default();
-        let has_early_effects = self.check_call_counts(&main, &common_tables)?;
+        let call_restrictions = self.check_call_counts(&main, &common_tables)?;
         let stored_tables = std::mem::take(&mut self.stored_tables);
         Ok(Statement {
             common_tables,
             stored_tables,
             main,
-            has_early_effects,
+            call_restrictions,
             subplans: self.subplans.drain(..).map(|bound| bound.subplan).collect(),
             queries_written_table: !self
                 .queried_table_ids

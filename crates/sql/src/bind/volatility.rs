@@ -88,6 +88,21 @@ if matches!(&call.function, AggregateFunction::Custom(callee) if callee.get_name
         !self.may_have_side_effects(function) && !self.catalog.may_reach_word(function, is_random)
     }
 
+    /// Returns whether all volatile calls in `query` are of repeatable functions.
+    pub(super) fn is_query_repeatable(&self, query: &Query) -> bool {
+        !query.has_callee(&|callee| match (
+            subplan::find_index(callee),
+            self.find_user_function(callee),
+        ) {
+            (Some(index), _) => {
+                callee.is_volatile()
+                    && !self.is_query_repeatable(&self.subplans[index].subplan.query)
+            }
+            (_, Some(function)) => !self.is_repeatable(function),
+            _ => callee.is_volatile(),
+        })
+    }
+
     pub(super) fn may_have_side_effects(&self, function: &Function) -> bool {
         self.catalog.may_write_rows(function)
             || self.catalog.may_reach_word(function, has_side_effect)

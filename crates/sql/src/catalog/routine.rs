@@ -183,8 +183,12 @@ pub struct StoredBody {
     pub language: Language,
     pub text: String,
     pub tree: Rc<Body>,
-    /// The keywords and identifiers in `text`.
+    /// The keywords and identifiers in `text`. With `EXECUTE`, also the words in its strings.
     words: BTreeSet<String>,
+    /// The `words` that precede a parenthesis or are in a string.
+    called_names: BTreeSet<String>,
+    /// The body has `EXECUTE`, and its strings have a write or no query.
+    has_dynamic_write: bool,
     /// Present for the expression of `RETURN` or `WHEN`. As in PostgreSQL, the names in a body that
     /// is written as a string are resolved when it runs.
     pub(crate) bindings: Option<Rc<Bindings>>,
@@ -211,15 +215,42 @@ impl TryFrom<(Language, String)> for StoredBody {
     type Error = SqlError;
 
     fn try_from((language, text): (Language, String)) -> SqlResult<Self> {
-        let tree = parse_body(&text, language)?.into();
-        let words = Lexer::new(&text).filter_map(|token| match token.map(|token| token.kind) {
-            Ok(TokenKind::Word(word) | TokenKind::QuotedIdentifier(word)) => {
-                Some(Ok(word.into_owned()))
+        let tree: Rc<Body> = parse_body(&text, language)?.into();
+        let (mut words, mut called_names) = (BTreeSet::new(), BTreeSet::new());
+        let (mut previous_word, mut string_words) = (None, Vec::new());
+        for token in Lexer::new(&text) {
+            let kind = token?.kind;
+            called_names
+                .extend(previous_word.take().filter(|_| kind == TokenKind::Punctuation("(")));
+            match kind {
+                TokenKind::Word(word) | TokenKind::QuotedIdentifier(word) => {
+                    words.insert(word.to_string());
+                    previous_word = Some(word.into_owned());
+                }
+                TokenKind::String(string) if tree.has_dynamic_statement => string_words.extend(
+                    (string
+                        .split(|character: char| !character.is_alphanumeric() && character != '_'))
+                    .filter(|word| !word.is_empty())
+                    .map(str::to_lowercase),
+                ),
+                _ => {}
             }
-            other => other.err().map(Err),
-        });
-        Ok(Self { language, tree, words: words.collect::<SqlResult<_>>()?, text, bindings: None })
+        }
+        let has_dynamic_write = tree.has_dynamic_statement && !is_query_text(&string_words);
+        words.extend(string_words.iter().cloned());
+        called_names.extend(string_words);
+        Ok(Self { language, tree, words, called_names, has_dynamic_write, text, bindings: None })
     }
+}
+
+/// Returns whether `words`, which are fragments of statements, start a query and no write or lock.
+fn is_query_text(words: &[String]) -> bool {
+    let is_write = |(index, word): (usize, &String)| match word.as_str() {
+        "insert" | "update" | "delete" | "merge" => true,
+        "share" => index > 0 && ["for", "key"].contains(&words[index - 1].as_str()),
+        _ => false,
+    };
+    words.iter().any(|word| word == "select") && !words.iter().enumerate().any(is_write)
 }
 
 impl From<StoredBody> for (Language, String) {
@@ -276,18 +307,22 @@ impl Catalog {
     /// Returns the objects that `function` may evaluate.
     fn list_used_objects(&self, function: &Function) -> Vec<Oid> {
         let Function { body, parameters, .. } = function;
-        // The statement of `EXECUTE` is in a string.
-        let dynamic_text = body.has_word("execute").then(|| body.text.to_lowercase());
-        let is_named = |name: &str| {
-            body.has_word(name)
-                || dynamic_text.as_ref().is_some_and(|text| text.contains(&name.to_lowercase()))
+        // The text of `EXECUTE` may have a name that needs quotes.
+        let dynamic_text = body.tree.has_dynamic_statement.then(|| body.text.to_lowercase());
+        let is_in_dynamic_text = |name: &str| {
+            name.contains(|character: char| !character.is_ascii_lowercase() && character != '_')
+                && dynamic_text.as_ref().is_some_and(|text| text.contains(&name.to_lowercase()))
         };
         let named_ids = self.get_objects().filter_map(|object| match object {
-            Object::Function(Function { id, name, .. })
-            | Object::View(View { id, name, .. })
+            Object::Function(Function { id, name, .. }) => {
+                (body.called_names.contains(name) || is_in_dynamic_text(name)).then_some(*id)
+            }
+            Object::View(View { id, name, .. })
             | Object::Domain(Domain { id, name, .. })
             | Object::Table(Table { id, name, .. })
-            | Object::Composite(Composite { id, name, .. }) => is_named(name).then_some(*id),
+            | Object::Composite(Composite { id, name, .. }) => {
+                (body.has_word(name) || is_in_dynamic_text(name)).then_some(*id)
+            }
             _ => None,
         });
         let types = parameters
@@ -303,26 +338,47 @@ impl Catalog {
 
     /// Returns false only if `function` neither writes nor locks rows.
     pub(crate) fn may_write_rows(&self, function: &Function) -> bool {
-        self.may_reach_word(function, |word| {
-            ["insert", "update", "delete", "share", "execute"].contains(&word)
+        self.may_reach(function, true, |body| {
+            body.tree.writes_rows || body.tree.has_dynamic_statement
         })
     }
 
-    /// Returns whether `is_match` holds for a word in the body of a volatile function: `function`
-    /// itself, or one that it reaches through functions, views, parameter defaults and domains. The
-    /// locking clauses of those views count too.
+    /// Like [`Catalog::may_write_rows`], but ignores an `EXECUTE` whose literal text is a query.
+    pub(crate) fn has_visible_write(&self, function: &Function) -> bool {
+        self.may_reach(function, true, |body| body.tree.writes_rows || body.has_dynamic_write)
+    }
+
+    /// Returns whether `is_match` holds for a word in a volatile body that `function` reaches.
     pub(crate) fn may_reach_word(
         &self,
         function: &Function,
         is_match: impl Fn(&str) -> bool,
     ) -> bool {
+        self.may_reach(function, false, |body| body.words.iter().any(|word| is_match(word)))
+    }
+
+    /// Returns the user's functions that the body of `function` calls by name.
+    pub(crate) fn list_called_functions<'a>(
+        &'a self,
+        function: &'a Function,
+    ) -> impl Iterator<Item = &'a Function> {
+        self.get_functions().filter(|other| function.body.called_names.contains(&other.name))
+    }
+
+    /// Returns whether `is_match` holds for the body of a volatile function: `function` itself, or
+    /// one that it reaches through functions, views, parameter defaults and domains. With
+    /// `matches_locking_view`, a locking clause in one of those views is a match too.
+    fn may_reach(
+        &self,
+        function: &Function,
+        matches_locking_view: bool,
+        is_match: impl Fn(&StoredBody) -> bool,
+    ) -> bool {
         let (mut visited_ids, mut pending_ids) = (BTreeSet::new(), vec![function.id]);
         while let Some(id) = pending_ids.pop() {
             match self.get_object(id).filter(|_| visited_ids.insert(id)) {
                 Some(Object::Function(function @ Function { body, volatility, .. })) => {
-                    if *volatility == Volatility::Volatile
-                        && body.words.iter().any(|word| is_match(word))
-                    {
+                    if *volatility == Volatility::Volatile && is_match(body) {
                         return true;
                     }
                     pending_ids.extend(self.list_used_objects(function));
@@ -339,7 +395,8 @@ impl Catalog {
                 ) => pending_ids
                     .extend(columns.iter().filter_map(|column| column.get_type().nominal_oid)),
                 Some(Object::View(view)) => {
-                    if list_lock_words(&view.query.text).any(|word| is_match(&word)) {
+                    let is_strength = |word: String| word == "update" || word == "share";
+                    if matches_locking_view && list_lock_words(&view.query.text).any(is_strength) {
                         return true;
                     }
                     pending_ids.extend(view.query.bindings.list_object_ids())

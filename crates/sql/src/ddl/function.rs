@@ -53,6 +53,7 @@ impl SchemaEditor<'_> {
         (function.id, function.comment) = match old_function {
             Some(old_function) if definition.is_replacing => {
                 check_replacement(old_function, &function)?;
+                self.check_variadic_change(old_function, &function)?;
                 (old_function.id, old_function.comment.clone())
             }
             Some(_) => {
@@ -89,6 +90,22 @@ impl SchemaEditor<'_> {
             error
         })?;
         recording.finish(&self.create_environment())
+    }
+
+    /// A stored call does not record whether its last arguments were collected in an array.
+    fn check_variadic_change(&self, old: &Function, new: &Function) -> SqlResult<()> {
+        let is_variadic = |function: &Function| {
+            function.get_inputs().any(|input| input.mode == ParameterMode::Variadic)
+        };
+        if is_variadic(old) != is_variadic(new)
+            && (self.catalog.get_dependencies().iter())
+                .any(|dependency| dependency.referenced == Item::Object(old.id))
+        {
+            return Err(SqlError::unsupported(
+                "adding or removing VARIADIC in a function that a definition uses",
+            ));
+        }
+        Ok(())
     }
 
     /// Calls are resolved by base types, which must therefore tell the overloads apart.

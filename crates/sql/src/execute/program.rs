@@ -17,7 +17,7 @@ use crate::catalog::Catalog;
 use crate::lower::{Lowering, SqliteQuery};
 use crate::plan::Observation;
 use crate::row_buffer::{OwnedValues, RowBuffer};
-use crate::tree::{self, Expr};
+use crate::tree::{self, CallRestrictions, EarlyEffects, Expr};
 use crate::{CursorPosition, RowSink, TableLock, TableLockMode};
 
 #[derive(Debug)]
@@ -28,8 +28,7 @@ pub(crate) struct Program {
     steps: Vec<(Step, Destination)>,
     stored_table_count: usize,
     subplans: Rc<[Subplan]>,
-    /// See [`tree::Statement::has_early_effects`].
-    has_early_effects: bool,
+    pub call_restrictions: CallRestrictions,
     /// Is tried before `steps`, and replaces them if it succeeds.
     hash_grouping: Option<Box<HashGrouping>>,
     /// All steps read the state before the statement, so no write may precede the last read.
@@ -71,7 +70,7 @@ impl Program {
             main,
             subplans,
             queries_written_table,
-            has_early_effects,
+            call_restrictions,
             merge_table_index,
             table_locks,
             calls_user_function,
@@ -120,7 +119,7 @@ impl Program {
                 .into_iter()
                 .map(|subplan| Subplan::new(subplan, catalog))
                 .collect::<SqlResult<_>>()?,
-            has_early_effects,
+            call_restrictions,
             hash_grouping,
             defers_writes,
             merge_clauses,
@@ -227,8 +226,10 @@ impl Program {
         for call in &self.eager_calls {
             executor.evaluate(call, inputs)?;
         }
-        self.table_access.report_execution(executor, inputs, || {
-            self.run_on_open_tables(executor, inputs, sink, events)
+        executor.connection.procedural.restrict_calls(&self.call_restrictions, || {
+            self.table_access.report_execution(executor, inputs, || {
+                self.run_on_open_tables(executor, inputs, sink, events)
+            })
         })
     }
 
@@ -279,9 +280,12 @@ impl Program {
         for (step, destination) in &self.steps {
             match *destination {
                 Destination::Client => {
-                    row_count = match self.has_early_effects {
-                        true => step.run(state, &mut CompleteSink { sink, row_count: 0 })?,
-                        false => step.run(state, sink)?,
+                    row_count = match self.call_restrictions.early_effects {
+                        Some(effects) => {
+                            let row_count = (effects == EarlyEffects::InCondition).into();
+                            step.run(state, &mut CompleteSink { sink, row_count })?
+                        }
+                        None => step.run(state, sink)?,
                     };
                     is_main_done = true;
                     if let Some(clauses) = &self.merge_clauses {
@@ -306,6 +310,7 @@ impl Program {
 /// Fails if the fetch limit of `sink` would discard a row, whose side effects have already happened.
 struct CompleteSink<'a> {
     sink: &'a mut dyn RowSink,
+    /// Starts at 1 if the fetch limit must exceed the number of rows.
     row_count: u64,
 }
 

@@ -96,8 +96,13 @@ impl Writer<'_> {
     fn write_set_operand(&mut self, operand: &Query, role: Role) -> SqlResult<()> {
         let is_plain =
             matches!(&operand.body, QueryBody::Select(select) if !select.has_trailing_clause());
-        // SQLite would compute the outputs again as the keys by which it merges the operands.
-        let is_stored = role == Role::Compared && operand.has_volatile_expression();
+        let is_recursive = operand.get_leaves().any(|item| {
+            matches!(item, FromItem::CommonTable { common_table_id, .. } if self.open_common_tables.contains(common_table_id))
+        });
+        // SQLite would compute the outputs again as the keys by which it merges the operands. It
+        // does not merge a recursive term.
+        let is_stored =
+            role == Role::Compared && !is_recursive && operand.has_volatile_expression();
         if is_plain && !is_stored && operand.common_tables.is_empty() {
             return self.write_body(operand, role);
         }

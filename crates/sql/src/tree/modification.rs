@@ -107,8 +107,7 @@ pub(crate) struct Statement {
     pub stored_tables: Vec<StoredTable>,
     pub main: Step,
     pub subplans: Vec<Subplan>,
-    /// The main query has side effects for all its rows before it returns the first.
-    pub has_early_effects: bool,
+    pub call_restrictions: CallRestrictions,
     /// A `FROM` item, other than the target of a write, is a table that the statement writes.
     pub queries_written_table: bool,
     /// For `MERGE`, the index in `stored_tables` of the joined rows. Each later table is the write of
@@ -163,4 +162,21 @@ impl Step {
             Self::Modification(modification) => &modification.returning_columns,
         }
     }
+}
+
+/// What must hold while a statement runs, for its calls to have PostgreSQL's side effects.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct CallRestrictions {
+    /// Present if the main query has side effects for all its rows before it returns the first.
+    pub early_effects: Option<EarlyEffects>,
+    /// The functions with `EXECUTE` that must not write or lock rows, and the position of each.
+    pub read_only_calls: Vec<(Oid, &'static str)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum EarlyEffects {
+    /// The reader must fetch all rows.
+    InOutputs,
+    /// The reader must also ask for one more, because a rejected row can follow the last one.
+    InCondition,
 }

@@ -83,6 +83,20 @@ fn passes_null_generated_columns_to_before_trigger() {
 }
 
 #[test]
+fn refuses_to_change_variadic_parameter_under_view() {
+    let format_function = |mode: &str| {
+        format!(
+            "CREATE OR REPLACE FUNCTION count_ids({mode} ids int[]) RETURNS int RETURN cardinality(ids)"
+        )
+    };
+    let mut database = Database::new(&format_function(""));
+    database.run(&format_function("VARIADIC")).unwrap();
+    database.run("CREATE VIEW id_count AS SELECT count_ids(1, 2)").unwrap();
+    assert_unsupported(&mut database, &format_function(""));
+    assert_eq!(database.run("TABLE id_count").unwrap(), ["2"]);
+}
+
+#[test]
 fn restores_local_settings_in_exception_handler() {
     let format_block = |is_local: bool| {
         format!(
@@ -243,6 +257,110 @@ fn refuses_writing_function_where_its_call_count_is_unknown() {
     }
     // Job queues take advisory locks in such conditions.
     database.compile("SELECT FROM archive JOIN claim USING (id) WHERE pg_try_advisory_xact_lock(claim.id) LIMIT 1").unwrap();
+}
+
+#[test]
+fn accepts_reading_function_in_any_position() {
+    for body in [
+        "DECLARE share int := 1; BEGIN RETURN share; END",
+        "DECLARE pay int := 1; BEGIN RETURN pay; END",
+        "BEGIN RETURN (SELECT 1 AS update); END",
+        "DECLARE n int; BEGIN EXECUTE format('SELECT count(*) + 1 FROM %I', 'payout') INTO n; RETURN n; END",
+    ] {
+        let mut database = Database::new(PAYOUT_SCHEMA);
+        database
+            .run(&format!(
+                "CREATE FUNCTION get_one(int) RETURNS int LANGUAGE plpgsql AS $$ {body} $$"
+            ))
+            .unwrap();
+        for query in [
+            "SELECT count(*) FROM claim JOIN claim AS other USING (id) WHERE get_one(claim.id) = 1",
+            "SELECT count(*) FROM claim WHERE get_one(id) = 1 AND id IN (SELECT id FROM claim)",
+            "WITH RECURSIVE chain (id) AS (SELECT 1 UNION SELECT id + get_one(id) FROM chain WHERE id < 5)
+             SELECT count(*) FROM chain",
+        ] {
+            assert_eq!(database.run(query).unwrap(), ["5"], "{query} with {body}");
+        }
+    }
+}
+
+#[test]
+fn accepts_several_references_to_correlated_query_that_only_reads() {
+    let mut database = Database::new(PAYOUT_SCHEMA);
+    database.run("CREATE FUNCTION negate(int) RETURNS int LANGUAGE sql AS 'SELECT -$1'").unwrap();
+    let format_query = |output: &str| {
+        format!(
+            "SELECT sum((WITH own AS (SELECT {output} AS n) SELECT a.n * b.n FROM own a, own b)) FROM claim"
+        )
+    };
+    assert_eq!(database.run(&format_query("negate(id)")).unwrap(), ["55"]);
+    assert_unsupported(&mut database, &format_query("pay(id)"));
+    assert_unsupported(&mut database, &format_query("random() + id"));
+}
+
+#[test]
+fn refuses_dynamic_write_where_its_call_count_is_unknown() {
+    let mut database = Database::new(PAYOUT_SCHEMA);
+    database
+        .run(
+            "CREATE FUNCTION dispatch(name text, id int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+                 EXECUTE format('SELECT %I($1)', name) INTO id USING id; RETURN id;
+             EXCEPTION WHEN OTHERS THEN RETURN 0; END $$",
+        )
+        .unwrap();
+    let format_join = |name: &str| {
+        format!(
+            "SELECT FROM claim JOIN claim AS other USING (id) WHERE dispatch('{name}', claim.id) > 0"
+        )
+    };
+    assert_eq!(database.run(&format_join("abs")).unwrap().len(), 5);
+    assert_unsupported(&mut database, &format_join("pay"));
+    assert_unsupported(
+        &mut database,
+        "DO $$ BEGIN IF 1 IN (2, dispatch('pay', 1)) THEN END IF; END $$",
+    );
+    database.run("SELECT dispatch('pay', 1)").unwrap();
+    assert_eq!(database.run("TABLE payout").unwrap(), ["1"]);
+}
+
+#[test]
+fn refuses_calls_that_postgres_folds_skips_or_repeats() {
+    let schema = format!(
+        "{PAYOUT_SCHEMA};
+         CREATE FUNCTION pay_all() RETURNS SETOF int LANGUAGE sql AS 'SELECT pay(id) FROM claim';
+         CREATE FUNCTION choose(flag bool, value int, unused int) RETURNS int LANGUAGE sql
+             AS 'SELECT CASE WHEN flag THEN value END'"
+    );
+    for statement in [
+        "SELECT pay_all() LIMIT 1",
+        "SELECT choose(false, pay(1), 1)",
+        "SELECT choose(true, 1, pay(1))",
+        "SELECT * FROM choose(true, 1, pay(1))",
+        "SELECT pay(1), generate_series(1, 2)",
+        "SELECT pay(1), generate_series(1, 2) LIMIT 5",
+        "SELECT (SELECT pay(one)) FROM (VALUES (1)) AS constants (one), claim",
+        "WITH constants AS (SELECT 1 AS id FROM claim) SELECT (SELECT pay(id)) FROM (TABLE constants) AS copy",
+        "SELECT (SELECT pay(id)) FROM (SELECT 1 AS id FROM claim) AS constants",
+        "SELECT FROM (SELECT 1 AS id FROM claim) AS constants, pay(id)",
+        "DO $$ DECLARE n int; BEGIN
+             WITH paid AS (SELECT id FROM claim WHERE pay(id) = 1) SELECT id INTO n FROM paid, abs(1);
+         END $$",
+    ] {
+        assert_unsupported(&mut Database::new(&schema), statement);
+    }
+    for (statement, expected_count) in [
+        ("SELECT pay_all()", 5),
+        ("SELECT * FROM pay_all() LIMIT 1", 5),
+        ("SELECT choose(pay(1) > 0, 1, 1)", 1),
+        ("SELECT pay(generate_series(1, 2))", 2),
+        ("SELECT pay(1), generate_series(1, 2) + 1", 2),
+        ("SELECT (SELECT pay(id)) FROM (SELECT 1 AS id) AS constants", 1),
+        ("SELECT FROM (SELECT 1 AS one) AS constants, claim, pay(one)", 1),
+    ] {
+        let mut database = Database::new(&schema);
+        database.run(statement).unwrap();
+        assert_eq!(database.run("TABLE payout").unwrap().len(), expected_count, "{statement}");
+    }
 }
 
 #[test]

@@ -41,12 +41,13 @@ impl<'a> BodyParser<'_, 'a> {
         let Parser { text, depth, deepest, .. } = *self.sql;
         // Computing the position after the last token scans the rest of `text`.
         let text = &text[..tokens.iter().map(|token| token.end).max().unwrap_or(0)];
-        let mut parser = Parser { text, tokens, index: 0, depth, deepest };
+        let mut parser = Parser { text, tokens, index: 0, depth, deepest, writes_rows: false };
         let statement = parser.parse_statement()?;
         if parser.peek(0).is_some() {
             return Err(parser.create_syntax_error());
         }
         statement.check_embeddable()?;
+        self.sql.writes_rows |= parser.writes_rows;
         self.embedded_count += 1;
         Ok(Embedded { id: self.embedded_count, statement })
     }
@@ -82,6 +83,7 @@ impl<'a> BodyParser<'_, 'a> {
             let tokens = self.take_tokens(terminators)?;
             return self.parse_tokens(tokens).map(Command::Static);
         }
+        self.has_dynamic_statement = true;
         let text = self.parse_expression(&["using", "loop"])?;
         Ok(Command::Dynamic { text, arguments: self.parse_using()? })
     }
@@ -107,6 +109,7 @@ impl<'a> BodyParser<'_, 'a> {
     pub(super) fn parse_run(&mut self) -> SqlResult<Instruction> {
         let mut into = None;
         let command = if self.sql.accept("execute") {
+            self.has_dynamic_statement = true;
             let text = self.parse_expression(&["into", "using"])?;
             into = self.parse_into()?;
             let arguments = self.parse_using()?;

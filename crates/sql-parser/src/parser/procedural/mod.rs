@@ -24,6 +24,7 @@ struct BodyParser<'p, 'a> {
     constructs: Vec<(Option<String>, bool)>,
     /// See [`Body::assigned_fields`].
     assigned_fields: Option<Vec<String>>,
+    has_dynamic_statement: bool,
 }
 
 impl Parser<'_> {
@@ -38,6 +39,8 @@ impl Parser<'_> {
             block: Block { instructions, ..Block::default() },
             name_priority: NamePriority::SqlFunction,
             assigned_fields: None,
+            writes_rows: self.writes_rows,
+            has_dynamic_statement: false,
             byte_count: self.estimate_tree_bytes(),
         })
     }
@@ -74,6 +77,7 @@ impl Parser<'_> {
             declaration_count: 0,
             constructs: Vec::new(),
             assigned_fields: Some(Vec::new()),
+            has_dynamic_statement: false,
         };
         let label = parser.parse_label()?;
         let block = parser.parse_block(label)?;
@@ -82,6 +86,8 @@ impl Parser<'_> {
             block,
             name_priority: name_priority.unwrap_or_default(),
             assigned_fields: parser.assigned_fields,
+            has_dynamic_statement: parser.has_dynamic_statement,
+            writes_rows: self.writes_rows,
             byte_count: self.estimate_tree_bytes(),
         })
     }

@@ -6,7 +6,7 @@ use super::planner::depends_on_row;
 use super::{Checker, Demand, Mismatch, Position};
 use crate::lower::{MAX_ORDERED_DEPTH, MAX_ORDERED_OPERAND_COUNT};
 use crate::routine::subplan;
-use crate::tree::{Aggregate, Expr, ExprKind, Query, SourceId};
+use crate::tree::{Aggregate, ColumnRef, Expr, ExprKind, Query, SourceId};
 
 /// PostgreSQL evaluates the arguments of these only for the rows that they select.
 const ROW_SELECTING_FUNCTIONS: [&str; 6] =
@@ -100,7 +100,11 @@ impl<'q> Checker<'q, '_> {
             ExprKind::Subquery(query) => return self.check_subquery(query, position, source_ids),
         };
         for (index, operand) in expr.get_operands().into_iter().enumerate() {
-            self.check_expr(operand, if index == 0 { first } else { later }, source_ids)?;
+            let mismatch = expr
+                .get_callee()
+                .and_then(|callee| self.find_argument_mismatch(callee, index, operand));
+            let position = if index == 0 { first } else { later };
+            self.check_expr(operand, position.add_start_mismatch(mismatch), source_ids)?;
         }
         Ok(())
     }
@@ -134,8 +138,14 @@ impl<'q> Checker<'q, '_> {
         if !source_ids.is_empty() {
             position.loop_depth += 1;
             // PostgreSQL runs a subquery again only for other values of its outer columns.
+            let is_row_column = |column: ColumnRef| {
+                source_ids.contains(&column.source) && self.find_constant_column(column).is_none()
+            };
             if query.is_volatile()
-                && !query.get_expressions().into_iter().any(|expr| depends_on_row(expr, source_ids))
+                && !query
+                    .get_expressions()
+                    .into_iter()
+                    .any(|expr| depends_on_row(expr, &is_row_column))
             {
                 position = position.add_count_mismatch(Mismatch::in_every_plan(
                     "in a subquery that reads no column of the query around it",

@@ -5,6 +5,7 @@
 //! known to evaluate the part equally. A call in a position with a mismatch is refused.
 
 mod expression;
+mod inlining;
 mod planner;
 mod query;
 
@@ -16,7 +17,8 @@ use super::Binder;
 use crate::catalog::Oid;
 use crate::routine::{Callee, has_side_effect};
 use crate::tree::{
-    Action, CommonTable, Expr, FromItem, InsertSource, Modification, Query, Select, SourceId, Step,
+    Action, CallRestrictions, CommonTable, EarlyEffects, Expr, FromItem, InsertSource,
+    Modification, Query, Select, SourceId, Step,
 };
 
 /// A reason why two executors may make different calls.
@@ -82,6 +84,8 @@ struct Position {
     is_distinct: bool,
     /// The reader is `EXISTS`, for which SQLite computes no outputs.
     skips_outputs: bool,
+    /// The part is in a condition that may reject rows after the last one that is read.
+    is_in_early_condition: bool,
     /// One bit for each of the first outputs that no outer query reads.
     unread_outputs: u64,
 }
@@ -97,8 +101,22 @@ impl Position {
 
     /// Returns the position of what is evaluated completely, each time that the query starts.
     fn enter_start(self) -> Self {
-        let Self { start_mismatch, count_mismatch, is_conditional, loop_depth, .. } = self;
-        Self { start_mismatch, count_mismatch, is_conditional, loop_depth, ..Self::default() }
+        let Self {
+            start_mismatch,
+            count_mismatch,
+            is_conditional,
+            loop_depth,
+            is_in_early_condition,
+            ..
+        } = self;
+        Self {
+            start_mismatch,
+            count_mismatch,
+            is_conditional,
+            loop_depth,
+            is_in_early_condition,
+            ..Self::default()
+        }
     }
 
     /// Returns the position of what is evaluated for each row that `demand` reaches.
@@ -146,30 +164,65 @@ struct Checker<'q, 'a> {
     checked_subplans: BTreeSet<(usize, Position)>,
     /// The subplans that one reader reads to their end, so that the others may stop anywhere.
     complete_subplans: BTreeSet<usize>,
+    /// The outputs of merged subqueries that PostgreSQL replaces with a value that reads no row.
+    constant_columns: Vec<planner::ConstantColumn>,
+    verdict: Verdict,
+}
+
+#[derive(Default)]
+struct Verdict {
     first_mismatch: Option<Mismatch>,
+    /// A writing call with a mismatch has [`Position::is_in_early_condition`].
+    has_early_condition: bool,
+    /// See [`CallRestrictions::read_only_calls`].
+    read_only_calls: BTreeMap<Oid, &'static str>,
+}
+
+/// Returns the error for a call with side effects in the position `construct`.
+pub(crate) fn create_position_error(construct: &str) -> SqlError {
+    SqlError::unsupported(format!("a function with side effects {construct}")).with_hint(
+        "Call it in the select list of a query that chooses its rows first. If it only reads, declare it STABLE.",
+    )
 }
 
 impl Binder<'_> {
     /// Fails unless each call with side effects in a statement runs as often as in PostgreSQL.
-    /// Returns whether that holds only if all rows of `main` are fetched.
-    pub(super) fn check_call_counts(&self, main: &Step, tables: &[CommonTable]) -> SqlResult<bool> {
+    /// Returns the conditions under which that holds.
+    pub(super) fn check_call_counts(
+        &self,
+        main: &Step,
+        tables: &[CommonTable],
+    ) -> SqlResult<CallRestrictions> {
         if !self.may_call_effects() {
-            return Ok(false);
+            return Ok(CallRestrictions::default());
         }
-        if let Some(Mismatch { construct, .. }) = self.find_mismatch(main, tables, Demand::All)? {
-            return Err(SqlError::unsupported(format!("a function with side effects {construct}"))
-                .with_hint("Call it in the select list of a query that chooses its rows first."));
+        let complete = self.check_statement(main, tables, Demand::All)?;
+        if let Some(mismatch) = complete.first_mismatch {
+            return Err(create_position_error(mismatch.construct));
         }
-        Ok(matches!(main, Step::Query(_))
-            && self.find_mismatch(main, tables, Demand::Prefix)?.is_some())
+        let partial = match main {
+            Step::Query(_) => self.check_statement(main, tables, Demand::Prefix)?,
+            Step::Modification(_) => Verdict::default(),
+        };
+        let has_early_dynamic_call =
+            partial.read_only_calls.keys().any(|id| !complete.read_only_calls.contains_key(id));
+        let early_effects = match partial.has_early_condition {
+            true => Some(EarlyEffects::InCondition),
+            false => (partial.first_mismatch.is_some() || has_early_dynamic_call)
+                .then_some(EarlyEffects::InOutputs),
+        };
+        Ok(CallRestrictions {
+            early_effects,
+            read_only_calls: complete.read_only_calls.into_iter().collect(),
+        })
     }
 
-    fn find_mismatch(
+    fn check_statement(
         &self,
         main: &Step,
         tables: &[CommonTable],
         demand: Demand,
-    ) -> SqlResult<Option<Mismatch>> {
+    ) -> SqlResult<Verdict> {
         let mut checker = Checker {
             binder: self,
             result: main.find_source_query().and_then(Query::as_select),
@@ -179,7 +232,8 @@ impl Binder<'_> {
             checked_tables: BTreeSet::new(),
             checked_subplans: BTreeSet::new(),
             complete_subplans: BTreeSet::new(),
-            first_mismatch: None,
+            constant_columns: Vec::new(),
+            verdict: Verdict::default(),
         };
         loop {
             let complete_count = checker.complete_subplans.len();
@@ -188,11 +242,13 @@ impl Binder<'_> {
             }
             checker.check_step(main, demand)?;
             // A partial reader may have preceded the complete one.
-            if checker.first_mismatch.is_none() || checker.complete_subplans.len() == complete_count
+            if (checker.verdict.first_mismatch.is_none()
+                && checker.verdict.read_only_calls.is_empty())
+                || checker.complete_subplans.len() == complete_count
             {
-                return Ok(checker.first_mismatch);
+                return Ok(checker.verdict);
             }
-            checker.first_mismatch = None;
+            checker.verdict = Verdict::default();
             checker.checked_tables.clear();
             checker.checked_subplans.clear();
         }
@@ -206,9 +262,9 @@ impl<'q> Checker<'q, '_> {
             return if has_side_effect(callee.get_name()) { Effect::Session } else { Effect::None };
         };
         *self.function_effects.entry(function.id).or_insert_with(|| {
-            if binder.catalog.may_write_rows(function) {
+            if binder.catalog.has_visible_write(function) {
                 Effect::Rows
-            } else if binder.may_have_side_effects(function) {
+            } else if binder.catalog.may_reach_word(function, has_side_effect) {
                 Effect::Session
             } else {
                 Effect::None
@@ -219,8 +275,16 @@ impl<'q> Checker<'q, '_> {
     fn check_call(&mut self, callee: &Callee, position: Position) {
         if let Some(mismatch) = position.start_mismatch.max(position.count_mismatch) {
             let min_effect = if mismatch.is_certain { Effect::Session } else { Effect::Rows };
-            if self.first_mismatch.is_none() && self.find_effect(callee) >= min_effect {
-                self.first_mismatch = Some(mismatch);
+            let effect = self.find_effect(callee);
+            if effect >= min_effect {
+                self.verdict.first_mismatch.get_or_insert(mismatch);
+                self.verdict.has_early_condition |=
+                    position.is_in_early_condition && effect == Effect::Rows;
+            } else if let Some(function) = self.binder.find_user_function(callee)
+                && !self.verdict.read_only_calls.contains_key(&function.id)
+                && self.binder.catalog.may_write_rows(function)
+            {
+                self.verdict.read_only_calls.insert(function.id, mismatch.construct);
             }
         }
     }

@@ -187,9 +187,22 @@ impl<'q: 't, 't> Scan<'q, 't> {
     }
 }
 
-/// Returns whether `expr` still reads one of `source_ids` once PostgreSQL has removed the operands
-/// that constant conditions leave unevaluated.
-pub(super) fn depends_on_row(expr: &Expr, source_ids: &[SourceId]) -> bool {
+/// An output of a merged subquery that reads none of its rows.
+pub(super) struct ConstantColumn {
+    source: SourceId,
+    output_index: usize,
+    pub has_many_rows: bool,
+}
+
+impl ConstantColumn {
+    fn is_column(&self, column: ColumnRef) -> bool {
+        (self.source, Field::Output(self.output_index)) == (column.source, column.field)
+    }
+}
+
+/// Returns whether `expr` still reads a column for which `is_row_column` holds, once PostgreSQL has
+/// removed the operands that constant conditions leave unevaluated.
+pub(super) fn depends_on_row(expr: &Expr, is_row_column: &dyn Fn(ColumnRef) -> bool) -> bool {
     let is_constant = |test: &Expr| {
         test.data_type == Type::Bool
             && !test.is_row_dependent()
@@ -197,7 +210,7 @@ pub(super) fn depends_on_row(expr: &Expr, source_ids: &[SourceId]) -> bool {
             && test.get_volatility() == Volatility::Immutable
     };
     let is_folded = match &expr.kind {
-        ExprKind::Column(column) => return source_ids.contains(&column.source),
+        ExprKind::Column(column) => return is_row_column(*column),
         ExprKind::Case { branches, .. } => branches.iter().any(|(test, _)| is_constant(test)),
         ExprKind::And(operands) | ExprKind::Or(operands) => operands.iter().any(is_constant),
         _ => expr.is_folded_to_null(),
@@ -206,7 +219,7 @@ pub(super) fn depends_on_row(expr: &Expr, source_ids: &[SourceId]) -> bool {
         .get_operands()
         .into_iter()
         .chain(expr.get_query().into_iter().flat_map(Query::get_expressions));
-    !is_folded && operands.any(|operand| depends_on_row(operand, source_ids))
+    !is_folded && operands.any(|operand| depends_on_row(operand, is_row_column))
 }
 
 fn is_row_lock(condition: &Expr) -> bool {
@@ -288,6 +301,61 @@ impl<'q, 'a> Checker<'q, 'a> {
     fn find_table(&self, item: &FromItem) -> Option<&'a Table> {
         let FromItem::Table { table_id, .. } = item else { return None };
         self.binder.catalog.get_table(*table_id).ok()
+    }
+
+    /// Replaces the [`Checker::constant_columns`] of `items`, which belong to `scan`.
+    pub(super) fn register_constant_columns(&mut self, items: &[FromItem], scan: &Scan) {
+        self.constant_columns.retain(|column| !scan.source_ids.contains(&column.source));
+        let mut columns = self.list_constant_columns(items);
+        columns.retain(|column| column.has_many_rows || scan.leaves.len() > 1);
+        self.constant_columns.extend(columns);
+    }
+
+    fn list_constant_columns(&self, items: &[FromItem]) -> Vec<ConstantColumn> {
+        let (mut pending, mut columns) = (Vec::from_iter(items), Vec::new());
+        while let Some(item) = pending.pop() {
+            let (source, query) = match item {
+                // An output on a nullable side depends on the join.
+                FromItem::Join(join) => {
+                    let sides =
+                        [&join.left, &join.right].into_iter().zip(list_nullable_sides(join.kind));
+                    pending.extend(
+                        sides.filter(|(_, is_nullable)| !is_nullable).map(|(side, _)| side),
+                    );
+                    continue;
+                }
+                FromItem::Subquery { id, query } => (*id, &**query),
+                FromItem::CommonTable { id, common_table_id } => {
+                    match self.tables.iter().rfind(|defined| defined.table.id == *common_table_id) {
+                        Some(defined) if defined.table.is_materialized != Some(true) => {
+                            (*id, &defined.table.query)
+                        }
+                        _ => continue,
+                    }
+                }
+                _ => continue,
+            };
+            let (outputs, inner_columns) = match &query.body {
+                QueryBody::Select(select) if is_merged(query) && !select.is_barrier => {
+                    (&select.outputs, self.list_constant_columns(&select.from))
+                }
+                QueryBody::Values(rows) if rows.len() == 1 => (&rows[0], Vec::new()),
+                _ => continue,
+            };
+            let has_many_rows = self.may_return_many_rows(query);
+            let is_variable =
+                |column: ColumnRef| !inner_columns.iter().any(|inner| inner.is_column(column));
+            for (output_index, output) in outputs.iter().enumerate() {
+                if !output.is_volatile() && !output.references(is_variable) {
+                    columns.push(ConstantColumn { source, output_index, has_many_rows });
+                }
+            }
+        }
+        columns
+    }
+
+    pub(super) fn find_constant_column(&self, column: ColumnRef) -> Option<&ConstantColumn> {
+        self.constant_columns.iter().find(|constant| constant.is_column(column))
     }
 
     /// Returns whether `query` calls a set-returning function for each row of a table.

@@ -1,7 +1,7 @@
 //! The positions of the clauses and `FROM` items of a query.
 
 use celldb_sql_parser::ast::{JoinKind, SetOperator};
-use celldb_sql_types::{SqlResult, Value, count_steps};
+use celldb_sql_types::{SqlResult, Type, Value, count_steps};
 
 use super::planner::{
     Scan, depends_on_row, has_window, is_filtered_last, is_limited, is_merged, list_nullable_sides,
@@ -9,7 +9,7 @@ use super::planner::{
 use super::{Checker, DefinedTable, Demand, Mismatch, OuterCondition, Position};
 use crate::routine::{internal, subplan};
 use crate::tree::{
-    ColumnRef, Expr, ExprKind, Field, FromItem, Query, QueryBody, Select, TableCall,
+    ColumnRef, Expr, ExprKind, Field, FromItem, Query, QueryBody, Select, SourceId, TableCall,
 };
 
 const OUTER_CONDITION: &str = "in a subquery that an outer condition could filter first";
@@ -87,6 +87,7 @@ impl<'q> Checker<'q, '_> {
         conditions: &[OuterCondition],
     ) -> SqlResult<()> {
         let mut scan = Scan::new(&select.from, None, &select.filter);
+        self.register_constant_columns(&select.from, &scan);
         let keys = select.grouping.as_ref().map(|grouping| &grouping.keys[..]);
         let having = select.grouping.as_ref().and_then(|grouping| grouping.having.as_ref());
         let unread_outputs = std::mem::take(&mut position.unread_outputs);
@@ -157,7 +158,14 @@ impl<'q> Checker<'q, '_> {
             output = output.add_start_mismatch(Mismatch::in_every_plan("in this EXISTS"));
         }
         let source_ids = if keys.is_some_and(<[_]>::is_empty) { &[] } else { &scan.source_ids[..] };
+        let set_call_id = find_projected_set_call(select);
         for expr in select.outputs.iter().filter(|_| !(skips_outputs && is_plain)) {
+            // PostgreSQL computes the other outputs once more, when it finds that the set has ended.
+            let output = output.add_count_mismatch(
+                Mismatch::in_some_plans("beside a set-returning function").filter(|_| {
+                    set_call_id.is_some_and(|id| !expr.references(|column| column.source == id))
+                }),
+            );
             // PostgreSQL postpones a costly output until after the sort if it expects to stop early.
             let may_be_postponed = position.demand != Demand::All
                 && !select.is_distinct
@@ -288,6 +296,9 @@ impl<'q> Checker<'q, '_> {
         position.is_joined |= scan.leaves.len() > 1 || scan.has_semi_join();
         let mut row = position.enter_row(position.demand);
         row.is_conditional |= !scan.leaves.is_empty() || scan.filter.len() > 1;
+        row.is_in_early_condition |=
+            position.demand.find_mismatch().is_some_and(|mismatch| mismatch.is_certain);
+        self.register_constant_columns(items, scan);
         if scan.moved_conditions.iter().any(|(_, is_blocked)| *is_blocked) {
             row = row.add_count_mismatch(Mismatch::in_every_plan(OUTER_CONDITION));
         }
@@ -494,8 +505,13 @@ impl<'q> Checker<'q, '_> {
             };
             row = position.enter_row(demand).enter_branch();
             row.loop_depth += 1;
+            let is_repeated_constant = |column: ColumnRef| {
+                self.find_constant_column(column).is_some_and(|constant| constant.has_many_rows)
+            };
             if !call.is_inner_loop
-                && !depends_on_row(&self.find_original_call(call).arguments, &scan.source_ids)
+                && !depends_on_row(&self.find_original_call(call).arguments, &|column| {
+                    scan.source_ids.contains(&column.source) && !is_repeated_constant(column)
+                })
             {
                 row = row.add_count_mismatch(Mismatch::in_every_plan(
                     "in a lateral call that constants may make uncorrelated",
@@ -521,9 +537,34 @@ impl<'q> Checker<'q, '_> {
         if let Some(query) = find_lateral_query(call) {
             return self.check_query(query, Position { demand, ..row }, &conditions);
         }
-        self.check_call(&call.callee, row);
-        self.check_expr(&call.arguments, row, if is_lateral { &scan.source_ids } else { &[] })
+        let is_stopped = call.is_inner_loop
+            && position.demand != Demand::All
+            && self.has_lazy_effects(&call.callee);
+        let mismatch = Mismatch::in_every_plan("in a set-returning function under a limit");
+        self.check_call(&call.callee, row.add_count_mismatch(mismatch.filter(|_| is_stopped)));
+        let source_ids = if is_lateral { &scan.source_ids[..] } else { &[] };
+        for (index, argument) in call.arguments.get_operands().into_iter().enumerate() {
+            if let mismatch @ Some(_) = self.find_argument_mismatch(&call.callee, index, argument) {
+                self.check_expr(argument, row.add_start_mismatch(mismatch), source_ids)?;
+            }
+        }
+        self.check_expr(&call.arguments, row, source_ids)
     }
+}
+
+/// Returns the item with the set-returning calls of the select list, if each is a whole output.
+fn find_projected_set_call(select: &Select) -> Option<SourceId> {
+    let Some(&FromItem::Function { id, call: TableCall { is_inner_loop: true, .. } }) =
+        select.from.last()
+    else {
+        return None;
+    };
+    let is_whole_output = |output: &Expr| {
+        !output.references(|column| column.source == id)
+            || output.as_column().is_some()
+            || (output.data_type == Type::Record && !output.is_volatile())
+    };
+    (select.grouping.is_none() && select.outputs.iter().all(is_whole_output)).then_some(id)
 }
 
 /// Returns the `LATERAL` subquery whose rows `call` expands.

@@ -31,7 +31,7 @@ pub(super) use self::trigger_call::{TriggerEvent, fire_trigger, test_trigger_con
 pub(super) use self::undo::RowOperation;
 use self::undo::UndoLog;
 use crate::ResultColumn;
-use crate::bind::{Recording, Shape};
+use crate::bind::{Recording, Shape, create_position_error};
 use crate::catalog::{
     Bindings, Catalog, Function, FunctionResult, Oid, Parameter, TypeDescriptor, ValueType,
 };
@@ -39,6 +39,7 @@ use crate::environment::Environment;
 use crate::routine::{Callee, has_null};
 use crate::row_buffer::RowBuffer;
 use crate::search_path::SearchPath;
+use crate::tree::CallRestrictions;
 
 /// The stack that nested calls may use. The rest of a coroutine's 8 MiB is left for compiling and
 /// running the innermost statement.
@@ -66,6 +67,12 @@ pub(crate) struct ProceduralState {
     has_volatile_call: Cell<bool>,
     /// The innermost running function that has `SET search_path`.
     search_path_owner_id: Cell<Option<Oid>>,
+    /// The [`CallRestrictions::read_only_calls`] of the running statements.
+    read_only_calls: RefCell<Vec<(Oid, &'static str)>>,
+    /// The position of the running call that must not write or lock rows.
+    read_only_position: Cell<Option<&'static str>>,
+    /// The position of a call that has tried to. No exception handler may hide the refusal.
+    refused_position: Cell<Option<&'static str>>,
     /// Deferred triggers are running for a commit, which has already fixed its writes.
     pub(super) is_committing: Cell<bool>,
 }
@@ -96,6 +103,44 @@ impl ProceduralState {
         let result = run();
         self.trigger_depth.update(|depth| depth - 1);
         result
+    }
+
+    /// Applies `restrictions` to the calls that `run` makes.
+    pub(super) fn restrict_calls<T>(
+        &self,
+        restrictions: &CallRestrictions,
+        run: impl FnOnce() -> T,
+    ) -> T {
+        let outer_count = self.read_only_calls.borrow().len();
+        self.read_only_calls.borrow_mut().extend(&restrictions.read_only_calls);
+        let result = run();
+        self.read_only_calls.borrow_mut().truncate(outer_count);
+        result
+    }
+
+    /// Runs `call` of the function `function_id`, and fails if it writes although it must not.
+    fn enforce_read_only<T>(
+        &self,
+        function_id: Oid,
+        call: impl FnOnce() -> SqlResult<T>,
+    ) -> SqlResult<T> {
+        let entry =
+            self.read_only_calls.borrow().iter().copied().find(|(id, _)| *id == function_id);
+        let (Some((_, position)), None) = (entry, self.read_only_position.get()) else {
+            return call();
+        };
+        self.read_only_position.set(Some(position));
+        let result = call();
+        self.read_only_position.set(None);
+        self.refused_position.take().map_or(result, |position| Err(create_position_error(position)))
+    }
+
+    /// Fails inside a call that must not write or lock rows.
+    fn check_write_allowed(&self) -> SqlResult<()> {
+        self.refused_position.set(self.read_only_position.get());
+        self.read_only_position
+            .get()
+            .map_or(Ok(()), |position| Err(create_position_error(position)))
     }
 
     /// Runs `call`, and also returns what it has read and written.
@@ -315,8 +360,11 @@ fn call_function<'a>(
     if function.is_strict && has_null(arguments) {
         return Ok((function, RowBuffer::default()));
     }
-    let (rows, access) = environment.connection.procedural.enter_call(|| {
-        Interpreter::for_function(environment, function, arguments)?.run_function(function)
+    let state = &environment.connection.procedural;
+    let (rows, access) = state.enforce_read_only(function.id, || {
+        state.enter_call(|| {
+            Interpreter::for_function(environment, function, arguments)?.run_function(function)
+        })
     })?;
     environment.check_call(function, &access)?;
     Ok((function, rows))

@@ -267,6 +267,7 @@ impl Interpreter<'_> {
         let state = self.get_state();
         if program.writes_rows() || compiled.locks_rows {
             self.caller.host.check_writable("a statement that writes or locks rows")?;
+            state.check_write_allowed()?;
         }
         if program.writes_rows() && state.is_committing.get() {
             return Err(SqlError::unsupported("writing rows in a deferred trigger"));
@@ -282,8 +283,9 @@ impl Interpreter<'_> {
         let mut sink = LimitedSink { rows: RowBuffer::default(), limit: row_limit };
         let row_count = match expression {
             Some(expression) => {
-                let value =
-                    executor.evaluate(expression, &Inputs { parameters, ..Inputs::default() })?;
+                let value = state.restrict_calls(&program.call_restrictions, || {
+                    executor.evaluate(expression, &Inputs { parameters, ..Inputs::default() })
+                })?;
                 count_steps(value.get_size() / BYTES_PER_STEP)?;
                 sink.write_row(std::slice::from_ref(&value)).map(|()| 1)?
             }
