@@ -95,7 +95,9 @@ async fn write_dump(client: &Client, output: &mut impl Write) -> anyhow::Result<
 
 /// A catalog of version 1 or 2 can hold an invalid view, with which the dump would not load.
 async fn check_views(client: &Client) -> anyhow::Result<()> {
-    for query in generate_statements(client, &[queries::VIEW_SCANS]).await? {
+    let scans = generate_statements(client, &[queries::VIEW_SCANS]).await?;
+    client.batch_execute("SAVEPOINT view_scans").await?;
+    for query in scans {
         let result = client.prepare(&query).await;
         // Only reading such a view is refused. Its definition loads.
         let is_call_refusal = |error: &DbError| {
@@ -103,11 +105,12 @@ async fn check_views(client: &Client) -> anyhow::Result<()> {
                 && error.message().contains("side effects")
         };
         if result.as_ref().is_err_and(|error| error.as_db_error().is_some_and(is_call_refusal)) {
+            client.batch_execute("ROLLBACK TO view_scans").await?;
             continue;
         }
         result.with_context(|| format!("`{query}` fails; drop or replace the view"))?;
     }
-    Ok(())
+    Ok(client.batch_execute("RELEASE view_scans").await?)
 }
 
 async fn query_catalog(client: &Client, query: &str) -> anyhow::Result<Vec<Row>> {

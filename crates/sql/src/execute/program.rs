@@ -28,7 +28,7 @@ pub(crate) struct Program {
     steps: Vec<(Step, Destination)>,
     stored_table_count: usize,
     subplans: Rc<[Subplan]>,
-    pub call_restrictions: CallRestrictions,
+    pub call_restrictions: Box<CallRestrictions>,
     /// Is tried before `steps`, and replaces them if it succeeds.
     hash_grouping: Option<Box<HashGrouping>>,
     /// All steps read the state before the statement, so no write may precede the last read.
@@ -119,7 +119,7 @@ impl Program {
                 .into_iter()
                 .map(|subplan| Subplan::new(subplan, catalog))
                 .collect::<SqlResult<_>>()?,
-            call_restrictions,
+            call_restrictions: Box::new(call_restrictions),
             hash_grouping,
             defers_writes,
             merge_clauses,
