@@ -28,3 +28,7 @@ and an older job that becomes eligible through another row, as when procrastinat
 with its commit. Locking look-ups and `ON CONFLICT` now count as reads. A job that is retried by an update can therefore fail a claim.
 
 **A second gap.** The replay also skipped a row that was inserted after the claim, and so had never been locked. A reader could see that row without the worker's writes, which no serial order explains. A replay now skips a row only if its writer's last statement that wrote that table ended before the claim began. Dating only the writer's last write to any table made the workers exit again, because a payment defers its job first. The test above now opens its producer before the claim, and `claim_notices_a_row_that_was_inserted_after_it` expects 40001 for the other order.
+
+**Two more gaps.** A review (by a model) found that a row which the producer only locked after the claim was skipped too. A new lock now dates
+its table like a write (`claim_notices_a_row_that_was_locked_after_it`). And a replay skipped its own row under `FOR KEY SHARE` if another commit had
+updated it, which gave 40001 (`claim_keeps_its_row_that_another_commit_has_updated_beside_the_key_lock`).

@@ -68,4 +68,25 @@ failed at its third seed.
 **Gaps that a tester of this change (a model) found.** A bound such as `id < NEW.id` or `created_at <= now()` hid exactly the later
 rows, so an inequality without a constant now orders its column and restricts no probe. A serial column can hold another
 sequence's values, so it counts as its own only if the row's writer has called that. Payments that find their account by an
-unrecognized form of key got 40001, so an increment is no longer taken for a position. One that assigns a computed balance still can.
+unrecognized form of key got 40001, so an increment is no longer taken for a position.
+
+**Gaps that a review (by a model) found.** Two more ledgers lost a posting: one ordered the rows of `id IN (SELECT id ...)` by
+time, and passed as a look-up; one had its own id as a constant bound in the statement's text. A subquery now gives keys only if
+it is a look-up itself. A constant bound on a serial or time column adds a scan without it, for the commits that are later
+in that column's source. A variable bound also made a locking search count as unlocked, which put it under the 5 s limit.
+
+Payments with a computed balance or `MERGE` got 40001. `key_lookup.rs` now follows keys through `OR`, joins, `VALUES`, `WITH`, and
+partial and expression indexes. A blind `updated_at = now()` fixed the time before the queue. Nobody has seen that value, so it
+now moves in the rebase that follows the upgrade of the blind locks. Making such updates exclusive would have queued every hot row.
+
+**Failed attempt.** With every join by key as a plain look-up, a ledger whose account row stores the ids of its entries lost a posting
+(`rejects_posting_that_orders_the_rows_whose_keys_another_row_stores`). Such a look-up is now probed, and counts beside an insert into its table.
+
+**Cost.** `id IN (search)` is a search, so it can get 40001 like the same join.
+
+**What remains.** These are not checked, by the code: a constant bound on a column that is neither serial nor a time; positions that an `UPDATE`
+assigns to rows whose keys another row stores; and a client that finds ids in one statement, fetches them by key in another, and orders them by a column with another source.
+
+**Tests.** `payment_that_finds_its_account_by_any_unique_key_commits`, `search_that_resembles_a_lookup_by_key_is_checked`,
+`rejects_posting_that_orders_the_rows_whose_keys_a_subquery_has_found`, `rejects_posting_whose_client_writes_its_position_as_a_constant_bound`,
+`posting_queues_behind_a_blind_update_that_has_stored_an_unseen_time`.

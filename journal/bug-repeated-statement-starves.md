@@ -12,6 +12,6 @@ its rows, and DDL does not hold the maintenance lock while it waits for a table.
 **Fix.** After three attempts without progress, or one of DDL, such a lock stays held as an *optional* one. PostgreSQL
 would not hold it, so a deadlock revokes it instead of failing a transaction.
 
-**What remains.** Session-level advisory locks that one writing statement takes and releases are not kept that way.
+The session-level advisory locks that a writing statement takes and releases are kept in the same way.
 
 **Tests.** `fairness` in the engine's `transactions` suite.

@@ -12,6 +12,8 @@ row again, while it held the locks of later statements.
 retry, so it first queues for the advisory locks for which its last attempt waited. They are optional until it
 requests them. A replay probes no key, because it precedes any open writer in the serial order.
 
-**What remains.** A retry keeps the database lock while it waits for a `LOCK TABLE` of a transaction that has not written yet.
+A retry also lets them continue before it waits for a table lock, because the holder of `LOCK TABLE` may not have written yet.
+It then keeps no lock on that table's pages, which the holder's DDL needs.
 
-**Tests.** `a_retry_that_waits_for_an_advisory_lock_lets_its_holder_write`, `replay_does_not_wait_for_the_writer_of_a_duplicate_key`.
+**Tests.** `a_retry_that_waits_for_an_advisory_lock_lets_its_holder_write`, `replay_does_not_wait_for_the_writer_of_a_duplicate_key`,
+`exclusive_transaction_admits_writers_while_it_waits_for_a_table_lock`.

@@ -206,7 +206,7 @@ impl Session {
     }
 
     /// Returns whether a transaction has stopped excluding writers since the last call, in order to
-    /// wait for an advisory lock.
+    /// wait for an advisory lock or a table lock.
     pub fn take_lost_exclusion(&self) -> bool {
         self.0.has_lost_exclusion.take()
     }
@@ -325,14 +325,19 @@ impl SessionState {
                 return Ok(false);
             }
             // The holder may be about to write.
-            let locks = self.transaction_locks.borrow().upgrade();
-            if locks.is_some_and(|locks| locks.stop_excluding_writers()) {
-                self.has_lost_exclusion.set(true);
-            }
+            self.give_up_exclusion();
             self.wait_for_advisory_lock(lock)?;
         }
         self.advisory_locks.borrow_mut().add_lock(lock, scope);
         Ok(true)
+    }
+
+    /// Admits other writers beside an exclusive transaction, which may then have to run again.
+    pub fn give_up_exclusion(&self) {
+        let locks = self.transaction_locks.borrow().upgrade();
+        if locks.is_some_and(|locks| locks.stop_excluding_writers()) {
+            self.has_lost_exclusion.set(true);
+        }
     }
 
     fn wait_for_advisory_lock(&self, lock: Lock) -> SqlResult<Acquisition> {

@@ -17,7 +17,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use celldb_sql::catalog::Oid;
-use celldb_sql::{AdvisoryKey, KeyId, RowId, TableLock};
+use celldb_sql::{AdvisoryKey, KeyId, LockMode, RowId, TableLock};
 use celldb_sql_types::{SqlResult, sql_error};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Notify;
@@ -81,6 +81,14 @@ impl Lock {
 
     pub fn on_pages(TableLock { table_id, mode }: TableLock) -> Self {
         Self { target: LockTarget::TablePages(table_id), mode: Mode::Table(mode) }
+    }
+
+    /// Returns the row that the holder may change.
+    pub fn get_written_row(self) -> Option<RowId> {
+        match (self.target, self.mode) {
+            (LockTarget::Row(row), Mode::Row(mode)) if mode > LockMode::Share => Some(row),
+            _ => None,
+        }
     }
 }
 

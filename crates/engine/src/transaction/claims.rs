@@ -135,6 +135,7 @@ impl Run<'_> {
             }
             if !self.is_original()
                 && !self.inputs.has_exhausted_claim.get()
+                && !self.inputs.skipped_rows.has_locked_row(row)
                 && claims.try_skip_row(row, self.inputs)
             {
                 claim.has_skipped_new_row = true;

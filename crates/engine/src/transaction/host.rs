@@ -11,8 +11,10 @@ use celldb_sql_types::{Cost, SqlError, SqlResult, TimeZone, Timestamp, sql_error
 use rand::RngCore;
 
 use super::inputs::{AmbientSettings, Call, Inputs, Reply};
+use super::lock_set::LockingMode;
 use super::row_changes::hash_row;
 use super::run::Run;
+use super::statement::is_blind_update;
 use super::{Isolation, TransactionContext};
 use crate::advisory_locks::create_advisory_lock;
 use crate::header::Position;
@@ -97,7 +99,9 @@ impl Run<'_> {
     /// Returns whether the session held `lock`.
     fn release_advisory_lock(&self, lock: Lock) -> bool {
         let TransactionContext { session, locks, .. } = self.transaction;
-        if self.is_stale() {
+        let is_starving_writer =
+            locks.is_starving.get() && locks.get_mode() == LockingMode::Optimistic;
+        if self.is_stale() || is_starving_writer {
             locks.retain_advisory_lock(lock);
         }
         self.effects.borrow_mut().release_session_lock(session, lock)
@@ -125,8 +129,13 @@ impl Run<'_> {
 
 impl Host for Run<'_> {
     fn get_transaction_time(&self) -> Timestamp {
-        let time = self.transaction.ordered_values.borrow().get_transaction_time();
-        self.record_time(time)
+        let values = &mut *self.transaction.ordered_values.borrow_mut();
+        let time = values.get_transaction_time();
+        match self.plan.is_some_and(is_blind_update) {
+            true => values.add_unobserved_time(time),
+            false => values.add_time(time),
+        }
+        time
     }
 
     fn get_statement_time(&self) -> Timestamp {

@@ -53,7 +53,7 @@ pub(crate) struct LockSet {
     /// The locks of the discarded runs of the current statement. Each stays held, and returns to
     /// `locks` when it is requested again, so that `locks` has the order of the final run.
     retained_locks: RefCell<FxHashSet<Lock>>,
-    /// Whether attempts are being discarded without progress. The locks on rows and keys that a run
+    /// Whether attempts are being discarded without progress. The row, key and advisory locks that a run
     /// gives up then stay held as optional ones, so that a later run has all of them at once.
     pub(super) is_starving: Cell<bool>,
 }
@@ -94,6 +94,11 @@ impl LockSet {
         if acquisition == Acquisition::Blocked && should_wait {
             self.prepare_to_wait()?;
             self.release_later_blind_locks(lock.target);
+            // The holder of `LOCK TABLE` may be about to write.
+            if matches!(lock.target, LockTarget::Table(_)) && self.has_exclusive_database_lock.get()
+            {
+                self.session.give_up_exclusion();
+            }
             acquisition = self.session.acquire_lock(lock, true)?;
         }
         let has_pages = self.session.regain_revoked_locks(should_wait);
@@ -118,16 +123,20 @@ impl LockSet {
 
     /// Releases a lock that the run has needed, and that the next run is likely to need again.
     fn give_up_lock(&self, lock: Lock) {
-        match self.is_starving.get() && is_row_or_key(lock) {
-            true => self.session.database.locks.make_optional(&self.session.lock_owner, lock),
-            false => self.release_lock(lock),
+        if !self.is_starving.get() || !is_kept_while_starving(lock) {
+            return self.release_lock(lock);
+        }
+        let advisory_locks = &mut *self.session.advisory_locks.borrow_mut();
+        advisory_locks.remove_lock(lock, LockScope::Transaction);
+        if !advisory_locks.has_lock(lock) {
+            self.session.database.locks.make_optional(&self.session.lock_owner, lock);
         }
     }
 
     /// Follows the last of the attempts that have set `is_starving`.
     pub(super) fn stop_starving(&self) {
         self.is_starving.set(false);
-        self.release_optional_locks(is_row_or_key);
+        self.release_optional_locks(is_kept_while_starving);
     }
 
     pub(super) fn release_optional_locks(&self, is_selected: impl Fn(Lock) -> bool) {
@@ -170,7 +179,9 @@ impl LockSet {
     /// Turns an exclusive transaction into an ordinary one, whose row locks and history it has too.
     /// Returns whether it was exclusive.
     pub fn stop_excluding_writers(&self) -> bool {
-        self.release_optional_locks(|lock| matches!(lock.target, LockTarget::Advisory(_)));
+        if !self.is_starving.get() {
+            self.release_optional_locks(|lock| matches!(lock.target, LockTarget::Advisory(_)));
+        }
         let was_exclusive = self.is_exclusive.take();
         if !was_exclusive || !self.has_exclusive_database_lock.get() {
             return was_exclusive;
@@ -179,7 +190,14 @@ impl LockSet {
             // Each of these is weaker than a lock that the transaction holds, so none is blocked.
             let SessionState { database, lock_owner, .. } = &*self.session;
             database.locks.try_acquire(lock_owner, SHARED_DATABASE);
-            let uses = Vec::from_iter(self.tables.borrow().list_uses());
+            // A use whose table lock is awaited gets no pages, which that lock's holder may need.
+            let find_held_use = |table: TableLock| {
+                [table.mode, TableLockMode::RowShare]
+                    .into_iter()
+                    .map(|mode| TableLock { mode, ..table })
+                    .find(|&table| self.is_held(Lock::on_table(table)))
+            };
+            let uses = Vec::from_iter(self.tables.borrow().list_uses().filter_map(find_held_use));
             for table in uses.into_iter().filter(|table| table.mode != TableLockMode::AccessShare) {
                 if database.locks.try_acquire(lock_owner, Lock::on_pages(table))
                     != Acquisition::Blocked
@@ -224,6 +242,13 @@ impl LockSet {
             let lock = Lock { target: LockTarget::TableReads(table.table_id), mode: Mode::SHARED };
             return self.session.probe_lock(lock, should_wait);
         }
+        if self.is_exclusive() {
+            // A wait for it ends the exclusion.
+            let acquisition = self.probe_table_lock(table, should_wait)?;
+            if acquisition == Acquisition::Blocked {
+                return Ok(acquisition);
+            }
+        }
         let page_mode = match (table.mode, self.is_exclusive()) {
             (TableLockMode::AccessShare, false) => {
                 return self.hold_lock(Lock::on_table(table), should_wait);
@@ -248,6 +273,14 @@ impl LockSet {
             Acquisition::AlreadyHeld => Ok(acquisition),
             page_acquisition => Ok(page_acquisition),
         }
+    }
+
+    fn probe_table_lock(&self, table: TableLock, should_wait: bool) -> SqlResult<Acquisition> {
+        let acquisition = self.request_lock(Lock::on_table(table), should_wait)?;
+        if acquisition == Acquisition::Granted {
+            self.release_lock(Lock::on_table(table));
+        }
+        Ok(acquisition)
     }
 
     /// Requests `lock` without keeping it.
@@ -441,11 +474,7 @@ impl LockSet {
 
     /// Returns the rows whose locks permit a change.
     pub fn list_written_rows(&self) -> Vec<RowId> {
-        let get_row = |lock: &Lock| match (lock.target, lock.mode) {
-            (LockTarget::Row(row), Mode::Row(mode)) if mode > LockMode::Share => Some(row),
-            _ => None,
-        };
-        self.locks.borrow().iter().filter_map(get_row).collect()
+        self.locks.borrow().iter().copied().filter_map(Lock::get_written_row).collect()
     }
 
     pub fn get_lock_count(&self) -> usize {
@@ -588,8 +617,8 @@ impl LockSet {
     }
 }
 
-fn is_row_or_key(lock: Lock) -> bool {
-    matches!(lock.target, LockTarget::Row(_) | LockTarget::Key(_))
+fn is_kept_while_starving(lock: Lock) -> bool {
+    matches!(lock.target, LockTarget::Row(_) | LockTarget::Key(_) | LockTarget::Advisory(_))
 }
 
 impl Drop for LockSet {

@@ -28,6 +28,8 @@ use crate::database::DatabaseState;
 use crate::ordered_commits::{CallPositions, MAX_HISTORY_BYTES, OrderedCommit, WrittenRows};
 
 const ALL_ROWIDS: RangeInclusive<i64> = i64::MIN..=i64::MAX;
+/// The position of a write until the end of its statement.
+const PENDING_POSITION: i64 = i64::MAX;
 
 /// What all runs of a transaction, kept or not, have done with one table.
 #[derive(Default)]
@@ -38,7 +40,9 @@ struct TableUse {
     updated_columns: ColumnMask,
     has_inserts: bool,
     has_lookup: bool,
-    /// `None` from the start of a write until the end of its statement.
+    /// See [`TableScan::is_lookup`].
+    has_looked_up_later_row: bool,
+    /// The end of the last statement that has written the table or locked a row of it for a write.
     write_position: Option<i64>,
 }
 
@@ -55,6 +59,8 @@ pub(super) struct OrderedValues {
     /// In the order of the calls, without those of discarded runs. The clock has the value of `now()`.
     first_calls: CallPositions,
     last_calls: CallPositions,
+    /// Whether a statement other than a blind update can have seen the value of `now()`.
+    is_time_observed: bool,
     later_commits: Vec<Rc<OrderedCommit>>,
     later_commit_bytes: usize,
     /// Any commit after this LSN may be a later one that `later_commits` lacks.
@@ -77,6 +83,7 @@ impl OrderedValues {
             snapshot_time: read_clock(),
             first_calls: CallPositions::new(),
             last_calls: CallPositions::new(),
+            is_time_observed: false,
             later_commits: Vec::new(),
             later_commit_bytes: 0,
             overflow_lsn: None,
@@ -151,16 +158,36 @@ impl OrderedValues {
 
     /// Follows a call that has returned `time`.
     pub fn add_time(&mut self, time: Timestamp) {
+        self.is_time_observed = true;
+        self.add_unobserved_time(time);
+    }
+
+    /// Follows a call of `now()` by a blind update.
+    pub fn add_unobserved_time(&mut self, time: Timestamp) {
         self.has_ordered_input = true;
         self.add_call(ValueSource::Clock, self.snapshot_time.0, time.0);
     }
 
+    /// Precedes a rebase, in which `now()` then moves with the snapshot if only blind updates have used it.
+    pub fn release_unobserved_time(&mut self) {
+        if !self.is_time_observed {
+            self.first_calls.retain(|(source, _)| *source != ValueSource::Clock);
+        }
+    }
+
     /// Dates the writes of the statement that has just ended.
-    pub fn finish_statement(&mut self) {
+    pub fn finish_statement(&mut self, is_blind_update: bool) {
+        self.is_time_observed |=
+            !is_blind_update && find_position(&self.first_calls, ValueSource::Clock).is_some();
         let position = self.database.ordered_commits.borrow_mut().allocate_position();
         for table in &mut self.tables {
-            table.write_position.get_or_insert(position);
+            table.write_position = table.write_position.map(|earlier| earlier.min(position));
         }
+    }
+
+    /// Follows a write of the table `table_id`, or a new lock that permits one.
+    pub fn reset_write_position(&mut self, table_id: Oid) {
+        self.get_table(table_id).write_position = Some(PENDING_POSITION);
     }
 
     /// Follows a call of `nextval` or the first of `txid_current`.
@@ -202,8 +229,10 @@ impl OrderedValues {
     }
 
     pub fn add_write(&mut self, write: TableWrite, is_original: bool) {
+        if is_original {
+            self.reset_write_position(write.table_id);
+        }
         let table = self.get_table(write.table_id);
-        table.write_position.take_if(|_| is_original);
         match write.updated_columns {
             Some(columns) => table.updated_columns = table.updated_columns | columns,
             None => table.has_inserts = true,
@@ -222,10 +251,20 @@ impl OrderedValues {
                 .is_none_or(|sources| sources.contains(&source) || !sources.iter().all(is_called))
         };
         let is_relevant = |commit: &&Rc<OrderedCommit>| {
-            commit.lsn > seen_lsn
-                || list_late_sources(&self.first_calls, commit)
-                    .any(|source| is_ordered_by(commit, source))
+            let mut late_sources = list_late_sources(&self.first_calls, commit);
+            match scan.required_source {
+                Some(required_source) => late_sources.any(|source| source == required_source),
+                None => {
+                    commit.lsn > seen_lsn
+                        || late_sources.any(|source| is_ordered_by(commit, source))
+                }
+            }
         };
+        if (scan.required_source)
+            .is_some_and(|source| find_position(&self.first_calls, source).is_none())
+        {
+            return Vec::new();
+        }
         let has_changed = |lsn| {
             lsn < self.snapshot_lsn
                 && self.database.recent_commits.borrow().has_changed_table(scan.table_id, lsn)
@@ -257,7 +296,9 @@ impl OrderedValues {
                 table.has_inserts || columns.intersects(table.updated_columns)
             })
         };
-        if self.has_read_later_row && self.tables.iter().any(may_store_order) {
+        if (self.has_read_later_row && self.tables.iter().any(may_store_order))
+            || self.tables.iter().any(|table| table.has_looked_up_later_row && table.has_inserts)
+        {
             return Err(create_serialization_error().with_detail(
                 "This transaction writes to a table that it has searched, and has read a row of a \
                  transaction with a later sequence value, time or id.",
@@ -341,10 +382,16 @@ impl Run<'_> {
     pub(super) fn check_scan(&self, scan: &TableScan, probe: &mut RowProbe) -> SqlResult<()> {
         let later_rows = {
             let values = &mut *self.transaction.ordered_values.borrow_mut();
-            let columns = values.get_table(scan.table_id).ordering_columns.get_or_insert_default();
-            *columns = *columns | scan.ordering_columns;
-            values.has_unlocked_scan |= !scan.is_locking;
-            if values.has_read_later_row {
+            let table = values.get_table(scan.table_id);
+            let has_later_row = if scan.is_lookup {
+                table.has_looked_up_later_row
+            } else {
+                let columns = table.ordering_columns.get_or_insert_default();
+                *columns = *columns | scan.ordering_columns;
+                values.has_unlocked_scan |= !scan.is_locking;
+                values.has_read_later_row
+            };
+            if has_later_row {
                 return Ok(());
             }
             let seen_lsn =
@@ -352,7 +399,7 @@ impl Run<'_> {
             values.list_later_rows(scan, seen_lsn)
         };
         // The locks show where the scan has stopped at its `LIMIT`.
-        if scan.is_locking && !self.is_pinned() {
+        if !scan.needs_probe && !self.is_pinned() {
             let (WatchedRows(watched), rows) =
                 (&mut *self.watched_rows.borrow_mut(), (scan.table_id, later_rows));
             if !rows.1.is_empty() && !watched.contains(&rows) {
@@ -362,7 +409,11 @@ impl Run<'_> {
         }
         for rowids in later_rows {
             if probe(rowids)? {
-                self.transaction.ordered_values.borrow_mut().has_read_later_row = true;
+                let values = &mut *self.transaction.ordered_values.borrow_mut();
+                match scan.is_lookup {
+                    true => values.get_table(scan.table_id).has_looked_up_later_row = true,
+                    false => values.has_read_later_row = true,
+                }
                 break;
             }
         }

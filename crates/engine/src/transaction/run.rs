@@ -361,6 +361,11 @@ impl<'a> Run<'a> {
         self.escalate_if_large()?;
         let grant =
             self.request_grant(should_wait, |should_wait| locks.acquire_lock(lock, should_wait))?;
+        if grant.is_some_and(|grant| grant != Grant::Earlier)
+            && let Some(row) = lock.get_written_row()
+        {
+            self.transaction.ordered_values.borrow_mut().reset_write_position(row.table_id);
+        }
         // An earlier grant was checked then, or has preceded the snapshot.
         if grant.is_some_and(|grant| grant != Grant::Earlier)
             && self.is_behind_head()

@@ -46,6 +46,11 @@ impl SkippedRows {
         Ok(is_locked)
     }
 
+    /// Returns whether a run has locked `row`, and none has skipped it.
+    pub fn has_locked_row(&self, row: RowId) -> bool {
+        self.rows.borrow().get(&row).is_some_and(|decisions| decisions.skip_count == 0)
+    }
+
     pub fn get_size(&self) -> usize {
         self.rows.borrow().len() * size_of::<(RowId, Decisions)>()
     }

@@ -106,7 +106,7 @@ impl Transaction {
         let (result, rows) = run.keep(context)?;
         workspace.is_outdated = false;
         workspace.has_changes |= trace.has_changes;
-        context.ordered_values.borrow_mut().finish_statement();
+        context.ordered_values.borrow_mut().finish_statement(is_blind_update(&plan));
         if has_run_definition && result.is_ok() {
             context.session.database.engine.pool.load_catalog(&mut workspace.connection)?;
         }
@@ -197,6 +197,9 @@ impl Transaction {
                 workspace.is_valid &= !locks.is_stale(lock, workspace.get_snapshot_lsn());
                 Ok(())
             })?;
+            if !workspace.is_valid {
+                self.context.ordered_values.borrow_mut().release_unobserved_time();
+            }
         }
         Ok(())
     }
@@ -281,6 +284,11 @@ impl Transaction {
         let later_commit_bytes = self.context.ordered_values.borrow().get_size();
         self.history_charge.resize(self.history.get_size() + later_commit_bytes)
     }
+}
+
+/// Returns whether `plan` is an update that shows its client none of the values that it writes.
+pub(super) fn is_blind_update(plan: &Plan) -> bool {
+    plan.get_command() == "UPDATE" && plan.observes_only_keys() && !plan.returns_rows()
 }
 
 pub(super) fn select_run_kind(plan: &Plan) -> RunKind {

@@ -173,3 +173,23 @@ fn validation_whose_function_writes_runs_again_if_its_table_has_changed() {
         assert_eq!([validation.finish(), fixture.run("TABLE calls")], ["ALTER TABLE", "1, 2"]);
     });
 }
+
+#[test]
+fn exclusive_transaction_admits_writers_while_it_waits_for_a_table_lock() {
+    for statement in ["INSERT INTO payments VALUES (1)", "LOCK TABLE payments", "TABLE payments"] {
+        run_test(move |fixture| {
+            fixture.connect().run_all("CREATE TABLE payments (id int)");
+            let [holder] = fixture.begin("BEGIN; LOCK TABLE payments");
+            let [retry] =
+                fixture.begin("BEGIN EXCLUSIVE; UPDATE accounts SET balance = 1 WHERE id = 1");
+            let pending = retry.start_blocked(statement);
+            holder.run_all(
+                "UPDATE accounts SET balance = 2 WHERE id = 2; INSERT INTO payments VALUES (2);
+                 ALTER TABLE payments ADD CHECK (id > 0); COMMIT",
+            );
+            assert_ne!(pending.finish(), "40P01", "{statement}");
+            retry.run_all("COMMIT");
+            assert_eq!(fixture.get_balances(), "1, 2, 100");
+        });
+    }
+}

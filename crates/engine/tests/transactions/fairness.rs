@@ -96,3 +96,24 @@ fn replay_does_not_wait_for_the_writer_of_a_duplicate_key() {
         assert_eq!([first.run("COMMIT"), second.run("COMMIT")], ["COMMIT", "COMMIT"]);
     });
 }
+
+#[test]
+fn writing_statement_that_releases_its_advisory_locks_ends_beside_their_holders() {
+    run_test(|fixture| {
+        let function = "CREATE FUNCTION credit(account int) RETURNS bool LANGUAGE plpgsql AS $$
+            BEGIN PERFORM pg_advisory_lock(account);
+            UPDATE accounts SET balance = balance + 1 WHERE id = 3;
+            RETURN pg_advisory_unlock(account); END $$";
+        assert_eq!(fixture.run(function), "CREATE FUNCTION");
+        let transactions = [
+            "SELECT pg_advisory_xact_lock(1); UPDATE accounts SET balance = balance + 1 WHERE id = 1",
+            "SELECT pg_advisory_xact_lock(2); UPDATE accounts SET balance = balance + 1 WHERE id = 2",
+        ];
+        assert_eq!(
+            run_beside_queues(&fixture, "SELECT credit(1), credit(2)", &transactions),
+            "t|t"
+        );
+        assert_eq!(fixture.run("SELECT balance FROM accounts WHERE id = 3"), "102");
+        assert_eq!(fixture.run("SELECT pg_try_advisory_lock(1), pg_try_advisory_lock(2)"), "t|t");
+    });
+}

@@ -468,3 +468,178 @@ fn an_early_value_counts_as_a_bound_and_in_the_serial_column_of_another_sequence
         });
     }
 }
+
+/// Returns those of `statements` with which a payment fails behind one that has a later id. Each finds
+/// the account 1, whose balance the payment then assigns.
+fn list_failing_payments(statements: &[&'static str]) -> Vec<&'static str> {
+    let failures = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
+    for &statement in statements {
+        let failures = failures.clone();
+        run_test(move |fixture| {
+            fixture.connect().run_all(
+                "CREATE TABLE wallets (id int PRIMARY KEY, tenant int, number int, owner int,
+                     email text, status text, deleted_at date, balance int, UNIQUE (tenant, number));
+                 CREATE UNIQUE INDEX ON wallets (lower(email));
+                 CREATE UNIQUE INDEX ON wallets (owner) WHERE deleted_at IS NULL;
+                 CREATE UNIQUE INDEX ON wallets (number) WHERE status = 'open';
+                 CREATE TABLE cards (id int PRIMARY KEY, wallet_id int);
+                 CREATE TABLE payments (id serial); INSERT INTO cards VALUES (1, 1);
+                 INSERT INTO wallets VALUES (1, 1, 1, 1, 'A', 'open', NULL, 100)",
+            );
+            let [first, second] = fixture.begin("BEGIN; INSERT INTO payments DEFAULT VALUES");
+            let debit = "UPDATE wallets SET balance = greatest(balance - 1, 0) WHERE id = 1";
+            second.run_all(&format!("{debit}; COMMIT"));
+            first.run_all(&format!("SELECT FROM wallets WHERE id = 1 FOR UPDATE; {statement}"));
+            first.run_all(debit);
+            failures.borrow_mut().extend((first.run("COMMIT") != "COMMIT").then_some(statement));
+        });
+    }
+    failures.take()
+}
+
+#[test]
+fn payment_that_finds_its_account_by_any_unique_key_commits() {
+    let failures = list_failing_payments(&[
+        "SELECT * FROM wallets WHERE id = 1 OR id = 2 FOR UPDATE",
+        "SELECT * FROM wallets WHERE id = 2 OR lower(email) = 'a' FOR UPDATE",
+        "SELECT * FROM wallets WHERE id = ANY ('{1,2}'::int[]) FOR UPDATE",
+        "SELECT * FROM wallets WHERE (tenant, number) = (1, 1) FOR UPDATE",
+        "SELECT * FROM wallets WHERE (tenant, number) IN ((1, 1), (1, 2)) FOR UPDATE",
+        "SELECT * FROM wallets WHERE (tenant, number) IN (VALUES (1, 1), (1, 2)) FOR UPDATE",
+        "SELECT * FROM wallets WHERE lower(email) = lower('A') FOR UPDATE",
+        "SELECT * FROM wallets WHERE owner = 1 AND deleted_at IS NULL FOR UPDATE",
+        "SELECT * FROM wallets WHERE number = 1 AND status = lower('OPEN') FOR UPDATE",
+        "SELECT * FROM wallets WHERE number = 1 AND status = 'open' FOR UPDATE",
+        "SELECT * FROM wallets w JOIN cards c ON w.id = wallet_id WHERE c.id = 1 FOR UPDATE",
+        "SELECT * FROM cards c LEFT JOIN wallets w ON w.id = wallet_id WHERE c.id = 1",
+        "SELECT (SELECT balance FROM wallets WHERE id = wallet_id) FROM cards WHERE id = 1",
+        "SELECT * FROM wallets WHERE id IN (SELECT wallet_id FROM cards WHERE id = 1) FOR UPDATE",
+        "WITH v (id) AS (VALUES (1)) SELECT * FROM wallets JOIN v USING (id)",
+        "WITH v AS (SELECT id FROM wallets WHERE id IN (1, 2) ORDER BY id FOR UPDATE)
+         SELECT * FROM wallets WHERE id IN (TABLE v)",
+        "WITH v AS (INSERT INTO cards VALUES (2, 1) RETURNING *)
+         SELECT * FROM wallets w, v WHERE w.id = wallet_id",
+        "WITH v AS (DELETE FROM cards WHERE id = 1 RETURNING *)
+         SELECT * FROM wallets w, v WHERE w.id = wallet_id",
+        "SELECT * FROM unnest(ARRAY[1, 2]) v JOIN wallets ON id = v FOR UPDATE OF wallets",
+        "UPDATE wallets w SET balance = balance - amount FROM (VALUES (1, 1), (2, -1)) v (id, amount)
+         WHERE w.id = v.id AND balance >= amount",
+        "MERGE INTO wallets w USING (SELECT 1 AS id, 1 AS amount) v ON w.id = v.id
+         WHEN MATCHED AND balance >= amount THEN UPDATE SET balance = balance - amount",
+        "MERGE INTO wallets w USING (SELECT * FROM cards WHERE id = 1) c ON w.id = wallet_id
+         WHEN MATCHED THEN UPDATE SET balance = balance - 1
+         WHEN NOT MATCHED THEN INSERT (id) VALUES (wallet_id)",
+    ]);
+    assert_eq!(failures, [""; 0]);
+}
+
+#[test]
+fn search_that_resembles_a_lookup_by_key_is_checked() {
+    let searches = [
+        "SELECT * FROM wallets WHERE id = 2 OR tenant = 1",
+        "SELECT * FROM wallets WHERE tenant = 1 OR number = 1",
+        "SELECT * FROM wallets WHERE upper(email) = 'A'",
+        "SELECT * FROM wallets WHERE owner = 1",
+        "SELECT * FROM wallets WHERE owner = 1 AND (deleted_at IS NULL OR tenant = 1)",
+        "SELECT * FROM wallets WHERE number = 1 AND status <> lower('CLOSED')",
+        "SELECT * FROM wallets w JOIN cards ON w.id = wallet_id",
+        "SELECT * FROM wallets w JOIN cards c ON w.id = wallet_id AND c.id = w.number",
+        "SELECT * FROM wallets w LEFT JOIN cards c ON w.id = wallet_id AND c.id = 1",
+        "SELECT * FROM wallets WHERE id IN (SELECT wallet_id FROM cards)",
+        "SELECT * FROM wallets WHERE id = ANY (ARRAY(SELECT wallet_id FROM cards))",
+        "SELECT * FROM wallets WHERE id IN (SELECT generate_series(1, 9))",
+        "WITH v AS (DELETE FROM cards RETURNING *) SELECT * FROM wallets w, v WHERE w.id = wallet_id",
+        "WITH RECURSIVE v (id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM v WHERE id < 9)
+         SELECT * FROM wallets JOIN v USING (id)",
+        "MERGE INTO wallets w USING (SELECT 1 AS tenant) v ON w.tenant = v.tenant
+         WHEN MATCHED THEN UPDATE SET balance = balance - 1",
+    ];
+    assert_eq!(list_failing_payments(&searches), searches);
+}
+
+#[test]
+fn rejects_posting_that_orders_the_rows_whose_keys_a_subquery_has_found() {
+    run_test(|fixture| {
+        create_postings(&fixture, "timestamptz DEFAULT now(), id serial PRIMARY KEY");
+        let query = "SELECT balance FROM postings WHERE id IN
+            (SELECT id FROM postings WHERE account = 1) ORDER BY position DESC LIMIT 1";
+        let post =
+            format!("SELECT FROM accounts FOR UPDATE; {CREDIT}; {}", format_posting(query, 1, -8));
+        let [first, second] = fixture.begin("BEGIN; SELECT now()");
+        second.run_all(&format!("{post}; COMMIT"));
+        first.run_all(&post);
+        assert_eq!(first.run("COMMIT"), "40001");
+    });
+}
+
+#[test]
+fn rejects_posting_whose_client_writes_its_position_as_a_constant_bound() {
+    for query in [
+        "SELECT balance FROM postings WHERE account = 1 AND position < 3 ORDER BY position DESC LIMIT 1",
+        "SELECT sum(balance) FROM postings WHERE account = 1 AND position BETWEEN 1 AND 2",
+    ] {
+        run_test(move |fixture| {
+            create_postings(&fixture, "bigserial");
+            let insert = "INSERT INTO postings (account) VALUES (1) RETURNING position";
+            let [client] = fixture.begin("BEGIN");
+            assert_eq!(client.run(insert), "3");
+            client.run_all(query);
+            assert_eq!(fixture.run(insert), "4");
+            assert_eq!(client.run("COMMIT"), "40001", "{query}");
+        });
+    }
+}
+
+#[test]
+fn posting_queues_behind_a_blind_update_that_has_stored_an_unseen_time() {
+    let touch = "UPDATE wallets SET updated_at = now() WHERE id = 1";
+    for (statements, expected) in [
+        (touch.to_owned(), "COMMIT"),
+        (format!("{touch} RETURNING now()"), "40001"),
+        (format!("SELECT now(); {touch}"), "40001"),
+    ] {
+        run_test(move |fixture| {
+            create_postings(&fixture, "timestamptz DEFAULT now()");
+            fixture.connect().run_all(
+                "CREATE TABLE wallets (id int PRIMARY KEY, updated_at timestamptz);
+                 INSERT INTO wallets VALUES (1)",
+            );
+            let post = format_posting(BALANCE_QUERIES[0], 1, -8);
+            let [client] = fixture.begin(&format!("BEGIN; {statements}"));
+            fixture.connect().run_all(&format!("BEGIN; {touch}; COMMIT; {post}"));
+            client.run_all(&post);
+            assert_eq!(client.run("COMMIT"), expected, "{statements}");
+            if expected == "COMMIT" {
+                let query = "SELECT balance FROM postings, wallets WHERE position = updated_at";
+                assert_eq!([fixture.run(query), fixture.run("SELECT get_balance(1)")], ["84"; 2]);
+            }
+        });
+    }
+}
+
+#[test]
+fn rejects_posting_that_orders_the_rows_whose_keys_another_row_stores() {
+    for rows in [
+        "heads, unnest(positions) p JOIN postings ON position = p WHERE id = 1",
+        "heads JOIN postings ON position IN (positions[1], positions[2]) WHERE id = 1",
+        "postings WHERE position IN (SELECT unnest(positions) FROM heads WHERE id = 1)",
+    ] {
+        run_test(move |fixture| {
+            create_postings(&fixture, "bigserial PRIMARY KEY");
+            fixture.connect().run_all(
+                "CREATE TABLE heads (id int PRIMARY KEY, positions bigint[]);
+                 INSERT INTO heads VALUES (1, '{1}')",
+            );
+            let post = format!(
+                "SELECT FROM heads WHERE id = 1 FOR UPDATE;
+                 INSERT INTO postings SELECT lastval(), 1, balance - 8 FROM {rows}
+                 ORDER BY position DESC LIMIT 1;
+                 UPDATE heads SET positions = positions || lastval() WHERE id = 1"
+            );
+            let [first, second] = fixture.begin("BEGIN; SELECT nextval('postings_position_seq')");
+            second.run_all(&format!("{post}; COMMIT"));
+            first.run_all(&post);
+            assert_eq!(first.run("COMMIT"), "40001", "{rows}");
+        });
+    }
+}

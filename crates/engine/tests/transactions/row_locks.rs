@@ -453,3 +453,35 @@ fn function_that_reads_a_locking_view_runs_again_after_its_first_row() {
         assert_eq!(query.finish(), "0, 7");
     });
 }
+
+#[test]
+fn claim_keeps_its_row_that_another_commit_has_updated_beside_the_key_lock() {
+    run_test(|fixture| {
+        let [writer] = fixture.begin("BEGIN; UPDATE accounts SET balance = 5 WHERE id = 1");
+        let [worker] = fixture.begin(
+            "BEGIN; SELECT id FROM accounts ORDER BY id LIMIT 1 FOR KEY SHARE SKIP LOCKED;
+             INSERT INTO accounts VALUES (9, 9)",
+        );
+        writer.run_all("COMMIT");
+        assert_eq!(worker.run("COMMIT"), "COMMIT");
+    });
+}
+
+#[test]
+fn claim_notices_a_row_that_was_locked_after_it() {
+    run_test(|fixture| {
+        fixture
+            .connect()
+            .run_all("CREATE TABLE ready_jobs (id int); INSERT INTO ready_jobs VALUES (2)");
+        let [producer] = fixture.begin("BEGIN; INSERT INTO accounts VALUES (9, 9)");
+        fixture.connect().run_all("UPDATE accounts SET balance = 0 WHERE id = 3");
+        let [worker] = fixture.begin(
+            "BEGIN; SELECT id FROM accounts WHERE id IN (TABLE ready_jobs)
+             ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED; INSERT INTO ready_jobs VALUES (7)",
+        );
+        producer.run_all(
+            "SELECT FROM accounts WHERE id = 1 FOR UPDATE; INSERT INTO ready_jobs VALUES (1); COMMIT",
+        );
+        assert_eq!(worker.run("COMMIT"), "40001");
+    });
+}

@@ -119,11 +119,7 @@ impl Formula {
 impl Binder<'_> {
     /// Returns a condition without columns under which `given` implies `required`, or `None` if
     /// there is no proof.
-    pub(super) fn prove_implication(
-        &mut self,
-        given: &Expr,
-        required: &Expr,
-    ) -> SqlResult<Option<Expr>> {
+    pub fn prove_implication(&mut self, given: &Expr, required: &Expr) -> SqlResult<Option<Expr>> {
         let conjuncts = given.get_conjuncts();
         let unmatched =
             required.get_conjuncts().into_iter().filter(|conjunct| !conjuncts.contains(conjunct));

@@ -114,7 +114,7 @@ impl Binder<'_> {
         Ok(rules)
     }
 
-    fn bind_unique_key(&mut self, table: &Table, index: &Index) -> SqlResult<UniqueKey> {
+    pub fn bind_unique_key(&mut self, table: &Table, index: &Index) -> SqlResult<UniqueKey> {
         let bind_key = |key: &IndexKey| match &key.value {
             IndexKeyValue::Column(id) => {
                 Ok(Expr::from_table_column(SourceId::TARGET, table, table.get_column_index(*id)?))

@@ -10,11 +10,12 @@ use std::rc::Rc;
 use celldb_sql_parser::ast::{JoinKind, TriggerOperation};
 use celldb_sql_types::Category;
 
+use super::key_lookup::KeyAnalysis;
 use super::table_access::{
     ColumnMask, Condition, Restriction, ScanPlan, TableAccess, TableScan, TableWrite, ValueSource,
     is_repeatable, is_variable_bound,
 };
-use crate::catalog::{Catalog, Column, ColumnId, Oid, Table};
+use crate::catalog::{Catalog, Column, Oid, Table};
 use crate::routine::internal;
 use crate::tree::{
     Action, AggregateFunction, Assignment, ColumnRef, Comparison, Expr, ExprKind, Field, FromItem,
@@ -48,22 +49,31 @@ enum Consumer {
 
 struct Analysis<'a> {
     catalog: &'a Catalog,
+    keys: KeyAnalysis<'a>,
     access: TableAccess,
     /// Each with a column id for a table, and with an index for a subquery.
     column_uses: BTreeSet<(SourceId, Usage, i32)>,
     copied_node_count: usize,
+    /// Whether the steps are the clauses of `MERGE`, which write the rows that its join has found.
+    is_merge_clause: bool,
+    /// The target in that join, which cannot order its rows.
+    merge_target_id: Option<SourceId>,
 }
 
 impl TableAccess {
     pub fn new(statement: &Statement, catalog: &Catalog) -> Self {
         let mut analysis = Analysis {
             catalog,
+            keys: KeyAnalysis::new(statement, catalog),
             access: Self::default(),
             column_uses: BTreeSet::new(),
             copied_node_count: 0,
+            is_merge_clause: false,
+            merge_target_id: find_merge_target(statement),
         };
         let stored_steps = statement.stored_tables.iter().map(|table| &table.step);
-        for step in stored_steps.chain([&statement.main]) {
+        for (index, step) in stored_steps.chain([&statement.main]).enumerate() {
+            analysis.is_merge_clause = statement.merge_table_index.is_some_and(|join| index > join);
             match step {
                 Step::Query(query) => analysis.add_independent_query(query),
                 Step::Modification(modification) => analysis.add_modification(modification),
@@ -113,7 +123,8 @@ impl Analysis<'_> {
         let filter = search.and_then(|search| search.filter.as_ref());
         self.column_uses.insert((SourceId::TARGET, Usage::Locking, 0));
         let uses = expressions.into_iter().map(|expr| (expr, Usage::Neutral));
-        self.add_block(&items, filter, uses, Restriction::default());
+        let keyed_ids = Vec::from_iter(self.is_merge_clause.then_some(SourceId::TARGET));
+        self.add_block(&items, filter, uses, Restriction { keyed_ids, ..Restriction::default() });
         self.column_uses.retain(|(source, ..)| *source != SourceId::TARGET);
     }
 
@@ -198,8 +209,7 @@ impl Analysis<'_> {
         uses: impl IntoIterator<Item = (&'e Expr, Usage)>,
         mut restriction: Restriction,
     ) {
-        let mut block = Block { conditions: Vec::from_iter(filter), ..Block::default() };
-        items.iter().for_each(|item| block.add_item(item));
+        let block = Block::new(items, filter);
         let optional_ids = Vec::from_iter(
             (block.optional_items.iter())
                 .flat_map(|(item, _)| item.get_leaves())
@@ -219,6 +229,7 @@ impl Analysis<'_> {
         // A condition can hold just because an outer join has found no row.
         (restriction.conditions)
             .retain(|condition| !condition.sources.iter().any(|id| optional_ids.contains(id)));
+        self.keys.add_keyed_items(&block.required_items, &mut restriction);
 
         let conditions = block.conditions.iter().chain(&block.full_join_conditions);
         let arguments = block.required_items.iter().filter_map(|item| match item {
@@ -310,17 +321,23 @@ impl Analysis<'_> {
 
     fn add_table(&mut self, source: SourceId, table_id: Oid, restriction: &Rc<Restriction>) {
         let Ok(table) = self.catalog.get_table(table_id) else { return };
+        let is_lookup = restriction.keyed_ids.contains(&source);
+        self.access.looked_up_table_ids.extend(is_lookup.then_some(table_id));
         let is_locking = self.column_uses.contains(&(source, Usage::Locking, 0));
-        if is_key_lookup(table, source, restriction) {
-            self.access.looked_up_table_ids.push(table_id);
-            return;
-        }
+        // The locks do not show the rows beyond a bound, but a claim may skip any row.
+        let is_claim = is_locking && self.access.skipping_lock_count > 0;
         let ordering_columns = Vec::from_iter(table.columns.iter().filter(|column| {
             self.column_uses.contains(&(source, Usage::Ordering, column.id.into()))
                 && !matches!(column.data_type.get_category(), Category::Boolean | Category::Enum)
         }));
+        if is_lookup
+            && (ordering_columns.is_empty()
+                || self.merge_target_id == Some(source)
+                || self.keys.has_listed_keys(table, source, restriction))
+        {
+            return;
+        }
         let find_source = |column: &&Column| self.find_value_source(table_id, column);
-        // The locks do not show the rows beyond a bound.
         let has_bound = (restriction.conditions.iter()).any(|condition| {
             condition.sources.contains(&source) && condition.expr.contains(&is_variable_bound)
         });
@@ -328,10 +345,44 @@ impl Analysis<'_> {
             table_id,
             ordering_columns: ordering_columns.iter().map(|column| column.id).collect(),
             ordering_sources: ordering_columns.iter().map(find_source).collect(),
-            is_locking: is_locking && (self.access.skipping_lock_count > 0 || !has_bound),
+            required_source: None,
+            is_lookup,
+            is_locking,
+            needs_probe: !is_locking || is_lookup || (has_bound && !is_claim),
         };
-        let (restriction, probe) = (restriction.clone(), OnceCell::new());
-        self.access.scans.push(ScanPlan { scan, source, restriction, probe });
+        let mut scans = vec![(scan, restriction.clone())];
+
+        // A client may write its early value into the statement's text.
+        let list_bounded = |condition: &Condition| match condition.sources.contains(&source) {
+            true if !is_claim => list_bounded_columns(&condition.expr, source, table),
+            _ => BTreeSet::new(),
+        };
+        let conditions = restriction.conditions.iter();
+        for index in BTreeSet::from_iter(conditions.flat_map(|condition| list_bounded(condition))) {
+            let column = &table.columns[index];
+            let Some(value_source) = find_source(&column) else { continue };
+            let mut restriction = Restriction::clone(restriction);
+            restriction.conditions.retain(|condition| !list_bounded(condition).contains(&index));
+            let scan = TableScan {
+                table_id,
+                ordering_columns: ColumnMask::from_iter([column.id]),
+                ordering_sources: Some(vec![value_source]),
+                required_source: Some(value_source),
+                is_lookup,
+                is_locking,
+                needs_probe: true,
+            };
+            scans.push((scan, Rc::new(restriction)));
+        }
+        let lookup_condition =
+            self.keys.prove_lookup(table, source, restriction).filter(|_| !is_lookup).map(Rc::new);
+        self.access.scans.extend(scans.into_iter().map(|(scan, restriction)| ScanPlan {
+            scan,
+            source,
+            restriction,
+            lookup_condition: lookup_condition.clone(),
+            probe: OnceCell::new(),
+        }));
     }
 
     /// Returns `None` if `column` may hold the values of any source.
@@ -350,17 +401,23 @@ impl Analysis<'_> {
 
 /// The operands of the joins of one query.
 #[derive(Default)]
-struct Block<'e> {
+pub(super) struct Block<'e> {
     /// Those that have a row in each row of the join. None is a join itself.
-    required_items: Vec<&'e FromItem>,
+    pub required_items: Vec<&'e FromItem>,
     /// The nullable operands, each with the condition that its rows must meet to have an effect.
-    optional_items: Vec<(&'e FromItem, Option<&'e Expr>)>,
+    pub optional_items: Vec<(&'e FromItem, Option<&'e Expr>)>,
     /// Each row of the join meets them.
-    conditions: Vec<&'e Expr>,
+    pub conditions: Vec<&'e Expr>,
     full_join_conditions: Vec<&'e Expr>,
 }
 
 impl<'e> Block<'e> {
+    pub fn new(items: &[&'e FromItem], filter: Option<&'e Expr>) -> Self {
+        let mut block = Self { conditions: Vec::from_iter(filter), ..Self::default() };
+        items.iter().for_each(|item| block.add_item(item));
+        block
+    }
+
     fn add_item(&mut self, item: &'e FromItem) {
         let FromItem::Join(join) = item else { return self.required_items.push(item) };
         let (left, right, condition) = (&join.left, &join.right, join.condition.as_ref());
@@ -386,6 +443,14 @@ impl<'e> Block<'e> {
     }
 }
 
+fn find_merge_target(statement: &Statement) -> Option<SourceId> {
+    let Step::Query(query) = &statement.stored_tables[statement.merge_table_index?].step else {
+        return None;
+    };
+    let FromItem::Join(join) = query.as_select()?.from.first()? else { return None };
+    join.right.get_id()
+}
+
 /// Returns whether `assignment` only adds a given amount to its column, or subtracts one.
 fn is_increment(Assignment { column_index, value }: &Assignment) -> bool {
     let mut value = value;
@@ -401,7 +466,37 @@ fn is_increment(Assignment { column_index, value }: &Assignment) -> bool {
         && is_repeatable(value)
 }
 
-fn create_condition(expr: Expr) -> Rc<Condition> {
+/// Returns the indexes of the columns of `table`, the item `source`, whose later values a constant in
+/// `condition` can exclude. Those of a sequence may descend, and times do not.
+fn list_bounded_columns(condition: &Expr, source: SourceId, table: &Table) -> BTreeSet<usize> {
+    let mut indexes = BTreeSet::new();
+    condition.visit(&mut |test| {
+        let ExprKind::Compare { operator, left, right } = &test.kind else { return };
+        let (lesser, greater) = match operator {
+            Comparison::Less | Comparison::LessOrEqual => (left, right),
+            Comparison::Greater | Comparison::GreaterOrEqual => (right, left),
+            Comparison::Equal | Comparison::NotEqual => return,
+        };
+        let (operand, is_upper_bound) = match (lesser.as_constant(), greater.as_constant()) {
+            (_, Some(_)) => (lesser, true),
+            (Some(_), None) => (greater, false),
+            (None, None) => return,
+        };
+        operand.visit(&mut |node| {
+            if let Some(column) = node.as_column().filter(|column| column.source == source)
+                && let Field::Table { index, .. } = column.field
+                && (is_upper_bound
+                    || table.columns[index].data_type.get_category() != Category::DateTime)
+            {
+                indexes.insert(index);
+            }
+        });
+    });
+    indexes
+}
+
+/// Returns the `FROM` items outside `expr` to which it refers.
+pub(super) fn list_sources(expr: &Expr) -> Vec<SourceId> {
     fn add_sources(expr: &Expr, sources: &mut BTreeSet<SourceId>) {
         sources.extend(expr.as_column().map(|column| column.source));
         let outer_columns = expr.get_query().map(|query| query.find_outer_references().columns);
@@ -409,9 +504,14 @@ fn create_condition(expr: Expr) -> Rc<Condition> {
         operands.for_each(|operand| add_sources(operand, sources));
     }
     let mut sources = BTreeSet::new();
-    add_sources(&expr, &mut sources);
+    add_sources(expr, &mut sources);
+    sources.into_iter().collect()
+}
+
+pub(super) fn create_condition(expr: Expr) -> Rc<Condition> {
+    let sources = list_sources(&expr);
     let (node_count, has_subquery) = (count_nodes(&expr), expr.has_subquery());
-    Rc::new(Condition { expr, sources: sources.into_iter().collect(), node_count, has_subquery })
+    Rc::new(Condition { expr, sources, node_count, has_subquery })
 }
 
 fn count_nodes(expr: &Expr) -> usize {
@@ -430,10 +530,16 @@ fn list_condition_uses(condition: &Expr) -> impl Iterator<Item = (&Expr, Usage)>
     condition.get_conjuncts().into_iter().map(|conjunct| (conjunct, get_test_usage(conjunct)))
 }
 
-/// A test orders no rows if it has only one column and no variable bound, or is an equality of two.
+/// A test orders no rows if it has only one column and no variable bound, or matches columns for equality.
 fn get_test_usage(test: &Expr) -> Usage {
     let is_column = |operand: &Expr| operand.skip_relabeling().as_column().is_some();
-    let is_match = matches!(&test.kind, ExprKind::Compare { operator: Comparison::Equal, left, right } if is_column(left) && is_column(right));
+    let is_match = match &test.kind {
+        ExprKind::Compare { operator: Comparison::Equal, left, right } => {
+            is_column(left) && is_column(right)
+        }
+        ExprKind::InQuery { operands, .. } => operands.iter().all(is_column),
+        _ => false,
+    };
     let first_column = OnceCell::new();
     let has_second_operand = test.contains(&|node| {
         node.get_query().is_some()
@@ -461,32 +567,4 @@ fn find_claim_limit<'a>(query: &Query, select: &'a Select) -> Option<&'a Expr> {
 fn is_sorted(select: &Select) -> bool {
     !select.order_by.is_empty()
         || matches!(select.find_only_item(), Some(FromItem::Subquery { query, .. }) if query.as_select().is_some_and(is_sorted))
-}
-
-/// Returns whether `restriction` lists the values of each column of a unique key of `source`.
-fn is_key_lookup(table: &Table, source: SourceId, restriction: &Restriction) -> bool {
-    let has_given_values = |id: ColumnId| {
-        let is_key = |expr: &Expr| {
-            (expr.skip_relabeling().as_column()).is_some_and(|column| {
-                matches!(column.field, Field::Table { id: other, .. } if other == id)
-                    && column.source == source
-            })
-        };
-        let is_given = |expr: &Expr| !expr.references(|column| column.source == source);
-        let gives_values = |condition: &Expr| match &condition.kind {
-            ExprKind::Compare { operator: Comparison::Equal, left, right } => {
-                (is_key(left) && is_given(right)) || (is_key(right) && is_given(left))
-            }
-            ExprKind::InList { operand, list } => is_key(operand) && list.iter().all(is_given),
-            ExprKind::InQuery { operands, query } => {
-                operands.iter().any(is_key) && query.find_outer_references().columns.is_empty()
-            }
-            _ => false,
-        };
-        (restriction.conditions.iter())
-            .any(|condition| condition.sources == [source] && gives_values(&condition.expr))
-    };
-    let keys = (table.indexes.iter())
-        .filter(|index| index.is_unique && index.is_built() && index.predicate.is_none());
-    keys.filter_map(|index| index.get_column_ids()).any(|ids| ids.into_iter().all(has_given_values))
 }

@@ -7,6 +7,7 @@ mod access_analysis;
 mod evaluate;
 mod foreign_key;
 mod hash_grouping;
+mod key_lookup;
 mod merge;
 mod notification;
 mod procedural;

@@ -56,7 +56,7 @@ impl FromIterator<ColumnId> for ColumnMask {
     }
 }
 
-/// A search of one table, other than for given values of a unique key.
+/// A search of one table, other than for the values of a unique key that the statement lists.
 #[derive(Debug)]
 pub struct TableScan {
     pub table_id: Oid,
@@ -64,8 +64,14 @@ pub struct TableScan {
     pub ordering_columns: ColumnMask,
     /// The sources whose values those columns hold, or `None` if they may hold those of any.
     pub ordering_sources: Option<Vec<ValueSource>>,
+    /// If present, only the commits with a later value of this source matter.
+    pub required_source: Option<ValueSource>,
+    /// Whether it finds rows by unique keys from other rows. It then matters only beside an insert into its table.
+    pub is_lookup: bool,
     /// Whether the statement locks each row of the scan that it uses.
     pub is_locking: bool,
+    /// Whether its locks fail to show which rows matter.
+    pub needs_probe: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -92,6 +98,8 @@ pub(super) struct Condition {
 pub(super) struct Restriction {
     pub tables: Vec<(SourceId, Oid)>,
     pub conditions: Vec<Rc<Condition>>,
+    /// See [`key_lookup`](super::key_lookup).
+    pub keyed_ids: Vec<SourceId>,
 }
 
 #[derive(Debug)]
@@ -99,6 +107,8 @@ pub(super) struct ScanPlan {
     pub scan: TableScan,
     pub source: SourceId,
     pub restriction: Rc<Restriction>,
+    /// If the parameters meet it, the scan is a look-up in a partial unique index.
+    pub lookup_condition: Option<Rc<Expr>>,
     pub probe: OnceCell<Option<Box<SqliteQuery>>>,
 }
 
@@ -132,7 +142,14 @@ impl TableAccess {
         let host = executor.environment.host;
         self.writes.iter().for_each(|&write| host.record_write(write));
         self.looked_up_table_ids.iter().for_each(|&table_id| host.record_lookup(table_id));
+        let is_true = |condition: &Expr| {
+            executor.evaluate(condition, inputs).is_ok_and(|value| *value == Value::Bool(true))
+        };
         for plan in &self.scans {
+            if plan.lookup_condition.as_deref().is_some_and(is_true) {
+                host.record_lookup(plan.scan.table_id);
+                continue;
+            }
             host.record_scan(&plan.scan, &mut |rowids| {
                 run_with_host_flag(false, || {
                     plan.may_read_rows(executor, inputs.parameters, rowids)
@@ -172,7 +189,7 @@ impl ScanPlan {
 
     /// Returns a query for the rows between [`ROWID_BOUNDS`] that meet the restriction.
     fn create_probe(&self, catalog: &Catalog) -> Option<Box<SqliteQuery>> {
-        let Restriction { tables, conditions } = &*self.restriction;
+        let Restriction { tables, conditions, .. } = &*self.restriction;
         let is_table = |source: &SourceId| tables.iter().any(|(id, _)| id == source);
         let mut conditions = Vec::from_iter(conditions.iter().filter(|condition| {
             condition.sources.iter().all(is_table)
