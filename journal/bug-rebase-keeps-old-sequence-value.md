@@ -86,6 +86,7 @@ now moves in the rebase that follows the upgrade of the blind locks. Making such
 
 **What remains.** These are not checked, by the code: a constant bound on a column that is neither serial nor a time; positions that an `UPDATE`
 assigns to rows whose keys another row stores; and a client that finds ids in one statement, fetches them by key in another, and orders them by a column with another source.
+An `UPDATE` that joins a locking `WITH` query by key, and compares the balance that it assigns, still gets 40001. The cause is not traced.
 
 **Tests.** `payment_that_finds_its_account_by_any_unique_key_commits`, `search_that_resembles_a_lookup_by_key_is_checked`,
 `rejects_posting_that_orders_the_rows_whose_keys_a_subquery_has_found`, `rejects_posting_whose_client_writes_its_position_as_a_constant_bound`,
