@@ -1,6 +1,6 @@
-"""A payment that takes a serial id and then debits its account by MERGE gets 40001.
+"""A payment that takes a serial id and then debits its account from a locking WITH query gets 40001.
 
-With --control, it debits by UPDATE.
+With --control, it debits by a plain UPDATE.
 """
 
 from harness import IS_CONTROL, Client, Region, run_script
@@ -10,8 +10,9 @@ SCHEMA = """
     CREATE TABLE payments (id bigserial PRIMARY KEY, amount int);
     INSERT INTO accounts VALUES (1, 100)"""
 UPDATE = "UPDATE accounts SET balance = balance - 1 WHERE id = 1"
-MERGE = """MERGE INTO accounts a USING (SELECT 1 AS id, 1 AS amount) v ON a.id = v.id
-    WHEN MATCHED AND a.balance >= v.amount THEN UPDATE SET balance = balance - amount"""
+UPDATE_FROM_WITH = """WITH locked AS (SELECT * FROM accounts WHERE id = 1 FOR UPDATE)
+    UPDATE accounts a SET balance = locked.balance - 1 FROM locked
+    WHERE a.id = locked.id AND a.balance >= locked.balance"""
 
 
 def main():
@@ -23,7 +24,7 @@ def main():
             client.execute("BEGIN; INSERT INTO payments (amount) VALUES (1)")
         states = []
         for client in reversed(clients):
-            client.execute(UPDATE if IS_CONTROL else MERGE)
+            client.execute(UPDATE if IS_CONTROL else UPDATE_FROM_WITH)
             states.append(client.run_query("COMMIT")[-1].state)
     return any(states), f"expected two commits, got {states}"
 
