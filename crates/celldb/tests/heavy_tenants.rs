@@ -217,7 +217,7 @@ async fn prepared_statements_and_portals_are_limited_per_database() {
     let mut client = connect(&tenants.heavy_urls[1]).await.unwrap();
     let transaction = client.transaction().await.unwrap();
     let (statement, mut portals) =
-        (transaction.prepare("SELECT $1::text").await.unwrap(), Vec::new());
+        (transaction.prepare("SELECT length($1::text)").await.unwrap(), Vec::new());
     for _ in 0..100 {
         portals.push(transaction.bind(&statement, &[&padding]).await.map_err(get_sqlstate));
         if portals.last().unwrap().is_err() {
