@@ -109,3 +109,7 @@ The template gives each cell its own routers, and that layout had never been mea
 **The overload and the storm miss the limit.** The first run was disturbed: its virtual cores waited 345 s for the host's, against 6 s and 3 s in the others, and one pair without a fault gave 0.05. But the two quiet runs also gave 1.10-1.14 on the direct path for both.
 
 No process, connection, disk or virtual core of A's is B's, and the direct path rises as much as the routed one. B's p99 also falls when A stops. That points to what the cells still share: the kernel's network stack, the memory, and the host's caches and hardware threads. It was not confirmed by a profile. On separate machines the direct path had no such rise, and routers per cell remain unmeasured there.
+
+## A control without celldb
+
+The table above cannot tell a spill-over of the product from one of the machine. So the scenario got a condition in which the eight cores of A's clients run empty loops, while A has only its normal load. This method was fixed before the run: six runs of four rounds, and the same statistic over the 24 pairs, with the median of the ratios beside it. If the loops' interval includes the ratios of the overload and the storm, the measurement shows no spill-over by the product.

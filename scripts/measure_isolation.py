@@ -24,7 +24,7 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager, nullco
 from dataclasses import dataclass
 from pathlib import Path
 
-from comparison.abuse import Clients, keep_connections_busy, reconnect, run_scans
+from comparison.abuse import Clients, keep_connections_busy, reconnect, run_empty_loop, run_scans
 from comparison.region import (
     Bench,
     Node,
@@ -248,6 +248,8 @@ def run_cell_scenario(experiment: Experiment) -> list[str]:
     }
     overload_rate = 9 * experiment.rate
     conditions: list[tuple[str, Condition]] = [
+        # A control: it shows what the machine itself passes on from busy cores to B's.
+        ("empty loops", Clients(run_empty_loop, abuser_urls, experiment.abuser_cpus, 1).run),
         ("10x load", lambda: experiment.run_background_load(abuser_urls, rate=overload_rate)),
         ("reconnect storm", Clients(reconnect, abuser_urls, experiment.abuser_cpus, 32).run),
         ("zone down", lambda: freeze_nodes(region.list_nodes(cell=CELL_A, zone=DOWN_ZONE))),

@@ -92,6 +92,12 @@ def reconnect(url: str, client_index: int) -> Iterator[None]:
         yield
 
 
+def run_empty_loop(_url: str, _client_index: int) -> Iterator[None]:
+    """Keeps a core busy without a connection or a system call."""
+    while True:
+        yield
+
+
 def run_scans(url: str, client_index: int) -> Iterator[None]:
     with open_connection(url, client_index) as connection:
         while True:
