@@ -113,3 +113,15 @@ No process, connection, disk or virtual core of A's is B's, and the direct path 
 ## A control without celldb
 
 The table above cannot tell a spill-over of the product from one of the machine. So the scenario got a condition in which the eight cores of A's clients run empty loops, while A has only its normal load. This method was fixed before the run: six runs of four rounds, and the same statistic over the 24 pairs, with the median of the ratios beside it. If the loops' interval includes the ratios of the overload and the storm, the measurement shows no spill-over by the product.
+
+| Cell A | Direct | Through B's routers | Medians of the ratios |
+|---|---|---|---|
+| No fault | 1.02 (0.93-1.17) | 1.02 (0.94-1.15) | 0.99, 0.98 |
+| Empty loops | 1.36 (1.06-1.84) | 1.40 (1.08-2.00) | 1.10, 1.07 |
+| Ten times its load | 1.18 (1.01-1.45) | 1.18 (1.00-1.47) | 1.02, 1.05 |
+| Reconnect storm | 1.17 (1.04-1.35) | 1.29 (1.11-1.55) | 1.08, 1.11 |
+| Zone frozen | 1.17 (1.00-1.41) | 1.14 (0.98-1.38) | 1.03, 1.00 |
+| Cell frozen | 0.90 (0.80-0.98) | 0.91 (0.82-0.99) | 0.96, 0.94 |
+| Bad configuration | 1.07 (0.94-1.35) | 1.07 (0.93-1.35) | 0.96, 0.97 |
+
+The loops' intervals include the overload's and the storm's ratios, so no spill-over by the product is shown. Neither is the promise: the interval without any fault already exceeds 1.10. In two runs the virtual cores waited 389 s and 144 s for the host's, against 4-7 s in the others. One pair of the bad configuration gave 14 in a quiet run, which is unexplained; the other 23 were at most 1.32.
