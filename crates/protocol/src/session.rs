@@ -252,6 +252,8 @@ pub struct Reply {
     /// Whole PostgreSQL messages for the client, once joined to any fragments before them.
     pub data: Bytes,
     pub progress: Progress,
+    /// The session has a cursor `WITH HOLD`, which ends with its attachment.
+    pub has_held_cursor: bool,
     pub is_last: bool,
 }
 
@@ -293,14 +295,15 @@ pub enum TransactionState {
     /// A transaction block that has run nothing but `BEGIN`. Another owner can continue it.
     Begun(TransactionModes),
     Implicit,
-    Explicit,
-    Failed,
+    /// The modes are those with which `ROLLBACK AND CHAIN` continues.
+    Explicit(TransactionModes),
+    Failed(TransactionModes),
 }
 
 impl TransactionState {
     /// Returns whether a change of owner fails the transaction.
     pub fn has_statements(self) -> bool {
-        matches!(self, Self::Implicit | Self::Explicit)
+        matches!(self, Self::Implicit | Self::Explicit(_))
     }
 }
 

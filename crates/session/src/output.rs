@@ -38,6 +38,7 @@ pub struct Output {
     pub sequence_values: SequenceValues,
     /// The length of `buffer` at the start of the last transaction that can be restarted.
     pub earlier_bytes: usize,
+    pub has_held_cursor: bool,
     /// The sizes of the latest replies of the request, which the gateway may still hold.
     unread_sizes: VecDeque<usize>,
     unread_charge: Charge,
@@ -67,6 +68,7 @@ impl Output {
             settings,
             sequence_values: SequenceValues::default(),
             earlier_bytes: 0,
+            has_held_cursor: false,
             unread_sizes: VecDeque::new(),
             unread_charge: account.create_charge(),
             attachment,
@@ -156,9 +158,14 @@ impl Output {
         Ok(())
     }
 
-    /// Flushes only the output before `mark`, which stays valid. Returns whether there was any. No
-    /// receipt may have been committed since `mark`.
-    pub fn flush_before(&mut self, mark: &mut OutputMark, is_cancellable: bool) -> SqlResult<bool> {
+    /// Flushes only the output before `mark`, which stays valid, as does `later_mark`. Returns whether
+    /// there was any. No receipt may have been committed since `mark`.
+    pub fn flush_before(
+        &mut self,
+        mark: &mut OutputMark,
+        later_mark: Option<&mut OutputMark>,
+        is_cancellable: bool,
+    ) -> SqlResult<bool> {
         if mark.reply_count != self.reply_count || mark.buffer_length == 0 {
             return Ok(false);
         }
@@ -169,6 +176,11 @@ impl Output {
         let sequence_values = self.sequence_values.clone();
         self.roll_back(mark.clone());
         let result = self.flush(is_cancellable);
+        if let Some(later_mark) = later_mark {
+            later_mark.reply_count = self.reply_count;
+            later_mark.buffer_length -= mark.buffer_length - self.buffer.len();
+            later_mark.change_count -= mark.change_count - self.progress.changes.len();
+        }
         *mark = self.create_mark();
         self.buffer.extend(buffer);
         let changes = [std::mem::take(&mut self.progress.changes), progress.changes].concat();
@@ -205,6 +217,7 @@ impl Output {
             self.unread_sizes.clear();
             self.unread_charge.shrink_to(0);
         }
-        self.attachment.send_reply(Reply { data, progress, is_last }).await
+        let has_held_cursor = self.has_held_cursor;
+        self.attachment.send_reply(Reply { data, progress, has_held_cursor, is_last }).await
     }
 }

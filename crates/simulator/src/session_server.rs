@@ -83,8 +83,9 @@ impl SessionServer {
                     None => return true,
                     Some(Outcome::Fenced) => ToGateway::Detached(attachment),
                     Some(Outcome::Completed { .. }) => {
-                        let (data, progress) = Default::default();
-                        ToGateway::Reply(attachment, Reply { data, progress, is_last: true })
+                        let (data, progress, has_held_cursor) = Default::default();
+                        let reply = Reply { data, progress, has_held_cursor, is_last: true };
+                        ToGateway::Reply(attachment, reply)
                     }
                 };
                 link.send(body, environment);

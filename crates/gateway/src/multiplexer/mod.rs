@@ -338,6 +338,11 @@ impl Multiplexer {
             self.actions.push_back(link.send(ToCompute::Ping));
             return;
         }
+        if let ToGateway::Detached(id) | ToGateway::DatabaseClosed(id) = body
+            && let Some(session) = self.sessions.get_mut(&id.session)
+        {
+            session.forget_owner_failure(id.number);
+        }
         let mut is_route_opened = !was_live;
         match body {
             ToGateway::Pong { served_groups, covered_groups } => {
@@ -451,11 +456,24 @@ impl Multiplexer {
     fn dispatch_request(&mut self, id: SessionId) -> Option<()> {
         let session = self.sessions.get_mut(&id).filter(|session| session.hold.is_none())?;
         let route = self.routes.get(&session.group)?;
-        let link = self.links.get_mut(&route.owner.epoch.node).filter(|link| link.is_live())?;
+        let link = self.links.get(&route.owner.epoch.node).filter(|link| link.is_live())?;
         let binding = Binding { epoch: route.owner.epoch, link_generation: link.id.generation };
         if session.is_sent_to(binding) {
             return Some(());
         }
+        // After a handoff, the next owner's claim can overtake the previous one's `Detached`.
+        let may_be_handoff = session.find_decisive_binding(binding).is_some_and(|previous| {
+            let link = self.links.get(&previous.epoch.node);
+            link.is_some_and(|link| {
+                link.is_live() && link.id.generation == previous.link_generation
+            })
+        });
+        if may_be_handoff
+            && session.request.as_ref()?.held_tick_count < self.options.silence_tick_count
+        {
+            return None;
+        }
+        let link = self.links.get_mut(&route.owner.epoch.node)?;
         let attachment_bytes = session.measure_large_attachment(binding);
         let is_held = route.is_refused
             || (link.is_draining() && !session.has_open_transaction())

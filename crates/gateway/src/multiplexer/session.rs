@@ -14,7 +14,7 @@ use super::Multiplexer;
 
 /// A request is quarantined once this many owner processes have failed while they had it. Without
 /// a limit, retries would carry a statement that crashes its owner to every compute node.
-const MAX_OWNER_FAILURE_COUNT: u32 = 2;
+const MAX_OWNER_FAILURE_COUNT: usize = 2;
 /// The memory of a saved statement, apart from its name, text and parameter types.
 const STATEMENT_OVERHEAD_BYTES: usize = 160;
 
@@ -31,6 +31,7 @@ pub(super) struct Session {
     state: SessionState,
     /// The size of the settings and the named statements in `state`.
     named_state_bytes: usize,
+    has_held_cursor: bool,
     sequence: u64,
     /// Where the current attachment is. It is void once the route or the link has changed.
     pub binding: Option<Binding>,
@@ -97,7 +98,8 @@ pub(super) struct PendingRequest {
     /// The fragments of the next reply.
     pub reply_prefix: Vec<u8>,
     pub attempt_count: u32,
-    owner_failure_count: u32,
+    /// The numbers of the attachments whose owners were replaced, and have not detached them since.
+    failed_attachments: Vec<u32>,
     /// Ticks since the last reply in which no reachable owner had the request.
     pub held_tick_count: u32,
     pub is_cancelled: bool,
@@ -113,6 +115,7 @@ impl Session {
             database,
             state,
             named_state_bytes,
+            has_held_cursor: false,
             sequence: 0,
             binding: None,
             request: None,
@@ -157,7 +160,7 @@ impl Session {
             unsent: None,
             reply_prefix: Vec::new(),
             attempt_count: 0,
-            owner_failure_count: 0,
+            failed_attachments: Vec::new(),
             held_tick_count: 0,
             is_cancelled: false,
         });
@@ -182,12 +185,13 @@ impl Session {
         !matches!(self.state.transaction, TransactionState::Idle | TransactionState::Begun(_))
     }
 
-    /// Returns whether the end of `link` would abort work of the session or release its locks.
+    /// Returns whether the end of `link` would abort work of the session, or end its locks or cursors.
     pub fn depends_on_link(&self, link: LinkId) -> bool {
         self.is_bound_to(link)
             && (self.binding.is_some_and(|binding| self.is_sent_to(binding))
                 || self.has_open_transaction()
-                || self.state.has_session_locks)
+                || self.state.has_session_locks
+                || self.has_held_cursor)
     }
 
     /// Returns `None` if the session is attached over `link`, or has not finished its login.
@@ -226,6 +230,21 @@ impl Session {
             + self.state.sequence_values.len() * size_of::<(u32, i64)>()
     }
 
+    /// Returns the present binding, if its owner's failure would quarantine an attempt at `binding`.
+    pub fn find_decisive_binding(&self, binding: Binding) -> Option<Binding> {
+        let failure_count = self.request.as_ref()?.failed_attachments.len() + 1;
+        self.binding.filter(|previous| {
+            previous.epoch.boot != binding.epoch.boot && failure_count >= MAX_OWNER_FAILURE_COUNT
+        })
+    }
+
+    /// Records that the owner of the attachment `number` has outlived it.
+    pub fn forget_owner_failure(&mut self, number: u32) {
+        if let Some(request) = &mut self.request {
+            request.failed_attachments.retain(|failed_number| *failed_number != number);
+        }
+    }
+
     /// Prepares to send the current request to `route`, attaching if necessary.
     pub fn begin_attempt(&mut self, route: ServedGroup, binding: Binding) {
         let Some(request) = &mut self.request else { return };
@@ -237,8 +256,8 @@ impl Session {
         if let Some(retry) = &mut request.retry
             && self.binding.is_some_and(|previous| previous.epoch.boot != binding.epoch.boot)
         {
-            request.owner_failure_count += 1;
-            retry.is_quarantined = request.owner_failure_count >= MAX_OWNER_FAILURE_COUNT;
+            request.failed_attachments.push(self.id.number);
+            retry.is_quarantined |= request.failed_attachments.len() >= MAX_OWNER_FAILURE_COUNT;
         }
         let attachment = (self.binding.replace(binding) != Some(binding)).then(|| {
             self.id.number += 1;
@@ -285,6 +304,7 @@ impl Session {
             (request.is_cancelled, retry.is_cancelled) = (false, false);
         }
         request.held_tick_count = 0;
+        self.has_held_cursor = reply.has_held_cursor;
         let has_named_change = reply.progress.changes.iter().any(changes_named_state);
         self.state.apply_progress(reply.progress, &request.data);
         if has_named_change {

@@ -247,6 +247,10 @@ impl Session {
             }
             // Earlier output makes the receipt too large, so that output goes first.
             self.output.roll_back(mark);
+            if self.flush_earlier_output(true)? {
+                continue;
+            }
+            self.exclude_parse_from_restart();
             if !self.flush_earlier_output(true)? {
                 self.output.flush(true)?;
             }

@@ -117,6 +117,8 @@ struct RestartPoint {
     statement_version: usize,
     settings: Rc<Values>,
     has_session_locks: bool,
+    /// The output and the statement version after the Parse that follows this point.
+    parse_end: Option<(OutputMark, usize)>,
 }
 
 pub struct Session {
@@ -270,6 +272,12 @@ impl Session {
             follows_parse &= matches!(frame.tag, b'B' | b'D');
             if !follows_parse {
                 self.set_restart_point();
+            } else if self.block.is_unused()
+                && !self.portals.has_bound_portal()
+                && self.output.progress.phase == Phase::Ready
+                && let Some(point) = &mut self.restart_point
+            {
+                point.parse_end = Some((self.output.create_mark(), self.statements.get_version()));
             }
             follows_parse |= frame.tag == b'P';
             let mut result = self.handle_frame(frame, MessageSpan { next_offset, is_before_sync });
@@ -398,6 +406,7 @@ impl Session {
         }
         self.output.progress.transaction = self.block.get_state(self.portals.has_bound_portal());
         self.output.settings = Rc::clone(self.context.settings.borrow().get_committed_values());
+        self.output.has_held_cursor = self.portals.has_held_cursor();
         self.context.setval_guard.record_progress(&self.output.progress);
         if !self.output.progress.transaction.has_statements() {
             self.output.record_sequence_values(false);
@@ -428,7 +437,17 @@ impl Session {
     /// whether there was any.
     fn flush_earlier_output(&mut self, is_cancellable: bool) -> SqlResult<bool> {
         let Some(point) = &mut self.restart_point else { return Ok(false) };
-        self.output.flush_before(&mut point.output, is_cancellable)
+        let parse_end = point.parse_end.as_mut().map(|(mark, _)| mark);
+        self.output.flush_before(&mut point.output, parse_end, is_cancellable)
+    }
+
+    /// Makes the Parse at the restart point count as earlier output, which a restart does not repeat.
+    fn exclude_parse_from_restart(&mut self) {
+        if let Some(point) = &mut self.restart_point
+            && let Some(parse_end) = point.parse_end.take()
+        {
+            (point.output, point.statement_version) = parse_end;
+        }
     }
 
     /// Marks the current position if no transaction has done anything yet.
@@ -442,6 +461,7 @@ impl Session {
                 statement_version: self.statements.get_version(),
                 settings: Rc::clone(self.context.settings.borrow().get_values()),
                 has_session_locks: self.has_session_locks,
+                parse_end: None,
             });
             self.output.earlier_bytes = self.output.buffer.len();
             self.attachment.engine.set_restart_point();

@@ -53,7 +53,7 @@ pub struct TransactionBlock {
     has_snapshot: bool,
     /// The block has run a utility statement for which PostgreSQL takes a snapshot.
     pub has_utility_snapshot: bool,
-    /// The default or chained modes, to which an error outside savepoints returns.
+    /// The default, chained or restored modes, to which an error outside savepoints returns.
     initial_modes: Option<TransactionModes>,
     savepoints: Vec<Savepoint>,
     engine: celldb_engine::Session,
@@ -112,22 +112,23 @@ impl TransactionBlock {
             Status::Idle => TransactionState::Idle,
             Status::Implicit => TransactionState::Implicit,
             Status::Explicit if self.has_statements || has_bound_portal => {
-                TransactionState::Explicit
+                TransactionState::Explicit(self.get_modes())
             }
             Status::Explicit => TransactionState::Begun(self.get_modes()),
-            Status::Failed => TransactionState::Failed,
+            Status::Failed => TransactionState::Failed(self.get_modes()),
         }
     }
 
     /// Continues from `state` in an idle session.
     pub fn restore_state(&mut self, state: TransactionState, gate: &mut OutputGate) {
-        self.status = match state {
+        (self.status, self.initial_modes) = match state {
             TransactionState::Idle => return,
             TransactionState::Begun(modes) => return self.begin_explicit(modes, gate),
-            TransactionState::Implicit => Status::Implicit,
-            TransactionState::Explicit => Status::Explicit,
-            TransactionState::Failed => Status::Failed,
+            TransactionState::Implicit => (Status::Implicit, None),
+            TransactionState::Explicit(modes) => (Status::Explicit, Some(modes)),
+            TransactionState::Failed(modes) => (Status::Failed, Some(modes)),
         };
+        self.context.settings.borrow_mut().transaction_modes = self.initial_modes;
         (self.is_lost, self.has_statements) = (true, true);
     }
 

@@ -68,7 +68,9 @@ fn a_request_that_outlives_two_owners_is_resolved_but_not_run_again() {
             client.submit(Messages::new().query("INSERT INTO items VALUES (1)"));
             for should_adopt_tail in [false, should_adopt_tail] {
                 cell.get_log().set_stalled(true);
-                sleep_millis(50).await;
+                sleep_millis(250).await;
+                // An owner that has crashed detaches no session.
+                cell.network.reset_connection(GATEWAYS[0], cell.get_owner_id(), true);
                 cell.fail_over_to_new_process(should_adopt_tail);
             }
             assert_eq!(client.receive().await, expected);

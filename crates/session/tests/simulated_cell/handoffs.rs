@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use celldb_engine::DatabaseLog;
 use celldb_session::HoldScope;
 
 use crate::cell::{COMPUTE_NODES, GATEWAYS, GROUP, LAST_PROCESS_ID, run_scenario, sleep_millis};
@@ -191,6 +192,122 @@ fn a_cancellation_fails_one_statement_although_its_request_is_retried() {
                 answer.starts_with("ERROR 57014; idle") && answer.ends_with("DO; idle"),
                 "{second}"
             );
+        });
+    }
+}
+
+#[test]
+fn a_chained_transaction_has_the_modes_of_one_that_a_failover_has_ended() {
+    let show = "SELECT current_setting('transaction_isolation') AS a, \
+        current_setting('transaction_read_only') AS b";
+    for (statements, later_statements) in [
+        ("SELECT 1", &[][..]),
+        ("SELECT 1", &["SELECT 1"]),
+        ("SAVEPOINT a; SELECT 1 / 0", &["ROLLBACK TO a"]),
+    ] {
+        run_scenario(async |cell| {
+            let mut client = Client::connect(&cell, 0).await;
+            client.query("SET default_transaction_isolation = 'read committed'").await;
+            client.query("BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY").await;
+            client.query(statements).await;
+            cell.fail_over(true);
+            for statement in later_statements {
+                assert_eq!(client.query(statement).await, "ERROR 40001; failed");
+                cell.fail_over(true);
+            }
+            assert_eq!(client.query("ROLLBACK AND CHAIN").await, "ROLLBACK; open");
+            assert_eq!(client.query(show).await, "<a,b>; (serializable,on); SELECT 1; open");
+            client.query("ROLLBACK").await;
+            assert_eq!(client.query(show).await, "<a,b>; (read committed,off); SELECT 1; idle");
+        });
+    }
+}
+
+#[test]
+fn a_failover_before_a_rollback_to_a_savepoint_commits_no_part_of_the_transaction() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        client.query("CREATE TABLE items (id int PRIMARY KEY)").await;
+        client.query("BEGIN; INSERT INTO items VALUES (1); SAVEPOINT a").await;
+        assert_eq!(client.query("INSERT INTO items VALUES (1)").await, "ERROR 23505; failed");
+        cell.fail_over(true);
+        client
+            .check_queries(&[
+                ("ROLLBACK TO a; INSERT INTO items VALUES (2); COMMIT", "ERROR 40001; failed"),
+                ("RELEASE a", "ERROR 25P02; failed"),
+                ("SAVEPOINT a", "ERROR 25P02; failed"),
+                ("ROLLBACK TO a", "ERROR 40001; failed"),
+                ("INSERT INTO items VALUES (3)", "ERROR 25P02; failed"),
+                ("COMMIT", "ROLLBACK; idle"),
+                ("SELECT count(*) FROM items", "<count>; (0); SELECT 1; idle"),
+            ])
+            .await;
+    });
+}
+
+#[test]
+fn a_long_rewritten_statement_with_a_long_result_takes_effect_once() {
+    let value = "x".repeat(50_000);
+    let insert = format!("INSERT INTO items VALUES ('{value}', 'today') RETURNING body");
+    // The output of an earlier statement is absent, or fills a reply together with the row.
+    for (should_adopt_tail, earlier_bytes) in [(false, 0), (true, 0), (false, 30_000)] {
+        run_scenario(async |cell| {
+            let mut client = Client::connect(&cell, 0).await;
+            client.query("CREATE TABLE items (body text, day date)").await;
+            let select = format!("SELECT repeat('y', {earlier_bytes})");
+            let messages = Messages::new().query(&select).parse("insert", &insert);
+            let next_lsn = cell.get_log().get_next_lsn();
+            client.submit(messages.run_prepared("insert", &[]).sync());
+            let fail_at_commit = async {
+                while cell.get_log().get_next_lsn() == next_lsn {
+                    tokio::task::yield_now().await;
+                    tokio::time::advance(Duration::from_micros(50)).await;
+                }
+                cell.fail_over(should_adopt_tail);
+            };
+            let (answer, ()) = tokio::join!(client.receive(), fail_at_commit);
+            let (_, end) = answer.split_at(answer.len() - 30);
+            assert!(end.ends_with("INSERT 0 1; idle"), "{end}");
+            assert_eq!(answer.matches("50000 bytes").count(), 1);
+            let answer = client.send(Messages::new().run_prepared("insert", &[]).sync()).await;
+            assert!(answer.ends_with("INSERT 0 1; idle"));
+            let count = client.query("SELECT count(*) FROM items").await;
+            assert_eq!(count, "<count>; (2); SELECT 1; idle");
+        });
+    }
+}
+
+#[test]
+fn the_return_from_a_relay_waits_for_a_held_cursor() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        cell.network.set_cut(GATEWAYS[0], COMPUTE_NODES[0], true);
+        client.query("DECLARE numbers CURSOR WITH HOLD FOR SELECT 1 AS a").await;
+        cell.network.set_cut(GATEWAYS[0], COMPUTE_NODES[0], false);
+        sleep_millis(12_000).await;
+        assert_eq!(client.query("FETCH numbers").await, "<a>; (1); FETCH 1; idle");
+        client.query("CLOSE numbers").await;
+        sleep_millis(6000).await;
+        let next_hop = cell.gateways[0].update(|multiplexer| multiplexer.find_next_hop(client.id));
+        assert_eq!(next_hop, Some(COMPUTE_NODES[0]));
+    });
+}
+
+#[test]
+fn a_handoff_does_not_count_as_a_failure_of_the_owner() {
+    for handoffs in [[true, true], [true, false], [false, true]] {
+        run_scenario(async |cell| {
+            let mut client = Client::connect(&cell, 0).await;
+            client.submit(Messages::new().query("DO 'BEGIN PERFORM pg_sleep(2); END'"));
+            for is_handoff in handoffs {
+                sleep_millis(500).await;
+                if is_handoff {
+                    // The gateway learns of the next owner first.
+                    cell.get_owner().stop_serving(|_| true);
+                }
+                cell.fail_over_to_new_process(true);
+            }
+            assert_eq!(client.receive().await, "DO; idle", "{handoffs:?}");
         });
     }
 }
