@@ -2,6 +2,7 @@
 
 mod buffer;
 mod file;
+mod salvage;
 mod simulated;
 
 use std::io;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 
 pub use buffer::AlignedBuffer;
 pub use file::FileDisk;
+pub(crate) use salvage::read_around_bad_blocks;
 pub use simulated::{DiskFailure, DiskSnapshot, SimulatedDisk};
 
 /// The unit in which the kernel caches files, and the alignment of direct I/O.

@@ -379,9 +379,8 @@ impl DiskFile for SimulatedFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.disk.start_operation()?;
         let FileState { current: content, unreadable_offsets, .. } = state.get_file(self.inode)?;
-        if let Some(offset) = unreadable_offsets.range(offset..offset + buffer.len() as u64).next()
-        {
-            return Err(io::Error::other(format!("injected read error at offset {offset}")));
+        if unreadable_offsets.range(offset..offset + buffer.len() as u64).next().is_some() {
+            return Err(io::Error::from_raw_os_error(libc::EIO));
         }
         if offset + buffer.len() as u64 > content.length {
             return Err(io::ErrorKind::UnexpectedEof.into());

@@ -114,7 +114,7 @@ impl ReadJob {
     }
 
     /// Returns the bytes from the first chunk of `batch` to the end of the last. Those that the file
-    /// has lost are zeros. Any other failure says nothing about the content, which may be the only copy.
+    /// has lost, or that are in bad blocks, are zeros.
     fn read_batch(
         &self,
         batch: &[Chunk],
@@ -126,7 +126,7 @@ impl ReadJob {
             *open_segment = SegmentFile::open(&*self.disk, first.segment)?;
         }
         if let Some(segment) = open_segment {
-            ignore_missing_file(segment.read_at(first.offset, &mut bytes))?;
+            ignore_missing_file(segment.read_at(&*self.disk, first.offset, &mut bytes))?;
         }
         Ok(bytes)
     }

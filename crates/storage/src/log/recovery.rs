@@ -145,9 +145,11 @@ fn read_log(disk: &dyn Disk, index: &mut LogIndex) -> Result<RecoveredLog, Stora
 }
 
 impl SegmentContent {
-    /// Returns whether nothing shows that the segment once had an intact frame at `end_offset`.
+    /// Returns whether nothing shows that the segment once had an intact frame at `end_offset`, and no
+    /// bad block can hide one.
     fn is_complete_until(&self, end_offset: u64) -> bool {
         self.header.is_some_and(|header| header.length <= self.bytes.len() as u64)
+            && self.last_bad_offset.is_none_or(|offset| offset < end_offset)
             && self.find_later_frame(end_offset).is_none()
     }
 
@@ -164,7 +166,7 @@ impl SegmentContent {
             spans.into_iter().for_each(|span| index.insert_live_records(span));
             return Ok(true);
         }
-        self.read_frames()?;
+        self.read_frames(disk)?;
         self.list_frames().for_each(|frame| index_chunks(&frame, index));
         Ok(false)
     }

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use super::format::{FIRST_FRAME_OFFSET, Frame, SegmentHeader, SegmentNumber};
-use crate::disk::{AlignedBuffer, BLOCK_SIZE};
+use crate::disk::{AlignedBuffer, BLOCK_SIZE, read_around_bad_blocks};
 use crate::header::Header;
 use crate::{Disk, DiskFile, StorageError};
 
@@ -107,18 +107,25 @@ impl SegmentFile {
         Ok(Some(SegmentFile { number, file, length }))
     }
 
-    /// Fills the part of `output` that the file has.
-    pub fn read_at(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
+    /// Fills the part of `output` that the file has. Returns the offset of its last bad block.
+    pub fn read_at(
+        &self,
+        disk: &dyn Disk,
+        offset: u64,
+        output: &mut [u8],
+    ) -> io::Result<Option<u64>> {
         let end = self.length.min(offset + output.len() as u64);
-        if offset < end {
-            let start = offset - offset % BLOCK_SIZE as u64;
-            let mut blocks = AlignedBuffer::new((end - start) as usize);
-            let stored_length = blocks.len().min((self.length - start) as usize);
-            self.file.read_at(start, &mut blocks[..stored_length])?;
-            let bytes = &blocks[(offset - start) as usize..(end - start) as usize];
-            output[..bytes.len()].copy_from_slice(bytes);
+        if offset >= end {
+            return Ok(None);
         }
-        Ok(())
+        let start = offset - offset % BLOCK_SIZE as u64;
+        let mut blocks = AlignedBuffer::new((end - start) as usize);
+        let stored_length = blocks.len().min((self.length - start) as usize);
+        let bad_offset =
+            read_around_bad_blocks(disk, &*self.file, start, &mut blocks[..stored_length])?;
+        let bytes = &blocks[(offset - start) as usize..(end - start) as usize];
+        output[..bytes.len()].copy_from_slice(bytes);
+        Ok(bad_offset)
     }
 }
 
@@ -128,13 +135,15 @@ pub struct SegmentContent {
     pub bytes: Vec<u8>,
     /// `None` if the header is damaged.
     pub header: Option<SegmentHeader>,
+    /// The last block after the header that could not be read.
+    pub last_bad_offset: Option<u64>,
 }
 
 impl SegmentContent {
     /// Reads the whole segment `number`, if its file exists.
     pub fn read(disk: &dyn Disk, number: SegmentNumber) -> Result<Option<Self>, StorageError> {
         let Some(mut content) = Self::read_header(disk, number)? else { return Ok(None) };
-        content.read_frames()?;
+        content.read_frames(disk)?;
         Ok(Some(content))
     }
 
@@ -145,16 +154,20 @@ impl SegmentContent {
         let name = format_segment_name(number);
         let Some(source) = SegmentFile::open(disk, number)? else { return Ok(None) };
         let mut bytes = vec![0; source.length.min(FIRST_FRAME_OFFSET) as usize];
-        source.read_at(0, &mut bytes)?;
+        source.read_at(disk, 0, &mut bytes)?;
         let header = SegmentHeader::decode(&name, &bytes)?.filter(|header| header.number == number);
-        Ok(Some(SegmentContent { source, bytes, header }))
+        Ok(Some(SegmentContent { source, bytes, header, last_bad_offset: None }))
     }
 
-    pub fn read_frames(&mut self) -> io::Result<()> {
+    pub fn read_frames(&mut self, disk: &dyn Disk) -> io::Result<()> {
         let start = self.bytes.len();
         self.bytes.resize(self.source.length as usize, 0);
-        (self.bytes[start..].chunks_mut(SCAN_BYTES).zip((start as u64..).step_by(SCAN_BYTES)))
-            .try_for_each(|(piece, offset)| self.source.read_at(offset, piece))
+        let pieces = self.bytes[start..].chunks_mut(SCAN_BYTES);
+        for (piece, offset) in pieces.zip((start as u64..).step_by(SCAN_BYTES)) {
+            let bad_offset = self.source.read_at(disk, offset, piece)?;
+            self.last_bad_offset = self.last_bad_offset.max(bad_offset);
+        }
+        Ok(())
     }
 
     pub fn decode_frame(&self, offset: u64) -> Option<Frame> {

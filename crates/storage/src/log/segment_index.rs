@@ -17,7 +17,7 @@ use super::format::{Location, Revision, SegmentHeader, SegmentNumber};
 use super::index::{Extent, StoredRecords};
 use super::range_map::LsnRange;
 use super::segment::{SegmentContent, ignore_missing_file};
-use crate::disk::BLOCK_SIZE;
+use crate::disk::{BLOCK_SIZE, read_around_bad_blocks};
 use crate::header::Header;
 use crate::{Disk, StorageError};
 
@@ -96,7 +96,7 @@ pub fn read_spans(
     // One block holds about 150 spans.
     for length in [BLOCK_SIZE, 16 * BLOCK_SIZE, file_length] {
         let mut bytes = vec![0; length.min(file_length)];
-        file.read_at(0, &mut bytes)?;
+        read_around_bad_blocks(disk, &*file, 0, &mut bytes)?;
         if let Some(directory) = Directory::decode(&name, &bytes)? {
             return Ok((directory.segment == segment).then(|| directory.into_spans()));
         }
@@ -128,7 +128,9 @@ impl ChunkTable {
         let name = format_index_name(location.segment);
         let mut bytes = vec![0; location.length as usize];
         let file = disk.open_file(&name);
-        ignore_missing_file(file.and_then(|file| file.read_at(location.offset, &mut bytes)))?;
+        ignore_missing_file(
+            file.and_then(|file| read_around_bad_blocks(disk, &*file, location.offset, &mut bytes)),
+        )?;
         if let Some(table) = ChunkTable::decode(&name, &bytes)? {
             return Ok(table);
         }

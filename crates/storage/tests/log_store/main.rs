@@ -1,5 +1,6 @@
 //! The write-ahead log against a model, with a fault at every disk operation.
 
+mod bad_sectors;
 mod harness;
 mod long_log;
 

@@ -1,6 +1,7 @@
 //! A random log of commits, with the pages that it produces at every LSN.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use celldb_protocol::commit::CommitEncoder;
@@ -106,6 +107,21 @@ impl History {
             self.add_record(RecordKind::Partial, payload.split_to(payload.len() / 2));
         }
         self.add_record(RecordKind::Final, payload);
+        self.states.insert(self.get_last_lsn(), state);
+    }
+
+    /// Overwrites `page_numbers` with zeros, as an owner does with freed pages.
+    pub fn zero_pages(&mut self, database: DatabaseId, page_numbers: Range<u32>) {
+        let mut state = self.get_last_state().clone();
+        let pages = state.get_mut(&database).unwrap();
+        let mut encoder = CommitEncoder::new(database, pages.len() as u32);
+        for page_number in page_numbers {
+            let mut page = [0; PAGE_SIZE];
+            stamp_page(&mut page, database, page_number, self.get_last_lsn().next());
+            encoder.add_page(page_number, None, &page);
+            pages[page_number as usize] = Bytes::copy_from_slice(&page);
+        }
+        self.add_record(RecordKind::Final, encoder.finish());
         self.states.insert(self.get_last_lsn(), state);
     }
 

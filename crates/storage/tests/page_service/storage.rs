@@ -51,6 +51,27 @@ fn garbage_stays_bounded_and_leaves_idle_group() {
 }
 
 #[test]
+fn zeroed_pages_leave_group_that_is_written_slowly() {
+    let mut history = History::with_hexadecimal_pages(DATABASE, 400);
+    let options = PageOptions { checkpoint_interval_ticks: 20, ..build_small_options() };
+    let disk = Replica::from_history(0, &history).disk;
+    let mut replica = Replica::open_with_options(0, &disk, options).unwrap();
+    let initial_bytes = disk.get_allocated_bytes();
+    // A merge comes between the two parts, and the second is small against the pages that it has kept.
+    for pages in [1..300, 300..400] {
+        history.zero_pages(DATABASE, pages);
+        for _ in 0..10 {
+            history.add_commit(DATABASE, 400, &[0]);
+            replica.apply(&history, usize::MAX).unwrap();
+            (0..20).for_each(|_| replica.run_tick().unwrap());
+        }
+    }
+    let byte_count = disk.get_allocated_bytes();
+    assert!(byte_count < initial_bytes / 6, "{byte_count} of {initial_bytes} bytes remain");
+    assert_eq!(replica.verify_pages(&history), 0);
+}
+
+#[test]
 fn merge_frees_space_on_nearly_full_disk() {
     let mut history = History::with_hexadecimal_pages(DATABASE, 4);
     (1..300).for_each(|id| history.add_commit(DatabaseId(id), 4, &[]));
@@ -153,10 +174,24 @@ fn opens_group_with_unreadable_header_and_manifest() {
         disk.set_unreadable(name, 0, true);
         assert_eq!(Replica::open(0, &disk).unwrap().progress.applied_lsn, history.get_last_lsn());
     }
+    // The device returns no block at all.
     names.iter().for_each(|name| disk.set_unreadable(name, 0, true));
+    disk.set_unreadable(TABLE_FILE, PAGE_SIZE, true);
     assert!(Replica::open(0, &disk).is_err());
     disk.set_unreadable(names[0], 0, false);
     assert_eq!(Replica::open(0, &disk).unwrap().progress.applied_lsn, history.get_last_lsn());
+}
+
+#[test]
+fn starts_group_again_after_bad_sectors_in_both_manifests() {
+    let history = build_one_database(6);
+    let disk = Replica::from_history(0, &history).disk;
+    for name in ["00001.manifest0", "00001.manifest1"] {
+        disk.set_unreadable(name, 0, true);
+    }
+    let mut replica = Replica::open(0, &disk).unwrap();
+    assert_eq!(replica.progress.applied_lsn, Lsn::ZERO);
+    replica.verify_replay(&history);
 }
 
 #[test]

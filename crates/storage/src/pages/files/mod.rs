@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub use self::legacy::LegacyLayout;
 use self::legacy::{LegacyFileHeader, LegacyManifest};
 use super::store::{StoreFiles, StoreSnapshot};
-use crate::disk::BLOCK_SIZE;
+use crate::disk::{BLOCK_SIZE, read_around_bad_blocks};
 use crate::header::Header;
 use crate::{AlignedBuffer, Disk, DiskFile, StorageError};
 
@@ -151,7 +151,7 @@ impl StoredCheckpoint {
         for name in MANIFEST_EXTENSIONS.map(|extension| format_name(group, extension)) {
             let Some(file) = allow_not_found(disk.open_file(&name))? else { return Ok(None) };
             let mut bytes = vec![0; file.get_length()? as usize];
-            if let Err(error) = file.read_at(0, &mut bytes) {
+            if let Err(error) = read_around_bad_blocks(disk, &*file, 0, &mut bytes) {
                 tracing::warn!(name, %error, "cannot read a manifest");
                 (read_result, bytes) = (Err(error), Vec::new());
             }
@@ -194,7 +194,8 @@ fn open_table_file(disk: &dyn Disk, manifest: &Manifest) -> OpenResult {
     let name = format_name(group, TABLE_EXTENSION);
     open_matching_file(disk, &name, store.get_min_file_length(), |file| {
         // Records of another checkpoint fail verification, so an unreadable header risks nothing.
-        let Ok(bytes) = read_first_block(file) else { return Ok(true) };
+        let mut bytes = [0; BLOCK_SIZE];
+        let Ok(()) = file.read_at(0, &mut bytes) else { return Ok(true) };
         Ok(TableFileHeader::decode(&name, &bytes)?.is_some_and(|header| {
             header.group == group && (sequence..=sequence + 1).contains(&header.sequence)
         }))
@@ -205,7 +206,9 @@ fn open_legacy_file(disk: &dyn Disk, manifest: &Manifest) -> OpenResult {
     let Some(migration) = &manifest.store.migration else { return Ok(None) };
     let name = format_name(manifest.group, LEGACY_EXTENSION);
     open_matching_file(disk, &name, migration.layout.get_file_length(), |file| {
-        Ok(LegacyFileHeader::decode(&name, &read_first_block(file)?)?.is_some_and(|header| {
+        let mut bytes = [0; BLOCK_SIZE];
+        read_around_bad_blocks(disk, file, 0, &mut bytes)?;
+        Ok(LegacyFileHeader::decode(&name, &bytes)?.is_some_and(|header| {
             header.group == manifest.group && header.sequence >= migration.sequence
         }))
     })
@@ -222,11 +225,6 @@ fn open_matching_file(
         return Ok(None);
     }
     Ok(is_match(&*file)?.then_some(file))
-}
-
-fn read_first_block(file: &dyn DiskFile) -> io::Result<[u8; BLOCK_SIZE]> {
-    let mut bytes = [0; BLOCK_SIZE];
-    file.read_at(0, &mut bytes).map(|()| bytes)
 }
 
 fn allow_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {

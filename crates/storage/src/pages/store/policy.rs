@@ -2,6 +2,7 @@
 
 use super::Store;
 use super::run::Run;
+use super::usage::Usage;
 
 /// The newest runs are merged once they total this many times the largest of them, so a record is
 /// rewritten once for each such factor between a flush and the whole group.
@@ -13,6 +14,9 @@ const ACTIVE_GARBAGE_PERCENT: u64 = 40;
 const IDLE_GARBAGE_PERCENT: u64 = 5;
 /// A small, busy group would otherwise compress all its pages again after every flush.
 const MIN_ACTIVE_GARBAGE_TABLE_COUNT: u64 = 4;
+/// Garbage of this many times the size of the newer runs comes from dropped data, not from rewrites.
+/// A group that is written slowly would keep it for ever, so the percentage of an idle one applies.
+const DROPPED_GARBAGE_FACTOR: u64 = 8;
 /// From these sizes on, compaction is too far behind.
 const BACKLOG_RUN_COUNT: usize = 3 * MAX_RUN_COUNT;
 const BACKLOG_GARBAGE_TABLE_COUNT: u64 = 128;
@@ -35,9 +39,12 @@ impl Store {
         let max_idle_bytes = live_bytes * IDLE_GARBAGE_PERCENT / 100;
         let has_excess_garbage = match urgency {
             MergeUrgency::Active => {
-                garbage_bytes
-                    > (live_bytes * ACTIVE_GARBAGE_PERCENT / 100)
-                        .max(table_bytes * MIN_ACTIVE_GARBAGE_TABLE_COUNT)
+                let max_active_bytes = (live_bytes * ACTIVE_GARBAGE_PERCENT / 100)
+                    .max(table_bytes * MIN_ACTIVE_GARBAGE_TABLE_COUNT);
+                let largest_bytes = self.find_largest_usage().image_bytes;
+                let newer_bytes = garbage_bytes + live_bytes - largest_bytes;
+                let max_dropped_bytes = max_idle_bytes.max(DROPPED_GARBAGE_FACTOR * newer_bytes);
+                garbage_bytes > max_active_bytes.min(max_dropped_bytes)
             }
             MergeUrgency::Idle => garbage_bytes > max_idle_bytes,
             // The pages that a copy has yet to receive hide as many superseded ones from the estimate.
@@ -71,13 +78,17 @@ impl Store {
     /// former are the patches and the surplus images, which are mostly in the largest run.
     fn estimate_garbage(&self) -> (u64, u64) {
         let total = self.sum_usage();
-        let usages = self.runs.iter().map(Run::get_usage);
-        let largest = usages.max_by_key(|usage| usage.image_bytes).unwrap_or_default();
+        let largest = self.find_largest_usage();
         let mean_image_bytes = largest.image_bytes / largest.image_count.max(1);
         let surplus_count =
             total.image_count.saturating_sub(self.state.catalog.get_total_page_count());
         let surplus_bytes = (surplus_count * mean_image_bytes).min(total.image_bytes);
         (total.patch_bytes + surplus_bytes, total.image_bytes - surplus_bytes)
+    }
+
+    fn find_largest_usage(&self) -> Usage {
+        let usages = self.runs.iter().map(Run::get_usage);
+        usages.max_by_key(|usage| usage.image_bytes).unwrap_or_default()
     }
 }
 
