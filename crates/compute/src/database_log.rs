@@ -76,7 +76,7 @@ impl DatabaseLog for DatabaseLogHandle {
     }
 
     fn append_freeing_commit(&self, payload: Bytes) -> Result<Lsn, LogError> {
-        self.admission.charge_commit(&self.group_log, &payload);
+        self.admission.admit_freeing_commit(&self.group_log, &payload)?;
         self.group_log.append(payload)
     }
 

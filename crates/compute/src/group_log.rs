@@ -33,6 +33,8 @@ pub(crate) struct GroupLog {
     min_fetch_lsns: RefCell<BTreeMap<DatabaseId, Lsn>>,
     /// The databases that are being copied to another cell.
     pub trackers: RefCell<BTreeMap<DatabaseId, Rc<ChangeTracker>>>,
+    /// The size of the commits that have been admitted since the disks became full.
+    pub full_disk_bytes: Cell<usize>,
     waiters: RefCell<Vec<Waiter>>,
 }
 
@@ -45,6 +47,7 @@ impl GroupLog {
             committed_lsn: Cell::default(),
             min_fetch_lsns: RefCell::default(),
             trackers: RefCell::default(),
+            full_disk_bytes: Cell::default(),
             waiters: RefCell::default(),
         }
     }

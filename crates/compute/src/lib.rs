@@ -19,6 +19,7 @@ mod log_client;
 mod moves;
 mod pacing;
 mod reader_thread;
+mod reclamation;
 mod scratch_disk;
 mod watchdog;
 mod write_admission;
@@ -119,6 +120,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     tokio::task::spawn_local(mover.clone().serve_progress());
     tokio::task::spawn_local(mover.run_moves());
     tokio::task::spawn_local(import::run_imports(network.clone(), directory.clone()));
+    tokio::task::spawn_local(reclamation::resume_reclamations(client.clone(), directory.clone()));
     tokio::task::spawn_local(deletion::run_deletions(network.clone(), client, directory));
     tokio::task::spawn_local(async move { sessions.run(&network).await });
     driver.run().await

@@ -175,6 +175,7 @@ impl DatabaseState {
                 let roots = self.engine.pool.find_root_pages(self.header.borrow().schema);
                 self.store.adapt_initial_fetch(roots.as_deref());
             }
+            self.store.resume_reclamation(&self.tenant);
             Ok(())
         };
         self.loaded.get_or_try_init(load_header).await.copied()
@@ -223,13 +224,14 @@ impl DatabaseState {
     }
 
     /// Appends the writes of `connection`, and leaves it without a snapshot. Returns `None` if that
-    /// snapshot is no longer the head, or if `confirm` returns `false`. Nothing yields after `confirm`.
+    /// snapshot is no longer the head, or if `confirm` returns `false`. Nothing yields after `confirm`,
+    /// whose argument is the result of [`PageStore::is_freeing`].
     pub fn try_commit(
         &self,
         connection: &Connection,
         receipt: Option<&Receipt>,
         interrupt: &Interrupt,
-        confirm: impl FnOnce() -> SqlResult<bool>,
+        confirm: impl FnOnce(bool) -> SqlResult<bool>,
     ) -> SqlResult<Option<Lsn>> {
         connection.begin_writing()?;
         let mut new_schema = None;
@@ -252,7 +254,7 @@ impl DatabaseState {
 
         // Nothing below yields.
         interrupt.check_cancellation()?;
-        if !snapshot.is_head() || !confirm()? {
+        if !snapshot.is_head() || !confirm(self.store.is_freeing(&overlay))? {
             return Ok(None);
         }
         drop(snapshot);

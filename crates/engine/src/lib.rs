@@ -44,7 +44,7 @@ pub use coroutine::{block_on, count_coroutines, is_on_coroutine, run_coroutine};
 pub use database::Database;
 pub use engine::{Engine, EngineOptions, EngineStatistics, EscalationThresholds};
 pub use log::{DatabaseLog, LogError};
-pub use pages::HEADER_PAGE_COUNT;
+pub use pages::{FIRST_PAGE_NUMBER, HEADER_PAGE_COUNT, has_unreclaimed_pages};
 pub use preemption::is_running_sql_code;
 pub use receipts::{MAX_RECEIPT_RESULT_SIZE, Receipt, ReceiptStatus, remove_receipts};
 pub use session::{Session, SessionContext, SettingsRestorer};

@@ -36,8 +36,8 @@ pub trait DatabaseLog {
     /// durable. An error means that nothing was appended.
     fn append(&self, payload: Bytes) -> Result<Lsn, LogError>;
 
-    /// Like [`append`](Self::append), for a commit that frees far more pages than it writes. Nearly
-    /// full disks accept it.
+    /// Like [`append`](Self::append), for a commit that frees far more pages than it writes, or that
+    /// zeroes free pages. It may succeed although `wait_for_capacity` has reported a full disk.
     fn append_freeing_commit(&self, payload: Bytes) -> Result<Lsn, LogError> {
         self.append(payload)
     }

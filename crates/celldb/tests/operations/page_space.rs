@@ -3,7 +3,9 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
+use std::path::Path;
 
+use celldb_config::NodeConfig;
 use celldb_control::get_status;
 use celldb_control::status::NodeStatus;
 use celldb_protocol::map::Role;
@@ -28,13 +30,28 @@ async fn start_region(disks: &[&SmallDisk], subdirectory: &str) -> TestRegion {
         (cell.settings.group_count, cell.settings.log_disk_limit_mib) = (2, Some(4096));
         for (name, disk) in [NODE, "cell1-log-b1"].into_iter().zip(disks) {
             let node = cell.nodes.iter_mut().find(|node| node.name == name).unwrap();
-            node.data_dir = directory.join(format!("small-{name}"));
-            fs::create_dir_all(&node.data_dir).unwrap();
-            fs::create_dir(disk.get_path("mount")).unwrap();
-            symlink(disk.get_path("mount"), node.data_dir.join(subdirectory)).unwrap();
+            mount_directory(node, directory, subdirectory, disk);
         }
     })
     .await
+}
+
+/// Starts a cell in which `pages/` of each log node is on one of `disks`.
+async fn start_region_on_own_disks(disks: &[SmallDisk]) -> TestRegion {
+    TestRegion::start_with(1, |config, directory| {
+        let cell = &mut config.cells[0];
+        (cell.settings.group_count, cell.settings.log_disk_limit_mib) = (2, Some(4096));
+        let nodes = cell.nodes.iter_mut().filter(|node| node.role == Role::Log);
+        nodes.zip(disks).for_each(|(node, disk)| mount_directory(node, directory, "pages", disk));
+    })
+    .await
+}
+
+fn mount_directory(node: &mut NodeConfig, parent: &Path, subdirectory: &str, disk: &SmallDisk) {
+    node.data_dir = parent.join(format!("small-{}", node.name));
+    fs::create_dir_all(&node.data_dir).unwrap();
+    fs::create_dir(disk.get_path("mount")).unwrap();
+    symlink(disk.get_path("mount"), node.data_dir.join(subdirectory)).unwrap();
 }
 
 async fn create_documents(test: &TestRegion, name: &str) -> Client {
@@ -88,16 +105,27 @@ async fn returning_page_replica_recovers_after_table_is_dropped() {
     let client = create_documents(&test, "runaway").await;
     overload_page_replica(&test, &client).await;
     wait_for_problem(&test, "has no space to").await;
-    // The release of the second copies starts an epoch. One just after the DROP is a known issue.
-    wait_until("the group has a new generation", async || {
-        test.get_config().cells[0].list_nodes(Role::Compute).any(|node| {
-            let log = fs::read_to_string(test.region.get_log_path(&node.name)).unwrap();
-            log.contains("took over group=1 epoch=1.")
-        })
-    })
-    .await;
     client.batch_execute("DROP TABLE documents").await.unwrap();
     test.wait_until_healthy().await;
+}
+
+#[tokio::test]
+async fn successor_returns_space_of_table_that_was_dropped_in_idle_database() {
+    let Some(()) = enter_mount_namespace() else { return };
+    let disk = SmallDisk::mount_with_size(2 * DISK_MIB);
+    let test = start_region(&[&disk], "pages").await;
+    let client = create_documents(&test, "runaway").await;
+    for _ in 0..64 {
+        insert_documents(&client, ROWS_PER_MIB).await.unwrap();
+    }
+    let count_used_mib = || 2 * DISK_MIB - disk.get_free_mib();
+    wait_until("the replica has written most pages", async || count_used_mib() > 48).await;
+    client.batch_execute("DROP TABLE documents").await.unwrap();
+    drop(client);
+    for node in test.get_config().cells[0].list_nodes(Role::Compute) {
+        test.restart_node(&node.name);
+    }
+    wait_until("the space returns", async || count_used_mib() < 32).await;
 }
 
 #[tokio::test]
@@ -172,6 +200,32 @@ async fn reports_refused_loads_and_accepts_dropped_table() {
     .await;
     client.batch_execute("DROP TABLE documents").await.unwrap();
     test.wait_until_healthy().await;
+}
+
+#[tokio::test]
+async fn dropped_table_frees_disks_below_their_reserve() {
+    let Some(()) = enter_mount_namespace() else { return };
+    let disks = [(); 9].map(|()| SmallDisk::mount_with_size(4 * DISK_MIB));
+    let test = start_region_on_own_disks(&disks).await;
+    let client = create_documents(&test, "runaway").await;
+    client.batch_execute("CREATE TABLE payments (amount int)").await.unwrap();
+    for _ in 0..64 {
+        insert_documents(&client, ROWS_PER_MIB).await.unwrap();
+    }
+    let list_page_disks = || disks.iter().filter(|disk| disk.get_free_mib() < 4 * DISK_MIB - 56);
+    wait_until("the replicas have written the pages", async || list_page_disks().count() == 3)
+        .await;
+    list_page_disks().for_each(|disk| disk.set_free_space(4 * RESERVE_MIB - 8));
+    let insert_payment = async || {
+        client.batch_execute("INSERT INTO payments VALUES (1)").await.map_err(get_sqlstate)
+    };
+    wait_until("writes are refused", async || insert_payment().await == Err(DISK_FULL.to_owned()))
+        .await;
+    let result = client.batch_execute("CREATE TABLE other ()").await;
+    assert_eq!(result.map_err(get_sqlstate), Err(DISK_FULL.to_owned()));
+
+    client.batch_execute("DROP TABLE documents").await.unwrap();
+    wait_until("writes are accepted", async || insert_payment().await.is_ok()).await;
 }
 
 #[tokio::test]

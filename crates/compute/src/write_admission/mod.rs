@@ -19,6 +19,8 @@ use crate::log_client::LogClient;
 const MIN_BULK_COMMIT_BYTES: usize = 32 << 10;
 /// A client's commit of this size must also fit on the page replicas. A staged batch has about 1 MiB.
 const MIN_LOAD_COMMIT_BYTES: usize = 256 << 10;
+/// What a group may take from the reserve of full disks to free pages. It zeroes about 1 GiB.
+const MAX_FULL_DISK_BYTES: usize = 8 << 20;
 const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A commit holds locks while it waits, so it is refused after 10 s.
 const MAX_SPACE_POLL_COUNT: usize = 500;
@@ -75,8 +77,22 @@ impl WriteAdmission {
         Ok(())
     }
 
-    /// Charges `payload` to every limit. Like a small commit, it may use the replicas' headroom.
-    pub fn charge_commit(&self, log: &GroupLog, payload: &[u8]) {
+    /// Like [`Self::admit_commit`], for a commit that frees pages. It may use the replicas' headroom,
+    /// and a bounded part of their reserve.
+    pub fn admit_freeing_commit(&self, log: &GroupLog, payload: &[u8]) -> Result<(), LogError> {
+        let full_disk_bytes = match log.use_writer(|writer| writer.has_disk_space(0))? {
+            true => 0,
+            false => log.full_disk_bytes.get() + payload.len(),
+        };
+        if full_disk_bytes > MAX_FULL_DISK_BYTES {
+            return Err(record_refusal(log));
+        }
+        log.full_disk_bytes.set(full_disk_bytes);
+        self.charge_commit(log, payload);
+        Ok(())
+    }
+
+    fn charge_commit(&self, log: &GroupLog, payload: &[u8]) {
         if let Some(tracker) = log.find_tracker(self.database) {
             tracker.record_commit(payload);
         }
@@ -105,16 +121,21 @@ fn record_refusal(log: &GroupLog) -> LogError {
     LogError::DiskFull
 }
 
-/// The replicas' reports of their space do not include the records that are still in this node's
-/// writers, which may share disks.
 fn check_bulk_space(log: &GroupLog, byte_count: usize, is_load: bool) -> Result<(), LogError> {
-    let uncommitted_bytes: usize = (log.client.borrow_owner().list_writers())
-        .map(|(_, writer)| writer.get_uncommitted_bytes())
-        .sum();
-    let size_mib = u32::try_from((uncommitted_bytes + byte_count) >> 20).unwrap_or(u32::MAX).max(1);
+    let size_mib = compute_required_mib(
+        log.client.borrow_owner().list_writers().map(|(_, writer)| writer),
+        byte_count,
+    );
     check_disk_space(log, |writer| {
         writer.has_disk_space(size_mib) && (!is_load || writer.has_page_space(size_mib))
     })
+}
+
+/// The replicas' reports of their space do not include the records that are still in this node's
+/// `writers`, which may share disks.
+fn compute_required_mib<'a>(writers: impl Iterator<Item = &'a Writer>, byte_count: usize) -> u32 {
+    let uncommitted_bytes: usize = writers.map(Writer::get_uncommitted_bytes).sum();
+    u32::try_from((uncommitted_bytes + byte_count) >> 20).unwrap_or(u32::MAX).max(1)
 }
 
 fn check_disk_space(
@@ -148,5 +169,69 @@ async fn wait_for_window(log: &GroupLog) -> Result<(), LogError> {
                 log.wait_for_quorum(commit_lsn.next(), Round(0)).await?
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use celldb_protocol::log::{AppendReply, LogBody};
+    use celldb_protocol::map::{GroupPlacement, Member};
+    use celldb_protocol::{Epoch, GroupId, Lsn, NodeId, ZoneId};
+    use celldb_replication::Outbox;
+
+    use super::*;
+
+    const MAX_COMMIT_MIB: u32 = 5;
+    const NODES: [NodeId; 6] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3), NodeId(4), NodeId(5)];
+
+    fn start_writer(group: GroupId) -> Writer {
+        let members = NODES.map(|node| Member {
+            node,
+            zone: ZoneId(node.0 as u8 / 2),
+            keeps_pages: node.0 % 2 == 0,
+        });
+        let placement = GroupPlacement { members: members.into(), ..GroupPlacement::default() };
+        let (epoch, mut outbox) = (Epoch::default(), Outbox::default());
+        let mut writer = Writer::start(group, epoch, &placement, &mut outbox);
+        for node in NODES {
+            let (incarnations, log) = Default::default();
+            writer.handle_reply(node, LogBody::Promise { epoch, incarnations, log }, &mut outbox);
+        }
+        commit_records(&mut writer);
+        writer
+    }
+
+    fn commit_records(writer: &mut Writer) {
+        let (mut outbox, last_lsn) = (Outbox::default(), writer.get_next_lsn().previous());
+        while writer.get_commit_lsn() < last_lsn {
+            writer.flush(&mut outbox);
+            let reply = AppendReply {
+                epoch: writer.get_epoch(),
+                round: Round(writer.get_next_round().0 - 1),
+                incarnations: Default::default(),
+                durable_lsn: Some(last_lsn),
+                has_current_pages: true,
+                checkpoint_lsn: Lsn::ZERO,
+                is_disk_full: false,
+                max_commit_mib: MAX_COMMIT_MIB,
+            };
+            for node in NODES {
+                writer.handle_reply(node, LogBody::AppendReply(reply.clone()), &mut outbox);
+            }
+        }
+    }
+
+    #[test]
+    fn admits_concurrent_commits_of_groups_against_the_same_space() {
+        const COMMIT_BYTES: usize = 4 << 20;
+        let mut writers = [GroupId(1), GroupId(2)].map(start_writer);
+        let is_second_admitted = |writers: &[Writer; 2]| {
+            writers[1].has_disk_space(compute_required_mib(writers.iter(), COMMIT_BYTES))
+        };
+        assert!(is_second_admitted(&writers));
+        writers[0].append(vec![0; COMMIT_BYTES].into());
+        assert!(!is_second_admitted(&writers));
+        commit_records(&mut writers[0]);
+        assert!(is_second_admitted(&writers));
     }
 }

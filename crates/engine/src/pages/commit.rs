@@ -9,6 +9,7 @@ use celldb_sql_types::SqlResult;
 
 use super::cached_page::CachedPage;
 use super::header::split_header;
+use super::sqlite_file::FIRST_PAGE_NUMBER;
 use super::store::MAX_PAGES_PER_FETCH;
 use super::{HEADER_PAGE_COUNT, Overlay, PageMap, PageStore, Snapshot, Version};
 use crate::interrupt::Interrupt;
@@ -38,6 +39,9 @@ impl Snapshot {
         // SQLite does not write a page that it allocates and frees in one transaction.
         for page_number in self.get_page_count()..overlay.page_count {
             overlay.pages.entry(page_number).or_insert_with(|| Rc::new([0; PAGE_SIZE]));
+        }
+        if let Some(page) = overlay.pages.get_mut(&FIRST_PAGE_NUMBER) {
+            self.store.reclaimer.update_first_page(Rc::make_mut(page));
         }
         let page_count = self.get_page_count().max(overlay.page_count);
         let mut pages: Vec<_> =
@@ -106,6 +110,14 @@ impl Snapshot {
 }
 
 impl PageStore {
+    /// Returns whether `overlay` frees far more pages than it writes, so that full disks accept it.
+    pub fn is_freeing(&self, overlay: &EncodedOverlay) -> bool {
+        let freed_page_count: usize = (overlay.pages.iter())
+            .map(|(page_number, page, _)| self.reclaimer.count_freed_pages(*page_number, page))
+            .sum();
+        freed_page_count > MIN_FREED_TO_WRITTEN_RATIO * overlay.pages.len()
+    }
+
     /// Appends `overlay`, which must be based on the head, and makes it the head. `replaced` is the
     /// result of [`Snapshot::fetch_replaced_pages`], and the caller must not have yielded since.
     pub fn commit_overlay(
@@ -127,16 +139,13 @@ impl PageStore {
         header: Option<&[u8]>,
         end_lsn: Lsn,
     ) -> SqlResult<Lsn> {
+        let is_freeing = self.is_freeing(&overlay);
         let EncodedOverlay { mut encoder, page_count, mut pages } = overlay;
         let first_lsn = self.log.get_next_lsn();
         for (page_number, page, trailer_offset) in &mut pages {
             stamp_page(Rc::make_mut(page), self.database, *page_number, first_lsn);
             encoder.set_trailer(*trailer_offset, page);
         }
-        let freed_page_count: usize = (pages.iter())
-            .map(|(page_number, page, _)| self.reclaimer.count_freed_pages(*page_number, page))
-            .sum();
-        let is_freeing = freed_page_count > MIN_FREED_TO_WRITTEN_RATIO * pages.len();
         let lsn = self.append_with_header(encoder, header, is_freeing)?;
 
         self.preserve_pages(replaced, end_lsn);

@@ -48,11 +48,13 @@ pub use header::HEADER_PAGE_COUNT;
 pub(crate) use header::MAX_HEADER_SIZE;
 pub(crate) use overlay::Overlay;
 pub(crate) use private_allocator::{CLAIMED_PAGE_COUNT, PrivateAllocator, ReservedPage};
+pub use reclaim::has_unreclaimed_pages;
 pub(crate) use record::Record;
 pub(crate) use reservation::create_size_limit_error;
 pub(crate) use root_pages::RootPages;
 pub(crate) use snapshot::Snapshot;
 pub(crate) use spill_file::SpillSpace;
+pub use sqlite_file::FIRST_PAGE_NUMBER;
 pub(crate) use staging::StagingScope;
 pub(crate) use store::PageStore;
 

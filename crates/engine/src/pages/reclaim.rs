@@ -5,6 +5,8 @@
 //!
 //! - RECLAIM-1: a page is zeroed only if it was a leaf of the free list in the snapshot of the pass,
 //!   no commit has written or reserved it since, and no older snapshot is open.
+//! - RECLAIM-2: the first page counts the zeroed pages at the end of the free list, which is a stack.
+//!   The owner of any later epoch therefore finds the others.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -18,11 +20,13 @@ use fixedbitset::FixedBitSet;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use super::sqlite_file::{AllocationState, FIRST_PAGE_NUMBER, Trunk};
+use super::sqlite_file::{
+    AllocationState, FIRST_PAGE_NUMBER, Trunk, read_zeroed_page_count, write_zeroed_page_count,
+};
 use super::{PageStore, Snapshot, Version};
 use crate::interrupt::Interrupt;
-use crate::run_coroutine;
 use crate::scheduler::Tenant;
+use crate::{LogError, run_coroutine};
 
 /// Fewer freed pages (4 MiB) are left for SQLite to use again.
 pub(super) const MIN_FREED_PAGE_COUNT: u32 = 1024;
@@ -31,12 +35,23 @@ const PASS_DELAY: Duration = Duration::from_secs(5);
 /// Together, these reclaim 200 MiB a second.
 const PAGES_PER_COMMIT: usize = 512;
 const COMMIT_INTERVAL: Duration = Duration::from_millis(10);
+const DISK_FULL_DELAY: Duration = Duration::from_secs(1);
+
+/// Returns whether the database with `first_page` has pages to reclaim, which loading it starts.
+pub fn has_unreclaimed_pages(first_page: &Page) -> bool {
+    let reclaimer = Reclaimer::default();
+    reclaimer.record_loaded_first_page(first_page);
+    reclaimer.has_unreclaimed_pages()
+}
 
 #[derive(Default)]
 pub(super) struct Reclaimer {
     free_page_count: Cell<u32>,
-    /// The pages at the front of the free list that were freed in this epoch, and are not zeroed.
-    freed_page_count: Cell<u32>,
+    reserved_page_count: Cell<u32>,
+    /// The pages at the end of the free list that are zeroed.
+    zeroed_page_count: Cell<u32>,
+    /// The pages at the end of the free list that have been there since the snapshot of the pass.
+    unchanged_page_count: Cell<u32>,
     is_running: Cell<bool>,
     /// The pages that were written or reserved since the snapshot of the pass, if one is running.
     written_pages: RefCell<Option<FixedBitSet>>,
@@ -44,7 +59,21 @@ pub(super) struct Reclaimer {
 
 impl Reclaimer {
     pub fn record_loaded_first_page(&self, page: &Page) {
-        self.free_page_count.set(AllocationState::decode(page).free.page_count);
+        self.zeroed_page_count.set(read_zeroed_page_count(page));
+        self.record_written_page(FIRST_PAGE_NUMBER, page);
+    }
+
+    /// Stores the count of RECLAIM-2 in a page that is about to be committed.
+    pub fn update_first_page(&self, page: &mut Page) {
+        let free_page_count = AllocationState::decode(page).free.page_count;
+        write_zeroed_page_count(page, self.zeroed_page_count.get().min(free_page_count));
+    }
+
+    /// Records a change of the free list that leaves its last `unchanged_page_count` pages alone.
+    pub fn record_list_change(&self, unchanged_page_count: u32) {
+        for page_count in [&self.zeroed_page_count, &self.unchanged_page_count] {
+            page_count.update(|count| count.min(unchanged_page_count));
+        }
     }
 
     /// Keeps the running pass from zeroing the page.
@@ -54,38 +83,62 @@ impl Reclaimer {
         }
     }
 
+    fn is_excluded(&self, page_number: PageNumber) -> bool {
+        let pages = self.written_pages.borrow();
+        pages.as_ref().expect("the pass has set written_pages").contains(page_number as usize)
+    }
+
     pub fn record_written_page(&self, page_number: PageNumber, page: &Page) {
         self.exclude_page(page_number);
         if page_number == FIRST_PAGE_NUMBER {
-            let free = AllocationState::decode(page).free;
-            let older_count =
-                self.free_page_count.replace(free.page_count) - self.freed_page_count.get();
-            self.freed_page_count.set(free.page_count.saturating_sub(older_count));
+            let AllocationState { free, reserved, .. } = AllocationState::decode(page);
+            self.free_page_count.set(free.page_count);
+            self.reserved_page_count.set(reserved.page_count);
+            self.record_list_change(free.page_count);
         }
     }
 
-    /// Returns by how many pages the free list grows if a commit writes `page`.
+    /// Returns how many more pages are free or reserved if a commit writes `page`.
     pub fn count_freed_pages(&self, page_number: PageNumber, page: &Page) -> usize {
         if page_number != FIRST_PAGE_NUMBER {
             return 0;
         }
-        let free_page_count = AllocationState::decode(page).free.page_count;
-        free_page_count.saturating_sub(self.free_page_count.get()) as usize
+        let AllocationState { free, reserved, .. } = AllocationState::decode(page);
+        (free.page_count as usize + reserved.page_count as usize).saturating_sub(
+            self.free_page_count.get() as usize + self.reserved_page_count.get() as usize,
+        )
+    }
+
+    fn count_unzeroed_pages(&self) -> u32 {
+        self.free_page_count.get() - self.zeroed_page_count.get()
+    }
+
+    /// Counts the reserved pages too, so no transaction may own them.
+    fn has_unreclaimed_pages(&self) -> bool {
+        let page_count = self.count_unzeroed_pages().saturating_add(self.reserved_page_count.get());
+        page_count >= MIN_FREED_PAGE_COUNT
     }
 
     fn is_due(&self) -> bool {
-        self.freed_page_count.get() >= MIN_FREED_PAGE_COUNT
+        self.count_unzeroed_pages() >= MIN_FREED_PAGE_COUNT
     }
 }
 
 impl PageStore {
+    /// Reclaims the pages that earlier epochs have freed or abandoned. Call it after `load`.
+    pub fn resume_reclamation(self: &Rc<Self>, tenant: &Rc<Tenant>) {
+        if self.reclaimer.has_unreclaimed_pages() {
+            drop(self.schedule_cleanup(tenant));
+        }
+    }
+
     pub fn start_due_reclamation(self: &Rc<Self>, tenant: &Rc<Tenant>) {
         if !self.reclaimer.is_due() || self.reclaimer.is_running.replace(true) {
             return;
         }
         let (store, interrupt) = (self.clone(), Interrupt::new(tenant.clone()));
         tokio::task::spawn_local(run_coroutine(move || {
-            // After an error, such as a full disk, the next commit starts another pass.
+            // After an error, the next commit starts another pass.
             while store.reclaimer.is_due() && store.run_reclamation_pass(&interrupt).is_ok() {}
             store.reclaimer.written_pages.take();
             store.reclaimer.is_running.set(false);
@@ -112,46 +165,53 @@ impl PageStore {
     }
 
     fn run_reclamation_pass(self: &Rc<Self>, interrupt: &Interrupt) -> SqlResult<()> {
-        let Reclaimer { freed_page_count, written_pages, .. } = &self.reclaimer;
+        let Reclaimer { zeroed_page_count, unchanged_page_count, written_pages, .. } =
+            &self.reclaimer;
         interrupt.wait(sleep(PASS_DELAY))?;
+        self.free_abandoned_pages(interrupt)?;
         written_pages.replace(Some(FixedBitSet::new()));
-        let (snapshot_lsn, page_count) = (self.get_head().lsn, freed_page_count.get());
+        unchanged_page_count.set(self.reclaimer.free_page_count.get());
+        let (snapshot_lsn, page_count) =
+            (self.get_head().lsn, self.reclaimer.count_unzeroed_pages());
         let Some(leaves) = self.open_snapshot().list_free_leaves(page_count, interrupt)? else {
             return Ok(());
         };
-        let mut leaves = leaves.into_ones().peekable();
-        while leaves.peek().is_some() {
+        let mut leaves = leaves.into_ones().map(|page_number| page_number as PageNumber);
+        let mut batch: Vec<_> = leaves.by_ref().take(PAGES_PER_COMMIT).collect();
+        while !batch.is_empty() {
             interrupt.wait(sleep(COMMIT_INTERVAL))?;
-            interrupt.wait(self.log.wait_for_capacity())??;
+            // A full disk is no reason to stop, because these commits free its space.
+            interrupt.wait(self.log.wait_for_capacity())?.ok();
 
-            // Nothing below yields.
+            // Nothing yields from here to the commit.
             interrupt.check_cancellation()?;
-            let written_pages = written_pages.borrow();
-            let written_pages = written_pages.as_ref().expect("the pass has set written_pages");
-            if self.commit_lock.allows_commit(interrupt)
-                && self.get_oldest_snapshot_lsn().is_none_or(|lsn| lsn >= snapshot_lsn)
+            if !self.commit_lock.allows_commit(interrupt)
+                || self.get_oldest_snapshot_lsn().is_some_and(|lsn| lsn < snapshot_lsn)
             {
-                let batch = leaves.by_ref().take(PAGES_PER_COMMIT);
-                let batch = batch.filter(|page_number| !written_pages.contains(*page_number));
-                self.commit_zero_pages(
-                    batch.map(|page_number| page_number as PageNumber).collect(),
-                )?;
+                continue;
+            }
+            batch.retain(|page_number| !self.reclaimer.is_excluded(*page_number));
+            let result = if batch.is_empty() { Ok(()) } else { self.commit_zero_pages(&batch) };
+            match result {
+                Ok(()) => batch = leaves.by_ref().take(PAGES_PER_COMMIT).collect(),
+                Err(LogError::DiskFull) => interrupt.wait(sleep(DISK_FULL_DELAY))?,
+                Err(error) => return Err(error.into()),
             }
         }
-        freed_page_count.update(|count| count.saturating_sub(page_count));
-        Ok(())
+        zeroed_page_count.set(unchanged_page_count.get());
+        self.rewrite_first_page(interrupt)
     }
 
     /// The pages bypass the cache. The head moves, because a delta against their old content is void.
-    fn commit_zero_pages(&self, page_numbers: Vec<PageNumber>) -> SqlResult<()> {
+    fn commit_zero_pages(&self, page_numbers: &[PageNumber]) -> Result<(), LogError> {
         let mut encoder = CommitEncoder::new(self.database, self.get_head().page_count);
-        for &page_number in &page_numbers {
+        for &page_number in page_numbers {
             let mut page = [0; PAGE_SIZE];
             stamp_page(&mut page, self.database, page_number, self.log.get_next_lsn());
             encoder.add_page(page_number, None, &page);
         }
-        let lsn = self.log.append(encoder.finish())?;
-        self.discard_pages(&page_numbers, lsn);
+        let lsn = self.log.append_freeing_commit(encoder.finish())?;
+        self.discard_pages(page_numbers, lsn);
         self.head.update(|head| Version { lsn, ..head });
         Ok(())
     }

@@ -161,6 +161,12 @@ impl PageStore {
         }
         Ok(())
     }
+
+    /// Commits the first page with the current count of RECLAIM-2.
+    pub(super) fn rewrite_first_page(self: &Rc<Self>, interrupt: &Interrupt) -> SqlResult<()> {
+        while ListChange::begin(self, interrupt)?.try_commit()?.is_none() {}
+        Ok(())
+    }
 }
 
 /// A commit that moves pages between the lists, and changes no table.
@@ -196,17 +202,20 @@ impl<'a> ListChange<'a> {
         snapshot: &Snapshot,
     ) -> SqlResult<Vec<PageNumber>> {
         let (mut pages, mut skipped_trunks) = (Vec::new(), Vec::new());
-        let mut next_trunk = self.state.free.first_trunk;
+        let (mut next_trunk, mut passed_count) = (self.state.free.first_trunk, 0);
+        let free_count = self.state.free.page_count;
         while let Some(page_number) = next_trunk
             && pages.len() < page_count
             && skipped_trunks.len() <= MAX_SKIPPED_TRUNK_COUNT
         {
             let trunk = self.read_trunk(page_number)?;
             next_trunk = trunk.next_trunk;
+            passed_count += 1 + trunk.leaves.len() as u32;
             if snapshot.is_replaced(page_number)? {
                 skipped_trunks.push((page_number, trunk));
                 continue;
             }
+            self.head.store.reclaimer.record_list_change(free_count.saturating_sub(passed_count));
             pages.extend(trunk.leaves.into_iter().chain([page_number]));
             match skipped_trunks.last_mut() {
                 Some((previous_number, previous)) => {
@@ -216,8 +225,7 @@ impl<'a> ListChange<'a> {
                 None => self.state.free.first_trunk = next_trunk,
             }
         }
-        let free_count = self.state.free.page_count.checked_sub(pages.len() as u32);
-        self.state.free.page_count = free_count
+        self.state.free.page_count = (free_count.checked_sub(pages.len() as u32))
             .ok_or_else(|| sql_error!(DATA_CORRUPTED, "the free list exceeds its page count"))?;
         pages.sort_unstable();
         Ok(pages)

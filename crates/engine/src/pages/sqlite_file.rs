@@ -8,7 +8,8 @@ use celldb_protocol::{PAGE_SIZE, Page, PageNumber};
 
 use super::HEADER_PAGE_COUNT;
 
-pub(super) const FIRST_PAGE_NUMBER: PageNumber = HEADER_PAGE_COUNT;
+/// SQLite's first page, which has the file header.
+pub const FIRST_PAGE_NUMBER: PageNumber = HEADER_PAGE_COUNT;
 /// SQLite never uses the page at the offset 1 GiB, not even in its free list.
 pub(super) const LOCK_BYTE_PAGE_NUMBER: PageNumber =
     FIRST_PAGE_NUMBER + (1 << 30) / PAGE_SIZE as PageNumber;
@@ -20,6 +21,7 @@ const SCHEMA_VERSION_WORD: usize = 10;
 /// SQLite sets these words to zero in a new database, and otherwise ignores them.
 const RESERVED_LIST_WORDS: [usize; 2] = [18, 19];
 const LAST_RESERVED_TRUNK_WORD: usize = 20;
+const ZEROED_PAGE_COUNT_WORD: usize = 21;
 /// Indexes of 32-bit words in a trunk page.
 const NEXT_TRUNK_WORD: usize = 0;
 const LEAF_COUNT_WORD: usize = 1;
@@ -106,6 +108,15 @@ impl Trunk {
         }
         Rc::new(page)
     }
+}
+
+/// Returns how many pages at the end of the free list have been overwritten with zeros.
+pub(super) fn read_zeroed_page_count(first_page: &Page) -> u32 {
+    read_word(first_page, ZEROED_PAGE_COUNT_WORD)
+}
+
+pub(super) fn write_zeroed_page_count(first_page: &mut Page, page_count: u32) {
+    write_word(first_page, ZEROED_PAGE_COUNT_WORD, page_count);
 }
 
 /// Returns whether any DDL has changed the database.

@@ -7,6 +7,7 @@ use super::attempts::Attempts;
 use super::run::{FinishedRun, RunKind};
 use super::workspace::Workspace;
 use super::{Transaction, TransactionContext};
+use crate::LogError;
 use crate::connection::SchemaFingerprint;
 use crate::ordered_commits::WrittenRows;
 use crate::{MAX_RECEIPT_RESULT_SIZE, Receipt};
@@ -41,7 +42,8 @@ impl Transaction {
             )));
         }
         let session = self.context.session.clone();
-        session.interrupt.wait(session.database.log.wait_for_capacity())??;
+        // An error does not apply to a commit that frees pages.
+        let capacity = session.interrupt.wait(session.database.log.wait_for_capacity())?;
         let mut attempts = Attempts::default();
         while !self.context.locks.is_pinned() {
             let locks = &self.context.locks;
@@ -62,10 +64,12 @@ impl Transaction {
                 }
             }
             let (context, workspace) = self.split_workspace();
-            let Some(checks) = try_commit(context, workspace, receipt)? else { return Ok(()) };
+            let Some(checks) = try_commit(context, workspace, receipt, capacity)? else {
+                return Ok(());
+            };
             attempts.add_attempt(context, checks.discard(context, workspace)?)?;
         }
-        self.commit_pinned(receipt, attempts)
+        self.commit_pinned(receipt, capacity, attempts)
     }
 
     /// Lets a transaction without writes commit a receipt. It keeps its locks, and stays serialized
@@ -85,6 +89,7 @@ impl Transaction {
     fn commit_pinned(
         &mut self,
         receipt: Option<&Receipt>,
+        capacity: Result<(), LogError>,
         mut attempts: Attempts,
     ) -> SqlResult<()> {
         // Deferred checks may take long, or wait for a lock.
@@ -104,7 +109,7 @@ impl Transaction {
             self.replay_prefix()?;
         }
         let (context, workspace) = self.split_workspace();
-        let pending_checks = try_commit(context, workspace, receipt)?;
+        let pending_checks = try_commit(context, workspace, receipt, capacity)?;
         assert!(pending_checks.is_none(), "TXN-6 violated: a pinned commit was overtaken");
         Ok(())
     }
@@ -123,6 +128,7 @@ fn try_commit(
     context: &TransactionContext,
     workspace: &Workspace,
     receipt: Option<&Receipt>,
+    capacity: Result<(), LogError>,
 ) -> SqlResult<Option<FinishedRun<()>>> {
     assert!(workspace.is_valid, "TXN-1 violated: the overlay does not match the history");
     let TransactionContext { session, locks, .. } = context;
@@ -141,7 +147,10 @@ fn try_commit(
         .claims
         .check_skips(locks.tables.borrow().list_written_tables())?;
     let mut pending_checks = Some(checks);
-    let confirm = || {
+    let confirm = |is_freeing: bool| {
+        if !is_freeing {
+            capacity?;
+        }
         locks.assert_locks_held();
         let has_locks = locks.find_revoked_lock().is_none()
             && session.lock_owner.find_revoked_lock().is_none()

@@ -78,7 +78,7 @@ impl Fixture {
 
     fn commit(&self, connection: Box<Connection>) -> bool {
         let lsn =
-            self.database.0.try_commit(&connection, None, &self.interrupt, || Ok(true)).unwrap();
+            self.database.0.try_commit(&connection, None, &self.interrupt, |_| Ok(true)).unwrap();
         self.engine.0.pool.release_connection(connection);
         lsn.is_some()
     }

@@ -103,3 +103,81 @@ fn zeroes_pages_beside_frequent_schema_changes() {
         assert_eq!(fixture.take_over().run("SELECT count(*), sum(id) FROM kept"), "40|780");
     });
 }
+
+/// Opens the database in a new epoch, and runs no statement.
+fn take_over_idle_database(fixture: &Fixture) -> Fixture {
+    let successor = fixture.take_over();
+    block_on(successor.database.load()).unwrap();
+    successor
+}
+
+#[test]
+fn zeroes_pages_that_earlier_epoch_has_freed_exactly_once() {
+    for statement in ["DROP TABLE notes", "TRUNCATE notes", "DELETE FROM notes"] {
+        // The takeover comes before the pass, or within it.
+        for delay in [Duration::ZERO, PASS_DELAY + Duration::from_millis(25)] {
+            run_large_test(move |fixture| {
+                load_notes(&fixture);
+                fixture.connect().run_all(statement);
+                sleep(delay);
+                let fixture = take_over_idle_database(&fixture);
+                sleep(3 * PASS_DELAY);
+                let page_count = count_stored_pages(&fixture);
+                assert!(page_count < 50, "{statement}: page_count={page_count}");
+
+                let fixture = take_over_idle_database(&fixture);
+                let next_lsn = fixture.log.get_next_lsn();
+                sleep(3 * PASS_DELAY);
+                assert_eq!(fixture.log.get_next_lsn(), next_lsn);
+                assert_eq!(fixture.get_balances(), "100, 100, 100");
+            });
+        }
+    }
+}
+
+#[test]
+fn zeroes_pages_of_load_that_takeover_has_ended() {
+    run_large_test(|fixture| {
+        fixture.connect().run_all(CREATE_NOTES);
+        let [_writer] = fixture.begin(&format!("BEGIN; {}", format_insert(1, 10_000)));
+        sleep(PASS_DELAY);
+        let fixture = take_over_idle_database(&fixture);
+        assert!(count_stored_pages(&fixture) > 2000);
+        sleep(3 * PASS_DELAY);
+        let page_count = count_stored_pages(&fixture);
+        assert!(page_count < 50, "page_count={page_count}");
+    });
+}
+
+#[test]
+fn zeroes_pages_that_are_used_and_freed_again_during_pass() {
+    run_large_test(|fixture| {
+        load_notes(&fixture);
+        let [reader] = fixture.begin("BEGIN; SELECT 1 FROM accounts");
+        fixture.connect().run_all("DELETE FROM notes");
+        sleep(2 * PASS_DELAY);
+        fixture.connect().run_all(&format_insert(1, 10_000));
+        fixture.connect().run_all("DELETE FROM notes");
+        reader.run_all("COMMIT");
+        sleep(3 * PASS_DELAY);
+        let page_count = count_stored_pages(&fixture);
+        assert!(page_count < 50, "page_count={page_count}");
+    });
+}
+
+#[test]
+fn full_disk_accepts_only_commits_that_free_pages() {
+    for statement in ["DROP TABLE notes", "TRUNCATE notes", "DELETE FROM notes"] {
+        run_large_test(move |fixture| {
+            load_notes(&fixture);
+            fixture.log.set_disk_full(true);
+            fixture.connect().run_all(statement);
+            // This reserves many free pages, and returns most of them.
+            assert_eq!(fixture.run("CREATE TABLE other (id int)"), "53100");
+            assert_eq!(fixture.run("UPDATE accounts SET balance = 0"), "53100");
+            sleep(3 * PASS_DELAY);
+            let page_count = count_stored_pages(&fixture);
+            assert!(page_count < 50, "{statement}: page_count={page_count}");
+        });
+    }
+}
