@@ -1,6 +1,7 @@
 //! Commits the pages of a database that is being restored, or that arrives from another cell.
 
 use std::cell::RefCell;
+use std::hash::BuildHasher;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use celldb_protocol::map_service::MapChange;
 use celldb_protocol::page::stamp_page;
 use celldb_protocol::{DatabaseId, Epoch, GroupId, Lsn, Page, Round};
 use celldb_transport::{Channel, Event, MapClient, Network};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
@@ -32,6 +33,7 @@ struct LastImport {
     epoch: Epoch,
     source_epoch: Option<Epoch>,
     sequence: u64,
+    content_hash: u64,
     lsn: Lsn,
 }
 
@@ -88,6 +90,14 @@ impl Importer {
         let lsn = match last_import
             .filter(|last| last.source_epoch == source_epoch && last.sequence >= sequence)
         {
+            // No sender awaits an earlier request or changes one. This is another sender with the
+            // same epoch, from a source that was rolled back, so the copy has none of its pages.
+            Some(last)
+                if source_epoch.is_some()
+                    && (last.sequence, last.content_hash) != (sequence, hash_content(request)) =>
+            {
+                return Ok(ImportOutcome::NotNew);
+            }
             Some(last) => last.lsn,
             None => match encode_pages(request, log.get_next_lsn()) {
                 Ok(encoder) => {
@@ -135,14 +145,15 @@ impl Importer {
     }
 
     /// Also forgets the databases for which no request can apply any more.
-    fn record_import(
-        &self,
-        &ImportPages { group, epoch, database, source_epoch, sequence, .. }: &ImportPages,
-        lsn: Lsn,
-    ) {
+    fn record_import(&self, request: &ImportPages, lsn: Lsn) {
+        let &ImportPages { group, epoch, database, source_epoch, sequence, .. } = request;
+        let content_hash = hash_content(request);
         let mut last_imports = self.last_imports.borrow_mut();
         if last_imports
-            .insert(database, LastImport { group, epoch, source_epoch, sequence, lsn })
+            .insert(
+                database,
+                LastImport { group, epoch, source_epoch, sequence, content_hash, lsn },
+            )
             .is_none()
         {
             last_imports.retain(|database, last| {
@@ -151,6 +162,10 @@ impl Importer {
             });
         }
     }
+}
+
+fn hash_content(request: &ImportPages) -> u64 {
+    FxBuildHasher.hash_one((request.page_count, &request.pages))
 }
 
 fn encode_pages(request: &ImportPages, lsn: Lsn) -> Result<CommitEncoder, ImportOutcome> {

@@ -591,6 +591,32 @@ async fn refuses_pages_of_former_source_after_resumption_and_activation() {
     );
 }
 
+/// A source that was rolled back to snapshots can repeat the identity of an attempt, with other pages.
+#[tokio::test]
+async fn confirms_no_unwritten_page_to_source_that_repeats_attempt() {
+    let region = TestRegion::start(2).await;
+    region.create_database("--cell cell1 shop").await;
+    let database = DatabaseId(1);
+    let entry = region.read_map("cell1").await.databases[&database].clone();
+    let network = Network::connect(region.get_config(), "cell2").unwrap();
+    let attempt = MoveAttempt { database, begin_version: u64::MAX, epoch: Epoch::default() };
+    let step = MoveChange::Prepare(IncomingMove { source_cell: "cell1".into(), attempt, entry });
+    let send_requests = async move || {
+        let (mut client, mut outcomes) = (MapClient::new(&network), Vec::new());
+        let version = client.change_map(MapChange::Move(step), Duration::from_secs(30)).await;
+        network.deliver_map(version.unwrap()).await;
+        for (sequence, length) in [(2, PAGE_SIZE), (2, PAGE_SIZE), (2, 1), (1, PAGE_SIZE)] {
+            outcomes.push(import_page(&network, Some(attempt.epoch), sequence, length).await);
+        }
+        outcomes
+    };
+    let (committed, refused) = (ImportOutcome::Committed, ImportOutcome::NotNew);
+    assert_eq!(
+        run_on_event_loop(send_requests).await.unwrap(),
+        [committed, committed, refused, refused]
+    );
+}
+
 #[tokio::test]
 async fn commits_repeated_import_once_and_ignores_delayed_one() {
     let region = TestRegion::start(1).await;
