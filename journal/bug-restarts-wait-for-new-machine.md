@@ -12,6 +12,8 @@ An admitted empty node is no evidence in a recovery: it counts only as [the one 
 
 **The flush proof.** Each flush stores a number, which the node copies to `/dev/shm` before it replies. After a restart, a disk that has reached that number holds every vote, so the replica is like a paused one and may resume its incarnation. It does so only if its recovery has found no quorum for 5 s. Every restart that worked before thus takes the same path, and peers' counters can still contradict a stale proof.
 
+**A kill during the first flush** of a process left a disk with its number, and the proof of its predecessor, so the next process had no proof and waited for a sixth log node. The independent tester of histories (a model) saw that in the code. The first flush now also stores which proof the process has accepted. Continuing the predecessor's numbers instead would let a snapshot with an unacknowledged flush pass for a later one. `survivor_resumes_after_kills_during_its_start` shows it.
+
 | Rejected | Why |
 |---|---|
 | Count the restarted node if the disk counters show no loss | The model check finds the lost write, as for the rule "it needs four responders" |

@@ -239,6 +239,20 @@ fn survivors_resume_if_their_processes_restart_before_the_repair() -> TestResult
     Ok(())
 }
 
+/// Some of the kills fall between the first flush of a process and its first proof.
+#[test]
+fn survivor_resumes_after_kills_during_its_start() -> TestResult {
+    let mut cell =
+        start_cell_with_options(CellOptions { job_probability: 0.5, ..CellOptions::default() })?;
+    stop_nodes(&mut cell, &[0, 1, 2, 3, OWNER.0], Crash::PowerLoss);
+    for step_count in (1..=5).cycle().take(30) {
+        cell.restart_nodes(&[NodeId(6)], Crash::Kill);
+        cell.run_for(step_count)?;
+    }
+    assert_eq!(write_page(&mut cell)?, 2);
+    cell.verify_map()
+}
+
 /// Node 6 is the only survivor that has the last change of the map, until its disk is replaced.
 #[test]
 fn survivor_does_not_resume_from_a_copy_of_its_disk() -> TestResult {

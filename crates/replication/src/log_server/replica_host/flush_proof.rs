@@ -14,6 +14,8 @@ use crate::replica::{decode_metadata, encode_metadata};
 
 /// This group has no log. Its metadata is the [`FlushId`] of the last flush.
 pub(super) const FLUSH_ID_KEY: GroupId = GroupId(u16::MAX - 5);
+/// Its metadata is the flush, if any, whose proof the process of the last flush has accepted.
+pub(super) const ACCEPTED_FLUSH_KEY: GroupId = GroupId(u16::MAX - 6);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct FlushId {
@@ -32,13 +34,23 @@ pub struct FlushProof {
 pub(super) struct FlushCounter {
     /// The last flush of an earlier process that the disk has.
     loaded: Option<FlushId>,
+    /// The flush whose proof that process had accepted. If that proof is still the newest, the process
+    /// has ended during its first flush, and has acknowledged nothing.
+    inherited: Option<FlushId>,
+    accepted: Option<FlushId>,
     current: FlushId,
 }
 
 impl FlushCounter {
     pub fn load(boot: BootId, store: &LogStore) -> Result<Self, DecodeError> {
         let loaded = store.get_metadata(FLUSH_ID_KEY).map(|bytes| decode_metadata(&bytes));
-        Ok(Self { loaded: loaded.transpose()?, current: FlushId { boot, sequence: 0 } })
+        let inherited = store.get_metadata(ACCEPTED_FLUSH_KEY).map(|bytes| decode_metadata(&bytes));
+        Ok(Self {
+            loaded: loaded.transpose()?,
+            inherited: inherited.transpose()?.flatten(),
+            accepted: None,
+            current: FlushId { boot, sequence: 0 },
+        })
     }
 
     pub fn get_current_id(&self) -> FlushId {
@@ -47,12 +59,20 @@ impl FlushCounter {
 
     /// Call it last before a flush.
     pub fn store_next_id(&mut self, store: &mut LogStore) {
+        if self.current.sequence == 0 {
+            store.put_metadata(ACCEPTED_FLUSH_KEY, encode_metadata(&self.accepted));
+        }
         self.current.sequence += 1;
         store.put_metadata(FLUSH_ID_KEY, encode_metadata(&self.current));
     }
 
-    pub fn has_loaded(&self, flush: FlushId) -> bool {
-        self.loaded
-            .is_some_and(|loaded| loaded.boot == flush.boot && loaded.sequence >= flush.sequence)
+    /// Returns whether the disk has `flush`, that of the newest proof. Call it before the first flush.
+    pub fn accept_flush(&mut self, flush: FlushId) -> bool {
+        let has_flush = self.inherited == Some(flush)
+            || self.loaded.is_some_and(|loaded| {
+                loaded.boot == flush.boot && loaded.sequence >= flush.sequence
+            });
+        self.accepted = has_flush.then_some(flush);
+        has_flush
     }
 }

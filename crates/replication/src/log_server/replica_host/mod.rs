@@ -20,8 +20,8 @@ use celldb_storage::{LogStore, OpenReport};
 
 use self::disk_clock::DISK_CLOCK_KEY;
 pub use self::disk_clock::DiskClockStore;
-use self::flush_proof::FLUSH_ID_KEY;
 pub use self::flush_proof::FlushProof;
+use self::flush_proof::{ACCEPTED_FLUSH_KEY, FLUSH_ID_KEY};
 pub use self::hosted_replica::HostedReplica;
 use self::inventory::{INVENTORY_KEY, is_inventory_complete, set_inventory_complete};
 pub use self::log_disk::LogDisk;
@@ -58,6 +58,7 @@ impl ReplicaHost {
                 MAP_PLACEMENT_KEY,
                 SHORT_RUNS_KEY,
                 FLUSH_ID_KEY,
+                ACCEPTED_FLUSH_KEY,
             ]
             .contains(group)
         });
@@ -113,7 +114,7 @@ impl ReplicaHost {
     }
 
     pub fn accept_flush_proof(&mut self, proof: &FlushProof) {
-        if !self.disk.flush_counter.has_loaded(proof.flush) {
+        if !self.disk.flush_counter.accept_flush(proof.flush) {
             return;
         }
         for &(group, incarnation) in &proof.voters {
