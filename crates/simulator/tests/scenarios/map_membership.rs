@@ -298,3 +298,15 @@ fn rebooted_survivor_recovers_before_the_repair() {
     cell.restart_nodes(&[NodeId(6)], Crash::PowerLoss);
     write_page(&mut cell).unwrap();
 }
+
+/// A known limit: the absent zone and any one of the four may have committed together.
+#[test]
+#[should_panic(expected = "Timeout")]
+fn four_of_seven_members_start_without_another_zone() {
+    let (mut cell, first_loss) = lose_zone_and_node().expect("the first loss is survived");
+    assert_eq!(list_map_members(&cell).len(), 7);
+    stop_nodes(&mut cell, &[6, 7, 8], Crash::PowerLoss);
+    cell.restart_nodes(&list_nodes(&[4, 5]), Crash::PowerLoss);
+    cell.end_fault(&first_loss);
+    write_page(&mut cell).unwrap();
+}
