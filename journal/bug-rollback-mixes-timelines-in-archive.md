@@ -10,8 +10,14 @@
 
 **Test.** `restore::identity::notices_old_snapshots_whose_log_has_passed_head_during_outage`, in `crates/celldb/tests/operations`.
 
-## Not fixed: a clone that writes first
+## A clone that writes first
 
-A cell is stopped, its disks are copied, the copy runs with the same archive, and then the original. The original finds commits that it lacks, becomes a new incarnation, and raises `ArchiveUnusable`.
+A cell is stopped, its disks are copied, the copy runs with the same archive, and then the original. The original finds commits that it lacks, and becomes a new incarnation. Its backups used to stop until an adoption.
 
-No node can tell this from a legal history: the disks, the configuration and the archive are byte for byte those of a cell that ran, and was then rolled back to snapshots. There the history rightly stays with the first run. Archiving to a new history without an adoption would also let a clone of production write to production's location. Nothing is lost or mixed: `celldb archive adopt --cell CELL` without a history starts the original's backups again.
+No node can tell which side is the original: the disks, the configuration and the archive are byte for byte those of a cell that ran, and was then rolled back to snapshots. But either cell needs backups.
+
+**Fix.** The cell starts a history of its own beside the old one, once no head of that is newer than the time tolerance. The new name contains a hash of the old one, so the one change of the map that renames the history also records its parent, in the existing format. `ArchiveUnusable` keeps firing, and a restore that may need the old history fails, until an adoption. `treats_cell_on_old_snapshots_as_new_incarnation` and `starts_fork_only_once_its_parent_has_no_writer` show it.
+
+**Cost.** A clone that runs while the original is down writes a directory to the original's location. With two unrelated histories there, a cell that does not answer can be restored only after an adoption. Before, that restore took whichever side had written first.
+
+**What remains.** While the first writer runs, the other cell waits. That is also the state of a clone beside production, which must write nothing there, and the two have the same bytes. `celldb archive adopt --cell CELL` ends the wait.

@@ -12,6 +12,10 @@
 
 **Large cells.** That rule took any five log nodes for a majority, although one zone of the planned cell has 13. A model found it while it searched for code that takes every log node for a member of the map. With 12 wrong clocks in one zone, ten minutes were not restorable by time. Only the map's members now count, also for the agreement on a store and for the newest map. `ignores_wrong_clocks_of_a_zone_with_many_log_nodes` shows it.
 
+**A jump ahead of most clocks** got into the heads. After their return, every time up to the wrong reading was refused and nothing expired: for 400 days after a jump of 400 days. A node now has no reading while the median is over a minute ahead of its monotonic clock's prediction, and the store's clock is within 20 s of that prediction. Backups pause meanwhile, and the samples make up for the rounds. Dating commits by the prediction instead would be wrong if the cell's clocks had been slow together with the store's, and had just been corrected.
+
+A node that starts with the wrong clocks has no prediction. It sees what it would see after a long outage beside a store whose clock is slow, where backups must continue, so that case remains. Narrowing the refused range needs LSNs beside the times in every head, base and deletion, and was not built.
+
 **Rejected.** A writer that resigns when it disagrees with the store would let one wrong clock on a file server stop all backups. Clamping times to the previous head's is wrong after a step forward: commits of the present would seem to lie in the future.
 
 **Cost.** One more message to each member of the map per poll, and two per base. Concurrent callers share a request, because 600 new databases otherwise kept the polls waiting. Backups pause while no majority of them answers and agrees.

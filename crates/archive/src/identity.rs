@@ -3,6 +3,10 @@
 //! Each incarnation of a cell writes one *history*: a directory named after the random
 //! `CellMap::history_id`. A cell reads its own history, and the earlier ones that an operator has
 //! adopted for it by name. It starts no history in a location that holds somebody else's data.
+//!
+//! The exception is a *fork*: the history of a cell that was rolled back or cloned. It starts beside
+//! the history that the cell has left, once no other cell writes that. Until an adoption, the cell
+//! reports that its earlier backups are out of reach.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -11,13 +15,17 @@ use std::str::FromStr;
 use anyhow::{Context, anyhow, bail, ensure};
 use celldb_config::{ArchiveLocation, CellConfig, RegionConfig};
 use celldb_transport::Network;
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::archiver::CellReader;
 use crate::format::History;
 use crate::store::{Store, StoreError, create_directory};
 
 const IDENTITY_KEY: &str = "identity";
+/// The identity of a fork, until an adoption writes `IDENTITY_KEY`.
+const FORK_KEY: &str = "fork";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct HistoryId(pub u64);
@@ -37,21 +45,36 @@ pub(crate) enum ClaimOutcome {
     Intact,
     /// The identity was damaged. Its replacement has no adopted histories.
     Repaired,
+    /// The history is a fork that awaits the adoption which this message describes.
+    Forked(String),
 }
 
-/// Checks that `cell` may write its history `id` to `store`, and records that it does.
+/// The histories from which a cell may restore.
+pub(crate) struct ReadableHistories {
+    /// Its own first.
+    pub ids: Vec<HistoryId>,
+    /// Why `ids` may lack some of the cell's past.
+    pub error: Option<anyhow::Error>,
+}
+
+/// Checks that `cell` may write its history `id` to `store`, and records that it does. A history
+/// whose heads all precede `min_live_time` has no writer.
 pub(crate) async fn claim_history(
     store: &Store,
     cell: &str,
     id: HistoryId,
+    min_live_time: Timestamp,
 ) -> anyhow::Result<ClaimOutcome> {
     let history = History::new(store, id);
     let new_identity = Identity { cell: cell.to_owned(), adopted_histories: BTreeSet::new() };
     let identity = match find_identity(&history).await {
         Ok(None) => {
             // Only this cell knows `id`, so a history of format 1 with that name is its own.
-            if !history.has_legacy_state().await? {
-                require_no_other_history(store, cell, Some(id)).await?;
+            if !history.has_legacy_state().await?
+                && let Some(conflict) = describe_other_histories(store, cell, Some(id)).await?
+            {
+                ensure!(claim_fork(store, id, &new_identity, min_live_time).await?, conflict);
+                return Ok(ClaimOutcome::Forked(conflict));
             }
             history.store.create_object(IDENTITY_KEY, &new_identity).await?
         }
@@ -63,6 +86,31 @@ pub(crate) async fn claim_history(
     };
     identity.map(|identity| identity.require_cell(cell, id)).transpose()?;
     Ok(ClaimOutcome::Intact)
+}
+
+/// Returns whether the history `id` is a fork that has started, or starts now.
+async fn claim_fork(
+    store: &Store,
+    id: HistoryId,
+    identity: &Identity,
+    min_live_time: Timestamp,
+) -> anyhow::Result<bool> {
+    let history = History::new(store, id);
+    if let Some(fork) = find_fork_identity(&history).await? {
+        return fork.require_cell(&identity.cell, id).map(|()| true);
+    }
+    let ids = list_history_ids(store).await?;
+    let Some(&parent_id) = ids.iter().find(|&&parent| id.is_fork_of(parent)) else {
+        return Ok(false);
+    };
+    let parent = History::new(store, parent_id);
+    for group in parent.list_groups().await? {
+        if parent.load_head(group).await?.state.is_some_and(|state| state.time >= min_live_time) {
+            return Ok(false);
+        }
+    }
+    history.store.write_object(FORK_KEY, identity).await?;
+    Ok(true)
 }
 
 /// Lets the running cell `cell_name` archive to its location although that holds other histories,
@@ -89,7 +137,7 @@ async fn record_adoption(
         bail!("the archive of {cell} has no history {id}");
     }
     for &id in &ids {
-        match find_identity(&History::new(store, id)).await {
+        match find_any_identity(&History::new(store, id)).await {
             Ok(Some(identity)) => identity.require_cell(cell, id)?,
             Err(error) if !error.is_damage() => bail!(error),
             _ => {}
@@ -99,12 +147,11 @@ async fn record_adoption(
     Ok(History::new(store, own_id).store.write_object(IDENTITY_KEY, &identity).await?)
 }
 
-/// Returns the histories from which `cell` may restore, its own first.
 pub(crate) async fn list_readable_histories(
     store: &Store,
     cell: &str,
     live_histories: &LiveHistories,
-) -> anyhow::Result<Vec<HistoryId>> {
+) -> anyhow::Result<ReadableHistories> {
     let own_id = match live_histories.get(cell) {
         Some(id) => id.map(HistoryId),
         None => infer_own_history(store, cell).await?,
@@ -113,14 +160,22 @@ pub(crate) async fn list_readable_histories(
         let history = History::new(store, id);
         if let Some(identity) = find_identity(&history).await? {
             identity.require_cell(cell, id)?;
-            return Ok([id].into_iter().chain(identity.adopted_histories).collect());
+            let ids = [id].into_iter().chain(identity.adopted_histories).collect();
+            return Ok(ReadableHistories { ids, error: None });
         }
         if history.has_legacy_state().await? {
-            return Ok(vec![id]);
+            return Ok(ReadableHistories { ids: vec![id], error: None });
         }
     }
-    require_no_other_history(store, cell, own_id).await?;
-    Ok(Vec::from_iter(own_id))
+    let conflict = describe_other_histories(store, cell, own_id).await?;
+    if let Some(conflict) = conflict.clone() {
+        let Some(id) = own_id else { bail!(conflict) };
+        find_fork_identity(&History::new(store, id))
+            .await?
+            .context(conflict)?
+            .require_cell(cell, id)?;
+    }
+    Ok(ReadableHistories { ids: Vec::from_iter(own_id), error: conflict.map(anyhow::Error::msg) })
 }
 
 /// For a cell that cannot be asked: returns the only history that no other has adopted.
@@ -142,24 +197,25 @@ async fn infer_own_history(store: &Store, cell: &str) -> anyhow::Result<Option<H
     Ok(candidates.pop_first())
 }
 
-async fn require_no_other_history(
+/// Returns the error message for a location in which other histories than `own_id` have data.
+async fn describe_other_histories(
     store: &Store,
     cell: &str,
     own_id: Option<HistoryId>,
-) -> anyhow::Result<()> {
+) -> Result<Option<String>, StoreError> {
     let mut ids = select_nonempty_histories(store, list_history_ids(store).await?).await?;
     ids.retain(|&id| Some(id) != own_id);
     // Several histories may include a foreign one, so the operator must choose among them.
     let argument = match ids.len() {
-        0 => return Ok(()),
+        0 => return Ok(None),
         1 => join_ids(&ids),
         _ => "HISTORY...".to_owned(),
     };
-    bail!(
+    Ok(Some(format!(
         "the archive of {cell} belongs to another cell, or to an earlier incarnation of this one; \
          correct `archive` in the configuration, or if the cell was rebuilt, run \
          `celldb archive adopt --cell {cell} {argument}`"
-    )
+    )))
 }
 
 /// Leaves out the histories through which no data can be restored, such as that of an installation
@@ -183,8 +239,21 @@ pub(crate) async fn list_history_ids(store: &Store) -> Result<BTreeSet<HistoryId
     Ok(store.list_directories().await?.iter().filter_map(|name| name.parse().ok()).collect())
 }
 
-pub(crate) async fn find_identity(history: &History) -> Result<Option<Identity>, StoreError> {
+async fn find_identity(history: &History) -> Result<Option<Identity>, StoreError> {
     history.store.find_object(IDENTITY_KEY).await
+}
+
+/// A damaged object counts as absent, so that the next claim replaces it.
+async fn find_fork_identity(history: &History) -> Result<Option<Identity>, StoreError> {
+    let result = history.store.find_object(FORK_KEY).await;
+    result.or_else(|error| if error.is_damage() { Ok(None) } else { Err(error) })
+}
+
+pub(crate) async fn find_any_identity(history: &History) -> Result<Option<Identity>, StoreError> {
+    match find_identity(history).await? {
+        None => find_fork_identity(history).await,
+        identity => Ok(identity),
+    }
 }
 
 pub(crate) fn get_location(cell: &CellConfig) -> anyhow::Result<&ArchiveLocation> {
@@ -199,6 +268,19 @@ impl Identity {
     fn require_cell(&self, cell: &str, id: HistoryId) -> anyhow::Result<()> {
         ensure!(self.cell == cell, "history {id} belongs to {}, not to {cell}", self.cell);
         Ok(())
+    }
+}
+
+impl HistoryId {
+    /// Returns the name of a fork of this history: `nonce`, and a hash of both. The one change of the
+    /// cell map that renames the history thus also records its parent.
+    pub(crate) fn derive_fork(self, nonce: u32) -> Self {
+        let hash = xxh3_64_with_seed(&nonce.to_le_bytes(), self.0);
+        Self(u64::from(nonce) << 32 | hash >> 32)
+    }
+
+    fn is_fork_of(self, parent: Self) -> bool {
+        self == parent.derive_fork((self.0 >> 32) as u32)
     }
 }
 
@@ -219,13 +301,50 @@ impl FromStr for HistoryId {
 
 #[cfg(test)]
 mod tests {
+    use celldb_protocol::GroupId;
+
     use super::*;
+    use crate::format::state::GroupState;
 
     const FIRST: HistoryId = HistoryId(1);
     const SECOND: HistoryId = HistoryId(2);
 
     async fn list_readable(store: &Store, id: HistoryId) -> anyhow::Result<Vec<HistoryId>> {
-        list_readable_histories(store, "cell1", &[("cell1".to_owned(), Some(id.0))].into()).await
+        let live_histories = [("cell1".to_owned(), Some(id.0))].into();
+        let histories = list_readable_histories(store, "cell1", &live_histories).await?;
+        histories.error.map_or(Ok(histories.ids), Err)
+    }
+
+    /// Takes every history for one without a writer.
+    async fn claim_history(
+        store: &Store,
+        cell: &str,
+        id: HistoryId,
+    ) -> anyhow::Result<ClaimOutcome> {
+        super::claim_history(store, cell, id, Timestamp::MAX).await
+    }
+
+    #[tokio::test]
+    async fn starts_fork_only_once_its_parent_has_no_writer() {
+        let (store, fork) = (Store::open_in_memory(), FIRST.derive_fork(7));
+        claim_history(&store, "cell1", FIRST).await.unwrap();
+        let (parent, time) = (History::new(&store, FIRST), Timestamp::from_second(100).unwrap());
+        parent.store.write_object("pages/1/base/0", &()).await.unwrap();
+        let state = GroupState { sequence: 1, time, ..GroupState::default() };
+        parent.store_head(GroupId(1), &state).await.unwrap();
+        let claim_while_live = async || super::claim_history(&store, "cell1", fork, time).await;
+        let conflict = claim_while_live().await.unwrap_err().to_string();
+        claim_history(&store, "cell1", SECOND.derive_fork(7)).await.unwrap_err();
+        assert_eq!(list_history_ids(&store).await.unwrap(), [FIRST].into());
+
+        let outcome = ClaimOutcome::Forked(conflict.clone());
+        assert_eq!(claim_history(&store, "cell1", fork).await.unwrap(), outcome);
+        assert_eq!(claim_while_live().await.unwrap(), outcome);
+        assert_eq!(list_readable(&store, fork).await.unwrap_err().to_string(), conflict);
+        record_adoption(&store, "cell2", SECOND, [fork].into()).await.unwrap_err();
+        record_adoption(&store, "cell1", fork, [FIRST].into()).await.unwrap();
+        assert_eq!(claim_while_live().await.unwrap(), ClaimOutcome::Intact);
+        assert_eq!(list_readable(&store, fork).await.unwrap(), [fork, FIRST]);
     }
 
     #[tokio::test]

@@ -1,6 +1,7 @@
 //! The time of the cell: the median clock of the map's members. Every time in the archive derives
 //! from it, so a minority of wrong clocks neither misdates a commit nor expires a backup.
 
+use std::cell::{Cell, RefCell};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
@@ -9,14 +10,23 @@ use celldb_transport::Network;
 use jiff::Timestamp;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
+use tracing::warn;
 
 use super::peer_client::{PeerClient, PeerReply, compute_majority};
+use crate::format::History;
 
 /// Two readings of the cell's clock may disagree by this much.
 pub(super) const MAX_CLOCK_ERROR: Duration = Duration::from_secs(1);
+/// A larger step forward is compared with the store's clock.
+const MAX_UNCHECKED_STEP: Duration = Duration::from_mins(1);
+/// How close to a time the store's clock must be to confirm it.
+const MAX_STORE_CLOCK_ERROR: Duration = Duration::from_secs(20);
 
 pub(super) struct CellClock {
     client: PeerClient,
+    /// The last history that the node could use.
+    history: RefCell<Option<History>>,
+    accepted_reading: Cell<Option<ClockReading>>,
     /// When the last request began, and its result. The callers that wait meanwhile share the next.
     last_request: Mutex<Option<(Instant, Option<ClockReading>)>>,
 }
@@ -35,7 +45,12 @@ pub(super) fn read_local_clock() -> Duration {
 
 impl CellClock {
     pub fn new(network: &Network) -> Self {
-        Self { client: PeerClient::new(network), last_request: Mutex::default() }
+        let (history, accepted_reading, last_request) = Default::default();
+        Self { client: PeerClient::new(network), history, accepted_reading, last_request }
+    }
+
+    pub fn set_history(&self, history: History) {
+        self.history.replace(Some(history));
     }
 
     /// Returns a reading that has begun after the call.
@@ -46,7 +61,7 @@ impl CellClock {
             Some(request @ (start_time, _)) if start_time > call_time => request,
             _ => *last_request.insert((Instant::now(), self.request_time(map).await)),
         };
-        reading.context("no majority of the log nodes reports the same time")
+        reading.context("no majority of the log nodes reports a plausible time")
     }
 
     async fn request_time(&self, map: &CellMap) -> Option<ClockReading> {
@@ -54,7 +69,28 @@ impl CellClock {
         let replies = self.client.collect_replies(map, is_sufficient).await?;
         let (local_time, instant) = (read_local_clock(), Instant::now());
         let time = Timestamp::UNIX_EPOCH.checked_add(select_time(&replies, local_time, instant));
-        Some(ClockReading { time: time.ok()?, instant })
+        let reading = ClockReading { time: time.ok()?, instant };
+        if self.is_wrong_step(reading).await {
+            warn!(time = %reading.time, "most log nodes' clocks have jumped ahead");
+            return None;
+        }
+        self.accepted_reading.set(Some(reading));
+        Some(reading)
+    }
+
+    /// Returns whether the monotonic clock and the store's agree that `reading` is far ahead. Once it
+    /// is in the archive, no time up to it can be restored after the clocks have returned.
+    async fn is_wrong_step(&self, reading: ClockReading) -> bool {
+        let Some((previous, history)) =
+            self.accepted_reading.get().zip(self.history.borrow().clone())
+        else {
+            return false;
+        };
+        reading.time > previous.convert_instant(reading.instant) + MAX_UNCHECKED_STEP
+            && history.read_store_clock().await.is_ok_and(|time| {
+                time.duration_since(previous.get_current_time()).unsigned_abs()
+                    <= MAX_STORE_CLOCK_ERROR
+            })
     }
 }
 

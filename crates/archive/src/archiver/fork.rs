@@ -126,7 +126,8 @@ impl Archiver {
 
     /// Gives the cell another history than `id`. It always fails, to end the caller's work on that.
     pub(super) async fn leave_history<T>(&self, id: HistoryId) -> anyhow::Result<T> {
-        let change = MapChange::RenameHistory { previous_id: id.0, id: rand::random() };
+        let change =
+            MapChange::RenameHistory { previous_id: id.0, id: id.derive_fork(rand::random()).0 };
         self.reader.change_map(change).await?;
         bail!(
             "history {id} has commits that this cell lacks, so the cell was rolled back or cloned; \

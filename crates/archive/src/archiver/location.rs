@@ -3,15 +3,16 @@
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use celldb_config::{ArchiveLocation, make_directory_private};
 use celldb_protocol::map_service::MapChange;
+use jiff::Timestamp;
 use metrics::gauge;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
 use super::peer_client::{PeerReply, compute_majority};
-use super::{Archiver, report_damage};
+use super::{Archiver, get_time_tolerance, report_damage};
 use crate::HistoryId;
 use crate::format::History;
 use crate::identity::{ClaimOutcome, claim_history, get_location};
@@ -60,9 +61,10 @@ impl Archiver {
             None => location.insert(self.open_location().await?),
         };
         let history = History::new(&location.store, location.history_id);
-        let store_id = self.claim_store(&history, &location.store).await;
-        self.history.replace(store_id.as_ref().ok().map(|&id| (history.clone(), id)));
-        let store_id = store_id?;
+        let claim = self.claim_store(&history, &location.store).await;
+        self.history.replace(claim.as_ref().ok().map(|&(id, _)| (history.clone(), id)));
+        let (store_id, outcome) = claim?;
+        self.observer.clock.set_history(history.clone());
         if location.store_id.replace(store_id) != Some(store_id) {
             self.election.borrow_mut().forget_progress();
         }
@@ -75,12 +77,25 @@ impl Archiver {
             }
             location.is_migrated = true;
         }
+        if let ClaimOutcome::Forked(conflict) = outcome {
+            bail!(
+                "only the backups since this cell was rolled back or cloned are usable: {conflict}"
+            );
+        }
         Ok(())
     }
 
     /// Returns the identifier of `store`, if the cell may write `history` to it.
-    async fn claim_store(&self, history: &History, store: &Store) -> anyhow::Result<u64> {
-        if claim_history(store, &self.cell.name, history.id).await? == ClaimOutcome::Repaired {
+    async fn claim_store(
+        &self,
+        history: &History,
+        store: &Store,
+    ) -> anyhow::Result<(u64, ClaimOutcome)> {
+        let tolerance = get_time_tolerance(&self.cell.settings);
+        let min_live_time =
+            self.observer.get_view().map_or(Timestamp::MIN, |view| view.time - tolerance);
+        let outcome = claim_history(store, &self.cell.name, history.id, min_live_time).await?;
+        if outcome == ClaimOutcome::Repaired {
             report_damage(
                 "its identity was unreadable, so earlier histories must be adopted again",
             );
@@ -92,7 +107,7 @@ impl Archiver {
             self.history.take();
             self.replace_store(history.id, store_id).await?;
         }
-        Ok(store_id)
+        Ok((store_id, outcome))
     }
 
     /// Names `store_id` in the cell map, once most log nodes have found it at their location.

@@ -65,6 +65,14 @@ impl History {
         }
     }
 
+    /// Writes an object, and returns its time by the store's clock.
+    pub async fn read_store_clock(&self) -> StoreResult<Timestamp> {
+        let (store, key) = (self.store.open_directory("heads/clock"), "probe");
+        store.write_object(key, &()).await?;
+        let probe = store.list_objects().await?.pop();
+        Ok(probe.ok_or_else(|| StoreError::Missing(store.get_path(key)))?.time)
+    }
+
     /// Returns the groups that have a head.
     pub async fn list_groups(&self) -> StoreResult<BTreeSet<GroupId>> {
         let names = self.store.open_directory("heads").list_directories().await?;

@@ -2,6 +2,8 @@
 //!
 //! ```text
 //! identity                             the cell, and the histories that it has adopted
+//! fork                                 the same, for a fork that has had no adoption
+//! heads/clock/probe                    empty; its time is that of the store's clock
 //! heads/identity                       the random number of the store
 //! heads/GROUP/SEQUENCE                 GroupState; the highest SEQUENCE is current
 //! segments/GROUP/SEQUENCE-NONCE        the small batches of one round, of all databases

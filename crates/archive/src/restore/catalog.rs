@@ -14,7 +14,9 @@ use super::namesakes::{ArchivedDatabase, select_newest};
 use super::successors::{find_unknown_name, read_expired_deletions};
 use crate::format::History;
 use crate::format::state::GroupState;
-use crate::identity::{find_identity, get_location, list_history_ids, list_readable_histories};
+use crate::identity::{
+    ReadableHistories, find_any_identity, get_location, list_history_ids, list_readable_histories,
+};
 use crate::store::{Store, StoreError, StoreResult};
 use crate::{HistoryId, LiveHistories};
 
@@ -76,7 +78,8 @@ pub(super) async fn read_catalog<'a>(
     let mut groups = Vec::new();
     let read_histories = async {
         let (store, mut outcome) = (Store::open(get_location(cell)?)?, Ok(()));
-        let ids = list_readable_histories(&store, &cell.name, live_histories).await?;
+        let ReadableHistories { ids, error } =
+            list_readable_histories(&store, &cell.name, live_histories).await?;
         for (index, history) in ids.into_iter().map(|id| History::new(&store, id)).enumerate() {
             for result in read_groups(&history, selected_group).await {
                 outcome = outcome.and(result.map(|(id, state)| {
@@ -91,7 +94,8 @@ pub(super) async fn read_catalog<'a>(
                 }));
             }
         }
-        outcome.with_context(|| format!("cannot read the archive of {}", cell.name))
+        outcome.with_context(|| format!("cannot read the archive of {}", cell.name))?;
+        error.map_or(Ok(()), Err)
     };
     let error = read_histories.await.err();
     CellCatalog { groups, error }
@@ -187,7 +191,7 @@ pub async fn summarize_histories(cell: &CellConfig) -> anyhow::Result<Vec<Histor
     let (store, mut summaries) = (Store::open(get_location(cell)?)?, Vec::new());
     for id in list_history_ids(&store).await? {
         let history = History::new(&store, id);
-        let identity = find_identity(&history).await.ok().flatten();
+        let identity = find_any_identity(&history).await.ok().flatten();
         let groups = read_groups(&history, None).await.into_iter().flatten();
         let states: Vec<_> = groups.map(|(_, state)| state).collect();
         let databases = states.iter().flat_map(|state| state.databases.values());

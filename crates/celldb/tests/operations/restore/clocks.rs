@@ -120,6 +120,28 @@ async fn ignores_wrong_clocks_of_a_zone_with_many_log_nodes() {
 }
 
 #[tokio::test]
+async fn restores_all_times_around_a_jump_ahead_of_all_clocks() {
+    let (region, clocks) = Clocks::start_region().await;
+    let (client, nodes) = (create_source(&region).await, Vec::from_iter(list_log_nodes(&region)));
+    wait_until_archived(&region, 0).await;
+    wait_until("every log node archives", async || {
+        read_metric(&region, "usable").await == [1.0; 9]
+    })
+    .await;
+    let mut time_options = vec![format!("--time {}", Timestamp::now())];
+    clocks.run_with_offset(&nodes, 400 * DAY_SECONDS, add_entries(&client, 1)).await;
+    for _ in 0..2 {
+        wait_until_current(&region).await;
+        time_options.push(wait_past_tolerance().await);
+        add_entries(&client, 1).await;
+    }
+    wait_until_archived(&region, 3).await;
+    for (entry_count, time_option) in (0..).zip(&time_options) {
+        assert_eq!(restore(&region, time_option).await, Ok(entry_count));
+    }
+}
+
+#[tokio::test]
 async fn waits_while_all_clocks_are_behind_and_refuses_times_that_they_repeat() {
     let (region, clocks) = Clocks::start_region().await;
     let (client, nodes) = (create_source(&region).await, Vec::from_iter(list_log_nodes(&region)));
@@ -133,7 +155,13 @@ async fn waits_while_all_clocks_are_behind_and_refuses_times_that_they_repeat() 
     let archive_future_time = wait_until("the archive has the wrong time", async || {
         read_metric(&region, "time_seconds").await.iter().any(|&time| time > min_seconds)
     });
-    clocks.run_with_offset(&nodes, 600, archive_future_time).await;
+    // Nodes that start with a wrong clock see no step.
+    let restart_nodes = async {
+        nodes.iter().for_each(|node| region.restart_node(&node.name));
+        region.region.wait_until_serving().await.unwrap();
+        archive_future_time.await;
+    };
+    clocks.run_with_offset(&nodes, 600, restart_nodes).await;
     add_entries(&client, 1).await;
     let second_option = wait_past_tolerance().await;
     add_entries(&client, 1).await;

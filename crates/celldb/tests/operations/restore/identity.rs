@@ -6,6 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use celldb_archive::Timestamp;
 use celldb_config::ArchiveLocation;
 use celldb_protocol::map::Role;
 
@@ -131,6 +132,7 @@ async fn treats_cell_on_old_snapshots_as_new_incarnation() {
     add_entries(&create_source(&region).await, 5).await;
     wait_until_archived(&region, 5).await;
     let url = region.run("db url shop").await.unwrap();
+    let early_option = format!("--time {}", Timestamp::now());
     restart_region(&region, r#"cp -a "$0" "$0.snapshot""#).await;
     add_entries(&connect(url.trim_end()).await.unwrap(), 50).await;
     write_value(&region.create_database("lost").await, 7).await;
@@ -153,11 +155,22 @@ async fn treats_cell_on_old_snapshots_as_new_incarnation() {
     })
     .await;
     let (_, command) = error.split_once("`celldb ").unwrap();
-    assert!(restore(&region, "").await.unwrap_err().ends_with(command));
+    let result = restore(&region, "").await;
+    assert!(matches!(result, Ok(5 | 6) | Err(_)), "{result:?}");
 
-    region.run(command.trim_end_matches(['`', '\n'])).await.unwrap();
+    // The backups continue by themselves, but all that precedes them needs the adoption.
     wait_until_archived(&region, 6).await;
     wait_until("the database is archived", async || restore_value("later").await == Ok(3)).await;
+    assert_eq!(read_metric(&region, "usable").await, [0.0; 9]);
+    assert!(restore(&region, &early_option).await.unwrap_err().ends_with(command));
+    assert!(restore_value("lost").await.unwrap_err().ends_with(command));
+    assert!(region.run("db list --archived").await.unwrap_err().ends_with(command));
+
+    region.run(command.trim_end_matches(['`', '\n'])).await.unwrap();
+    wait_until("the alert ends", async || read_metric(&region, "usable").await == [1.0; 9]).await;
+    assert_eq!(restore(&region, "").await, Ok(6));
+    assert_eq!(restore(&region, &early_option).await, Ok(5));
+    assert_eq!(restore_value("later").await, Ok(3));
     assert_eq!(restore_value("lost").await, Ok(7));
 }
 
