@@ -162,7 +162,7 @@ pub(super) mod tests {
     use super::*;
 
     /// Each commit fills some pages with one byte.
-    type Commits = [(std::ops::Range<PageNumber>, u8)];
+    pub type Commits = [(std::ops::Range<PageNumber>, u8)];
 
     /// Creates a database of 1,500 pages at LSN 1, and then makes `commits`.
     pub fn build_records(commits: &Commits) -> Vec<Record> {
@@ -197,7 +197,7 @@ pub(super) mod tests {
         directory
     }
 
-    fn sample_files(commits: &Commits) -> PageSample {
+    pub fn sample_files(commits: &Commits) -> PageSample {
         sample_pages(write_page_files(commits).path(), &BTreeMap::new()).unwrap()
     }
 

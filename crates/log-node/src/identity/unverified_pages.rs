@@ -97,7 +97,34 @@ mod tests {
     use celldb_protocol::log::Incarnations;
 
     use super::*;
-    use crate::identity::page_sample::tests::{build_records, write_page_files};
+    use crate::identity::page_sample::compare_samples;
+    use crate::identity::page_sample::tests::{
+        Commits, build_records, sample_files, write_page_files,
+    };
+
+    /// Returns how many groups keep the pages of `page_commits`, or `None` after a refusal.
+    fn count_kept_groups(
+        page_commits: &Commits,
+        log_commits: &Commits,
+        truncate_lsn: u64,
+    ) -> Option<usize> {
+        let (log_directory, page_directory) =
+            (tempfile::tempdir().unwrap(), write_page_files(page_commits));
+        let disk = Arc::new(FileDisk::open(log_directory.path()).unwrap());
+        let (mut log, _) = LogStore::open(disk, LogOptions::from_limit(1 << 30)).unwrap();
+        let history = Vec::<(Epoch, Lsn)>::new();
+        let metadata = (0u8, Epoch::default(), history, Incarnations::default(), Lsn(truncate_lsn));
+        log.put_metadata(GroupId(1), encode(&metadata).into());
+        let records = build_records(log_commits);
+        log.append_records(GroupId(1), &records[1..], Lsn(records.len() as u64));
+        let result = log.start_flush().unwrap().run();
+        log.finish_flush(result).unwrap();
+        drop(log);
+
+        remove_unverified_pages(log_directory.path(), page_directory.path()).ok()?;
+        let disk = FileDisk::open(page_directory.path()).unwrap();
+        Some(PageInspection::list_groups(&disk).unwrap().len())
+    }
 
     #[test]
     fn refuses_pages_that_contradict_log_and_removes_those_behind_it() {
@@ -110,24 +137,18 @@ mod tests {
             (&[(1300..1301, 2)], 1, None),
             (&[(1299..1300, 1)], 1, None),
         ] {
-            let (log_directory, page_directory) =
-                (tempfile::tempdir().unwrap(), write_page_files(page_commits));
-            let disk = Arc::new(FileDisk::open(log_directory.path()).unwrap());
-            let (mut log, _) = LogStore::open(disk, LogOptions::from_limit(1 << 30)).unwrap();
-            let history = Vec::<(Epoch, Lsn)>::new();
-            let metadata =
-                (0u8, Epoch::default(), history, Incarnations::default(), Lsn(truncate_lsn));
-            log.put_metadata(GroupId(1), encode(&metadata).into());
-            log.append_records(GroupId(1), &build_records(&commits)[1..], Lsn(4));
-            let result = log.start_flush().unwrap().run();
-            log.finish_flush(result).unwrap();
-            drop(log);
-
-            let result = remove_unverified_pages(log_directory.path(), page_directory.path());
-            let disk = FileDisk::open(page_directory.path()).unwrap();
-            let group_count =
-                result.ok().map(|()| PageInspection::list_groups(&disk).unwrap().len());
+            let group_count = count_kept_groups(page_commits, &commits, truncate_lsn);
             assert_eq!(group_count, expected_group_count, "{page_commits:?}, {truncate_lsn}");
         }
+    }
+
+    /// A known limit: neither the log nor the sample of a later replica has the page that differs.
+    #[test]
+    #[should_panic(expected = "adopted the clone's pages")]
+    fn rejects_clone_whose_checkpoint_is_at_truncation() {
+        let (commits, clone_commits) = ([(1300..1301, 1), (600..900, 1)], [(1300..1301, 2)]);
+        let verdict = compare_samples(&sample_files(&clone_commits), &sample_files(&commits));
+        let group_count = count_kept_groups(&clone_commits, &commits, 2);
+        assert_ne!((verdict, group_count), (Some(true), Some(1)), "adopted the clone's pages");
     }
 }
