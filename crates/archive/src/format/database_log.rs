@@ -135,7 +135,13 @@ fn select_parts(
     // In format 1, a second writer could store a gap beside the records that it lacked.
     let is_legacy_gap =
         |part: &_| matches!(part, LogPart::Legacy(segment) if segment.header.is_gap);
-    parts.sort_by_key(|part| (part.get_span().previous_lsn, is_legacy_gap(part)));
+    let spans =
+        Vec::from_iter(parts.iter().filter(|part| !is_legacy_gap(part)).map(LogPart::get_span));
+    let is_covered =
+        |lsn| spans.iter().any(|span| (span.previous_lsn..span.last_lsn).contains(&lsn));
+    parts.retain(|part| !is_legacy_gap(part) || !is_covered(part.get_span().previous_lsn));
+    // A writer that has found no head stores one gap over all earlier parts, which may return.
+    parts.sort_by_key(|part| part.get_span().last_lsn);
     let mut position = start_lsn;
     parts.retain(|part| {
         let Span { previous_lsn, last_lsn } = part.get_span();
@@ -161,6 +167,16 @@ mod tests {
         });
         let (parts, hole_lsn) = select_parts(spans.into(), Lsn(start_lsn), Lsn(end_lsn));
         (parts.iter().map(|part| part.get_span().last_lsn.0).collect(), hole_lsn)
+    }
+
+    #[test]
+    fn prefers_returned_parts_to_the_one_that_spans_them() {
+        let spans = [(0, 30), (0, 4), (4, 6), (6, 9), (30, 40)].map(|(previous, last)| {
+            LogPart::Changes(Span { previous_lsn: Lsn(previous), last_lsn: Lsn(last) })
+        });
+        let (parts, hole_lsn) = select_parts(spans.into(), Lsn(5), Lsn(40));
+        let last_lsns = Vec::from_iter(parts.iter().map(|part| part.get_span().last_lsn.0));
+        assert_eq!((last_lsns, hole_lsn), (vec![6, 9, 30, 40], None));
     }
 
     #[test]
