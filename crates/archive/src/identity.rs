@@ -14,6 +14,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use celldb_config::{ArchiveLocation, CellConfig, RegionConfig};
+use celldb_protocol::GroupId;
 use celldb_transport::Network;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -111,6 +112,24 @@ async fn claim_fork(
     }
     history.store.write_object(FORK_KEY, identity).await?;
     Ok(true)
+}
+
+/// Returns how many of the `removal_count` removals of `group` a new state of it need not record.
+/// Those that precede a history with a predecessor must not hide the databases of that. Any other
+/// may be that of a database whose heads were lost, and which has replaced an earlier namesake.
+pub(crate) async fn count_superseded_removals(
+    history: &History,
+    group: GroupId,
+    removal_count: u64,
+) -> Result<u64, StoreError> {
+    if find_identity(history).await?.is_some_and(|identity| identity.adopted_histories.is_empty()) {
+        return Ok(0);
+    }
+    let key = format!("superseded-removals-{group}");
+    match history.store.create_object(&key, &removal_count).await {
+        Err(error) if error.concerns_one_object() => Ok(0),
+        result => Ok(result?.unwrap_or(removal_count)),
+    }
 }
 
 /// Lets the running cell `cell_name` archive to its location although that holds other histories,
@@ -301,8 +320,6 @@ impl FromStr for HistoryId {
 
 #[cfg(test)]
 mod tests {
-    use celldb_protocol::GroupId;
-
     use super::*;
     use crate::format::state::GroupState;
 

@@ -25,6 +25,7 @@ use super::{Archiver, base, get_time_tolerance, report_damage, upload};
 use crate::format::History;
 use crate::format::head::HeadError;
 use crate::format::state::{DatabaseState, GroupState};
+use crate::identity::count_superseded_removals;
 use crate::store::{StoreError, StoreResult};
 
 pub(super) struct GroupWriter {
@@ -105,7 +106,15 @@ impl GroupWriter {
                 states => states?.remove(&self.group).unwrap_or_default(),
             },
         };
-        Ok(GroupState { sequence: head.sequence, ..state })
+        let mut state = GroupState { sequence: head.sequence, ..state };
+        if state.time == Timestamp::default() {
+            let view = self.archiver.observer.subscribe().wait_for_view().await;
+            let removals = view.map.archive.removals.get(&self.group);
+            let count = removals.map_or(0, |removals| removals.count);
+            state.removal_count =
+                count_superseded_removals(&self.history, self.group, count).await?;
+        }
+        Ok(state)
     }
 
     /// Fails if the location leads to another store, as it does without its mount.

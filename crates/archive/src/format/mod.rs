@@ -3,6 +3,7 @@
 //! ```text
 //! identity                             the cell, and the histories that it has adopted
 //! fork                                 the same, for a fork that has had no adoption
+//! superseded-removals-GROUP            how many of the group's removals precede an adoption or fork
 //! heads/clock/probe                    empty; its time is that of the store's clock
 //! heads/identity                       the random number of the store
 //! heads/GROUP/SEQUENCE                 GroupState; the highest SEQUENCE is current

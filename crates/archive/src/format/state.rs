@@ -224,10 +224,6 @@ impl GroupState {
     /// Records the databases that have begun and ended between two rounds, so that no restore takes
     /// an earlier one of their name for them. `databases` has just had `known_count` of `removals`.
     fn record_removals(&mut self, removals: &Removals, mut known_count: u64, now: Timestamp) {
-        // A new history begins with the databases that exist.
-        if self.time == Timestamp::default() {
-            self.removal_count = removals.count;
-        }
         let new_removals =
             removals.list_databases().filter(|(index, ..)| *index >= self.removal_count);
         for (_, id, name) in new_removals {

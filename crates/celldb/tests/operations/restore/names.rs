@@ -1,5 +1,6 @@
 //! A name never restores an earlier database that has had it, and a move hides no database.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::time::Duration;
 
@@ -8,8 +9,8 @@ use celldb_protocol::map::Role;
 
 use super::mock_s3::{MockS3, Operation, Verdict};
 use super::{
-    enable_archive, rebuild_region, wait_past_tolerance, wait_until_cell_is_current,
-    wait_until_current,
+    enable_archive, get_archive_path, rebuild_region, wait_past_tolerance,
+    wait_until_cell_is_current, wait_until_current,
 };
 use crate::harness::{TestRegion, connect, read_value, wait_until, write_value};
 
@@ -60,6 +61,53 @@ async fn refuses_name_whose_successor_is_not_archived() {
     wait_until_current(&region).await;
     wait_until_current(&region).await;
     assert_refused().await;
+}
+
+#[tokio::test]
+async fn refuses_name_whose_successor_was_lost_with_its_heads() {
+    for is_adopted in [false, true] {
+        let region = TestRegion::start_with(2, |config, directory| {
+            for cell in &mut config.cells {
+                let path = directory.join("archive").join(&cell.name);
+                cell.archive = Some(ArchiveLocation::Directory(path));
+                cell.settings.archive_interval_ms = 100;
+            }
+        })
+        .await;
+        create_archived_database(&region, 1).await;
+        let cell = if is_adopted { "cell1" } else { "cell2" };
+        let list_histories = || {
+            let entries = fs::read_dir(get_archive_path(&region).join(cell)).unwrap();
+            BTreeSet::from_iter(entries.map(|entry| entry.unwrap().path()))
+        };
+        let mut adopted_histories = BTreeSet::new();
+        if is_adopted {
+            adopted_histories = list_histories();
+            rebuild_region(&region).await;
+            adopt_only_history(&region, cell).await;
+        } else {
+            region.run("db delete shop").await.unwrap();
+        }
+        wait_until_cell_is_current(&region.get_config().cells[0]).await;
+        write_value(&region.create_database(&format!("--cell {cell} shop")).await, 2).await;
+        let config = region.get_config().get_cell(cell).unwrap();
+        wait_until_cell_is_current(config).await;
+        region.run("db delete shop").await.unwrap();
+        wait_until_cell_is_current(config).await;
+        let options = if is_adopted { "--source-cell cell1" } else { "" };
+        assert_eq!(restore_value(&region, options).await, Ok(2));
+
+        let list_names = || config.list_nodes(Role::Log).map(|node| &node.name);
+        list_names().for_each(|name| region.region.kill_node(name).unwrap());
+        for history in list_histories().difference(&adopted_histories) {
+            fs::remove_dir_all(history.join("heads")).unwrap();
+        }
+        list_names().for_each(|name| region.region.start_node(name).unwrap());
+        region.region.wait_until_serving().await.unwrap();
+        wait_until_cell_is_current(config).await;
+        let result = restore_value(&region, options).await;
+        assert!(matches!(result, Ok(2) | Err(_)), "is_adopted={is_adopted}: {result:?}");
+    }
 }
 
 #[tokio::test]
