@@ -170,6 +170,7 @@ impl Driver {
         if tick_count.is_multiple_of(HEARTBEAT_TICKS) {
             self.pacer.update_period(self.server.has_silent_peer());
             self.free_space.report_space(&mut self.server, &mut self.page_thread)?;
+            self.server.set_pages_stalled(self.page_thread.is_stalled(Instant::now()));
             self.publish_problems();
             self.network.publish_map_members(self.server.list_map_members().collect());
         }

@@ -86,8 +86,8 @@ pub struct LogHeartbeat {
     pub is_healthy: bool,
     /// Whether the sender's group commits or fetches take longer than usual.
     pub is_congested: bool,
-    /// Whether the sender cannot write or copy its pages for lack of disk space.
-    pub is_out_of_page_space: bool,
+    /// Whether the sender cannot write or copy its pages, because their disk is full or stalled.
+    pub cannot_write_pages: bool,
     pub log_space: LogSpace,
     /// The nodes whose healthy [`OwnerHeartbeat`] the sender currently receives.
     pub healthy_owners: Vec<NodeId>,

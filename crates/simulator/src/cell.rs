@@ -255,6 +255,13 @@ impl Cell {
         }
     }
 
+    /// Tells the running log node `node` that its page service hangs.
+    pub fn report_stalled_pages(&mut self, node: NodeId) {
+        if let Process::Log(process) = &mut self.nodes[node.0 as usize].process {
+            process.server.set_pages_stalled(true);
+        }
+    }
+
     pub fn get_log_disk(&self, node: NodeId) -> &SimulatedDisk {
         &self.nodes[node.0 as usize].machine.disks[0]
     }

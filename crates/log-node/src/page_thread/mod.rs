@@ -10,7 +10,7 @@ mod tests;
 
 use std::io;
 use std::sync::{Arc, mpsc as std_mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use celldb_storage::{
     Disk, ForegroundWork, PageCommand, PageEvent, PageOptions, PageService, StorageError,
@@ -23,6 +23,8 @@ use self::runner::{EventBatch, Runner};
 
 /// With this many ticks unprocessed, the page service gets no more records until it catches up.
 const MAX_QUEUED_TICK_COUNT: usize = 3;
+/// The page service is stalled once a tick or a job has taken this long.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The thread ends when this handle is dropped.
 pub struct PageThread {
@@ -32,6 +34,8 @@ pub struct PageThread {
     event_batches: mpsc::UnboundedReceiver<Result<EventBatch, StorageError>>,
     queued_tick_count: usize,
     has_write_backlog: bool,
+    /// When the last tick ended, or the oldest job that was unfinished then began.
+    progress_time: Instant,
     /// It goes with the next tick, so that it does not wake the thread.
     log_flush_latency: Option<Duration>,
 }
@@ -60,6 +64,7 @@ impl PageThread {
             event_batches,
             queued_tick_count: 0,
             has_write_backlog: false,
+            progress_time: Instant::now(),
             log_flush_latency: None,
         })
     }
@@ -67,6 +72,11 @@ impl PageThread {
     /// Returns whether the thread or its disk is too far behind to get more records.
     pub fn has_backlog(&self) -> bool {
         self.has_write_backlog || self.queued_tick_count >= MAX_QUEUED_TICK_COUNT
+    }
+
+    /// Returns whether the thread or one of its jobs hangs at `now`.
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        now >= self.progress_time + STALL_TIMEOUT
     }
 
     pub fn record_log_flush(&mut self, latency: Duration) {
@@ -95,6 +105,9 @@ impl PageThread {
             self.event_batches.recv().await.expect("the page thread outlives its handle")?;
         self.queued_tick_count -= batch.tick_count;
         self.has_write_backlog = batch.has_backlog;
+        if batch.tick_count > 0 {
+            self.progress_time = batch.oldest_job_time.unwrap_or_else(Instant::now);
+        }
         Ok(batch.events)
     }
 }

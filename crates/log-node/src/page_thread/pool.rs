@@ -1,8 +1,9 @@
 //! Threads for the page jobs that block, started as they are needed.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::Instant;
 
 use celldb_storage::PageJob;
 
@@ -25,9 +26,9 @@ struct Shared {
 
 #[derive(Default)]
 struct State {
-    jobs: VecDeque<PageJob>,
-    /// Queued and running jobs.
-    job_count: usize,
+    jobs: VecDeque<(u64, PageJob)>,
+    /// Of the queued and running jobs, by their ascending numbers.
+    submit_times: BTreeMap<u64, Instant>,
     is_closed: bool,
 }
 
@@ -40,9 +41,10 @@ impl ThreadPool {
 
     pub fn submit_job(&mut self, job: PageJob) -> io::Result<()> {
         let mut state = self.shared.lock();
-        state.jobs.push_back(job);
-        state.job_count += 1;
-        let needs_thread = self.thread_count < state.job_count.min(MAX_THREAD_COUNT);
+        let number = state.submit_times.last_key_value().map_or(0, |(number, _)| number + 1);
+        state.jobs.push_back((number, job));
+        state.submit_times.insert(number, Instant::now());
+        let needs_thread = self.thread_count < state.submit_times.len().min(MAX_THREAD_COUNT);
         drop(state);
         self.shared.has_work.notify_one();
         if needs_thread {
@@ -52,6 +54,10 @@ impl ThreadPool {
             self.thread_count += 1;
         }
         Ok(())
+    }
+
+    pub fn find_oldest_job_time(&self) -> Option<Instant> {
+        self.shared.lock().submit_times.values().next().copied()
     }
 }
 
@@ -67,15 +73,15 @@ impl Shared {
         self.state.lock().expect(POISON_MESSAGE)
     }
 
-    fn wait_for_job(&self) -> Option<PageJob> {
+    fn wait_for_job(&self) -> Option<(u64, PageJob)> {
         let is_idle = |state: &mut State| state.jobs.is_empty() && !state.is_closed;
         self.has_work.wait_while(self.lock(), is_idle).expect(POISON_MESSAGE).jobs.pop_front()
     }
 
     fn run_jobs(&self) {
-        while let Some(job) = self.wait_for_job() {
+        while let Some((number, job)) = self.wait_for_job() {
             job.run();
-            self.lock().job_count -= 1;
+            self.lock().submit_times.remove(&number);
             self.notifier.notify();
         }
     }

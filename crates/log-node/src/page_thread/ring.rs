@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
+use std::time::Instant;
 
 use celldb_storage::{Direction, Transfer};
 use io_uring::{IoUring, opcode, types};
@@ -17,8 +18,8 @@ const RETRIED_ERRORS: [Errno; 4] = [Errno::AGAIN, Errno::INTR, Errno::NOSPC, Err
 
 pub(super) struct Ring {
     ring: IoUring,
-    /// Owns the buffers and the files that the kernel is using.
-    transfers: Slab<Transfer>,
+    /// Owns the buffers and the files that the kernel is using, each with its start time.
+    transfers: Slab<(Transfer, Instant)>,
 }
 
 impl Ring {
@@ -45,11 +46,15 @@ impl Ring {
                 opcode::Write::new(descriptor, address, length).offset(transfer.offset).build()
             }
         };
-        let index = self.transfers.insert(transfer);
+        let index = self.transfers.insert((transfer, Instant::now()));
         // SAFETY: `transfers` keeps the descriptor open and the buffer, which is on the heap and
         // does not move, allocated and unused until the completion. `drop` leaks what is in flight.
         let result = unsafe { self.ring.submission().push(&entry.user_data(index as u64)) };
-        result.is_err().then(|| self.transfers.remove(index))
+        result.is_err().then(|| self.transfers.remove(index).0)
+    }
+
+    pub fn find_oldest_job_time(&self) -> Option<Instant> {
+        self.transfers.iter().map(|(_, (_, start_time))| *start_time).min()
     }
 
     /// Transfers that the kernel does not accept now stay queued for the next call.
@@ -70,7 +75,7 @@ impl Ring {
     pub fn complete_transfers(&mut self) -> Vec<Transfer> {
         let mut incomplete_transfers = Vec::new();
         for completion in self.ring.completion() {
-            let transfer = self.transfers.remove(completion.user_data() as usize);
+            let (transfer, _) = self.transfers.remove(completion.user_data() as usize);
             let result = usize::try_from(completion.result())
                 .map_err(|_| Errno::from_raw_os_error(-completion.result()));
             match result {

@@ -25,6 +25,8 @@ pub(super) struct EventBatch {
     pub events: Vec<PageEvent>,
     pub tick_count: usize,
     pub has_backlog: bool,
+    /// When the oldest unfinished job began. It is set only together with `tick_count`.
+    pub oldest_job_time: Option<Instant>,
 }
 
 pub(super) type EventSender = mpsc::UnboundedSender<Result<EventBatch, StorageError>>;
@@ -77,6 +79,11 @@ impl Runner {
             self.handle_next_commands()?;
             let has_reply = self.poll_service()?;
             self.batch.has_backlog = self.service.has_backlog();
+            if self.batch.tick_count > 0 {
+                let ring_time = self.ring.as_ref().and_then(Ring::find_oldest_job_time);
+                self.batch.oldest_job_time =
+                    ring_time.into_iter().chain(self.pool.find_oldest_job_time()).min();
+            }
             // Each batch wakes the event loop, so progress alone waits for the end of the queue.
             if has_reply
                 || self.batch.tick_count > 0

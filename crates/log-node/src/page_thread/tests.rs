@@ -1,20 +1,26 @@
 //! The page thread on real files.
 
-use std::sync::{Arc, mpsc as std_mpsc};
+use std::io;
+use std::sync::{Arc, RwLock, mpsc as std_mpsc};
 use std::time::{Duration, Instant};
 
 use celldb_protocol::commit::CommitEncoder;
 use celldb_protocol::page::stamp_page;
 use celldb_protocol::transfer::FetchId;
 use celldb_protocol::{BootId, DatabaseId, GroupId, Lsn, NodeId, Page, Record, RecordKind};
-use celldb_storage::{FileDisk, PageCommand, PageEvent, PageOptions, PageService};
+use celldb_storage::{
+    Disk, DiskFile, FileDisk, PageCommand, PageEvent, PageJob, PageOptions, PageService,
+};
+use futures_util::FutureExt;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::mpsc;
 
 use super::notifier::Notifier;
+use super::pool::ThreadPool;
 use super::ring::Ring;
 use super::runner::Runner;
+use super::{PageThread, STALL_TIMEOUT};
 
 const GROUP: GroupId = GroupId(1);
 const DATABASE: DatabaseId = DatabaseId(1);
@@ -95,4 +101,82 @@ fn serves_stored_pages_through_io_uring_if_available() {
 #[test]
 fn serves_stored_pages_through_thread_pool() {
     write_and_fetch_pages(|_| None);
+}
+
+/// Its directory syncs wait while `gate` is locked for writing.
+struct GatedDisk {
+    disk: FileDisk,
+    gate: Arc<RwLock<()>>,
+}
+
+impl Disk for GatedDisk {
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.disk.create_file(name)
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.disk.open_file(name)
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        self.disk.list_files()
+    }
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        self.disk.rename_file(old_name, new_name)
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.disk.remove_file(name)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        drop(self.gate.read());
+        self.disk.sync_directory()
+    }
+}
+
+/// Submits ticks until `thread` is stalled or not, as `expected`.
+fn wait_for_stall_state(thread: &mut PageThread, expected: bool) {
+    let start_time = Instant::now();
+    while thread.is_stalled(Instant::now()) != expected {
+        assert!(start_time.elapsed() < TIMEOUT, "is_stalled is not {expected}");
+        thread.submit_commands(Vec::new(), true);
+        std::thread::sleep(Duration::from_millis(10));
+        while let Some(events) = thread.receive_events().now_or_never() {
+            events.unwrap();
+        }
+    }
+}
+
+#[test]
+fn reports_stall_while_disk_hangs() {
+    let (directory, gate) = (tempfile::tempdir().unwrap(), Arc::new(RwLock::new(())));
+    let guard = gate.write().unwrap();
+    let disk = GatedDisk { disk: FileDisk::open(directory.path()).unwrap(), gate: gate.clone() };
+    let options = PageOptions::from_limits(1 << 20, 1 << 30);
+    let start_time = Instant::now();
+    let mut thread = PageThread::start(Arc::new(disk), options).unwrap();
+    thread.submit_commands(vec![PageCommand::AddGroup { group: GROUP, peers: Vec::new() }], true);
+    wait_for_stall_state(&mut thread, true);
+    assert!(start_time.elapsed() >= STALL_TIMEOUT);
+    drop(guard);
+    wait_for_stall_state(&mut thread, false);
+}
+
+#[test]
+fn reports_oldest_job_while_later_ones_finish() {
+    let mut pool = ThreadPool::new(Notifier::new().unwrap());
+    let ((release_sender, release), (done_sender, done)) =
+        (std_mpsc::channel(), std_mpsc::channel());
+    pool.submit_job(PageJob::Blocking(Box::new(move || release.recv().unwrap()))).unwrap();
+    let first_time = pool.find_oldest_job_time().unwrap();
+    pool.submit_job(PageJob::Blocking(Box::new(move || done_sender.send(()).unwrap()))).unwrap();
+    done.recv().unwrap();
+    assert_eq!(pool.find_oldest_job_time(), Some(first_time));
+    release_sender.send(()).unwrap();
+    while pool.find_oldest_job_time().is_some() {
+        assert!(first_time.elapsed() < TIMEOUT, "a finished job is still listed");
+        std::thread::yield_now();
+    }
 }

@@ -82,6 +82,7 @@ pub struct LogServer {
     map_service: MapService,
     peers: PeerHealth,
     is_heartbeat_due: bool,
+    are_pages_stalled: bool,
 }
 
 impl LogServer {
@@ -104,6 +105,7 @@ impl LogServer {
             peers,
             environment,
             is_heartbeat_due: true,
+            are_pages_stalled: false,
         };
         server.set_map_placement(&map_placement);
         Ok(server)
@@ -159,6 +161,11 @@ impl LogServer {
     /// Tells the server whether the page service is so far behind that it should get no records.
     pub fn set_page_backlog(&mut self, has_page_backlog: bool) {
         self.pages.has_backlog = has_page_backlog;
+    }
+
+    /// Tells the server whether the page service hangs, which keeps every member from truncating.
+    pub fn set_pages_stalled(&mut self, are_pages_stalled: bool) {
+        self.are_pages_stalled = are_pages_stalled;
     }
 
     pub fn set_free_space(&mut self, free_space: FreeSpace) {

@@ -9,7 +9,7 @@ use crate::quorum::has_write_quorum;
 
 impl LogServer {
     /// Returns each kind of problem, with a description if the node has it at the moment.
-    pub fn list_problems(&self) -> [(&'static str, Option<String>); 5] {
+    pub fn list_problems(&self) -> [(&'static str, Option<String>); 6] {
         let (map_owner, witness) = (&self.map_service.map_owner, &self.peers.witness);
         let (owner, node) = (&map_owner.owner, self.environment.options.node);
         let is_isolated = !has_write_quorum(&map_owner.get_placement().members, |peer| {
@@ -39,6 +39,10 @@ impl LogServer {
         [
             ("no_space_for_pages", space_problem),
             ("disk_stalled", is_disk_stalled.then(|| "its disk is stalled".to_owned())),
+            (
+                "pages_stalled",
+                self.are_pages_stalled.then(|| "its page disk is stalled".to_owned()),
+            ),
             (
                 "no_majority",
                 is_isolated.then(|| "hears no majority of the cell map's replicas".to_owned()),

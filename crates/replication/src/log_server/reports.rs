@@ -44,10 +44,11 @@ impl LogServer {
                 && !self.peers.crash_loop.is_looping(),
             is_congested: self.replicas.disk.flush_latency.is_elevated()
                 || self.pages.fetch_latency.is_elevated(),
-            is_out_of_page_space: self
-                .pages
-                .list_feeds()
-                .any(|feed| feed.is_out_of_space() || feed.get_deferred_bytes() > 0),
+            cannot_write_pages: self.are_pages_stalled
+                || self
+                    .pages
+                    .list_feeds()
+                    .any(|feed| feed.is_out_of_space() || feed.get_deferred_bytes() > 0),
             log_space: self.environment.space.get_log_space(),
             healthy_owners: witness.list_healthy_owners(),
             impeded_owners: witness.list_impeded_owners(self.environment.options.node),

@@ -89,6 +89,19 @@ fn owner_that_exchanges_only_heartbeats_loses_its_group_without_a_fight() -> Tes
 }
 
 #[test]
+fn replica_with_stalled_pages_is_replaced_after_the_replace_delay() -> TestResult {
+    let options = CellOptions { replace_delay_ticks: 300, ..CellOptions::default() };
+    let mut cell = start_cell_with_options(options)?;
+    cell.report_stalled_pages(NodeId(3));
+    cell.wait_until("node 3 keeps no pages", |cell| {
+        let mut members = cell.get_placement(GROUP).members.iter();
+        members.all(|member| member.node != NodeId(3) || !member.keeps_pages)
+    })?;
+    assert_eq!(write_page(&mut cell)?, 2);
+    cell.verify_replicas()
+}
+
+#[test]
 fn slow_replica_is_replaced_after_the_replace_delay_but_a_slow_zone_is_not() -> TestResult {
     let options = CellOptions { replace_delay_ticks: 1000, ..CellOptions::default() };
     let mut cell = start_cell_with_options(options)?;

@@ -84,7 +84,7 @@ impl RepairPlanner {
         for node in map.list_nodes(Role::Log) {
             // Pages that cannot be written hold up the truncation like a node that is down.
             if (health.get_heartbeat(node))
-                .is_some_and(|heartbeat| heartbeat.is_healthy && !heartbeat.is_out_of_page_space)
+                .is_some_and(|heartbeat| heartbeat.is_healthy && !heartbeat.cannot_write_pages)
             {
                 self.unhealthy_since.remove(&node);
             } else {
