@@ -18,7 +18,9 @@
 |---|---|---|
 | Seven, of which four run | Recover from those four | The three absent members and the restarted one are a write quorum. If they committed a record and its disk then lost it, the four have the same bytes as if nothing had happened. That run is a zone plus one old disk, which must lose nothing |
 | Seven | Require two members outside the largest zone in each write quorum | With the first zone still dark, the map would then stop at the loss of one more node, which it survives today |
-| Eight, of which five run | Recover from those five, once a marker of this generation has committed | That rules out the previous generation, but not the next. A replica would have to decode its records to see that none changes the members. This may be safe, and was neither built nor model checked. A map has eight members only briefly, or while a node is still down |
+| Eight, of which five run | Recover from those five, once a marker of this generation has committed | That rules out the previous generation, but not the next. A replica would have to decode its records to see that none changes the members. It was built, and not kept; see below |
+
+**The attempt for eight members.** Each responder read its map from its pages, applied its tail, and reported the generation at the end of its log. Five of eight sufficed if one had a commit of this generation, and the highest log ended in it. A model of four members with a removal, a takeover, a lost disk and an expired grace period had no violation in 5,106,298 states. But 9 of 4,000 seeds had met the window, all with eight members, and 5 still did. In 4 of those no responder had a commit of the new generation, and in 1 the highest log had the next change. They have the ambiguity of seven members, so the simulator could not drop its exception. The model check of an addition was not completed. A new rule in the recovery was not worth half of a window of seconds.
 
 The window opens when a node returns and closes when it votes in the map. After 16 outages of a zone and a node in a row, a cell of real processes was healthy again within 1.2 to 3.4 s each time. A [back-off](bug-map-addition-backoff.md) had stretched that to minutes.
 
