@@ -47,9 +47,26 @@ A fourth tester (a model) found these.
 
 **Cost.** `SELECT pay(1), generate_series(1, 2) LIMIT 1` had the right count, and is refused.
 
-**Open.** A further 6,000 statements gave 6 differences: two in a row that `IS NULL` tests, three with a constant or a guard over a join, and one `WITH` query whose two readers stop early.
+## The remaining differences
+
+68,000 generated statements gave 76 differences. Most needed one of PostgreSQL's simplifications, and are now refused by class (`call_count/conditions.rs`). Three had a cause that ordinary statements reach, and get PostgreSQL's count:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With `ORDER BY`, a subquery or a division in an untaken branch of a volatile output ran | Splitting the query moved every non-volatile part below the sort | A branch takes only columns and aggregates from there |
+| A `WITH` query with two references ran behind a false guard | SQLite fills a materialized table eagerly at its second reference | Each reference reads the subplan itself |
+| A lateral call paid in key order, below a subquery with `ORDER BY` | SQLite drops the order of an operand of a join | The subquery becomes a barrier |
+
+A weighted limit on the nesting of joins, guards, limits and subqueries was tried, and refused 28 statements of `side_effects.py` that were right. Only a join inside a join is refused.
+
+Accepted again: `ON 1 = 1`, a condition that reads both tables of an inner join, and one bound on the key of a limited sort.
+Of 85 ordinary statements written for the purpose, 6 stay refused, and 12 were before. For five of them the count depends on PostgreSQL's plan, such as a condition on one table of a join.
+
+**Cost.** The generator's refusals rose from 26% to 30%.
+
+**Open.** `writing_function_runs_too_often.py`, whose cause is not traced.
 A function with `EXECUTE` whose write is invisible in its strings escapes the refusal if it is never called, although PostgreSQL might call it.
 
 **Not refused.** Whether an operand of a join runs when the join has no row depends on PostgreSQL's join order. Refusing that would refuse `UPDATE ... FROM f()`.
 
-**Tests.** `refuses_writing_function_where_its_call_count_is_unknown`, `calls_writing_function_as_often_as_postgres`, `refuses_to_discard_rows_that_had_side_effects`, `accepts_reading_function_in_any_position`, `accepts_several_references_to_correlated_query_that_only_reads`, `refuses_dynamic_write_where_its_call_count_is_unknown`, `refuses_calls_that_postgres_folds_skips_or_repeats`, `view_with_refused_call` in `check_export.py`, `finds_writes_behind_defaults_domains_and_dynamic_statements` and `tests/differential/side_effects.py`.
+**Tests.** `refuses_writing_function_where_its_call_count_is_unknown`, `calls_writing_function_as_often_as_postgres`, `refuses_to_discard_rows_that_had_side_effects`, `accepts_reading_function_in_any_position`, `accepts_several_references_to_correlated_query_that_only_reads`, `refuses_dynamic_write_where_its_call_count_is_unknown`, `refuses_calls_that_postgres_folds_skips_or_repeats`, `view_with_refused_call` in `check_export.py`, `refuses_calls_beside_parts_that_postgres_simplifies`, `counts_calls_behind_guards_branches_and_join_conditions`, `finds_writes_behind_defaults_domains_and_dynamic_statements` and `tests/differential/side_effects.py`.

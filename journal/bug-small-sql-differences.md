@@ -36,11 +36,16 @@
 | A view got 42883 once its function was replaced without `VARIADIC` | A stored call does not record the expansion | The replacement gets 0A000 |
 | Changing a column's type failed with 23514 on an unrelated check of an earlier release | All checks were validated again, from their text | Only those that use the column are |
 | A portal showed a commit that followed its Bind | It ran at its Execute | It runs before the reply to a Flush or a Sync. Its errors and row locks come that early too |
+| A prepared enum literal followed its text after a rename | Each schema change binds the text again | The old plan's ranks are kept until the columns of one of its relations change. PostgreSQL also reads the text again then. After a takeover the text decides |
+| `UNION`, `CASE`, `COALESCE` and `ARRAY` accepted rows of different types, which could compare as equal | All rows have one internal type | 42846 or 42804, except in stored definitions |
+| `DISTINCT`, `GROUP BY` and `UNION` told records apart by the padding of a `char` field | They compare bytes | A key in `PARTITION BY` and `IS DISTINCT FROM`. Elsewhere 0A000 if the lengths can differ |
+| `SELECT generate_series(1, 3) GROUP BY generate_series(1, 3) / 2` lost rows | Every equal call was replaced | Only those inside a whole key are. With a parameter PostgreSQL's answer depends on its plan: 0A000 |
+| A `BEFORE` trigger's `WHEN` read a generated column that was not computed yet | No check | 42P17 |
+| A parameter of a domain lost its scale in a function's argument, and after any DDL | A declared parameter counted as converted | Each reference applies the modifier |
 
-**Open.** A prepared enum literal follows its text. A hash of the labels' ranks in the statement's description was written and withdrawn:
+For the enum literal, a hash of the labels' ranks in the statement's description was written and withdrawn:
 it also fails every prepared statement after a migration replaces the enum or converts a `text` column, which PostgreSQL plans again.
 
-Also reproduced and left: `UNION`, `CASE`, `COALESCE` and `ARRAY` accept rows of different types, and a `BEFORE` trigger's `WHEN` a generated column, which PostgreSQL rejects.
-`SHOW transaction_deferrable` is always `off`. A bound portal whose functions have side effects still runs at its Execute.
+**Open.** `SHOW transaction_deferrable` is always `off`. A bound portal whose functions have side effects still runs at its Execute.
 
-**Tests.** `tests/conformance/time_zones.sql`, `refuses_to_change_variadic_parameter_under_view`, `keeps_the_comparisons_of_a_check_of_version_3`, `a_portal_does_not_show_a_commit_after_its_bind`, `tests/conformance/definition/record_order_and_literals.sql`, `prints_no_schema_before_the_alias_of_a_renamed_table`, `tests/conformance/definition/row_types_and_arbiters.sql`, `refuses_array_dimensions_and_record_extremes` and `views_and_explained_plans_are_bounded`.
+**Tests.** `tests/conformance/definition/prepared_values_and_row_types.sql`, `refuses_to_group_records_whose_padding_may_differ`, `tests/conformance/time_zones.sql`, `refuses_to_change_variadic_parameter_under_view`, `keeps_the_comparisons_of_a_check_of_version_3`, `a_portal_does_not_show_a_commit_after_its_bind`, `tests/conformance/definition/record_order_and_literals.sql`, `prints_no_schema_before_the_alias_of_a_renamed_table`, `tests/conformance/definition/row_types_and_arbiters.sql`, `refuses_array_dimensions_and_record_extremes` and `views_and_explained_plans_are_bounded`.

@@ -108,7 +108,9 @@ pub(crate) fn record_trigger_condition(
     if let ast::QueryBody::Select(select) = parse_query(&condition.text)?.body
         && let [ast::SelectItem::Expr { expr, .. }] = &select.items[..]
     {
-        return record(catalog, |binder| binder.check_trigger_condition(expr, table, rows));
+        return record(catalog, |binder| {
+            binder.check_trigger_condition(expr, table, rows, trigger.is_before)
+        });
     }
     Err(SqlError::unsupported("this condition of a trigger"))
 }

@@ -8,16 +8,19 @@ from harness import IS_CONTROL, Client, Region, run_script
 SCHEMA = """
     CREATE TABLE accounts (id int PRIMARY KEY);
     INSERT INTO accounts VALUES (1), (2), (3), (4);
+    CREATE TABLE cards AS SELECT id AS account_id, false AS is_active FROM accounts;
     CREATE TABLE payouts (account_id int);
     CREATE FUNCTION create_payout(account_id int) RETURNS int LANGUAGE plpgsql AS $$
         BEGIN INSERT INTO payouts VALUES (account_id); RETURN account_id; END $$"""
 
 # The trigger, the control, and the expected number of payouts.
 CASES = {
-    "shared_query_under_false_condition": (
-        """SELECT FROM accounts, (WITH paid AS (SELECT FROM accounts, create_payout(id))
-            SELECT FROM paid WHERE EXISTS (TABLE paid)) shared WHERE 1 = 0""",
-        "SELECT FROM accounts, create_payout(id) WHERE 1 = 0",
+    "guarded_query_under_limit_zero": (
+        """UPDATE cards SET is_active = true WHERE account_id > 1
+            RETURNING (SELECT cardinality(ARRAY(SELECT id
+            FROM (SELECT * FROM create_payout(1) AS id WHERE EXISTS (TABLE accounts)) paid LIMIT 0))
+            FROM cards WHERE account_id = 4 ORDER BY 1)""",
+        "UPDATE cards SET is_active = true WHERE account_id > 1 RETURNING 0",
         0,
     ),
 }

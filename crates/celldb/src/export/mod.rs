@@ -100,15 +100,20 @@ async fn check_views(client: &Client) -> anyhow::Result<()> {
     for query in scans {
         let result = client.prepare(&query).await;
         // Only reading such a view is refused. Its definition loads.
-        let is_call_refusal = |error: &DbError| {
+        let is_refusal = |error: &DbError| {
             *error.code() == SqlState::FEATURE_NOT_SUPPORTED
-                && error.message().contains("side effects")
+                && ["side effects", "record"].iter().any(|part| error.message().contains(part))
         };
-        if result.as_ref().is_err_and(|error| error.as_db_error().is_some_and(is_call_refusal)) {
+        if result.as_ref().is_err_and(|error| error.as_db_error().is_some_and(is_refusal)) {
             client.batch_execute("ROLLBACK TO view_scans").await?;
             continue;
         }
         result.with_context(|| format!("`{query}` fails; drop or replace the view"))?;
+    }
+    if let Some(name) = generate_statements(client, &[queries::WIDE_VIEWS]).await?.first() {
+        anyhow::bail!(
+            "the view {name} has more columns than PostgreSQL accepts; drop or replace it"
+        );
     }
     Ok(client.batch_execute("RELEASE view_scans").await?)
 }

@@ -288,6 +288,10 @@ pub const VIEW_SCANS: &str = "
     SELECT format('SELECT FROM %s', relation_name) FROM relations
     WHERE relkind = 'v'";
 
+/// An earlier release accepted a view with more than 1,600 columns.
+pub const WIDE_VIEWS: &str = "
+    SELECT relation_name FROM relations WHERE relkind = 'v' AND relnatts > 1600";
+
 const RELATION_COMMENTS: &str = "
     SELECT format('COMMENT ON %s %s%s IS %L',
         CASE WHEN objsubid > 0 THEN 'COLUMN' WHEN relkind = 'r' THEN 'TABLE'

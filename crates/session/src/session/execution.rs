@@ -139,10 +139,17 @@ impl Session {
         };
         let catalog = self.get_catalog()?;
         let cached_plan = statement.plan.borrow().clone();
-        if let Some(plan) = cached_plan.filter(|plan| plan.get_catalog().is_equivalent(&catalog)) {
-            return Ok(Some(plan));
-        }
-        let plan = self.prepare_plan(text, &statement.parameter_types, &catalog)?;
+        let kept_plan = match cached_plan {
+            Some(plan) if plan.get_catalog().is_equivalent(&catalog) => return Ok(Some(plan)),
+            Some(plan) => {
+                self.attachment.engine.run_preemptible(|| plan.keep_enum_values(&catalog))?
+            }
+            None => None,
+        };
+        let plan = match kept_plan {
+            Some(plan) => plan,
+            None => self.prepare_plan(text, &statement.parameter_types, &catalog)?,
+        };
         if hash_description(plan.get_columns()) != statement.description_hash {
             return Err(SqlError::changed_result_type());
         }

@@ -113,9 +113,11 @@ impl Binder<'_> {
         for argument in arguments {
             if name == "count" {
                 *argument = self.create_order_key(argument.take());
+                self.check_equal_padding([&*argument])?;
                 continue;
             }
             self.check_orderable(argument)?;
+            self.check_equal_padding([&*argument])?;
             if self.find_ordering_types(argument).is_some()
                 && sort_keys.iter().all(|key| key.expr != *argument)
             {
@@ -255,8 +257,13 @@ impl Binder<'_> {
             Some(ast::Over::Named(name)) => find_window(definitions, name)?.clone(),
             Some(ast::Over::Window(window)) => inherit_window(definitions, window)?,
         };
+        let bind_partition_key = |key| {
+            let value = self.bind_key(key)?;
+            let key = self.create_order_key(value);
+            self.check_equal_padding([&key]).map(|()| key)
+        };
         let partition_by =
-            window.partition_by.iter().map(|key| self.bind_key(key)).collect::<SqlResult<_>>()?;
+            window.partition_by.iter().map(bind_partition_key).collect::<SqlResult<_>>()?;
         let order_by = self.bind_sort_keys(&window.order_by)?;
         let frame = window.frame.map(|frame| self.bind_frame(&frame, &order_by)).transpose()?;
         Ok(Some(Window { partition_by, order_by, frame }))

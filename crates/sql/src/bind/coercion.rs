@@ -7,6 +7,7 @@ use celldb_sql_types::{
     cast_value, count_steps, find_cast, select_common_type, sql_error,
 };
 
+use super::object_name::has_records;
 use super::{Binder, Clause, check_not_row_identifier};
 use crate::catalog::{Column, TypeDescriptor};
 use crate::environment::CompileContext;
@@ -166,6 +167,9 @@ impl Binder<'_> {
     ) -> SqlResult<TypeDescriptor> {
         let types: Vec<_> = exprs.iter().map(|expr| expr.data_type).collect();
         let common_type = select_common_type(&types, construct)?;
+        if has_records(common_type) {
+            self.check_row_types(&Vec::from_iter(exprs.iter().map(|expr| &**expr)), construct)?;
+        }
         for expr in exprs.iter_mut() {
             **expr = self.cast(expr.take(), common_type, NO_TYPMOD, CastContext::Implicit)?;
         }

@@ -8,6 +8,7 @@ use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 use super::from::{create_range, rename_columns};
 use super::limits::{SubtreeSize, check_list_length};
 use super::rewrite::check_function_width;
+use super::scan_effects::keep_order;
 use super::scope::{Range, RangeKind};
 use super::subplan::is_unrepeatable;
 use super::{Binder, Locate, get_with_clause};
@@ -136,9 +137,13 @@ impl Binder<'_> {
             }
             let id = self.allocate_source_id();
             let recursion = with.is_recursive.then_some(Recursion { index, id });
+            let later_table_ids = self.findings.tables.scanned_after_write.clone();
             let (step, size) = self
                 .measure(|binder| binder.bind_common_table(&table.statement, recursion))
                 .locate(table.position)?;
+            if matches!(step, Step::Modification(_)) {
+                self.findings.tables.scanned_after_write = later_table_ids;
+            }
             if !with.is_recursive {
                 self.visible_tables.push(VisibleTable::new(table));
             }
@@ -232,6 +237,12 @@ impl Binder<'_> {
                 // PostgreSQL computes only the rows that are read.
                 select.limit = Some(Expr::from_integer(1));
             }
+            if body
+                .and_then(Query::as_select)
+                .is_some_and(|body| self.has_order_sensitive_call(body))
+            {
+                keep_order(&mut table.query);
+            }
             // A recursion without tables has one plan, and may end only at the limit of its reader.
             let is_generator = properties.is_recursive && table.query.list_queries().into_iter().flat_map(Query::get_leaves).all(|item| {
 matches!(item, FromItem::CommonTable { common_table_id, .. } if *common_table_id == table.id)
@@ -255,7 +266,10 @@ matches!(item, FromItem::CommonTable { common_table_id, .. } if *common_table_id
             {
                 // SQLite then computes each row when the body needs it.
                 (select.is_barrier, table.is_materialized) = (true, Some(false));
-            } else if is_unrepeatable || (has_several_readers && (has_volatile_call || is_shared)) {
+            } else if is_unrepeatable
+                || (is_shared && properties.has_effects)
+                || (has_several_readers && (has_volatile_call || is_shared))
+            {
                 match self.store_common_table(table, properties.is_recursive) {
                     // A function that only reads, or that PostgreSQL runs first, must not see later writes.
                     Some(index)
@@ -307,7 +321,11 @@ matches!(item, FromItem::CommonTable { common_table_id, .. } if *common_table_id
         });
         let item = self.evaluate_once(id, whole_recursion.as_ref().unwrap_or(&table.query))?;
         let index = item.get_callee().and_then(subplan::find_index);
-        (table.query, table.is_materialized) = (table.query.create_reader(id, item), None);
+        // At a second reference, SQLite would fill a materialized table before it tests a guard.
+        let is_materialized =
+            index.filter(|&index| self.subplans[index].has_effects).map(|_| false);
+        (table.query, table.is_materialized) =
+            (table.query.create_reader(id, item), is_materialized);
         index
     }
 

@@ -162,6 +162,11 @@ impl Binder<'_> {
             .collect()
     }
 
+    fn create_equality_keys(&self, pairs: Vec<(Expr, Expr)>) -> SqlResult<Vec<(Expr, Expr)>> {
+        let create_keys = |(left, right)| self.create_order_keys(Comparison::Equal, left, right);
+        pairs.into_iter().map(create_keys).collect()
+    }
+
     fn coerce_pair(&mut self, symbol: &str, left: Expr, right: Expr) -> SqlResult<(Expr, Expr)> {
         let [left_type, right_type] = resolve_comparison(symbol, left.data_type, right.data_type)?;
         Ok((self.coerce(left, left_type)?, self.coerce(right, right_type)?))
@@ -183,6 +188,7 @@ impl Binder<'_> {
                 .collect::<SqlResult<_>>()?;
             return Ok(Expr::from_condition(ExprKind::CompareRows { operator, left, right }));
         }
+        let pairs = self.create_equality_keys(pairs)?;
         let tests =
             pairs.into_iter().map(|(left, right)| Expr::from_comparison(operator, left, right));
         let create_kind = if operator == Comparison::Equal { ExprKind::And } else { ExprKind::Or };
@@ -201,7 +207,8 @@ impl Binder<'_> {
                 return Ok(Expr::from_condition(ExprKind::IsNull(operand)).negate_if(true));
             }
         }
-        let tests = self.bind_pairs("=", left, right)?.into_iter().map(|(left, right)| {
+        let pairs = self.bind_pairs("=", left, right)?;
+        let tests = self.create_equality_keys(pairs)?.into_iter().map(|(left, right)| {
             Expr::from_condition(ExprKind::IsDistinct {
                 left: Box::new(left),
                 right: Box::new(right),
@@ -276,6 +283,7 @@ impl Binder<'_> {
         for value in values {
             let typed_value = self.coerce(value.take(), value_type)?;
             *value = self.coerce(typed_value, right_type)?;
+            self.check_equal_padding([&*operand, value])?;
         }
         Ok(())
     }
@@ -444,7 +452,8 @@ impl Binder<'_> {
             Some(is_negated) => Ok(self.create_in_query(operands, query)?.negate_if(is_negated)),
             // PostgreSQL reads the subquery only until a row decides the result.
             None if self.has_effects_per_row(&query)
-                || self.reads_table(&query, |table| table.has_effects_per_row) =>
+                || self.reads_table(&query, |table| table.has_effects_per_row)
+                || self.has_effects_in_later_part(&query) =>
             {
                 Err(SqlError::unsupported(format!(
                     "a function with side effects in the subquery of {symbol} ANY or ALL"
@@ -467,6 +476,9 @@ impl Binder<'_> {
             right_types.push(right_type);
         }
         let operands = self.coerce_all(operands, &left_types)?;
+        for (index, operand) in operands.iter().enumerate() {
+            self.check_equal_padding(query.list_outputs(index).into_iter().chain([operand]))?;
+        }
         let query = Box::new(self.coerce_columns(query, &right_types)?);
         Ok(Expr::from_condition(ExprKind::InQuery { operands, query }))
     }

@@ -74,6 +74,34 @@ impl Binder<'_> {
         Ok(result)
     }
 
+    /// Fails if the `operands` of `construct` have different row types, or if one has a row type and
+    /// another is a row constructor without a cast.
+    pub(super) fn check_row_types(&self, operands: &[&Expr], construct: &str) -> SqlResult<()> {
+        let mut oids = operands.iter().filter_map(|operand| operand.nominal_oid);
+        let Some(first_oid) = oids.next().filter(|_| !self.is_binding_stored_text()) else {
+            return Ok(());
+        };
+        if oids.any(|oid| oid != first_oid) {
+            return Err(sql_error!(
+                CANNOT_COERCE,
+                "{construct} could not convert between row types"
+            ));
+        }
+        let is_constructor = |operand: &&Expr| {
+            operand.nominal_oid.is_none()
+                && operand
+                    .get_callee()
+                    .is_some_and(|callee| callee.get_name() == internal::ROW.name)
+        };
+        if operands.iter().any(is_constructor) {
+            return Err(sql_error!(
+                DATATYPE_MISMATCH,
+                "{construct} cannot match the type record with a row type"
+            ));
+        }
+        Ok(())
+    }
+
     /// Gives each untyped parameter among `fields` the type of its field in the row type of `id`.
     pub(super) fn infer_field_types(&mut self, fields: &[ast::Expr], id: Oid) -> SqlResult<()> {
         let columns = self.catalog.get_row_columns(id);

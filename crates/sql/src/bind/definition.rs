@@ -49,6 +49,14 @@ impl<'a> Binder<'a> {
         })
     }
 
+    /// Returns whether the text is a stored definition that uses an object. An earlier release may
+    /// have accepted it without a check that new text must pass.
+    pub(super) fn is_binding_stored_text(&self) -> bool {
+        self.catalog.is_upgrading()
+            || self.bindings.has_legacy_comparisons
+            || !self.bindings.dependencies.is_empty()
+    }
+
     pub(super) fn find_bound_relation(&self, position: Position) -> Option<Relation<'a>> {
         self.catalog.find_relation_by_id(self.bindings.ranges.get(&position.0)?.relation_id)
     }

@@ -1,6 +1,6 @@
 //! Binding of the constraints of a domain, as a call that returns the value or fails.
 
-use celldb_sql_types::{CastContext, SqlError, SqlResult, Type};
+use celldb_sql_types::{CastContext, NO_TYPMOD, SqlError, SqlResult, Type};
 
 use super::call::get_types;
 use super::scope::{NamedColumn, Namespace};
@@ -30,6 +30,21 @@ impl Binder<'_> {
         self.has_nominal_array
             && descriptor.nominal_oid.is_none()
             && matches!(descriptor.data_type, Type::Array(_))
+    }
+
+    /// Rounds or pads a statement's `parameter` of a domain, whose value was decoded as the base type.
+    pub(super) fn apply_domain_modifier(&mut self, parameter: Expr) -> SqlResult<Expr> {
+        match self.catalog.find_type_domain(parameter.get_type()) {
+            Some(domain)
+                if domain.type_modifier != NO_TYPMOD && self.get_variable_priority().is_none() =>
+            {
+                let Domain { data_type, type_modifier, .. } = *domain;
+                let value =
+                    self.cast(parameter, data_type, type_modifier, CastContext::Assignment)?;
+                Ok(value.with_type(domain.get_type()))
+            }
+            _ => Ok(parameter),
+        }
     }
 
     /// PostgreSQL checks the parameters of a domain before it runs the statement.

@@ -486,7 +486,9 @@ impl Binder<'_> {
         let result_type = self.unify(&mut operands.iter_mut().collect::<Vec<_>>(), keyword)?;
         check_comparable(result_type.data_type)?;
         operands.iter().try_for_each(|operand| self.check_orderable(operand))?;
-        if operands.iter().any(|operand| self.find_ordering_types(operand).is_some()) {
+        if !self.is_printing
+            && operands.iter().any(|operand| self.find_ordering_types(operand).is_some())
+        {
             return Err(SqlError::unsupported(format!(
                 "{keyword} of records with an enum or a char(n) field"
             )));

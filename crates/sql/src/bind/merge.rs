@@ -97,7 +97,7 @@ impl Binder<'_> {
             writes.extend(write.map(|write| (number, write)));
         }
         let clause_number = create_case(branches, Type::Int8);
-        if clause_number.is_volatile() {
+        if clause_number.is_volatile() || self.has_effectful_call(&clause_number) {
             return Err(SqlError::unsupported("a volatile function in a WHEN condition of MERGE"));
         }
 

@@ -84,6 +84,8 @@ pub(crate) struct Binder<'a> {
     size: TreeSize,
     /// The bindings of the text that is being bound. Empty unless that is a stored definition.
     pub bindings: Rc<Bindings>,
+    /// The text is bound only to be printed, so the refusals of its comparisons do not apply.
+    pub is_printing: bool,
     /// Nonzero inside an operand that a preceding constant may leave unevaluated.
     conditional_depth: usize,
     /// The number of enclosing subqueries that are part of an expression.
@@ -144,6 +146,8 @@ pub(crate) struct TableUse {
     pub scanned: BTreeSet<Oid>,
     /// Scanned by the arguments of a user's function, which are complete before it runs.
     pub scanned_by_arguments: BTreeSet<Oid>,
+    /// Scanned by the parts of a query that run after its data-modifying `WITH` statements.
+    pub scanned_after_write: BTreeSet<Oid>,
     pub written: BTreeSet<Oid>,
     /// The tables to which `FOR UPDATE` or one of its weaker forms applies.
     pub locked: BTreeSet<Oid>,
@@ -199,6 +203,7 @@ impl<'a> Binder<'a> {
             next_source_id: SourceId::FIRST_ALLOCATED,
             size: TreeSize::default(),
             bindings: Rc::default(),
+            is_printing: false,
             conditional_depth: 0,
             subquery_depth: 0,
             marked_sources: Vec::new(),
@@ -250,6 +255,9 @@ impl<'a> Binder<'a> {
             .map(|with| self.finish_with(with, main.find_source_query()))
             .transpose()?
             .unwrap_or_default();
+        if !is_query(statement) {
+            self.findings.tables.scanned_after_write.clear();
+        }
         let call_restrictions = self.check_call_counts(&main, &common_tables)?;
         let stored_tables = std::mem::take(&mut self.stored_tables);
         Ok(Statement {

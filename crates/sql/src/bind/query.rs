@@ -9,6 +9,7 @@ use super::call::create_internal_call;
 use super::coercion::check_comparable;
 use super::common_table::Recursion;
 use super::from::create_range;
+use super::object_name::has_records;
 use super::scope::RangeKind;
 use super::{Binder, Clause, Locate};
 use crate::ResultColumn;
@@ -145,8 +146,19 @@ impl Binder<'_> {
             .zip(&right.columns)
             .map(select_type)
             .collect::<SqlResult<Vec<_>>>()?;
-        if (operator, is_all) != (SetOperator::Union, true) {
+        let is_compared = (operator, is_all) != (SetOperator::Union, true);
+        if is_compared {
             types.iter().copied().try_for_each(check_comparable)?;
+        }
+        for index in (0..types.len()).filter(|&index| has_records(types[index])) {
+            let outputs = [left.list_outputs(index), right.list_outputs(index)].concat();
+            self.check_row_types(&outputs, keyword)?;
+            if is_compared {
+                outputs
+                    .windows(2)
+                    .try_for_each(|pair| self.check_similar_fields(pair[0], pair[1]))?;
+                self.check_equal_padding(outputs)?;
+            }
         }
         let (left, right) =
             (self.coerce_columns(left, &types)?, self.coerce_columns(right, &types)?);

@@ -10,9 +10,10 @@ use celldb_sql_types::{
 use super::call::{create_internal_call, create_record, get_types};
 use super::expression::{check_no_set_call, create_scalar_subquery, get_array_type};
 use super::limits::MAX_LIST_LENGTH;
+use super::scan_effects::keep_order;
 use super::{Binder, distinct_on};
 use crate::catalog::TypeDescriptor;
-use crate::routine::{Callee, Routine, internal};
+use crate::routine::{Callee, Routine, internal, subplan};
 use crate::sqlite::MAX_FUNCTION_COLUMN_COUNT;
 use crate::tree::{
     Aggregate, AggregateFunction, Comparison, Expr, ExprKind, Field, FromItem, Grouping, Query,
@@ -65,6 +66,12 @@ pub(super) fn is_volatile_call(expr: &Expr) -> bool {
     expr.get_callee().is_some_and(|callee| callee.volatility == Volatility::Volatile)
 }
 
+/// Returns whether `node` must be evaluated only if the branch that contains it is taken.
+fn stays_in_branch(node: &Expr) -> bool {
+    !matches!(node.kind, ExprKind::Column(_) | ExprKind::Aggregate(_))
+        && node.get_query().is_none_or(|query| query.has_callee(&subplan::may_have_effects))
+}
+
 /// A query that is being divided in two. `outer` reads the outputs of `inner`.
 struct Split {
     id: SourceId,
@@ -77,8 +84,13 @@ impl Split {
     /// with outputs of the inner query.
     fn move_inside(&mut self, expr: &mut Expr, stays_outside: fn(&Expr) -> bool) {
         if !matches!(expr.kind, ExprKind::Aggregate(_)) && expr.contains(&stays_outside) {
-            for operand in expr.get_operands_mut() {
-                self.move_inside(operand, stays_outside);
+            let is_conditional = matches!(
+                expr.kind,
+                ExprKind::Case { .. } | ExprKind::Coalesce(_) | ExprKind::And(_) | ExprKind::Or(_)
+            );
+            for (index, operand) in expr.get_operands_mut().into_iter().enumerate() {
+                let is_branch = is_conditional && index > 0;
+                self.move_inside(operand, if is_branch { stays_in_branch } else { stays_outside });
             }
             if let Some(query) = expr.get_query_mut() {
                 let outer_columns = query.find_outer_references().columns;
@@ -162,7 +174,13 @@ impl Binder<'_> {
             ..Select::default()
         };
         let mut split = Split { id, inner, outer: Select::default() };
-        outer.get_projection_mut().for_each(|expr| split.move_inside(expr, stays_outside));
+        for expr in outer.get_projection_mut() {
+            // As a column, a null would no longer spare the evaluation of other operands.
+            if expr.contains(&stays_outside) {
+                expr.fold_null_calls();
+            }
+            split.move_inside(expr, stays_outside);
+        }
         Split { outer, ..split }
     }
 
@@ -258,6 +276,9 @@ impl Binder<'_> {
             && !select.order_by.iter().any(|key| key.expr.contains(&Expr::is_set_call));
         let order_by =
             if is_sorted_first { std::mem::take(&mut select.order_by) } else { Vec::new() };
+        if let [FromItem::Subquery { query, .. }] = &mut select.from[..] {
+            keep_order(query);
+        }
         let mut split = self.split(select, |node| node.is_set_call() || is_volatile_call(node));
         (split.inner.is_barrier, split.inner.order_by) = (!order_by.is_empty(), order_by);
         let mut select = split.join();
@@ -273,11 +294,25 @@ impl Binder<'_> {
         select: &mut Select,
         mut keys: Vec<Expr>,
     ) -> SqlResult<Vec<Expr>> {
+        if !keys.iter().any(|key| key.contains(&Expr::is_set_call)) {
+            return Ok(keys);
+        }
+        // Outside a whole key, an equal call is expanded again after grouping.
+        let mut copies = Vec::new();
+        select.get_projection_mut().for_each(|expr| find_copies(expr, &keys, &mut copies));
         let key_count = keys.len();
-        let items = self.expand_set_calls(
-            key_count,
-            &mut keys.iter_mut().chain(select.get_projection_mut()).collect::<Vec<_>>(),
-        )?;
+        let items = self
+            .expand_set_calls(key_count, &mut keys.iter_mut().chain(copies).collect::<Vec<_>>())?;
+        // PostgreSQL finds a key in such an expression only for some values and plans.
+        let has_parameter = |expr: &Expr| {
+            expr.contains(&Expr::is_set_call)
+                && expr.contains(&|node| matches!(node.kind, ExprKind::Parameter(_)))
+        };
+        if select.get_projection().any(has_parameter) {
+            return Err(SqlError::unsupported(
+                "a parameter beside a set-returning function, if GROUP BY has one too",
+            ));
+        }
         select.from.extend(items);
         Ok(keys)
     }
@@ -440,6 +475,14 @@ fn find_innermost_set_calls(expr: &Expr, calls: &mut Vec<Expr>) {
     } else if !calls.iter().take(MAX_LIST_LENGTH).any(|call| call == expr) {
         calls.push(expr.clone());
     }
+}
+
+/// Collects the largest parts of `expr` that equal one of `keys`.
+fn find_copies<'e>(expr: &'e mut Expr, keys: &[Expr], copies: &mut Vec<&'e mut Expr>) {
+    if keys.contains(expr) {
+        return copies.push(expr);
+    }
+    expr.get_operands_mut().into_iter().for_each(|operand| find_copies(operand, keys, copies));
 }
 
 fn replace_calls(expr: &mut Expr, calls: &[Expr], results: &[Expr]) {

@@ -9,7 +9,7 @@ use super::subplan::{
     create_subplan_callee, is_unrepeatable, is_volatile_function, select_function_columns,
 };
 use crate::routine::{Callee, subplan};
-use crate::tree::{Expr, ExprKind, Field, FromItem, Query, Select, SourceId};
+use crate::tree::{Expr, ExprKind, Field, FromItem, Query, QueryBody, Select, SourceId};
 
 impl Binder<'_> {
     /// Applies PostgreSQL's rules to the `FROM` and `WHERE` of `select`. `has_target` says that a
@@ -20,10 +20,26 @@ impl Binder<'_> {
         has_target: bool,
     ) -> SqlResult<()> {
         if !matches!(select.from[..], [] | [FromItem::Table { .. }]) {
+            if self.has_order_sensitive_call(select)
+                && let Some(FromItem::Subquery { query, .. }) =
+                    select.find_item_mut(|item| matches!(item, FromItem::Subquery { .. }))
+            {
+                keep_order(query);
+            }
             self.memoize_lateral_calls(select, has_target)?;
         }
         self.hoist_guards(select);
         Ok(())
+    }
+
+    /// Returns whether `select` has a lateral call with side effects, which PostgreSQL makes in the
+    /// order of the rows that it refers to.
+    pub(super) fn has_order_sensitive_call(&self, select: &Select) -> bool {
+        self.may_call_effects()
+            && select.from.iter().flat_map(FromItem::get_leaves).any(|item| {
+                matches!(item, FromItem::Function { call, .. } if call.arguments.references(|_| true)
+                    && (self.is_effectful_callee(&call.callee) || self.has_effectful_call(&call.arguments)))
+            })
     }
 
     /// Returns whether SQLite may merge the current query into an outer one.
@@ -166,6 +182,13 @@ impl Binder<'_> {
             }
         };
         Some(Expr::from_column(id, field, Type::Int8, true))
+    }
+}
+
+/// SQLite drops the `ORDER BY` of an operand of a join, unless that has a limit.
+pub(super) fn keep_order(query: &mut Query) {
+    if let QueryBody::Select(select) = &mut query.body {
+        select.is_barrier |= !select.order_by.is_empty();
     }
 }
 

@@ -34,8 +34,9 @@ impl Binder<'_> {
                 self.select_copied_columns(select.outputs, columns, &syntax.items)?;
         }
 
+        let filter = self.bind_filter(syntax.filter.as_ref(), Clause::Where)?;
         select.filter = self
-            .bind_filter(syntax.filter.as_ref(), Clause::Where)?
+            .merge_join_condition(&mut select.from, filter)
             .map(|filter| self.postpone_effects(filter));
         self.restrict_inner_locks(&mut select)?;
         let having = self.bind_filter(syntax.having.as_ref(), Clause::Having)?;
@@ -43,6 +44,7 @@ impl Binder<'_> {
         self.check_volatile_calls(&select, having.as_ref())?;
         let keys =
             self.bind_keys(&syntax.group_by, Clause::GroupBy, &mut select.outputs, &columns)?;
+        keys.iter().try_for_each(|key| self.check_equal_padding([key]))?;
         check_distinct_set_keys(syntax, &keys, &select.outputs)?;
         let mut distinct_keys = self.bind_distinct(&syntax.distinct, &mut select, &columns)?;
         for key in &select.order_by {
@@ -58,6 +60,7 @@ impl Binder<'_> {
         }
         for key in select.order_by.iter_mut().map(|key| &mut key.expr).chain(&mut distinct_keys) {
             *key = self.create_order_key(key.take());
+            self.check_equal_padding([&*key])?;
         }
         self.bind_limits(&mut select, query)?;
         if let Some(having) = &having {
@@ -292,6 +295,7 @@ impl Binder<'_> {
             Distinct::Rows => {
                 for output in &mut select.outputs {
                     check_comparable(output.data_type)?;
+                    self.check_equal_padding([&*output])?;
                     *output = self.resolve_unknown(output.take())?;
                 }
                 if select.order_by.iter().any(|key| !select.outputs.contains(&key.expr)) {

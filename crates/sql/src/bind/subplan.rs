@@ -82,7 +82,7 @@ impl Binder<'_> {
             missing_table_ids: references.common_table_ids.clone(),
             has_effects: self.has_effects(&query),
             has_effects_per_row: self.has_effects_per_row(&query),
-            subplan: Subplan { query, inputs, next_table_index: None },
+            subplan: Subplan { query, inputs, next_table_index: None, is_subquery: false },
         });
         self.subplans.len() - 1
     }
@@ -97,6 +97,13 @@ impl Binder<'_> {
         Some(FromItem::Computed { id, callee: Rc::new(callee) })
     }
 
+    /// Like [`Binder::evaluate_once`], for a `query` that is not in `WITH`.
+    fn share_subquery(&mut self, id: SourceId, query: &Query) -> Option<FromItem> {
+        let item = self.evaluate_once(id, query)?;
+        self.subplans[subplan::find_index(item.get_callee()?)?].subplan.is_subquery = true;
+        Some(item)
+    }
+
     /// Makes an uncorrelated, volatile `query` run once for the statement, as PostgreSQL does with a
     /// subquery in an expression.
     pub(super) fn share_volatile_query(&mut self, query: Query) -> Query {
@@ -104,7 +111,7 @@ impl Binder<'_> {
             return query;
         }
         let id = self.allocate_source_id();
-        self.evaluate_once(id, &query).map(|item| query.create_reader(id, item)).unwrap_or(query)
+        self.share_subquery(id, &query).map(|item| query.create_reader(id, item)).unwrap_or(query)
     }
 
     /// SQLite stops `INTERSECT` and `EXCEPT` at the last row that can be in the result, and PostgreSQL
@@ -115,11 +122,15 @@ impl Binder<'_> {
         operator: SetOperator,
         operands: &mut [Query; 2],
     ) -> Option<Expr> {
+        // PostgreSQL runs both operands again if one is correlated.
+        let is_correlated = |operand: &Query| !operand.find_outer_references().columns.is_empty();
+        if !self.may_call_effects() || operands.iter().any(is_correlated) {
+            return None;
+        }
         let mut readers = Vec::new();
         for operand in operands {
             // PostgreSQL moves an outer condition into the operands of `INTERSECT`.
-            if !self.may_call_effects()
-                || !self.has_effects(operand)
+            if !self.has_effects(operand)
                 || (operator == SetOperator::Intersect && self.has_effects_per_row(operand))
             {
                 continue;
@@ -167,7 +178,7 @@ impl Binder<'_> {
         }
         let query = Query::from_select(Select { outputs: vec![test.clone()], ..Select::default() });
         let id = self.allocate_source_id();
-        self.evaluate_once(id, &query)
+        self.share_subquery(id, &query)
             .map_or(test, |item| create_scalar_subquery(query.create_reader(id, item)))
     }
 
@@ -179,7 +190,7 @@ impl Binder<'_> {
         };
         if let (Some(id), Some(query)) = (item.get_id(), query)
             && query.has_callee(&is_unrepeatable)
-            && let Some(shared) = self.evaluate_once(id, &query)
+            && let Some(shared) = self.share_subquery(id, &query)
         {
             return shared;
         }

@@ -6,7 +6,7 @@ use celldb_sql_types::{SqlResult, Type, Value, sql_error};
 use super::scope::Range;
 use super::{Binder, Clause};
 use crate::catalog::{Column, ColumnDefault, Index, IndexKey, IndexKeyValue, StoredExpr, Table};
-use crate::tree::{Assignment, Expr, SourceId, TableRules, UniqueKey};
+use crate::tree::{Assignment, ColumnRef, Expr, Field, SourceId, TableRules, UniqueKey};
 
 impl Binder<'_> {
     /// Binds an expression that sees only the columns of `table`, as [`SourceId::TARGET`]. A check
@@ -38,6 +38,7 @@ impl Binder<'_> {
         condition: &ast::Expr,
         table: &Table,
         rows: [(&str, bool); 2],
+        is_before: bool,
     ) -> SqlResult<()> {
         let sources = [SourceId::TARGET, SourceId::EXCLUDED];
         let bound = self.enter_scope(Clause::Check, |binder| {
@@ -46,6 +47,17 @@ impl Binder<'_> {
             }
             binder.bind_condition(condition, "WHEN")
         })?;
+        let is_new_generated = |column: ColumnRef| {
+            column.source == SourceId::EXCLUDED
+                && matches!(column.field, Field::Table { index, .. }
+                    if matches!(table.columns[index].default, Some(ColumnDefault::Generated(_))))
+        };
+        if is_before && !self.is_binding_stored_text() && bound.references(is_new_generated) {
+            return Err(sql_error!(
+                INVALID_OBJECT_DEFINITION,
+                "BEFORE trigger's WHEN condition cannot reference NEW generated columns"
+            ));
+        }
         match rows.into_iter().zip(sources).find(|&((_, exists), source)| {
             !exists && bound.references(|column| column.source == source)
         }) {

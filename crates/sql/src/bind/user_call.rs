@@ -7,7 +7,7 @@ use celldb_sql_types::{
 
 use super::call::{
     check_plain_call, create_array, create_internal_call, create_undefined_error,
-    find_declared_signature, get_types,
+    find_built_in_signature, find_declared_signature, get_types,
 };
 use super::expression::get_declared_columns;
 use super::object_name::has_records;
@@ -172,7 +172,12 @@ impl<'a> Binder<'a> {
         let index = select_overload(&signatures, &types);
         let may_be_built_in =
             !is_bound && call.name.schema.is_none() && call.named_arguments.is_empty();
-        let built_in = find_declared_signature(name, &types).filter(|_| may_be_built_in);
+        // In a catalog of version 2, no function of the user's is closer than a polymorphic one.
+        let find_signature = match self.catalog.is_upgrading() {
+            true => find_built_in_signature,
+            false => find_declared_signature,
+        };
+        let built_in = find_signature(name, &types).filter(|_| may_be_built_in);
         if let Some(hidden) =
             candidates.iter().find(|candidate| built_in.as_ref() == Some(&candidate.types))
         {

@@ -171,7 +171,10 @@ impl Binder<'_> {
             self.list_variable_ranges().find(|range| range.source == *source)
         }) {
             Some(row) => self.create_whole_row(row.clone()),
-            None => self.parameters.bind_reference(number),
+            None => {
+                let parameter = self.parameters.bind_reference(number)?;
+                self.apply_domain_modifier(parameter)
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! Rejects queries in which SQLite would call a volatile function more or less often than PostgreSQL.
 
-use celldb_sql_parser::ast::Language;
+use celldb_sql_parser::ast::{JoinKind, Language};
 use celldb_sql_types::{SqlError, SqlResult, Type, Value, Volatility};
 
 use super::Binder;
@@ -126,6 +126,44 @@ if matches!(&call.function, AggregateFunction::Custom(callee) if callee.get_name
             && query.may_return_many_rows()
             && (query.get_expressions().iter().any(|expr| expr.has_callee(&is_repeated))
                 || query.list_queries().into_iter().any(has_item_per_row))
+    }
+
+    /// Returns whether `query` has side effects in a subquery or in a later operand of a set
+    /// operation, which its first rows may not need.
+    pub(super) fn has_effects_in_later_part(&self, query: &Query) -> bool {
+        let has_later_operand = |block: &Query| {
+            matches!(&block.body, QueryBody::SetOperation { operands, .. }
+                if operands[1..].iter().any(|operand| self.has_effects(operand)))
+        };
+        let has_subquery = |expr: &Expr| expr.has_subquery() && self.has_effectful_call(expr);
+        let has_shared_part = |item: &FromItem| {
+            let index = item.get_callee().and_then(subplan::find_index);
+            index.is_some_and(|index| {
+                self.has_effects_in_later_part(&self.subplans[index].subplan.query)
+            })
+        };
+        self.may_call_effects()
+            && query.may_return_many_rows()
+            && (query.list_queries().into_iter().any(has_later_operand)
+                || query.get_leaves().any(has_shared_part)
+                || query.get_expressions().into_iter().any(has_subquery))
+    }
+
+    /// Moves the condition of an inner join of two tables in `from` to `filter` if either has side
+    /// effects, so that [`Binder::postpone_effects`] orders the conjuncts of both.
+    pub(super) fn merge_join_condition(
+        &self,
+        from: &mut [FromItem],
+        filter: Option<Expr>,
+    ) -> Option<Expr> {
+        if let [FromItem::Join(join)] = from
+            && let (JoinKind::Inner, FromItem::Table { .. }, FromItem::Table { .. }) =
+                (join.kind, &join.left, &join.right)
+            && join.condition.iter().chain(&filter).any(|test| self.has_effectful_call(test))
+        {
+            return Expr::from_conjuncts(join.condition.take().into_iter().chain(filter).collect());
+        }
+        filter
     }
 
     fn is_subplan_with_effects_per_row(&self, item: &FromItem) -> bool {

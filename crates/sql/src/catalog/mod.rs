@@ -66,6 +66,8 @@ pub struct Catalog {
     hash: u128,
     /// The content is no longer what `hash` stands for.
     is_edited: bool,
+    /// See [`Catalog::is_upgrading`].
+    is_upgrading: bool,
 }
 
 impl Default for Catalog {
@@ -79,6 +81,7 @@ impl Default for Catalog {
             next_id: FIRST_USER_OID,
             hash: 0,
             is_edited: false,
+            is_upgrading: false,
         }
     }
 }

@@ -9,7 +9,9 @@ use std::collections::{HashMap, VecDeque};
 use std::rc::{Rc, Weak};
 
 use celldb_sql_parser::ast::IndexOptions;
-use celldb_sql_types::{BYTES_PER_STEP, SqlError, SqlResult, count_steps, sql_error};
+use celldb_sql_types::{
+    BYTES_PER_STEP, SqlError, SqlResult, check_interrupt, count_steps, sql_error,
+};
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -336,8 +338,11 @@ fn decode_object(bytes: &[u8], id: Oid) -> SqlResult<Object> {
     Ok(object)
 }
 
+/// Decoding parses stored text, so `error` may stand for a cancellation.
 fn create_decoding_error(error: postcard::Error, id: Oid) -> SqlError {
-    sql_error!(DATA_CORRUPTED, "catalog row {id} is invalid: {error}")
+    check_interrupt()
+        .err()
+        .unwrap_or_else(|| sql_error!(DATA_CORRUPTED, "catalog row {id} is invalid: {error}"))
 }
 
 fn encode(value: &impl Serialize) -> SqlResult<Vec<u8>> {

@@ -35,7 +35,13 @@ pub struct LegacyConditionUsage {
 }
 
 impl Catalog {
+    /// Returns whether definitions of version 1 or 2 are being bound, by the rules of their release.
+    pub(crate) fn is_upgrading(&self) -> bool {
+        self.is_upgrading
+    }
+
     pub(super) fn bind_legacy_definitions(&mut self) -> SqlResult<()> {
+        self.is_upgrading = true;
         // A view is bound after those that it uses, which may come later in the catalog.
         let mut views: Vec<_> = self.get_views().cloned().collect();
         while !views.is_empty() {
@@ -68,7 +74,7 @@ impl Catalog {
             self.put_object(object);
         }
         // The upgrade is a function of the content that the hash stands for.
-        self.is_edited = false;
+        (self.is_edited, self.is_upgrading) = (false, false);
         Ok(())
     }
 

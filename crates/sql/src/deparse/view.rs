@@ -13,7 +13,6 @@ use super::bound_text::BoundText;
 use super::token_editor::TokenEditor;
 use crate::bind::{Binder, NameUse, Parameters, QualifiedColumn};
 use crate::catalog::{BoundRange, Catalog, ColumnId, View};
-use crate::schema_support::describe_query;
 
 struct ViewPrinter<'a> {
     text: BoundText<'a>,
@@ -48,7 +47,9 @@ pub(crate) fn format_view(view: &View, catalog: &Catalog) -> SqlResult<String> {
 /// Returns `query`, inside another one if its columns do not have the names of those of `view`.
 fn apply_column_names(query: String, view: &View, catalog: &Catalog) -> String {
     let names = view.columns.iter().map(|column| &column.name);
-    match parse_query(&query).and_then(|query| describe_query(&query, catalog)) {
+    let mut binder = Binder::new(catalog, Parameters::default());
+    binder.is_printing = true;
+    match parse_query(&query).and_then(|query| binder.bind_typed_query(&query)) {
         Ok(description)
             if description.columns.iter().map(|column| &column.name).ne(names.clone()) =>
         {
@@ -62,6 +63,7 @@ fn apply_column_names(query: String, view: &View, catalog: &Catalog) -> String {
 fn list_name_uses(view: &View, catalog: &Catalog) -> SqlResult<BTreeMap<u32, NameUse>> {
     let mut binder = Binder::new(catalog, Parameters::default());
     binder.bindings = Rc::clone(&view.query.bindings);
+    binder.is_printing = true;
     binder.findings.usage.names = Some(BTreeMap::new());
     match binder.bind_typed_query(&view.query.query) {
         Ok(_) => Ok(binder.findings.usage.names.unwrap_or_default()),

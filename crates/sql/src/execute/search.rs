@@ -104,7 +104,9 @@ impl RowSearch {
     fn collect_outputs(&self, executor: Executor, inputs: &Inputs) -> SqlResult<Vec<Value>> {
         let mut cursor = executor.open_query(&self.query, inputs)?;
         let (mut outputs, mut budget) = (Vec::new(), MemoryBudget::default());
+        let source = executor.environment.begin_source();
         while cursor.advance()? {
+            source.finish_row();
             for (index, &data_type) in self.query.column_types.iter().enumerate() {
                 let value = cursor.read(index, data_type)?;
                 budget.charge_bytes(value.get_size())?;

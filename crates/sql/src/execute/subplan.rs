@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 
 use super::Executor;
 use super::evaluate::Inputs;
+use crate::RowSink;
 use crate::catalog::Catalog;
 use crate::environment::{Environment, StoredRows};
 use crate::lower::{Lowering, SqliteQuery};
@@ -21,14 +22,15 @@ pub(super) struct Subplan {
     inputs: Vec<ColumnRef>,
     /// See [`tree::Subplan::next_table_index`].
     next_table_index: Option<usize>,
+    is_subquery: bool,
 }
 
 impl Subplan {
     pub fn new(subplan: tree::Subplan, catalog: &Catalog) -> SqlResult<Self> {
-        let tree::Subplan { query, inputs, next_table_index } = subplan;
+        let tree::Subplan { query, inputs, next_table_index, is_subquery } = subplan;
         let lowering = Lowering { catalog, common_tables: &[] };
         let query = lowering.lower_with_inputs(&query, &|column| inputs.contains(&column))?;
-        Ok(Self { query, inputs, next_table_index })
+        Ok(Self { query, inputs, next_table_index, is_subquery })
     }
 }
 
@@ -131,11 +133,14 @@ impl SubplanRuns {
             ..Inputs::default()
         };
         let mut buffer = RowBuffer::default();
-        Executor { connection: environment.connection, environment }.stream_query(
-            &subplan.query,
-            &inputs,
-            &mut buffer,
-        )?;
+        let executor = Executor { connection: environment.connection, environment };
+        let stream_rows =
+            |sink: &mut dyn RowSink| executor.stream_query(&subplan.query, &inputs, sink);
+        // PostgreSQL computes each row of a `WITH` query when a reader needs it.
+        match subplan.is_subquery {
+            true => stream_rows(&mut buffer)?,
+            false => environment.buffer_source(&mut buffer, stream_rows)?,
+        };
         Ok(buffer.into_rows())
     }
 }

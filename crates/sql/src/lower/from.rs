@@ -36,6 +36,11 @@ impl Writer<'_> {
     ) -> SqlResult<()> {
         match item {
             FromItem::Table { id, table_id } => write!(self, "t{table_id} AS s{}", id.0),
+            FromItem::CommonTable { id, common_table_id }
+                if let Some(callee) = self.subplan_tables.get(common_table_id).cloned() =>
+            {
+                self.write_materialized_call(*id, &callee, None)
+            }
             FromItem::CommonTable { id, common_table_id } => {
                 let keeps_order = self.subquery_depth > 0
                     && self.sorted_tables.contains(common_table_id)

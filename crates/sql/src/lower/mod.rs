@@ -116,6 +116,9 @@ struct Writer<'a> {
     added_source_count: u32,
     /// The common tables that have `ORDER BY`.
     sorted_tables: Vec<SourceId>,
+    /// The common tables that only read a subplan, and of which each reference is a copy. SQLite
+    /// would take two such copies for a self-join, and fill them before it tests a guard.
+    subplan_tables: FxHashMap<SourceId, crate::routine::Callee>,
     /// The common tables that reach a volatile call.
     volatile_tables: Vec<SourceId>,
     /// The number of enclosing queries that are not items of `FROM`.
@@ -150,6 +153,7 @@ impl<'a> Writer<'a> {
             added_source_count: 0,
             sorted_tables: Vec::new(),
             volatile_tables: Vec::new(),
+            subplan_tables: FxHashMap::default(),
             subquery_depth: 0,
             full_join_count: 0,
             aggregate_count: 0,

@@ -57,6 +57,14 @@ impl Writer<'_> {
             );
             writer.write_between("(", |writer| writer.write_query_as(query, Role::Joined), ") ")?;
             writer.open_common_tables.pop();
+            if let Some(item @ FromItem::Computed { id: item_id, callee }) =
+                query.as_select().and_then(Select::find_only_item)
+                && *is_materialized == Some(false)
+                && callee.result_types.len() == query.columns.len()
+                && query.body == query.create_reader(*item_id, item.clone()).body
+            {
+                writer.subplan_tables.insert(*id, (**callee).clone());
+            }
             match as_view(query).filter(|_| *is_materialized != Some(true)) {
                 Some(view) => writer.views.insert(*id, view.clone()),
                 None => writer.views.remove(id),

@@ -18,7 +18,7 @@ use self::key_search::AccessHints;
 pub use self::key_search::{KeyField, KeySearch};
 pub use self::row_insert::{compile_row_insert, compile_row_insert_completion};
 use crate::bind::{Binder, Parameters, Recording, TableUse};
-use crate::catalog::{Catalog, Oid, TypeDescriptor};
+use crate::catalog::{Bindings, Catalog, Oid, TypeDescriptor};
 use crate::execute::Program;
 use crate::tree::Expr;
 use crate::{TableLock, TableLockMode, ddl};
@@ -123,6 +123,8 @@ pub struct Plan {
     has_converted_arguments: bool,
     /// Computed by the first [`Plan::write_conversions`].
     recording: OnceCell<Box<Recording>>,
+    /// See [`Plan::keep_enum_values`].
+    enum_literals: Option<Rc<Bindings>>,
 }
 
 /// What a plan is compiled from.
@@ -164,6 +166,15 @@ impl Plan {
         declared_types: &[Type],
         catalog: &Rc<Catalog>,
     ) -> SqlResult<Self> {
+        Self::with_bindings(statement, declared_types, catalog, None)
+    }
+
+    fn with_bindings(
+        statement: Rc<Statement>,
+        declared_types: &[Type],
+        catalog: &Rc<Catalog>,
+        enum_literals: Option<Rc<Bindings>>,
+    ) -> SqlResult<Self> {
         let create = |kind, command, writes_rows| Self {
             source: PlanSource::Statement(Rc::clone(&statement)),
             catalog: Rc::clone(catalog),
@@ -184,6 +195,7 @@ impl Plan {
             has_time_literals: false,
             has_converted_arguments: false,
             recording: OnceCell::new(),
+            enum_literals: enum_literals.clone(),
         };
         let command = match &*statement {
             Statement::Query(_) => "SELECT",
@@ -230,6 +242,9 @@ impl Plan {
         };
         let mut binder =
             Binder::new(catalog, Parameters::new(declared_types).resolve_domains(catalog));
+        if let Some(bindings) = &enum_literals {
+            binder.bindings = Rc::clone(bindings);
+        }
         let bound = binder.bind_statement(&statement)?;
         binder.check_parameter_domains()?;
         let Binder { parameters, findings, .. } = binder;
@@ -266,7 +281,9 @@ impl Plan {
             .map_or_else(|| Rc::clone(catalog), Rc::new);
         match &self.source {
             PlanSource::Statement(statement) => {
-                Self::new(Rc::clone(statement), &self.described_types, catalog).map(Rc::new)
+                let (statement, types) = (Rc::clone(statement), &self.described_types);
+                Self::with_bindings(statement, types, catalog, self.enum_literals.clone())
+                    .map(Rc::new)
             }
             PlanSource::RowInsert(copy) => compile_row_insert(copy, catalog),
             PlanSource::RowInsertCompletion => compile_row_insert_completion(catalog),

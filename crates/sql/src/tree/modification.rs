@@ -129,6 +129,8 @@ pub(crate) struct Subplan {
     pub inputs: Vec<ColumnRef>,
     /// The index of a [`StoredTable`] before which it runs, even if nothing has needed it yet.
     pub next_table_index: Option<usize>,
+    /// The query is written where it is read, unlike a `WITH` query.
+    pub is_subquery: bool,
 }
 
 /// A data-modifying `WITH` statement, or a part of `MERGE`.

@@ -120,6 +120,17 @@ impl Query {
         Self { columns: self.columns.clone(), ..Self::from_select(select) }
     }
 
+    /// Returns the expressions that give the column `index` its values.
+    pub fn list_outputs(&self, index: usize) -> Vec<&Expr> {
+        match &self.body {
+            QueryBody::Select(select) => Vec::from_iter(select.outputs.get(index)),
+            QueryBody::Values(rows) => rows.iter().filter_map(|row| row.get(index)).collect(),
+            QueryBody::SetOperation { operands, .. } => {
+                operands.iter().flat_map(|operand| operand.list_outputs(index)).collect()
+            }
+        }
+    }
+
     pub fn get_column_types(&self) -> Vec<Type> {
         self.columns.iter().map(|column| column.data_type).collect()
     }

@@ -364,6 +364,118 @@ fn refuses_calls_that_postgres_folds_skips_or_repeats() {
 }
 
 #[test]
+fn refuses_calls_beside_parts_that_postgres_simplifies() {
+    for statement in [
+        "SELECT FROM claim WHERE (id > 1 AND pay(id) > 1) OR id > 1",
+        "SELECT FROM claim WHERE (pay(id), id) > (2, 1) AND pay(id) > 1",
+        "DELETE FROM claim WHERE (id, (SELECT pay(1))) IS NULL",
+        "SELECT FROM (SELECT 1 AS one FROM (SELECT pay(id) FROM claim) AS paid) AS ones WHERE one > 1",
+        "SELECT FROM (SELECT pay(id) FROM claim) AS paid WHERE random() > 2",
+        "SELECT max(id) FROM (SELECT id FROM claim WHERE pay(id) > 1 ORDER BY id DESC LIMIT 2) AS last",
+        "SELECT FROM claim, pay(id), generate_series(1, id + NULL)",
+        "WITH paid AS (SELECT pay(1)) SELECT FROM (SELECT EXISTS (TABLE paid)) AS unused",
+        "SELECT 1 >= ANY (SELECT id FROM claim UNION ALL SELECT * FROM pay(1))",
+        "SELECT FROM claim, (SELECT FROM claim, pay(1)) AS paid",
+    ] {
+        assert_unsupported(&mut Database::new(PAYOUT_SCHEMA), statement);
+    }
+}
+
+#[test]
+fn counts_calls_behind_guards_branches_and_join_conditions() {
+    for (statement, expected_count) in [
+        ("WITH paid AS (SELECT * FROM pay(1)) SELECT FROM paid, paid AS copy WHERE 1 = 0", 0),
+        ("SELECT coalesce(nullif(pay(id), 2), (SELECT pay(id))) FROM claim ORDER BY note", 6),
+        ("SELECT CASE WHEN id > 1 THEN pay(10 / (id - 1)) END FROM claim ORDER BY note", 4),
+        ("SELECT FROM claim LEFT JOIN pay(id) ON 1 = 1", 5),
+        ("SELECT FROM claim WHERE id > 1 AND pay(id) > 2 ORDER BY id LIMIT 1", 2),
+        (
+            "SELECT FROM claim JOIN claim AS later ON later.id > claim.id WHERE pay(later.id - claim.id) > 1",
+            10,
+        ),
+        (
+            "DELETE FROM archive USING claim WHERE claim.id = archive.id AND pay(claim.id + archive.id) > 0",
+            0,
+        ),
+    ] {
+        let mut database = Database::new(PAYOUT_SCHEMA);
+        database.run(statement).unwrap();
+        assert_eq!(database.run("TABLE payout").unwrap().len(), expected_count, "{statement}");
+    }
+}
+
+#[test]
+fn refuses_to_group_records_whose_padding_may_differ() {
+    let mut database =
+        Database::new("CREATE TABLE code (free bpchar, short char(3), long char(5))");
+    database.run("SELECT DISTINCT (short, 1) FROM code").unwrap();
+    for statement in [
+        "SELECT DISTINCT (free, 1) FROM code",
+        "SELECT FROM code GROUP BY ROW(ROW(free))",
+        "SELECT (short, 1) FROM code UNION SELECT (long, 1) FROM code",
+    ] {
+        assert_unsupported(&mut database, statement);
+    }
+}
+
+const BALANCE_SCHEMA: &str = "CREATE TABLE account (id int PRIMARY KEY, balance int);
+    INSERT INTO account VALUES (1, 100);
+    CREATE TABLE request (id int PRIMARY KEY, amount int, result int);
+    INSERT INTO request VALUES (1, 60), (2, 50);
+    CREATE TABLE entry (amount int);
+    CREATE FUNCTION get_balance() RETURNS int LANGUAGE sql AS 'SELECT balance FROM account';
+    CREATE FUNCTION debit(amount int) RETURNS int LANGUAGE sql
+        AS 'UPDATE account SET balance = balance - amount WHERE balance >= amount RETURNING balance';
+    CREATE FUNCTION post_entry() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN PERFORM debit(NEW.amount); RETURN NEW; END';
+    CREATE TRIGGER post BEFORE INSERT ON entry FOR EACH ROW EXECUTE FUNCTION post_entry()";
+
+#[test]
+fn refuses_calls_that_would_run_in_another_order_than_the_writes() {
+    for statement in [
+        "INSERT INTO entry SELECT amount FROM request WHERE get_balance() >= amount",
+        "UPDATE request SET result = debit(amount) WHERE get_balance() >= amount",
+        "WITH due AS (SELECT amount FROM request WHERE get_balance() >= amount)
+             SELECT debit(amount) FROM due, abs(1)",
+        "WITH added AS (INSERT INTO request VALUES (3))
+             UPDATE account SET balance = 0 RETURNING get_balance()",
+        "WITH added AS (INSERT INTO entry VALUES (60) RETURNING amount)
+             SELECT balance - amount FROM added, account",
+        "INSERT INTO account VALUES (1) ON CONFLICT (id) DO UPDATE SET balance = account.balance + 0 * debit(1)",
+    ] {
+        assert_unsupported(&mut Database::new(BALANCE_SCHEMA), statement);
+    }
+}
+
+#[test]
+fn accepts_calls_whose_order_is_that_of_postgres() {
+    for (statement, expected_balance) in [
+        (
+            "INSERT INTO entry SELECT amount FROM request WHERE id = 2 AND get_balance() >= amount",
+            "50",
+        ),
+        ("SELECT debit(amount) FROM request WHERE get_balance() >= amount", "40"),
+        (
+            "WITH added AS (INSERT INTO entry SELECT balance FROM account RETURNING amount) TABLE added",
+            "0",
+        ),
+        ("SELECT FROM (SELECT amount FROM request ORDER BY amount) AS due, debit(amount)", "50"),
+        (
+            "WITH due AS (SELECT amount FROM request ORDER BY amount) SELECT FROM due, debit(amount)",
+            "50",
+        ),
+    ] {
+        let mut database = Database::new(BALANCE_SCHEMA);
+        database.run(statement).unwrap();
+        assert_eq!(
+            database.run("SELECT get_balance()").unwrap(),
+            [expected_balance],
+            "{statement}"
+        );
+    }
+}
+
+#[test]
 fn refuses_to_discard_rows_that_had_side_effects() {
     let format_block = |condition: &str| {
         format!(
@@ -484,4 +596,11 @@ fn refuses_to_show_the_bounds_of_trigger_arguments() {
     };
     let mut database = Database::new(&format_function("TG_ARGV[0] = ANY (TG_ARGV)"));
     assert_unsupported(&mut database, &format_function("array_lower(TG_ARGV, 1)"));
+}
+
+#[test]
+fn expands_the_rows_of_a_sorted_subquery_in_their_order() {
+    let query =
+        "SELECT id, unnest('{1,2}'::int[]) FROM (SELECT id FROM request ORDER BY amount) AS due";
+    assert_eq!(Database::new(BALANCE_SCHEMA).run(query).unwrap(), ["2,1", "2,2", "1,1", "1,2"]);
 }

@@ -83,22 +83,20 @@ fn binds_an_old_time_literal_in_the_first_default_time_zone() {
     assert_eq!(database.run("TABLE due_invoices").unwrap(), ["1"]);
 }
 
+const OLD_CONDITION: &str = "open_invoices.due_at >= '2025-01-01'";
+
+fn format_old_query(condition: &str) -> String {
+    format!("SELECT open_invoices.id FROM open_invoices WHERE {condition}")
+}
+
 /// Returns the definition of a view of version 1 with `condition`, after its literals are bound.
 fn bind_old_condition(condition: &str) -> String {
-    let encode_query = |condition| {
-        let text = format!("SELECT open_invoices.id FROM open_invoices WHERE {condition}");
-        [&[text.len() as u8], text.as_bytes()].concat()
-    };
-    let file = NamedTempFile::new().unwrap();
-    std::fs::write(&file, VERSION_1).unwrap();
-    let edit =
-        "UPDATE catalog SET definition = CAST(substr(definition, 1, instr(definition, ?1) - 1)
-        || ?2 || substr(definition, instr(definition, ?1) + length(?1)) AS BLOB)
-        WHERE instr(definition, ?1)";
-    let queries = [encode_query("open_invoices.due_at >= '2025-01-01'"), encode_query(condition)];
-    assert_eq!(rusqlite::Connection::open(&file).unwrap().execute(edit, queries), Ok(1));
-
-    let (mut database, _file) = open_fixture(&std::fs::read(&file).unwrap());
+    let bytes = replace_stored_text(
+        VERSION_1,
+        &format_old_query(OLD_CONDITION),
+        &format_old_query(condition),
+    );
+    let (mut database, _file) = open_fixture(&bytes);
     let name = database.run("SELECT current_database()").unwrap().concat();
     database.run(&format!("ALTER DATABASE {name} SET timezone = 'Asia/Tokyo'")).unwrap();
     database.run("SELECT pg_get_viewdef('due_invoices')").unwrap().concat()
@@ -181,4 +179,34 @@ fn keeps_the_comparisons_of_a_check_of_version_3() {
         database.run(change).unwrap();
     }
     database.run(insert).unwrap();
+}
+
+/// Replaces the stored text `old_text` in a catalog of version 1 or 2 with `new_text`.
+fn replace_stored_text(bytes: &[u8], old_text: &str, new_text: &str) -> Vec<u8> {
+    let file = NamedTempFile::new().unwrap();
+    std::fs::write(&file, bytes).unwrap();
+    let edit =
+        "UPDATE catalog SET definition = CAST(substr(definition, 1, instr(definition, ?1) - 1)
+        || ?2 || substr(definition, instr(definition, ?1) + length(?1)) AS BLOB)
+        WHERE instr(definition, ?1)";
+    let texts = [old_text, new_text].map(|text| postcard::to_stdvec(text).unwrap());
+    assert_eq!(rusqlite::Connection::open(&file).unwrap().execute(edit, texts), Ok(1));
+    std::fs::read(&file).unwrap()
+}
+
+#[test]
+fn an_old_view_keeps_calling_a_polymorphic_built_in_function() {
+    let bytes = replace_stored_text(
+        VERSION_1,
+        &format_old_query(OLD_CONDITION),
+        &format_old_query("cardinality(ARRAY[7]) = 1"),
+    );
+    let (mut database, _file) = open_fixture(&bytes);
+    database
+        .run("CREATE FUNCTION cardinality(int[]) RETURNS int LANGUAGE sql AS 'SELECT 2'")
+        .unwrap();
+    let header = "UPDATE catalog SET definition = CAST(char(2) || substr(definition, 2) AS BLOB) WHERE id = 0";
+    database.connection.get_sqlite().execute(header, []).unwrap();
+    database.catalog = CatalogCache::default().load(database.connection.get_sqlite()).unwrap();
+    assert_eq!(database.run("TABLE due_invoices").unwrap(), ["1"]);
 }

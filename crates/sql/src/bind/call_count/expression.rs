@@ -2,10 +2,13 @@
 
 use celldb_sql_types::{SqlResult, Value, count_steps};
 
+use super::conditions::{
+    FOLDED_CONSTANT, may_be_restructured, may_become_constant, may_share_conjunct,
+};
 use super::planner::depends_on_row;
 use super::{Checker, Demand, Mismatch, Position};
 use crate::lower::{MAX_ORDERED_DEPTH, MAX_ORDERED_OPERAND_COUNT};
-use crate::routine::subplan;
+use crate::routine::{Callee, subplan};
 use crate::tree::{Aggregate, ColumnRef, Expr, ExprKind, Query, SourceId};
 
 /// PostgreSQL evaluates the arguments of these only for the rows that they select.
@@ -57,6 +60,14 @@ impl<'q> Checker<'q, '_> {
                 (position, add_mismatch("beside a NULL argument"))
             }
             ExprKind::Case { .. } | ExprKind::Coalesce(_) => (position, branch),
+            ExprKind::Or(_) if may_be_restructured(expr) => {
+                let mismatch = Mismatch::in_some_plans(FOLDED_CONSTANT);
+                (position.add_start_mismatch(mismatch), branch.add_start_mismatch(mismatch))
+            }
+            ExprKind::Or(operands) if may_share_conjunct(operands) => {
+                let mismatch = Mismatch::in_some_plans("in OR whose operands share a condition");
+                (position.add_start_mismatch(mismatch), branch.add_start_mismatch(mismatch))
+            }
             ExprKind::And(operands) | ExprKind::Or(operands) => {
                 let is_ordered = operands.len() <= MAX_ORDERED_OPERAND_COUNT
                     && !is_nested_deeper(expr, MAX_ORDERED_DEPTH);
@@ -84,10 +95,14 @@ impl<'q> Checker<'q, '_> {
                             .filter(|_| self.expands_rows(query))
                     }
                 };
+                let mismatch = mismatch.max(
+                    Mismatch::in_some_plans("in a subquery of IN with a constant output")
+                        .filter(|_| self.has_constant_output(query)),
+                );
                 let demand = mismatch.map_or(Demand::All, Demand::Unequal);
                 self.check_subquery(
                     query,
-                    Position { demand, is_joined: true, ..position },
+                    Position { demand, is_joined: true, ..position }.enter_operand(),
                     source_ids,
                 )?;
                 let mismatch = Mismatch::in_some_plans("before IN with a subquery");
@@ -99,21 +114,40 @@ impl<'q> Checker<'q, '_> {
             }
             ExprKind::Subquery(query) => return self.check_subquery(query, position, source_ids),
         };
-        for (index, operand) in expr.get_operands().into_iter().enumerate() {
+        let operands = expr.get_operands();
+        // A constant can remove the other operands of these.
+        let is_foldable = match &expr.kind {
+            ExprKind::Call { callee, .. } => self.is_strict(callee),
+            ExprKind::And(_) | ExprKind::Or(_) | ExprKind::Compare { .. } => true,
+            _ => false,
+        };
+        let is_constant = |operand: &Expr| {
+            is_foldable && !operand.is_folded_to_null() && may_become_constant(operand)
+        };
+        let constant_count = operands.iter().filter(|operand| is_constant(operand)).count()
+            + usize::from(
+                matches!(expr.kind, ExprKind::And(_))
+                    && operands.iter().any(|operand| operand.is_folded_to_null()),
+            );
+        for (index, operand) in operands.into_iter().enumerate() {
+            let has_constant_sibling = constant_count > usize::from(is_constant(operand));
             let mismatch = expr
                 .get_callee()
-                .and_then(|callee| self.find_argument_mismatch(callee, index, operand));
+                .and_then(|callee| self.find_argument_mismatch(callee, index, operand))
+                .max(Mismatch::in_some_plans(FOLDED_CONSTANT).filter(|_| has_constant_sibling));
             let position = if index == 0 { first } else { later };
             self.check_expr(operand, position.add_start_mismatch(mismatch), source_ids)?;
         }
         Ok(())
     }
 
+    fn is_strict(&self, callee: &Callee) -> bool {
+        callee.is_strict_scalar()
+            || self.binder.find_user_function(callee).is_some_and(|function| function.is_strict)
+    }
+
     /// Returns whether PostgreSQL replaces `expr` with a null while it plans.
     fn is_null_call(&self, expr: &Expr) -> bool {
-        let is_strict = |callee| {
-            self.binder.find_user_function(callee).is_some_and(|function| function.is_strict)
-        };
         let has_null_operand = || {
             expr.get_operands().iter().any(|operand| self.is_null_call(operand.skip_relabeling()))
         };
@@ -122,9 +156,7 @@ impl<'q> Checker<'q, '_> {
             ExprKind::Compare { .. } | ExprKind::Cast { .. } | ExprKind::Not(_) => {
                 has_null_operand()
             }
-            ExprKind::Call { callee, .. } => {
-                (callee.is_strict_scalar() || is_strict(callee)) && has_null_operand()
-            }
+            ExprKind::Call { callee, .. } => self.is_strict(callee) && has_null_operand(),
             _ => false,
         }
     }

@@ -4,6 +4,7 @@
 //! [`Position`] of a part from that of the whole, and adds a [`Mismatch`] unless both executors are
 //! known to evaluate the part equally. A call in a position with a mismatch is refused.
 
+mod conditions;
 mod expression;
 mod inlining;
 mod planner;
@@ -84,10 +85,14 @@ struct Position {
     is_distinct: bool,
     /// The reader is `EXISTS`, for which SQLite computes no outputs.
     skips_outputs: bool,
-    /// The part is in a condition that may reject rows after the last one that is read.
+    /// The part is in or below a condition that may reject rows after the last one that is read.
     is_in_early_condition: bool,
     /// One bit for each of the first outputs that no outer query reads.
     unread_outputs: u64,
+    /// The part is in an operand of a join or of `IN`, inside the nearest `WITH` query.
+    is_in_operand: bool,
+    /// The number of common tables in scope at an enclosing output that nothing reads.
+    unread_table_count: usize,
 }
 
 impl Position {
@@ -99,6 +104,13 @@ impl Position {
         Self { count_mismatch: self.count_mismatch.max(mismatch), ..self }
     }
 
+    /// With two levels, the join order decides too often whether and how far an operand is read.
+    fn enter_operand(self) -> Self {
+        let mismatch = Mismatch::in_some_plans("in a join inside another join or IN");
+        Self { is_in_operand: true, ..self }
+            .add_start_mismatch(mismatch.filter(|_| self.is_in_operand))
+    }
+
     /// Returns the position of what is evaluated completely, each time that the query starts.
     fn enter_start(self) -> Self {
         let Self {
@@ -107,6 +119,8 @@ impl Position {
             is_conditional,
             loop_depth,
             is_in_early_condition,
+            is_in_operand,
+            unread_table_count,
             ..
         } = self;
         Self {
@@ -115,6 +129,8 @@ impl Position {
             is_conditional,
             loop_depth,
             is_in_early_condition,
+            is_in_operand,
+            unread_table_count,
             ..Self::default()
         }
     }
@@ -336,7 +352,12 @@ impl<'q> Checker<'q, '_> {
     }
 
     /// Checks a reader of the subplan `index`, which runs once and to its end.
-    fn check_shared_subplan(&mut self, index: usize, reader: Position) -> SqlResult<()> {
+    fn check_shared_subplan(
+        &mut self,
+        index: usize,
+        reader: Position,
+        conditions: &[OuterCondition],
+    ) -> SqlResult<()> {
         let mismatch = Mismatch::in_every_plan("in a subquery that its reader may stop early");
         let mut position = Position {
             start_mismatch: reader.start_mismatch,
@@ -350,10 +371,15 @@ impl<'q> Checker<'q, '_> {
             position = Position::default();
         }
         position.is_joined = reader.is_joined;
+        position.is_in_early_condition = reader.is_in_early_condition;
+        if self.binder.subplans[index].subplan.is_subquery {
+            let Position { is_in_operand, unread_outputs, unread_table_count, .. } = reader;
+            position = Position { is_in_operand, unread_outputs, unread_table_count, ..position };
+        }
         if self.checked_subplans.insert((index, position)) {
             // A recursive query keeps its id in the subplan.
             let open_table_ids = std::mem::take(&mut self.open_table_ids);
-            self.check_query(self.get_subplan_query(index), position, &[])?;
+            self.check_query(self.get_subplan_query(index), position, conditions)?;
             self.open_table_ids = open_table_ids;
         }
         Ok(())
@@ -369,7 +395,19 @@ impl<'q> Checker<'q, '_> {
             return Ok(());
         };
         let DefinedTable { table, loop_depth } = self.tables[index];
-        let mut position = Position { skips_outputs: false, is_joined: false, ..reader };
+        let mut position = Position {
+            skips_outputs: false,
+            is_joined: false,
+            is_in_operand: false,
+            unread_table_count: 0,
+            ..reader
+        };
+        // Each planner keeps other unread outputs that only read a common table.
+        if self.tables.iter().take(reader.unread_table_count).any(|defined| defined.table.id == id)
+        {
+            let mismatch = Mismatch::in_some_plans("in a WITH query that an unused output reads");
+            position = position.add_start_mismatch(mismatch);
+        }
         let is_streamed = table.query.as_select().is_some_and(|select: &Select| select.is_barrier)
             && table.is_materialized == Some(false);
         if !is_streamed {

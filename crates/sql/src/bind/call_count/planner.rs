@@ -3,6 +3,7 @@
 use celldb_sql_parser::ast::JoinKind;
 use celldb_sql_types::{Type, Value, Volatility};
 
+use super::conditions::may_become_constant;
 use super::{Checker, OuterCondition};
 use crate::catalog::{Index, Table};
 use crate::routine::{Callee, internal, subplan};
@@ -16,6 +17,7 @@ pub(super) struct Scan<'q, 't> {
     pub source_ids: Vec<SourceId>,
     pub filter: Vec<&'q Expr>,
     join_conditions: Vec<&'q Expr>,
+    has_outer_join: bool,
     /// The columns of each condition that PostgreSQL moves here from `HAVING` or an outer query,
     /// and whether SQLite does not.
     pub moved_conditions: Vec<(Vec<ColumnRef>, bool)>,
@@ -35,8 +37,10 @@ impl<'q: 't, 't> Scan<'q, 't> {
         let leaves: Vec<_> =
             target.into_iter().chain(items.iter().flat_map(FromItem::get_leaves)).collect();
         let (mut pending, mut join_conditions) = (Vec::from_iter(items), Vec::new());
+        let mut has_outer_join = false;
         while let Some(item) = pending.pop() {
             if let FromItem::Join(join) = item {
+                has_outer_join |= list_nullable_sides(join.kind).contains(&true);
                 pending.extend([&join.left, &join.right]);
                 join_conditions.extend(join.condition.iter().flat_map(Expr::get_conjuncts));
             }
@@ -50,6 +54,7 @@ impl<'q: 't, 't> Scan<'q, 't> {
                 .filter(|conjunct| !is_row_lock(conjunct))
                 .collect(),
             join_conditions,
+            has_outer_join,
             moved_conditions: Vec::new(),
             readers: Vec::new(),
             is_distinct: false,
@@ -57,7 +62,11 @@ impl<'q: 't, 't> Scan<'q, 't> {
         }
     }
 
-    fn list_conditions(&self) -> impl Iterator<Item = &'q Expr> {
+    pub fn is_cross_product(&self) -> bool {
+        self.join_conditions.is_empty() && !self.has_outer_join
+    }
+
+    pub fn list_conditions(&self) -> impl Iterator<Item = &'q Expr> {
         self.filter.iter().chain(&self.join_conditions).copied()
     }
 
@@ -71,9 +80,7 @@ impl<'q: 't, 't> Scan<'q, 't> {
     }
 
     pub fn is_guard(&self, condition: &Expr) -> bool {
-        self.list_columns(condition).is_empty()
-            && !condition.is_volatile()
-            && condition.as_constant() != Some(&Value::Bool(true))
+        self.list_columns(condition).is_empty() && !condition.is_volatile() && !is_true(condition)
     }
 
     /// Returns whether PostgreSQL turns a condition into a join.
@@ -100,9 +107,16 @@ impl<'q: 't, 't> Scan<'q, 't> {
             let output_indexes: Vec<_> = indexes.collect::<Option<_>>()?;
             (!output_indexes.is_empty()).then_some(OuterCondition { output_indexes, is_blocked })
         };
+        // PostgreSQL also moves a volatile condition without columns into the only item.
+        let is_moved = |test: &&&Expr| {
+            self.leaves.len() == 1 && test.is_volatile() && self.list_columns(test).is_empty()
+        };
+        let without_columns = (self.filter.iter().find(is_moved))
+            .map(|_| OuterCondition { output_indexes: Vec::new(), is_blocked: false });
         own.chain(implied)
             .chain(self.moved_conditions.clone())
             .filter_map(create_condition)
+            .chain(without_columns)
             .collect()
     }
 
@@ -174,9 +188,8 @@ impl<'q: 't, 't> Scan<'q, 't> {
 
     /// Returns whether a planner may remove the nullable operand `item`, which nothing but its
     /// `condition` reads, because it cannot change the result.
-    pub fn may_remove(&self, item: &FromItem, condition: Option<&Expr>) -> bool {
+    pub fn may_remove(&self, item: &FromItem, is_unique: bool, condition: Option<&Expr>) -> bool {
         let Some(id) = &item.get_id() else { return false };
-        let is_unique = matches!(item, FromItem::Subquery { query, .. } if may_be_unique(query));
         let own = condition.map(Expr::get_conjuncts).unwrap_or_default();
         let others = self
             .list_conditions()
@@ -200,21 +213,40 @@ impl ConstantColumn {
     }
 }
 
-/// Returns whether `expr` still reads a column for which `is_row_column` holds, once PostgreSQL has
-/// removed the operands that constant conditions leave unevaluated.
-pub(super) fn depends_on_row(expr: &Expr, is_row_column: &dyn Fn(ColumnRef) -> bool) -> bool {
+/// Returns whether `condition` is `true`, or a true comparison of integer constants such as `1 = 1`.
+fn is_true(condition: &Expr) -> bool {
+    match &condition.kind {
+        ExprKind::Compare { operator, left, right } => {
+            matches!((left.as_constant(), right.as_constant()),
+                (Some(Value::Int(left)), Some(Value::Int(right))) if operator.is_satisfied_by(left.cmp(right)))
+        }
+        _ => condition.as_constant() == Some(&Value::Bool(true)),
+    }
+}
+
+/// Returns whether `expr` is a `CASE`, `AND` or `OR` with a condition that PostgreSQL evaluates
+/// while it plans.
+pub(super) fn has_constant_test(expr: &Expr) -> bool {
     let is_constant = |test: &Expr| {
         test.data_type == Type::Bool
             && !test.is_row_dependent()
             && matches!(test.kind, ExprKind::Constant(_) | ExprKind::Compare { .. })
             && test.get_volatility() == Volatility::Immutable
     };
-    let is_folded = match &expr.kind {
-        ExprKind::Column(column) => return is_row_column(*column),
+    match &expr.kind {
         ExprKind::Case { branches, .. } => branches.iter().any(|(test, _)| is_constant(test)),
         ExprKind::And(operands) | ExprKind::Or(operands) => operands.iter().any(is_constant),
-        _ => expr.is_folded_to_null(),
-    };
+        _ => false,
+    }
+}
+
+/// Returns whether `expr` still reads a column for which `is_row_column` holds, once PostgreSQL has
+/// removed the operands that constant conditions leave unevaluated.
+pub(super) fn depends_on_row(expr: &Expr, is_row_column: &dyn Fn(ColumnRef) -> bool) -> bool {
+    if let Some(column) = expr.as_column() {
+        return is_row_column(column);
+    }
+    let is_folded = has_constant_test(expr) || expr.is_folded_to_null();
     let mut operands = expr
         .get_operands()
         .into_iter()
@@ -303,6 +335,18 @@ impl<'q, 'a> Checker<'q, 'a> {
         self.binder.catalog.get_table(*table_id).ok()
     }
 
+    /// Returns whether `item` is a subquery, perhaps in a subplan, whose rows a planner may know
+    /// to be distinct.
+    pub(super) fn may_have_unique_rows(&self, item: &FromItem) -> bool {
+        let FromItem::Subquery { query, .. } = item else { return false };
+        let mut indexes =
+            query.get_leaves().filter_map(FromItem::get_callee).filter_map(subplan::find_index);
+        let is_table = query.get_leaves().all(|item| matches!(item, FromItem::Table { .. }));
+        may_be_unique(query)
+            || (is_table && !query.has_volatile_expression())
+            || indexes.any(|index| may_be_unique(self.get_subplan_query(index)))
+    }
+
     /// Replaces the [`Checker::constant_columns`] of `items`, which belong to `scan`.
     pub(super) fn register_constant_columns(&mut self, items: &[FromItem], scan: &Scan) {
         self.constant_columns.retain(|column| !scan.source_ids.contains(&column.source));
@@ -375,6 +419,15 @@ impl<'q, 'a> Checker<'q, 'a> {
         })
     }
 
+    /// Returns whether `query`, or the subquery whose subplan it reads, has an output that reads no row.
+    pub(super) fn has_constant_output(&self, query: &Query) -> bool {
+        let Some(select) = query.as_select() else { return false };
+        let index =
+            select.find_only_item().and_then(FromItem::get_callee).and_then(subplan::find_index);
+        select.outputs.iter().any(|output| !output.is_row_dependent())
+            || index.is_some_and(|index| self.has_constant_output(self.get_subplan_query(index)))
+    }
+
     pub(super) fn has_in_subquery(&self, condition: &Expr) -> bool {
         condition.contains(&|node| {
             matches!(node.kind, ExprKind::InQuery { .. })
@@ -403,7 +456,11 @@ impl<'q, 'a> Checker<'q, 'a> {
     if !["min", "max"].contains(&call.function.get_name()) || call.filter.is_some() || !self.may_be_presorted(&call.arguments[0], scan))
         };
         let is_table = |item: &FromItem| match item {
-            FromItem::Subquery { query, .. } => is_merged(query),
+            // SQLite also stops at the first row of a sorted subquery.
+            FromItem::Subquery { query, .. } => {
+                is_merged(query)
+                    || query.as_select().is_some_and(|inner| !inner.order_by.is_empty())
+            }
             _ => matches!(item, FromItem::Table { .. }),
         };
         select.find_only_item().is_some_and(is_table)
@@ -438,6 +495,9 @@ impl<'q, 'a> Checker<'q, 'a> {
 
     /// Returns false only if an executor must read all rows of `scan` to sort them by `key`.
     pub(super) fn may_be_presorted(&self, key: &Expr, scan: &Scan) -> bool {
+        if may_become_constant(key) {
+            return true;
+        }
         if key.is_volatile() || key.contains(&|node| matches!(node.kind, ExprKind::Aggregate(_))) {
             return false;
         }
@@ -506,7 +566,7 @@ impl<'q, 'a> Checker<'q, 'a> {
     }
 
     /// Returns whether both executors read the only table of `select` in the order of its primary
-    /// key, because that is the sort key and all conditions are volatile.
+    /// key, because that is the sort key and all conditions but one bound of it are volatile.
     pub(super) fn scans_in_key_order(&self, select: &Select, scan: &Scan) -> bool {
         let ([key], [first, others @ ..]) = (&select.order_by[..], &scan.leaves[..]) else {
             return false;
@@ -517,12 +577,21 @@ impl<'q, 'a> Checker<'q, 'a> {
         };
         let is_key =
             |index: &Index| index.is_primary_key() && index.get_column_ids() == Some(vec![id]);
+        let is_equated = |node: &Expr| matches!(&node.kind, ExprKind::Compare { operator: Comparison::Equal, left, right } if **left == key.expr || **right == key.expr);
+        let is_bound = |condition: &Expr| {
+            matches!(&condition.kind, ExprKind::Compare { operator, left, right }
+                if *operator != Comparison::Equal && **left == key.expr && !right.is_row_dependent())
+        };
+        let conditions: Vec<_> = scan
+            .list_conditions()
+            .filter(|test| !test.is_volatile() && test.references(|column| column.source == source))
+            .collect();
         first.get_id() == Some(source)
             && key.is_nulls_first == key.is_descending
             && self.find_table(first).is_some_and(|table| table.indexes.iter().any(is_key))
             && others.iter().all(|item| matches!(item, FromItem::Function { .. }))
-            && scan.list_conditions().all(|condition| {
-                condition.is_volatile() || !condition.references(|column| column.source == source)
-            })
+            && !scan.list_conditions().any(|test| test.is_volatile() && test.contains(&is_equated))
+            && conditions.len() <= 1
+            && conditions.into_iter().all(is_bound)
     }
 }

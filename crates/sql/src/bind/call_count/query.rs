@@ -3,6 +3,7 @@
 use celldb_sql_parser::ast::{JoinKind, SetOperator};
 use celldb_sql_types::{SqlResult, Type, Value, count_steps};
 
+use super::conditions::{FOLDED_CONSTANT, has_folded_null, is_cheap};
 use super::planner::{
     Scan, depends_on_row, has_window, is_filtered_last, is_limited, is_merged, list_nullable_sides,
 };
@@ -91,11 +92,19 @@ impl<'q> Checker<'q, '_> {
         let keys = select.grouping.as_ref().map(|grouping| &grouping.keys[..]);
         let having = select.grouping.as_ref().and_then(|grouping| grouping.having.as_ref());
         let unread_outputs = std::mem::take(&mut position.unread_outputs);
+        let is_result = self.result.is_some_and(|result| std::ptr::eq(result, select));
+        let is_unread = |index: usize| match index < select.outputs.len() {
+            true => {
+                index < u64::BITS as usize
+                    && unread_outputs >> index & 1 == 1
+                    && !select.is_distinct
+            }
+            // SQLite drops the order of a subquery that is joined or aggregated.
+            false => !is_result && !is_limited(select) && !select.is_barrier,
+        };
         let is_read = |(index, expr): &(usize, &Expr)| {
-            *index >= select.outputs.len().min(u64::BITS as usize)
-                || unread_outputs >> index & 1 == 0
-                || select.is_distinct
-                || expr.has_callee(&subplan::may_have_effects)
+            !expr.is_folded_to_null()
+                && (!is_unread(*index) || expr.has_callee(&subplan::may_have_effects))
         };
         let projection = select.get_projection().enumerate().filter(is_read).map(|(_, expr)| expr);
         scan.readers = projection.chain(having).chain(keys.into_iter().flatten()).collect();
@@ -119,6 +128,13 @@ impl<'q> Checker<'q, '_> {
             position = position.add_start_mismatch(Mismatch::in_every_plan("in this EXISTS"));
         }
         let is_filtered = !is_limited(select) && move_conditions(select, conditions, &mut scan);
+        // A condition on a constant output becomes a guard in PostgreSQL.
+        if scan.moved_conditions.iter().any(|(columns, _)| columns.is_empty()) {
+            position = position.add_start_mismatch(Mismatch::in_some_plans(OUTER_CONDITION));
+        }
+        if having.is_some_and(has_folded_null) {
+            position = position.add_start_mismatch(Mismatch::in_some_plans(FOLDED_CONSTANT));
+        }
         let [output_demand, group_demand, mut scan_demand] =
             self.derive_demands(select, &scan, position.demand);
         // PostgreSQL stops at the last row whose rank can satisfy a condition.
@@ -141,10 +157,16 @@ impl<'q> Checker<'q, '_> {
             row = row.add_count_mismatch(Mismatch::in_every_plan(OUTER_CONDITION));
         }
         row.is_conditional |= !select.from.is_empty() || select.filter.is_some();
+        if select.filter.is_some() {
+            // One start more may be the only one that has a row.
+            row = row.add_start_mismatch(position.count_mismatch);
+        }
         let mut output = row.enter_row(output_demand);
         if select.offset.as_ref().is_some_and(|offset| offset.as_constant() != Some(&Value::Int(0)))
         {
-            output = output.add_count_mismatch(Mismatch::in_every_plan("before OFFSET"));
+            output = output
+                .add_count_mismatch(Mismatch::in_every_plan("before OFFSET"))
+                .add_start_mismatch(Mismatch::in_some_plans("before OFFSET"));
         }
         let expands_rows = scan
             .leaves
@@ -159,7 +181,13 @@ impl<'q> Checker<'q, '_> {
         }
         let source_ids = if keys.is_some_and(<[_]>::is_empty) { &[] } else { &scan.source_ids[..] };
         let set_call_id = find_projected_set_call(select);
-        for expr in select.outputs.iter().filter(|_| !(skips_outputs && is_plain)) {
+        for (index, expr) in
+            select.outputs.iter().enumerate().filter(|_| !(skips_outputs && is_plain))
+        {
+            let mut output = output;
+            if is_unread(index) {
+                output.unread_table_count = self.tables.len();
+            }
             // PostgreSQL computes the other outputs once more, when it finds that the set has ended.
             let output = output.add_count_mismatch(
                 Mismatch::in_some_plans("beside a set-returning function").filter(|_| {
@@ -181,9 +209,7 @@ impl<'q> Checker<'q, '_> {
                 && scan.leaves.len() == 1
                 && keys.is_none()
                 && self.may_scan_many_rows(select)
-                && (select.is_barrier
-                    || is_limited(select)
-                    || self.result.is_some_and(|result| std::ptr::eq(result, select)));
+                && (select.is_barrier || is_limited(select) || is_result);
             let mismatch = Mismatch::in_every_plan("in this sort key").filter(|_| !is_computed);
             if !select.outputs.contains(&key.expr) {
                 self.check_expr(&key.expr, output.add_start_mismatch(mismatch), source_ids)?;
@@ -191,7 +217,8 @@ impl<'q> Checker<'q, '_> {
         }
         if let Some(having) = having {
             let mut group = row.enter_row(group_demand);
-            if having.get_conjuncts().len() > 1 {
+            let is_negated_or = |test: &Expr| matches!(&test.kind, ExprKind::Not(operand) if operand.contains(&|node| matches!(node.kind, ExprKind::Or(_))));
+            if having.get_conjuncts().len() > 1 || is_negated_or(having) {
                 group = group.add_count_mismatch(Mismatch::in_some_plans("in HAVING with AND"));
             }
             self.check_expr(having, group, source_ids)?;
@@ -247,6 +274,13 @@ impl<'q> Checker<'q, '_> {
         if !self.may_scan_many_rows(select) {
             return [Demand::All; 3];
         }
+        // PostgreSQL does not sort by a constant, so its only group streams.
+        let is_constant = |key: &Expr| {
+            key.as_column().is_some_and(|column| self.find_constant_column(column).is_some())
+        };
+        if keys.into_iter().flatten().any(is_constant) {
+            demand = demand.require_all(Mismatch::in_every_plan(EARLY_STOP));
+        }
         let limited_sort = Mismatch::in_some_plans(LIMITED_SORT);
         if let Some(first_key) = select.order_by.first() {
             if !self.may_be_presorted(&first_key.expr, scan) {
@@ -293,7 +327,11 @@ impl<'q> Checker<'q, '_> {
         scan: &Scan<'q, '_>,
         mut position: Position,
     ) -> SqlResult<()> {
+        let is_whole_join = !position.is_joined && position.demand == Demand::All;
         position.is_joined |= scan.leaves.len() > 1 || scan.has_semi_join();
+        if self.may_be_folded_to_empty(scan) {
+            position = position.add_start_mismatch(Mismatch::in_some_plans(FOLDED_CONSTANT));
+        }
         let mut row = position.enter_row(position.demand);
         row.is_conditional |= !scan.leaves.is_empty() || scan.filter.len() > 1;
         row.is_in_early_condition |=
@@ -302,10 +340,6 @@ impl<'q> Checker<'q, '_> {
         if scan.moved_conditions.iter().any(|(_, is_blocked)| *is_blocked) {
             row = row.add_count_mismatch(Mismatch::in_every_plan(OUTER_CONDITION));
         }
-        let is_cheap = |condition: &Expr| {
-            !condition.has_subquery()
-                && !condition.has_callee(&|callee| callee.get_user_function_id().is_some())
-        };
         let is_correlated = |condition: &Expr| {
             condition.contains(&|node| {
                 node.get_query().is_some_and(|query| {
@@ -343,13 +377,23 @@ impl<'q> Checker<'q, '_> {
                     }));
             let guard_mismatch =
                 Mismatch::in_some_plans("in one of several guards").filter(|_| follows_guard);
+            let mismatch =
+                mismatch.filter(|_| !(is_whole_join && self.is_tested_after_join(condition, scan)));
             let row = row
                 .add_count_mismatch(mismatch.max(order_mismatch))
-                .add_start_mismatch(guard_mismatch);
+                .add_start_mismatch(guard_mismatch.max(self.find_order_mismatch(condition, scan)));
             self.check_expr(condition, row, &scan.source_ids)?;
         }
         let has_guard = scan.filter.iter().any(|condition| scan.is_guard(condition));
         position.is_guarded |= has_guard;
+        if has_guard {
+            // One start more may be the only one that passes the guard.
+            position = position.enter_branch().add_start_mismatch(position.count_mismatch);
+        }
+        let is_filtered = scan.leaves.len() == 1 && !scan.filter.is_empty();
+        position.is_in_early_condition |= is_filtered
+            && position.demand != Demand::All
+            && !matches!(scan.leaves[0], FromItem::Function { .. });
         if position.is_nullable && has_guard {
             position = position
                 .add_start_mismatch(Mismatch::in_every_plan("behind a guard in an outer join"));
@@ -374,6 +418,11 @@ impl<'q> Checker<'q, '_> {
                     .filter(|_| is_repeated),
             )
         };
+        let is_lateral = matches!(item, FromItem::Function { call, .. }
+            if call.is_inner_loop || !scan.list_columns(&call.arguments).is_empty());
+        if !(is_outer_loop || is_lateral || matches!(item, FromItem::Join(_))) {
+            position = position.enter_operand();
+        }
         match item {
             FromItem::Table { .. } => Ok(()),
             FromItem::Join(join) => {
@@ -404,7 +453,13 @@ impl<'q> Checker<'q, '_> {
                         let mismatch = Mismatch::in_every_plan("behind a guard in an outer join");
                         position = position.add_start_mismatch(mismatch);
                     }
-                    if is_nullable && scan.may_remove(operand, join.condition.as_ref()) {
+                    if is_nullable
+                        && scan.may_remove(
+                            operand,
+                            self.may_have_unique_rows(operand),
+                            join.condition.as_ref(),
+                        )
+                    {
                         let mismatch = Mismatch::in_every_plan("in an unused operand of a join");
                         position = position.add_start_mismatch(mismatch);
                     }
@@ -430,8 +485,15 @@ impl<'q> Checker<'q, '_> {
                 }
                 Ok(())
             }
-            FromItem::Computed { callee, .. } => subplan::find_index(callee)
-                .map_or(Ok(()), |index| self.check_shared_subplan(index, position)),
+            FromItem::Computed { id, callee } => {
+                position.unread_outputs = scan.find_unread_outputs(*id);
+                let Some(index) = subplan::find_index(callee) else { return Ok(()) };
+                let mut conditions = scan.list_item_conditions(*id);
+                // PostgreSQL moves no condition into a `WITH` query or a function.
+                conditions.retain(|_| self.binder.subplans[index].subplan.is_subquery);
+                conditions.iter_mut().for_each(|condition| condition.is_blocked = true);
+                self.check_shared_subplan(index, position, &conditions)
+            }
             FromItem::CommonTable { common_table_id, .. } => {
                 if !is_only_item {
                     position.demand = joined_demand;
@@ -441,6 +503,8 @@ impl<'q> Checker<'q, '_> {
                 {
                     position = enter_stored(&defined.table.query, position);
                 }
+                position.unread_outputs =
+                    item.get_id().map_or(0, |id| scan.find_unread_outputs(id));
                 self.check_common_table(*common_table_id, position)
             }
             FromItem::Subquery { id, query } => {
@@ -548,6 +612,14 @@ impl<'q> Checker<'q, '_> {
                 self.check_expr(argument, row.add_start_mismatch(mismatch), source_ids)?;
             }
         }
+        // PostgreSQL may compute the arguments before a join that repeats their columns.
+        let reads_join = scan.list_columns(&call.arguments).iter().any(|column| {
+            matches!(scan.find_leaf(column.source), Some(FromItem::Subquery { query, .. }) if is_merged(query) && self.binder.has_join(query))
+        });
+        if is_lateral && !call.is_inner_loop {
+            let mismatch = Mismatch::in_some_plans("in an argument of a lateral call in a join");
+            row = row.add_count_mismatch(mismatch.filter(|_| reads_join || position.is_in_operand));
+        }
         self.check_expr(&call.arguments, row, source_ids)
     }
 }
@@ -587,7 +659,10 @@ fn find_lateral_query(call: &TableCall) -> Option<&Query> {
 fn move_conditions(select: &Select, conditions: &[OuterCondition], scan: &mut Scan) -> bool {
     let mut is_filtered = false;
     for OuterCondition { output_indexes, is_blocked } in conditions {
-        let outputs = || output_indexes.iter().filter_map(|&index| select.outputs.get(index));
+        let outputs = || {
+            let outputs = output_indexes.iter().filter_map(|&index| select.outputs.get(index));
+            outputs.filter(|output| !output.is_folded_to_null())
+        };
         if outputs().any(Expr::is_volatile) {
             continue;
         }

@@ -6,9 +6,10 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
-use celldb_sql_types::{SqlError, SqlResult, Volatility};
+use celldb_sql_types::{SqlError, SqlResult, Value, Volatility};
 
 use super::ProceduralState;
+use crate::RowSink;
 use crate::bind::TableUse;
 use crate::catalog::{Catalog, Function, Oid};
 use crate::environment::Environment;
@@ -53,6 +54,40 @@ pub(crate) struct CallHistory {
     pub(in crate::execute) is_copy: Cell<bool>,
     /// Whether the statement itself has written a row.
     has_written_row: Cell<bool>,
+    /// A buffered source is computing a row after its first. PostgreSQL would have processed the
+    /// earlier rows by now.
+    is_ahead: Cell<bool>,
+    /// By the volatile calls that were made while `is_ahead` was set.
+    ahead_access: RefCell<Access>,
+    /// The table whose row `ON CONFLICT DO UPDATE` has read, and has not written yet.
+    pub(in crate::execute) upserted_table: Cell<Option<Oid>>,
+}
+
+/// A query whose rows are all computed before the first is processed.
+pub(in crate::execute) struct BufferedSource<'e> {
+    history: &'e CallHistory,
+    was_ahead: bool,
+}
+
+impl BufferedSource<'_> {
+    pub fn finish_row(&self) {
+        self.history.is_ahead.set(true);
+    }
+}
+
+impl Drop for BufferedSource<'_> {
+    fn drop(&mut self) {
+        self.history.is_ahead.set(self.was_ahead);
+    }
+}
+
+struct SourceSink<'e, 's>(BufferedSource<'e>, &'s mut dyn RowSink);
+
+impl RowSink for SourceSink<'_, '_> {
+    fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
+        self.0.finish_row();
+        self.1.write_row(row)
+    }
 }
 
 impl ProceduralState {
@@ -81,6 +116,33 @@ impl ProceduralState {
 }
 
 impl Environment<'_> {
+    pub(in crate::execute) fn begin_source(&self) -> BufferedSource<'_> {
+        BufferedSource { history: &self.call_history, was_ahead: self.call_history.is_ahead.get() }
+    }
+
+    /// Calls `stream_rows`, which computes a [`BufferedSource`], with a sink that fills `buffer`.
+    pub(in crate::execute) fn buffer_source<T>(
+        &self,
+        buffer: &mut dyn RowSink,
+        stream_rows: impl FnOnce(&mut dyn RowSink) -> T,
+    ) -> T {
+        stream_rows(&mut SourceSink(self.begin_source(), buffer))
+    }
+
+    /// Returns a table that a call of `function` with `access` shares with a call that PostgreSQL
+    /// would make later, if one of them writes it.
+    fn find_reordered_table(&self, function: &Function, access: &Access) -> Option<Oid> {
+        let ahead = &mut *self.call_history.ahead_access.borrow_mut();
+        if self.call_history.is_ahead.get() {
+            if function.volatility == Volatility::Volatile {
+                ahead.extend(access);
+            }
+            return None;
+        }
+        let table_ids = access.written.intersection(&ahead.read);
+        table_ids.chain(access.read.intersection(&ahead.written)).next().copied()
+    }
+
     pub(in crate::execute) fn record_written_row(&self) {
         self.call_history.has_written_row.set(true);
         if let Some(tables) = self.tables.filter(|_| self.call_history.is_copy.get()) {
@@ -131,9 +193,19 @@ impl Environment<'_> {
     }
 
     /// Checks a trigger's `function` that has just returned.
-    pub(super) fn check_trigger_call(&self, function: &Function, access: &Access) -> SqlResult<()> {
+    pub(super) fn check_trigger_call(
+        &self,
+        function: &Function,
+        access: &Access,
+        is_before: bool,
+    ) -> SqlResult<()> {
         let (Some(tables), history) = (self.tables, &self.call_history) else { return Ok(()) };
-        let table_id = self.find_changed_table(function, access, tables);
+        let mut table_id = self.find_changed_table(function, access, tables);
+        if is_before {
+            table_id = table_id
+                .or(access.written.intersection(&tables.scanned_after_write).next().copied())
+                .or_else(|| self.find_reordered_table(function, access));
+        }
         history.written_tables.borrow_mut().extend(&access.written);
         table_id.map_or(Ok(()), |id| {
             Err(create_conflict_error(&format!("function {}", function.name), id, self.catalog))
@@ -167,7 +239,9 @@ impl Environment<'_> {
             .or(access.written.intersection(&tables.scanned).next().copied())
             // The statement may or may not have written its earlier rows yet.
             .or(access.read.intersection(&tables.written).next().copied().filter(|_| is_later_call))
-            .or_else(|| self.find_changed_table(function, access, tables));
+            .or(history.upserted_table.get().filter(|id| access.written.contains(id)))
+            .or_else(|| self.find_changed_table(function, access, tables))
+            .or_else(|| self.find_reordered_table(function, access));
         history.written_tables.borrow_mut().extend(&access.written);
         self.check_copy_access(access, false)?;
         table_id.map_or(Ok(()), |table_id| {

@@ -118,8 +118,9 @@ pub(in crate::execute) fn fire_trigger(
         state.enter_call(|| Ok(interpreter.run_function(function).map(RowBuffer::into_rows)))
     })?;
     // An `AFTER` trigger may have failed only because the later rows of a `COPY` are missing.
-    let checked =
-        rows.as_ref().map_or(Ok(()), |_| environment.check_trigger_call(function, &access));
+    let checked = rows
+        .as_ref()
+        .map_or(Ok(()), |_| environment.check_trigger_call(function, &access, trigger.is_before));
     environment.check_copy_access(&access, !trigger.is_before).and(checked)?;
     Ok((rows?.pop(), access))
 }

@@ -240,7 +240,8 @@ impl<'p> WriteRun<'_, 'p, '_> {
             return executor.stream_query(query, inputs, &mut FunctionSink(insert_row)).map(drop);
         }
         let mut source_rows = RowBuffer::default();
-        executor.stream_query(query, inputs, &mut source_rows)?;
+        let stream_rows = |sink: &mut dyn RowSink| executor.stream_query(query, inputs, sink);
+        executor.environment.buffer_source(&mut source_rows, stream_rows)?;
         source_rows.into_rows().into_iter().try_for_each(|joined| insert_row(&joined))
     }
 
@@ -350,14 +351,18 @@ impl<'p> WriteRun<'_, 'p, '_> {
         let mode =
             if conflict.filter.is_some() { LockMode::NoKeyLock } else { LockMode::NoKeyUpdate };
         self.lock_row(rowid, mode)?;
+        self.executor.environment.call_history.upserted_table.set(Some(self.table.id));
         if let Some(filter) = &conflict.filter
             && self.executor.compute(filter, inputs)? != Value::Bool(true)
         {
+            self.executor.environment.call_history.upserted_table.set(None);
             return Ok(None);
         }
         if self.state.defers_writes {
             self.state.changed_rows.insert(self.get_row_id(rowid));
         }
-        Ok(self.update_row(&conflict.update, rowid, inputs)?.or(Some(rowid)))
+        let new_rowid = self.update_row(&conflict.update, rowid, inputs)?;
+        self.executor.environment.call_history.upserted_table.set(None);
+        Ok(new_rowid.or(Some(rowid)))
     }
 }

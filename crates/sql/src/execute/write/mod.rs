@@ -461,6 +461,12 @@ impl<'p> WriteRun<'_, 'p, '_> {
             Change::Insert { row } | Change::Update { row, .. } => row,
             Change::Delete { .. } => inputs.target,
         };
+        // A function in `RETURNING` sees the row in PostgreSQL.
+        if !self.state.defers_writes {
+            self.executor.environment.call_history.upserted_table.set(None);
+        } else if self.state.unwritten_ids.insert(self.table.id) {
+            self.executor.connection.procedural.add_unwritten_table(self.table.id);
+        }
         if !self.plan.returning.is_empty() {
             let inputs = &Inputs { target: row, ..*inputs };
             let values = self.plan.returning.iter().map(|expr| self.executor.compute(expr, inputs));
@@ -468,9 +474,6 @@ impl<'p> WriteRun<'_, 'p, '_> {
         }
         if self.state.defers_writes {
             self.state.budget.charge(row)?;
-            if self.state.unwritten_ids.insert(self.table.id) {
-                self.executor.connection.procedural.add_unwritten_table(self.table.id);
-            }
             self.state.deferred_changes.push((self.table.id, writer, change));
         }
         self.changed_count += 1;
