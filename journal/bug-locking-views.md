@@ -11,6 +11,7 @@ followed the objects of a view, and ignored its own locking clause.
 **Fix.** The binder copies each condition that refers only to such a subquery below its locks, unless a `LIMIT` is between.
 The search reads the view's locking clauses.
 
-**What remains.** Join conditions, and the `WHERE` of `UPDATE ... FROM` and `DELETE ... USING`, are not copied.
+It also copies join conditions, the `WHERE` of `UPDATE ... FROM` and `DELETE ... USING`, and the constants that equalities imply
+(`join_condition_restricts_the_locks_of_a_subquery`). A comparison with the rows of another item restricts no lock.
 
 **Tests.** `outer_condition_restricts_the_locks_of_a_subquery_or_a_view`, `function_that_reads_a_locking_view_runs_again_after_its_first_row`.

@@ -7,7 +7,9 @@ use super::scope::{Range, RangeKind};
 use super::{Binder, Locate};
 use crate::catalog::Oid;
 use crate::routine::{Callee, internal};
-use crate::tree::{Expr, Field, FromItem, Query, QueryBody, Select, SourceId, push_down};
+use crate::tree::{
+    Comparison, Expr, ExprKind, Field, FromItem, Query, QueryBody, Select, SourceId, push_down,
+};
 use crate::{LockMode, ResultColumn};
 
 /// A table whose rows are locked, and the expression for their rowids.
@@ -57,7 +59,7 @@ impl Binder<'_> {
     }
 
     /// Copies the conditions of `select` into its locking subqueries, below their locks. As in
-    /// PostgreSQL, the rows that it rejects are then not locked.
+    /// PostgreSQL, the rows that they reject are then not locked, except by a comparison with other rows.
     pub(super) fn restrict_inner_locks(&mut self, select: &mut Select) -> SqlResult<()> {
         let has_lock = |item: &FromItem| matches!(item, FromItem::Subquery { query, .. } if query.has_callee(&is_lock));
         if !self.findings.locks_rows
@@ -65,14 +67,76 @@ impl Binder<'_> {
         {
             return Ok(());
         }
-        for condition in select.filter.iter().flat_map(Expr::get_conjuncts) {
-            if !condition.is_volatile() && !condition.has_subquery() {
-                copy_below_locks(condition, &mut select.from, false);
-                count_steps(1)?;
+        let mut conditions = list_copyable_conjuncts(select.filter.as_ref());
+        for item in &mut select.from {
+            conditions.extend(restrict_join(item)?);
+        }
+        let implied_conditions = list_implied_equalities(&conditions)?;
+        copy_conditions(conditions.iter().chain(&implied_conditions), &mut select.from)
+    }
+}
+
+fn list_copyable_conjuncts(condition: Option<&Expr>) -> Vec<Expr> {
+    let conjuncts = condition.into_iter().flat_map(Expr::get_conjuncts);
+    conjuncts.filter(|test| !test.is_volatile() && !test.has_subquery()).cloned().collect()
+}
+
+fn copy_conditions<'a>(
+    conditions: impl IntoIterator<Item = &'a Expr>,
+    items: &mut [FromItem],
+) -> SqlResult<()> {
+    conditions.into_iter().try_for_each(|condition| {
+        copy_below_locks(condition, items, false);
+        count_steps(1)
+    })
+}
+
+/// Copies the conditions of the outer joins in `item` into their nullable operands. Returns those of
+/// the inner joins, which each row of `item` meets.
+fn restrict_join(item: &mut FromItem) -> SqlResult<Vec<Expr>> {
+    let FromItem::Join(join) = item else { return Ok(Vec::new()) };
+    let own = list_copyable_conjuncts(join.condition.as_ref());
+    let (left, right) = (restrict_join(&mut join.left)?, restrict_join(&mut join.right)?);
+    let (required, optional, operand) = match join.kind {
+        JoinKind::Inner => return Ok([own, left, right].concat()),
+        JoinKind::Left => (left, right, &mut join.right),
+        JoinKind::Right => (right, left, &mut join.left),
+        JoinKind::Full => return Ok(Vec::new()),
+    };
+    copy_conditions(own.iter().chain(&optional), std::slice::from_mut(operand))?;
+    Ok(required)
+}
+
+/// Returns `b = $1` for each `a = $1` and `a = b` that `conditions` have or imply.
+fn list_implied_equalities(conditions: &[Expr]) -> SqlResult<Vec<Expr>> {
+    let pairs = Vec::from_iter(conditions.iter().flat_map(|condition| match &condition.kind {
+        ExprKind::Compare { operator: Comparison::Equal, left, right } => {
+            vec![(&**left, &**right), (&**right, &**left)]
+        }
+        _ => Vec::new(),
+    }));
+    let is_given =
+        |(operand, value): &(&Expr, &Expr)| operand.is_row_dependent() && !value.is_row_dependent();
+    let mut known = Vec::from_iter(pairs.iter().copied().filter(is_given));
+    let given_count = known.len();
+    let mut index = 0;
+    while let Some(&(operand, value)) = known.get(index) {
+        for &(left, right) in &pairs {
+            count_steps(1)?;
+            if left == operand
+                && right.is_row_dependent()
+                && right.data_type == left.data_type
+                && !known.iter().any(|&(other, _)| other == right)
+            {
+                known.push((right, value));
             }
         }
-        Ok(())
+        index += 1;
     }
+    let compare = |&(operand, value): &(&Expr, &Expr)| {
+        Expr::from_comparison(Comparison::Equal, operand.clone(), value.clone())
+    };
+    Ok(known[given_count..].iter().map(compare).collect())
 }
 
 fn is_lock(callee: &Callee) -> bool {

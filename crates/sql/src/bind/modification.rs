@@ -111,6 +111,7 @@ impl<'a> Binder<'a> {
                 .map(|filter| self.postpone_effects(filter)),
             ..Select::default()
         };
+        self.restrict_inner_locks(&mut scan)?;
         self.control_scan_effects(&mut scan, true)?;
         Ok(Search { joined: scan.from, filter: scan.filter })
     }
