@@ -32,3 +32,13 @@ with its commit. Locking look-ups and `ON CONFLICT` now count as reads. A job th
 **Two more gaps.** A review (by a model) found that a row which the producer only locked after the claim was skipped too. A new lock now dates
 its table like a write (`claim_notices_a_row_that_was_locked_after_it`). And a replay skipped its own row under `FOR KEY SHARE` if another commit had
 updated it, which gave 40001 (`claim_keeps_its_row_that_another_commit_has_updated_beside_the_key_lock`).
+
+**Gaps in the dating.** A review (by a model) found claims that skipped a row which had never been locked, so that an older job stayed behind a newer one.
+
+- SQLite reuses the rowid of a deleted last row. A new job then inherited the recorded skip of the old one, or the early write of its deleter.
+  An insert now voids both (`claim_notices_a_new_row_with_the_rowid_of_one_that_it_could_skip`).
+- A claim on an old snapshot skipped a job that had committed before the claim was sent. The writer must now commit after the claim begins, and such a
+  claim first moves to the newest version (`claim_finds_a_row_that_was_committed_between_its_snapshot_and_it`).
+
+The review found no double claim: a row's lock is held until the commit. A job that sorts earlier and appears after the claim still gives 40001,
+for the reason under "No fix without skipping" (`claim_gets_40001_for_new_job.py`).

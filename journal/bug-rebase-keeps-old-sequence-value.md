@@ -91,3 +91,40 @@ An `UPDATE` that joins a locking `WITH` query by key, and compares the balance t
 **Tests.** `payment_that_finds_its_account_by_any_unique_key_commits`, `search_that_resembles_a_lookup_by_key_is_checked`,
 `rejects_posting_that_orders_the_rows_whose_keys_a_subquery_has_found`, `rejects_posting_whose_client_writes_its_position_as_a_constant_bound`,
 `posting_queues_behind_a_blind_update_that_has_stored_an_unseen_time`.
+
+## The check was still a list of patterns
+
+**Found by** a generator of ledgers, written by a model from the three suspicions above. It draws the position, how it reaches the row,
+the layout and the query, runs three clients on virtual time, and compares the chain of balances with the commit order. 63 of its first 400
+seeds lost a posting. Beside the suspected forms, it found `UPDATE ... RETURNING` as the search, a bound inside a function or `NOT`, and
+postings that alternate between two tables.
+
+**Cause.** Three parts assumed the harmless case: a look-up was no read, a condition restricted the probe unless it looked like a bound, and a
+column held only the source that its type or its sequence suggested. A commit that had not called a source itself was never later.
+
+**Fix.** Each default is now the conservative one, and `later_reads.rs` states the exceptions.
+
+- The compiler says what a write may store, instead of guessing what a column holds. Only an expression of source calls has known sources.
+- Only equality and comparisons with zero leave a condition in the probe. Any other test adds a probe without it, which counts if the
+  transaction writes the tested column.
+- Look-ups record their rows, and the commit decides with its locks and inserts.
+- A commit without a call is later if anybody has called the source before it.
+- A transaction that the session can repeat needs no exception, so it runs again after any read of a later row.
+- A rebase for a statement first tries the history with `now()` at the new snapshot, and returns to the old time if a result differs.
+  This replaces the special case for blind updates, and most waiters then have no early time at all.
+
+The `UPDATE` beside a locking `WITH` query got 40001 because that query becomes a subplan, which the key analysis did not follow.
+
+**No fix for one form.** A transaction obtains a value, waits, locks rows by key, and overwrites one. If the client has compared their positions, it is a
+ledger in fixed slots. If not, it is a transfer that sets `updated_at`, which is promised to commit. The server receives the same statements, and
+the client has seen the value, so it cannot be replaced (`locked_slots_lose_posting.py`). Likewise, a payment that only reads its locked account
+can store a running balance under an early id.
+
+**Rejected.** New sequence values in such a rebase: each wait would leave a gap, and most clients read their id at once.
+
+**Cost.** A look-up without a lock runs a probe if later commits have written its table. A transaction that has seen its time replays once more
+at its first wait. Pipelined payments that take an id before they wait for a row that they read run twice. An interactive transaction with
+an early value now also gets 40001 if it obtains several rows of a table that it inserts into, of which one is later.
+
+**Tests.** `generated_ledgers_equal_a_serial_execution` (5,000 seeds passed once; CI runs 400), `a_request_that_has_read_a_row_with_a_later_id_runs_again_with_a_new_one`,
+and the last four of `ordered_inputs`.

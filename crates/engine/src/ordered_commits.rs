@@ -1,12 +1,15 @@
 //! The recent commits, with the order of their sequence values, times and ids, and with their rows.
 //! Each is kept until no open transaction has an older snapshot.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use celldb_protocol::Lsn;
 use celldb_sql::catalog::Oid;
 use celldb_sql::{RowId, ValueSource};
+use celldb_sql_types::Timestamp;
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 /// Bounds the commits that a database keeps, and those that one transaction keeps.
@@ -15,14 +18,21 @@ pub(crate) const MAX_HISTORY_BYTES: usize = 4 << 20;
 /// Each position orders one call among those of its source. For the clock, it is the time.
 pub(crate) type CallPositions = SmallVec<[(ValueSource, i64); 2]>;
 
+/// Gets the position of the next call of a source by another transaction. It is `i64::MAX` until then.
+pub(crate) type NextCall = Rc<Cell<i64>>;
+
 pub(crate) enum WrittenRows {
-    Rows(Box<[RowId]>),
+    /// The last `inserted_count` rows are new.
+    Rows { rows: Box<[RowId]>, inserted_count: usize },
     /// A pinned transaction does not record its rows.
     Tables(Box<[Oid]>),
 }
 
 pub(crate) struct OrderedCommit {
     pub lsn: Lsn,
+    /// Orders the commit among the calls.
+    pub position: i64,
+    pub time: Timestamp,
     pub last_calls: CallPositions,
     pub rows: WrittenRows,
     /// For each table, the end of the last statement that has written it. Deferred triggers have none.
@@ -35,7 +45,7 @@ impl OrderedCommit {
     pub fn get_size(&self) -> usize {
         size_of::<Self>()
             + match &self.rows {
-                WrittenRows::Rows(rows) => size_of_val(&**rows),
+                WrittenRows::Rows { rows, .. } => size_of_val(&**rows),
                 WrittenRows::Tables(table_ids) => size_of_val(&**table_ids),
             }
     }
@@ -51,6 +61,8 @@ pub(crate) struct OrderedCommits {
     /// The number of open transactions with each snapshot.
     snapshot_counts: BTreeMap<Lsn, usize>,
     call_count: i64,
+    /// That of the last transaction that has called each source.
+    next_calls: FxHashMap<ValueSource, NextCall>,
 }
 
 impl OrderedCommits {
@@ -58,6 +70,14 @@ impl OrderedCommits {
     pub fn allocate_position(&mut self) -> i64 {
         self.call_count += 1;
         self.call_count
+    }
+
+    /// Follows a call of `source` at `position`, by the transaction that has `next_call`.
+    pub fn add_call(&mut self, source: ValueSource, position: i64, next_call: &NextCall) {
+        let previous = self.next_calls.insert(source, next_call.clone());
+        if let Some(previous) = previous.filter(|previous| !Rc::ptr_eq(previous, next_call)) {
+            previous.update(|earlier| earlier.min(position));
+        }
     }
 
     /// Keeps the commits after `lsn`, until [`remove_snapshot`](Self::remove_snapshot).

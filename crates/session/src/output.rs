@@ -111,9 +111,14 @@ impl Output {
         }
     }
 
+    /// Returns whether nothing after `mark` has been sent.
+    pub fn can_roll_back(&self, mark: &OutputMark) -> bool {
+        mark.reply_count == self.reply_count
+    }
+
     /// Discards everything after `mark`. Returns `false` if some of it has already been sent.
     pub fn roll_back(&mut self, mark: OutputMark) -> bool {
-        if mark.reply_count != self.reply_count {
+        if !self.can_roll_back(&mark) {
             return false;
         }
         self.buffer.truncate(mark.buffer_length);

@@ -49,9 +49,8 @@ macro_rules! delegate_methods {
 impl TableHost for TrackedHost<'_> {
     delegate_methods! {
         fn open_tables(tables: &[TableLock], is_self_contained: bool) -> SqlResult<()>;
-        fn record_write(write: TableWrite);
+        fn record_write(write: &TableWrite);
         fn record_scan(scan: &TableScan, probe: &mut RowProbe) -> SqlResult<()>;
-        fn record_lookup(table_id: Oid);
         fn begin_claim(row_limit: Option<u64>);
         fn end_claim();
         fn lock_table_explicitly(lock: TableLock, should_wait: bool) -> SqlResult<bool>;

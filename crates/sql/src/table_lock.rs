@@ -24,15 +24,12 @@ pub trait TableHost {
     fn open_tables(&self, tables: &[TableLock], is_self_contained: bool) -> SqlResult<()>;
 
     /// Follows [`open_tables`](Self::open_tables) for each insert and update of the execution.
-    fn record_write(&self, _write: TableWrite) {}
+    fn record_write(&self, _write: &TableWrite) {}
 
     /// Follows [`open_tables`](Self::open_tables) for each scan of the execution.
     fn record_scan(&self, _scan: &TableScan, _probe: &mut RowProbe) -> SqlResult<()> {
         Ok(())
     }
-
-    /// Follows [`open_tables`](Self::open_tables) for each look-up by a unique key.
-    fn record_lookup(&self, _table_id: Oid) {}
 
     /// Precedes an execution with `SKIP LOCKED`. If it locks `row_limit` different rows that way, it
     /// has stopped at its `LIMIT`. The executions that it starts end before it.

@@ -1,6 +1,6 @@
 //! Lets the replay of a *claim*, a query with `SKIP LOCKED` and `LIMIT`, keep the rows that it has locked.
 //!
-//! A row that an open transaction had written before the claim was locked, so the claim may skip it.
+//! A row that a transaction had written and not yet committed at the claim was locked, so the claim may skip it.
 //! The replay does so under two conditions, without which the skip could be write skew:
 //!
 //! - Every claim of the statement reaches its `LIMIT`. One that runs out of rows shows that none is left.
@@ -8,6 +8,7 @@
 
 use std::rc::Rc;
 
+use celldb_protocol::Lsn;
 use celldb_sql::RowId;
 use celldb_sql::catalog::Oid;
 use celldb_sql_types::SqlResult;
@@ -34,6 +35,8 @@ pub(super) struct Claims {
     table_ids: SmallVec<[Oid; 2]>,
     /// The commits that have written each row of those tables since the first claim.
     writers: FxHashMap<RowId, Writers>,
+    /// The last commit that has inserted each of those rows. It may have reused the rowid of a deleted one.
+    insert_lsns: FxHashMap<RowId, Lsn>,
     has_unknown_writer: bool,
     size: usize,
     /// The tables that the writers of the skipped rows have read.
@@ -54,8 +57,10 @@ impl Claims {
     pub fn add_commit(&mut self, commit: &Rc<OrderedCommit>) {
         let is_claimed = |table_id: &Oid| self.table_ids.contains(table_id);
         let rows = match &commit.rows {
-            WrittenRows::Rows(rows) => {
-                Vec::from_iter(rows.iter().filter(|row| is_claimed(&row.table_id)))
+            WrittenRows::Rows { rows, inserted_count } => {
+                let rows =
+                    rows.iter().rev().enumerate().filter(|(_, row)| is_claimed(&row.table_id));
+                Vec::from_iter(rows.map(|(index, &row)| (row, index < *inserted_count)))
             }
             WrittenRows::Tables(ids) if ids.iter().any(is_claimed) => return self.stop_skipping(),
             WrittenRows::Tables(_) => return,
@@ -67,12 +72,26 @@ impl Claims {
         if self.size > MAX_HISTORY_BYTES {
             return self.stop_skipping();
         }
-        rows.into_iter().for_each(|&row| self.writers.entry(row).or_default().push(commit.clone()));
+        for (row, is_new) in rows {
+            let writers = self.writers.entry(row).or_default();
+            if is_new {
+                writers.clear();
+                self.insert_lsns.insert(row, commit.lsn);
+            }
+            writers.push(commit.clone());
+        }
     }
 
     /// Follows a commit whose rows are unknown.
     pub fn stop_skipping(&mut self) {
         (self.writers, self.size, self.has_unknown_writer) = (FxHashMap::default(), 0, true);
+        self.insert_lsns = FxHashMap::default();
+    }
+
+    /// Returns whether `row` may be another one than it was in the original run of `inputs`.
+    fn may_be_replaced(&self, row: RowId, inputs: &Inputs) -> bool {
+        self.has_unknown_writer
+            || self.insert_lsns.get(&row).is_some_and(|&lsn| lsn > inputs.snapshot_lsn)
     }
 
     /// Returns whether to skip `row`, because it had an uncommitted write when the run of `inputs` began.
@@ -82,8 +101,9 @@ impl Claims {
         let is_earlier = |&(table_id, position): &(Oid, i64)| {
             table_id == row.table_id && position < inputs.start_position
         };
-        let was_locked =
-            writers.clone().any(|writer| writer.write_positions.iter().any(is_earlier));
+        let was_locked = writers.clone().any(|writer| {
+            writer.position > inputs.start_position && writer.write_positions.iter().any(is_earlier)
+        });
         if was_locked {
             self.read_table_ids.extend(writers.flat_map(|writer| &writer.read_table_ids));
         }
@@ -126,14 +146,17 @@ impl Run<'_> {
         row: RowId,
         try_lock: impl FnOnce() -> SqlResult<bool>,
     ) -> SqlResult<bool> {
-        if let Some(claim) = self.open_claims.borrow_mut().last_mut()
-            && claim.row_limit.is_some()
         {
             let claims = &mut self.transaction.ordered_values.borrow_mut().claims;
             if !claims.table_ids.contains(&row.table_id) {
                 claims.table_ids.push(row.table_id);
             }
-            if !self.is_original()
+            if !self.is_original() && claims.may_be_replaced(row, self.inputs) {
+                self.inputs.skipped_rows.forget_skips(row);
+            }
+            if let Some(claim) = self.open_claims.borrow_mut().last_mut()
+                && claim.row_limit.is_some()
+                && !self.is_original()
                 && !self.inputs.has_exhausted_claim.get()
                 && !self.inputs.skipped_rows.has_locked_row(row)
                 && claims.try_skip_row(row, self.inputs)
@@ -145,6 +168,15 @@ impl Run<'_> {
         let is_locked = self.inputs.skipped_rows.lock_or_skip(row, try_lock)?;
         if let Some(claim) = self.open_claims.borrow_mut().last_mut() {
             claim.locked_rows.extend(is_locked.then_some(row));
+        }
+        // A replay could not skip the rows of the commits that precede the claim.
+        if is_locked
+            && self.is_original()
+            && self.inputs.is_behind_head
+            && self.is_behind_head()
+            && self.transaction.locks.is_table_stale(row.table_id, self.inputs.snapshot_lsn)
+        {
+            self.mark_stale();
         }
         Ok(is_locked)
     }

@@ -2,8 +2,10 @@
 
 use celldb_sql::TransactionState;
 use celldb_sql_types::{SqlError, SqlResult};
+use rustc_hash::FxHashSet;
 
 use super::attempts::Attempts;
+use super::later_reads::CommitState;
 use super::run::{FinishedRun, RunKind};
 use super::workspace::Workspace;
 use super::{Transaction, TransactionContext};
@@ -76,6 +78,7 @@ impl Transaction {
     /// at its snapshot, so its reads are not replayed.
     fn become_empty_writer(&mut self) -> SqlResult<()> {
         (self.history, self.savepoints) = Default::default();
+        self.context.ordered_values.borrow_mut().later_reads = Default::default();
         self.context.locks.begin_writing(true)?;
         // The first schema change creates the table of receipts.
         if self.update_workspace()?.connection.schema == Some(SchemaFingerprint::default()) {
@@ -122,6 +125,22 @@ fn run_deferred_checks(context: &TransactionContext, workspace: &Workspace) -> F
     })
 }
 
+fn check_row_order(context: &TransactionContext, workspace: &Workspace) -> SqlResult<()> {
+    let values = context.ordered_values.borrow();
+    if values.later_reads.is_empty() {
+        return Ok(());
+    }
+    // A pinned transaction does not record its rows, and is too large to repeat without need.
+    let is_pinned = context.locks.is_pinned();
+    let inserted_rows = workspace.inserted_rows.list_rows();
+    let inserted_table_ids = FxHashSet::from_iter(inserted_rows.map(|row| row.table_id));
+    values.check_row_order(&CommitState {
+        is_repeatable: context.is_repeatable && !is_pinned,
+        locked_rows: context.locks.list_locked_rows().into_iter().collect(),
+        has_inserts: &|table_id| is_pinned || inserted_table_ids.contains(&table_id),
+    })
+}
+
 /// Runs the deferred checks and triggers, whose effects are kept together with the commit. Returns
 /// their run if the transaction was overtaken while it waited for a page or a lock.
 fn try_commit(
@@ -140,7 +159,7 @@ fn try_commit(
     if checks.result.is_err() {
         return checks.keep(context)?.0.map(|()| None);
     }
-    context.ordered_values.borrow().check_row_order()?;
+    check_row_order(context, workspace)?;
     context
         .ordered_values
         .borrow()
@@ -171,7 +190,10 @@ fn try_commit(
         }
         context.ordered_values.borrow_mut().publish_commit(lsn, || match locks.is_pinned() {
             true => WrittenRows::Tables(locks.tables.borrow().list_written_tables().collect()),
-            false => WrittenRows::Rows(list_rows().collect()),
+            false => WrittenRows::Rows {
+                rows: list_rows().collect(),
+                inserted_count: workspace.inserted_rows.len(),
+            },
         });
         session.observe_database();
     }

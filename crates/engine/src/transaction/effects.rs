@@ -61,6 +61,7 @@ pub(super) struct Effects {
     previous_state: TransactionState,
     previous_lock_count: usize,
     previous_source_count: usize,
+    previous_row_count: usize,
     previous_id: Option<i64>,
 }
 
@@ -79,6 +80,11 @@ impl Effects {
             previous_state: connection.get_transaction_state(),
             previous_lock_count: transaction.locks.get_lock_count(),
             previous_source_count: transaction.ordered_values.borrow().count_sources(),
+            previous_row_count: transaction
+                .ordered_values
+                .borrow()
+                .later_reads
+                .count_returned_rows(),
             previous_id: transaction.id.get(),
         }
     }
@@ -100,6 +106,7 @@ impl Effects {
             previous_state: _,
             previous_lock_count: _,
             previous_source_count: _,
+            previous_row_count: _,
             previous_id: _,
         } = self;
         for notice in notices {
@@ -131,10 +138,12 @@ impl Effects {
             previous_state,
             previous_lock_count,
             previous_source_count,
+            previous_row_count,
             previous_id,
         } = self;
         let TransactionContext { session, locks, ordered_values, id, .. } = transaction;
         ordered_values.borrow_mut().truncate_sources(previous_source_count);
+        ordered_values.borrow_mut().later_reads.truncate_returned_rows(previous_row_count);
         id.set(previous_id);
         restore_settings.into_iter().for_each(|restore| restore());
         connection.restore_transaction_state(&previous_state);

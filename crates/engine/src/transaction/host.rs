@@ -14,7 +14,6 @@ use super::inputs::{AmbientSettings, Call, Inputs, Reply};
 use super::lock_set::LockingMode;
 use super::row_changes::hash_row;
 use super::run::Run;
-use super::statement::is_blind_update;
 use super::{Isolation, TransactionContext};
 use crate::advisory_locks::create_advisory_lock;
 use crate::header::Position;
@@ -131,8 +130,9 @@ impl Host for Run<'_> {
     fn get_transaction_time(&self) -> Timestamp {
         let values = &mut *self.transaction.ordered_values.borrow_mut();
         let time = values.get_transaction_time();
-        match self.plan.is_some_and(is_blind_update) {
-            true => values.add_unobserved_time(time),
+        // A replay may omit a query whose tables are unchanged.
+        match self.findings.borrow().has_effects {
+            true => values.add_movable_time(time),
             false => values.add_time(time),
         }
         time

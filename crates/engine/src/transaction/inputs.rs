@@ -109,6 +109,8 @@ pub(super) struct Inputs {
     pub snapshot_lsn: Lsn,
     /// Orders that beginning among the writes of other transactions.
     pub start_position: i64,
+    /// Whether there was a newer version then.
+    pub is_behind_head: bool,
     pub settings: AmbientSettings,
     is_read_only: bool,
     /// The number of rows after which a query stops.
@@ -138,6 +140,7 @@ impl Inputs {
             is_statement_time_fixed: Cell::new(false),
             snapshot_lsn,
             start_position,
+            is_behind_head: false,
             settings: AmbientSettings::from_context(context),
             is_read_only,
             fetch_limit: u64::MAX,

@@ -11,7 +11,7 @@
 //!   equivalent to one that ran alone at its commit, and a reader to one that ran at its snapshot.
 //!   Sequence values, times and the transaction id date from before the rebase, so a transaction
 //!   that has obtained one must also write the same values again, and keep them in the order of the
-//!   rows that it has read ([`ordered_values`]).
+//!   rows that it has read ([`ordered_values`], [`later_reads`]).
 //! - TXN-3: a statement that locks a row or key that has changed since the snapshot is discarded
 //!   and runs again after a rebase, so writers of one row queue instead of failing.
 //! - TXN-4: a transaction holds all its locks when it commits, so no rebase finds a locked row changed.
@@ -30,6 +30,7 @@ mod history;
 mod host;
 mod index_build;
 mod inputs;
+mod later_reads;
 mod lock_set;
 mod ordered_values;
 mod output;
@@ -102,6 +103,8 @@ struct TransactionContext {
     may_reader_continue: Cell<bool>,
     /// See [`Transaction::serialize_at_snapshot`].
     is_serialized_at_snapshot: bool,
+    /// See [`Transaction::mark_repeatable`].
+    is_repeatable: bool,
     prefix: RefCell<Option<Box<Prefix>>>,
     /// The page locks on the tables of the [`Prefix`], which are not held while it is pending.
     prefix_locks: RefCell<Vec<TableLock>>,
@@ -169,6 +172,7 @@ impl Transaction {
             has_repeated_validation: Cell::new(false),
             may_reader_continue: Cell::new(true),
             is_serialized_at_snapshot: false,
+            is_repeatable: false,
             prefix: RefCell::default(),
             prefix_locks: RefCell::default(),
             prefix_state: Cell::default(),
@@ -228,6 +232,11 @@ impl Transaction {
     /// use the new table before the commit, so the tables that it reads may change meanwhile.
     pub fn serialize_at_snapshot(&mut self) {
         self.context.is_serialized_at_snapshot = true;
+    }
+
+    /// Declares that the caller repeats the transaction, unseen by the client, if its commit gets 40001.
+    pub fn mark_repeatable(&mut self) {
+        self.context.is_repeatable = true;
     }
 
     /// Returns whether [`commit`](Self::commit) would append a record.

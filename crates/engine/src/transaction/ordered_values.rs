@@ -1,49 +1,72 @@
-//! Keeps the sequence values, times and id of a serializable transaction in its serial order.
+//! Tracks the sequence values, times and id of a serializable transaction against its serial order.
 //!
 //! The transaction takes effect at its commit, but has obtained these values before. A *later commit*
-//! is one that precedes it, although it has obtained a later value from one of the same sources.
+//! is one that precedes it, although it may have stored a later value from one of the same sources.
+//! [`later_reads`](super::later_reads) decides about a transaction that has read rows of one.
 //!
-//! - A value that is first obtained on some snapshot follows those of all commits in that snapshot.
-//!   For this, `now()` moves with the snapshot until the transaction first obtains a time.
-//! - A transaction fails if it writes to a table that it scans, and a scan has read a row of a later
-//!   commit. The next such scan would find the two rows in the opposite of their commit order.
-//!
-//! A statement that saw the later commit from its first run has normally queued behind it. Its scan
-//! counts only if the late source can fill one of its ordering columns.
+//! A value that is first obtained on some snapshot follows those of all commits in that snapshot. For
+//! this, `now()` moves with the snapshot as long as the client cannot tell.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use celldb_protocol::Lsn;
 use celldb_sql::catalog::Oid;
-use celldb_sql::{ColumnMask, RowId, RowProbe, TableScan, TableWrite, ValueSource};
+use celldb_sql::{RowId, TableWrite, ValueSource};
 use celldb_sql_types::{SqlResult, TimeContext, TimeZone, Timestamp};
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::claims::Claims;
-use super::run::Run;
-use super::{create_serialization_error, read_clock};
+use super::later_reads::{CommitState, LaterReads};
+use super::read_clock;
 use crate::database::DatabaseState;
-use crate::ordered_commits::{CallPositions, MAX_HISTORY_BYTES, OrderedCommit, WrittenRows};
+use crate::ordered_commits::{
+    CallPositions, MAX_HISTORY_BYTES, NextCall, OrderedCommit, WrittenRows,
+};
 
-const ALL_ROWIDS: RangeInclusive<i64> = i64::MIN..=i64::MAX;
+pub(super) const ALL_ROWIDS: RangeInclusive<i64> = i64::MIN..=i64::MAX;
 /// The position of a write until the end of its statement.
 const PENDING_POSITION: i64 = i64::MAX;
 
-/// What all runs of a transaction, kept or not, have done with one table.
+struct FirstCall {
+    source: ValueSource,
+    /// For the clock, it is the value of `now()`.
+    position: i64,
+    next_call: NextCall,
+}
+
+impl FirstCall {
+    /// A commit that has not called the source may have got any value that was issued before it.
+    fn precedes(&self, commit: &OrderedCommit) -> bool {
+        match commit.last_calls.iter().find(|(source, _)| *source == self.source) {
+            Some(&(_, position)) => position >= self.position,
+            None if self.source == ValueSource::Clock => commit.time.0 > self.position,
+            None => self.next_call.get() < commit.position,
+        }
+    }
+}
+
+/// The rows of the commits that are later in one source. Each flag says whether one may be new.
 #[derive(Default)]
-struct TableUse {
-    table_id: Oid,
-    /// `None` if there was no scan.
-    ordering_columns: Option<ColumnMask>,
-    updated_columns: ColumnMask,
-    has_inserts: bool,
-    has_lookup: bool,
-    /// See [`TableScan::is_lookup`].
-    has_looked_up_later_row: bool,
-    /// The end of the last statement that has written the table or locked a row of it for a write.
-    write_position: Option<i64>,
+pub(super) struct LaterRows {
+    rows: FxHashMap<RowId, bool>,
+    tables: FxHashMap<Oid, bool>,
+    /// The tables in which any row may be one.
+    unknown_table_ids: FxHashSet<Oid>,
+}
+
+impl LaterRows {
+    /// Returns `None` if the row `rowid`, or without it each row of the table, is not among them, and
+    /// otherwise whether it may be new.
+    pub fn find_row(&self, table_id: Oid, rowid: Option<i64>) -> Option<bool> {
+        match rowid {
+            _ if self.unknown_table_ids.contains(&table_id) => Some(true),
+            Some(rowid) => self.rows.get(&RowId { table_id, rowid }).copied(),
+            None => self.tables.get(&table_id).copied(),
+        }
+    }
 }
 
 pub(super) struct OrderedValues {
@@ -56,17 +79,20 @@ pub(super) struct OrderedValues {
     is_registered: bool,
     /// When `snapshot_lsn` last changed.
     snapshot_time: Timestamp,
-    /// In the order of the calls, without those of discarded runs. The clock has the value of `now()`.
-    first_calls: CallPositions,
+    /// In the order of the calls, without those of discarded runs.
+    first_calls: SmallVec<[FirstCall; 2]>,
     last_calls: CallPositions,
-    /// Whether a statement other than a blind update can have seen the value of `now()`.
-    is_time_observed: bool,
+    /// Whether the value of `now()` can no longer move.
+    is_time_fixed: bool,
     later_commits: Vec<Rc<OrderedCommit>>,
     later_commit_bytes: usize,
+    /// The tables that `later_commits` have written.
+    later_table_ids: FxHashSet<Oid>,
     /// Any commit after this LSN may be a later one that `later_commits` lacks.
     overflow_lsn: Option<Lsn>,
-    tables: SmallVec<[TableUse; 4]>,
-    has_read_later_row: bool,
+    /// For each table, the end of the last statement that has written it or locked a row for a write.
+    write_positions: SmallVec<[(Oid, i64); 4]>,
+    pub later_reads: LaterReads,
     pub has_unlocked_scan: bool,
     /// Whether any run has obtained a value, or has read the position of a sequence.
     pub has_ordered_input: bool,
@@ -81,14 +107,15 @@ impl OrderedValues {
             snapshot_lsn: database.store.get_head().lsn,
             is_registered: false,
             snapshot_time: read_clock(),
-            first_calls: CallPositions::new(),
+            first_calls: SmallVec::new(),
             last_calls: CallPositions::new(),
-            is_time_observed: false,
+            is_time_fixed: false,
             later_commits: Vec::new(),
             later_commit_bytes: 0,
             overflow_lsn: None,
-            tables: SmallVec::new(),
-            has_read_later_row: false,
+            later_table_ids: FxHashSet::default(),
+            write_positions: SmallVec::new(),
+            later_reads: LaterReads::default(),
             has_unlocked_scan: false,
             has_ordered_input: false,
             claims: Claims::default(),
@@ -96,7 +123,7 @@ impl OrderedValues {
     }
 
     pub fn get_size(&self) -> usize {
-        self.later_commit_bytes + self.claims.get_size()
+        self.later_commit_bytes + self.later_reads.get_size() + self.claims.get_size()
     }
 
     pub fn get_snapshot_lsn(&self) -> Lsn {
@@ -130,8 +157,14 @@ impl OrderedValues {
         for commit in commits.into_iter().flatten().take_while(|commit| commit.lsn <= lsn) {
             self.claims.add_commit(commit);
             if self.overflow_lsn.is_none()
-                && list_late_sources(&self.first_calls, commit).next().is_some()
+                && self.first_calls.iter().any(|call| call.precedes(commit))
             {
+                match &commit.rows {
+                    WrittenRows::Rows { rows, .. } => {
+                        self.later_table_ids.extend(rows.iter().map(|row| row.table_id))
+                    }
+                    WrittenRows::Tables(ids) => self.later_table_ids.extend(ids),
+                }
                 self.later_commit_bytes += commit.get_size();
                 self.later_commits.push(commit.clone());
             }
@@ -148,7 +181,8 @@ impl OrderedValues {
 
     /// Returns the value that `now()` has, or would get at its first call.
     pub fn get_transaction_time(&self) -> Timestamp {
-        find_position(&self.first_calls, ValueSource::Clock).map_or(self.snapshot_time, Timestamp)
+        let call = self.first_calls.iter().find(|call| call.source == ValueSource::Clock);
+        call.map_or(self.snapshot_time, |call| Timestamp(call.position))
     }
 
     /// Returns `time`, unless the snapshot has got other commits since then.
@@ -156,54 +190,74 @@ impl OrderedValues {
         Timestamp(time.0.max(self.snapshot_time.0))
     }
 
-    /// Follows a call that has returned `time`.
+    /// Follows a call that has returned `time`, which a replay cannot change.
     pub fn add_time(&mut self, time: Timestamp) {
-        self.is_time_observed = true;
-        self.add_unobserved_time(time);
+        self.fix_time();
+        self.add_movable_time(time);
     }
 
-    /// Follows a call of `now()` by a blind update.
-    pub fn add_unobserved_time(&mut self, time: Timestamp) {
+    /// Follows a call of `now()` in a statement that each replay runs again.
+    pub fn add_movable_time(&mut self, time: Timestamp) {
         self.has_ordered_input = true;
         self.add_call(ValueSource::Clock, self.snapshot_time.0, time.0);
     }
 
-    /// Precedes a rebase, in which `now()` then moves with the snapshot if only blind updates have used it.
-    pub fn release_unobserved_time(&mut self) {
-        if !self.is_time_observed {
-            self.first_calls.retain(|(source, _)| *source != ValueSource::Clock);
+    pub fn fix_time(&mut self) {
+        self.is_time_fixed = true;
+    }
+
+    /// Precedes a replay, which must prove that the client cannot tell the difference. Moves `now()` to
+    /// the snapshot if that has later rows, and then returns its previous value.
+    pub fn move_time(&mut self) -> Option<Timestamp> {
+        if self.is_time_fixed || (self.later_commits.is_empty() && self.overflow_lsn.is_none()) {
+            return None;
         }
+        let call = self.first_calls.iter_mut().find(|call| call.source == ValueSource::Clock)?;
+        let time = Timestamp(call.position);
+        call.position = self.snapshot_time.0.max(time.0);
+        Some(time)
+    }
+
+    /// Undoes [`move_time`](Self::move_time), which has returned `time`, for good.
+    pub fn restore_time(&mut self, time: Timestamp) {
+        self.fix_time();
+        let calls = self.first_calls.iter_mut().filter(|call| call.source == ValueSource::Clock);
+        calls.for_each(|call| call.position = time.0);
     }
 
     /// Dates the writes of the statement that has just ended.
-    pub fn finish_statement(&mut self, is_blind_update: bool) {
-        self.is_time_observed |=
-            !is_blind_update && find_position(&self.first_calls, ValueSource::Clock).is_some();
+    pub fn finish_statement(&mut self) {
         let position = self.database.ordered_commits.borrow_mut().allocate_position();
-        for table in &mut self.tables {
-            table.write_position = table.write_position.map(|earlier| earlier.min(position));
-        }
+        self.write_positions.iter_mut().for_each(|(_, earlier)| *earlier = position.min(*earlier));
     }
 
     /// Follows a write of the table `table_id`, or a new lock that permits one.
     pub fn reset_write_position(&mut self, table_id: Oid) {
-        self.get_table(table_id).write_position = Some(PENDING_POSITION);
+        match self.write_positions.iter_mut().find(|(other, _)| *other == table_id) {
+            Some((_, position)) => *position = PENDING_POSITION,
+            None => self.write_positions.push((table_id, PENDING_POSITION)),
+        }
     }
 
     /// Follows a call of `nextval` or the first of `txid_current`.
     pub fn add_value(&mut self, source: ValueSource) {
         let position = self.database.ordered_commits.borrow_mut().allocate_position();
-        self.add_call(source, position, position);
+        let index = self.add_call(source, position, position);
+        let next_call = &self.first_calls[index].next_call;
+        self.database.ordered_commits.borrow_mut().add_call(source, position, next_call);
     }
 
-    fn add_call(&mut self, source: ValueSource, first_position: i64, position: i64) {
-        if find_position(&self.first_calls, source).is_none() {
-            self.first_calls.push((source, first_position));
-        }
+    /// Returns the index of `source` in `first_calls`.
+    fn add_call(&mut self, source: ValueSource, first_position: i64, position: i64) -> usize {
         match self.last_calls.iter_mut().find(|(other, _)| *other == source) {
             Some((_, last_position)) => *last_position = position.max(*last_position),
             None => self.last_calls.push((source, position)),
         }
+        self.first_calls.iter().position(|call| call.source == source).unwrap_or_else(|| {
+            let next_call = Rc::new(Cell::new(i64::MAX));
+            self.first_calls.push(FirstCall { source, position: first_position, next_call });
+            self.first_calls.len() - 1
+        })
     }
 
     pub fn count_sources(&self) -> usize {
@@ -215,96 +269,78 @@ impl OrderedValues {
         self.first_calls.truncate(source_count);
     }
 
-    fn get_table(&mut self, table_id: Oid) -> &mut TableUse {
-        let index = self.tables.binary_search_by_key(&table_id, |table| table.table_id);
-        let index = index.unwrap_or_else(|index| {
-            self.tables.insert(index, TableUse { table_id, ..TableUse::default() });
-            index
-        });
-        &mut self.tables[index]
-    }
-
-    pub fn add_lookup(&mut self, table_id: Oid) {
-        self.get_table(table_id).has_lookup = true;
-    }
-
-    pub fn add_write(&mut self, write: TableWrite, is_original: bool) {
+    pub fn add_write(&mut self, write: &TableWrite, is_original: bool) {
         if is_original {
             self.reset_write_position(write.table_id);
         }
-        let table = self.get_table(write.table_id);
-        match write.updated_columns {
-            Some(columns) => table.updated_columns = table.updated_columns | columns,
-            None => table.has_inserts = true,
-        }
+        self.later_reads.add_write(write);
     }
 
-    /// Returns the rows of later commits that `scan` must not read, in ascending order. The original
-    /// run of its statement has seen the commits up to `seen_lsn`.
-    fn list_later_rows(&self, scan: &TableScan, seen_lsn: Lsn) -> Vec<RangeInclusive<i64>> {
-        // A column may have been filled from any source if its writer has not called its own.
-        let is_ordered_by = |commit: &OrderedCommit, source| {
-            let is_called = |&own: &ValueSource| {
-                own == ValueSource::Clock || find_position(&commit.last_calls, own).is_some()
-            };
-            (scan.ordering_sources.as_ref())
-                .is_none_or(|sources| sources.contains(&source) || !sources.iter().all(is_called))
-        };
-        let is_relevant = |commit: &&Rc<OrderedCommit>| {
-            let mut late_sources = list_late_sources(&self.first_calls, commit);
-            match scan.required_source {
-                Some(required_source) => late_sources.any(|source| source == required_source),
-                None => {
-                    commit.lsn > seen_lsn
-                        || late_sources.any(|source| is_ordered_by(commit, source))
-                }
-            }
-        };
-        if (scan.required_source)
-            .is_some_and(|source| find_position(&self.first_calls, source).is_none())
-        {
-            return Vec::new();
-        }
-        let has_changed = |lsn| {
+    /// Returns whether later commits that are not in `later_commits` may have written the table.
+    fn has_unknown_rows(&self, table_id: Oid) -> bool {
+        self.overflow_lsn.is_some_and(|lsn| {
             lsn < self.snapshot_lsn
-                && self.database.recent_commits.borrow().has_changed_table(scan.table_id, lsn)
-        };
-        if self.overflow_lsn.is_some_and(has_changed) {
-            return vec![ALL_ROWIDS];
-        }
-        let mut rowids = Vec::new();
-        for commit in self.later_commits.iter().filter(is_relevant) {
-            match &commit.rows {
-                WrittenRows::Rows(rows) => rowids.extend(
-                    rows.iter().filter(|row| row.table_id == scan.table_id).map(|row| row.rowid),
-                ),
-                WrittenRows::Tables(ids) if ids.contains(&scan.table_id) => {
-                    return vec![ALL_ROWIDS];
+                && self.database.recent_commits.borrow().has_changed_table(table_id, lsn)
+        })
+    }
+
+    pub fn has_later_rows(&self, table_id: Oid) -> bool {
+        self.later_table_ids.contains(&table_id) || self.has_unknown_rows(table_id)
+    }
+
+    fn list_later_writes(&self, call: &FirstCall) -> impl Iterator<Item = &WrittenRows> {
+        self.later_commits.iter().filter(|commit| call.precedes(commit)).map(|commit| &commit.rows)
+    }
+
+    /// Returns the rows of the table `table_id` that are later in each source, without equal lists.
+    pub fn list_later_rowids(&self, table_id: Oid) -> Vec<Vec<RangeInclusive<i64>>> {
+        let list_ranges = |call| {
+            let mut rowids = Vec::new();
+            for writes in self.list_later_writes(call) {
+                match writes {
+                    WrittenRows::Rows { rows, .. } => rowids.extend(
+                        rows.iter().filter(|row| row.table_id == table_id).map(|row| row.rowid),
+                    ),
+                    WrittenRows::Tables(ids) if ids.contains(&table_id) => return vec![ALL_ROWIDS],
+                    WrittenRows::Tables(_) => {}
                 }
-                WrittenRows::Tables(_) => {}
+            }
+            rowids.sort_unstable();
+            let runs = rowids.chunk_by(|rowid, next| rowid.abs_diff(*next) <= 1);
+            runs.map(|run| run[0]..=run[run.len() - 1]).collect()
+        };
+        if self.has_unknown_rows(table_id) {
+            return vec![vec![ALL_ROWIDS]];
+        }
+        let mut lists = Vec::from_iter(self.first_calls.iter().map(list_ranges));
+        lists.dedup();
+        lists
+    }
+
+    fn find_later_rows(&self, call: &FirstCall) -> LaterRows {
+        let mut later_rows = LaterRows::default();
+        let read_table_ids = self.later_reads.list_read_tables();
+        later_rows.unknown_table_ids.extend(read_table_ids.filter(|&id| self.has_unknown_rows(id)));
+        for writes in self.list_later_writes(call) {
+            match writes {
+                WrittenRows::Rows { rows, inserted_count } => {
+                    for (index, row) in rows.iter().rev().enumerate() {
+                        let is_new = index < *inserted_count;
+                        *later_rows.rows.entry(*row).or_default() |= is_new;
+                        *later_rows.tables.entry(row.table_id).or_default() |= is_new;
+                    }
+                }
+                WrittenRows::Tables(ids) => later_rows.unknown_table_ids.extend(ids),
             }
         }
-        rowids.sort_unstable();
-        let runs = rowids.chunk_by(|rowid, next| rowid.abs_diff(*next) <= 1);
-        runs.map(|run| run[0]..=run[run.len() - 1]).collect()
+        later_rows
     }
 
     /// Precedes the commit, after the last run on the version that the commit will follow.
-    pub fn check_row_order(&self) -> SqlResult<()> {
-        let may_store_order = |table: &TableUse| {
-            (table.ordering_columns).is_some_and(|columns| {
-                table.has_inserts || columns.intersects(table.updated_columns)
-            })
-        };
-        if (self.has_read_later_row && self.tables.iter().any(may_store_order))
-            || self.tables.iter().any(|table| table.has_looked_up_later_row && table.has_inserts)
-        {
-            return Err(create_serialization_error().with_detail(
-                "This transaction writes to a table that it has searched, and has read a row of a \
-                 transaction with a later sequence value, time or id.",
-            ));
-        }
-        Ok(())
+    pub fn check_row_order(&self, state: &CommitState) -> SqlResult<()> {
+        self.first_calls.iter().try_for_each(|call| {
+            self.later_reads.check_source(call.source, &self.find_later_rows(call), state)
+        })
     }
 
     /// Tells the transactions on older snapshots about the commit at `lsn`.
@@ -312,21 +348,20 @@ impl OrderedValues {
         self.unregister();
         let history = &mut *self.database.ordered_commits.borrow_mut();
         if history.has_snapshots() {
-            let is_read = |table: &&TableUse| table.ordering_columns.is_some() || table.has_lookup;
-            let read_table_ids =
-                self.tables.iter().filter(is_read).map(|table| table.table_id).collect();
-            let last_calls = std::mem::take(&mut self.last_calls);
-            history.add_commit(OrderedCommit {
+            // It may have copied the values of a later commit, which its own calls do not bound.
+            if self.later_reads.has_search_reads() {
+                self.last_calls.clear();
+            }
+            let commit = OrderedCommit {
                 lsn,
-                last_calls,
+                position: history.allocate_position(),
+                time: read_clock(),
+                last_calls: std::mem::take(&mut self.last_calls),
                 rows: list_rows(),
-                write_positions: self
-                    .tables
-                    .iter()
-                    .filter_map(|table| Some((table.table_id, table.write_position?)))
-                    .collect(),
-                read_table_ids,
-            });
+                write_positions: std::mem::take(&mut self.write_positions),
+                read_table_ids: self.later_reads.list_read_tables().collect(),
+            };
+            history.add_commit(commit);
         }
     }
 }
@@ -356,79 +391,5 @@ impl TimeContext for InputContext {
         let time = values.get_transaction_time();
         values.add_time(time);
         time
-    }
-}
-
-fn find_position(calls: &CallPositions, source: ValueSource) -> Option<i64> {
-    calls.iter().find(|(other, _)| *other == source).map(|&(_, position)| position)
-}
-
-/// Returns the sources that `commit` has called after `first_calls`.
-fn list_late_sources(
-    first_calls: &CallPositions,
-    commit: &OrderedCommit,
-) -> impl Iterator<Item = ValueSource> {
-    first_calls.iter().filter_map(|&(source, position)| {
-        (find_position(&commit.last_calls, source)? >= position).then_some(source)
-    })
-}
-
-/// The rows of later commits that the locking scans of a run may reach.
-#[derive(Default)]
-pub(super) struct WatchedRows(Vec<(Oid, Vec<RangeInclusive<i64>>)>);
-
-impl Run<'_> {
-    /// Implements [`TableHost::record_scan`](celldb_sql::TableHost::record_scan).
-    pub(super) fn check_scan(&self, scan: &TableScan, probe: &mut RowProbe) -> SqlResult<()> {
-        let later_rows = {
-            let values = &mut *self.transaction.ordered_values.borrow_mut();
-            let table = values.get_table(scan.table_id);
-            let has_later_row = if scan.is_lookup {
-                table.has_looked_up_later_row
-            } else {
-                let columns = table.ordering_columns.get_or_insert_default();
-                *columns = *columns | scan.ordering_columns;
-                values.has_unlocked_scan |= !scan.is_locking;
-                values.has_read_later_row
-            };
-            if has_later_row {
-                return Ok(());
-            }
-            let seen_lsn =
-                if self.is_original() { values.snapshot_lsn } else { self.inputs.snapshot_lsn };
-            values.list_later_rows(scan, seen_lsn)
-        };
-        // The locks show where the scan has stopped at its `LIMIT`.
-        if !scan.needs_probe && !self.is_pinned() {
-            let (WatchedRows(watched), rows) =
-                (&mut *self.watched_rows.borrow_mut(), (scan.table_id, later_rows));
-            if !rows.1.is_empty() && !watched.contains(&rows) {
-                watched.push(rows);
-            }
-            return Ok(());
-        }
-        for rowids in later_rows {
-            if probe(rowids)? {
-                let values = &mut *self.transaction.ordered_values.borrow_mut();
-                match scan.is_lookup {
-                    true => values.get_table(scan.table_id).has_looked_up_later_row = true,
-                    false => values.has_read_later_row = true,
-                }
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    /// Follows each lock on a row of another transaction.
-    pub(super) fn check_locked_row(&self, row: RowId) {
-        let is_watched = |(table_id, ranges): &(Oid, Vec<RangeInclusive<i64>>)| {
-            let index = ranges.partition_point(|range| *range.end() < row.rowid);
-            *table_id == row.table_id
-                && ranges.get(index).is_some_and(|range| range.contains(&row.rowid))
-        };
-        if self.watched_rows.borrow().0.iter().any(is_watched) {
-            self.transaction.ordered_values.borrow_mut().has_read_later_row = true;
-        }
     }
 }

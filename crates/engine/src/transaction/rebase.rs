@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use celldb_sql::catalog::{Catalog, Oid};
 use celldb_sql::{Plan, SqlConnection, TableHost, TableLock, TableLockMode, TransactionState};
-use celldb_sql_types::{SqlError, SqlResult, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, SqlState, sql_error};
 
 use super::attempts::Attempts;
 use super::history::{Outcome, ReadSet, RecordedStatement, SavepointCommand, Step};
@@ -68,7 +68,7 @@ impl Transaction {
             }
         };
         if needs_rebase {
-            self.rebase()?;
+            self.rebase(plan.is_some())?;
         }
         self.context.should_refresh.set(false);
         self.context.locks.tables.borrow_mut().step_index = self.history.steps.len();
@@ -93,15 +93,38 @@ impl Transaction {
         Ok(())
     }
 
-    fn rebase(&mut self) -> SqlResult<()> {
+    /// If `may_move_time`, it first tries the history with `now()` at the new snapshot, so that a statement
+    /// that has waited for a lock follows the holder in time too.
+    fn rebase(&mut self, may_move_time: bool) -> SqlResult<()> {
         self.check_replayable()?;
         let mut attempts = Attempts::default();
-        while let Err(error) = self.replay_history() {
-            match error {
-                ReplayError::Stale(progress) => attempts.add_attempt(&self.context, progress)?,
-                ReplayError::Failed(error) => return Err(error),
+        let values = self.context.ordered_values.clone();
+        let mut previous_time = None;
+        let result = loop {
+            let result = self.replay_history(|| {
+                if may_move_time && let Some(time) = values.borrow_mut().move_time() {
+                    previous_time.get_or_insert(time);
+                }
+            });
+            match result {
+                Ok(()) => break Ok(()),
+                Err(ReplayError::Stale(progress)) => {
+                    if let Err(error) = attempts.add_attempt(&self.context, progress) {
+                        break Err(error);
+                    }
+                }
+                Err(ReplayError::Failed(error)) => match previous_time {
+                    Some(time) if error.state == SqlState::SERIALIZATION_FAILURE => {
+                        values.borrow_mut().restore_time(time);
+                        previous_time = None;
+                    }
+                    _ => break Err(error),
+                },
             }
-        }
+        };
+        result.inspect_err(|_| {
+            previous_time.into_iter().for_each(|time| values.borrow_mut().restore_time(time))
+        })?;
         self.split_workspace().1.is_valid = true;
         if self.context.locks.is_pinned() {
             let mut steps = std::mem::take(&mut self.history.steps);
@@ -121,12 +144,14 @@ impl Transaction {
         prefix.as_mut().map_or(Ok(()), |prefix| prefix.replay(context, workspace))
     }
 
-    fn replay_history(&mut self) -> Result<(), ReplayError> {
+    /// Calls `on_snapshot` once the workspace is on the new snapshot.
+    fn replay_history(&mut self, on_snapshot: impl FnOnce()) -> Result<(), ReplayError> {
         let Self { context, workspace: Some(workspace), history, savepoints, .. } = self else {
             return Ok(());
         };
         let is_pinned = context.locks.try_pin(context.options.isolation);
         workspace.reset(&context.session)?;
+        on_snapshot();
         let mut prefix_length = 0;
         if is_pinned {
             workspace.connection.get_view().begin_private_allocation()?;

@@ -22,8 +22,8 @@ use smallvec::SmallVec;
 use super::claims::OpenClaim;
 use super::effects::Effects;
 use super::inputs::{AmbientSettings, Inputs};
+use super::later_reads::LockingScans;
 use super::lock_set::LockingMode;
-use super::ordered_values::WatchedRows;
 use super::output::RowBuffer;
 use super::table_host::Grant;
 use super::workspace::Workspace;
@@ -95,7 +95,7 @@ pub(super) struct Run<'a> {
     /// `inputs.settings`, with the changes that `set_config` has made during the run.
     pub settings: RefCell<AmbientSettings>,
     pub findings: RefCell<RunFindings>,
-    pub watched_rows: RefCell<WatchedRows>,
+    pub locking_scans: LockingScans,
     /// The innermost comes last.
     pub open_claims: RefCell<Vec<OpenClaim>>,
     /// For the calls that the run records in `inputs`. The history is charged for them afterwards.
@@ -146,7 +146,7 @@ impl<'a> Run<'a> {
             effects: RefCell::new(Effects::new(transaction, &workspace.connection.sql)),
             settings: RefCell::new(inputs.settings.clone()),
             findings: RefCell::default(),
-            watched_rows: RefCell::default(),
+            locking_scans: LockingScans::default(),
             open_claims: RefCell::default(),
             recording_charge: MemoryCharge::new(&transaction.session.database.memory),
             random_generator: RefCell::default(),

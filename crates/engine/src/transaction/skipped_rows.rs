@@ -46,6 +46,14 @@ impl SkippedRows {
         Ok(is_locked)
     }
 
+    /// Lets the next call try the lock, because another row may now have the rowid of `row`.
+    pub fn forget_skips(&self, row: RowId) {
+        let rows = &mut *self.rows.borrow_mut();
+        if rows.get(&row).is_some_and(|decisions| decisions.skip_count > 0) {
+            rows.remove(&row);
+        }
+    }
+
     /// Returns whether a run has locked `row`, and none has skipped it.
     pub fn has_locked_row(&self, row: RowId) -> bool {
         self.rows.borrow().get(&row).is_some_and(|decisions| decisions.skip_count == 0)

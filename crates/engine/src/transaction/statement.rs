@@ -106,7 +106,7 @@ impl Transaction {
         let (result, rows) = run.keep(context)?;
         workspace.is_outdated = false;
         workspace.has_changes |= trace.has_changes;
-        context.ordered_values.borrow_mut().finish_statement(is_blind_update(&plan));
+        context.ordered_values.borrow_mut().finish_statement();
         if has_run_definition && result.is_ok() {
             context.session.database.engine.pool.load_catalog(&mut workspace.connection)?;
         }
@@ -126,6 +126,8 @@ impl Transaction {
     ) -> Inputs {
         let mut inputs = self.context.create_inputs();
         inputs.statement_time.set(statement_time);
+        inputs.is_behind_head =
+            inputs.snapshot_lsn < self.context.session.database.store.get_head().lsn;
         inputs.cursor_position = sink.get_cursor_position();
         // Without a cursor, nobody can fetch the rows beyond the limit.
         if plan.has_effects_per_row() || inputs.cursor_position.is_none() {
@@ -197,9 +199,6 @@ impl Transaction {
                 workspace.is_valid &= !locks.is_stale(lock, workspace.get_snapshot_lsn());
                 Ok(())
             })?;
-            if !workspace.is_valid {
-                self.context.ordered_values.borrow_mut().release_unobserved_time();
-            }
         }
         Ok(())
     }
@@ -284,11 +283,6 @@ impl Transaction {
         let later_commit_bytes = self.context.ordered_values.borrow().get_size();
         self.history_charge.resize(self.history.get_size() + later_commit_bytes)
     }
-}
-
-/// Returns whether `plan` is an update that shows its client none of the values that it writes.
-pub(super) fn is_blind_update(plan: &Plan) -> bool {
-    plan.get_command() == "UPDATE" && plan.observes_only_keys() && !plan.returns_rows()
 }
 
 pub(super) fn select_run_kind(plan: &Plan) -> RunKind {

@@ -175,16 +175,12 @@ impl TableHost for Run<'_> {
         self.open_pinned_tables(tables, may_read_snapshot, is_self_contained)
     }
 
-    fn record_write(&self, write: TableWrite) {
+    fn record_write(&self, write: &TableWrite) {
         self.transaction.ordered_values.borrow_mut().add_write(write, self.is_original());
     }
 
     fn record_scan(&self, scan: &TableScan, probe: &mut RowProbe) -> SqlResult<()> {
         self.check_scan(scan, probe)
-    }
-
-    fn record_lookup(&self, table_id: Oid) {
-        self.transaction.ordered_values.borrow_mut().add_lookup(table_id);
     }
 
     fn begin_claim(&self, row_limit: Option<u64>) {

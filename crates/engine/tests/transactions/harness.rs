@@ -130,7 +130,7 @@ impl Client {
         self.block.take().unwrap().transaction.commit(Some(receipt)).map(drop)
     }
 
-    fn try_run(&self, sql: &str) -> SqlResult<String> {
+    pub fn try_run(&self, sql: &str) -> SqlResult<String> {
         let mut block = self.block.borrow_mut();
         let begin = |options| {
             Some(Block { transaction: self.session.begin(options), savepoints: Vec::new() })

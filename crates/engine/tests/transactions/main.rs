@@ -14,6 +14,7 @@ mod limits;
 mod old_snapshots;
 mod ordered_inputs;
 mod random_histories;
+mod random_ledgers;
 mod read_committed;
 mod repetition_bounds;
 mod row_locks;

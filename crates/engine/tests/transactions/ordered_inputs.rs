@@ -298,7 +298,8 @@ fn rejects_posting_that_has_seen_a_row_with_a_later_position() {
             run_test(move |fixture| {
                 create_derived_postings(&fixture, column);
                 let query = query.replace("$order", order).replace("$account", "1");
-                let [client] = fixture.begin("BEGIN; INSERT INTO postings (account) VALUES (3)");
+                let [client] = fixture
+                    .begin("BEGIN; INSERT INTO postings (account) VALUES (3) RETURNING position");
                 fixture.connect().run_all("INSERT INTO postings (account) VALUES (1)");
                 fixture.connect().run_all(CREDIT);
                 client.run_all(&format!("SELECT FROM accounts FOR UPDATE; {query}"));
@@ -640,6 +641,126 @@ fn rejects_posting_that_orders_the_rows_whose_keys_another_row_stores() {
             second.run_all(&format!("{post}; COMMIT"));
             first.run_all(&post);
             assert_eq!(first.run("COMMIT"), "40001", "{rows}");
+        });
+    }
+}
+
+/// Runs `statements` in two transactions that have each run `first_statement` before, the second one
+/// first. Returns the result of the other one's commit.
+fn commit_behind_later_transaction(
+    fixture: &Fixture,
+    first_statement: &str,
+    statements: &str,
+) -> String {
+    let [first, second] = fixture.begin(&format!("BEGIN; {first_statement}"));
+    second.run_all(&format!("{statements}; COMMIT"));
+    first.run_all(statements);
+    first.run("COMMIT")
+}
+
+const DEBIT: &str = "UPDATE accounts SET balance = balance - 1 WHERE id = 1";
+
+#[test]
+fn time_that_the_client_has_not_seen_moves_behind_the_lock_holder() {
+    for (first_statement, expected) in [
+        ("INSERT INTO requests DEFAULT VALUES RETURNING id", "COMMIT"),
+        ("UPDATE wallets SET updated_at = now() WHERE id = 1 RETURNING id", "COMMIT"),
+        ("INSERT INTO requests DEFAULT VALUES RETURNING created_at", "40001"),
+        ("INSERT INTO requests DEFAULT VALUES; SELECT created_at FROM requests", "40001"),
+        ("INSERT INTO requests VALUES (DEFAULT, clock_timestamp())", "40001"),
+    ] {
+        run_test(move |fixture| {
+            create_postings(&fixture, "timestamptz DEFAULT now()");
+            fixture.connect().run_all(
+                "CREATE TABLE requests (id serial, created_at timestamptz DEFAULT now());
+                 CREATE TABLE wallets (id int PRIMARY KEY, updated_at timestamptz);
+                 INSERT INTO wallets VALUES (1)",
+            );
+            let post = format!("{DEBIT}; {}", format_posting(BALANCE_QUERIES[0], 1, -8));
+            let [client] = fixture.begin(&format!("BEGIN; {first_statement}"));
+            fixture.connect().run_all(&format!("BEGIN; {post}; COMMIT"));
+            client.run_all(&post);
+            assert_eq!(client.run("COMMIT"), expected, "{first_statement}");
+            if expected == "COMMIT" {
+                let query = "SELECT balance FROM postings WHERE position IN
+                    (SELECT created_at FROM requests UNION SELECT updated_at FROM wallets)";
+                assert_eq!([fixture.run(query), fixture.run("SELECT get_balance(1)")], ["84"; 2]);
+            }
+        });
+    }
+}
+
+#[test]
+fn rejects_posting_behind_one_whose_position_is_from_another_transaction() {
+    for position in ["nextval('positions')", "extract(epoch FROM clock_timestamp())"] {
+        run_test(move |fixture| {
+            create_ledger(&fixture, position);
+            let post = |position: &str| {
+                format!(
+                    "{DEBIT}; {LIST_BALANCES}; INSERT INTO entries VALUES ({position}, 1); COMMIT"
+                )
+            };
+            let [client] = fixture.begin("BEGIN");
+            let early_position = client.run(&format!("SELECT {position}"));
+            let late_position = fixture.run(&format!("SELECT {position}"));
+            fixture.connect().run_all(&format!("BEGIN; {}", post(&late_position)));
+            client.run_all(post(&early_position).trim_end_matches("; COMMIT"));
+            assert_eq!(client.run("COMMIT"), "40001", "{position}");
+        });
+    }
+}
+
+#[test]
+fn rejects_posting_below_a_checkpoint_that_has_replaced_the_later_ones() {
+    run_test(|fixture| {
+        create_ledger(&fixture, "nextval('positions')");
+        let [client] = fixture.begin("BEGIN; SELECT nextval('positions')");
+        fixture
+            .connect()
+            .run_all("UPDATE accounts SET balance = nextval('positions') WHERE id = 1");
+        let checkpoint = client.run("SELECT balance FROM accounts WHERE id = 1 FOR UPDATE");
+        client.run_all(&format!(
+            "SELECT sum(balance) FROM entries WHERE position > {checkpoint};
+             INSERT INTO entries VALUES (lastval(), -8)"
+        ));
+        assert_eq!(client.run("COMMIT"), "40001");
+    });
+}
+
+#[test]
+fn ordinary_payments_commit_behind_later_ones() {
+    const LOCK: &str = "SELECT * FROM wallets WHERE id = 1 FOR UPDATE";
+    const ASSIGN: &str = "UPDATE wallets SET balance = 7, updated_at = now() WHERE id = 1";
+    const POST: &str = "INSERT INTO postings (account, balance) VALUES (1, lastval())";
+    for statements in [
+        "WITH locked AS (SELECT * FROM wallets WHERE id = 1 FOR UPDATE)
+         UPDATE wallets w SET balance = locked.balance - 1 FROM locked
+         WHERE w.id = locked.id AND w.balance >= locked.balance"
+            .to_owned(),
+        format!("{LOCK}; SELECT * FROM wallets WHERE id = 1; {ASSIGN} RETURNING *; {POST}"),
+        format!(
+            "SELECT * FROM wallets WHERE id IN (1, 2) ORDER BY id FOR UPDATE; {ASSIGN};
+             UPDATE wallets SET balance = 9, updated_at = now() WHERE id = 2 AND balance >= 5; {POST}"
+        ),
+        format!(
+            "INSERT INTO wallets VALUES (3, 0), (4, 0) ON CONFLICT DO NOTHING;
+             SELECT * FROM wallets WHERE id IN (3, 4) ORDER BY id FOR UPDATE; {POST}"
+        ),
+        format!("{LOCK}; {ASSIGN}; SELECT * FROM payments WHERE id = lastval(); {POST}"),
+        format!("{LOCK}; {ASSIGN}; SELECT sum(balance) FROM postings WHERE account = 1 AND balance < 0; {POST}"),
+        format!("{LOCK}; {ASSIGN}; SELECT * FROM items WHERE payment_id = 0; INSERT INTO items VALUES (lastval(), 'paid')"),
+    ] {
+        run_test(move |fixture| {
+            create_postings(&fixture, "bigserial");
+            fixture.connect().run_all(
+                "CREATE TABLE wallets (id int PRIMARY KEY, balance int, updated_at timestamptz);
+                 CREATE TABLE payments (id serial PRIMARY KEY, created_at timestamptz DEFAULT now());
+                 CREATE TABLE items (payment_id int, status text);
+                 INSERT INTO wallets VALUES (1, 100), (2, 100)",
+            );
+            let record_payment = "INSERT INTO payments DEFAULT VALUES RETURNING *";
+            let result = commit_behind_later_transaction(&fixture, record_payment, &statements);
+            assert_eq!(result, "COMMIT", "{statements}");
         });
     }
 }

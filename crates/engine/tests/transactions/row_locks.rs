@@ -416,6 +416,56 @@ fn claim_notices_a_row_that_was_inserted_after_it() {
 }
 
 #[test]
+fn claim_finds_a_row_that_was_committed_between_its_snapshot_and_it() {
+    run_test(|fixture| {
+        let [worker] = fixture.begin("BEGIN; SELECT 1");
+        fixture.connect().run_all("INSERT INTO accounts VALUES (0, 7)");
+        let claim = "DELETE FROM accounts WHERE id IN
+            (SELECT id FROM accounts ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id";
+        assert_eq!([worker.run(claim), worker.run("COMMIT")], ["0", "COMMIT"]);
+    });
+}
+
+#[test]
+fn claim_notices_a_new_row_with_the_rowid_of_one_that_it_could_skip() {
+    // The claim meets the lock of the deleted row in the first case, and stops before it in the second.
+    for order in ["balance DESC, id DESC", "balance DESC, id"] {
+        run_test(move |fixture| {
+            let [other_worker] = fixture.begin("BEGIN; DELETE FROM accounts WHERE id = 3");
+            fixture.connect().run_all("CREATE TABLE results (id int)");
+            let [worker] = fixture.begin(&format!(
+                "BEGIN; INSERT INTO results
+                 SELECT id FROM accounts ORDER BY {order} LIMIT 1 FOR UPDATE SKIP LOCKED RETURNING id"
+            ));
+            other_worker.run_all("COMMIT; INSERT INTO accounts VALUES (3, 900)");
+            assert_eq!(worker.run("COMMIT"), "40001", "{order}");
+        });
+    }
+}
+
+#[test]
+fn join_condition_restricts_the_locks_of_a_subquery() {
+    for statement in [
+        "SELECT l.id FROM owners o JOIN $locked ON l.id = o.id AND l.id > 1 AND l.id < 3",
+        "SELECT l.id FROM owners o JOIN $locked ON l.id = o.id WHERE o.id = 2",
+        "SELECT l.id FROM owners o JOIN owners p USING (id), $locked WHERE p.id = l.id AND o.id = 2",
+        "SELECT max(l.id) FROM owners o LEFT JOIN $locked ON l.id = 2",
+        "UPDATE owners o SET id = l.id FROM $locked WHERE l.id = o.id AND o.id = 2 RETURNING o.id",
+        "DELETE FROM owners o USING $locked WHERE l.id = o.id AND l.id = 2 RETURNING o.id",
+    ] {
+        run_test(move |fixture| {
+            fixture.connect().run_all("CREATE TABLE owners AS SELECT id FROM accounts");
+            let [client] = fixture.begin("BEGIN");
+            let statement = statement.replace("$locked", "(SELECT * FROM accounts FOR UPDATE) l");
+            assert_eq!(client.run(&statement), "2", "{statement}");
+            let free_ids =
+                fixture.run("SELECT id FROM accounts ORDER BY id FOR UPDATE SKIP LOCKED");
+            assert_eq!(free_ids, "1, 3", "{statement}");
+        });
+    }
+}
+
+#[test]
 fn outer_condition_restricts_the_locks_of_a_subquery_or_a_view() {
     for (source, expected) in [
         ("(SELECT * FROM accounts FOR UPDATE) AS locked", "1, 3"),

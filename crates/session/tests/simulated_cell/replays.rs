@@ -160,3 +160,23 @@ fn a_retry_that_waits_for_an_advisory_lock_lets_its_holder_write() {
         });
     }
 }
+
+#[test]
+fn a_request_that_has_read_a_row_with_a_later_id_runs_again_with_a_new_one() {
+    run_scenario(async |cell| {
+        let (mut client, mut other) =
+            (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
+        client.query(&format!("{SCHEMA}; INSERT INTO orders VALUES (1, 0)")).await;
+        client.query("CREATE SEQUENCE ids; CREATE TABLE entries (id int, amount int)").await;
+        let post = "SELECT nextval('ids'); SELECT amount FROM orders WHERE id = 1 FOR UPDATE;
+            UPDATE orders SET amount = amount + 1 WHERE id = 1;
+            INSERT INTO entries SELECT lastval(), amount FROM orders WHERE id = 1; COMMIT";
+        other.query("BEGIN; SELECT FROM orders WHERE id = 1 FOR UPDATE").await;
+        client.submit(Messages::new().query(&format!("BEGIN; {post}")));
+        sleep_millis(100).await;
+        assert!(other.query(post).await.ends_with("COMMIT; idle"));
+        assert!(client.receive().await.ends_with("COMMIT; idle"));
+        let query = "SELECT string_agg(id || ':' || amount, ' ' ORDER BY id) FROM entries";
+        assert_eq!(other.query(query).await, "<string_agg>; (2:1 3:2); SELECT 1; idle");
+    });
+}

@@ -1,25 +1,25 @@
 //! Finds the [`TableAccess`] of a statement.
 //!
-//! Every occurrence of a table is a scan of all its rows, ordered by all columns that it reads. The
-//! rules here only narrow that, so a form that they do not know costs precision and no correctness.
+//! Every occurrence of a table is a search of all its rows, which may order them by each column that it
+//! reads. The rules here only narrow that, so a form that they do not know costs precision and no correctness.
 
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use celldb_sql_parser::ast::{JoinKind, TriggerOperation};
-use celldb_sql_types::Category;
+use celldb_sql_parser::ast::JoinKind;
+use celldb_sql_types::{Category, Type, Value};
 
 use super::key_lookup::KeyAnalysis;
+use super::stored_columns::TableWrite;
 use super::table_access::{
-    ColumnMask, Condition, Restriction, ScanPlan, TableAccess, TableScan, TableWrite, ValueSource,
-    is_repeatable, is_variable_bound,
+    ColumnMask, Condition, Restriction, ScanKind, ScanPlan, TableAccess, TableScan, is_repeatable,
 };
-use crate::catalog::{Catalog, Column, Oid, Table};
+use crate::catalog::{Catalog, Oid};
 use crate::routine::internal;
 use crate::tree::{
-    Action, AggregateFunction, Assignment, ColumnRef, Comparison, Expr, ExprKind, Field, FromItem,
-    InsertSource, Modification, Query, QueryBody, Select, SourceId, Statement, Step, push_down,
+    Action, AggregateFunction, Comparison, Expr, ExprKind, Field, FromItem, InsertSource,
+    Modification, Query, QueryBody, Select, SourceId, Statement, Step, push_down,
 };
 
 /// The aggregates whose result tells nothing about the order of their arguments.
@@ -32,9 +32,14 @@ const MAX_COPIED_NODE_COUNT: usize = 20_000;
 /// What a value may be used for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Usage {
-    /// It is tested alone, matched for equality, added up, or returned from a row already chosen.
+    /// It is matched for equality, added up, or stored.
     Neutral,
-    Ordering,
+    /// It is returned from at most one row.
+    Selected,
+    Returned,
+    /// A condition may compare it with a bound.
+    Tested,
+    Sorted,
     /// It is a rowid, whose row is locked.
     Locking,
 }
@@ -90,11 +95,13 @@ impl TableAccess {
 impl Analysis<'_> {
     fn add_modification(&mut self, modification: &Modification) {
         let Modification { table_id, action, returning, .. } = modification;
-        let mut expressions = Vec::from_iter(returning);
+        self.access.writes.extend(TableWrite::new(modification, self.catalog));
+        let mut expressions = Vec::new();
         let (search, assignments) = match action {
             Action::Insert { source, on_conflict } => {
-                self.access.writes.push(TableWrite { table_id: *table_id, updated_columns: None });
-                self.access.looked_up_table_ids.extend(on_conflict.as_ref().map(|_| *table_id));
+                if on_conflict.is_some() {
+                    self.add_conflict_lookup(*table_id);
+                }
                 match source {
                     InsertSource::Values(rows) => expressions.extend(rows.iter().flatten()),
                     InsertSource::Query { query, row, .. } => {
@@ -108,11 +115,7 @@ impl Analysis<'_> {
                 }
                 (None, &[][..])
             }
-            Action::Update { search, assignments } => {
-                let updated_columns = Some(self.find_updated_columns(modification, assignments));
-                self.access.writes.push(TableWrite { table_id: *table_id, updated_columns });
-                (Some(search), &assignments[..])
-            }
+            Action::Update { search, assignments } => (Some(search), &assignments[..]),
             Action::Delete { search } => (Some(search), &[][..]),
         };
         expressions.extend(assignments.iter().map(|assignment| &assignment.value));
@@ -122,29 +125,28 @@ impl Analysis<'_> {
         );
         let filter = search.and_then(|search| search.filter.as_ref());
         self.column_uses.insert((SourceId::TARGET, Usage::Locking, 0));
-        let uses = expressions.into_iter().map(|expr| (expr, Usage::Neutral));
+        let uses = (expressions.into_iter().map(|expr| (expr, Usage::Neutral)))
+            .chain(returning.iter().map(|expr| (expr, Usage::Returned)));
         let keyed_ids = Vec::from_iter(self.is_merge_clause.then_some(SourceId::TARGET));
         self.add_block(&items, filter, uses, Restriction { keyed_ids, ..Restriction::default() });
         self.column_uses.retain(|(source, ..)| *source != SourceId::TARGET);
     }
 
-    fn find_updated_columns(
-        &self,
-        Modification { table_id, rules, .. }: &Modification,
-        assignments: &[Assignment],
-    ) -> ColumnMask {
-        let has_trigger = (self.catalog.get_triggers()).any(|trigger| {
-            trigger.table_id == *table_id
-                && trigger.is_before
-                && trigger.operations.contains(&TriggerOperation::Update)
-        });
-        match self.catalog.get_table(*table_id) {
-            Ok(table) if !has_trigger => (assignments.iter().chain(&rules.generated_columns))
-                .filter(|assignment| !is_increment(assignment))
-                .map(|assignment| table.columns[assignment.column_index].id)
-                .collect(),
-            _ => ColumnMask::ALL,
-        }
+    fn add_conflict_lookup(&mut self, table_id: Oid) {
+        let scan = TableScan {
+            table_id,
+            kind: ScanKind::Lookup,
+            sorted_columns: ColumnMask::default(),
+            tested_columns: ColumnMask::default(),
+            returned_columns: ColumnMask::default(),
+            returns_single_row: true,
+            is_locking: true,
+            is_claim: false,
+            needs_probe: false,
+        };
+        let tables = vec![(SourceId::TARGET, table_id)];
+        let restriction = Rc::new(Restriction { tables, ..Restriction::default() });
+        self.add_scan(scan, SourceId::TARGET, restriction, None);
     }
 
     fn add_independent_query(&mut self, query: &Query) {
@@ -158,10 +160,10 @@ impl Analysis<'_> {
                 if let Some(limit) = find_claim_limit(query, select) {
                     self.access.claim_limit = Some(Box::new(limit.clone()));
                 }
-                self.add_select(select, consumer, outer)
+                self.add_select(query, select, consumer, outer)
             }
             QueryBody::Values(rows) => {
-                rows.iter().flatten().for_each(|expr| self.add_expr(expr, Usage::Ordering, outer))
+                rows.iter().flatten().for_each(|expr| self.add_expr(expr, Usage::Returned, outer))
             }
             QueryBody::SetOperation { operands, .. } => {
                 operands.iter().for_each(|operand| self.add_query(operand, consumer, outer))
@@ -169,7 +171,13 @@ impl Analysis<'_> {
         }
     }
 
-    fn add_select(&mut self, select: &Select, consumer: Consumer, outer: &Restriction) {
+    fn add_select(
+        &mut self,
+        query: &Query,
+        select: &Select,
+        consumer: Consumer,
+        outer: &Restriction,
+    ) {
         let mut restriction = self.copy_restriction(outer);
         if let Consumer::Item(id) = consumer {
             let move_inside = |condition: Rc<Condition>| match condition.sources.contains(&id) {
@@ -180,23 +188,33 @@ impl Analysis<'_> {
             restriction.conditions =
                 restriction.conditions.into_iter().filter_map(move_inside).collect();
         }
-        let get_usage = |index: usize| match consumer {
-            Consumer::Item(id) => [Usage::Locking, Usage::Ordering]
-                .into_iter()
-                .find(|&usage| self.column_uses.contains(&(id, usage, index as i32)))
-                .unwrap_or(Usage::Neutral),
-            Consumer::Unknown if select.limit.is_some() && is_sorted(select) => Usage::Neutral,
-            Consumer::Unknown => Usage::Ordering,
+        let has_single_row = select.limit.as_ref().and_then(Expr::as_constant)
+            == Some(&Value::Int(1))
+            && query.find_outer_references().columns.is_empty();
+        let is_used = |usage, index: usize| match consumer {
+            Consumer::Item(id) => self.column_uses.contains(&(id, usage, index as i32)),
+            Consumer::Unknown => usage == Usage::Returned,
         };
         let outputs = select.outputs.iter().enumerate();
-        let mut uses = Vec::from_iter(outputs.map(|(index, expr)| (expr, get_usage(index))));
-        uses.extend(select.order_by.iter().map(|key| (&key.expr, Usage::Ordering)));
+        let (mut uses, mut other_uses) = (Vec::new(), Vec::new());
+        for (index, expr) in outputs {
+            use Usage::{Locking, Neutral, Returned, Selected, Sorted, Tested};
+            // The subqueries of `expr` are added once, with the first usage.
+            let mut usages = [Locking, Sorted, Tested, Returned, Selected]
+                .into_iter()
+                .filter(|&usage| is_used(usage, index))
+                .map(|usage| if usage == Returned && has_single_row { Selected } else { usage });
+            uses.push((expr, usages.next().unwrap_or(Neutral)));
+            other_uses.extend(usages.map(|usage| (expr, usage)));
+        }
+        other_uses.into_iter().for_each(|(expr, usage)| self.add_columns(expr, usage));
+        uses.extend(select.order_by.iter().map(|key| (&key.expr, Usage::Sorted)));
         if let Some(grouping) = &select.grouping {
             uses.extend(grouping.keys.iter().map(|key| (key, Usage::Neutral)));
             uses.extend(grouping.having.iter().flat_map(list_condition_uses));
         }
         for count in select.limit.iter().chain(&select.offset) {
-            self.add_expr(count, Usage::Ordering, &Restriction::default());
+            self.add_expr(count, Usage::Sorted, &Restriction::default());
         }
         self.add_block(&Vec::from_iter(&select.from), select.filter.as_ref(), uses, restriction);
     }
@@ -233,7 +251,7 @@ impl Analysis<'_> {
 
         let conditions = block.conditions.iter().chain(&block.full_join_conditions);
         let arguments = block.required_items.iter().filter_map(|item| match item {
-            FromItem::Function { call, .. } => Some((&call.arguments, Usage::Ordering)),
+            FromItem::Function { call, .. } => Some((&call.arguments, Usage::Returned)),
             _ => None,
         });
         let conditions = conditions.flat_map(|condition| list_condition_uses(condition));
@@ -309,9 +327,9 @@ impl Analysis<'_> {
                     AggregateFunction::Custom(callee) => callee.get_name(),
                 };
                 let is_additive = aggregate.window.is_none() && ADDITIVE_AGGREGATES.contains(&name);
-                if is_additive { Usage::Neutral } else { Usage::Ordering }
+                if is_additive { Usage::Neutral } else { Usage::Sorted }
             }
-            ExprKind::Compare { .. } | ExprKind::CompareRows { .. } => get_test_usage(expr),
+            _ if expr.data_type == Type::Bool => get_test_usage(expr),
             _ => usage,
         };
         expr.get_operands()
@@ -321,81 +339,82 @@ impl Analysis<'_> {
 
     fn add_table(&mut self, source: SourceId, table_id: Oid, restriction: &Rc<Restriction>) {
         let Ok(table) = self.catalog.get_table(table_id) else { return };
-        let is_lookup = restriction.keyed_ids.contains(&source);
-        self.access.looked_up_table_ids.extend(is_lookup.then_some(table_id));
+        let find_columns = |usage| {
+            let columns = table.columns.iter().filter(|column| {
+                self.column_uses.contains(&(source, usage, column.id.into()))
+                    && !matches!(
+                        column.data_type.get_category(),
+                        Category::Boolean | Category::Enum
+                    )
+            });
+            columns.map(|column| column.id).collect::<ColumnMask>()
+        };
         let is_locking = self.column_uses.contains(&(source, Usage::Locking, 0));
-        // The locks do not show the rows beyond a bound, but a claim may skip any row.
-        let is_claim = is_locking && self.access.skipping_lock_count > 0;
-        let ordering_columns = Vec::from_iter(table.columns.iter().filter(|column| {
-            self.column_uses.contains(&(source, Usage::Ordering, column.id.into()))
-                && !matches!(column.data_type.get_category(), Category::Boolean | Category::Enum)
-        }));
-        if is_lookup
-            && (ordering_columns.is_empty()
-                || self.merge_target_id == Some(source)
-                || self.keys.has_listed_keys(table, source, restriction))
-        {
+        let search = TableScan {
+            table_id,
+            kind: ScanKind::Search,
+            sorted_columns: find_columns(Usage::Sorted),
+            tested_columns: find_columns(Usage::Tested),
+            returned_columns: find_columns(Usage::Returned) | find_columns(Usage::Selected),
+            returns_single_row: find_columns(Usage::Returned).is_empty(),
+            is_locking,
+            is_claim: is_locking && self.access.skipping_lock_count > 0,
+            needs_probe: !is_locking,
+        };
+        let select_conditions = |is_kept: fn(&Expr) -> bool| {
+            let mut restriction = Restriction::clone(restriction);
+            (restriction.conditions).retain(|condition| {
+                !condition.sources.contains(&source) || is_kept(&condition.expr)
+            });
+            Rc::new(restriction)
+        };
+        let is_keyed = restriction.keyed_ids.contains(&source);
+        let lookup_condition =
+            self.keys.prove_lookup(table, source, restriction).filter(|_| !is_keyed).map(Rc::new);
+        if is_keyed || lookup_condition.is_some() {
+            let has_listed_keys = self.keys.has_listed_keys(table, source, restriction);
+            let is_single_row = has_listed_keys
+                && !restriction.conditions.iter().any(|condition| {
+                    condition.sources.contains(&source) && condition.expr.contains(&is_alternative)
+                });
+            // The locks do not show the rows that a test rejects.
+            let may_reject_rows =
+                has_listed_keys && !is_single_row && !search.tested_columns.is_empty();
+            // The clauses of `MERGE` lock the rows that they use.
+            let is_locking = is_locking || self.merge_target_id == Some(source);
+            let scan = TableScan {
+                kind: ScanKind::Lookup,
+                returns_single_row: is_single_row,
+                is_locking,
+                needs_probe: !is_locking || may_reject_rows,
+                ..search
+            };
+            let restriction = match search.tested_columns.is_empty() {
+                true => restriction.clone(),
+                false => select_conditions(|condition| !condition.contains(&is_inequality)),
+            };
+            self.add_scan(scan, source, restriction, lookup_condition.clone());
+        }
+        if is_keyed {
             return;
         }
-        let find_source = |column: &&Column| self.find_value_source(table_id, column);
-        let has_bound = (restriction.conditions.iter()).any(|condition| {
-            condition.sources.contains(&source) && condition.expr.contains(&is_variable_bound)
-        });
-        let scan = TableScan {
-            table_id,
-            ordering_columns: ordering_columns.iter().map(|column| column.id).collect(),
-            ordering_sources: ordering_columns.iter().map(find_source).collect(),
-            required_source: None,
-            is_lookup,
-            is_locking,
-            needs_probe: !is_locking || is_lookup || (has_bound && !is_claim),
-        };
-        let mut scans = vec![(scan, restriction.clone())];
-
-        // A client may write its early value into the statement's text.
-        let list_bounded = |condition: &Condition| match condition.sources.contains(&source) {
-            true if !is_claim => list_bounded_columns(&condition.expr, source, table),
-            _ => BTreeSet::new(),
-        };
-        let conditions = restriction.conditions.iter();
-        for index in BTreeSet::from_iter(conditions.flat_map(|condition| list_bounded(condition))) {
-            let column = &table.columns[index];
-            let Some(value_source) = find_source(&column) else { continue };
-            let mut restriction = Restriction::clone(restriction);
-            restriction.conditions.retain(|condition| !list_bounded(condition).contains(&index));
-            let scan = TableScan {
-                table_id,
-                ordering_columns: ColumnMask::from_iter([column.id]),
-                ordering_sources: Some(vec![value_source]),
-                required_source: Some(value_source),
-                is_lookup,
-                is_locking,
-                needs_probe: true,
-            };
-            scans.push((scan, Rc::new(restriction)));
+        self.add_scan(search, source, restriction.clone(), lookup_condition.clone());
+        // A bound may be an early value, which hides exactly the later rows. A claim may skip any row.
+        if !search.tested_columns.is_empty() && !search.is_claim {
+            let scan = TableScan { kind: ScanKind::Candidates, needs_probe: true, ..search };
+            self.add_scan(scan, source, select_conditions(is_order_independent), lookup_condition);
         }
-        let lookup_condition =
-            self.keys.prove_lookup(table, source, restriction).filter(|_| !is_lookup).map(Rc::new);
-        self.access.scans.extend(scans.into_iter().map(|(scan, restriction)| ScanPlan {
-            scan,
-            source,
-            restriction,
-            lookup_condition: lookup_condition.clone(),
-            probe: OnceCell::new(),
-        }));
     }
 
-    /// Returns `None` if `column` may hold the values of any source.
-    fn find_value_source(&self, table_id: Oid, column: &Column) -> Option<ValueSource> {
-        if column.data_type.get_category() == Category::DateTime {
-            return Some(ValueSource::Clock);
-        }
-        let sequence = self.catalog.get_sequences().find(|sequence| {
-            sequence
-                .owner
-                .is_some_and(|owner| (owner.table_id, owner.column_id) == (table_id, column.id))
-        });
-        sequence.map(|sequence| ValueSource::Sequence(sequence.id))
+    fn add_scan(
+        &mut self,
+        scan: TableScan,
+        source: SourceId,
+        restriction: Rc<Restriction>,
+        lookup_condition: Option<Rc<Expr>>,
+    ) {
+        let probe = OnceCell::new();
+        self.access.scans.push(ScanPlan { scan, source, restriction, lookup_condition, probe });
     }
 }
 
@@ -451,50 +470,6 @@ fn find_merge_target(statement: &Statement) -> Option<SourceId> {
     join.right.get_id()
 }
 
-/// Returns whether `assignment` only adds a given amount to its column, or subtracts one.
-fn is_increment(Assignment { column_index, value }: &Assignment) -> bool {
-    let mut value = value;
-    while let ExprKind::Cast { operand, .. } = &value.kind {
-        value = operand;
-    }
-    let is_own_column = |column: ColumnRef| {
-        column.source == SourceId::TARGET
-            && matches!(column.field, Field::Table { index, .. } if index == *column_index)
-    };
-    value.get_callee().is_some_and(|callee| ["+", "-"].contains(&callee.get_name()))
-        && value.references(is_own_column)
-        && is_repeatable(value)
-}
-
-/// Returns the indexes of the columns of `table`, the item `source`, whose later values a constant in
-/// `condition` can exclude. Those of a sequence may descend, and times do not.
-fn list_bounded_columns(condition: &Expr, source: SourceId, table: &Table) -> BTreeSet<usize> {
-    let mut indexes = BTreeSet::new();
-    condition.visit(&mut |test| {
-        let ExprKind::Compare { operator, left, right } = &test.kind else { return };
-        let (lesser, greater) = match operator {
-            Comparison::Less | Comparison::LessOrEqual => (left, right),
-            Comparison::Greater | Comparison::GreaterOrEqual => (right, left),
-            Comparison::Equal | Comparison::NotEqual => return,
-        };
-        let (operand, is_upper_bound) = match (lesser.as_constant(), greater.as_constant()) {
-            (_, Some(_)) => (lesser, true),
-            (Some(_), None) => (greater, false),
-            (None, None) => return,
-        };
-        operand.visit(&mut |node| {
-            if let Some(column) = node.as_column().filter(|column| column.source == source)
-                && let Field::Table { index, .. } = column.field
-                && (is_upper_bound
-                    || table.columns[index].data_type.get_category() != Category::DateTime)
-            {
-                indexes.insert(index);
-            }
-        });
-    });
-    indexes
-}
-
 /// Returns the `FROM` items outside `expr` to which it refers.
 pub(super) fn list_sources(expr: &Expr) -> Vec<SourceId> {
     fn add_sources(expr: &Expr, sources: &mut BTreeSet<SourceId>) {
@@ -530,26 +505,55 @@ fn list_condition_uses(condition: &Expr) -> impl Iterator<Item = (&Expr, Usage)>
     condition.get_conjuncts().into_iter().map(|conjunct| (conjunct, get_test_usage(conjunct)))
 }
 
-/// A test orders no rows if it has only one column and no variable bound, or matches columns for equality.
 fn get_test_usage(test: &Expr) -> Usage {
+    if is_order_independent(test) { Usage::Neutral } else { Usage::Tested }
+}
+
+/// Returns whether `test` would have the same result if a source had issued its values in another order.
+fn is_order_independent(test: &Expr) -> bool {
     let is_column = |operand: &Expr| operand.skip_relabeling().as_column().is_some();
-    let is_match = match &test.kind {
-        ExprKind::Compare { operator: Comparison::Equal, left, right } => {
-            is_column(left) && is_column(right)
+    let is_atom = |operand: &Expr| is_column(operand) || list_sources(operand).is_empty();
+    let is_zero = |operand: &Expr| {
+        let mut operand = operand;
+        while let ExprKind::Cast { operand: inner, .. } = &operand.kind {
+            operand = inner;
         }
-        ExprKind::InQuery { operands, .. } => operands.iter().all(is_column),
-        _ => false,
+        operand.as_constant().is_some_and(|value| match value {
+            Value::Int(integer) => *integer == 0,
+            Value::Numeric(number) => *number == 0.into(),
+            _ => false,
+        })
     };
-    let first_column = OnceCell::new();
-    let has_second_operand = test.contains(&|node| {
-        node.get_query().is_some()
-            || node.as_column().is_some_and(|column| *first_column.get_or_init(|| column) != column)
-    });
-    if is_match || !(has_second_operand || test.contains(&is_variable_bound)) {
-        Usage::Neutral
-    } else {
-        Usage::Ordering
+    let is_uncorrelated = |query: &Query| query.find_outer_references().columns.is_empty();
+    match &test.kind {
+        ExprKind::And(tests) | ExprKind::Or(tests) => tests.iter().all(is_order_independent),
+        ExprKind::Not(test) | ExprKind::IsBoolean { operand: test, .. } => {
+            is_order_independent(test)
+        }
+        ExprKind::Compare { left, right, .. } if is_inequality(test) => {
+            (is_zero(left) || is_zero(right)) && is_atom(left) && is_atom(right)
+        }
+        ExprKind::InQuery { operands, query } => {
+            operands.iter().all(is_atom) && is_uncorrelated(query)
+        }
+        ExprKind::Compare { .. }
+        | ExprKind::IsDistinct { .. }
+        | ExprKind::IsNull(_)
+        | ExprKind::InList { .. } => test.get_operands().into_iter().all(is_atom),
+        _ => is_atom(test),
     }
+}
+
+fn is_inequality(test: &Expr) -> bool {
+    matches!(
+        &test.kind,
+        ExprKind::Compare { operator, .. } | ExprKind::CompareRows { operator, .. }
+            if !matches!(operator, Comparison::Equal | Comparison::NotEqual)
+    )
+}
+
+fn is_alternative(test: &Expr) -> bool {
+    matches!(test.kind, ExprKind::Or(_) | ExprKind::InList { .. } | ExprKind::InQuery { .. })
 }
 
 /// Returns the `LIMIT` of `select`, the body of `query`, if each row that it locks counts toward it.
@@ -562,9 +566,4 @@ fn find_claim_limit<'a>(query: &Query, select: &'a Select) -> Option<&'a Expr> {
             && is_repeatable(limit)
             && query.find_outer_references().columns.is_empty()
     })
-}
-
-fn is_sorted(select: &Select) -> bool {
-    !select.order_by.is_empty()
-        || matches!(select.find_only_item(), Some(FromItem::Subquery { query, .. }) if query.as_select().is_some_and(is_sorted))
 }

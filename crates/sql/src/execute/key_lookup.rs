@@ -27,6 +27,7 @@ pub(super) struct KeyAnalysis<'a> {
     /// The top-level `WITH` queries that have only given rows.
     common_table_ids: BTreeSet<SourceId>,
     stored_table_indexes: BTreeSet<usize>,
+    subplan_indexes: BTreeSet<usize>,
     query_depth: Cell<usize>,
 }
 
@@ -36,10 +37,16 @@ impl<'a> KeyAnalysis<'a> {
             catalog,
             common_table_ids: BTreeSet::new(),
             stored_table_indexes: BTreeSet::new(),
+            subplan_indexes: BTreeSet::new(),
             query_depth: Cell::new(0),
         };
         for _ in 0..MAX_PASS_COUNT {
             let mut has_changed = false;
+            for (index, subplan) in statement.subplans.iter().enumerate() {
+                if analysis.is_keyed_query(&subplan.query, &[]) {
+                    has_changed |= analysis.subplan_indexes.insert(index);
+                }
+            }
             for table in &statement.common_tables {
                 if analysis.is_keyed_query(&table.query, &[]) {
                     has_changed |= analysis.common_table_ids.insert(table.id);
@@ -83,8 +90,10 @@ impl<'a> KeyAnalysis<'a> {
                 self.common_table_ids.contains(common_table_id)
             }
             FromItem::Computed { callee, .. } => {
-                callee.get_name() == internal::STORED_ROWS.name
-                    && self.stored_table_indexes.contains(&(callee.options[0] as usize))
+                subplan::find_index(callee)
+                    .is_some_and(|index| self.subplan_indexes.contains(&index))
+                    || (callee.get_name() == internal::STORED_ROWS.name
+                        && self.stored_table_indexes.contains(&(callee.options[0] as usize)))
             }
             FromItem::Function { call, .. } => {
                 let may_search = |callee: &Callee| {

@@ -13,6 +13,7 @@ mod notification;
 mod procedural;
 mod program;
 mod search;
+mod stored_columns;
 mod subplan;
 mod table_access;
 mod table_writer;
@@ -34,8 +35,9 @@ pub(crate) use procedural::{
     record_return_clause,
 };
 pub(crate) use program::Program;
+pub use stored_columns::{StoredColumns, TableWrite};
 pub(crate) use subplan::SubplanRuns;
-pub use table_access::{ColumnMask, RowProbe, TableScan, TableWrite, ValueSource};
+pub use table_access::{ColumnMask, RowProbe, ScanKind, TableScan, ValueSource};
 pub(crate) use transaction_state::SequenceChange;
 pub use transaction_state::TransactionState;
 pub(crate) use trigger::run_with_truncate_triggers;

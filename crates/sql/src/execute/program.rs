@@ -132,7 +132,7 @@ impl Program {
 
     /// For the statements of a foreign key, whose look-ups the constraint itself keeps valid.
     pub(super) fn without_lookups(mut self) -> Self {
-        self.table_access.looked_up_table_ids.clear();
+        self.table_access.scans.retain(|plan| plan.scan.kind != super::ScanKind::Lookup);
         self
     }
 

@@ -4,26 +4,25 @@
 //! later ones of rows that it has read. Each answer may include too much, and never too little.
 
 use std::cell::OnceCell;
-use std::ops::{BitOr, RangeInclusive};
+use std::ops::{BitOr, BitOrAssign, RangeInclusive};
 use std::rc::Rc;
 
 use celldb_sql_types::{SqlResult, Type, Value, Volatility};
 
 use super::Executor;
 use super::evaluate::Inputs;
+use super::stored_columns::TableWrite;
 use crate::catalog::{Catalog, ColumnId, Oid};
 use crate::host_boundary::run_with_host_flag;
 use crate::lower::{Lowering, SqliteQuery};
 use crate::routine::{Callee, internal};
-use crate::tree::{
-    ColumnRef, Comparison, Expr, ExprKind, Field, FromItem, Query, Select, SourceId,
-};
+use crate::tree::{ColumnRef, Comparison, Expr, Field, FromItem, Query, Select, SourceId};
 
 /// A probe joins no more tables than this.
 const MAX_PROBED_TABLE_COUNT: usize = 16;
 
 /// Issues values whose order is that of the calls.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum ValueSource {
     Clock,
     TransactionIds,
@@ -31,11 +30,15 @@ pub enum ValueSource {
 }
 
 /// A superset of some columns of one table. Columns whose ids differ by 64 share a bit.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct ColumnMask(u64);
 
 impl ColumnMask {
     pub const ALL: Self = Self(u64::MAX);
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
 
     pub fn intersects(self, other: Self) -> bool {
         self.0 & other.0 != 0
@@ -50,39 +53,51 @@ impl BitOr for ColumnMask {
     }
 }
 
+impl BitOrAssign for ColumnMask {
+    fn bitor_assign(&mut self, other: Self) {
+        self.0 |= other.0;
+    }
+}
+
 impl FromIterator<ColumnId> for ColumnMask {
     fn from_iter<I: IntoIterator<Item = ColumnId>>(ids: I) -> Self {
         Self(ids.into_iter().fold(0, |bits, id| bits | 1 << (id & 63)))
     }
 }
 
-/// A search of one table, other than for the values of a unique key that the statement lists.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum ScanKind {
+    Search,
+    /// It finds rows by given values of a unique key.
+    Lookup,
+    /// It has the rows that a search would read without its tests of `tested_columns`.
+    Candidates,
+}
+
+/// What one occurrence of a table in a statement reveals about the order of its rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct TableScan {
     pub table_id: Oid,
-    /// The columns by which the statement or its client may order the rows.
-    pub ordering_columns: ColumnMask,
-    /// The sources whose values those columns hold, or `None` if they may hold those of any.
-    pub ordering_sources: Option<Vec<ValueSource>>,
-    /// If present, only the commits with a later value of this source matter.
-    pub required_source: Option<ValueSource>,
-    /// Whether it finds rows by unique keys from other rows. It then matters only beside an insert into its table.
-    pub is_lookup: bool,
+    pub kind: ScanKind,
+    /// The columns by which the statement sorts or ranks the rows.
+    pub sorted_columns: ColumnMask,
+    /// The columns that it tests for more than equality.
+    pub tested_columns: ColumnMask,
+    /// The columns whose values reach the client, a function or another part of the statement.
+    pub returned_columns: ColumnMask,
+    /// Whether at most one row does.
+    pub returns_single_row: bool,
     /// Whether the statement locks each row of the scan that it uses.
     pub is_locking: bool,
+    /// Whether it does so in a statement with `SKIP LOCKED`.
+    pub is_claim: bool,
     /// Whether its locks fail to show which rows matter.
     pub needs_probe: bool,
 }
 
-#[derive(Clone, Copy, Debug)]
-pub struct TableWrite {
-    pub table_id: Oid,
-    /// `None` for an insert.
-    pub updated_columns: Option<ColumnMask>,
-}
-
-/// Returns whether a scan may read a row with one of the rowids.
-pub type RowProbe<'a> = dyn FnMut(RangeInclusive<i64>) -> SqlResult<bool> + 'a;
+/// Returns the rowids within the range that a scan may read, up to the given number of them, or
+/// `None` if it may read any.
+pub type RowProbe<'a> = dyn FnMut(RangeInclusive<i64>, usize) -> SqlResult<Option<Vec<i64>>> + 'a;
 
 #[derive(Debug)]
 pub(super) struct Condition {
@@ -107,7 +122,8 @@ pub(super) struct ScanPlan {
     pub scan: TableScan,
     pub source: SourceId,
     pub restriction: Rc<Restriction>,
-    /// If the parameters meet it, the scan is a look-up in a partial unique index.
+    /// If present, the plan applies to a look-up in a partial unique index if the parameters meet it,
+    /// and to a search otherwise.
     pub lookup_condition: Option<Rc<Expr>>,
     pub probe: OnceCell<Option<Box<SqliteQuery>>>,
 }
@@ -116,8 +132,6 @@ pub(super) struct ScanPlan {
 pub(super) struct TableAccess {
     pub scans: Vec<ScanPlan>,
     pub writes: Vec<TableWrite>,
-    /// The tables in which it finds rows by a unique key.
-    pub looked_up_table_ids: Vec<Oid>,
     /// The number of lock calls with `SKIP LOCKED`.
     pub skipping_lock_count: usize,
     /// The `LIMIT` above such a call, if its query runs only once.
@@ -140,19 +154,18 @@ impl TableAccess {
         execute: impl FnOnce() -> SqlResult<T>,
     ) -> SqlResult<T> {
         let host = executor.environment.host;
-        self.writes.iter().for_each(|&write| host.record_write(write));
-        self.looked_up_table_ids.iter().for_each(|&table_id| host.record_lookup(table_id));
+        self.writes.iter().for_each(|write| host.record_write(write));
         let is_true = |condition: &Expr| {
             executor.evaluate(condition, inputs).is_ok_and(|value| *value == Value::Bool(true))
         };
         for plan in &self.scans {
-            if plan.lookup_condition.as_deref().is_some_and(is_true) {
-                host.record_lookup(plan.scan.table_id);
+            let is_lookup = plan.scan.kind == ScanKind::Lookup;
+            if plan.lookup_condition.as_ref().is_some_and(|test| is_true(test) != is_lookup) {
                 continue;
             }
-            host.record_scan(&plan.scan, &mut |rowids| {
+            host.record_scan(&plan.scan, &mut |rowids, max_row_count| {
                 run_with_host_flag(false, || {
-                    plan.may_read_rows(executor, inputs.parameters, rowids)
+                    plan.find_rows(executor, inputs.parameters, rowids, max_row_count)
                 })
             })?;
         }
@@ -169,21 +182,29 @@ impl TableAccess {
 }
 
 impl ScanPlan {
-    fn may_read_rows(
+    fn find_rows(
         &self,
         executor: Executor,
         parameters: &[Value],
         rowids: RangeInclusive<i64>,
-    ) -> SqlResult<bool> {
+        max_row_count: usize,
+    ) -> SqlResult<Option<Vec<i64>>> {
         let probe = self.probe.get_or_init(|| self.create_probe(executor.environment.catalog));
-        let Some(probe) = probe else { return Ok(true) };
+        let Some(probe) = probe else { return Ok(None) };
         let joined = &[Value::Int(*rowids.start()), Value::Int(*rowids.end())];
         let inputs =
             Inputs { parameters, joined, joined_columns: &ROWID_BOUNDS, ..Inputs::default() };
-        match executor.open_query(probe, &inputs).and_then(|mut cursor| cursor.advance()) {
+        let result = executor.open_query(probe, &inputs).and_then(|mut cursor| {
+            let mut rowids = Vec::new();
+            while rowids.len() < max_row_count && cursor.advance()? {
+                rowids.extend(cursor.read(0, Type::Int8)?.as_int());
+            }
+            Ok(rowids)
+        });
+        match result {
             // A condition that the probe lacks may keep the statement from this error.
-            Err(error) if ["21", "22"].contains(&&error.state.as_str()[..2]) => Ok(true),
-            result => result,
+            Err(error) if ["21", "22"].contains(&&error.state.as_str()[..2]) => Ok(None),
+            result => result.map(Some),
         }
     }
 
@@ -192,9 +213,7 @@ impl ScanPlan {
         let Restriction { tables, conditions, .. } = &*self.restriction;
         let is_table = |source: &SourceId| tables.iter().any(|(id, _)| id == source);
         let mut conditions = Vec::from_iter(conditions.iter().filter(|condition| {
-            condition.sources.iter().all(is_table)
-                && is_repeatable(&condition.expr)
-                && !condition.expr.contains(&is_variable_bound)
+            condition.sources.iter().all(is_table) && is_repeatable(&condition.expr)
         }));
         // A table that no condition links to the scan may be empty without any effect on it.
         let mut sources = vec![self.source];
@@ -209,8 +228,8 @@ impl ScanPlan {
         conditions.retain(|condition| {
             !condition.sources.is_empty() && condition.sources.iter().all(|id| sources.contains(id))
         });
+        let read = |source, field| Expr::from_column(source, field, Type::Int8, false);
         let compare_rowid = |(operator, bound): (Comparison, ColumnRef)| {
-            let read = |source, field| Expr::from_column(source, field, Type::Int8, false);
             let rowid = read(self.source, Field::Rowid);
             Expr::from_comparison(operator, rowid, read(bound.source, bound.field))
         };
@@ -219,7 +238,7 @@ impl ScanPlan {
             .chain(conditions.iter().map(|condition| condition.expr.clone()));
         let tables = tables.iter().filter(|(id, _)| sources.contains(id));
         let query = Query::from_select(Select {
-            outputs: vec![Expr::from_integer(1)],
+            outputs: vec![read(self.source, Field::Rowid)],
             from: tables.map(|&(id, table_id)| FromItem::Table { id, table_id }).collect(),
             filter: Expr::from_conjuncts(conjuncts.collect()),
             ..Select::default()
@@ -228,17 +247,6 @@ impl ScanPlan {
         let is_input = |column| ROWID_BOUNDS.contains(&column);
         lowering.lower_with_inputs(&query, &is_input).ok().map(Box::new)
     }
-}
-
-/// Returns whether `test` is an inequality without a constant. Its bound may be an early value of the
-/// transaction, which hides exactly the later rows.
-pub(super) fn is_variable_bound(test: &Expr) -> bool {
-    let (ExprKind::Compare { operator, .. } | ExprKind::CompareRows { operator, .. }) = &test.kind
-    else {
-        return false;
-    };
-    !matches!(operator, Comparison::Equal | Comparison::NotEqual)
-        && test.get_operands().iter().all(|operand| operand.as_constant().is_none())
 }
 
 /// Returns whether `expr` has no effect, and needs nothing else of its statement than the parameters.

@@ -1,0 +1,267 @@
+//! Decides whether a writer may commit although it has read rows of [later commits](super::ordered_values).
+//!
+//! Such a transaction has an *early value*, which no serial execution could have given it. The server
+//! repeats it if it can. Otherwise it commits only if it cannot have ordered rows by a column in which
+//! it stores that value, because a transaction like it would then find the rows in the wrong order.
+//! Each column that it reads may order, and each that it writes may get the value, except as follows:
+//!
+//! - Equality and sums are the same in any order of the values, and a single row has no order.
+//! - [`StoredColumns`] knows the columns that get a value of another source, or none.
+//! - Existing rows that it finds by key and locks may be updated, unless the statement sorts them. That
+//!   is a transfer between accounts, which must never fail.
+
+use std::cell::RefCell;
+
+use celldb_sql::catalog::Oid;
+use celldb_sql::{
+    ColumnMask, Plan, RowId, RowProbe, ScanKind, StoredColumns, TableScan, TableWrite, ValueSource,
+};
+use celldb_sql_types::SqlResult;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::create_serialization_error;
+use super::ordered_values::{ALL_ROWIDS, LaterRows};
+use super::run::Run;
+
+/// A look-up with more rows counts as having read each row of its table.
+const MAX_LOOKUP_ROW_COUNT: usize = 256;
+
+/// What all runs of a transaction, kept or not, have done with one table.
+#[derive(Default)]
+struct TableUse {
+    is_read: bool,
+    /// The columns that a search has sorted or tested, or returned from several rows.
+    ordering_columns: ColumnMask,
+    /// The columns that a search has compared with a bound, which any row may have supplied.
+    bounded_columns: ColumnMask,
+    /// The columns that a search has returned from one row.
+    selected_columns: ColumnMask,
+    looked_up_columns: ColumnMask,
+    inserted: StoredColumns,
+    updated: StoredColumns,
+}
+
+/// A row that a later commit may have written.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct RowRead {
+    scan: TableScan,
+    /// `None` for any row of the table.
+    rowid: Option<i64>,
+}
+
+/// What the transaction holds when it commits.
+pub(super) struct CommitState<'a> {
+    /// Whether the server runs it again after 40001, unseen by the client.
+    pub is_repeatable: bool,
+    pub locked_rows: FxHashSet<RowId>,
+    pub has_inserts: &'a dyn Fn(Oid) -> bool,
+}
+
+#[derive(Default)]
+pub(super) struct LaterReads {
+    tables: FxHashMap<Oid, TableUse>,
+    reads: FxHashSet<RowRead>,
+    /// A table for each row whose values a kept run has obtained, up to two for each.
+    returned_table_ids: Vec<Oid>,
+}
+
+impl LaterReads {
+    pub fn get_size(&self) -> usize {
+        self.reads.len() * size_of::<RowRead>()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.reads.is_empty()
+    }
+
+    pub fn has_search_reads(&self) -> bool {
+        self.reads.iter().any(|read| read.scan.kind == ScanKind::Search)
+    }
+
+    pub fn list_read_tables(&self) -> impl Iterator<Item = Oid> {
+        self.tables.iter().filter(|(_, table)| table.is_read).map(|(&table_id, _)| table_id)
+    }
+
+    pub fn count_returned_rows(&self) -> usize {
+        self.returned_table_ids.len()
+    }
+
+    /// Forgets all but the first `row_count` rows, which only a discarded run has obtained.
+    pub fn truncate_returned_rows(&mut self, row_count: usize) {
+        self.returned_table_ids.truncate(row_count);
+    }
+
+    pub fn add_write(&mut self, write: &TableWrite) {
+        let table = self.tables.entry(write.table_id).or_default();
+        table.inserted.merge(&write.inserted);
+        table.updated.merge(&write.updated);
+    }
+
+    fn add_scan(&mut self, scan: &TableScan) {
+        let TableScan { sorted_columns, tested_columns, returned_columns, .. } = *scan;
+        let table = self.tables.entry(scan.table_id).or_default();
+        table.is_read = true;
+        match scan.kind {
+            ScanKind::Search if scan.returns_single_row => {
+                table.ordering_columns |= sorted_columns | tested_columns;
+                table.selected_columns |= returned_columns;
+            }
+            ScanKind::Search => table.ordering_columns |= get_used_columns(scan),
+            ScanKind::Lookup => table.looked_up_columns |= get_used_columns(scan),
+            ScanKind::Candidates => table.bounded_columns |= tested_columns,
+        }
+    }
+
+    fn add_returned_rows(&mut self, scan: &TableScan) {
+        let columns = match scan.kind {
+            ScanKind::Search => scan.sorted_columns | scan.returned_columns,
+            ScanKind::Lookup => get_used_columns(scan),
+            ScanKind::Candidates => return,
+        };
+        let ids = &mut self.returned_table_ids;
+        let free_count = 2 - ids.iter().filter(|&&id| id == scan.table_id).count();
+        let row_count = if scan.returns_single_row { 1 } else { 2 };
+        if !columns.is_empty() {
+            ids.extend(std::iter::repeat_n(scan.table_id, free_count.min(row_count)));
+        }
+    }
+
+    /// Fails unless the early value of `source` is harmless. `later_rows` are later in that source.
+    pub fn check_source(
+        &self,
+        source: ValueSource,
+        later_rows: &LaterRows,
+        state: &CommitState,
+    ) -> SqlResult<()> {
+        let get_inserted = |table_id| match (state.has_inserts)(table_id) {
+            true => self.tables[&table_id].inserted.get_columns(source),
+            false => ColumnMask::default(),
+        };
+        let get_updated = |table_id| self.tables[&table_id].updated.get_columns(source);
+        let get_stored = |table_id| get_inserted(table_id) | get_updated(table_id);
+
+        let mut has_conflict = false;
+        let mut has_later_row = false;
+        // The tables with a later row that the transaction may have ordered among those of any table.
+        let mut ordered_table_ids = FxHashSet::default();
+        for &RowRead { scan, rowid } in &self.reads {
+            let table_id = scan.table_id;
+            let Some(is_new_row) = later_rows.find_row(table_id, rowid) else { continue };
+            has_later_row |= scan.kind != ScanKind::Candidates;
+            match scan.kind {
+                ScanKind::Search => _ = ordered_table_ids.insert(table_id),
+                ScanKind::Candidates => {
+                    has_conflict |= scan.tested_columns.intersects(get_stored(table_id))
+                }
+                ScanKind::Lookup => {
+                    let is_locked = (scan.is_locking && !scan.needs_probe)
+                        || rowid.is_some_and(|rowid| {
+                            state.locked_rows.contains(&RowId { table_id, rowid })
+                        });
+                    let columns =
+                        if is_locked { scan.sorted_columns } else { get_used_columns(&scan) };
+                    has_conflict |= columns.intersects(get_updated(table_id));
+                    if is_new_row && (!is_locked || (state.has_inserts)(table_id)) {
+                        ordered_table_ids.insert(table_id);
+                    }
+                }
+            }
+        }
+        let is_ordered = |id: &&Oid| ordered_table_ids.contains(*id) || (state.has_inserts)(**id);
+        let has_several_rows = self.returned_table_ids.iter().filter(is_ordered).count() > 1;
+        let stores_order = |(&table_id, table): (&Oid, &TableUse)| {
+            table.ordering_columns.intersects(get_stored(table_id))
+                || (has_several_rows
+                    && (table.selected_columns.intersects(get_stored(table_id))
+                        || table.looked_up_columns.intersects(get_inserted(table_id))))
+        };
+        let stores_bounded = |(&table_id, table): (&Oid, &TableUse)| {
+            table.bounded_columns.intersects(get_stored(table_id))
+        };
+        if has_conflict
+            || (has_later_row && (state.is_repeatable || self.tables.iter().any(stores_bounded)))
+            || (!ordered_table_ids.is_empty() && self.tables.iter().any(stores_order))
+        {
+            return Err(create_serialization_error().with_detail(
+                "This transaction has read a row of a transaction with a later sequence value, time \
+                 or id, and may store its own value in a column that orders such rows.",
+            ));
+        }
+        Ok(())
+    }
+}
+
+fn get_used_columns(scan: &TableScan) -> ColumnMask {
+    scan.sorted_columns | scan.tested_columns | scan.returned_columns
+}
+
+/// The scans of a run whose locks show the rows that they read, also under a `LIMIT`.
+#[derive(Default)]
+pub(super) struct LockingScans(RefCell<Vec<TableScan>>);
+
+impl Run<'_> {
+    /// Implements [`TableHost::record_scan`](celldb_sql::TableHost::record_scan).
+    pub(super) fn check_scan(&self, scan: &TableScan, probe: &mut RowProbe) -> SqlResult<()> {
+        let is_lookup = scan.kind == ScanKind::Lookup;
+        let values = &self.transaction.ordered_values;
+        {
+            let values = &mut *values.borrow_mut();
+            values.has_unlocked_scan |= !is_lookup && !scan.is_locking;
+            values.later_reads.add_scan(scan);
+            // Such a statement passes nothing on that another commit could have written.
+            if is_lookup && self.plan.is_some_and(Plan::observes_only_keys) {
+                return Ok(());
+            }
+            if self.is_original() {
+                values.later_reads.add_returned_rows(scan);
+            }
+            if !values.has_later_rows(scan.table_id) {
+                return Ok(());
+            }
+        }
+        if !scan.needs_probe && !self.is_pinned() {
+            let scans = &mut *self.locking_scans.0.borrow_mut();
+            if !scans.contains(scan) {
+                scans.push(*scan);
+            }
+            return Ok(());
+        }
+        if is_lookup {
+            match probe(ALL_ROWIDS, MAX_LOOKUP_ROW_COUNT + 1)? {
+                Some(rowids) if rowids.len() <= MAX_LOOKUP_ROW_COUNT => {
+                    let is_own = |rowid| self.is_own_row(RowId { table_id: scan.table_id, rowid });
+                    let rowids = rowids.into_iter().filter(|&rowid| !is_own(rowid));
+                    rowids.for_each(|rowid| self.add_read(scan, Some(rowid)))
+                }
+                _ => self.add_read(scan, None),
+            }
+            return Ok(());
+        }
+        // One row for each source decides as much as all of them.
+        let rowid_lists = values.borrow().list_later_rowids(scan.table_id);
+        for ranges in rowid_lists {
+            for range in ranges {
+                let is_unknown = range == ALL_ROWIDS;
+                let rowids = probe(range, 1)?;
+                if rowids.as_ref().is_none_or(|rowids| !rowids.is_empty()) {
+                    self.add_read(scan, rowids.filter(|_| !is_unknown).map(|rowids| rowids[0]));
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn add_read(&self, scan: &TableScan, rowid: Option<i64>) {
+        let reads = &mut self.transaction.ordered_values.borrow_mut().later_reads.reads;
+        reads.insert(RowRead { scan: *scan, rowid });
+    }
+
+    /// Follows each lock on a row of another transaction.
+    pub(super) fn check_locked_row(&self, row: RowId) {
+        let scans = self.locking_scans.0.borrow();
+        for scan in scans.iter().filter(|scan| scan.table_id == row.table_id) {
+            self.add_read(scan, Some(row.rowid));
+        }
+    }
+}
