@@ -74,7 +74,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     tracing::info!(map_version = map.version, "joined the cell");
 
     let owner = Owner::new(node.id, boot, count_ticks(settings.get_failure_timeout()), map);
-    let client = Rc::new(LogClient::new(owner, settings.read_leases));
+    let client = Rc::new(LogClient::new(owner, settings));
     let max_log_rate = settings.get_max_database_log_bytes_per_second();
     let directory = Rc::new(Directory::new(engine.clone(), client.clone(), max_log_rate));
     let sessions = SessionServer::new(directory.clone(), settings);

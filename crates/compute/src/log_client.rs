@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell, RefMut};
 use std::sync::Arc;
 use std::time::Instant;
 
+use celldb_config::CellSettings;
 use celldb_engine::LogError;
 use celldb_protocol::page::FetchedPages;
 use celldb_protocol::transfer::FetchId;
@@ -19,6 +20,8 @@ pub(crate) struct LogClient {
     pub space_refusal_time: Cell<Option<Instant>>,
     pub pacer: RoundPacer,
     pub uses_leases: bool,
+    /// Whether the logs are provisioned for an outage, whose space bulk loads must leave.
+    pub has_planned_outage: bool,
     owner: RefCell<Owner>,
     outbox: RefCell<Outbox>,
     fetches: RefCell<FxHashMap<FetchId, (GroupId, oneshot::Sender<FetchedPages>)>>,
@@ -27,9 +30,10 @@ pub(crate) struct LogClient {
 }
 
 impl LogClient {
-    pub fn new(owner: Owner, uses_leases: bool) -> Self {
+    pub fn new(owner: Owner, settings: &CellSettings) -> Self {
         Self {
-            uses_leases,
+            uses_leases: settings.read_leases,
+            has_planned_outage: settings.planned_outage_hours > 0.0,
             space_refusal_time: Cell::default(),
             pacer: RoundPacer::default(),
             owner: owner.into(),

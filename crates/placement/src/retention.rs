@@ -7,6 +7,7 @@
 //! |---|---|
 //! | 1/8 | Only that much of the newest records is kept for the archiver. |
 //! | 1/4 | The other zones make second copies of the pages, if those fit. |
+//! | 5/16 | Without a zone and without second copies, bulk loads stop. |
 //! | 3/4 | The plan is used up. The heaviest writers are slowed. |
 //! | All | Writes are refused. |
 
@@ -17,6 +18,10 @@ use celldb_protocol::LogSpace;
 
 /// The share of the log's capacity that the planned outage fills.
 const PLANNED_SHARE: f64 = 0.75;
+/// Bulk loads may fill the share that the plan leaves, and what they write until second copies begin.
+const LOAD_SHARE: f64 = 5.0 / 16.0;
+/// Beyond that, one database may load a 40th of the capacity per day.
+const HOURLY_LOAD_DIVISOR: u64 = 1024;
 /// The rate at which a log node with an empty disk copies its pages.
 const PAGE_COPY_BYTES_PER_SECOND: f64 = (50 << 20) as f64;
 /// Past the plan, one database may write at the rate that would fill the log in this time.
@@ -71,6 +76,14 @@ pub fn find_write_rate_limit(space: LogSpace) -> Option<u64> {
     let rate = space.get_remaining_bytes() / THROTTLE_HORIZON.as_secs();
     (space.log_bytes as f64 > PLANNED_SHARE * space.get_capacity_bytes() as f64)
         .then_some(rate.max(MIN_WRITE_BYTES_PER_SECOND))
+}
+
+/// Returns the bytes per hour that each database may load into a log that cannot be truncated, or
+/// `None` while loads leave the space of the planned outage.
+pub fn find_hourly_load_limit(space: LogSpace) -> Option<u64> {
+    let capacity_bytes = space.get_capacity_bytes();
+    (space.log_bytes as f64 > LOAD_SHARE * capacity_bytes as f64)
+        .then_some(capacity_bytes / HOURLY_LOAD_DIVISOR)
 }
 
 pub fn is_out_of_space(space: LogSpace) -> bool {

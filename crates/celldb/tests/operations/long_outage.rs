@@ -93,6 +93,10 @@ struct ScaleModel {
 
 impl ScaleModel {
     async fn start(log_limit_mib: u64) -> Option<Self> {
+        Self::start_with_plan(log_limit_mib, 0.0).await
+    }
+
+    async fn start_with_plan(log_limit_mib: u64, planned_outage_hours: f64) -> Option<Self> {
         enter_mount_namespace()?;
         let disks: Vec<_> =
             (0..LOG_NODE_COUNT).map(|_| SmallDisk::mount_with_size(DISK_MIB)).collect();
@@ -100,6 +104,7 @@ impl ScaleModel {
             enable_archive(config, directory);
             let cell = &mut config.cells[0];
             cell.settings.log_disk_limit_mib = Some(log_limit_mib);
+            cell.settings.planned_outage_hours = planned_outage_hours;
             cell.settings.compute_cache_mib = 8;
             cell.settings.log_cache_mib = 2;
             let log_nodes = cell.nodes.iter_mut().filter(|node| node.role == Role::Log);
@@ -192,6 +197,24 @@ async fn refuses_no_write_during_planned_outage_and_disk_replacement() {
     let command = format!("db restore tenant0 restored --time {restore_time}");
     let client = connect(model.test.run(&command).await.unwrap().trim_end()).await.unwrap();
     Tenant { client, acknowledged_write_count: 12 }.check_rows().await;
+}
+
+#[tokio::test]
+async fn load_leaves_space_of_planned_outage() {
+    let Some(mut model) = ScaleModel::start_with_plan(LOG_LIMIT_MIB, 24.0).await else { return };
+    model.stop_zone();
+    wait_until("the load is refused", async || {
+        model.tenants[0].write_bytes(300 << 10).await == Err(DISK_FULL.to_owned())
+    })
+    .await;
+    let max_log_mib = model.list_logs().await.map(|log| log.log_bytes >> 20).max().unwrap();
+    assert!(max_log_mib < LOG_LIMIT_MIB * 5 / 8, "the load has filled {max_log_mib} MiB");
+    model.write_for_hours(8).await;
+
+    model.start_zone();
+    model.test.wait_until_healthy().await;
+    assert_eq!(model.tenants[0].write_bytes(300 << 10).await, Ok(()));
+    model.check_rows().await;
 }
 
 #[tokio::test]

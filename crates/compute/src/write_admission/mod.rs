@@ -1,5 +1,6 @@
 //! Everything that can delay or refuse a database's next commit.
 
+mod load_budget;
 mod log_quota;
 mod space_throttle;
 
@@ -10,6 +11,7 @@ use celldb_engine::LogError;
 use celldb_protocol::{DatabaseId, Round};
 use celldb_replication::{Capacity, Writer};
 
+use self::load_budget::LoadBudget;
 pub(crate) use self::log_quota::LogQuota;
 use self::space_throttle::SpaceThrottle;
 use crate::group_log::GroupLog;
@@ -36,6 +38,7 @@ pub(crate) struct WriteAdmission {
 struct ClientLimits {
     quota: LogQuota,
     space_throttle: SpaceThrottle,
+    load_budget: LoadBudget,
     /// Whether the last commit had at least [`MIN_BULK_COMMIT_BYTES`].
     is_loading: Cell<bool>,
 }
@@ -45,6 +48,7 @@ impl WriteAdmission {
         let client_limits = quota.map(|quota| ClientLimits {
             quota,
             space_throttle: SpaceThrottle::new(),
+            load_budget: LoadBudget::new(),
             is_loading: Cell::new(false),
         });
         Self { database, client_limits }
@@ -70,8 +74,14 @@ impl WriteAdmission {
     pub fn admit_commit(&self, log: &GroupLog, payload: &[u8]) -> Result<(), LogError> {
         // A small commit fits into the replicas' reserve, and `wait_for_capacity` has admitted it.
         if payload.len() >= MIN_BULK_COMMIT_BYTES {
-            let is_load = self.client_limits.is_some() && payload.len() >= MIN_LOAD_COMMIT_BYTES;
-            check_bulk_space(log, payload.len(), is_load)?;
+            let load_limits =
+                self.client_limits.as_ref().filter(|_| payload.len() >= MIN_LOAD_COMMIT_BYTES);
+            check_bulk_space(log, payload.len(), load_limits.is_some())?;
+            if let Some(limits) = load_limits
+                && !limits.load_budget.try_charge(payload.len(), find_hourly_load_limit(log))
+            {
+                return Err(record_refusal(log));
+            }
         }
         self.charge_commit(log, payload);
         Ok(())
@@ -147,6 +157,11 @@ fn check_disk_space(
 
 fn find_rate_limit(log: &GroupLog) -> Option<u64> {
     log.client.borrow_owner().find_write_rate_limit(log.get_group())
+}
+
+fn find_hourly_load_limit(log: &GroupLog) -> Option<u64> {
+    let limit = log.client.borrow_owner().find_hourly_load_limit(log.get_group());
+    limit.filter(|_| log.client.has_planned_outage)
 }
 
 async fn wait_for_space(throttle: &SpaceThrottle, log: &GroupLog) -> Result<(), LogError> {

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use celldb_placement::retention::find_write_rate_limit;
+use celldb_placement::retention::{find_hourly_load_limit, find_write_rate_limit};
 use celldb_protocol::heartbeat::{LogHeartbeat, Progress, ReplicaReport};
 use celldb_protocol::map::GroupPlacement;
-use celldb_protocol::{CellMap, Epoch, GroupId, LogSpace, NodeId};
+use celldb_protocol::{CellMap, Epoch, GroupId, LogSpace, NodeId, ZONE_COUNT};
 
 use super::FailureDetector;
 use crate::quorum::{find_quorum_value, get_write_quorum, has_write_quorum};
@@ -133,10 +133,29 @@ impl HealthView {
     /// Returns the highest write rate per database that a write quorum allows, unless that is
     /// unlimited or no write quorum is heard.
     pub fn find_write_rate_limit(&self, placement: &GroupPlacement) -> Option<u64> {
+        self.find_quorum_limit(placement, find_write_rate_limit)
+    }
+
+    /// Like [`Self::find_write_rate_limit`], for the bytes per hour of bulk loads. They are unlimited
+    /// if enough page replicas are heard to truncate the log, at least after their copies.
+    pub fn find_hourly_load_limit(&self, placement: &GroupPlacement) -> Option<u64> {
+        let page_replicas = (placement.members.iter())
+            .filter(|member| member.keeps_pages && self.get_heartbeat(member.node).is_some());
+        let zones = BTreeSet::from_iter(page_replicas.clone().map(|member| member.zone));
+        let can_truncate = zones.len() == ZONE_COUNT
+            || page_replicas.count() >= get_write_quorum(placement.members.len());
+        self.find_quorum_limit(placement, find_hourly_load_limit).filter(|_| !can_truncate)
+    }
+
+    fn find_quorum_limit(
+        &self,
+        placement: &GroupPlacement,
+        find_limit: fn(LogSpace) -> Option<u64>,
+    ) -> Option<u64> {
         let spaces = placement.members.iter().filter_map(|member| self.get_log_space(member.node));
-        let rates = spaces.map(|space| Some(find_write_rate_limit(space).unwrap_or(u64::MAX)));
-        find_quorum_value(rates, get_write_quorum(placement.members.len()))
-            .filter(|rate| *rate < u64::MAX)
+        let limits = spaces.map(|space| Some(find_limit(space).unwrap_or(u64::MAX)));
+        find_quorum_value(limits, get_write_quorum(placement.members.len()))
+            .filter(|limit| *limit < u64::MAX)
     }
 
     /// Returns whether a write quorum of the members hears `owner` and answers it in time.

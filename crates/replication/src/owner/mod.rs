@@ -322,6 +322,11 @@ impl Owner {
         self.health.find_write_rate_limit(self.map.groups.get(&group)?)
     }
 
+    /// Returns the bytes per hour that each database of `group` may load, if an outage needs the space.
+    pub fn find_hourly_load_limit(&self, group: GroupId) -> Option<u64> {
+        self.health.find_hourly_load_limit(self.map.groups.get(&group)?)
+    }
+
     pub(crate) fn get_health(&self) -> &HealthView {
         &self.health
     }
