@@ -79,3 +79,21 @@ celldb demo --databases 1000 --rate 40000 --history 30 --duration 8 --warm-up 2 
 | 6769b6e | 382, 373, 371 | 193-199 | 85-87 | 4.2-4.3 | 72, 12, 12 |
 
 It costs 12% more CPU, in compute and log nodes about equally. No profile was taken.
+
+## The stall and the overload, again
+
+A test build of `f2888d02`, on 20 cores that other builds and tests overloaded, with a load average above 100.
+
+```sh
+celldb demo --cold --reuse --data-dir DIR --databases 12 --history 20000 --zone a --rate 200 \
+    --warm-up 2 --duration 9 --threads 2 --pool-size 64 --compute-nodes 2 --gateways 1
+```
+
+| Zone frozen | Stall, s | At the dark gateways, s |
+|---|---|---|
+| 5 s after the load of 240,000 payments | 0.33, 0.37, 0.20 | 5.08, 5.28, 5.08 |
+| In the next run on the same data | 1.29, 0.33, 0.21 | 5.80, 5.05, 5.05 |
+
+No request failed, and the preceding load made no difference. The dark gateways' clients have a timeout of 5 s. The original command, at 2,000/s with a history of 50, had a stall of 8.85 s in one run. That machine served only about 1,200/s, and p99 was already 3 s before the fault. So the stalls of 13 and 25 s did not recur, but their cause was not proven, and no load of gigabytes was tried.
+
+For the overload, the same data had `--fault none --rate 100 --surge-rate 2700 --warm-up 5 --duration 60 --request-timeout 2`, in a control group with 1,500 reads a second. In both of two runs, p99 of pipelined payments reached 6 to 7 s, and about 34,000 requests failed. It was below 100 ms in the interval from 5 to 7 s after the surge, and at its earlier level of 20 to 65 ms from then on. The processors were overloaded too, so the disk may not have been the only limit.

@@ -58,7 +58,7 @@ Backfill had a fixed 100 MB/s. With records of 2.6 KB that is 38,000 scattered r
 ## Not solved
 
 - A returning node that still copies pages fetches records past its own limit: 34 MiB at a limit of 16 MiB in the last run above.
-- Within the plan nobody is slowed, so a bulk load during an outage can use three quarters of the space. `DiskFullWithinHours` reports that.
+- Within the plan nobody is slowed, so a load in small commits can use three quarters of the space during an outage. `DiskFullWithinHours` reports that. [Large ones stop earlier](bug-load-uses-space-of-outage.md).
 - The log rate above assumes 520 bytes per request. Cold payments log 3.7 KB each, so the plan uses 800. That holds only for the payment workload.
 
 `crates/celldb/tests/operations/long_outage.rs` has the scale model. Its pages are one to two times the log limit instead of three times, because the log's fixed overhead does not scale down.
