@@ -137,7 +137,8 @@ pub(crate) fn admit_allocation(byte_count: usize) -> bool {
     };
     COMPILATION_BYTES.set(Some(total_bytes));
     if total_bytes <= MAX_COMPILATION_BYTES {
-        return count_steps(STEPS_PER_ALLOCATION).is_ok();
+        // A long statement is compiled on a worker, where one such search can take a millisecond.
+        return check_job_cancellation().and_then(|()| count_steps(STEPS_PER_ALLOCATION)).is_ok();
     }
     fail_statement(sql_error!(
         STATEMENT_TOO_COMPLEX,

@@ -191,3 +191,27 @@ fn lock_running_jobs() -> MutexGuard<'static, Vec<DatabaseId>> {
 fn create_builder() -> thread::Builder {
     thread::Builder::new().name("sql-worker".to_owned()).stack_size(STACK_SIZE)
 }
+
+#[cfg(test)]
+mod tests {
+    use celldb_sql_types::Cost;
+
+    use super::*;
+    use crate::memory::create_memory_pool;
+    use crate::preemption::{admit_allocation, run_compilation};
+
+    #[test]
+    fn cancelled_compilation_fails_at_its_next_allocation() {
+        let workers = WorkerSet::new(DatabaseId(1), create_memory_pool(0).open_account());
+        let cancellation = OnceLock::<Arc<OnceLock<SqlError>>>::new();
+        let mut compile = || {
+            assert!(admit_allocation(1));
+            cancellation.wait().get_or_init(|| sql_error!(QUERY_CANCELED, "statement timeout"));
+            assert!(!admit_allocation(1));
+        };
+        let job = || run_compilation(Cost::default(), &mut compile);
+        let (body, handle) = workers.prepare_job(job, None, false);
+        cancellation.get_or_init(|| handle.cancellation);
+        thread::scope(|scope| scope.spawn(body).join().unwrap());
+    }
+}
