@@ -18,6 +18,28 @@
 
 **Fix.** A hold ends with a round trip to each gateway that may lack such a reply. A cutover waits for locks and transactions, plans around long transactions as a handoff does, and aborts the move after 60 s. `db move --force` has the former behaviour. At first it also planned around long transactions, and so took 100 s beside a bulk load.
 
-**Not fixed.** A drain still forces its handoffs after 24 to 60 s, because [it must end](bug-drain-never-forces-handoff.md) before a restart. Handing locks over was considered and not built. The next owner could restore a lock only if nobody can have held it in between, which needs a record in the log and an expiry that both sides agree on, also across cells.
+**Test.** `a_handoff_waits_until_the_gateway_knows_that_a_lock_or_transaction_has_ended` in `crates/session/tests/simulated_cell/handoffs.rs`, and `waits_for_transaction` in `crates/celldb/tests/operations/moves.rs`.
 
-**Test.** `a_handoff_waits_until_the_gateway_knows_that_a_lock_or_transaction_has_ended` in `crates/session/tests/simulated_cell/handoffs.rs`, and `waits_for_advisory_lock_and_transaction` in `crates/celldb/tests/operations/moves.rs`.
+## State that never ends
+
+**Symptom.** A drain ended the holder of a permanent advisory lock after its grace period, because [it must end](bug-drain-never-forces-handoff.md) before a restart. Such a lock also aborted every move, and so kept a database in an oversized group. A move ended listeners and the sessions with temporary objects.
+
+**Cause.** That state existed only in the owner's memory. The next owner may restore a lock only if nobody can have held it in between, and a listener only if nobody has notified.
+
+**Fix.** The state [migrates](../docs/sessions.md#migration) through the gateways, and a marker in the database's header is the proof. The header is read anyway and is copied by a move, so an ordinary takeover pays nothing, and the next owner may be any node of any cell, or the same one after a cutover that has resumed. A request that waits for an advisory lock no longer counts as an open transaction, or the usual standby of a leader election would block every move.
+
+| Design that was not built | Why |
+|---|---|
+| The old owner sends the state to its successor | The successor cannot tell that no other owner has served in between, and a move needs a second path |
+| Every new owner asks all gateways | A dark gateway would delay every failover |
+| The log holds the state, and placeholders hold the locks | It does not fit in the header, and locks, notifications and temporary objects would each need their own rule |
+
+**Cost.** Two more records, and up to one tick of 100 ms, for a database with such sessions. If one of them does not attach, because its gateway fails just then, the database waits for 5 s. So does the first use of a database that is restored to a point between the two records.
+
+**Not fixed.**
+
+- A transaction that outlasts a drain's grace period gets 40001. Its snapshot and its uncommitted pages are in the memory of a process that is about to stop, and its client may keep it open for ever, so a drain cannot both end and spare it without moving those too.
+- The rows of a cursor `WITH HOLD` are in a file of the old node. A drain waits for it as for a transaction, and a move drops it.
+- A handoff by load still leaves a group with such state where it is, and one away from a slow node is a failover.
+
+**Test.** `crates/session/tests/simulated_cell/migrations.rs` and `crates/celldb/tests/operations/migrations.rs`.

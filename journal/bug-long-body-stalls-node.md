@@ -23,6 +23,6 @@ The parser and the binder now charge an estimate of their trees to the database,
 - A bound tree holds `Rc` values, so no other thread can free it, and a cache may be borrowed while it is dropped, so that cannot yield. That takes 0.3 s for 17 views that each read the previous one twice, and 66 ms for 500,000 rows of `VALUES`.
 - A plan is not charged while it runs.
 - Indexing the rows that one statement has inserted takes 70 to 145 ms per million.
-- 100,000 `AND` conditions ran 16 s past their cancellation, on a worker. SQLite compares all pairs of constants there, and rarely allocates.
+- 100,000 `AND` conditions ran 16 s past their cancellation, on a worker. SQLite compares all pairs of constants there, and rarely allocates. Its version 3.55 has no flag that turns this off.
 
 **Tests.** `long_bodies_and_their_results_yield` and `compilation_is_charged_and_its_refusal_is_not_cached` in `crates/engine/tests/large_inputs`, and the tests of `crates/session/src/settings/mod.rs`.

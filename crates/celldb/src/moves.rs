@@ -12,7 +12,7 @@ pub struct MoveArgs {
     /// The destination cell
     #[arg(long, visible_alias = "to", required_unless_present_any = ["cancel", "drop_forwards"])]
     cell: Option<String>,
-    /// End the transactions and advisory locks that keep postponing the cutover
+    /// End the transactions that keep postponing the cutover
     #[arg(long, requires = "cell")]
     force: bool,
     /// Stop the moves of these databases, unless they are already decided
@@ -45,8 +45,7 @@ pub async fn run(config: &RegionConfig, arguments: MoveArgs) -> anyhow::Result<(
 
 fn describe_progress(progress: Option<MoveProgress>) -> String {
     if progress.is_some_and(|progress| progress.is_postponed) {
-        return "waiting for transactions or advisory locks, which `db connections` shows"
-            .to_owned();
+        return "waiting for transactions, which `db connections` shows".to_owned();
     }
     let Some(progress) = progress.filter(|progress| progress.total_page_count > 0) else {
         return "waiting for its owner or the destination".to_owned();

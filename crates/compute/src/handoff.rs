@@ -10,6 +10,8 @@ use celldb_session::{HoldScope, RequestHold, SessionServer};
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep};
 
+use crate::database_log::DatabaseLogHandle;
+use crate::directory::{Directory, Suspension};
 use crate::log_client::LogClient;
 
 /// Spaces handoffs out, so that the successor warms its cache one group at a time.
@@ -86,6 +88,7 @@ pub(crate) async fn run_handoffs(
     node: NodeId,
     balancer: Rc<RefCell<Balancer>>,
     client: Rc<LogClient>,
+    directory: Rc<Directory>,
     sessions: Rc<SessionServer>,
 ) {
     let mut schedule = Schedule::default();
@@ -105,11 +108,15 @@ pub(crate) async fn run_handoffs(
         let hold = if is_forced {
             let hold = sessions.hold_requests(HoldScope::Group(group));
             if !is_slow {
-                hold.wait_until_idle().await;
+                hold.wait_until_migratable().await;
             }
             Some(hold)
         } else {
-            hold_idle_group(&sessions, group, previous.is_some()).await
+            hold_idle_group(&sessions, group, previous.is_some(), is_drained).await
+        };
+        let _suspensions = match hold.is_some() && is_drained && !is_slow {
+            true => migrate_sessions(&directory, &sessions, group).await,
+            false => Vec::new(),
         };
         if let Some(hold) = hold
             && client.borrow_owner().hand_off_to(group, target, &mut client.borrow_outbox())
@@ -126,13 +133,19 @@ pub(crate) async fn run_handoffs(
     }
 }
 
-/// Returns a hold under which a handoff of `group` aborts nothing, if one can be reached.
+/// Returns a hold under which a handoff of `group` aborts nothing, if one can be reached. Unless it
+/// `should_migrate` sessions, their state prevents it.
 async fn hold_idle_group(
     sessions: &SessionServer,
     group: GroupId,
     should_drain: bool,
+    should_migrate: bool,
 ) -> Option<RequestHold<'_>> {
-    if sessions.has_session_state(group) {
+    let would_lose_state = || match should_migrate {
+        true => sessions.has_held_cursor(group),
+        false => sessions.has_session_state(group),
+    };
+    if would_lose_state() {
         return None;
     }
     let scope = HoldScope::Group(group);
@@ -141,7 +154,26 @@ async fn hold_idle_group(
     } else {
         sessions.hold_requests(scope)
     };
-    (hold.wait_until_idle().await && !sessions.has_session_state(group)).then_some(hold)
+    let is_idle = match should_migrate {
+        true => hold.wait_until_migratable().await,
+        false => hold.wait_until_idle().await,
+    };
+    (is_idle && !would_lose_state()).then_some(hold)
+}
+
+/// The databases whose sessions migrate stay closed for as long as the result lives.
+async fn migrate_sessions(
+    directory: &Rc<Directory>,
+    sessions: &SessionServer,
+    group: GroupId,
+) -> Vec<Suspension> {
+    let Some(log) = directory.find_log(group) else { return Vec::new() };
+    let migration = sessions.migrate_sessions(HoldScope::Group(group));
+    let suspend_database =
+        |database| directory.suspend_database(&DatabaseLogHandle::new(Rc::clone(&log), database));
+    let suspensions = migration.list_databases().map(suspend_database).collect();
+    migration.wait_for_confirmation().await;
+    suspensions
 }
 
 /// A node that `must_release_groups` gives every group away. Any other sheds groups while it is busy, and

@@ -101,6 +101,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         node.id,
         balancer,
         client.clone(),
+        directory.clone(),
         sessions.clone(),
     ));
     tokio::task::spawn_local(scratch_disk::drain_after_failure(

@@ -23,7 +23,7 @@ const REFRESH_TIMEOUT: Duration = Duration::from_secs(5);
 /// Moves the database `name` to `cell`, and returns its new URL. Once per second it passes the
 /// state of the copy to `report_progress`, or `None` while no owner reports one. It must run on a
 /// `LocalSet`. Dropping it does not stop the move. If `is_forced`, the cutover may end transactions
-/// and advisory locks for as long as this function runs.
+/// for as long as this function runs.
 pub async fn move_database(
     config: &RegionConfig,
     name: &str,

@@ -53,6 +53,14 @@ impl AdvisoryLocks {
         *self.counts.entry((lock, scope)).or_default() += 1;
     }
 
+    pub fn restore_session_lock(&mut self, lock: Lock, acquisition_count: u64) {
+        self.counts.insert((lock, LockScope::Session), acquisition_count);
+    }
+
+    pub fn count_locks(&self) -> usize {
+        self.counts.len()
+    }
+
     pub fn remove_lock(&mut self, lock: Lock, scope: LockScope) {
         decrement_count(&mut self.counts, (lock, scope));
     }

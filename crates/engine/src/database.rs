@@ -18,6 +18,7 @@ use crate::header::{Header, Position, SequenceMove};
 use crate::interrupt::Interrupt;
 use crate::locks::LockTable;
 use crate::memory::{MemoryBudget, open_memory_account};
+use crate::migration::MigrationBarrier;
 use crate::ordered_commits::OrderedCommits;
 use crate::pages::PageStore;
 use crate::recent_commits::RecentCommits;
@@ -49,6 +50,7 @@ pub(crate) struct DatabaseState {
     pub last_lsn: Cell<Lsn>,
     /// The last record that has changed `header`.
     pub header_lsn: Cell<Lsn>,
+    pub migration: MigrationBarrier,
     loaded: OnceCell<()>,
 }
 
@@ -76,6 +78,7 @@ impl Database {
             header: RefCell::default(),
             last_lsn: Cell::default(),
             header_lsn: Cell::default(),
+            migration: MigrationBarrier::default(),
             loaded: OnceCell::new(),
         }))
     }
@@ -160,7 +163,7 @@ impl Database {
 }
 
 impl DatabaseState {
-    async fn load(&self) -> SqlResult<()> {
+    pub async fn load(self: &Rc<Self>) -> SqlResult<()> {
         let load_header = || async {
             // The epoch has ended, or the database has moved to another cell.
             let close_if_fenced = |error: &SqlError| {
@@ -174,6 +177,7 @@ impl DatabaseState {
                 self.header.replace(Header::decode(&bytes)?);
                 let roots = self.engine.pool.find_root_pages(self.header.borrow().schema);
                 self.store.adapt_initial_fetch(roots.as_deref());
+                self.start_session_restoration();
             }
             self.store.resume_reclamation(&self.tenant);
             Ok(())
@@ -182,7 +186,10 @@ impl DatabaseState {
     }
 
     /// Returns a connection that shows the newest version.
-    pub fn acquire_connection(&self, interrupt: Rc<Interrupt>) -> SqlResult<Box<Connection>> {
+    pub fn acquire_connection(
+        self: &Rc<Self>,
+        interrupt: Rc<Interrupt>,
+    ) -> SqlResult<Box<Connection>> {
         self.wait_for_connection(&interrupt)?;
         let transaction_slot = self.transactions.charge(1)?;
         let mut connection = self.take_connection(interrupt)?;
@@ -193,10 +200,11 @@ impl DatabaseState {
         Ok(connection)
     }
 
-    fn wait_for_connection(&self, interrupt: &Interrupt) -> SqlResult<()> {
+    fn wait_for_connection(self: &Rc<Self>, interrupt: &Interrupt) -> SqlResult<()> {
         if !self.loaded.initialized() {
             interrupt.wait_for_pages(self.load())??;
         }
+        self.migration.wait_until_open(interrupt)?;
         interrupt.wait_for_share()?;
         let (pool, get_schema) = (&self.engine.pool, || self.header.borrow().schema);
         if !pool.has_idle_connection(get_schema()) {

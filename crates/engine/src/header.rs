@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use self::setval_marks::SetvalMarks;
 use crate::connection::SchemaFingerprint;
+use crate::migration::MigrationMarker;
 use crate::pages::MAX_HEADER_SIZE;
 
 const FORMAT_VERSION: u8 = 1;
@@ -104,6 +105,9 @@ pub(crate) struct Header {
     /// They follow the other fields. A release without them ignores the further bytes.
     #[serde(skip)]
     pub setval_marks: SetvalMarks,
+    /// It follows `setval_marks`, if it is present.
+    #[serde(skip)]
+    pub migration: Option<MigrationMarker>,
 }
 
 impl Header {
@@ -121,15 +125,23 @@ impl Header {
     }
 
     fn decode_fields(bytes: &[u8]) -> postcard::Result<Self> {
-        match postcard::take_from_bytes(bytes)? {
-            (header, []) => Ok(header),
-            (header, marks) => Ok(Self { setval_marks: postcard::from_bytes(marks)?, ..header }),
+        let (mut header, mut rest) = postcard::take_from_bytes::<Self>(bytes)?;
+        if !rest.is_empty() {
+            (header.setval_marks, rest) = postcard::take_from_bytes(rest)?;
         }
+        if !rest.is_empty() {
+            header.migration = Some(postcard::from_bytes(rest)?);
+        }
+        Ok(header)
     }
 
     pub fn encode(&self) -> Vec<u8> {
         let bytes = postcard::to_extend(self, vec![FORMAT_VERSION]).and_then(|bytes| {
-            postcard::to_extend(&self.setval_marks.fit_into(MAX_HEADER_SIZE - bytes.len()), bytes)
+            let marker = self.migration.iter().try_fold(Vec::new(), |marker_bytes, marker| {
+                postcard::to_extend(marker, marker_bytes)
+            })?;
+            let marks = self.setval_marks.fit_into(MAX_HEADER_SIZE - bytes.len() - marker.len());
+            Ok([postcard::to_extend(&marks, bytes)?, marker].concat())
         });
         bytes.expect("a header is serializable")
     }
@@ -156,6 +168,7 @@ impl Header {
             sequence_definitions,
             retired_positions,
             setval_marks,
+            migration: None,
         }
     }
 

@@ -21,6 +21,7 @@ mod interrupt;
 mod locks;
 mod log;
 mod memory;
+mod migration;
 mod ordered_commits;
 mod page_pins;
 mod pages;

@@ -79,7 +79,7 @@ const MAX_AWAITED_LOCK_COUNT: usize = 16;
 
 /// A cloneable handle. It runs one transaction at a time.
 #[derive(Clone)]
-pub struct Session(Rc<SessionState>);
+pub struct Session(pub(crate) Rc<SessionState>);
 
 pub(crate) struct SessionState {
     pub database: Rc<DatabaseState>,
@@ -98,6 +98,7 @@ pub(crate) struct SessionState {
     retry_locks: RefCell<Vec<Lock>>,
     /// See [`Session::take_lost_exclusion`].
     has_lost_exclusion: Cell<bool>,
+    is_waiting_for_advisory_lock: Cell<bool>,
     visible_lsn: Cell<Lsn>,
     has_live_read: Cell<bool>,
 }
@@ -116,6 +117,7 @@ impl Session {
             awaited_locks: RefCell::default(),
             retry_locks: RefCell::default(),
             has_lost_exclusion: Cell::default(),
+            is_waiting_for_advisory_lock: Cell::default(),
             visible_lsn: Cell::default(),
             has_live_read: Cell::default(),
         });
@@ -174,6 +176,10 @@ impl Session {
     /// Returns whether the session holds advisory locks, which do not survive a takeover.
     pub fn has_session_locks(&self) -> bool {
         self.0.advisory_locks.borrow().list_session_locks().next().is_some()
+    }
+
+    pub fn is_waiting_for_advisory_lock(&self) -> bool {
+        self.0.is_waiting_for_advisory_lock.get()
     }
 
     /// Returns the values with which another owner can continue the session. Those of the open
@@ -341,7 +347,10 @@ impl SessionState {
     }
 
     fn wait_for_advisory_lock(&self, lock: Lock) -> SqlResult<Acquisition> {
-        let acquisition = self.acquire_lock(lock, true)?;
+        self.is_waiting_for_advisory_lock.set(true);
+        let result = self.acquire_lock(lock, true);
+        self.is_waiting_for_advisory_lock.set(false);
+        let acquisition = result?;
         let awaited_locks = &mut *self.awaited_locks.borrow_mut();
         if awaited_locks.len() < MAX_AWAITED_LOCK_COUNT && !awaited_locks.contains(&lock) {
             awaited_locks.push(lock);

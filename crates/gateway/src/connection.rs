@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use celldb_postgres_wire::frontend::SYNC_MESSAGE;
 use celldb_postgres_wire::{RequestScanner, backend};
+use celldb_protocol::session::MIGRATION_TIMEOUT;
 use celldb_quota::WorkingMemory;
 use celldb_sql_types::sql_error;
 
@@ -63,7 +64,7 @@ async fn run_session(
     drop(output);
     // The owner answers the first Sync with the session's parameters and ReadyForQuery.
     gateway.submit_request(id, Bytes::from_static(SYNC_MESSAGE));
-    connection.relay_requests(stream, true).await
+    connection.serve_session(stream, true).await
 }
 
 /// An authenticated connection. Dropping it closes the session.
@@ -85,9 +86,35 @@ impl Connection<'_> {
         }
         let (id, data) = (self.registration.id, stream.take_input(request_length));
         self.gateway.update_multiplexer(|multiplexer| multiplexer.confirm_import(id, data));
-        let outcome = self.relay_requests(&mut stream, request_length > 0).await;
+        let outcome = self.serve_session(&mut stream, request_length > 0).await;
         drop(self);
         close_connection(stream, outcome).await;
+    }
+
+    async fn serve_session(
+        &self,
+        stream: &mut ClientStream,
+        is_busy: bool,
+    ) -> Result<Bytes, ConnectionEnd> {
+        let outcome = self.relay_requests(stream, is_busy).await;
+        if matches!(outcome, Err(ConnectionEnd::Closed)) {
+            Box::pin(tokio::time::timeout(MIGRATION_TIMEOUT, self.finish_migration(stream)))
+                .await
+                .ok();
+        }
+        outcome
+    }
+
+    /// The next owner waits for a migrating session, even if its client has left.
+    async fn finish_migration(&self, stream: &mut ClientStream) {
+        while self.gateway.is_migrating(self.registration.id) {
+            tokio::select! {
+                delivery = self.registration.mailbox.receive() => if delivery == Delivery::Moved {
+                    self.follow_database(stream).await;
+                },
+                () = self.gateway.ticks.notified() => {}
+            }
+        }
     }
 
     async fn relay_requests(

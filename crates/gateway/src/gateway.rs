@@ -257,6 +257,10 @@ impl Gateway {
         self.update_multiplexer(|multiplexer| multiplexer.close_session(id));
     }
 
+    pub fn is_migrating(&self, id: SessionId) -> bool {
+        self.multiplexer.borrow().is_migrating(id)
+    }
+
     pub fn submit_request(&self, id: SessionId, data: Bytes) {
         self.request_counter.increment(1);
         self.update_multiplexer(|multiplexer| multiplexer.submit_request(id, data));

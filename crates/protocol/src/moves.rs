@@ -141,7 +141,7 @@ pub enum MoveMessage {
 pub struct MoveProgress {
     /// Pass 0 copies every page, and each later one the pages that have changed meanwhile.
     pub pass_index: u32,
-    /// Whether the cutover waits for transactions or advisory locks.
+    /// Whether the cutover waits for transactions.
     pub is_postponed: bool,
     pub copied_page_count: usize,
     pub total_page_count: usize,

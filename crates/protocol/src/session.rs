@@ -24,6 +24,8 @@ pub const FRAGMENT_BYTES: usize = 512 << 10;
 
 /// How long a request waits for an owner, or an owner for its quorum, before the session ends.
 pub const HOLD_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long an owner waits for migrating sessions, and a gateway keeps an idle one without an owner.
+pub const MIGRATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The `application_name` with which a database's owner may use the gateways' reserved connections.
 pub const OPERATOR_APPLICATION_NAME: &str = "celldb_operator";
 
@@ -198,6 +200,38 @@ pub enum ToGateway {
     Call(GatewayCall),
     /// Applies `pg_terminate_backend` to a [`DetachedSession`], even if it has attached since.
     TerminateDetached(SessionId),
+    /// Like `DatabaseClosed`, but the session keeps its state if it attaches again in time.
+    Migrate(AttachmentId, SessionMigration),
+}
+
+/// The state that an owner passes to the next one through the gateway, when it closes a database
+/// voluntarily. It is valid only while the database's header has a marker with the same `id`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionMigration {
+    pub id: u64,
+    pub locks: Vec<SavedLock>,
+    pub channels: Vec<String>,
+    pub has_temporary_objects: bool,
+}
+
+impl SessionMigration {
+    pub fn get_size(&self) -> usize {
+        size_of_val(&self.locks[..]) + self.channels.iter().map(String::len).sum::<usize>()
+    }
+}
+
+/// A session-level advisory lock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedLock {
+    pub key: SavedLockKey,
+    pub is_shared: bool,
+    pub acquisition_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SavedLockKey {
+    Single(i64),
+    Pair(i32, i32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -386,9 +420,11 @@ pub struct SessionState {
     pub sequence_values: BTreeMap<u32, i64>,
     /// The sequence of `lastval` at that point.
     pub last_sequence_id: Option<u32>,
-    /// Session-level advisory locks, the channels of `LISTEN` and temporary objects cannot be
-    /// restored, so a session that has any ends instead.
+    /// Session-level advisory locks, the channels of `LISTEN` and temporary objects are restored only
+    /// from a `migration`. Without one, a session that has any ends instead.
     pub has_session_locks: bool,
+    /// Present from [`ToGateway::Migrate`] until the next reply.
+    pub migration: Option<Box<SessionMigration>>,
     pub phase: Phase,
     pub transaction: TransactionState,
     /// The key of the session's receipts, if a gateway of another cell has handed it over.

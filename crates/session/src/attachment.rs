@@ -10,8 +10,8 @@ use celldb_event_loop::ThinkTimer;
 use celldb_postgres_wire::backend::{create_termination_error, encode_session_error};
 use celldb_protocol::GroupId;
 use celldb_protocol::session::{
-    AttachmentId, CallAnswer, FRAGMENT_BYTES, HOLD_TIMEOUT, LINK_BACKLOG_BYTES, Reply, ToGateway,
-    count_ticks,
+    AttachmentId, CallAnswer, FRAGMENT_BYTES, HOLD_TIMEOUT, LINK_BACKLOG_BYTES, Reply,
+    SessionMigration, ToGateway, count_ticks,
 };
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use tokio::sync::{Notify, oneshot};
@@ -44,6 +44,8 @@ struct Signals {
     is_copying: Cell<bool>,
     /// Whether any attempt of the running request may have committed a transaction.
     may_have_committed: Cell<bool>,
+    /// Whether the running request has sent a reply, or done something that a retry does not repeat.
+    has_irreversible_effect: Cell<bool>,
     /// Ends the session once the running request has been answered.
     deferred_error: RefCell<Option<SqlError>>,
     acknowledged_count: Cell<u32>,
@@ -98,6 +100,12 @@ impl Attachment {
         self.close();
     }
 
+    /// Like [`detach`](Self::detach), but the session keeps `state`.
+    pub fn migrate(&self, state: SessionMigration) {
+        self.send(ToGateway::Migrate(self.id, state));
+        self.close();
+    }
+
     /// Closes the attachment and the client's connection. The state of `error` becomes 08007 if the
     /// running request may have committed (I4).
     pub fn terminate(&self, error: &SqlError) {
@@ -146,6 +154,14 @@ impl Attachment {
         self.signals.may_have_committed.set(true);
     }
 
+    pub fn record_irreversible_effect(&self) {
+        self.signals.has_irreversible_effect.set(true);
+    }
+
+    pub fn is_request_repeatable(&self) -> bool {
+        !self.signals.has_irreversible_effect.get()
+    }
+
     /// Ends the effect of [`cancel_statement`](Self::cancel_statement).
     pub fn clear_cancellation(&self) {
         if !self.is_closed() {
@@ -170,6 +186,7 @@ impl Attachment {
     pub fn begin_request(&self, reply_count: u32) {
         self.think_timer.record_request();
         self.signals.is_running.set(true);
+        self.signals.has_irreversible_effect.set(false);
         self.signals.deadline.set(None);
         self.signals.acknowledged_count.set(reply_count);
     }
@@ -279,6 +296,7 @@ impl Attachment {
     }
 
     pub async fn send_reply(&self, mut reply: Reply) -> SqlResult<()> {
+        self.record_irreversible_effect();
         while reply.data.len() > SMALL_REPLY_BYTES {
             self.wait_for_link_capacity().await;
             if reply.data.len() <= FRAGMENT_BYTES {

@@ -194,6 +194,7 @@ impl SessionContext for Context {
     }
 
     fn prepare_signal(&self) -> SqlResult<()> {
+        self.get_attachment().record_irreversible_effect();
         self.signal_guard.admit_signal(&self.get_attachment())
     }
 
@@ -210,6 +211,7 @@ impl SessionContext for Context {
     }
 
     fn prepare_setval(&self) -> SqlResult<Option<RequestPoint>> {
+        self.get_attachment().record_irreversible_effect();
         self.setval_guard.admit_call().map(Some)
     }
 

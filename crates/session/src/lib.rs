@@ -34,5 +34,6 @@ pub use link::MessageSender;
 pub use reader::Reader;
 pub use running::{RunningRequest, find_running_request};
 pub use server::{
-    DatabaseDirectory, EventSource, HoldScope, RequestHold, SessionServer, is_panic_confined,
+    DatabaseDirectory, EventSource, HoldScope, Migration, RequestHold, SessionServer,
+    is_panic_confined,
 };

@@ -1,7 +1,7 @@
 //! Delivery of `NOTIFY` to the sessions that listen.
 //!
-//! All sessions of a database run on its owner, so nothing is stored. A listener that loses its
-//! owner may have missed a notification, and its gateway ends it with an error.
+//! All sessions of a database run on its owner, so nothing is stored. A listener that loses its owner
+//! without a migration may have missed a notification, and its gateway ends it with an error.
 
 mod batch;
 
@@ -62,6 +62,10 @@ impl Listener {
         });
     }
 
+    pub fn has_sent_all(&self) -> bool {
+        !self.has_overflowed.get() && self.queue.borrow().notifications.is_empty()
+    }
+
     /// Charges `byte_count` more bytes of the queue, or ends the session.
     fn reserve_bytes(&self, byte_count: usize) -> bool {
         self.queue.send_if_modified(|queue| {
@@ -101,9 +105,9 @@ async fn send_notifications(queue: watch::Sender<Queue>, attachment: Rc<Attachme
             .inspect_err(|_| attachment.detach())
             .ok()?;
         drop(receiver.wait_for(|queue| !queue.is_paused).await.ok()?);
-        let mut notification = None;
-        queue.send_modify(|queue| notification = queue.pop_notification());
-        attachment.send_notification(notification?.message).await;
+        let message = queue.borrow().notifications[0].message.clone();
+        attachment.send_notification(message).await;
+        queue.send_modify(|queue| drop(queue.pop_notification()));
     }
 }
 

@@ -22,6 +22,7 @@ mod long_outage;
 mod maintenance;
 mod membership;
 mod metrics;
+mod migrations;
 mod move_workload;
 mod moves;
 mod offline;

@@ -336,22 +336,19 @@ async fn keeps_serving_while_destination_is_frozen_and_cancels_move() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn waits_for_advisory_lock_and_transaction() {
+async fn waits_for_transaction() {
     let region = TestRegion::start(2).await;
     let url = region.create_database("--cell cell1 shop").await;
     let client = connect(&url).await.unwrap();
-    client
-        .batch_execute("CREATE TABLE item (id serial); SELECT pg_advisory_lock(1)")
-        .await
-        .unwrap();
+    client.batch_execute("CREATE TABLE item (id serial)").await.unwrap();
+    client.batch_execute("BEGIN; SELECT pg_advisory_xact_lock(1)").await.unwrap();
     let (_, command) = region.move_until_step(["cell1", "cell2"], STEPS[1]);
     let wait_for_postponement = || {
         let wait_for_log = region.watch_logs("cell1", "postponed the cutover");
         tokio::task::spawn_blocking(wait_for_log)
     };
     wait_for_postponement().await.unwrap();
-    let sql = "BEGIN; INSERT INTO item DEFAULT VALUES; SELECT pg_advisory_unlock(1)";
-    client.batch_execute(sql).await.unwrap();
+    client.batch_execute("INSERT INTO item DEFAULT VALUES").await.unwrap();
     // A forced cutover happens after five.
     for _ in 0..6 {
         wait_for_postponement().await.unwrap();
@@ -365,7 +362,7 @@ async fn waits_for_advisory_lock_and_transaction() {
 async fn stops_forcing_when_its_command_has_ended() {
     let region = TestRegion::start(2).await;
     let client = connect(&region.create_database("--cell cell1 shop").await).await.unwrap();
-    client.batch_execute("SELECT pg_advisory_lock(1)").await.unwrap();
+    client.batch_execute("BEGIN; SELECT pg_advisory_xact_lock(1)").await.unwrap();
     let cell = &region.get_config().cells[0];
     let (_, command) = region.move_until_step(["cell1", "cell2"], "postponed the cutover");
     // This is the only request of a `db move --force` that is interrupted.
@@ -386,7 +383,7 @@ async fn stops_forcing_when_its_command_has_ended() {
         let wait_for_log = region.watch_logs("cell1", "postponed the cutover");
         tokio::task::spawn_blocking(wait_for_log).await.unwrap();
     }
-    client.batch_execute("SELECT pg_advisory_unlock(1)").await.unwrap();
+    client.batch_execute("COMMIT").await.unwrap();
     command.await.unwrap().unwrap();
 }
 

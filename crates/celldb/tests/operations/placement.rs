@@ -108,7 +108,7 @@ async fn reports_aborted_move_out_of_oversized_group() {
     let mut lock_holders = Vec::new();
     for url in [&urls[0], &urls[6]] {
         let client = connect(url).await.unwrap();
-        client.batch_execute("SELECT pg_advisory_lock(1)").await.unwrap();
+        client.batch_execute("BEGIN; SELECT pg_advisory_lock(1)").await.unwrap();
         lock_holders.push(client);
     }
     for url in [&urls[0], &urls[6]] {
@@ -122,7 +122,7 @@ async fn reports_aborted_move_out_of_oversized_group() {
         database.map(|database| map.databases[database].name.clone())
     };
     wait_until("the move has begun", async || find_moving_name().await.is_some()).await;
-    // The lock aborts the move too, but only after a minute. Then there is nothing to cancel.
+    // The transaction aborts the move too, but only after a minute. Then there is nothing to cancel.
     let name = find_moving_name().await.unwrap();
     region.run(&format!("db move --cancel {name}")).await.ok();
     wait_until("the status shows the aborted move", async || {

@@ -28,7 +28,7 @@ const CUTOVER_TIMEOUT: Duration = Duration::from_millis(400);
 /// Lets the clients work off their backlog between two pauses.
 const CUTOVER_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_CUTOVER_COUNT: u32 = 8;
-/// After this many, a forced cutover ends transactions and advisory locks, as a takeover does.
+/// After this many, a forced cutover ends transactions, as a takeover does.
 const MAX_POSTPONEMENT_COUNT: u32 = 5;
 /// How long one request of `db move --force` applies. The command repeats it within 2 s.
 const FORCE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -141,7 +141,7 @@ impl<'a> DatabaseCopy<'a> {
     }
 
     /// Closes the database when few pages remain to be copied. Unless the move is forced, no
-    /// transaction is open then, and no advisory lock is held.
+    /// transaction is open then, and every session migrates.
     async fn suspend_database(&mut self, max_page_count: usize) -> anyhow::Result<Suspension> {
         let Move { mover, log, attempt, .. } = self.task;
         let (mut forced_postponement_count, mut deadline) = (0, None);
@@ -157,17 +157,18 @@ impl<'a> DatabaseCopy<'a> {
             let hold = self.hold_idle_database(deadline.is_some() && !is_forced).await;
             if hold.is_some() || (is_forced && forced_postponement_count >= MAX_POSTPONEMENT_COUNT)
             {
-                return Ok(mover.directory.suspend_database(log));
+                let migration = mover.sessions.migrate_sessions(HoldScope::Database(log.database));
+                let suspension = mover.directory.suspend_database(log);
+                migration.wait_for_confirmation().await;
+                return Ok(suspension);
             }
             let deadline = *deadline.get_or_insert(Instant::now() + POSTPONEMENT_TIMEOUT);
             ensure!(
                 is_forced || Instant::now() < deadline,
-                "transactions or advisory locks have postponed the cutover for \
+                "transactions have postponed the cutover for \
                  {POSTPONEMENT_TIMEOUT:?}; `db move --force` ends them"
             );
-            info!(
-                "postponed the cutover, because a transaction is open or an advisory lock is held"
-            );
+            info!("postponed the cutover, because a transaction is open");
             mover.attempts.borrow_mut().entry(*attempt).or_default().is_postponed = true;
             forced_postponement_count += u32::from(is_forced);
             sleep(CUTOVER_RETRY_DELAY).await;
@@ -183,7 +184,7 @@ impl<'a> DatabaseCopy<'a> {
         } else {
             sessions.hold_requests(scope)
         };
-        (hold.wait_until_idle().await && !sessions.has_advisory_locks(database)).then_some(hold)
+        hold.wait_until_migratable().await.then_some(hold)
     }
 
     /// Returns `None` if it has let the database resume.

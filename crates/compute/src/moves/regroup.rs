@@ -29,14 +29,11 @@ const MAX_ATTEMPT_COUNT: usize = 5;
 struct AttemptHistory(FxHashMap<DatabaseId, Vec<Instant>>);
 
 impl AttemptHistory {
-    /// The first attempt is made despite a lock, because most locks are brief. If it is aborted, the
-    /// map has the reason for `celldb status`.
-    fn allows_attempt(&self, database: DatabaseId, has_advisory_locks: bool, now: Instant) -> bool {
+    /// The map has the reason of an aborted attempt, for `celldb status`.
+    fn allows_attempt(&self, database: DatabaseId, now: Instant) -> bool {
         let times = self.0.get(&database).map_or(&[][..], Vec::as_slice);
         times.last().is_none_or(|&last_time| {
-            !has_advisory_locks
-                && times.len() < MAX_ATTEMPT_COUNT
-                && now >= last_time + EXAMINATION_INTERVAL
+            times.len() < MAX_ATTEMPT_COUNT && now >= last_time + EXAMINATION_INTERVAL
         })
     }
 
@@ -92,11 +89,7 @@ impl Mover {
                 .push((database, log.fetch_pages(vec![0], log.get_last_lsn()).await?.page_count));
         }
         if let Some(database) = select_database_to_regroup(map, group, page_counts)
-            && history.allows_attempt(
-                database,
-                self.sessions.has_advisory_locks(database),
-                Instant::now(),
-            )
+            && history.allows_attempt(database, Instant::now())
         {
             info!(%group, database = map.databases[&database].name, "moving a database to another group");
             let change = MoveChange::Begin { database, destination: self.get_cell_name()? };
@@ -112,11 +105,11 @@ mod tests {
     use super::*;
 
     /// Returns the minutes of one day at which a move begins, if every attempt is aborted.
-    fn list_attempt_minutes(has_advisory_locks: bool) -> Vec<u64> {
+    fn list_attempt_minutes() -> Vec<u64> {
         let (mut history, start_time) = (AttemptHistory::default(), Instant::now());
         let begins_attempt = |minute: &u64| {
             let now = start_time + Duration::from_mins(*minute);
-            let is_allowed = history.allows_attempt(DatabaseId(1), has_advisory_locks, now);
+            let is_allowed = history.allows_attempt(DatabaseId(1), now);
             if is_allowed {
                 history.record_attempt(DatabaseId(1), now);
             }
@@ -127,7 +120,6 @@ mod tests {
 
     #[test]
     fn bounds_attempts_after_aborted_move() {
-        assert_eq!(list_attempt_minutes(false), [0, 60, 120, 180, 240]);
-        assert_eq!(list_attempt_minutes(true), [0]);
+        assert_eq!(list_attempt_minutes(), [0, 60, 120, 180, 240]);
     }
 }

@@ -50,11 +50,17 @@ pub struct Follower {
     schema: SchemaFingerprint,
 }
 
+fn open_database(engine: &Engine, id: DatabaseId, log: &Rc<MissLog>) -> Database {
+    let database = engine.open_database(id, log.clone());
+    database.0.migration.is_disabled.set(true);
+    database
+}
+
 impl Follower {
     /// Returns a follower without pages, for the updates of a new [`Feed`].
     pub fn new(id: DatabaseId, options: EngineOptions) -> Self {
         let (engine, log) = (Engine::new(options), Rc::<MissLog>::default());
-        let database = engine.open_database(id, log.clone());
+        let database = open_database(&engine, id, &log);
         Self { engine, database, log, schema: SchemaFingerprint::default() }
     }
 
@@ -68,7 +74,7 @@ impl Follower {
                 Change::Page(page_number, page) => store.mirror_page(page_number, &page),
                 Change::Reset => {
                     let id = self.database.get_id();
-                    self.database = self.engine.open_database(id, self.log.clone());
+                    self.database = open_database(&self.engine, id, &self.log);
                 }
             }
         }

@@ -167,6 +167,12 @@ impl PageStore {
         )
     }
 
+    /// Like [`commit_header`](Self::commit_header), but nearly full disks accept it.
+    pub fn commit_header_on_full_disk(&self, header: &[u8]) -> SqlResult<Lsn> {
+        let encoder = CommitEncoder::new(self.database, self.head.get().page_count);
+        self.append_with_header(encoder, Some(header), true)
+    }
+
     fn append_with_header(
         &self,
         mut encoder: CommitEncoder,

@@ -13,7 +13,7 @@ use celldb_config::{CellConfig, CellSettings, RegionConfig};
 use celldb_postgres_wire::backend::encode_fatal_error;
 use celldb_protocol::NodeId;
 use celldb_protocol::moves::Forward;
-use celldb_protocol::session::{CancelKey, HOLD_TIMEOUT};
+use celldb_protocol::session::CancelKey;
 use celldb_sql_types::sql_error;
 use celldb_transport::{
     GatewayMonitor, MonitoredGateway, Network, Stream, get_latest_config, read_message,
@@ -173,7 +173,8 @@ async fn offer_session(
     offer: Offer,
 ) -> Result<RemoteSession<'_>, Bytes> {
     let (is_new, timeout_error) = (offer.session.is_new(), offer.session.create_timeout_error());
-    let (request, deadline) = (ForwardRequest::Offer(offer.into()), Instant::now() + HOLD_TIMEOUT);
+    let deadline = Instant::now() + offer.session.get_offer_timeout();
+    let request = ForwardRequest::Offer(offer.into());
     loop {
         let candidates = versions.iter().flat_map(|cell| {
             cell.gateways.list_candidates().into_iter().map(move |gateway| (cell, gateway))

@@ -42,13 +42,7 @@ impl Multiplexer {
                 && !session.binding.is_some_and(|binding| self.is_current(session.group, binding))
         };
         let ids: Vec<_> = self.lock_holders.iter().copied().filter(has_lost_locks).collect();
-        for id in ids {
-            let error = sql_error!(
-                CONNECTION_FAILURE,
-                "the session has lost its advisory locks, channels or temporary objects in a takeover"
-            );
-            self.abort_session(id, error);
-        }
+        ids.into_iter().for_each(|id| self.abort_session(id, create_lost_locks_error()));
     }
 
     /// A silent link does not count, because the owner releases its locks after the same timeout.
@@ -64,6 +58,13 @@ impl Multiplexer {
                 .filter(|link| !(is_isolated && link.is_silent_for(zone_tick_count)))
                 .is_some_and(|link| link.is_live() && link.id.generation == binding.link_generation)
     }
+}
+
+pub(super) fn create_lost_locks_error() -> SqlError {
+    sql_error!(
+        CONNECTION_FAILURE,
+        "the session has lost its advisory locks, channels or temporary objects in a takeover"
+    )
 }
 
 fn create_cut_off_error() -> SqlError {

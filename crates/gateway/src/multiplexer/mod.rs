@@ -12,6 +12,7 @@
 mod calls;
 mod eviction;
 mod link;
+mod migration;
 mod moves;
 mod reachability;
 mod session;
@@ -31,7 +32,7 @@ use rustc_hash::FxHashMap;
 use self::link::Link;
 pub use self::reachability::Reachability;
 pub use self::session::ExportedSession;
-use self::session::{Binding, Hold, Session};
+use self::session::{Binding, Hold, PendingRequest, Session};
 
 /// A relay offer is valid for this many ticks.
 const OFFER_TICK_COUNT: u32 = 3;
@@ -170,7 +171,7 @@ impl Multiplexer {
     /// Every error with which the gateway ends a session during a request passes through here.
     pub fn abort_session(&mut self, id: SessionId, error: SqlError) {
         let request = self.sessions.get(&id).and_then(|session| session.request.as_ref());
-        let may_have_committed = request.is_some_and(|request| request.attempt_count > 0);
+        let may_have_committed = request.is_some_and(PendingRequest::may_have_committed);
         self.terminate_session(id, encode_session_error(&error, may_have_committed).into());
     }
 
@@ -200,7 +201,7 @@ impl Multiplexer {
     /// Returns whether the session exists.
     pub fn cancel_request(&mut self, id: SessionId) -> bool {
         let Some(session) = self.sessions.get_mut(&id) else { return false };
-        session.request.iter_mut().for_each(|request| request.is_cancelled = true);
+        session.record_cancellation();
         if session.request.is_some() || session.is_copying() {
             self.send_to_owner(id, ToCompute::Cancel);
         }
@@ -271,6 +272,7 @@ impl Multiplexer {
         self.tick_links();
         self.reachability.handle_tick();
         self.end_cut_off_sessions();
+        self.end_expired_migrations();
         self.end_sessions_with_lost_locks();
         self.add_retry_credits(RETRY_CREDITS_PER_TICK);
         self.release_tick_holds();
@@ -367,6 +369,7 @@ impl Multiplexer {
             ToGateway::Reply(id, reply) => self.handle_reply(id, reply),
             ToGateway::DatabaseClosed(id) => self.hold_until_tick(id),
             ToGateway::Detached(id) => self.handle_detached(id),
+            ToGateway::Migrate(id, migration) => self.begin_migration(id, migration),
             ToGateway::Notification(id, data) => {
                 if self.find_attached(id).is_some() {
                     self.actions
@@ -394,19 +397,28 @@ impl Multiplexer {
 
     fn handle_reply(&mut self, id: AttachmentId, reply: Reply) {
         let is_last = reply.is_last;
-        let Some(data) = self.find_attached(id).and_then(|session| session.accept_reply(reply))
-        else {
-            return;
-        };
+        let Some(session) = self.find_attached(id) else { return };
+        let is_reattachment = session.request.as_ref().is_some_and(PendingRequest::is_reattachment);
+        let Some(data) = session.accept_reply(reply) else { return };
         if is_last {
-            self.busy_sessions.remove(&id.session);
+            if self.sessions[&id.session].request.is_some() {
+                self.dispatch_request(id.session);
+            } else {
+                self.busy_sessions.remove(&id.session);
+            }
             if self.sessions[&id.session].has_session_locks() {
                 self.lock_holders.insert(id.session);
             } else {
                 self.lock_holders.remove(&id.session);
             }
         }
-        let delivery = if is_last { Delivery::Last(data) } else { Delivery::Partial(data) };
+        let delivery = match (is_reattachment, is_last) {
+            (true, _) if data.is_empty() => return,
+            // The error of an interrupted `COPY`.
+            (true, _) => Delivery::Notification(data),
+            (false, true) => Delivery::Last(data),
+            (false, false) => Delivery::Partial(data),
+        };
         self.actions.push_back(Action::Deliver(id.session, delivery));
     }
 

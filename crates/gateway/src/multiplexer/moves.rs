@@ -50,6 +50,8 @@ impl Multiplexer {
                 request.data = data;
             }
             session.hold.take_if(|hold| *hold == Hold::UnconfirmedImport);
+            session.reattach_if_migrating();
+            self.busy_sessions.extend(session.request.is_some().then_some(id));
         }
         self.dispatch_request(id);
     }

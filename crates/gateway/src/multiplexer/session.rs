@@ -1,10 +1,12 @@
 //! What the gateway knows about one session and its request in flight.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use celldb_protocol::session::{
-    Attachment, AttachmentId, DetachedSession, FRAGMENT_BYTES, LinkId, Phase, Reply, Request,
-    Retry, SavedStatement, ServedGroup, SessionId, SessionState, StateChange, ToCompute,
-    TransactionState, join_fragments,
+    Attachment, AttachmentId, DetachedSession, FRAGMENT_BYTES, HOLD_TIMEOUT, LinkId,
+    MIGRATION_TIMEOUT, Phase, Reply, Request, Retry, SavedStatement, ServedGroup, SessionId,
+    SessionMigration, SessionState, StateChange, ToCompute, TransactionState, join_fragments,
 };
 use celldb_protocol::{BootId, DatabaseId, Epoch, GroupId, Lsn};
 use celldb_sql_types::{SqlError, sql_error};
@@ -17,6 +19,9 @@ use super::Multiplexer;
 const MAX_OWNER_FAILURE_COUNT: usize = 2;
 /// The memory of a saved statement, apart from its name, text and parameter types.
 const STATEMENT_OVERHEAD_BYTES: usize = 160;
+
+/// The request with which an idle session attaches. It has no effect and no output.
+const FLUSH_MESSAGE: &[u8] = b"H\0\0\0\x04";
 
 /// PostgreSQL's limit for `application_name`.
 const MAX_APPLICATION_NAME_BYTES: usize = 63;
@@ -36,6 +41,8 @@ pub(super) struct Session {
     /// Where the current attachment is. It is void once the route or the link has changed.
     pub binding: Option<Binding>,
     pub request: Option<PendingRequest>,
+    /// The client's request, while `request` is a reattachment.
+    deferred_request: Option<PendingRequest>,
     pub hold: Option<Hold>,
 }
 
@@ -74,6 +81,15 @@ impl ExportedSession {
         self.retry.is_some()
     }
 
+    /// Returns how long the session may wait for a gateway of the other cell.
+    pub fn get_offer_timeout(&self) -> Duration {
+        if self.state.migration.is_some() && !self.has_request() {
+            MIGRATION_TIMEOUT
+        } else {
+            HOLD_TIMEOUT
+        }
+    }
+
     pub fn get_sent_after(&self) -> Option<Lsn> {
         Some(self.retry?.sent_after)
     }
@@ -89,8 +105,11 @@ pub(super) struct Binding {
     pub link_generation: u64,
 }
 
+#[derive(Default)]
 pub(super) struct PendingRequest {
     pub data: Bytes,
+    /// The ticks since the start of a migration, if this is the gateway's own request for it.
+    pub reattachment_age: Option<u32>,
     /// `None` until the first attempt.
     pub retry: Option<Retry>,
     /// What the current attempt has yet to send.
@@ -119,11 +138,15 @@ impl Session {
             sequence: 0,
             binding: None,
             request: None,
+            deferred_request: None,
             hold: None,
         }
     }
 
     pub fn into_exported(mut self, gateway_boot: BootId) -> (ExportedSession, Bytes) {
+        if self.request.as_ref().is_some_and(PendingRequest::is_reattachment) {
+            self.finish_request();
+        }
         self.state.original_key.get_or_insert(self.id.session.get_key(gateway_boot));
         let data = self.request.as_ref().map(|request| request.data.clone()).unwrap_or_default();
         let exported = ExportedSession {
@@ -152,18 +175,50 @@ impl Session {
     }
 
     pub fn begin_request(&mut self, data: Bytes) {
-        assert!(self.request.is_none(), "session {:?} already has a request", self.id.session);
-        self.sequence += 1;
-        self.request = Some(PendingRequest {
-            data,
-            retry: None,
-            unsent: None,
-            reply_prefix: Vec::new(),
-            attempt_count: 0,
-            failed_attachments: Vec::new(),
-            held_tick_count: 0,
-            is_cancelled: false,
-        });
+        let id = self.id.session;
+        assert!(self.get_client_request().is_none(), "session {id:?} already has a request");
+        self.deferred_request = Some(PendingRequest { data, ..PendingRequest::default() });
+        if self.request.is_none() {
+            self.finish_request();
+        }
+    }
+
+    /// Makes the deferred request, if there is one, the current one.
+    fn finish_request(&mut self) {
+        self.request = self.deferred_request.take();
+        self.sequence += u64::from(self.request.is_some());
+    }
+
+    fn get_client_request(&mut self) -> Option<&mut PendingRequest> {
+        let request = self.request.as_mut().filter(|request| !request.is_reattachment());
+        request.or(self.deferred_request.as_mut())
+    }
+
+    pub fn record_cancellation(&mut self) {
+        if let Some(request) = self.get_client_request() {
+            request.is_cancelled = true;
+        }
+    }
+
+    pub fn is_migrating(&self) -> bool {
+        self.state.migration.is_some()
+    }
+
+    pub fn begin_migration(&mut self, migration: SessionMigration) {
+        self.state.migration = Some(Box::new(migration));
+        self.reattach_if_migrating();
+    }
+
+    /// A session with a request needs no other.
+    pub fn reattach_if_migrating(&mut self) {
+        if self.is_migrating() && self.request.is_none() {
+            self.sequence += 1;
+            self.request = Some(PendingRequest {
+                data: Bytes::from_static(FLUSH_MESSAGE),
+                reattachment_age: Some(0),
+                ..PendingRequest::default()
+            });
+        }
     }
 
     /// Returns whether the owner at `binding` has been sent the current request.
@@ -219,7 +274,9 @@ impl Session {
     /// Returns the size of the first message of an attempt at `binding`, if that is a large attachment.
     pub fn measure_large_attachment(&self, binding: Binding) -> Option<usize> {
         let request = self.request.as_ref().filter(|_| self.binding != Some(binding))?;
-        let byte_count = self.get_state_bytes() + request.data.len().min(FRAGMENT_BYTES);
+        let migration_bytes = self.state.migration.as_deref().map_or(0, SessionMigration::get_size);
+        let byte_count =
+            self.get_state_bytes() + migration_bytes + request.data.len().min(FRAGMENT_BYTES);
         (byte_count > SMALL_ATTACHMENT_BYTES).then_some(byte_count)
     }
 
@@ -266,7 +323,7 @@ impl Session {
                 epoch: route.epoch,
                 database: self.database,
                 state: self.state.clone(),
-                retry: request.retry,
+                retry: request.retry.filter(|_| !request.is_reattachment()),
             })
         });
         request.attempt_count += 1;
@@ -304,7 +361,7 @@ impl Session {
             (request.is_cancelled, retry.is_cancelled) = (false, false);
         }
         request.held_tick_count = 0;
-        self.has_held_cursor = reply.has_held_cursor;
+        (self.has_held_cursor, self.state.migration) = (reply.has_held_cursor, None);
         let has_named_change = reply.progress.changes.iter().any(changes_named_state);
         self.state.apply_progress(reply.progress, &request.data);
         if has_named_change {
@@ -312,7 +369,7 @@ impl Session {
         }
         let prefix = std::mem::take(&mut request.reply_prefix);
         if reply.is_last {
-            self.request = None;
+            self.finish_request();
         }
         Some(join_fragments(prefix, reply.data))
     }
@@ -348,8 +405,16 @@ fn measure_statement((name, statement): (&Bytes, &SavedStatement)) -> usize {
 }
 
 impl PendingRequest {
+    pub fn is_reattachment(&self) -> bool {
+        self.reattachment_age.is_some()
+    }
+
+    pub fn may_have_committed(&self) -> bool {
+        self.attempt_count > 0 && !self.is_reattachment()
+    }
+
     pub fn create_timeout_error(&self) -> SqlError {
-        create_timeout_error(self.attempt_count > 0)
+        create_timeout_error(self.may_have_committed())
     }
 }
 

@@ -85,12 +85,15 @@ impl SessionServer {
         }
     }
 
-    /// Counts the sessions in `scope` that have an open transaction or a running request.
+    /// Counts the sessions in `scope` that have an open transaction or a running request, unless that
+    /// [can wait on the next owner](Slot::can_wait_on_next_owner).
     pub fn count_open_transactions(&self, scope: HoldScope) -> usize {
         self.active_slots
             .borrow()
             .values()
-            .filter(|slot| slot.is_in(scope) && slot.work.is_open())
+            .filter(|slot| {
+                slot.is_in(scope) && slot.work.is_open() && !slot.can_wait_on_next_owner()
+            })
             .count()
     }
 
@@ -105,8 +108,16 @@ impl SessionServer {
 }
 
 impl Slot {
-    fn is_in(&self, scope: HoldScope) -> bool {
+    pub(super) fn is_in(&self, scope: HoldScope) -> bool {
         scope.contains(self.attachment.group, self.attachment.database.get_id())
+    }
+
+    /// Returns whether the request waits for an advisory lock, which may take for ever, and its client
+    /// has seen nothing that a retry would lose.
+    fn can_wait_on_next_owner(&self) -> bool {
+        self.was_restorable.get()
+            && self.attachment.engine.is_waiting_for_advisory_lock()
+            && self.attachment.is_request_repeatable()
     }
 }
 
@@ -121,6 +132,19 @@ impl RequestHold<'_> {
         is_idle()
             && timeout(CONFIRMATION_TIMEOUT, self.server.confirm_replies(self.scope)).await.is_ok()
             && is_idle()
+    }
+
+    /// Like [`wait_until_idle`](Self::wait_until_idle), but every session must also be able to
+    /// [migrate](SessionServer::migrate_sessions).
+    pub async fn wait_until_migratable(&self) -> bool {
+        let Self { server, scope } = *self;
+        let is_idle = self.wait_until_idle().await;
+        // Listeners may still have to be sent the notifications of the last commits.
+        let deadline = Instant::now() + IDLE_WAIT_TIMEOUT;
+        while is_idle && !server.can_migrate_sessions(scope) && Instant::now() < deadline {
+            sleep(IDLE_POLL_INTERVAL).await;
+        }
+        is_idle && server.count_open_transactions(scope) == 0 && server.can_migrate_sessions(scope)
     }
 
     /// Leaves the end of a group's hold to [`SessionServer::drop_group`].

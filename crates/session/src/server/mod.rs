@@ -2,6 +2,7 @@
 
 mod admission;
 mod hold;
+mod migration;
 mod quorum_watch;
 mod reader;
 mod work_timer;
@@ -31,6 +32,7 @@ pub use self::admission::HoldScope;
 use self::admission::{Admission, AdmissionQueue};
 use self::hold::Drain;
 pub use self::hold::RequestHold;
+pub use self::migration::Migration;
 use self::quorum_watch::QuorumWatch;
 use self::work_timer::WorkTimer;
 use crate::attachment::{Attachment, create_unknown_outcome_error};
@@ -38,7 +40,7 @@ use crate::context::Context;
 use crate::link::{Link, LinkTable, MessageSender};
 use crate::receipt::ReceiptKey;
 use crate::running::run_attributed_request;
-use crate::session::{Job, Restoration, Session, SharedState};
+use crate::session::{Job, Restoration, RetainedState, Session, SharedState};
 
 /// How often requests that wait for a backlog of fetches or for coroutines are considered again.
 const DISK_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -89,8 +91,12 @@ struct Slot {
     attachment: Rc<Attachment>,
     /// Empty while a request has the session.
     session: Cell<Option<Box<Session>>>,
-    /// [`Session::has_session_state`] as of the end of the last request.
-    has_session_state: Cell<bool>,
+    /// As of the end of the last request.
+    retained_state: RefCell<RetainedState>,
+    /// A request has left the queue, and has not finished.
+    has_started_job: Cell<bool>,
+    /// Another owner could have continued the session at the start of the latest request.
+    was_restorable: Cell<bool>,
     /// Until the gateway has this many messages of the link, its copy of the session may still be in
     /// a transaction or have locks that have ended here.
     required_message_count: Cell<u64>,
@@ -235,15 +241,15 @@ impl SessionServer {
     /// Returns whether a session of `group` has state outside transactions that a handoff loses.
     pub fn has_session_state(&self, group: GroupId) -> bool {
         let slots = self.slots.borrow();
-        slots.values().any(|slot| slot.attachment.group == group && slot.has_session_state.get())
+        let has_state = |slot: &Slot| !slot.retained_state.borrow().is_empty();
+        slots.values().any(|slot| slot.attachment.group == group && has_state(slot))
     }
 
-    /// Returns whether a session of `database` holds a session-level advisory lock.
-    pub fn has_advisory_locks(&self, database: DatabaseId) -> bool {
-        self.active_slots.borrow().values().any(|slot| {
-            let Attachment { database: other, engine, .. } = &*slot.attachment;
-            other.get_id() == database && engine.has_session_locks()
-        })
+    /// Returns whether a session of `group` has a cursor `WITH HOLD`, which does not migrate.
+    pub fn has_held_cursor(&self, group: GroupId) -> bool {
+        let slots = self.slots.borrow();
+        let has_cursor = |slot: &Slot| slot.retained_state.borrow().has_held_cursor;
+        slots.values().any(|slot| slot.attachment.group == group && has_cursor(slot))
     }
 
     /// Ends the sessions whose passwords are revoked, without waiting for their gateways' maps.
@@ -375,6 +381,9 @@ impl SessionServer {
         retry.inspect(|_| attachment.record_possible_commit());
         let (group, database) = (attachment.group, attachment.database.get_id());
         let arrival_round = attachment.database.get_log().get_round();
+        // The database's other requests wait for it.
+        let is_migrating =
+            restoration.as_ref().is_some_and(|restoration| restoration.state.migration.is_some());
         let job =
             Job { sequence: request.sequence, data, arrival_round, restoration, is_refused: false };
         // A block without a snapshot still waits for admission, but a hold must let it finish.
@@ -382,7 +391,7 @@ impl SessionServer {
         let is_continuation = session.has_open_transaction()
             || (!is_restorable && self.queue.borrow().is_held(group, database));
         let job = QueuedJob { slot, session, job, predecessor };
-        if is_continuation {
+        if is_continuation || is_migrating {
             return self.start_job(Admission { job, is_refused: false });
         }
         let job = if is_restorable { self.defer_long_job(job) } else { Some(job) };
@@ -438,7 +447,9 @@ impl SessionServer {
             login,
             attachment,
             session,
-            has_session_state: Cell::new(false),
+            retained_state: RefCell::default(),
+            has_started_job: Cell::new(false),
+            was_restorable: Cell::new(false),
             required_message_count: Cell::new(0),
             work: WorkTimer::default(),
             quorum_watch: QuorumWatch::default(),
@@ -451,7 +462,13 @@ impl SessionServer {
         job.is_refused = admission.is_refused;
         self.request_counter.increment(1);
         self.refusal_counter.increment(job.is_refused.into());
-        let was_restorable = !slot.work.is_open() && !slot.has_session_state.get();
+        // Such a job may have locks, or a transaction, of which the slot knows nothing yet.
+        let is_restoring = job.restoration.as_ref().is_some_and(|restoration| {
+            restoration.state.has_session_locks || restoration.state.transaction.has_statements()
+        });
+        slot.was_restorable
+            .set(!slot.work.is_open() && slot.retained_state.borrow().is_empty() && !is_restoring);
+        slot.has_started_job.set(true);
         slot.work.begin_work();
         slot.quorum_watch.restart();
         if !slot.attachment.is_closed() {
@@ -467,7 +484,7 @@ impl SessionServer {
                 run_attributed_request(slot.attachment.database.get_id(), session.run_job(job))
                     .await;
             std::mem::forget(guard);
-            if !was_restorable || session.has_partial_replies() {
+            if !slot.was_restorable.get() || session.has_partial_replies() {
                 slot.required_message_count.set(slot.attachment.link.get_sent_count());
             }
             server.finish_job(&slot, session);
@@ -478,7 +495,8 @@ impl SessionServer {
         let latency = slot.arrival_time.get().elapsed();
         self.activity.borrow_mut().record_request(slot.attachment.database.get_id(), latency);
         slot.attachment.finish_request(session.get_idle_timeout());
-        slot.has_session_state.set(session.has_session_state());
+        slot.retained_state.replace(session.describe_retained_state());
+        slot.has_started_job.set(false);
         if session.is_transaction_restorable() {
             slot.work.end_work();
         }

@@ -32,7 +32,7 @@ use celldb_postgres_wire::frontend::FrontendMessage;
 use celldb_postgres_wire::{Frame, split_frame};
 use celldb_protocol::sequence_values::SequenceValues;
 use celldb_protocol::session::{
-    Phase, Retry, SessionKey, SessionState, StateChange, TransactionState,
+    Phase, Retry, SessionKey, SessionMigration, SessionState, StateChange, TransactionState,
 };
 use celldb_protocol::{DatabaseId, Round};
 use celldb_quota::{Account, Pool, WorkingMemory};
@@ -103,6 +103,22 @@ pub struct Job {
 pub struct Restoration {
     pub state: SessionState,
     pub retry: Option<Retry>,
+}
+
+/// What a session has outside transactions that a takeover loses.
+#[derive(Default)]
+pub struct RetainedState {
+    /// See [`SessionState::has_session_locks`].
+    pub has_session_locks: bool,
+    pub has_temporary_objects: bool,
+    pub has_held_cursor: bool,
+    pub listener: Weak<Listener>,
+}
+
+impl RetainedState {
+    pub fn is_empty(&self) -> bool {
+        !self.has_session_locks && !self.has_held_cursor
+    }
 }
 
 /// New writers queue behind a restart that waits for the database lock. Each restart of a request
@@ -209,9 +225,13 @@ impl Session {
         self.output.reply_count > 1
     }
 
-    /// Returns whether the session has state outside transactions that no other owner can restore.
-    pub fn has_session_state(&self) -> bool {
-        self.has_session_locks || self.portals.has_held_cursor()
+    pub fn describe_retained_state(&self) -> RetainedState {
+        RetainedState {
+            has_session_locks: self.has_session_locks,
+            has_temporary_objects: self.has_temporary_objects,
+            has_held_cursor: self.portals.has_held_cursor(),
+            listener: self.listener.as_ref().map(Rc::downgrade).unwrap_or_default(),
+        }
     }
 
     pub fn get_idle_timeout(&self) -> Option<Duration> {
@@ -510,6 +530,10 @@ impl Session {
         Restoration { mut state, retry }: Restoration,
         request: &[u8],
     ) -> SqlResult<()> {
+        // The search for a receipt waits until all migrating sessions have done this.
+        if let Some(migration) = state.migration.take() {
+            self.restore_migration(*migration)?;
+        }
         if let Some(retry) = retry {
             let reply =
                 receipt::find_missing_reply(&self.attachment, self.key, self.sequence, retry)?;
@@ -556,8 +580,25 @@ impl Session {
         Ok(())
     }
 
+    /// Sets `has_session_locks` if the migration is still valid.
+    fn restore_migration(&mut self, migration: SessionMigration) -> SqlResult<()> {
+        let SessionMigration { id, locks, channels, has_temporary_objects } = migration;
+        if !self.attachment.engine.restore_session_locks(id, &locks)? {
+            return Ok(());
+        }
+        self.has_session_locks = true;
+        self.set_temporary_objects(has_temporary_objects);
+        if !channels.is_empty() {
+            let listener =
+                self.shared.listeners.add_listener(&self.attachment, &self.accounts.memory);
+            listener.channels.borrow_mut().extend(channels);
+            self.listener = Some(listener);
+        }
+        Ok(())
+    }
+
     fn restore_session_objects(&mut self, state: &mut SessionState) -> SqlResult<()> {
-        if state.has_session_locks {
+        if state.has_session_locks && !self.has_session_locks {
             return Err(sql_error!(
                 CONNECTION_FAILURE,
                 "the session has lost its advisory locks, channels or temporary objects in a takeover"

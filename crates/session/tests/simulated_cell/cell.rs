@@ -15,7 +15,7 @@ use celldb_gateway::multiplexer::{Action, Delivery, Multiplexer, MultiplexerOpti
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_protocol::session::{HOLD_TIMEOUT, ServedGroup, SessionId, SessionState, count_ticks};
 use celldb_protocol::{BootId, DatabaseId, Epoch, GroupId, NodeId, ZoneId};
-use celldb_session::{DatabaseDirectory, EventSource, MessageSender, SessionServer};
+use celldb_session::{DatabaseDirectory, EventSource, HoldScope, MessageSender, SessionServer};
 use celldb_transport::Event;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -328,6 +328,16 @@ impl SimulatedCell {
     pub fn fail_over_to_new_process(&self, should_adopt_tail: bool) {
         self.epoch.update(|epoch| Epoch { boot: BootId(epoch.boot.0 + 1), ..epoch });
         self.fail_over(should_adopt_tail);
+    }
+
+    /// Closes the database as a drain does. Returns whether the hold has found every session ready.
+    pub async fn migrate_sessions(&self) -> bool {
+        let (server, scope) = (&self.get_owner().server, HoldScope::Group(GROUP));
+        let hold = server.hold_requests(scope);
+        let is_migratable = hold.wait_until_migratable().await;
+        server.migrate_sessions(scope).wait_for_confirmation().await;
+        self.get_owner().stop_serving(|_| true);
+        is_migratable
     }
 
     pub fn announce_owner(&self, gateway: &Gateway) {

@@ -15,6 +15,7 @@ mod handoffs;
 mod interleavings;
 mod load_limits;
 mod log;
+mod migrations;
 mod network;
 mod outcomes;
 mod portals;

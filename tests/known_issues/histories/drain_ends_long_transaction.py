@@ -1,4 +1,4 @@
-"""A drain ends the session that holds an advisory lock, once its grace period is over.
+"""A drain ends an open transaction, once its grace period is over.
 
 With --control, a compute node that does not own the database is drained.
 """
@@ -14,11 +14,13 @@ DRAIN_TIMEOUT_SECONDS = 75
 def main():
     with Region() as region:
         client = Client(region.create_databases("shop")[0])
-        client.execute("SELECT pg_advisory_lock(1)")
+        client.execute("CREATE TABLE items (id int)")
+        client.execute("SET idle_in_transaction_session_timeout = 0")
+        client.execute("BEGIN; INSERT INTO items VALUES (1)")
         owner = region.get_owner("shop")
         other_node = next(node for node in region.get_nodes("compute") if node is not owner)
         name = (other_node if IS_CONTROL else owner).name
-        # A drain that waits for the lock is correct too.
+        # A drain that waits for the transaction is correct too.
         with suppress(subprocess.TimeoutExpired):
             subprocess.run(
                 [CELLDB, "drain", name, "--config", region.config_path],
@@ -26,8 +28,8 @@ def main():
                 capture_output=True,
                 timeout=DRAIN_TIMEOUT_SECONDS,
             )
-        result = client.run_query("SELECT pg_advisory_unlock(1)")
-        return bool(find_error(result)), f"expected the lock to be held, got {result[-1]}"
+        result = client.run_query("COMMIT")
+        return bool(find_error(result)), f"expected a commit, got {result[-1]}"
 
 
 run_script(main)
