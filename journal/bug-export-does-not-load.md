@@ -10,6 +10,8 @@
 
 **Rejected.** Adding the check and catching its error: celldb cannot roll back failed DDL in an exception block. Failing the export for `current_user`: the tenant could then not leave, and the role is chosen only by the load, so that is a warning.
 
+**Regression.** The independent tester of the operator's tools (a model) found that a valid check whose function locks a row was dumped as `NOT VALID`: the search took its own transaction's 25006 for a violation. Such a check is now left to the load's test. `keeps_check_valid_whose_function_locks_a_row` shows it.
+
 **Cost.** One more scan of each table with checks. A load into PostgreSQL always needs the database's owner.
 
 **Test.** The cases of `tests/migration/check_export.py` compare each database with its copies in PostgreSQL and celldb.

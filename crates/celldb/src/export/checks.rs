@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use celldb_sql_types::quote_literal;
 use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
 use tokio_postgres::types::Oid;
 
 use super::definitions::Definition;
@@ -52,10 +53,13 @@ pub async fn adapt_checks(
     let mut violated_oids = Vec::new();
     for (source, conditions) in &conditions_by_table {
         let texts: Vec<_> = conditions.iter().map(|(_, text)| format!("({text})")).collect();
-        if find_violation(client, load_settings, source, &texts.join(" AND ")).await? {
+        if find_violation(client, load_settings, source, &texts.join(" AND ")).await? != Some(false)
+        {
             for (oid, condition) in conditions {
-                if find_violation(client, load_settings, source, condition).await? {
-                    violated_oids.push(*oid);
+                match find_violation(client, load_settings, source, condition).await? {
+                    Some(true) => violated_oids.push(*oid),
+                    Some(false) => {}
+                    None => drop(checks.entry(*oid).and_modify(|check| check.is_unstable = true)),
                 }
             }
         }
@@ -80,19 +84,21 @@ fn format_search(source: &str, condition: &str) -> String {
     format!("SELECT FROM {source} WHERE NOT ({condition}) LIMIT 1")
 }
 
-/// The rollback also undoes any setting that the tenant's functions have changed.
+/// Returns `None` if `condition` locks or writes, which the export's transaction cannot. The rollback
+/// also undoes any setting that the tenant's functions have changed.
 async fn find_violation(
     client: &Client,
     load_settings: &str,
     source: &str,
     condition: &str,
-) -> anyhow::Result<bool> {
+) -> anyhow::Result<Option<bool>> {
     client.batch_execute(load_settings).await?;
     let is_violated = match client.query(&format_search(source, condition), &[]).await {
-        Ok(rows) => !rows.is_empty(),
+        Ok(rows) => Some(!rows.is_empty()),
         // A function may reject a row by raising an error.
         Err(error) => match error.code() {
-            Some(state) if !SERVER_ERROR_CLASSES.contains(&&state.code()[..2]) => true,
+            Some(&SqlState::READ_ONLY_SQL_TRANSACTION) => None,
+            Some(state) if !SERVER_ERROR_CLASSES.contains(&&state.code()[..2]) => Some(true),
             _ => return Err(error.into()),
         },
     };

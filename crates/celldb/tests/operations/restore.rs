@@ -2,6 +2,7 @@
 
 mod clocks;
 mod damage;
+mod export;
 mod identity;
 mod mock_s3;
 mod names;
