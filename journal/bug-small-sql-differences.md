@@ -41,11 +41,13 @@
 | `DISTINCT`, `GROUP BY` and `UNION` told records apart by the padding of a `char` field | They compare bytes | A key in `PARTITION BY` and `IS DISTINCT FROM`. Elsewhere 0A000 if the lengths can differ |
 | `SELECT generate_series(1, 3) GROUP BY generate_series(1, 3) / 2` lost rows | Every equal call was replaced | Only those inside a whole key are. With a parameter PostgreSQL's answer depends on its plan: 0A000 |
 | A `BEFORE` trigger's `WHEN` read a generated column that was not computed yet | No check | 42P17 |
+| `SHOW transaction_deferrable` was always `off` | The mode was dropped | It is kept with the other modes |
+| A handler caught the overflow of its block's `RETURN` value | The value was converted at the statement | It is converted after the body |
 | A parameter of a domain lost its scale in a function's argument, and after any DDL | A declared parameter counted as converted | Each reference applies the modifier |
 
 For the enum literal, a hash of the labels' ranks in the statement's description was written and withdrawn:
 it also fails every prepared statement after a migration replaces the enum or converts a `text` column, which PostgreSQL plans again.
 
-**Open.** `SHOW transaction_deferrable` is always `off`. A bound portal whose functions have side effects still runs at its Execute.
+**Open.** A bound portal whose functions have side effects still runs at its Execute.
 
-**Tests.** `tests/conformance/definition/prepared_values_and_row_types.sql`, `refuses_to_group_records_whose_padding_may_differ`, `tests/conformance/time_zones.sql`, `refuses_to_change_variadic_parameter_under_view`, `keeps_the_comparisons_of_a_check_of_version_3`, `a_portal_does_not_show_a_commit_after_its_bind`, `tests/conformance/definition/record_order_and_literals.sql`, `prints_no_schema_before_the_alias_of_a_renamed_table`, `tests/conformance/definition/row_types_and_arbiters.sql`, `refuses_array_dimensions_and_record_extremes` and `views_and_explained_plans_are_bounded`.
+**Tests.** `tests/conformance/definition/prepared_values_and_row_types.sql`, `converts_the_returned_value_outside_the_handlers`, `refuses_to_group_records_whose_padding_may_differ`, `tests/conformance/time_zones.sql`, `refuses_to_change_variadic_parameter_under_view`, `keeps_the_comparisons_of_a_check_of_version_3`, `a_portal_does_not_show_a_commit_after_its_bind`, `tests/conformance/definition/record_order_and_literals.sql`, `prints_no_schema_before_the_alias_of_a_renamed_table`, `tests/conformance/definition/row_types_and_arbiters.sql`, `refuses_array_dimensions_and_record_extremes` and `views_and_explained_plans_are_bounded`.

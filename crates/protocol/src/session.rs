@@ -345,6 +345,8 @@ impl TransactionState {
 pub struct TransactionModes {
     pub isolation_level: IsolationLevel,
     pub is_read_only: bool,
+    /// It is only reported.
+    pub is_deferrable: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -322,6 +322,7 @@ pub fn merge_modes(modes: TransactionModes, changes: ast::TransactionModes) -> T
     TransactionModes {
         isolation_level,
         is_read_only: changes.is_read_only.unwrap_or(modes.is_read_only),
+        is_deferrable: changes.is_deferrable.unwrap_or(modes.is_deferrable),
     }
 }
 

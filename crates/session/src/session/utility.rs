@@ -165,6 +165,9 @@ impl Session {
             ("transaction_read_only", Some(value)) => {
                 modes.is_read_only = parse_bool(value).ok_or_else(|| create_error(value))?
             }
+            ("transaction_deferrable", Some(value)) => {
+                modes.is_deferrable = parse_bool(value).ok_or_else(|| create_error(value))?
+            }
             (_, value) => {
                 return self.context.settings.borrow_mut().set_value(name, value, is_local);
             }
@@ -180,6 +183,10 @@ impl Session {
             Some(format_isolation_level(modes.isolation_level)),
             false,
         )?;
+        if let Some(is_deferrable) = changes.is_deferrable {
+            let value = format_bool(is_deferrable);
+            settings.set_value("default_transaction_deferrable", Some(&value), false)?;
+        }
         settings.set_value(
             "default_transaction_read_only",
             Some(&format_bool(modes.is_read_only)),

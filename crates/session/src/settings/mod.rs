@@ -67,6 +67,7 @@ impl Values {
             default_modes: TransactionModes {
                 isolation_level: IsolationLevel::Serializable,
                 is_read_only: false,
+                is_deferrable: false,
             },
         };
         values.parse_fields()?;
@@ -91,6 +92,7 @@ impl Values {
         self.default_modes = TransactionModes {
             isolation_level: isolation_level.unwrap_or(IsolationLevel::Serializable),
             is_read_only: get_value("default_transaction_read_only") == "on",
+            is_deferrable: get_value("default_transaction_deferrable") == "on",
         };
         Ok(())
     }
@@ -227,6 +229,7 @@ impl Settings {
                 Some(format_isolation_level(modes.isolation_level).to_owned())
             }
             "transaction_read_only" => Some(format_bool(modes.is_read_only)),
+            "transaction_deferrable" => Some(format_bool(modes.is_deferrable)),
             _ => self.current.find_value(name).map(str::to_owned),
         }
     }

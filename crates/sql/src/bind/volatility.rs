@@ -225,6 +225,10 @@ if matches!(&call.function, AggregateFunction::Custom(callee) if callee.get_name
                 USER_FUNCTION_COST
             }
             Some(_) => 1,
+            // PostgreSQL widens an integer with a function.
+            None if let ExprKind::Cast { operand, .. } = &condition.kind => {
+                (operand.data_type != condition.data_type && operand.data_type.is_integer()).into()
+            }
             None if condition
                 .get_query()
                 .is_some_and(|query| !query.find_outer_references().columns.is_empty()) =>

@@ -296,7 +296,12 @@ impl Program {
                     let runs = environment.subplans.borrow().clone().filter(|_| !is_main_done);
                     runs.map_or(Ok(()), |runs| runs.run_before_table(index, environment))?;
                     let mut buffer = RowBuffer::default();
-                    step.run(state, &mut buffer)?;
+                    match step.is_write() {
+                        true => step.run(state, &mut buffer)?,
+                        false => {
+                            environment.buffer_source(&mut buffer, |sink| step.run(state, sink))?
+                        }
+                    };
                     state.executor.environment.stored_rows.borrow_mut()[index] =
                         Rc::new(buffer.into_rows());
                 }

@@ -388,6 +388,7 @@ fn counts_calls_behind_guards_branches_and_join_conditions() {
         ("SELECT coalesce(nullif(pay(id), 2), (SELECT pay(id))) FROM claim ORDER BY note", 6),
         ("SELECT CASE WHEN id > 1 THEN pay(10 / (id - 1)) END FROM claim ORDER BY note", 4),
         ("SELECT FROM claim LEFT JOIN pay(id) ON 1 = 1", 5),
+        ("SELECT FROM claim WHERE pay(2)::bigint::int IS NOT NULL AND pay(2) = id", 6),
         ("SELECT FROM claim WHERE id > 1 AND pay(id) > 2 ORDER BY id LIMIT 1", 2),
         (
             "SELECT FROM claim JOIN claim AS later ON later.id > claim.id WHERE pay(later.id - claim.id) > 1",
@@ -435,6 +436,8 @@ fn refuses_calls_that_would_run_in_another_order_than_the_writes() {
     for statement in [
         "INSERT INTO entry SELECT amount FROM request WHERE get_balance() >= amount",
         "UPDATE request SET result = debit(amount) WHERE get_balance() >= amount",
+        "MERGE INTO entry USING request ON entry.amount = request.amount
+             WHEN NOT MATCHED THEN INSERT VALUES (get_balance() - request.amount)",
         "WITH due AS (SELECT amount FROM request WHERE get_balance() >= amount)
              SELECT debit(amount) FROM due, abs(1)",
         "WITH added AS (INSERT INTO request VALUES (3))
@@ -603,4 +606,14 @@ fn expands_the_rows_of_a_sorted_subquery_in_their_order() {
     let query =
         "SELECT id, unnest('{1,2}'::int[]) FROM (SELECT id FROM request ORDER BY amount) AS due";
     assert_eq!(Database::new(BALANCE_SCHEMA).run(query).unwrap(), ["2,1", "2,2", "1,1", "1,2"]);
+}
+
+#[test]
+fn converts_the_returned_value_outside_the_handlers() {
+    let mut database = Database::new(
+        "CREATE FUNCTION narrow(cents bigint) RETURNS int LANGUAGE plpgsql
+             AS 'BEGIN RETURN cents; EXCEPTION WHEN others THEN RETURN -1; END'",
+    );
+    assert_eq!(database.run("SELECT narrow(3)").unwrap(), ["3"]);
+    assert_eq!(database.run("SELECT narrow(3000000000)").unwrap_err().state.as_str(), "22003");
 }

@@ -365,6 +365,10 @@ impl Interpreter<'_> {
         let takes_value =
             !self.returns_set && matches!(self.result_kind, ResultKind::Value | ResultKind::Row);
         match value {
+            Some(value) if takes_value && matches!(self.result_kind, ResultKind::Value) => {
+                self.returned_value = Some(self.evaluate(value)?);
+                Ok(())
+            }
             _ if takes_value => self.add_result(value),
             Some(_) => Err(sql_error!(
                 DATATYPE_MISMATCH,

@@ -197,6 +197,8 @@ struct Interpreter<'a> {
     returns_set: bool,
     is_sql: bool,
     result_rows: RowBuffer,
+    /// The value of `RETURN`, which is converted outside the body's handlers.
+    returned_value: Option<(Value, TypeDescriptor)>,
     row_count: u64,
     /// The error that the innermost running handler has caught.
     caught_error: Option<SqlError>,
@@ -219,6 +221,7 @@ impl<'a> Interpreter<'a> {
             returns_set: false,
             is_sql: false,
             result_rows: RowBuffer::default(),
+            returned_value: None,
             row_count: 0,
             caught_error: None,
         }
@@ -327,7 +330,13 @@ impl<'a> Interpreter<'a> {
         }
         let has_volatile_call = &self.get_state().has_volatile_call;
         let has_volatile_caller = has_volatile_call.replace(self.needs_new_snapshots());
-        let flow = self.run_block(&body.block);
+        let flow = self.run_block(&body.block).and_then(|flow| {
+            if let Some((value, source)) = self.returned_value.take() {
+                let value = self.convert(value, source, self.result_columns[0].get_type())?;
+                self.result_rows.push(vec![value])?;
+            }
+            Ok(flow)
+        });
         has_volatile_call.set(has_volatile_caller);
         let flow = flow?;
         if !self.is_sql && !self.returns_set {
