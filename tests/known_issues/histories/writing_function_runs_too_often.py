@@ -23,12 +23,6 @@ CASES = {
         "UPDATE cards SET is_active = true WHERE account_id > 1 RETURNING 0",
         0,
     ),
-    "unused_aggregate_over_union": (
-        """SELECT 3 FROM (SELECT sum(id) FILTER (WHERE id < 4)
-            FROM (SELECT * FROM create_payout(1) AS id UNION ALL TABLE accounts) paid) total""",
-        "SELECT 3",
-        0,
-    ),
 }
 
 

@@ -376,6 +376,8 @@ fn refuses_calls_beside_parts_that_postgres_simplifies() {
         "WITH paid AS (SELECT pay(1)) SELECT FROM (SELECT EXISTS (TABLE paid)) AS unused",
         "SELECT 1 >= ANY (SELECT id FROM claim UNION ALL SELECT * FROM pay(1))",
         "SELECT FROM claim, (SELECT FROM claim, pay(1)) AS paid",
+        "SELECT FROM (SELECT sum(pay) FROM (SELECT * FROM pay(1) UNION ALL SELECT id FROM claim) AS paid) AS total",
+        "SELECT ARRAY(SELECT pay FROM claim, (SELECT * FROM pay(due.id) EXCEPT ALL SELECT 9) AS paid) FROM claim AS due",
     ] {
         assert_unsupported(&mut Database::new(PAYOUT_SCHEMA), statement);
     }

@@ -251,6 +251,14 @@ impl<'q> Checker<'q, '_> {
         for expr in &scan.readers {
             self.check_aggregates(expr, [aggregated, windowed], &scan.source_ids)?;
         }
+        // Without an aggregate that is read, PostgreSQL does not scan a union.
+        if keys.is_some_and(<[_]>::is_empty)
+            && !scan.readers.iter().any(|reader| reader.contains(&Expr::is_aggregate))
+            && matches!(select.find_only_item(), Some(FromItem::Subquery { query, .. }) if query.as_select().is_none())
+        {
+            position =
+                position.add_start_mismatch(Mismatch::in_some_plans("below an unused aggregate"));
+        }
         for key in keys.into_iter().flatten() {
             self.check_expr(key, aggregated, &scan.source_ids)?;
         }
@@ -515,6 +523,8 @@ impl<'q> Checker<'q, '_> {
                 if is_barrier {
                     conditions.iter_mut().for_each(|condition| condition.is_blocked = true);
                     (position.is_nullable, position.is_guarded) = (false, false);
+                }
+                if is_barrier || has_set_comparison(query) {
                     position = enter_stored(query, position);
                 }
                 if !is_only_item || (is_barrier && matches!(query.body, QueryBody::Values(_))) {
@@ -622,6 +632,13 @@ impl<'q> Checker<'q, '_> {
         }
         self.check_expr(&call.arguments, row, source_ids)
     }
+}
+
+/// Returns whether `query` has `INTERSECT` or `EXCEPT`, which PostgreSQL does not merge into a join.
+fn has_set_comparison(query: &Query) -> bool {
+    query.list_queries().into_iter().any(|block| {
+        matches!(block.body, QueryBody::SetOperation { operator, .. } if operator != SetOperator::Union)
+    })
 }
 
 /// Returns the item with the set-returning calls of the select list, if each is a whole output.
