@@ -85,6 +85,7 @@ fn replace_literals(text: &str) -> Option<Normalized<'_>> {
             {
                 None
             }
+            TokenKind::Number(digits) if is_needed_constant(&previous, digits) => None,
             TokenKind::Number(digits) => {
                 classify_number(digits).map(|data_type| (Cow::Borrowed(*digits), data_type))
             }
@@ -126,6 +127,16 @@ fn precedes_expression(token: &TokenKind) -> bool {
                     | "offset"
             )
         }
+        _ => false,
+    }
+}
+
+/// Returns whether `digits` is the 1 of `LIMIT 1` or the 0 of `< 0`, with which the access analysis
+/// proves that a statement does not order its rows.
+fn is_needed_constant(previous: &TokenKind, digits: &str) -> bool {
+    match previous {
+        TokenKind::Word(word) => word == "limit" && digits == "1",
+        TokenKind::Operator("<" | "<=" | ">" | ">=") => digits == "0",
         _ => false,
     }
 }

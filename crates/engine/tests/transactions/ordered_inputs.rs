@@ -747,6 +747,7 @@ fn ordinary_payments_commit_behind_later_ones() {
              SELECT * FROM wallets WHERE id IN (3, 4) ORDER BY id FOR UPDATE; {POST}"
         ),
         format!("{LOCK}; {ASSIGN}; SELECT * FROM payments WHERE id = lastval(); {POST}"),
+        format!("{LOCK}; {}", format_posting(BALANCE_QUERIES[0], 1, -8)),
         format!("{LOCK}; {ASSIGN}; SELECT sum(balance) FROM postings WHERE account = 1 AND balance < 0; {POST}"),
         format!("{LOCK}; {ASSIGN}; SELECT * FROM items WHERE payment_id = 0; INSERT INTO items VALUES (lastval(), 'paid')"),
     ] {

@@ -180,3 +180,22 @@ fn a_request_that_has_read_a_row_with_a_later_id_runs_again_with_a_new_one() {
         assert_eq!(other.query(query).await, "<string_agg>; (2:1 3:2); SELECT 1; idle");
     });
 }
+
+#[test]
+fn an_unprepared_posting_commits_behind_a_later_request_id() {
+    run_scenario(async |cell| {
+        let (mut client, mut other) =
+            (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
+        client.query(&format!("{SCHEMA}; INSERT INTO orders VALUES (1, 0)")).await;
+        client.query("CREATE SEQUENCE ids; CREATE TABLE entries (id serial, amount int)").await;
+        client.query("BEGIN; SELECT nextval('ids')").await;
+        other.query("BEGIN; SELECT nextval('ids')").await;
+        for client in [&mut other, &mut client] {
+            client.query("SELECT * FROM orders WHERE id = 1 FOR UPDATE").await;
+            client.query("SELECT sum(amount) FROM entries WHERE amount < 0").await;
+            client.query("SELECT * FROM entries ORDER BY id DESC LIMIT 1").await;
+            client.query("INSERT INTO entries (amount) VALUES (-5)").await;
+            assert_eq!(client.query("COMMIT").await, "COMMIT; idle");
+        }
+    });
+}
