@@ -45,6 +45,9 @@ impl Writer<'_> {
                 Some(false) => "NOT MATERIALIZED ",
                 None => "",
             };
+            // The subqueries of one select list reuse their ids.
+            writer.subplan_tables.remove(id);
+            writer.views.remove(id);
             let flags = writer.find_unindexed_outputs(query);
             writer.unindexed_outputs.insert(*id, flags);
             write!(writer, "w{} AS {hint}", id.0)?;
@@ -65,10 +68,8 @@ impl Writer<'_> {
             {
                 writer.subplan_tables.insert(*id, (**callee).clone());
             }
-            match as_view(query).filter(|_| *is_materialized != Some(true)) {
-                Some(view) => writer.views.insert(*id, view.clone()),
-                None => writer.views.remove(id),
-            };
+            let view = as_view(query).filter(|_| *is_materialized != Some(true));
+            writer.views.extend(view.map(|view| (*id, view.clone())));
             Ok(())
         })
     }

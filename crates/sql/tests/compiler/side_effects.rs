@@ -619,3 +619,12 @@ fn converts_the_returned_value_outside_the_handlers() {
     assert_eq!(database.run("SELECT narrow(3)").unwrap(), ["3"]);
     assert_eq!(database.run("SELECT narrow(3000000000)").unwrap_err().state.as_str(), "22003");
 }
+
+#[test]
+fn sibling_subqueries_read_their_own_common_tables() {
+    let query = "SELECT (WITH paid AS (SELECT debit(1) AS value) SELECT value FROM paid),
+        (WITH total AS (SELECT sum(amount) AS value FROM request) SELECT value FROM total),
+        (WITH RECURSIVE counter (value) AS (SELECT 1 UNION ALL SELECT value + 1 FROM counter WHERE value < 3)
+            SELECT max(value) FROM counter)";
+    assert_eq!(Database::new(BALANCE_SCHEMA).run(query).unwrap(), ["99,110,3"]);
+}
