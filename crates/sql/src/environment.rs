@@ -6,17 +6,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use celldb_sql_types::{
-    CaseMapping, Context, ContextSnapshot, EnumType, TimeContext, TimeZone, Timestamp, Value,
+    CaseMapping, Context, ContextSnapshot, EnumType, TimeContext, TimeZone, Timestamp,
 };
 
 use crate::bind::TableUse;
 use crate::catalog::Catalog;
-use crate::execute::{CallHistory, GroupTable, SubplanRuns};
+use crate::execute::{CallHistory, GroupTable, StoredRows, SubplanRuns};
 use crate::hash_table::HashTable;
 use crate::sqlite::decoded_values::DecodedValues;
 use crate::{Host, RowId, SqlConnection};
-
-pub(crate) type StoredRows = Rc<Vec<Vec<Value>>>;
 
 /// The surroundings of one running statement.
 pub(crate) struct Environment<'a> {

@@ -1,5 +1,7 @@
 //! Binding of `WITH` clauses and of references to their tables.
 
+use std::collections::BTreeSet;
+use std::mem::{replace, take};
 use std::rc::Rc;
 
 use celldb_sql_parser::ast::{self, QualifiedName, SetOperator};
@@ -13,6 +15,7 @@ use super::scope::{Range, RangeKind};
 use super::subplan::is_unrepeatable;
 use super::{Binder, Locate, get_with_clause};
 use crate::ResultColumn;
+use crate::catalog::Oid;
 use crate::routine::{Callee, internal, subplan};
 use crate::sqlite::MAX_FUNCTION_COLUMN_COUNT;
 use crate::tree::{
@@ -36,6 +39,8 @@ pub(super) struct VisibleTable {
     /// The references that only test whether the table has a row.
     exists_count: usize,
     properties: TableProperties,
+    /// The tables that a reader of this one scans through it.
+    scanned_ids: BTreeSet<Oid>,
 }
 
 /// What the query of a common table does, those that it reads included.
@@ -97,6 +102,7 @@ impl VisibleTable {
             reference_count: 0,
             exists_count: 0,
             properties: TableProperties::default(),
+            scanned_ids: BTreeSet::new(),
         }
     }
 
@@ -137,17 +143,17 @@ impl Binder<'_> {
             }
             let id = self.allocate_source_id();
             let recursion = with.is_recursive.then_some(Recursion { index, id });
-            let later_table_ids = self.findings.tables.scanned_after_write.clone();
+            let later_table_ids = take(&mut self.findings.tables.scanned_after_write);
             let (step, size) = self
                 .measure(|binder| binder.bind_common_table(&table.statement, recursion))
                 .locate(table.position)?;
-            if matches!(step, Step::Modification(_)) {
-                self.findings.tables.scanned_after_write = later_table_ids;
-            }
+            let scanned_ids =
+                replace(&mut self.findings.tables.scanned_after_write, later_table_ids);
             if !with.is_recursive {
                 self.visible_tables.push(VisibleTable::new(table));
             }
             self.visible_tables[index].size = size;
+            self.visible_tables[index].scanned_ids = scanned_ids;
             self.visible_tables[index].set_columns(step.get_columns())?;
             self.visible_tables[index].state = match step {
                 Step::Query(mut query) => {
@@ -492,7 +498,10 @@ matches!(item, FromItem::CommonTable { common_table_id, .. } if *common_table_id
                     "recursive reference to query \"{name}\" must appear once, in the FROM clause of the second operand of UNION"
                 ));
             }
-            State::Defined(common_table_id) => FromItem::CommonTable { id, common_table_id },
+            State::Defined(common_table_id) => {
+                self.findings.tables.scanned_after_write.extend(&table.scanned_ids);
+                FromItem::CommonTable { id, common_table_id }
+            }
             State::Stored(_) if table.columns.is_empty() => {
                 return Err(sql_error!(
                     FEATURE_NOT_SUPPORTED,

@@ -148,6 +148,8 @@ pub(crate) struct TableUse {
     pub scanned_by_arguments: BTreeSet<Oid>,
     /// Scanned by the parts of a query that run after its data-modifying `WITH` statements.
     pub scanned_after_write: BTreeSet<Oid>,
+    /// See [`Statement::find_query_columns`].
+    pub query_columns: BTreeMap<Oid, BTreeSet<ColumnId>>,
     pub written: BTreeSet<Oid>,
     /// The tables to which `FOR UPDATE` or one of its weaker forms applies.
     pub locked: BTreeSet<Oid>,
@@ -260,7 +262,7 @@ impl<'a> Binder<'a> {
         }
         let call_restrictions = self.check_call_counts(&main, &common_tables)?;
         let stored_tables = std::mem::take(&mut self.stored_tables);
-        Ok(Statement {
+        let statement = Statement {
             common_tables,
             stored_tables,
             main,
@@ -272,7 +274,9 @@ impl<'a> Binder<'a> {
             merge_table_index,
             table_locks: self.findings.tables.list_locks(),
             calls_user_function: self.findings.calls_user_function,
-        })
+        };
+        self.findings.tables.query_columns = statement.find_query_columns();
+        Ok(statement)
     }
 
     fn allocate_source_id(&mut self) -> SourceId {

@@ -93,7 +93,11 @@ impl Binder<'_> {
             .find_subplan_references(query)
             .filter(|references| references.columns.is_empty())?;
         let index = self.add_subplan(query.clone(), &references);
-        let callee = create_subplan_callee(&subplan::ROWS, index, &[], query.get_column_types());
+        let mut callee =
+            create_subplan_callee(&subplan::ROWS, index, &[], query.get_column_types());
+        if query.has_callee(&Callee::is_volatile_user_function) {
+            callee.options.push(subplan::HAS_USER_CALL);
+        }
         Some(FromItem::Computed { id, callee: Rc::new(callee) })
     }
 

@@ -320,6 +320,35 @@ if matches!(&call.function, AggregateFunction::Custom(callee) if callee.get_name
         Ok(subscript.replace_with_null_if(is_null))
     }
 
+    /// SQLite tests the filter on later rows before it computes the outputs beside a window
+    /// function. PostgreSQL does that only if it sorts the rows first.
+    fn check_window_order(&self, select: &Select) -> SqlResult<()> {
+        let has_window = |is_sorted: bool| {
+            select.outputs.iter().any(|output| output.contains(&|node| {
+                matches!(&node.kind, ExprKind::Aggregate(call) if call.window.as_ref().is_some_and(|window| {
+                    is_sorted != (window.partition_by.is_empty() && window.order_by.is_empty())
+                }))
+            }))
+        };
+        let is_writer = |callee: &Callee| {
+            self.find_user_function(callee)
+                .is_some_and(|function| self.catalog.may_write_rows(function))
+        };
+        if select
+            .filter
+            .as_ref()
+            .is_some_and(|filter| filter.has_callee(&Callee::is_volatile_user_function))
+            && select.outputs.iter().any(|output| output.has_callee(&is_writer))
+            && has_window(false)
+            && !has_window(true)
+        {
+            return Err(SqlError::unsupported(
+                "a writing function beside an unordered window function, with a volatile function in WHERE,",
+            ));
+        }
+        Ok(())
+    }
+
     /// Checks `select` before it is rewritten. Its `HAVING` is still separate.
     pub(super) fn check_volatile_calls(
         &self,
@@ -329,6 +358,7 @@ if matches!(&call.function, AggregateFunction::Custom(callee) if callee.get_name
         if self.is_join(&select.from) {
             check_join_filter(select.filter.as_ref())?;
         }
+        self.check_window_order(select)?;
         // A sort key that equals an output is that output, in PostgreSQL too.
         let sort_keys = select
             .order_by

@@ -1,7 +1,5 @@
 //! Runs the clauses of `MERGE` on the joined rows that its first step has stored.
 
-use std::rc::Rc;
-
 use celldb_sql_parser::ast::TriggerOperation::{Delete, Insert, Update};
 use celldb_sql_types::SqlResult;
 
@@ -50,14 +48,16 @@ impl MergeClauses {
     /// Passes each run of adjacent rows with the same clause to the write of that clause.
     fn run_in_row_order<'p>(&'p self, state: &mut StatementState<'p, '_>) -> SqlResult<u64> {
         let environment = state.executor.environment;
-        let rows = Rc::clone(&environment.stored_rows.borrow()[self.table_index]);
+        let source = environment.stored_rows.borrow()[self.table_index].clone();
+        let (rows, mut remaining_rows) = (source.get_rows(), source.clone());
         let mut row_count = 0;
         for run in
             rows.chunk_by(|left, right| left[MERGE_CLAUSE_INDEX] == right[MERGE_CLAUSE_INDEX])
         {
+            let run_rows = remaining_rows.take_prefix(run.len());
             let Some(number) = run[0][MERGE_CLAUSE_INDEX].as_int() else { continue };
             environment.host.check_interrupt()?;
-            environment.stored_rows.borrow_mut()[self.table_index] = Rc::new(run.to_vec());
+            environment.stored_rows.borrow_mut()[self.table_index] = run_rows;
             row_count += self.writes[number as usize].run(state, &mut Vec::new())?;
         }
         Ok(row_count)

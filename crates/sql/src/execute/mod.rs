@@ -31,7 +31,7 @@ use celldb_sql_types::{SqlResult, Type, Value, encode_storage, sql_error};
 pub(crate) use foreign_key::ForeignKeyState;
 pub(crate) use hash_grouping::GroupTable;
 pub(crate) use procedural::{
-    CallHistory, ProceduralState, call_for_rows, call_for_value, check_sql_function,
+    CallHistory, ProceduralState, StoredRows, call_for_rows, call_for_value, check_sql_function,
     record_return_clause,
 };
 pub(crate) use program::Program;

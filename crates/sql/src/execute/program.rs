@@ -9,14 +9,15 @@ use super::evaluate::Inputs;
 use super::foreign_key::{KeyEvents, process_events};
 use super::hash_grouping::HashGrouping;
 use super::merge::MergeClauses;
+use super::procedural::StoredRows;
 use super::subplan::{Subplan, SubplanRuns};
-use super::table_access::TableAccess;
+use super::table_access::{ScanPlan, TableAccess};
 use super::trigger::TriggerSet;
 use super::write::{StatementState, WritePlan};
 use crate::catalog::Catalog;
 use crate::lower::{Lowering, SqliteQuery};
 use crate::plan::Observation;
-use crate::row_buffer::{OwnedValues, RowBuffer};
+use crate::row_buffer::OwnedValues;
 use crate::tree::{self, CallRestrictions, EarlyEffects, Expr};
 use crate::{CursorPosition, RowSink, TableLock, TableLockMode};
 
@@ -145,6 +146,10 @@ impl Program {
         }
     }
 
+    pub(super) fn get_scans(&self) -> &[ScanPlan] {
+        &self.table_access.scans
+    }
+
     pub fn writes_rows(&self) -> bool {
         self.merge_clauses.is_some() || self.steps.iter().any(|(step, _)| step.is_write())
     }
@@ -253,7 +258,7 @@ impl Program {
         }
         let stored_rows = &executor.environment.stored_rows;
         if self.stored_table_count > 0 {
-            stored_rows.borrow_mut().resize_with(self.stored_table_count, Rc::default);
+            stored_rows.borrow_mut().resize_with(self.stored_table_count, StoredRows::default);
         }
         let mut state = StatementState::new(executor, inputs, self.defers_writes, events);
         let result = executor
@@ -295,15 +300,12 @@ impl Program {
                 Destination::StoredTable(index) => {
                     let runs = environment.subplans.borrow().clone().filter(|_| !is_main_done);
                     runs.map_or(Ok(()), |runs| runs.run_before_table(index, environment))?;
-                    let mut buffer = RowBuffer::default();
-                    match step.is_write() {
-                        true => step.run(state, &mut buffer)?,
-                        false => {
-                            environment.buffer_source(&mut buffer, |sink| step.run(state, sink))?
-                        }
-                    };
-                    state.executor.environment.stored_rows.borrow_mut()[index] =
-                        Rc::new(buffer.into_rows());
+                    let (rows, schedule) =
+                        environment.buffer_source(|sink| step.run(state, sink))?;
+                    if step.is_write() {
+                        schedule.ignore_until_streamed();
+                    }
+                    environment.stored_rows.borrow_mut()[index] = StoredRows::new(rows, schedule);
                 }
             }
         }

@@ -6,6 +6,7 @@ use celldb_sql_types::{SqlError, SqlResult, Type, Value};
 
 use super::Executor;
 use super::evaluate::Inputs;
+use super::procedural::Schedule;
 use crate::catalog::Table;
 use crate::lower::{Lowering, SqliteQuery};
 use crate::row_buffer::MemoryBudget;
@@ -91,20 +92,28 @@ impl RowSearch {
         inputs: &Inputs,
         mut visit: impl FnMut(&FoundRow) -> SqlResult<()>,
     ) -> SqlResult<()> {
-        let mut outputs = self.collect_outputs(executor, inputs)?.into_iter();
+        let (outputs, schedule) = self.collect_outputs(executor, inputs)?;
+        let (row_count, mut outputs) =
+            (outputs.len() / self.query.column_types.len(), outputs.into_iter());
         let mut row = self.create_row();
-        while outputs.len() > 0 {
+        for row_index in 0..row_count {
             self.fill_row(&mut row, outputs.by_ref().take(self.query.column_types.len()).map(Ok))?;
+            schedule.enter_row(row_index);
             visit(&row)?;
         }
+        schedule.reset_positions();
         Ok(())
     }
 
     /// Returns the outputs of all rows, concatenated.
-    fn collect_outputs(&self, executor: Executor, inputs: &Inputs) -> SqlResult<Vec<Value>> {
+    fn collect_outputs(
+        &self,
+        executor: Executor,
+        inputs: &Inputs,
+    ) -> SqlResult<(Vec<Value>, Schedule)> {
         let mut cursor = executor.open_query(&self.query, inputs)?;
         let (mut outputs, mut budget) = (Vec::new(), MemoryBudget::default());
-        let source = executor.environment.begin_source();
+        let mut source = executor.environment.begin_source();
         while cursor.advance()? {
             source.finish_row();
             for (index, &data_type) in self.query.column_types.iter().enumerate() {
@@ -113,7 +122,7 @@ impl RowSearch {
                 outputs.push(value);
             }
         }
-        Ok(outputs)
+        Ok((outputs, source.into_schedule()))
     }
 
     fn create_row(&self) -> FoundRow {

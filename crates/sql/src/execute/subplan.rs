@@ -8,9 +8,10 @@ use rustc_hash::FxHashMap;
 
 use super::Executor;
 use super::evaluate::Inputs;
+use super::procedural::{Schedule, StoredRows};
 use crate::RowSink;
 use crate::catalog::Catalog;
-use crate::environment::{Environment, StoredRows};
+use crate::environment::Environment;
 use crate::lower::{Lowering, SqliteQuery};
 use crate::routine::internal::create_too_many_rows_error;
 use crate::row_buffer::{MemoryBudget, RowBuffer};
@@ -82,13 +83,14 @@ impl SubplanRuns {
         let (inputs, key) = arguments.split_at(self.subplans[index].inputs.len());
         let key: Vec<_> = key.iter().map(Value::as_int).collect();
         if let Some(rows) = self.results[index].borrow().rows_by_key.get(&key) {
-            return Ok(Rc::clone(rows));
+            return Ok(rows.clone());
         }
-        let rows = Rc::new(self.compute_rows(index, inputs, environment)?);
+        let (rows, schedule) = self.compute_rows(index, inputs, environment)?;
         let results = &mut *self.results[index].borrow_mut();
         results.budget.charge_bytes(size_of_val(&key[..]) + size_of_val(&key))?;
         rows.iter().try_for_each(|row| results.budget.charge(row))?;
-        results.rows_by_key.insert(key, Rc::clone(&rows));
+        let rows = StoredRows::new(rows, schedule);
+        results.rows_by_key.insert(key, rows.clone());
         Ok(rows)
     }
 
@@ -109,7 +111,7 @@ impl SubplanRuns {
         if let Some(value) = take_unread() {
             return Ok(value);
         }
-        let mut rows = self.compute_rows(index, inputs, environment)?;
+        let (mut rows, _) = self.compute_rows(index, inputs, environment)?;
         if rows.len() > 1 {
             return Err(create_too_many_rows_error());
         }
@@ -124,7 +126,7 @@ impl SubplanRuns {
         index: usize,
         inputs: &[Value],
         environment: &Environment,
-    ) -> SqlResult<Vec<Vec<Value>>> {
+    ) -> SqlResult<(Vec<Vec<Value>>, Schedule)> {
         let subplan = &self.subplans[index];
         let inputs = Inputs {
             parameters: &self.parameters,
@@ -132,15 +134,15 @@ impl SubplanRuns {
             joined_columns: &subplan.inputs,
             ..Inputs::default()
         };
-        let mut buffer = RowBuffer::default();
         let executor = Executor { connection: environment.connection, environment };
         let stream_rows =
             |sink: &mut dyn RowSink| executor.stream_query(&subplan.query, &inputs, sink);
         // PostgreSQL computes each row of a `WITH` query when a reader needs it.
-        match subplan.is_subquery {
-            true => stream_rows(&mut buffer)?,
-            false => environment.buffer_source(&mut buffer, stream_rows)?,
-        };
-        Ok(buffer.into_rows())
+        if !subplan.is_subquery {
+            return environment.buffer_source(stream_rows);
+        }
+        let mut buffer = RowBuffer::default();
+        stream_rows(&mut buffer)?;
+        Ok((buffer.into_rows(), Schedule::default()))
     }
 }

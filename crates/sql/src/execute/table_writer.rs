@@ -18,12 +18,13 @@ use crate::sqlite::{Cursor, StatementText};
 use crate::tree::{
     Assignment, Comparison, Expr, ExprKind, Select, SourceId, TableRules, UniqueKey,
 };
-use crate::{KeyId, LockMode, RowId, WaitPolicy};
+use crate::{ColumnMask, KeyId, LockMode, RowId, WaitPolicy};
 
 /// Writes rows in which `written_columns` are new: all of them for an insert.
 #[derive(Debug)]
 pub(super) struct TableWriter {
     pub written_columns: ColumnSet,
+    written_mask: ColumnMask,
     pub generated_columns: Vec<Assignment>,
     /// The checks that the write can violate, with their indexes in [`Table::checks`].
     pub checks: Vec<(usize, Expr)>,
@@ -187,6 +188,7 @@ impl TableWriter {
             insert_text: StatementText::new(format_insert(table)),
             update_text: StatementText::new(format_update(table, &written_columns)),
             delete_text: StatementText::new(format!("DELETE FROM t{} WHERE rowid = ?", table.id)),
+            written_mask: written_columns.iter().map(|&index| table.columns[index].id).collect(),
             written_columns,
         })
     }
@@ -318,6 +320,7 @@ impl TableWriter {
             executor,
             table,
             RowOperation::Insert,
+            ColumnMask::ALL,
             &self.insert_text,
             row.iter().zip(table.columns.iter().map(|column| column.data_type)),
         )?;
@@ -337,6 +340,7 @@ impl TableWriter {
             executor,
             table,
             RowOperation::Update(rowid),
+            self.written_mask,
             &self.update_text,
             values.chain([(&Value::Int(rowid), Type::Int8)]),
         )
@@ -347,6 +351,7 @@ impl TableWriter {
             executor,
             table,
             RowOperation::Delete(rowid),
+            ColumnMask::ALL,
             &self.delete_text,
             [(&Value::Int(rowid), Type::Int8)].into_iter(),
         )
@@ -391,6 +396,7 @@ fn run_statement<'v>(
     executor: Executor,
     table: &Table,
     operation: RowOperation,
+    columns: ColumnMask,
     text: &StatementText,
     values: impl Iterator<Item = (&'v Value, Type)>,
 ) -> SqlResult<()> {
@@ -411,10 +417,18 @@ fn run_statement<'v>(
             .transaction_state
             .borrow_mut()
             .record_row_change(RowId { table_id: table.id, rowid });
+        executor.log_write(table, rowid, columns)?;
     }
     connection
         .procedural
-        .track_write(connection, table.id, operation, || cursor.advance().map(drop))
+        .track_write(connection, table.id, operation, columns, || cursor.advance().map(drop))?;
+    match operation {
+        RowOperation::Insert => {
+            executor.log_write(table, connection.get_sqlite().last_insert_rowid(), columns)
+        }
+        RowOperation::Update(rowid) => executor.log_write(table, rowid, columns),
+        RowOperation::Delete(_) => Ok(()),
+    }
 }
 
 /// `OR FAIL` spares SQLite a statement journal. It checks uniqueness before it writes anything.

@@ -4,13 +4,15 @@ use celldb_sql_parser::ast::JoinKind;
 use celldb_sql_types::{SqlResult, Type};
 
 use super::Writer;
+use super::outer_loop::OuterLoop;
 use super::query::{Role, is_barrier};
 use super::stored_join::depends_only_on;
 use crate::routine::Callee;
 use crate::tree::{Expr, FromItem, Join, Query, QueryBody, Select, SourceId};
 
 impl Writer<'_> {
-    pub(super) fn write_from_and_filter(&mut self, select: &Select) -> SqlResult<()> {
+    pub(super) fn write_from_and_filter(&mut self, select: &Select, role: Role) -> SqlResult<()> {
+        let outer_loop = self.plan_outer_loop(select, role);
         let correlation = self.plan_correlated_probe(select);
         for (index, item) in select.from.iter().enumerate() {
             self.push(match item {
@@ -22,7 +24,12 @@ impl Writer<'_> {
                 self.write_between("", |writer| writer.write_probe(correlation), " CROSS JOIN ")?;
             }
             // In SQLite a comma binds as tightly as a join, which matters only to these kinds.
-            self.write_from_item(item, index > 0 && has_right_join(item), select)?;
+            self.write_from_item(
+                item,
+                index > 0 && has_right_join(item),
+                select,
+                outer_loop.as_ref(),
+            )?;
         }
         self.write_filter(select)?;
         correlation.map_or(Ok(()), |correlation| self.write_rowid_test(" AND ", &correlation))
@@ -33,8 +40,14 @@ impl Writer<'_> {
         item: &FromItem,
         encloses_join: bool,
         select: &Select,
+        outer_loop: Option<&OuterLoop>,
     ) -> SqlResult<()> {
         match item {
+            _ if let Some(outer_loop) =
+                outer_loop.filter(|outer| item.get_id() == Some(outer.id)) =>
+            {
+                self.write_outer_loop(outer_loop)
+            }
             FromItem::Table { id, table_id } => write!(self, "t{table_id} AS s{}", id.0),
             FromItem::CommonTable { id, common_table_id }
                 if let Some(callee) = self.subplan_tables.get(common_table_id).cloned() =>
@@ -81,9 +94,9 @@ impl Writer<'_> {
             }
             FromItem::Computed { id, callee } => self.write_materialized_call(*id, callee, None),
             FromItem::Join(join) if encloses_join => {
-                self.write_between("(", |writer| writer.write_join(join, select), ")")
+                self.write_between("(", |writer| writer.write_join(join, select, None), ")")
             }
-            FromItem::Join(join) => self.write_join(join, select),
+            FromItem::Join(join) => self.write_join(join, select, outer_loop),
         }
     }
 
@@ -102,22 +115,28 @@ impl Writer<'_> {
         callee: &Callee,
         arguments: Option<&Expr>,
     ) -> SqlResult<()> {
+        self.write_materialized(id, |writer| writer.write_call_query(callee, arguments))
+    }
+
+    pub(super) fn write_call_query(
+        &mut self,
+        callee: &Callee,
+        arguments: Option<&Expr>,
+    ) -> SqlResult<()> {
         let row_number_type = Type::Int8;
         let columns = (1..).zip(callee.result_types.iter().chain([&row_number_type]));
-        self.write_materialized(id, |writer| {
-            writer.write_list("SELECT ", columns, |writer, (number, data_type)| {
-                if data_type.is_integer() {
-                    write!(writer, "CAST(column{number} AS INT) AS ")?;
-                }
-                write!(writer, "column{number}")
-            })?;
-            writer.write_between(" FROM ", |writer| writer.write_table_call(callee, arguments), "")
-        })
+        self.write_list("SELECT ", columns, |writer, (number, data_type)| {
+            if data_type.is_integer() {
+                write!(writer, "CAST(column{number} AS INT) AS ")?;
+            }
+            write!(writer, "column{number}")
+        })?;
+        self.write_between(" FROM ", |writer| writer.write_table_call(callee, arguments), "")
     }
 
     /// Writes `query` so that SQLite computes each row once, when it is needed. It omits no unused
     /// output of a common table, and flattens no query that has an `OFFSET`.
-    fn write_coroutine(&mut self, id: SourceId, query: &Query) -> SqlResult<()> {
+    pub(super) fn write_coroutine(&mut self, id: SourceId, query: &Query) -> SqlResult<()> {
         write!(self, "(WITH w{} AS NOT MATERIALIZED (", id.0)?;
         self.write_query_as(query, Role::Joined)?;
         match query.as_select() {
@@ -138,11 +157,16 @@ impl Writer<'_> {
         write!(self, ") SELECT * FROM w{0}) AS s{0}", id.0)
     }
 
-    fn write_join(&mut self, join: &Join, select: &Select) -> SqlResult<()> {
+    fn write_join(
+        &mut self,
+        join: &Join,
+        select: &Select,
+        outer_loop: Option<&OuterLoop>,
+    ) -> SqlResult<()> {
         if let Some(swapped) = swap_operands(join) {
-            return self.write_join(&swapped, select);
+            return self.write_join(&swapped, select, None);
         }
-        self.write_from_item(&join.left, false, select)?;
+        self.write_from_item(&join.left, false, select, outer_loop)?;
         if let Some(hash_join) = self.plan_hash_join(join, select) {
             return self.write_hash_join(join, &hash_join);
         }
@@ -154,7 +178,7 @@ impl Writer<'_> {
             {
                 self.write_materialized_call(*id, &call.callee, Some(&call.arguments))?;
             }
-            right => self.write_from_item(right, true, select)?,
+            right => self.write_from_item(right, true, select, None)?,
         }
         self.write_list(" ON ", &join.condition, Self::write_condition)
     }

@@ -16,6 +16,7 @@ pub(crate) mod index_layout;
 mod index_use;
 mod nested_call;
 mod optional_filter;
+mod outer_loop;
 mod query;
 mod selectivity;
 mod stored_join;
@@ -119,6 +120,8 @@ struct Writer<'a> {
     /// The common tables that only read a subplan, and of which each reference is a copy. SQLite
     /// would take two such copies for a self-join, and fill them before it tests a guard.
     subplan_tables: FxHashMap<SourceId, crate::routine::Callee>,
+    /// The common tables that only read a subplan, copied or not.
+    reader_tables: FxHashMap<SourceId, crate::routine::Callee>,
     /// The common tables that reach a volatile call.
     volatile_tables: Vec<SourceId>,
     /// The number of enclosing queries that are not items of `FROM`.
@@ -154,6 +157,7 @@ impl<'a> Writer<'a> {
             sorted_tables: Vec::new(),
             volatile_tables: Vec::new(),
             subplan_tables: FxHashMap::default(),
+            reader_tables: FxHashMap::default(),
             subquery_depth: 0,
             full_join_count: 0,
             aggregate_count: 0,

@@ -47,6 +47,7 @@ impl Writer<'_> {
             };
             // The subqueries of one select list reuse their ids.
             writer.subplan_tables.remove(id);
+            writer.reader_tables.remove(id);
             writer.views.remove(id);
             let flags = writer.find_unindexed_outputs(query);
             writer.unindexed_outputs.insert(*id, flags);
@@ -62,11 +63,13 @@ impl Writer<'_> {
             writer.open_common_tables.pop();
             if let Some(item @ FromItem::Computed { id: item_id, callee }) =
                 query.as_select().and_then(Select::find_only_item)
-                && *is_materialized == Some(false)
                 && callee.result_types.len() == query.columns.len()
                 && query.body == query.create_reader(*item_id, item.clone()).body
             {
-                writer.subplan_tables.insert(*id, (**callee).clone());
+                writer.reader_tables.insert(*id, (**callee).clone());
+                if *is_materialized == Some(false) {
+                    writer.subplan_tables.insert(*id, (**callee).clone());
+                }
             }
             let view = as_view(query).filter(|_| *is_materialized != Some(true));
             writer.views.extend(view.map(|view| (*id, view.clone())));
@@ -153,7 +156,7 @@ impl Writer<'_> {
         let select = guarded.as_ref().unwrap_or(select);
         self.push(if select.is_distinct { "SELECT DISTINCT " } else { "SELECT " })?;
         self.write_outputs(select, role)?;
-        self.write_from_and_filter(select)?;
+        self.write_from_and_filter(select, role)?;
         if let Some(Grouping { keys, having }) = &select.grouping {
             // SQLite would take an integer constant as the number of an output.
             self.write_list(" GROUP BY ", keys, |writer, key| {

@@ -1,7 +1,6 @@
 //! Routines that stand for syntax. No statement can call them by name.
 
 use std::cmp::Ordering;
-use std::rc::Rc;
 
 use celldb_sql_types::Volatility::{self, Immutable, Stable, Volatile};
 use celldb_sql_types::{
@@ -549,8 +548,8 @@ fn read_stored_rows(
 ) -> SqlResult<RowIterator> {
     let stored_rows = environment.stored_rows.borrow();
     let rows = callee.options.first().and_then(|&index| stored_rows.get(index as usize));
-    let rows = Rc::clone(rows.ok_or_else(|| callee.create_misuse_error())?);
-    Ok(Box::new((0..rows.len()).map(move |index| Ok(rows[index].clone()))))
+    let rows = rows.ok_or_else(|| callee.create_misuse_error())?.clone();
+    Ok(rows.into_row_iterator(super::subplan::is_streamed(callee)))
 }
 
 fn get_sequence_state(

@@ -120,6 +120,10 @@ impl Callee {
         Self { options, ..self }
     }
 
+    pub fn is_volatile_user_function(&self) -> bool {
+        self.is_volatile() && self.get_user_function_id().is_some()
+    }
+
     /// Returns the name of the function, or the symbol of the operator.
     pub fn get_name(&self) -> &'static str {
         self.routine.get_identity().1

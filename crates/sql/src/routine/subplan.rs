@@ -19,7 +19,7 @@ pub static ROWS: Builtin = define(
     Body::Set(|callee, arguments, environment| {
         let rows =
             get_runs(callee, environment)?.get_rows(get_index(callee), &arguments, environment)?;
-        Ok(Box::new((0..rows.len()).map(move |index| Ok(rows[index].clone()))))
+        Ok(rows.into_row_iterator(is_streamed(callee)))
     }),
 );
 
@@ -49,6 +49,16 @@ pub static FIELD: Builtin = define(
 );
 
 pub(super) static ALL: &[&Builtin] = &[&ROWS, &RESET, &FIELD];
+
+/// The second option of [`ROWS`] if the subplan calls a volatile function of the user's.
+pub const HAS_USER_CALL: i64 = 1;
+/// The second option of [`ROWS`] or [`STORED_ROWS`](super::internal::STORED_ROWS) if the rows are the
+/// outer loop of their reader in every plan.
+pub const IS_STREAMED: i64 = 2;
+
+pub(super) fn is_streamed(callee: &Callee) -> bool {
+    callee.options.get(1) == Some(&IS_STREAMED)
+}
 
 /// Returns the index of the subplan that `callee` runs, if it runs one.
 pub fn find_index(callee: &Callee) -> Option<usize> {

@@ -1,8 +1,11 @@
 //! Traversals that see all of a tree: subqueries, common tables, and the functions in `FROM`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::{AggregateFunction, Expr, FromItem, Query, QueryBody, Select, SourceId};
+use super::{
+    AggregateFunction, Expr, Field, FromItem, Query, QueryBody, Select, SourceId, Statement, Step,
+};
+use crate::catalog::{ColumnId, Oid};
 use crate::routine::Callee;
 
 /// What a query reads from the queries around it.
@@ -88,6 +91,40 @@ impl Query {
             }
         });
         references
+    }
+}
+
+impl Statement {
+    /// Returns the columns that the statement reads outside its modifications, by their tables.
+    pub fn find_query_columns(&self) -> BTreeMap<Oid, BTreeSet<ColumnId>> {
+        let steps = self.stored_tables.iter().map(|table| &table.step).chain([&self.main]);
+        let queries = steps
+            .filter_map(|step| if let Step::Query(query) = step { Some(query) } else { None })
+            .chain(self.common_tables.iter().map(|table| &table.query))
+            .chain(self.subplans.iter().map(|subplan| &subplan.query));
+        let (mut sources, mut column_ids) = (Vec::new(), BTreeMap::<_, BTreeSet<_>>::new());
+        for query in queries {
+            for item in query.list_queries().into_iter().flat_map(Query::get_leaves) {
+                if let FromItem::Table { id, table_id } = item {
+                    sources.push((*id, *table_id));
+                }
+            }
+            query.visit(&mut |node| {
+                if let Some(column) = node.as_column()
+                    && let Field::Table { id, .. } = column.field
+                {
+                    column_ids.entry(column.source).or_default().insert(id);
+                }
+            });
+        }
+        let mut columns = BTreeMap::<_, BTreeSet<_>>::new();
+        for (source, table_id) in sources {
+            columns
+                .entry(table_id)
+                .or_default()
+                .extend(column_ids.get(&source).into_iter().flatten());
+        }
+        columns
     }
 }
 

@@ -480,6 +480,87 @@ fn accepts_calls_whose_order_is_that_of_postgres() {
     }
 }
 
+const ACCOUNTS_SCHEMA: &str = "CREATE TABLE account (id int PRIMARY KEY, code text, balance int);
+    INSERT INTO account VALUES (1, 'a', 100), (2, 'b', 100), (3, 'c', 100);
+    CREATE TABLE request (id int PRIMARY KEY, payer int, result int);
+    CREATE TABLE entry (payer int, amount int);
+    CREATE FUNCTION is_covered(int) RETURNS bool LANGUAGE sql
+        AS 'SELECT balance >= 60 FROM account WHERE id = $1';
+    CREATE FUNCTION has_code(int) RETURNS bool LANGUAGE sql
+        AS 'SELECT code IS NOT NULL FROM account WHERE id = $1';
+    CREATE FUNCTION debit(int) RETURNS int LANGUAGE sql
+        AS 'UPDATE account SET balance = balance - 60 WHERE id = $1 RETURNING balance';
+    CREATE FUNCTION post_entry() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN PERFORM debit(NEW.payer); RETURN NEW; END';
+    CREATE TRIGGER post BEFORE INSERT ON entry FOR EACH ROW EXECUTE FUNCTION post_entry()";
+
+/// Returns the balances after `statement`, or its SQLSTATE. There is one request for each of `payers`.
+fn run_requests(payers: [i32; 3], statement: &str) -> String {
+    let mut database = Database::new(ACCOUNTS_SCHEMA);
+    for (id, payer) in payers.into_iter().enumerate() {
+        database.run(&format!("INSERT INTO request VALUES ({id}, {payer})")).unwrap();
+    }
+    match database.run(statement) {
+        Ok(_) => database.run("SELECT balance FROM account ORDER BY id").unwrap().join(","),
+        Err(error) => error.state.as_str().to_owned(),
+    }
+}
+
+#[test]
+fn refuses_reordered_calls_only_for_a_shared_row_and_column() {
+    for statement in [
+        "INSERT INTO entry SELECT payer FROM request WHERE is_covered(payer)",
+        "UPDATE request SET result = debit(payer) WHERE is_covered(payer)",
+        "DELETE FROM request WHERE is_covered(payer) RETURNING debit(payer)",
+        "WITH due AS (SELECT * FROM request WHERE is_covered(payer)) SELECT debit(payer) FROM due",
+        "WITH due AS (SELECT * FROM request WHERE is_covered(payer)) INSERT INTO entry SELECT payer FROM due",
+        "WITH due AS (SELECT *, is_covered(payer) FROM request)
+             INSERT INTO entry (amount) SELECT CASE WHEN is_covered THEN debit(payer) END FROM due",
+        "WITH due AS (UPDATE request SET result = is_covered(payer)::int RETURNING *)
+             INSERT INTO entry SELECT payer FROM due WHERE result = 1",
+        "MERGE INTO entry USING (SELECT payer, is_covered(payer) FROM request) AS due ON entry.amount = due.payer
+             WHEN NOT MATCHED AND is_covered THEN INSERT VALUES (due.payer)",
+    ] {
+        assert_eq!(run_requests([1, 2, 3], statement), "40,40,40", "{statement}");
+        assert_eq!(run_requests([1, 2, 2], statement), "0A000", "{statement}");
+        let statement = &statement.replace("is_covered", "has_code");
+        assert_eq!(run_requests([1, 2, 2], statement), "40,-20,100", "{statement}");
+    }
+}
+
+#[test]
+fn refuses_write_to_the_row_that_a_later_request_has_checked() {
+    let format_update = |operator: &str| {
+        format!("UPDATE request SET result = debit(payer {operator} 1) WHERE is_covered(payer)")
+    };
+    assert_eq!(run_requests([1, 2, 3], &format_update("+")), "0A000");
+    assert_eq!(run_requests([1, 2, 3], &format_update("-")), "40,40,100");
+}
+
+#[test]
+fn alternates_between_a_subquery_and_its_lateral_call() {
+    let query = "SELECT FROM (SELECT * FROM request WHERE is_covered(payer)) AS due, debit(payer)";
+    assert_eq!(run_requests([1, 2, 2], query), "40,40,100");
+    let query = "SELECT debit(payer), row_number() OVER () FROM request WHERE is_covered(payer)";
+    assert_eq!(run_requests([1, 2, 2], query), "0A000");
+}
+
+#[test]
+fn accepts_statements_that_cannot_notice_the_write_of_a_call() {
+    for statement in [
+        "WITH payer AS (SELECT id FROM account WHERE id = 1 AND balance > 60 FOR UPDATE),
+              added AS (INSERT INTO entry SELECT id FROM payer RETURNING *) TABLE added",
+        "WITH added AS (INSERT INTO entry VALUES (1) RETURNING *)
+             SELECT code FROM added JOIN account ON id = payer",
+        "INSERT INTO account VALUES (2) ON CONFLICT (id) DO UPDATE SET code = debit(1)",
+    ] {
+        assert_eq!(run_requests([1, 2, 3], statement), "40,100,100", "{statement}");
+    }
+    let query = "WITH payer AS (TABLE account), added AS (INSERT INTO entry VALUES (1) RETURNING *)
+        SELECT balance FROM added, payer";
+    assert_eq!(run_requests([1, 2, 3], query), "0A000");
+}
+
 #[test]
 fn refuses_to_discard_rows_that_had_side_effects() {
     let format_block = |condition: &str| {

@@ -18,6 +18,7 @@ use self::split::{GroupColumn, Split};
 pub(crate) use self::table::GroupTable;
 use super::Executor;
 use super::evaluate::Inputs;
+use super::procedural::{Schedule, StoredRows};
 use crate::RowSink;
 use crate::lower::{Lowering, SqliteQuery};
 use crate::routine::Callee;
@@ -87,7 +88,7 @@ impl HashGrouping {
         let (mut tables, mut table_bytes) = (Vec::new(), 0);
         for grouping in &self.groupings {
             match compute_rows(grouping, executor, inputs, &mut table_bytes) {
-                Ok(Some(rows)) => tables.push(Rc::new(rows)),
+                Ok(Some(rows)) => tables.push(StoredRows::new(rows, Schedule::default())),
                 // The query may never need the value that has caused a data exception.
                 Err(error) if !error.state.as_str().starts_with("22") => return Err(error),
                 Ok(None) | Err(_) => return Ok(None),

@@ -4,32 +4,50 @@
 //! same B-trees, so a call fails with 0A000 if the calling statement could notice.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use celldb_sql_types::{SqlError, SqlResult, Value, Volatility};
+use celldb_sql_types::{SqlError, SqlResult, Volatility};
 
 use super::ProceduralState;
-use crate::RowSink;
+use super::call_order::CallOrder;
 use crate::bind::TableUse;
 use crate::catalog::{Catalog, Function, Oid};
 use crate::environment::Environment;
+use crate::row_image::read_row;
+use crate::{ColumnMask, RowId};
 
 /// The tables that a call has read and written, those of nested calls included.
 #[derive(Clone, Default)]
 pub(crate) struct Access {
     pub read: BTreeSet<Oid>,
     pub written: BTreeSet<Oid>,
+    /// For each of `written`. An insert or a delete writes all columns.
+    written_columns: BTreeMap<Oid, ColumnMask>,
 }
 
 impl Access {
     pub(in crate::execute) fn extend(&mut self, other: &Self) {
         self.read.extend(&other.read);
-        self.written.extend(&other.written);
+        for (&table_id, &columns) in &other.written_columns {
+            self.add_write(table_id, columns);
+        }
+    }
+
+    pub(super) fn add_write(&mut self, table_id: Oid, columns: ColumnMask) {
+        self.written.insert(table_id);
+        *self.written_columns.entry(table_id).or_default() |= columns;
     }
 
     pub(super) fn add_reads(&mut self, tables: &TableUse) {
         self.read.extend(tables.scanned.iter().chain(&tables.scanned_by_arguments));
     }
+}
+
+/// Returns the columns of `table_id` whose change the queries of a statement with `tables` can notice.
+pub(super) fn get_query_columns(tables: &TableUse, table_id: Oid) -> ColumnMask {
+    // No column has the id 0, so an insert or a delete conflicts even with a query that reads none.
+    (tables.query_columns.get(&table_id))
+        .map_or(ColumnMask::ALL, |ids| ids.iter().copied().chain([0]).collect())
 }
 
 /// What the running `COPY` has done. It runs one statement for each row.
@@ -54,40 +72,9 @@ pub(crate) struct CallHistory {
     pub(in crate::execute) is_copy: Cell<bool>,
     /// Whether the statement itself has written a row.
     has_written_row: Cell<bool>,
-    /// A buffered source is computing a row after its first. PostgreSQL would have processed the
-    /// earlier rows by now.
-    is_ahead: Cell<bool>,
-    /// By the volatile calls that were made while `is_ahead` was set.
-    ahead_access: RefCell<Access>,
-    /// The table whose row `ON CONFLICT DO UPDATE` has read, and has not written yet.
-    pub(in crate::execute) upserted_table: Cell<Option<Oid>>,
-}
-
-/// A query whose rows are all computed before the first is processed.
-pub(in crate::execute) struct BufferedSource<'e> {
-    history: &'e CallHistory,
-    was_ahead: bool,
-}
-
-impl BufferedSource<'_> {
-    pub fn finish_row(&self) {
-        self.history.is_ahead.set(true);
-    }
-}
-
-impl Drop for BufferedSource<'_> {
-    fn drop(&mut self) {
-        self.history.is_ahead.set(self.was_ahead);
-    }
-}
-
-struct SourceSink<'e, 's>(BufferedSource<'e>, &'s mut dyn RowSink);
-
-impl RowSink for SourceSink<'_, '_> {
-    fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
-        self.0.finish_row();
-        self.1.write_row(row)
-    }
+    pub(super) order: CallOrder,
+    /// The row that `ON CONFLICT DO UPDATE` has read, and has not written yet.
+    pub(in crate::execute) upserted_row: Cell<Option<RowId>>,
 }
 
 impl ProceduralState {
@@ -116,33 +103,6 @@ impl ProceduralState {
 }
 
 impl Environment<'_> {
-    pub(in crate::execute) fn begin_source(&self) -> BufferedSource<'_> {
-        BufferedSource { history: &self.call_history, was_ahead: self.call_history.is_ahead.get() }
-    }
-
-    /// Calls `stream_rows`, which computes a [`BufferedSource`], with a sink that fills `buffer`.
-    pub(in crate::execute) fn buffer_source<T>(
-        &self,
-        buffer: &mut dyn RowSink,
-        stream_rows: impl FnOnce(&mut dyn RowSink) -> T,
-    ) -> T {
-        stream_rows(&mut SourceSink(self.begin_source(), buffer))
-    }
-
-    /// Returns a table that a call of `function` with `access` shares with a call that PostgreSQL
-    /// would make later, if one of them writes it.
-    fn find_reordered_table(&self, function: &Function, access: &Access) -> Option<Oid> {
-        let ahead = &mut *self.call_history.ahead_access.borrow_mut();
-        if self.call_history.is_ahead.get() {
-            if function.volatility == Volatility::Volatile {
-                ahead.extend(access);
-            }
-            return None;
-        }
-        let table_ids = access.written.intersection(&ahead.read);
-        table_ids.chain(access.read.intersection(&ahead.written)).next().copied()
-    }
-
     pub(in crate::execute) fn record_written_row(&self) {
         self.call_history.has_written_row.set(true);
         if let Some(tables) = self.tables.filter(|_| self.call_history.is_copy.get()) {
@@ -202,9 +162,11 @@ impl Environment<'_> {
         let (Some(tables), history) = (self.tables, &self.call_history) else { return Ok(()) };
         let mut table_id = self.find_changed_table(function, access, tables);
         if is_before {
-            table_id = table_id
-                .or(access.written.intersection(&tables.scanned_after_write).next().copied())
-                .or_else(|| self.find_reordered_table(function, access));
+            let is_noticed = |id: &Oid| {
+                (access.written_columns.get(id))
+                    .is_some_and(|columns| columns.intersects(get_query_columns(tables, *id)))
+            };
+            table_id = table_id.or(tables.scanned_after_write.iter().copied().find(is_noticed));
         }
         history.written_tables.borrow_mut().extend(&access.written);
         table_id.map_or(Ok(()), |id| {
@@ -219,6 +181,25 @@ impl Environment<'_> {
         table_id.map_or(Ok(()), |&id| {
             Err(create_conflict_error("a trigger's WHEN condition", id, self.catalog))
         })
+    }
+
+    /// Runs `call` of `function`, and fails if it changes the row that an upsert is about to overwrite.
+    pub(super) fn protect_upserted_row<T>(
+        &self,
+        function: &Function,
+        call: impl FnOnce() -> SqlResult<T>,
+    ) -> SqlResult<T> {
+        let Some(row) = self.call_history.upserted_row.get() else { return call() };
+        let read_image = || {
+            read_row(self.connection.get_sqlite(), row)
+                .map_err(|error| self.connection.convert_error(error))
+        };
+        let (old_image, result) = (read_image()?, call()?);
+        if read_image()? != old_image {
+            let callee = format!("function {}", function.name);
+            return Err(create_conflict_error(&callee, row.table_id, self.catalog));
+        }
+        Ok(result)
     }
 
     /// Checks a call of `function` that has just returned.
@@ -239,9 +220,7 @@ impl Environment<'_> {
             .or(access.written.intersection(&tables.scanned).next().copied())
             // The statement may or may not have written its earlier rows yet.
             .or(access.read.intersection(&tables.written).next().copied().filter(|_| is_later_call))
-            .or(history.upserted_table.get().filter(|id| access.written.contains(id)))
-            .or_else(|| self.find_changed_table(function, access, tables))
-            .or_else(|| self.find_reordered_table(function, access));
+            .or_else(|| self.find_changed_table(function, access, tables));
         history.written_tables.borrow_mut().extend(&access.written);
         self.check_copy_access(access, false)?;
         table_id.map_or(Ok(()), |table_id| {

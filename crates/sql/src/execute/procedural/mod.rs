@@ -4,11 +4,13 @@
 //! is compiled when it is first reached, with the variables as its parameters. To the engine the
 //! whole call is part of one statement, so it is locked, rebased and replayed like any other.
 
+mod call_order;
 mod check;
 mod conflict;
 mod control;
 mod diagnostics;
 mod frame;
+mod row_access;
 mod statement;
 mod trigger_call;
 mod undo;
@@ -21,10 +23,13 @@ use celldb_sql_parser::ast::Language;
 use celldb_sql_parser::ast::procedural::{Body, NamePriority};
 use celldb_sql_types::{RowIterator, SqlError, SqlResult, Type, Value, Volatility, sql_error};
 
+pub(super) use self::call_order::Schedule;
+pub(crate) use self::call_order::StoredRows;
 pub(super) use self::conflict::{Access, create_conflict_error};
 pub(crate) use self::conflict::{CallHistory, CopyAccess};
 use self::control::Flow;
 use self::frame::Frame;
+use self::row_access::RowLog;
 use self::statement::StatementCache;
 pub(super) use self::trigger_call::{TriggerEvent, fire_trigger, test_trigger_condition};
 
@@ -53,6 +58,8 @@ pub(crate) struct ProceduralState {
     stack_base: Cell<Option<usize>>,
     /// What the innermost running call has read and written so far.
     access: RefCell<Access>,
+    /// The same by rows, if a running statement needs that.
+    row_log: RefCell<Option<RowLog>>,
     undo_log: UndoLog,
     /// The tables whose writes the running statements have deferred.
     unwritten_ids: RefCell<Vec<Oid>>,
@@ -370,9 +377,11 @@ fn call_function<'a>(
         return Ok((function, RowBuffer::default()));
     }
     let state = &environment.connection.procedural;
+    let run =
+        || Interpreter::for_function(environment, function, arguments)?.run_function(function);
     let (rows, access) = state.enforce_read_only(function.id, || {
-        state.enter_call(|| {
-            Interpreter::for_function(environment, function, arguments)?.run_function(function)
+        environment.protect_upserted_row(function, || {
+            environment.check_call_order(function, || state.enter_call(run))
         })
     })?;
     environment.check_call(function, &access)?;

@@ -280,6 +280,7 @@ impl Interpreter<'_> {
         state.access.borrow_mut().add_reads(tables);
         let environment = &self.create_environment().with_tables(tables);
         let executor = Executor { connection: environment.connection, environment };
+        executor.log_reads(program, tables, parameters);
         let mut sink = LimitedSink { rows: RowBuffer::default(), limit: row_limit };
         let row_count = match expression {
             Some(expression) => {

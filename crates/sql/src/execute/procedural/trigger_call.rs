@@ -114,8 +114,12 @@ pub(in crate::execute) fn fire_trigger(
     let function = environment.catalog.get_function(trigger.function_id)?;
     let interpreter = prepare_trigger_call(trigger, event, environment)?;
     let state = &environment.connection.procedural;
+    let run = || interpreter.run_function(function).map(RowBuffer::into_rows);
     let (rows, access) = state.enter_trigger(|| {
-        state.enter_call(|| Ok(interpreter.run_function(function).map(RowBuffer::into_rows)))
+        state.enter_call(|| match trigger.is_before {
+            true => Ok(environment.check_call_order(function, run)),
+            false => Ok(run()),
+        })
     })?;
     // An `AFTER` trigger may have failed only because the later rows of a `COPY` are missing.
     let checked = rows

@@ -12,7 +12,7 @@ use crate::catalog::Oid;
 use crate::environment::Environment;
 use crate::row_buffer::MemoryBudget;
 use crate::row_image::{RowImage, delete_row, get_image_size, read_row, restore_row, update_row};
-use crate::{Host, LockMark, RowId, SqlConnection, TransactionState};
+use crate::{ColumnMask, Host, LockMark, RowId, SqlConnection, TransactionState};
 
 /// A write of one row. An update or a delete has the rowid.
 #[derive(Clone, Copy)]
@@ -75,19 +75,20 @@ impl ProceduralState {
         Ok(new_value)
     }
 
-    /// Runs `write`, which performs `operation` on the table `table_id`.
+    /// Runs `write`, which performs `operation` on `columns` of the table `table_id`.
     #[inline]
     pub(in crate::execute) fn track_write(
         &self,
         connection: &SqlConnection,
         table_id: Oid,
         operation: RowOperation,
+        columns: ColumnMask,
         write: impl FnOnce() -> SqlResult<()>,
     ) -> SqlResult<()> {
         if !self.is_running() {
             return write();
         }
-        self.access.borrow_mut().written.insert(table_id);
+        self.access.borrow_mut().add_write(table_id, columns);
         if self.undo_log.depth.get() == 0 {
             return write();
         }

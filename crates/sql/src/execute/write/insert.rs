@@ -14,7 +14,6 @@ use crate::execute::search::{ColumnSet, FoundRow, find_target_columns};
 use crate::execute::table_writer::{Change, TableWriter};
 use crate::execute::trigger::TriggerSet;
 use crate::lower::{Lowering, SqliteQuery};
-use crate::row_buffer::RowBuffer;
 use crate::tree::{self, Arbiter, ColumnRef, Expr, InsertSource, TableRules};
 use crate::{KeyId, LockMode, RowSink};
 
@@ -239,10 +238,15 @@ impl<'p> WriteRun<'_, 'p, '_> {
         if insert.is_streaming {
             return executor.stream_query(query, inputs, &mut FunctionSink(insert_row)).map(drop);
         }
-        let mut source_rows = RowBuffer::default();
-        let stream_rows = |sink: &mut dyn RowSink| executor.stream_query(query, inputs, sink);
-        executor.environment.buffer_source(&mut source_rows, stream_rows)?;
-        source_rows.into_rows().into_iter().try_for_each(|joined| insert_row(&joined))
+        let (source_rows, schedule) = executor
+            .environment
+            .buffer_source(|sink| executor.stream_query(query, inputs, sink))?;
+        for (row_index, joined) in source_rows.into_iter().enumerate() {
+            schedule.enter_row(row_index);
+            insert_row(&joined)?;
+        }
+        schedule.reset_positions();
+        Ok(())
     }
 
     fn insert_row(
@@ -351,18 +355,18 @@ impl<'p> WriteRun<'_, 'p, '_> {
         let mode =
             if conflict.filter.is_some() { LockMode::NoKeyLock } else { LockMode::NoKeyUpdate };
         self.lock_row(rowid, mode)?;
-        self.executor.environment.call_history.upserted_table.set(Some(self.table.id));
+        self.executor.environment.call_history.upserted_row.set(Some(self.get_row_id(rowid)));
         if let Some(filter) = &conflict.filter
             && self.executor.compute(filter, inputs)? != Value::Bool(true)
         {
-            self.executor.environment.call_history.upserted_table.set(None);
+            self.executor.environment.call_history.upserted_row.set(None);
             return Ok(None);
         }
         if self.state.defers_writes {
             self.state.changed_rows.insert(self.get_row_id(rowid));
         }
         let new_rowid = self.update_row(&conflict.update, rowid, inputs)?;
-        self.executor.environment.call_history.upserted_table.set(None);
+        self.executor.environment.call_history.upserted_row.set(None);
         Ok(new_rowid.or(Some(rowid)))
     }
 }

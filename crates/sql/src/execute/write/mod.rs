@@ -463,7 +463,7 @@ impl<'p> WriteRun<'_, 'p, '_> {
         };
         // A function in `RETURNING` sees the row in PostgreSQL.
         if !self.state.defers_writes {
-            self.executor.environment.call_history.upserted_table.set(None);
+            self.executor.environment.call_history.upserted_row.set(None);
         } else if self.state.unwritten_ids.insert(self.table.id) {
             self.executor.connection.procedural.add_unwritten_table(self.table.id);
         }

@@ -1,0 +1,262 @@
+//! Finds the calls that run in another order than in PostgreSQL, and could notice.
+//!
+//! PostgreSQL processes each row of a source before it computes the next, and here a source is
+//! buffered. So the accesses of its volatile calls are kept with their position in the source. A
+//! later call must not conflict with those that PostgreSQL would not have made yet.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::ops::Range;
+use std::rc::Rc;
+
+use celldb_sql_types::{RowIterator, SqlResult, Value, Volatility};
+
+use super::conflict::create_conflict_error;
+use super::row_access::RowIndex;
+use crate::RowSink;
+use crate::catalog::Function;
+use crate::environment::Environment;
+use crate::row_buffer::RowBuffer;
+
+/// The accesses of any further sources share the last slot, and never count as past.
+const SLOT_COUNT: usize = 8;
+const SHARED_POSITION: u32 = u32::MAX;
+/// The position of a source that has been read to its end.
+const END_POSITION: u32 = u32::MAX - 1;
+
+/// For the source in each slot, a lower bound on the rows that PostgreSQL would have computed.
+type Positions = [u32; SLOT_COUNT];
+
+/// The state of one statement.
+#[derive(Default)]
+pub(super) struct CallOrder {
+    /// The sources that are computing a row, the innermost last.
+    running_sources: RefCell<Vec<RunningSource>>,
+    /// The accesses of the calls that came after the first row of a source.
+    slots: RefCell<Vec<RowIndex>>,
+    /// Present once there is a slot.
+    progress: OnceCell<Rc<Progress>>,
+}
+
+#[derive(Default)]
+struct Progress {
+    positions: [Cell<u32>; SLOT_COUNT],
+    /// See [`Schedule::ignore_until_streamed`].
+    is_ignored: [Cell<bool>; SLOT_COUNT],
+}
+
+#[derive(Default)]
+struct RunningSource {
+    row_count: u32,
+    slot_index: Option<usize>,
+}
+
+impl CallOrder {
+    fn get_positions(&self) -> Positions {
+        let get_all = |progress: &Rc<Progress>| progress.positions.each_ref().map(Cell::get);
+        self.progress.get().map(get_all).unwrap_or_default()
+    }
+}
+
+/// The positions at which the rows of a source were computed.
+#[derive(Default)]
+pub(in crate::execute) struct Schedule {
+    progress: Option<Rc<Progress>>,
+    slot_index: Option<usize>,
+    /// The slots of the sources that this one has read.
+    is_input: [bool; SLOT_COUNT],
+    /// The row of the first snapshot.
+    first_row_index: usize,
+    snapshots: Vec<Positions>,
+}
+
+impl Schedule {
+    fn set_positions(&self, own_position: u32, input_positions: Option<&Positions>) {
+        let Some(progress) = &self.progress else { return };
+        for (index, position) in progress.positions.iter().enumerate() {
+            if self.slot_index == Some(index) {
+                position.set(own_position);
+            } else if self.is_input[index] {
+                position.set(input_positions.map_or(0, |positions| positions[index]));
+            }
+        }
+    }
+
+    /// Called before the row `row_index` is processed.
+    pub fn enter_row(&self, row_index: usize) {
+        let index = row_index.checked_sub(self.first_row_index);
+        self.set_positions(row_index as u32 + 1, index.and_then(|index| self.snapshots.get(index)));
+    }
+
+    /// Called once it is unknown which row is being processed.
+    pub fn reset_positions(&self) {
+        self.set_positions(0, None);
+    }
+
+    /// Lets later calls conflict with the source's own only if a query streams its rows. In any
+    /// other query, their order depends on PostgreSQL's plan.
+    pub fn ignore_until_streamed(&self) {
+        self.set_ignored(true);
+    }
+
+    fn set_ignored(&self, is_ignored: bool) {
+        if let (Some(progress), Some(index)) = (&self.progress, self.slot_index) {
+            progress.is_ignored[index].set(is_ignored && index < SLOT_COUNT - 1);
+        }
+    }
+}
+
+/// A query whose rows are all computed before the first is processed.
+pub(in crate::execute) struct BufferedSource<'e> {
+    order: &'e CallOrder,
+    initial_positions: Positions,
+    schedule: Schedule,
+}
+
+impl BufferedSource<'_> {
+    pub fn finish_row(&mut self) {
+        if let Some(source) = self.order.running_sources.borrow_mut().last_mut() {
+            source.row_count = source.row_count.saturating_add(1);
+        }
+        if self.order.progress.get().is_none() {
+            self.schedule.first_row_index += 1;
+            return;
+        }
+        let snapshot = self.order.get_positions();
+        for (index, is_input) in self.schedule.is_input.iter_mut().enumerate() {
+            *is_input |= snapshot[index] != self.initial_positions[index];
+        }
+        self.schedule.snapshots.push(snapshot);
+    }
+
+    pub fn into_schedule(mut self) -> Schedule {
+        Schedule {
+            progress: self.order.progress.get().cloned(),
+            slot_index: self.order.running_sources.borrow().last().and_then(|own| own.slot_index),
+            ..std::mem::take(&mut self.schedule)
+        }
+    }
+}
+
+impl Drop for BufferedSource<'_> {
+    fn drop(&mut self) {
+        self.order.running_sources.borrow_mut().pop();
+        let positions = self.order.progress.get().into_iter().flat_map(|all| &all.positions);
+        positions.zip(self.initial_positions).for_each(|(position, value)| position.set(value));
+    }
+}
+
+struct SourceSink<'e>(BufferedSource<'e>, RowBuffer);
+
+impl RowSink for SourceSink<'_> {
+    fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
+        self.0.finish_row();
+        self.1.write_row(row)
+    }
+}
+
+/// Some rows of a source that other parts of the statement read.
+#[derive(Clone, Default)]
+pub(crate) struct StoredRows {
+    source: Rc<(Vec<Vec<Value>>, Schedule)>,
+    range: Range<usize>,
+}
+
+impl StoredRows {
+    pub(in crate::execute) fn new(rows: Vec<Vec<Value>>, schedule: Schedule) -> Self {
+        Self { range: 0..rows.len(), source: Rc::new((rows, schedule)) }
+    }
+
+    pub fn get_rows(&self) -> &[Vec<Value>] {
+        &self.source.0[self.range.clone()]
+    }
+
+    /// Removes the first `row_count` rows, and returns them.
+    pub fn take_prefix(&mut self, row_count: usize) -> Self {
+        let range = self.range.start..self.range.start + row_count;
+        self.range.start = range.end;
+        Self { source: Rc::clone(&self.source), range }
+    }
+
+    /// `is_streamed` says that PostgreSQL would read the rows when the reader does. Any other reader
+    /// may buffer them.
+    pub fn into_row_iterator(mut self, is_streamed: bool) -> RowIterator {
+        if is_streamed {
+            self.source.1.set_ignored(false);
+        }
+        Box::new(std::iter::from_fn(move || {
+            let (rows, schedule) = &*self.source;
+            let index = self.range.next();
+            match index {
+                Some(index) => schedule.enter_row(index),
+                None if is_streamed && self.range.end == rows.len() => {
+                    schedule.set_positions(END_POSITION, schedule.snapshots.last())
+                }
+                None => schedule.reset_positions(),
+            }
+            index.map(|index| Ok(rows[index].clone()))
+        }))
+    }
+}
+
+impl Environment<'_> {
+    pub(in crate::execute) fn begin_source(&self) -> BufferedSource<'_> {
+        let order = &self.call_history.order;
+        order.running_sources.borrow_mut().push(RunningSource::default());
+        BufferedSource {
+            order,
+            initial_positions: order.get_positions(),
+            schedule: Schedule::default(),
+        }
+    }
+
+    /// Returns the rows of the [`BufferedSource`] that `stream_rows` computes.
+    pub(in crate::execute) fn buffer_source(
+        &self,
+        stream_rows: impl FnOnce(&mut dyn RowSink) -> SqlResult<u64>,
+    ) -> SqlResult<(Vec<Vec<Value>>, Schedule)> {
+        let mut sink = SourceSink(self.begin_source(), RowBuffer::default());
+        stream_rows(&mut sink)?;
+        Ok((sink.1.into_rows(), sink.0.into_schedule()))
+    }
+
+    /// Runs `call` of `function`. Fails if it shares a row with an earlier call that PostgreSQL
+    /// would make later, and one of them writes that row.
+    pub(super) fn check_call_order<T>(
+        &self,
+        function: &Function,
+        call: impl FnOnce() -> SqlResult<T>,
+    ) -> SqlResult<T> {
+        let order = &self.call_history.order;
+        let is_ahead = function.volatility == Volatility::Volatile
+            && order.running_sources.borrow().iter().any(|source| source.row_count > 0);
+        if !is_ahead && order.progress.get().is_none() {
+            return call();
+        }
+        let (result, log) = self.connection.procedural.log_rows(call);
+        let result = result?;
+        if log.is_empty() {
+            return Ok(result);
+        }
+        let (mut sources, mut slots) =
+            (order.running_sources.borrow_mut(), order.slots.borrow_mut());
+        let progress = order.progress.get_or_init(Rc::default);
+        for (index, slot) in slots.iter().enumerate() {
+            if !progress.is_ignored[index].get()
+                && !sources.iter().any(|source| source.slot_index == Some(index))
+                && let Some(table_id) = slot.find_conflict(&log, progress.positions[index].get())
+            {
+                let callee = format!("function {}", function.name);
+                return Err(create_conflict_error(&callee, table_id, self.catalog));
+            }
+        }
+        for source in sources.iter_mut().filter(|source| is_ahead && source.row_count > 0) {
+            let index = *source.slot_index.get_or_insert(slots.len().min(SLOT_COUNT - 1));
+            if index == slots.len() {
+                slots.push(RowIndex::default());
+            }
+            let position = if index == SLOT_COUNT - 1 { SHARED_POSITION } else { source.row_count };
+            slots[index].add_log(&log, position);
+        }
+        Ok(result)
+    }
+}
