@@ -709,3 +709,20 @@ fn sibling_subqueries_read_their_own_common_tables() {
             SELECT max(value) FROM counter)";
     assert_eq!(Database::new(BALANCE_SCHEMA).run(query).unwrap(), ["99,110,3"]);
 }
+
+#[test]
+fn later_row_changes_the_row_that_a_trigger_has_skipped() {
+    let schema = format!(
+        "{BALANCE_SCHEMA};
+         CREATE FUNCTION skip_unchanged() RETURNS trigger LANGUAGE plpgsql
+             AS 'BEGIN IF NEW.balance = OLD.balance THEN RETURN NULL; END IF; RETURN NEW; END';
+         CREATE TRIGGER skip BEFORE UPDATE ON account FOR EACH ROW EXECUTE FUNCTION skip_unchanged()"
+    );
+    for statement in [
+        "INSERT INTO account VALUES (1, 100), (1, 7) ON CONFLICT (id) DO UPDATE SET balance = excluded.balance",
+        "UPDATE account SET balance = value FROM unnest(ARRAY[100, 7]) AS value",
+    ] {
+        let rows = Database::new(&schema).run(&format!("{statement} RETURNING balance")).unwrap();
+        assert_eq!(rows, ["7"], "{statement}");
+    }
+}

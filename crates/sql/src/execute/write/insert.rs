@@ -345,7 +345,7 @@ impl<'p> WriteRun<'_, 'p, '_> {
         Ok(None)
     }
 
-    /// Returns the rowid of the row afterwards, if the filter accepts it.
+    /// Returns the rowid of the row afterwards, unless the filter or a trigger skips it.
     fn update_conflicting_row(
         &mut self,
         conflict: &'p ConflictUpdate,
@@ -362,11 +362,15 @@ impl<'p> WriteRun<'_, 'p, '_> {
             self.executor.environment.call_history.upserted_row.set(None);
             return Ok(None);
         }
+        let earlier_count = self.changed_count;
+        let new_rowid = self.update_row(&conflict.update, rowid, inputs)?;
+        self.executor.environment.call_history.upserted_row.set(None);
+        if self.changed_count == earlier_count {
+            return Ok(None);
+        }
         if self.state.defers_writes {
             self.state.changed_rows.insert(self.get_row_id(rowid));
         }
-        let new_rowid = self.update_row(&conflict.update, rowid, inputs)?;
-        self.executor.environment.call_history.upserted_row.set(None);
         Ok(new_rowid.or(Some(rowid)))
     }
 }

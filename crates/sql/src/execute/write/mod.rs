@@ -397,17 +397,24 @@ impl<'p> WriteRun<'_, 'p, '_> {
                 .list_volatile_values()
                 .try_for_each(|value| self.executor.compute(value, inputs).map(drop));
         }
+        let earlier_count = self.changed_count;
         match operation {
-            RowOperation::Update(update) => self.update_row(update, row.rowid, inputs).map(drop),
+            RowOperation::Update(update) => {
+                self.update_row(update, row.rowid, inputs)?;
+            }
             RowOperation::Delete { writer, keys, triggers } => {
                 self.lock_row(row.rowid, LockMode::Delete)?;
-                if !self.fire_before_triggers(triggers, Some(target), None)? {
-                    return Ok(());
+                if self.fire_before_triggers(triggers, Some(target), None)? {
+                    self.queue_row_events(keys, triggers, Some(target), None)?;
+                    self.finish_row(writer, Change::Delete { rowid: row.rowid }, inputs)?;
                 }
-                self.queue_row_events(keys, triggers, Some(target), None)?;
-                self.finish_row(writer, Change::Delete { rowid: row.rowid }, inputs).map(drop)
             }
         }
+        // A later match may change a row that a trigger has skipped.
+        if self.changed_count == earlier_count {
+            self.state.changed_rows.remove(&row_id);
+        }
+        Ok(())
     }
 
     /// Returns false if a trigger skips the row.
