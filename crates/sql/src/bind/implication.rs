@@ -14,6 +14,8 @@ enum Formula {
     Any(Vec<Formula>),
     /// An operand, and a value that is the same for all rows.
     Bound(Expr, Comparison, Expr),
+    /// Two operands that depend on the row, and the type in which they are compared.
+    Pair(Expr, Comparison, Expr, Type),
     NotNull(Expr),
     Other(Expr),
 }
@@ -87,24 +89,28 @@ impl Formula {
                 value.clone(),
             )
         };
+        let compare = |left: &Expr, operator, right: &Expr| match (
+            left.is_row_dependent(),
+            right.is_row_dependent(),
+        ) {
+            (_, false) => create_bound(left, operator, right),
+            (false, true) => create_bound(right, swap_operands(operator), left),
+            (true, true) => Self::Pair(
+                left.skip_relabeling().clone(),
+                if is_negated { negate(operator) } else { operator },
+                right.skip_relabeling().clone(),
+                if left.data_type.is_integer() { Type::Int8 } else { left.data_type },
+            ),
+        };
         match &condition.kind {
             ExprKind::Not(operand) => Self::new(operand, !is_negated),
             ExprKind::And(operands) => connect(true, convert_all(operands)),
             ExprKind::Or(operands) => connect(false, convert_all(operands)),
-            ExprKind::InList { operand, list } if !list.iter().any(Expr::is_row_dependent) => {
-                connect(
-                    false,
-                    list.iter()
-                        .map(|value| create_bound(operand, Comparison::Equal, value))
-                        .collect(),
-                )
-            }
-            ExprKind::Compare { operator, left, right } if !right.is_row_dependent() => {
-                create_bound(left, *operator, right)
-            }
-            ExprKind::Compare { operator, left, right } if !left.is_row_dependent() => {
-                create_bound(right, swap_operands(*operator), left)
-            }
+            ExprKind::InList { operand, list } => connect(
+                false,
+                list.iter().map(|value| compare(operand, Comparison::Equal, value)).collect(),
+            ),
+            ExprKind::Compare { operator, left, right } => compare(left, *operator, right),
             ExprKind::IsNull(operand) if is_negated => {
                 Self::NotNull(operand.skip_relabeling().clone())
             }
@@ -170,6 +176,12 @@ impl Binder<'_> {
             (Formula::Bound(operand, ..) | Formula::NotNull(operand), Formula::NotNull(other))
             | (Formula::Other(operand), Formula::Other(other)) => {
                 Ok(create_boolean(operand == other))
+            }
+            (
+                Formula::Pair(left, given, right, data_type),
+                Formula::Pair(a, required, b, other_type),
+            ) => {
+                Ok(create_boolean((left, given, right, data_type) == (a, required, b, other_type)))
             }
             _ => Ok(create_boolean(false)),
         }

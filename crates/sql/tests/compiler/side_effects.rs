@@ -726,3 +726,25 @@ fn later_row_changes_the_row_that_a_trigger_has_skipped() {
         assert_eq!(rows, ["7"], "{statement}");
     }
 }
+
+#[test]
+fn infers_partial_index_whose_list_has_columns() {
+    for (predicate, row) in [
+        ("key IN (long, short)", "1, 1, 2"),
+        ("key IN (long, 7)", "1, 1, 2"),
+        ("key NOT IN (long, short)", "1, 2, 3"),
+    ] {
+        let mut database = Database::new(&format!(
+            "CREATE TABLE item (key int, long bigint, short smallint);
+             CREATE UNIQUE INDEX ON item (key) WHERE {predicate}"
+        ));
+        let format_insert = |condition: &str| {
+            format!(
+                "INSERT INTO item VALUES ({row}), ({row}) ON CONFLICT (key) WHERE {condition} DO NOTHING RETURNING key"
+            )
+        };
+        assert_eq!(database.run(&format_insert(predicate)).unwrap(), ["1"], "{predicate}");
+        let error = database.run(&format_insert("key IN (long, short, 9)")).unwrap_err();
+        assert_eq!(error.state.as_str(), "42P10", "{predicate}");
+    }
+}
