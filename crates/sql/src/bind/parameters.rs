@@ -68,6 +68,13 @@ impl Parameters {
         self
     }
 
+    /// Returns whether `expr` is a parameter of type `text` that replaces no literal.
+    pub(super) fn is_text_parameter(&self, expr: &Expr) -> bool {
+        matches!(expr.kind, ExprKind::Parameter(index)
+            if self.entries.get(index).is_some_and(|entry| !entry.is_literal))
+            && expr.data_type == Type::Text
+    }
+
     pub(super) fn is_void(&self, number: u16) -> bool {
         let entry = usize::from(number).checked_sub(1).and_then(|index| self.entries.get(index));
         entry.is_some_and(|entry| entry.data_type == Type::Void)

@@ -130,10 +130,13 @@ impl<'a> Binder<'a> {
         {
             candidates.retain(|candidate| candidate.accepts_row_types(&arguments, self.catalog));
         }
-        // An untyped argument can be the text of a row.
+        // An untyped argument can be the text of a row. Such a parameter is described as `text`, and
+        // is declared with that type when its statement is compiled again.
         for (index, data_type) in types.iter_mut().enumerate() {
             if let [first, others @ ..] = &candidates[..]
-                && *data_type == Type::Unknown
+                && (*data_type == Type::Unknown
+                    || (self.get_variable_priority().is_none()
+                        && self.parameters.is_text_parameter(&arguments[index])))
                 && has_records(first.types[index])
                 && others.iter().all(|other| other.types[index] == first.types[index])
                 && find_declared_signature(name, &get_types(&arguments)).is_none()

@@ -748,3 +748,13 @@ fn infers_partial_index_whose_list_has_columns() {
         assert_eq!(error.state.as_str(), "42P10", "{predicate}");
     }
 }
+
+#[test]
+fn compiles_a_call_with_a_row_parameter_again() {
+    let database = Database::new(&format!(
+        "{BALANCE_SCHEMA}; CREATE FUNCTION get_amount(request) RETURNS int LANGUAGE sql AS 'SELECT $1.amount'"
+    ));
+    let plan = database.compile("SELECT get_amount($1)").unwrap();
+    let plan = plan.recompile(&database.catalog).unwrap();
+    assert_eq!(database.execute(&plan, &["(1,60,)".into()]).unwrap(), ["60"]);
+}
