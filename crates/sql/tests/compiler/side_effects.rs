@@ -758,3 +758,17 @@ fn compiles_a_call_with_a_row_parameter_again() {
     let plan = plan.recompile(&database.catalog).unwrap();
     assert_eq!(database.execute(&plan, &["(1,60,)".into()]).unwrap(), ["60"]);
 }
+
+#[test]
+fn accepts_lateral_call_for_one_joined_row_under_a_limit() {
+    let format_query = |condition: &str| {
+        format!(
+            "SELECT paid FROM request JOIN account ON account.id = request.id, pay(account.id) AS paid
+             WHERE {condition} LIMIT 1"
+        )
+    };
+    let mut database = Database::new(&format!("{PAYOUT_SCHEMA}; {BALANCE_SCHEMA}"));
+    database.run(&format_query("request.id = 1")).unwrap();
+    assert_eq!(database.run("TABLE payout").unwrap(), ["1"]);
+    assert_unsupported(&mut database, &format_query("request.id > 0"));
+}

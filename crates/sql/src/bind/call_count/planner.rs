@@ -483,6 +483,28 @@ impl<'q, 'a> Checker<'q, 'a> {
         }
     }
 
+    /// Returns whether `scan` is an inner join of one function and of tables of which it finds at
+    /// most one row each.
+    pub(super) fn joins_single_rows(&self, scan: &Scan) -> bool {
+        let conditions = Expr::from_conjuncts(scan.list_conditions().cloned().collect());
+        let Some(conditions) = conditions.filter(|_| !scan.has_outer_join) else { return false };
+        let mut open_items = scan.leaves.clone();
+        let is_keyed = |item: &FromItem, open_items: &[&FromItem]| {
+            let is_fixed = |value: &Expr| {
+                !value.is_volatile()
+                    && !value.references(|column| {
+                        open_items.iter().any(|item| item.get_id() == Some(column.source))
+                    })
+            };
+            (item.get_id().zip(self.find_table(item)))
+                .is_some_and(|(id, table)| conditions.fixes_unique_key(id, table, is_fixed))
+        };
+        while let Some(index) = open_items.iter().position(|item| is_keyed(item, &open_items)) {
+            open_items.remove(index);
+        }
+        matches!(open_items[..], [FromItem::Function { .. }])
+    }
+
     pub(super) fn may_return_many_rows(&self, query: &Query) -> bool {
         match &query.body {
             QueryBody::Select(select) => {

@@ -575,6 +575,7 @@ impl<'q> Checker<'q, '_> {
                     Demand::All
                 }
                 [_, _] => position.demand,
+                _ if self.joins_single_rows(scan) => position.demand,
                 _ => position.demand.require_all(mismatch),
             };
             row = position.enter_row(demand).enter_branch();
