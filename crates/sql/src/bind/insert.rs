@@ -51,6 +51,12 @@ impl Binder<'_> {
                 update,
             });
         }
+        // PostgreSQL reads several rows from a scan, which precedes the omitted columns' defaults.
+        if let Action::Insert { source: InsertSource::Values(rows), .. } = &modification.action
+            && rows.len() > 1
+        {
+            modification.leading_columns = RowBuilder::new(table, insert)?.list_scanned_columns();
+        }
         modification.copy_filter = self
             .bind_filter(insert.copy_filter.as_ref(), Clause::CopyFilter)?
             .map(|filter| self.sequence_effects(filter));
@@ -195,6 +201,21 @@ impl<'a> RowBuilder<'a> {
             overriding: insert.overriding,
             defaults: vec![None; table.columns.len()],
         })
+    }
+
+    /// Returns the listed columns, without those whose listed values PostgreSQL replaces.
+    fn list_scanned_columns(mut self) -> Vec<usize> {
+        self.column_indexes.retain(|&index| {
+            let column = &self.table.columns[index];
+            match self.overriding {
+                Some(Overriding::UserValue) => {
+                    !matches!(column.default, Some(ColumnDefault::Identity { .. }))
+                }
+                Some(_) => true,
+                None => !is_generated_always(column),
+            }
+        });
+        self.column_indexes
     }
 
     fn check_value_count(&self, value_count: usize, insert: &ast::Insert) -> SqlResult<()> {

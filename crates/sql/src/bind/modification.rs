@@ -83,6 +83,7 @@ impl<'a> Binder<'a> {
         };
         let (returning, returning_columns) = returning;
         Ok(Modification {
+            leading_columns: Vec::new(),
             table_id: table.id,
             action,
             copy_filter: None,

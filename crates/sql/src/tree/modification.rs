@@ -15,6 +15,9 @@ pub(crate) struct Modification {
     pub action: Action,
     /// `COPY ... WHERE`: a new row is skipped unless this is true.
     pub copy_filter: Option<Expr>,
+    /// The indexes of the columns whose values an insert computes first, in that order. The others
+    /// follow in the order of the table.
+    pub leading_columns: Vec<usize>,
     pub rules: TableRules,
     pub returning: Vec<Expr>,
     pub returning_columns: Vec<ResultColumn>,

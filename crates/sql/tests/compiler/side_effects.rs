@@ -772,3 +772,13 @@ fn accepts_lateral_call_for_one_joined_row_under_a_limit() {
     assert_eq!(database.run("TABLE payout").unwrap(), ["1"]);
     assert_unsupported(&mut database, &format_query("request.id > 0"));
 }
+
+#[test]
+fn computes_several_rows_in_the_order_of_their_list() {
+    let mut database = Database::new("CREATE TABLE item (id serial, first int, second int)");
+    let row = "(nextval('item_id_seq'), nextval('item_id_seq'))";
+    let format_insert =
+        |rows: &str| format!("INSERT INTO item (second, first) VALUES {rows} RETURNING *");
+    assert_eq!(database.run(&format_insert(&format!("{row}, {row}"))).unwrap(), ["3,2,1", "6,5,4"]);
+    assert_eq!(database.run(&format_insert(row)).unwrap(), ["7,8,9"]);
+}

@@ -156,6 +156,14 @@ impl InsertPlan {
         ))
     }
 
+    /// See [`Modification::leading_columns`](tree::Modification::leading_columns).
+    pub fn order_values(&mut self, leading_columns: &[usize]) {
+        let ranks: FxHashMap<_, _> = leading_columns.iter().zip(0..).collect();
+        for row in &mut self.rows {
+            row.variables.sort_by_key(|(index, _)| ranks.get(index).copied().unwrap_or(usize::MAX));
+        }
+    }
+
     fn select_arbiters(&self, executor: Executor, inputs: &Inputs) -> SqlResult<Vec<Oid>> {
         let mut ids = Vec::new();
         for Arbiter { index_id, condition } in &self.arbiters {

@@ -88,12 +88,15 @@ struct WriteRun<'r, 'p, 'e> {
 
 impl WritePlan {
     pub fn new(modification: Modification, lowering: Lowering) -> SqlResult<Self> {
-        let Modification { table_id, action, copy_filter, rules, returning, .. } = modification;
+        let Modification {
+            table_id, action, copy_filter, leading_columns, rules, returning, ..
+        } = modification;
         let table = lowering.catalog.get_table(table_id)?;
         let (action, joined_columns) = match action {
             Action::Insert { source, on_conflict } => {
-                let (plan, source_columns) =
+                let (mut plan, source_columns) =
                     InsertPlan::new(table, &rules, source, on_conflict, &returning, lowering)?;
+                plan.order_values(&leading_columns);
                 (WriteAction::Insert(plan), source_columns)
             }
             Action::Update { search, assignments } => {
