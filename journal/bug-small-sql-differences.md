@@ -49,10 +49,11 @@
 | A prepared `SELECT f($1)` with a row argument gave 42883 after a link reset or DDL | The parameter is described as `text`, and the next plan declares it so | A `text` parameter resolves like an untyped one where every candidate takes a row. PostgreSQL refuses one that the client has declared |
 | A lateral call for one row of a join by keys got 0A000 under `LIMIT` | Every join counted as many rows | A join of tables whose unique keys are fixed has one |
 | In `VALUES` with several rows, `currval` ran before the `nextval` that was listed first | All values were computed in the table's order | The listed ones come first, in their order. One row keeps the table's order, as in PostgreSQL |
+| A correlated subquery over a view with `gen_random_uuid()`, and `first_value(gen_random_uuid())`, repeated a value | SQLite keeps the view's rows in a temporary index, and a window's argument in its buffer | A subquery that returns such a column scans the view for each row. `first_value`, `last_value` and `nth_value` of a random value get 0A000 |
 
 For the enum literal, a hash of the labels' ranks in the statement's description was written and withdrawn:
 it also fails every prepared statement after a migration replaces the enum or converts a `text` column, which PostgreSQL plans again.
 
 **Open.** A bound portal whose functions have side effects still runs at its Execute.
 
-**Tests.** `computes_several_rows_in_the_order_of_their_list`, `accepts_lateral_call_for_one_joined_row_under_a_limit`, `compiles_a_call_with_a_row_parameter_again`, `infers_partial_index_whose_list_has_columns`, `later_row_changes_the_row_that_a_trigger_has_skipped`, `tests/conformance/definition/prepared_values_and_row_types.sql`, `converts_the_returned_value_outside_the_handlers`, `refuses_to_group_records_whose_padding_may_differ`, `tests/conformance/time_zones.sql`, `refuses_to_change_variadic_parameter_under_view`, `keeps_the_comparisons_of_a_check_of_version_3`, `a_portal_does_not_show_a_commit_after_its_bind`, `tests/conformance/definition/record_order_and_literals.sql`, `prints_no_schema_before_the_alias_of_a_renamed_table`, `tests/conformance/definition/row_types_and_arbiters.sql`, `refuses_array_dimensions_and_record_extremes` and `views_and_explained_plans_are_bounded`.
+**Tests.** `does_not_repeat_a_random_value`, `computes_several_rows_in_the_order_of_their_list`, `accepts_lateral_call_for_one_joined_row_under_a_limit`, `compiles_a_call_with_a_row_parameter_again`, `infers_partial_index_whose_list_has_columns`, `later_row_changes_the_row_that_a_trigger_has_skipped`, `tests/conformance/definition/prepared_values_and_row_types.sql`, `converts_the_returned_value_outside_the_handlers`, `refuses_to_group_records_whose_padding_may_differ`, `tests/conformance/time_zones.sql`, `refuses_to_change_variadic_parameter_under_view`, `keeps_the_comparisons_of_a_check_of_version_3`, `a_portal_does_not_show_a_commit_after_its_bind`, `tests/conformance/definition/record_order_and_literals.sql`, `prints_no_schema_before_the_alias_of_a_renamed_table`, `tests/conformance/definition/row_types_and_arbiters.sql`, `refuses_array_dimensions_and_record_extremes` and `views_and_explained_plans_are_bounded`.

@@ -71,6 +71,16 @@ impl Binder<'_> {
             self.order_distinct_records(resolved.function.name, &mut arguments, &mut sort_keys)?;
         }
         let (window, result_type) = (self.bind_over(call)?, resolved.result_type);
+        // PostgreSQL computes the argument again for each row that the value is returned for.
+        if matches!(resolved.function.name, "first_value" | "last_value" | "nth_value")
+            && arguments[0].contains(&|node| node.get_callee().is_some_and(Callee::is_random))
+            && !self.is_binding_stored_text()
+        {
+            return Err(SqlError::unsupported(format!(
+                "a random value as the argument of {}",
+                resolved.function.name
+            )));
+        }
         // Equal values of a fixed scale are identical, so SQLite may find the extreme in an index.
         let is_native = matches!(resolved.function.name, "min" | "max")
             && result_type == Type::Numeric

@@ -7,7 +7,7 @@ use super::Binder;
 use super::common_table::TableProperties;
 use super::rewrite::is_volatile_call;
 use crate::catalog::Function;
-use crate::routine::{Callee, has_side_effect, internal, subplan};
+use crate::routine::{Callee, has_side_effect, internal, is_random_name, subplan};
 use crate::tree::{AggregateFunction, Expr, ExprKind, FromItem, Query, QueryBody, Select};
 
 /// PostgreSQL's default `COST` of a function, in operator calls.
@@ -80,11 +80,7 @@ if matches!(&call.function, AggregateFunction::Custom(callee) if callee.get_name
 
     /// Returns whether a second call of `function` would give the same rows and change nothing.
     pub(super) fn is_repeatable(&self, function: &Function) -> bool {
-        let is_random = |word: &str| {
-            word.contains("random")
-                || word.starts_with("uuid_generate")
-                || word == "clock_timestamp"
-        };
+        let is_random = |word: &str| is_random_name(word) || word == "clock_timestamp";
         !self.may_have_side_effects(function) && !self.catalog.may_reach_word(function, is_random)
     }
 

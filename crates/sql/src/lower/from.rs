@@ -8,7 +8,7 @@ use super::outer_loop::OuterLoop;
 use super::query::{Role, is_barrier};
 use super::stored_join::depends_only_on;
 use crate::routine::Callee;
-use crate::tree::{Expr, FromItem, Join, Query, QueryBody, Select, SourceId};
+use crate::tree::{ColumnRef, Expr, Field, FromItem, Join, Query, QueryBody, Select, SourceId};
 
 impl Writer<'_> {
     pub(super) fn write_from_and_filter(&mut self, select: &Select, role: Role) -> SqlResult<()> {
@@ -73,7 +73,9 @@ impl Writer<'_> {
                     if select.find_only_item().is_some()
                         && !matches!(query.body, QueryBody::Values(_))
                     {
-                        return self.write_coroutine(*id, query);
+                        let is_repeated =
+                            self.subquery_depth > 0 && reads_random_output(select, *id, query);
+                        return self.write_coroutine(*id, query, is_repeated);
                     }
                     return self.write_materialized(*id, |writer| {
                         writer.write_query_as(query, Role::Joined)
@@ -135,8 +137,14 @@ impl Writer<'_> {
     }
 
     /// Writes `query` so that SQLite computes each row once, when it is needed. It omits no unused
-    /// output of a common table, and flattens no query that has an `OFFSET`.
-    pub(super) fn write_coroutine(&mut self, id: SourceId, query: &Query) -> SqlResult<()> {
+    /// output of a common table, and flattens no query that has an `OFFSET`. If it `is_repeated`, no
+    /// temporary index keeps its rows for the next scan.
+    pub(super) fn write_coroutine(
+        &mut self,
+        id: SourceId,
+        query: &Query,
+        is_repeated: bool,
+    ) -> SqlResult<()> {
         write!(self, "(WITH w{} AS NOT MATERIALIZED (", id.0)?;
         self.write_query_as(query, Role::Joined)?;
         match query.as_select() {
@@ -144,7 +152,8 @@ impl Writer<'_> {
             Some(Select { limit: Some(_), .. }) => self.push(" OFFSET 0")?,
             _ => self.push(" LIMIT -1 OFFSET 0")?,
         }
-        write!(self, ") SELECT * FROM w{0}) AS s{0}", id.0)
+        let hint = if is_repeated { " NOT INDEXED" } else { "" };
+        write!(self, ") SELECT * FROM w{0}{hint}) AS s{0}", id.0)
     }
 
     fn write_materialized(
@@ -196,6 +205,15 @@ fn shows_order(select: &Select, id: SourceId, source: &Query) -> bool {
             .filter
             .as_ref()
             .is_some_and(|filter| sorted.limit.is_some() || depends_only_on(filter, &[id]))
+}
+
+/// Returns whether an output of `select` has a random output of `source`, the item `id`.
+fn reads_random_output(select: &Select, id: SourceId, source: &Query) -> bool {
+    let is_random = |column: ColumnRef| {
+        matches!((column.field, source.as_select()), (Field::Output(index), Some(inner))
+            if column.source == id && inner.outputs.get(index).is_some_and(|output| output.has_callee(&Callee::is_random)))
+    };
+    select.outputs.iter().any(|output| output.references(is_random))
 }
 
 pub(super) fn has_right_join(item: &FromItem) -> bool {

@@ -88,7 +88,7 @@ impl Writer<'_> {
         OuterLoop { id, source }: &OuterLoop,
     ) -> SqlResult<()> {
         match source {
-            Source::Subquery(query) => self.write_coroutine(*id, query),
+            Source::Subquery(query) => self.write_coroutine(*id, query, false),
             Source::Rows(callee) => {
                 self.write_between("(", |writer| writer.write_call_query(callee, None), "")?;
                 write!(self, " LIMIT -1 OFFSET 0) AS s{}", id.0)

@@ -34,6 +34,11 @@ use crate::row_buffer::OwnedValues;
 use crate::system_catalog::{CatalogFunction, SystemRelation};
 use crate::tree::Comparison;
 
+/// Returns whether `name` may be that of a built-in function that returns a random value.
+pub(crate) fn is_random_name(name: &str) -> bool {
+    name.contains("random") || name.starts_with("uuid_generate")
+}
+
 /// A routine together with the concrete types of one call.
 #[derive(Clone, Debug)]
 pub(crate) struct Callee {
@@ -118,6 +123,10 @@ impl Callee {
 
     pub fn with_options(self, options: Vec<i64>) -> Self {
         Self { options, ..self }
+    }
+
+    pub fn is_random(&self) -> bool {
+        self.is_volatile() && is_random_name(self.get_name())
     }
 
     pub fn is_volatile_user_function(&self) -> bool {

@@ -782,3 +782,14 @@ fn computes_several_rows_in_the_order_of_their_list() {
     assert_eq!(database.run(&format_insert(&format!("{row}, {row}"))).unwrap(), ["3,2,1", "6,5,4"]);
     assert_eq!(database.run(&format_insert(row)).unwrap(), ["7,8,9"]);
 }
+
+#[test]
+fn does_not_repeat_a_random_value() {
+    let mut database = Database::new(&format!(
+        "{BALANCE_SCHEMA}; CREATE VIEW tagged AS SELECT id, gen_random_uuid() AS tag FROM request"
+    ));
+    let query = "SELECT count(DISTINCT (SELECT tag FROM tagged WHERE id = least(number, 1)))
+        FROM generate_series(1, 3) AS number";
+    assert_eq!(database.run(query).unwrap(), ["3"]);
+    assert_unsupported(&mut database, "SELECT first_value(gen_random_uuid()) OVER () FROM request");
+}
