@@ -55,5 +55,7 @@ For the enum literal, a hash of the labels' ranks in the statement's description
 it also fails every prepared statement after a migration replaces the enum or converts a `text` column, which PostgreSQL plans again.
 
 **Open.** A bound portal whose functions have side effects still runs at its Execute.
+A view stores a row literal as text, so following `DROP COLUMN` or `ADD COLUMN` needs a rewrite of that text, which was not tried.
+`= ALL` over calls with side effects needs one pass that stops at the deciding row and remembers a null, which was not tried either.
 
 **Tests.** `does_not_repeat_a_random_value`, `computes_several_rows_in_the_order_of_their_list`, `accepts_lateral_call_for_one_joined_row_under_a_limit`, `compiles_a_call_with_a_row_parameter_again`, `infers_partial_index_whose_list_has_columns`, `later_row_changes_the_row_that_a_trigger_has_skipped`, `tests/conformance/definition/prepared_values_and_row_types.sql`, `converts_the_returned_value_outside_the_handlers`, `refuses_to_group_records_whose_padding_may_differ`, `tests/conformance/time_zones.sql`, `refuses_to_change_variadic_parameter_under_view`, `keeps_the_comparisons_of_a_check_of_version_3`, `a_portal_does_not_show_a_commit_after_its_bind`, `tests/conformance/definition/record_order_and_literals.sql`, `prints_no_schema_before_the_alias_of_a_renamed_table`, `tests/conformance/definition/row_types_and_arbiters.sql`, `refuses_array_dimensions_and_record_extremes` and `views_and_explained_plans_are_bounded`.

@@ -6,18 +6,21 @@ With --control, each statement is replaced by the nearest one that has PostgreSQ
 from harness import IS_CONTROL, Client, Region, run_script
 
 SCHEMA = """
-    CREATE SEQUENCE numbers;
-    SELECT nextval('numbers');
-    CREATE TABLE pairs (first bigint, second bigint)"""
-ROW = "(nextval('numbers'), currval('numbers'))"
-INSERT = f"INSERT INTO pairs ({{}}) VALUES {ROW}, {ROW} RETURNING first = second"
+    CREATE TABLE audit (id serial, event text);
+    CREATE TABLE entries (amount int);
+    CREATE FUNCTION log_amount(amount int) RETURNS int LANGUAGE sql
+        AS $$ INSERT INTO audit (event) VALUES ('call') RETURNING amount $$;
+    CREATE FUNCTION log_entry() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN INSERT INTO audit (event) VALUES ('trigger'); RETURN NEW; END $$;
+    CREATE TRIGGER log BEFORE INSERT ON entries FOR EACH ROW EXECUTE FUNCTION log_entry()"""
+EVENTS = "SELECT string_agg(event, ' ' ORDER BY id) FROM audit"
 
-# The trigger, the control, and the expected first value.
+# The trigger, the control, and the expected events.
 CASES = {
-    "values_follow_table_order": (
-        INSERT.format("second, first"),
-        INSERT.format("first, second"),
-        "t",
+    "source_runs_before_first_trigger": (
+        "INSERT INTO entries SELECT log_amount(amount) FROM generate_series(1, 2) amount",
+        "INSERT INTO entries VALUES (log_amount(1)), (log_amount(2))",
+        "call trigger call trigger",
     ),
 }
 
@@ -28,7 +31,8 @@ def main():
         client = Client(region.create_databases("shop")[0], 10)
         client.execute(SCHEMA)
         for name, (trigger, control, expected[name]) in CASES.items():
-            actual[name] = client.execute(control if IS_CONTROL else trigger)[0][0]
+            client.execute(control if IS_CONTROL else trigger)
+            actual[name] = client.execute(EVENTS)[0][0]
     return actual != expected, f"expected {expected}, got {actual}"
 
 

@@ -11,7 +11,18 @@ SCHEMA = """
     CREATE TABLE parents (a int, b int, UNIQUE (a, b));
     INSERT INTO parents VALUES (1, 2);
     CREATE TABLE children (a int, b int,
-        FOREIGN KEY (a, b) REFERENCES parents (a, b) MATCH FULL INITIALLY DEFERRED)"""
+        FOREIGN KEY (a, b) REFERENCES parents (a, b) MATCH FULL INITIALLY DEFERRED);
+    CREATE DOMAIN cents AS numeric(12, 2);
+    CREATE TABLE pairs (first int, second int);
+    CREATE VIEW constants AS SELECT ('(1,2)'::pairs).second;
+    CREATE TABLE accounts AS SELECT id, 100 AS balance FROM shares;
+    CREATE FUNCTION get_balance(int) RETURNS int LANGUAGE sql
+        AS 'SELECT balance FROM accounts WHERE id = $1';
+    CREATE FUNCTION debit(int) RETURNS int LANGUAGE sql
+        AS 'UPDATE accounts SET balance = balance - 1 WHERE id = $1 RETURNING balance'"""
+CHECKED_DEBIT = """WITH due AS (SELECT id FROM shares WHERE get_balance(id) > 0)
+    SELECT FROM (TABLE due {}) first_due, debit(id)"""
+GROUPED_PRODUCT = "PREPARE product {} AS SELECT id * $1::cents FROM shares GROUP BY id * $1::cents"
 COPIED_ROW = """WITH added AS (INSERT INTO shares VALUES (7, 1) {} RETURNING *)
     INSERT INTO shares TABLE added ON CONFLICT DO NOTHING"""
 
@@ -28,6 +39,26 @@ CASES = {
     "deferred_match_full": (
         "INSERT INTO children VALUES (1, NULL); UPDATE children SET b = 2",
         "INSERT INTO children VALUES (1, 9); UPDATE children SET b = 2",
+    ),
+    "all_over_advisory_locks": (
+        "SELECT true = ALL (SELECT pg_try_advisory_xact_lock(id) FROM shares)",
+        "SELECT bool_and(pg_try_advisory_xact_lock(id)) FROM shares",
+    ),
+    "check_of_other_account_below_limit": (
+        CHECKED_DEBIT.format("LIMIT 2"),
+        CHECKED_DEBIT.format("ORDER BY id LIMIT 2"),
+    ),
+    "domain_parameter_in_group_key": (
+        GROUPED_PRODUCT.format(""),
+        GROUPED_PRODUCT.format("(numeric)"),
+    ),
+    "drop_column_under_row_literal": (
+        "ALTER TABLE pairs DROP first",
+        "ALTER TABLE pairs RENAME first TO former",
+    ),
+    "add_column_under_row_literal": (
+        "ALTER TABLE pairs ADD third int; TABLE constants",
+        "TABLE constants",
     ),
     "do_nothing_after_plain_insert": (
         COPIED_ROW.format(""),

@@ -76,6 +76,8 @@ pub struct TestHost {
     pub info_messages: RefCell<Vec<String>>,
     /// All sequences share one counter.
     last_sequence_value: Cell<i64>,
+    /// Fills the next request for random bytes.
+    random_byte: Cell<u8>,
     settings: RefCell<BTreeMap<String, String>>,
 }
 
@@ -126,7 +128,9 @@ impl Host for TestHost {
         Timestamp(0)
     }
 
-    fn fill_random(&self, _buffer: &mut [u8]) {}
+    fn fill_random(&self, buffer: &mut [u8]) {
+        buffer.fill(self.random_byte.replace(self.random_byte.get().wrapping_add(1)));
+    }
 
     fn sleep(&self, _duration: Duration) -> SqlResult<()> {
         Ok(())
