@@ -49,5 +49,7 @@ pub use pages::{FIRST_PAGE_NUMBER, HEADER_PAGE_COUNT, has_unreclaimed_pages};
 pub use preemption::is_running_sql_code;
 pub use receipts::{MAX_RECEIPT_RESULT_SIZE, Receipt, ReceiptStatus, remove_receipts};
 pub use session::{Session, SessionContext, SettingsRestorer};
-pub use transaction::{Isolation, Savepoint, Transaction, TransactionOptions, read_clock};
+pub use transaction::{
+    Isolation, QueryReads, Savepoint, TableWatch, Transaction, TransactionOptions, read_clock,
+};
 pub use workers::{dedicate_thread, find_job_database, find_newest_job_database};

@@ -172,6 +172,8 @@ impl Host for Run<'_> {
     }
 
     fn get_time_zone(&self) -> TimeZone {
+        self.record_setting_read("timezone");
+        self.record_setting_read("intervalstyle");
         self.settings.borrow().time_zone.clone()
     }
 
@@ -193,14 +195,18 @@ impl Host for Run<'_> {
 
     fn get_setting(&self, name: &str) -> Option<String> {
         let context = &self.transaction.session.context;
+        self.record_setting_read(name);
         let call = Call::GetSetting { name: name.to_owned() };
         self.make_call(call, || Ok(context.get_setting(name))).ok()?
     }
 
     fn describe_settings(&self) -> Vec<SettingDescription> {
         let context = &self.transaction.session.context;
-        self.make_call(Call::DescribeSettings, || Ok(context.describe_settings()))
-            .unwrap_or_default()
+        let settings = self
+            .make_call(Call::DescribeSettings, || Ok(context.describe_settings()))
+            .unwrap_or_default();
+        settings.iter().for_each(|setting| self.record_setting_read(setting.name));
+        settings
     }
 
     fn get_transaction_id(&self) -> SqlResult<i64> {
@@ -274,6 +280,7 @@ impl Host for Run<'_> {
     }
 
     fn get_session_sequence_value(&self, &Sequence { id, .. }: &Sequence) -> Option<i64> {
+        self.record_sequence_value_read();
         let read_value = || Ok(self.transaction.session.sequence_values.borrow().get_value(id));
         self.make_call(Call::GetSessionSequenceValue { id }, read_value).ok()?
     }
@@ -283,6 +290,7 @@ impl Host for Run<'_> {
     }
 
     fn get_last_sequence_id(&self) -> Option<u32> {
+        self.record_sequence_value_read();
         let read_id = || Ok(self.transaction.session.sequence_values.borrow().last_sequence_id);
         self.make_call(Call::GetLastSequenceId, read_id).ok()?
     }

@@ -35,6 +35,7 @@ mod lock_set;
 mod ordered_values;
 mod output;
 mod pinning;
+mod query_watch;
 mod rebase;
 mod row_changes;
 mod run;
@@ -46,7 +47,7 @@ mod table_set;
 mod workspace;
 
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use celldb_sql::catalog::{Catalog, Oid};
@@ -63,6 +64,7 @@ use inputs::Inputs;
 pub(crate) use lock_set::LockSet;
 use ordered_values::{InputContext, OrderedValues};
 use pinning::{Prefix, PrefixState};
+pub use query_watch::{QueryReads, TableWatch};
 pub use savepoints::Savepoint;
 use savepoints::SavepointMark;
 use workspace::Workspace;
@@ -109,6 +111,8 @@ struct TransactionContext {
     /// The page locks on the tables of the [`Prefix`], which are not held while it is pending.
     prefix_locks: RefCell<Vec<TableLock>>,
     prefix_state: Cell<PrefixState>,
+    /// See [`Transaction::start_recording_reads`].
+    query_reads: RefCell<Option<Box<QueryReads>>>,
 }
 
 impl TransactionContext {
@@ -154,6 +158,7 @@ pub struct Transaction {
     has_reordered_locks: bool,
     /// The total size of the histories that have been replayed.
     replayed_bytes: usize,
+    table_watches: Vec<Weak<TableWatch>>,
 }
 
 impl Transaction {
@@ -176,6 +181,7 @@ impl Transaction {
             prefix: RefCell::default(),
             prefix_locks: RefCell::default(),
             prefix_state: Cell::default(),
+            query_reads: RefCell::default(),
         };
         Self {
             history_charge: MemoryCharge::new(&context.session.database.memory),
@@ -188,6 +194,7 @@ impl Transaction {
             is_failed: false,
             has_reordered_locks: false,
             replayed_bytes: 0,
+            table_watches: Vec::new(),
         }
     }
 

@@ -67,6 +67,8 @@ pub(super) struct RunFindings {
     pub row_hashes: FxHashMap<RowId, u64>,
     /// The tables that it has opened.
     pub table_ids: SmallVec<[Oid; 4]>,
+    /// The tables that it has opened for writing, or locked for DDL.
+    pub written_table_ids: SmallVec<[Oid; 4]>,
     /// Whether it has done something that a replay must do again.
     pub has_effects: bool,
 }
@@ -79,6 +81,15 @@ impl RunFindings {
             if let Err(index) = self.table_ids.binary_search(&table.table_id) {
                 self.table_ids.insert(index, table.table_id);
             }
+            self.add_written_table(*table);
+        }
+    }
+
+    /// Ignores `table` if its mode permits no write.
+    pub fn add_written_table(&mut self, table: TableLock) {
+        if table.mode > TableLockMode::RowShare && !self.written_table_ids.contains(&table.table_id)
+        {
+            self.written_table_ids.push(table.table_id);
         }
     }
 }

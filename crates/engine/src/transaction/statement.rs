@@ -110,6 +110,9 @@ impl Transaction {
         if has_run_definition && result.is_ok() {
             context.session.database.engine.pool.load_catalog(&mut workspace.connection)?;
         }
+        if trace.has_changes && result.is_ok() {
+            self.notify_table_watches(&trace.findings.written_table_ids);
+        }
         if !result.as_ref().is_err_and(is_transient) {
             self.record_statement(plan, parameters, inputs, &result, trace)?;
         }

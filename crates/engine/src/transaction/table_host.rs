@@ -157,6 +157,7 @@ impl Run<'_> {
 impl TableHost for Run<'_> {
     fn open_tables(&self, tables: &[TableLock], is_self_contained: bool) -> SqlResult<()> {
         self.findings.borrow_mut().add_tables(tables, is_self_contained);
+        self.record_table_reads(tables);
         if !self.is_pinned() {
             if self.needs_current_tables.get() && !self.is_stale() {
                 self.check_current_tables()?;
@@ -228,6 +229,7 @@ impl TableHost for Run<'_> {
 
     fn lock_table(&self, lock: TableLock) -> SqlResult<()> {
         assert!(self.is_pinned(), "TXN-6 violated: DDL runs unpinned");
+        self.findings.borrow_mut().add_written_table(lock);
         let locks = &self.transaction.locks;
         self.check_prefix(Some(lock.table_id))?;
         if !self.workspace.is_scanning() {

@@ -220,14 +220,11 @@ impl Session {
         query: Option<(&Rc<Plan>, &[Value])>,
         destination: &mut Destination,
     ) -> SqlResult<Completion> {
-        // A portal shows the rows as of its Bind, so it runs before whatever could change them.
+        // A portal shows the rows as of its Bind.
         let is_query =
             matches!(command, Command::Data) && query.is_some_and(|(plan, _)| !plan.writes_rows());
-        while let Some(name) = self.portals.find_bound_query()
-            && !is_query
-            && command.may_change_rows()
-        {
-            self.spool_portal(&name)?;
+        if !is_query && command.may_change_rows() {
+            self.preserve_snapshots()?;
         }
         match (command, query) {
             (Command::Utility(statement), _) => self.run_utility(statement, query, destination),

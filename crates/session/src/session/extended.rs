@@ -83,7 +83,7 @@ impl Session {
         };
         let plan =
             statement.plan.borrow().clone().filter(|_| matches!(statement.command, Command::Data));
-        let state = PortalState::Bound(Binding { statement, plan, parameters });
+        let state = PortalState::Bound(Binding { statement, plan, parameters, watch: None });
         self.portals.insert(bind.portal, columns, formats, state, Lifetime::Transaction)?;
         backend::write_empty(&mut self.output.buffer, EmptyMessage::BindComplete);
         Ok(())
@@ -165,6 +165,7 @@ impl Session {
         let is_last = span.is_before_sync
             && !self.block.has_statements()
             && self.block.status == Status::Implicit;
+        self.discard_outdated_run(name)?;
         let bound = self.portals.get_portal("portal", name)?.take_binding();
         if let Some(Binding { statement, .. }) = &bound {
             self.report_statement(&statement.text);
@@ -220,6 +221,7 @@ impl Session {
 
     /// Runs the query of the portal `name` unless it has run, and keeps all its rows.
     pub(super) fn spool_portal(&mut self, name: &str) -> SqlResult<()> {
+        self.discard_outdated_run(name)?;
         let portal = self.portals.get_portal("cursor", name)?;
         if portal.is_bound_to_query()
             && let Some(binding) = portal.take_binding()
@@ -231,30 +233,32 @@ impl Session {
         Ok(())
     }
 
-    /// Runs the queries that have only been bound. Once the client has the reply to their Bind, they
-    /// must not show a later commit.
+    /// Once the client has the reply to the Bind of a query, that must not show a later commit.
     pub(super) fn spool_bound_queries(&mut self) -> SqlResult<()> {
         while let Some(name) = self.portals.find_bound_query()
             && self.block.check_usable().is_ok()
         {
             let _timer = self.begin_statement(&Command::Data)?;
-            self.spool_portal(&name)?;
+            self.preserve_snapshot(&name)?;
         }
         Ok(())
     }
 
     /// Runs the statement of the portal `name`, which keeps any rows that `destination` spools.
-    fn start_portal(
+    pub(super) fn start_portal(
         &mut self,
         name: &str,
-        Binding { statement, plan, parameters }: &Binding,
+        Binding { statement, plan, parameters, watch }: &Binding,
         mut destination: Destination,
     ) -> SqlResult<Completion> {
-        let completion = match plan {
-            Some(plan) => {
+        let completion = match (plan, watch) {
+            (Some(plan), Some(watch)) => {
+                self.run_watched_query((plan, parameters), watch, &mut destination)
+            }
+            (Some(plan), None) => {
                 self.run_command(&Command::Data, Some((plan, parameters)), &mut destination)
             }
-            None => self.run_prepared(statement, parameters, &mut destination),
+            (None, _) => self.run_prepared(statement, parameters, &mut destination),
         }?;
         let rows = destination.overflow.finish_spool()?;
         let is_stopped = destination.remaining_count == 0 && self.has_effects_per_row(statement);

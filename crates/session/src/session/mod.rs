@@ -3,6 +3,7 @@
 //! The submodules extend [`Session`] with one part of the protocol each. Except for
 //! [`Session::run_job`], its methods block and run on a coroutine.
 
+mod bound_queries;
 mod channels;
 mod commit;
 mod copy;

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use celldb_engine::{QueryReads, TableWatch};
 use celldb_quota::{Account, WorkingMemory};
 use celldb_sql::Plan;
 use celldb_sql_types::{SqlResult, Value, sql_error};
@@ -18,6 +19,8 @@ pub struct Portal {
     pub columns: Option<Columns>,
     pub formats: Formats,
     pub state: PortalState,
+    /// Present until the first fetch, if the query has run before it.
+    pub early_run: Option<Box<EarlyRun>>,
     pub lifetime: Lifetime,
     byte_count: usize,
 }
@@ -28,6 +31,15 @@ pub struct Binding {
     /// The statement's names mean what they meant at the Bind.
     pub plan: Option<Rc<Plan>>,
     pub parameters: Vec<Value>,
+    /// Present if the query has side effects, and rows may have changed since the Bind.
+    pub watch: Option<Rc<TableWatch>>,
+}
+
+/// A run of a bound query whose rows the client has not requested yet.
+pub struct EarlyRun {
+    pub binding: Binding,
+    pub watch: Rc<TableWatch>,
+    pub reads: QueryReads,
 }
 
 pub enum PortalState {
@@ -117,6 +129,7 @@ impl PortalTable {
             columns,
             formats,
             state,
+            early_run: None,
             lifetime,
             byte_count,
         });
@@ -150,11 +163,11 @@ impl PortalTable {
         self.portals.iter().any(|portal| matches!(portal.state, PortalState::Bound(_)))
     }
 
-    /// Returns the name of a portal whose query has not run, and could run early without side effects.
+    /// Returns the name of a portal whose query has neither run nor a watch. A modification takes
+    /// its snapshot at the Execute.
     pub fn find_bound_query(&self) -> Option<Box<str>> {
-        let is_query = |plan: &Rc<Plan>| !plan.writes_rows() && !plan.has_effects_per_row();
         let portal = self.portals.iter().filter(|portal| portal.is_bound_to_query()).find(|portal| {
-            matches!(&portal.state, PortalState::Bound(binding) if binding.plan.iter().all(is_query))
+            matches!(&portal.state, PortalState::Bound(Binding { plan: Some(plan), watch: None, .. }) if !plan.always_writes())
         });
         portal.map(|portal| portal.name.clone())
     }

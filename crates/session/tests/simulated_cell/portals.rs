@@ -69,6 +69,99 @@ fn a_portal_does_not_show_a_commit_after_its_bind() {
     }
 }
 
+const LEDGER: &str = "CREATE TABLE accounts (id int PRIMARY KEY, balance int);
+    CREATE TABLE payouts (account_id int REFERENCES accounts ON DELETE CASCADE, amount int);
+    INSERT INTO accounts VALUES (1, 100); INSERT INTO payouts VALUES (1, 40);
+    CREATE SEQUENCE numbers; SELECT nextval('numbers'); SET app.tenant = 1;
+    CREATE FUNCTION pay(int) RETURNS int LANGUAGE sql
+        AS 'UPDATE accounts SET balance = balance - $1 RETURNING balance';
+    CREATE FUNCTION get_balance() RETURNS int LANGUAGE plpgsql SET search_path = public
+        AS 'BEGIN RETURN (SELECT balance FROM accounts); END';
+    CREATE FUNCTION get_amount() RETURNS int LANGUAGE plpgsql STABLE
+        AS 'BEGIN RETURN (SELECT amount FROM payouts); END'";
+const CHANGE_BALANCE: &str = "UPDATE accounts SET balance = 70";
+const CHANGE_AMOUNT: &str = "UPDATE payouts SET amount = 5";
+
+/// Binds `query` at READ COMMITTED, runs `statement`, and fetches. `expected` is PostgreSQL's value,
+/// or `None` for 0A000.
+fn check_late_fetch(query: &str, statement: &str, is_other_session: bool, expected: Option<&str>) {
+    run_scenario(async |cell| {
+        let (mut client, mut other) =
+            (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
+        assert!(client.query(LEDGER).await.ends_with("CREATE FUNCTION; idle"));
+        client.query("BEGIN ISOLATION LEVEL READ COMMITTED").await;
+        let messages = Messages::new().parse("", query).bind("rows", "", 0, &[]).sync();
+        assert_eq!(client.send(messages).await, "parsed; bound; open", "{query}");
+        let answer = if is_other_session { &mut other } else { &mut client }.query(statement).await;
+        assert!(!answer.contains("ERROR"), "{statement}: {answer}");
+        let answer = client.send(Messages::new().execute("rows", 0).sync()).await;
+        match expected {
+            Some(value) => assert_eq!(
+                answer,
+                format!("({value}); SELECT 1; open"),
+                "{query} after {statement}"
+            ),
+            None => assert!(
+                answer.ends_with("ERROR 0A000; failed"),
+                "{query} after {statement}: {answer}"
+            ),
+        }
+    });
+}
+
+#[test]
+fn a_portal_has_the_session_state_of_its_first_fetch() {
+    let read_tenant = "SELECT current_setting('app.tenant') FROM payouts";
+    let change_both = &format!("SET app.tenant = 2; {CHANGE_AMOUNT}");
+    let cases = [
+        (read_tenant, "SET LOCAL app.tenant = 2", Some("2")),
+        (read_tenant, "SELECT set_config('app.tenant', '2', true)", Some("2")),
+        (read_tenant, CHANGE_AMOUNT, Some("1")),
+        (read_tenant, change_both, None),
+        ("SELECT amount FROM payouts", change_both, Some("40")),
+        ("SELECT amount + get_balance() FROM payouts", change_both, Some("140")),
+        ("SELECT currval('numbers')", "SELECT nextval('numbers')", Some("2")),
+        (
+            "SELECT extract(hour FROM to_timestamp(amount)) FROM payouts",
+            "SET TimeZone = 'Asia/Tokyo'",
+            Some("9"),
+        ),
+    ];
+    for (query, statement, expected) in cases {
+        check_late_fetch(query, statement, false, expected);
+    }
+}
+
+#[test]
+fn only_the_volatile_functions_of_a_portal_see_changes_after_its_bind() {
+    let cases = [
+        ("SELECT get_balance() FROM payouts", CHANGE_BALANCE, Some("70")),
+        ("SELECT get_amount()", CHANGE_AMOUNT, Some("40")),
+        ("SELECT get_balance() + (SELECT amount FROM payouts)", CHANGE_AMOUNT, Some("140")),
+        ("SELECT pay(amount) FROM payouts", CHANGE_BALANCE, Some("30")),
+        (
+            "SELECT pay(amount) FROM payouts",
+            "UPDATE payouts SET amount = 5 WHERE false",
+            Some("60"),
+        ),
+        ("SELECT pay(get_amount())", "SELECT 1", Some("60")),
+        ("SELECT pay(amount) FROM payouts", CHANGE_AMOUNT, None),
+        ("SELECT pay(amount) FROM payouts", "DELETE FROM accounts", None),
+        ("SELECT pay(amount) FROM payouts", "TRUNCATE payouts", None),
+        ("SELECT pay(get_amount())", CHANGE_AMOUNT, None),
+        ("SELECT nextval('numbers') + amount FROM payouts", CHANGE_AMOUNT, None),
+    ];
+    for (query, statement, expected) in cases {
+        for is_other_session in [false, true] {
+            check_late_fetch(query, statement, is_other_session, expected);
+        }
+    }
+    let query = "SELECT balance + get_balance() FROM accounts";
+    check_late_fetch(query, CHANGE_BALANCE, false, None);
+    let query = "SELECT pay(amount) FROM payouts";
+    check_late_fetch(query, "CREATE TABLE notes (id int)", false, Some("60"));
+}
+
 #[test]
 fn a_prepared_call_does_not_convert_an_argument_to_a_former_parameter_type() {
     for (column_type, parameter_type, argument) in
