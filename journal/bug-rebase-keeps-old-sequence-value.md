@@ -128,3 +128,13 @@ an early value now also gets 40001 if it obtains several rows of a table that it
 
 **Tests.** `generated_ledgers_equal_a_serial_execution` (5,000 seeds passed once; CI runs 400), `a_request_that_has_read_a_row_with_a_later_id_runs_again_with_a_new_one`,
 and the last four of `ordered_inputs`.
+
+## Transfers that sort their locks
+
+**Found by** the independent tester of that fix (a model). A transfer with `ORDER BY id FOR UPDATE` got 40001 if its table had any `BEFORE UPDATE` trigger, or if an ORM assigned the unchanged sort key.
+
+**Cause.** A `BEFORE` trigger counted as writing every column, and every sort key counted as an order that the client did not know.
+
+**Fix.** A trigger writes the fields that its body assigns, which the row writer already relies on. A look-up's sort by a column whose values it lists counts as returning that column, because the client could sort those values itself.
+
+**Test.** `sorted_locks_conflict_only_with_a_write_that_may_change_an_unknown_order`.

@@ -765,3 +765,42 @@ fn ordinary_payments_commit_behind_later_ones() {
         });
     }
 }
+
+#[test]
+fn sorted_locks_conflict_only_with_a_write_that_may_change_an_unknown_order() {
+    const SET_TIME: &str = "NEW.updated_at = now()";
+    const SET_ROW: &str =
+        "SELECT NEW.id, NEW.number, NEW.balance, now() INTO NEW";
+    const SUBTRACT: &str = "balance = balance - 1";
+    for (trigger_statement, look_up, assignment, expected) in [
+        (SET_TIME, "id IN (1, 2) ORDER BY id", SUBTRACT, "COMMIT"),
+        (SET_TIME, "id = 1 ORDER BY id LIMIT 1", SUBTRACT, "COMMIT"),
+        (SET_TIME, "number IN (1, 2) ORDER BY id", SUBTRACT, "COMMIT"),
+        (SET_ROW, "id = ANY (ARRAY[1, 2]) ORDER BY id", SUBTRACT, "COMMIT"),
+        ("NULL", "number IN (1, 2) ORDER BY number", "number = 1, balance = 9", "COMMIT"),
+        (SET_TIME, "id IN (1, 2) ORDER BY updated_at", SUBTRACT, "40001"),
+        (SET_ROW, "id IN (1, 2) ORDER BY updated_at", SUBTRACT, "40001"),
+        ("NULL", "id IN (1, 2) ORDER BY number", "number = lastval() + 10", "40001"),
+    ] {
+        run_test(move |fixture| {
+            let client = fixture.connect();
+            client.run_all(
+                "CREATE TABLE wallets (id int PRIMARY KEY, number int UNIQUE, balance int, updated_at timestamptz);
+                 CREATE TABLE payments (id serial PRIMARY KEY, created_at timestamptz DEFAULT now());
+                 INSERT INTO wallets VALUES (1, 1, 100), (2, 2, 100)",
+            );
+            let function = format!(
+                "CREATE FUNCTION change_row() RETURNS trigger LANGUAGE plpgsql
+                 AS $$ BEGIN {trigger_statement}; RETURN NEW; END $$"
+            );
+            assert_eq!(client.run(&function), "CREATE FUNCTION");
+            client.run_all("CREATE TRIGGER change_row BEFORE UPDATE ON wallets FOR EACH ROW EXECUTE FUNCTION change_row()");
+            let statements = format!(
+                "SELECT * FROM wallets WHERE {look_up} FOR UPDATE; UPDATE wallets SET {assignment} WHERE id = 1"
+            );
+            let record_payment = "INSERT INTO payments DEFAULT VALUES RETURNING *";
+            let result = commit_behind_later_transaction(&fixture, record_payment, &statements);
+            assert_eq!(result, expected, "{trigger_statement}; {statements}");
+        });
+    }
+}

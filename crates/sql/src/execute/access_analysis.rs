@@ -339,16 +339,18 @@ impl Analysis<'_> {
 
     fn add_table(&mut self, source: SourceId, table_id: Oid, restriction: &Rc<Restriction>) {
         let Ok(table) = self.catalog.get_table(table_id) else { return };
-        let find_columns = |usage| {
-            let columns = table.columns.iter().filter(|column| {
-                self.column_uses.contains(&(source, usage, column.id.into()))
+        let column_uses = &self.column_uses;
+        let list_columns = |usage| {
+            table.columns.iter().enumerate().filter(move |(_, column)| {
+                column_uses.contains(&(source, usage, column.id.into()))
                     && !matches!(
                         column.data_type.get_category(),
                         Category::Boolean | Category::Enum
                     )
-            });
-            columns.map(|column| column.id).collect::<ColumnMask>()
+            })
         };
+        let find_columns =
+            |usage| list_columns(usage).map(|(_, column)| column.id).collect::<ColumnMask>();
         let is_locking = self.column_uses.contains(&(source, Usage::Locking, 0));
         let search = TableScan {
             table_id,
@@ -382,8 +384,17 @@ impl Analysis<'_> {
                 has_listed_keys && !is_single_row && !search.tested_columns.is_empty();
             // The clauses of `MERGE` lock the rows that they use.
             let is_locking = is_locking || self.merge_target_id == Some(source);
+            // The order of the values that the statement lists reveals no more than returning them.
+            let sorted_columns = list_columns(Usage::Sorted)
+                .filter(|&(index, _)| {
+                    !self.keys.has_listed_values(table, index, source, restriction)
+                })
+                .map(|(_, column)| column.id)
+                .collect();
             let scan = TableScan {
                 kind: ScanKind::Lookup,
+                sorted_columns,
+                returned_columns: search.returned_columns | search.sorted_columns,
                 returns_single_row: is_single_row,
                 is_locking,
                 needs_probe: !is_locking || may_reject_rows,

@@ -7,6 +7,7 @@ use celldb_sql_parser::ast::TriggerOperation;
 use celldb_sql_types::Volatility;
 
 use super::table_access::{ColumnMask, ValueSource, is_repeatable};
+use super::trigger::TriggerSet;
 use crate::catalog::{Catalog, ColumnId, Oid};
 use crate::tree::{
     Action, Assignment, ColumnRef, Expr, ExprKind, Field, InsertSource, Modification, SourceId,
@@ -71,7 +72,8 @@ impl TableWrite {
             Action::Update { assignments, .. } => (&[][..], &assignments[..]),
             Action::Delete { .. } => return None,
         };
-        let columns = &catalog.get_table(*table_id).ok()?.columns;
+        let table = catalog.get_table(*table_id).ok()?;
+        let columns = &table.columns;
         let collect = |operation, values: Vec<(usize, &Expr)>, is_used: bool| {
             let mut stored = StoredColumns::default();
             let generated = rules.generated_columns.iter().filter(|_| is_used);
@@ -79,13 +81,14 @@ impl TableWrite {
             for (index, value) in values.into_iter().chain(generated) {
                 stored.add_value(columns[index].id, value);
             }
-            let has_trigger = catalog.get_triggers().any(|trigger| {
-                trigger.table_id == *table_id
-                    && trigger.is_before
-                    && trigger.operations.contains(&operation)
-            });
-            if is_used && has_trigger {
-                stored.any_source = ColumnMask::ALL;
+            if is_used {
+                let triggers =
+                    TriggerSet::new(catalog, table, operation, &(0..columns.len()).collect());
+                stored.any_source |= triggers
+                    .find_assigned_columns(catalog, table)
+                    .map_or(ColumnMask::ALL, |indexes| {
+                        indexes.into_iter().map(|index| columns[index].id).collect()
+                    });
             }
             stored
         };
