@@ -68,6 +68,8 @@ pub trait SessionContext {
     fn prepare_setval(&self) -> SqlResult<Option<RequestPoint>> {
         Ok(None)
     }
+    /// Precedes the deferred checks and triggers of a commit, to which `statement_timeout` does not apply.
+    fn stop_statement_timer(&self) {}
     /// Adds what deferred triggers have changed in the session to the `receipt` of their commit.
     fn complete_receipt(&self, receipt: Receipt) -> Receipt {
         receipt

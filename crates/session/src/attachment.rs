@@ -48,6 +48,8 @@ struct Signals {
     has_irreversible_effect: Cell<bool>,
     /// Ends the session once the running request has been answered.
     deferred_error: RefCell<Option<SqlError>>,
+    /// Whether the timer of the running statement must no longer cancel it.
+    is_timer_stopped: Cell<bool>,
     acknowledged_count: Cell<u32>,
     /// The reason for which the session ends after this many more ticks.
     deadline: Cell<Option<(Expiry, u32)>>,
@@ -171,15 +173,23 @@ impl Attachment {
 
     /// Cancels the statement after `timeout`, unless the timer is dropped first.
     pub fn start_statement_timer(self: &Rc<Self>, timeout: Duration) -> StatementTimer {
+        self.signals.is_timer_stopped.set(false);
         let (attachment, sleep) = (Rc::clone(self), tokio::time::sleep(timeout));
         let task = tokio::task::spawn_local(async move {
             sleep.await;
+            if attachment.signals.is_timer_stopped.get() {
+                return std::future::pending().await;
+            }
             attachment.cancel_statement(sql_error!(
                 QUERY_CANCELED,
                 "canceling statement due to statement timeout"
             ));
         });
         StatementTimer { attachment: Rc::clone(self), task }
+    }
+
+    pub fn stop_statement_timer(&self) {
+        self.signals.is_timer_stopped.set(true);
     }
 
     /// `reply_count` replies to earlier attempts of the request have reached the gateway.

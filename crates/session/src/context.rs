@@ -231,6 +231,10 @@ impl SessionContext for Context {
         receipt
     }
 
+    fn stop_statement_timer(&self) {
+        self.get_attachment().stop_statement_timer();
+    }
+
     fn get_lock_timeout(&self) -> Option<Duration> {
         self.settings.borrow().get_values().lock_timeout
     }

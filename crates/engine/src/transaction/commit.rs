@@ -120,6 +120,9 @@ impl Transaction {
 
 fn run_deferred_checks(context: &TransactionContext, workspace: &Workspace) -> FinishedRun<()> {
     let connection = &workspace.connection;
+    if connection.sql.has_pending_rows() {
+        context.session.context.stop_statement_timer();
+    }
     workspace.run_function(context, RunKind::Original, None, &context.create_inputs(), |run| {
         connection.sql.check_deferred_constraints(&connection.catalog, run)
     })

@@ -121,6 +121,39 @@ fn parse_and_copy_wait_for_ddl_and_use_the_new_columns() {
 }
 
 #[test]
+fn statement_timeout_does_not_end_a_deferred_trigger() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        let setup = "CREATE TABLE items (id int);
+            CREATE FUNCTION delay_commit() RETURNS trigger LANGUAGE plpgsql
+                AS 'BEGIN PERFORM pg_sleep(2); RETURN NULL; END';
+            CREATE CONSTRAINT TRIGGER delay_commit AFTER INSERT ON items INITIALLY DEFERRED
+                FOR EACH ROW EXECUTE FUNCTION delay_commit();
+            SET statement_timeout = '1s'";
+        client.query(setup).await;
+        let insert = "INSERT INTO items VALUES (1)";
+        let answer = client.send(Messages::new().run(insert).sync()).await;
+        assert_eq!(answer, "parsed; bound; INSERT 0 1; idle");
+        let copy = Messages::new().query("COPY items FROM STDIN").copy_data(b"2\n").copy_done();
+        assert_eq!(client.send(copy).await, "copy in; COPY 1; idle");
+        client
+            .check_queries(&[
+                (insert, "INSERT 0 1; idle"),
+                (&format!("BEGIN; {insert}; COMMIT"), "BEGIN; INSERT 0 1; COMMIT; idle"),
+                (
+                    &format!("SET CONSTRAINTS ALL IMMEDIATE; {insert}"),
+                    "SET CONSTRAINTS; ERROR 57014; idle",
+                ),
+            ])
+            .await;
+        client.submit(Messages::new().query(insert));
+        sleep_millis(1500).await;
+        client.cancel();
+        assert_eq!(client.receive().await, "ERROR 57014; idle");
+    });
+}
+
+#[test]
 fn timeouts_and_cancellation_end_a_statement() {
     run_scenario(async |cell| {
         let (mut holder, mut client) =
