@@ -13,3 +13,5 @@
 **Cost.** `NOTIFY` without a write takes a commit, and waits for whatever stops writers. The header keeps the marks of 32 sessions, or 4 at 1,000 sequences; if one was evicted after a request was sent, each `setval` in its retry gets 40001. The marks follow the header's other fields, where earlier releases ignore them, so its version stays.
 
 **Test.** `a_retry_does_not_repeat_setval` in `crates/session/tests/simulated_cell/failover.rs`, and `a_retry_does_not_repeat_or_deny_a_notification` in `session_state.rs`.
+
+**A false 40001.** The independent tester of histories (a model) saw `CREATE SEQUENCE` get this error after a link reset. The rolled-back attempt had left a position under the same id, so the sequence counted as shared. Only a committed sequence now gets a mark (`a_retry_repeats_the_creation_of_a_sequence`).

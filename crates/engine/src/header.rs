@@ -177,6 +177,11 @@ impl Header {
         self.sequence_definitions.contains(sequence)
     }
 
+    /// Returns `false` for a sequence that an open or a rolled-back transaction has created or restarted.
+    pub fn is_sequence_committed(&self, sequence: &Sequence) -> bool {
+        self.sequences.contains_key(&sequence.state_id)
+    }
+
     pub fn get_sequence_position(&self, sequence: &Sequence) -> SqlResult<Position> {
         Ok(self.find_state(sequence)?.get_position())
     }

@@ -163,7 +163,9 @@ impl Effects {
         for PrivateSequence { sequence, shared_position, position } in
             self.private_sequences.drain(..)
         {
-            let caller = shared_position.map_or(Ok(None), |_| session.context.prepare_setval())?;
+            // A retry may repeat a call that only its own transaction has seen.
+            let is_shared = session.database.header.borrow().is_sequence_committed(&sequence);
+            let caller = if is_shared { session.context.prepare_setval()? } else { None };
             session.database.set_sequence_position(&sequence, position, caller)?;
             session.observe_database();
             if let Some(from) = shared_position {

@@ -499,6 +499,25 @@ fn a_retry_does_not_repeat_setval() {
 }
 
 #[test]
+fn a_retry_repeats_the_creation_of_a_sequence() {
+    for statement in ["", "DO $$ BEGIN PERFORM setval('numbers', 5); END $$"] {
+        run_scenario(async |cell| {
+            let mut client = Client::connect(&cell, 0).await;
+            client.query("CREATE TABLE items (id int)").await;
+            client.query("BEGIN; CREATE SEQUENCE numbers; ROLLBACK").await;
+            let sleep = "DO 'BEGIN PERFORM pg_sleep(1); END'";
+            client.submit(
+                Messages::new().query(&format!("CREATE SEQUENCE numbers; {statement}; {sleep}")),
+            );
+            sleep_millis(100).await;
+            cell.network.reset_connection(COMPUTE_NODES[0], GATEWAYS[0], true);
+            let answer = client.receive().await;
+            assert!(answer.ends_with("DO; idle"), "{answer}");
+        });
+    }
+}
+
+#[test]
 fn a_retry_runs_each_setval_that_no_earlier_attempt_has_reached() {
     run_scenario(async |cell| {
         let mut client = Client::connect(&cell, 0).await;
