@@ -70,8 +70,13 @@ pub trait SessionContext {
     }
     /// Precedes the deferred checks and triggers of a commit, to which `statement_timeout` does not apply.
     fn stop_statement_timer(&self) {}
-    /// Adds what deferred triggers have changed in the session to the `receipt` of their commit.
-    fn complete_receipt(&self, receipt: Receipt) -> Receipt {
+    /// Adds what deferred triggers have changed in the session to the `receipt` of their commit, and
+    /// the notices that they have not sent yet, each with its level if it comes from `RAISE`.
+    fn complete_receipt(
+        &self,
+        receipt: Receipt,
+        _notices: &[(Option<RaiseLevel>, SqlError)],
+    ) -> Receipt {
         receipt
     }
 }

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use celldb_engine::{Receipt, SessionContext, SettingsRestorer};
+use celldb_engine::{MAX_RECEIPT_RESULT_SIZE, Receipt, SessionContext, SettingsRestorer};
 use celldb_postgres_wire::backend::{self, Severity};
 use celldb_protocol::credentials::Access;
 use celldb_protocol::sequence_values::SequenceValues;
@@ -104,6 +104,22 @@ impl Context {
         }
     }
 
+    /// Returns the messages of the pending notices and of `unsent_notices`, up to the first one that
+    /// exceeds the size of a receipt.
+    fn encode_notices(&self, unsent_notices: &[(Option<RaiseLevel>, SqlError)]) -> Vec<u8> {
+        let (pending_notices, mut messages) = (self.notices.borrow(), Vec::new());
+        let unsent_notices = (unsent_notices.iter())
+            .filter_map(|(level, notice)| Some((find_severity(*level, notice)?, notice)))
+            .filter(|&(severity, _)| self.settings.borrow().is_reported(severity));
+        let notices = pending_notices.iter().map(|(severity, notice)| (*severity, notice));
+        for (severity, notice) in notices.chain(unsent_notices) {
+            if messages.len() <= MAX_RECEIPT_RESULT_SIZE {
+                backend::write_error(&mut messages, severity, notice);
+            }
+        }
+        messages
+    }
+
     pub fn discard_notices(&self) {
         self.notices.take();
     }
@@ -160,19 +176,15 @@ impl SessionContext for Context {
     }
 
     fn send_raised(&self, level: RaiseLevel, message: SqlError) {
-        match level {
-            RaiseLevel::Info => self.add_notice(Severity::Info, message),
-            RaiseLevel::Notice => self.add_notice(Severity::Notice, message),
-            RaiseLevel::Warning | RaiseLevel::Exception => {
-                self.add_notice(Severity::Warning, message)
-            }
-            RaiseLevel::Log => {}
+        if let Some(severity) = find_severity(Some(level), &message) {
+            self.add_notice(severity, message);
         }
     }
 
     fn send_notice(&self, notice: SqlError) {
-        let is_warning = notice.state == SqlState::WARNING;
-        self.add_notice(if is_warning { Severity::Warning } else { Severity::Notice }, notice);
+        if let Some(severity) = find_severity(None, &notice) {
+            self.add_notice(severity, notice);
+        }
     }
 
     fn describe_activity(&self) -> Option<SessionActivity> {
@@ -215,7 +227,11 @@ impl SessionContext for Context {
         self.setval_guard.admit_call().map(Some)
     }
 
-    fn complete_receipt(&self, mut receipt: Receipt) -> Receipt {
+    fn complete_receipt(
+        &self,
+        mut receipt: Receipt,
+        notices: &[(Option<RaiseLevel>, SqlError)],
+    ) -> Receipt {
         let reported = self.receipt_settings.take();
         let settings = self.settings.borrow();
         let engine = &self.get_attachment().engine;
@@ -228,6 +244,14 @@ impl SessionContext for Context {
             receipt.result = receipt::append_change(&receipt.result, change).unwrap_or_default();
         }
         self.receipt_settings.set(reported);
+
+        // The outcome matters more than the notices, which are omitted if they do not fit.
+        let messages = self.encode_notices(notices);
+        if !messages.is_empty()
+            && let Some(result) = receipt::append_messages(&receipt.result, &messages)
+        {
+            receipt.result = result;
+        }
         receipt
     }
 
@@ -237,5 +261,16 @@ impl SessionContext for Context {
 
     fn get_lock_timeout(&self) -> Option<Duration> {
         self.settings.borrow().get_values().lock_timeout
+    }
+}
+
+/// `level` is that of `RAISE`. Returns `None` for a message that clients do not receive.
+fn find_severity(level: Option<RaiseLevel>, notice: &SqlError) -> Option<Severity> {
+    match level {
+        Some(RaiseLevel::Log) => None,
+        Some(RaiseLevel::Info) => Some(Severity::Info),
+        Some(RaiseLevel::Warning | RaiseLevel::Exception) => Some(Severity::Warning),
+        None if notice.state == SqlState::WARNING => Some(Severity::Warning),
+        Some(RaiseLevel::Notice) | None => Some(Severity::Notice),
     }
 }

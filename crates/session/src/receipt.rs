@@ -52,6 +52,12 @@ pub fn append_change(encoded: &[u8], change: StateChange) -> Option<Bytes> {
     encode_stored_reply(reply)
 }
 
+/// Returns the `encoded` reply with `messages` after its data, or `None` if that is too large.
+pub fn append_messages(encoded: &[u8], messages: &[u8]) -> Option<Bytes> {
+    let (_, reply) = encoding::decode::<(u8, StoredReply<Progress>)>(encoded).ok()?;
+    encode_stored_reply(StoredReply { data: &[reply.data, messages].concat(), ..reply })
+}
+
 fn encode_stored_reply(reply: StoredReply<impl Serialize>) -> Option<Bytes> {
     let mut encoded = Vec::with_capacity(reply.data.len() + 32);
     encoding::encode_into(&(RECEIPT_FORMAT_VERSION, reply), &mut encoded);

@@ -168,6 +168,9 @@ fn try_commit(
         .borrow()
         .claims
         .check_skips(locks.tables.borrow().list_written_tables())?;
+    let receipt = receipt.map(|receipt| {
+        session.context.complete_receipt(receipt.clone(), checks.effects.get_notices())
+    });
     let mut pending_checks = Some(checks);
     let confirm = |is_freeing: bool| {
         if !is_freeing {
@@ -180,7 +183,6 @@ fn try_commit(
         let checks = pending_checks.take_if(|checks| has_locks && !checks.is_stale(context));
         Ok(checks.map(|checks| checks.keep(context)).transpose()?.is_some())
     };
-    let receipt = receipt.map(|receipt| session.context.complete_receipt(receipt.clone()));
     if let Some(lsn) =
         session.database.try_commit(connection, receipt.as_ref(), &session.interrupt, confirm)?
     {

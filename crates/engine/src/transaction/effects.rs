@@ -212,6 +212,10 @@ impl Effects {
         }
     }
 
+    pub fn get_notices(&self) -> &[(Option<RaiseLevel>, SqlError)] {
+        &self.notices
+    }
+
     pub fn hash_notices(&self, hasher: &mut impl Hasher) {
         for (_, notice) in &self.notices {
             (&notice.message, &notice.detail, &notice.hint).hash(hasher);

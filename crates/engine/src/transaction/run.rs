@@ -136,7 +136,7 @@ pub(super) struct FinishedRun<T> {
     state: RunState,
     /// Whether `result` is the error of a lock timeout, a deadlock or a cancelled wait.
     has_wait_error: bool,
-    effects: Effects,
+    pub effects: Effects,
 }
 
 impl<'a> Run<'a> {

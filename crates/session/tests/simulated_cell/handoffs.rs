@@ -175,6 +175,32 @@ fn a_receipt_reports_the_lock_of_a_deferred_trigger() {
 }
 
 #[test]
+fn a_receipt_has_the_notices_of_a_deferred_trigger() {
+    let cases = [
+        ("", 1, "INSERT 0 1; WARNING 01000; idle"),
+        ("CREATE TABLE notes (); ", 1, "CREATE TABLE; INSERT 0 1; WARNING 01000; idle"),
+        ("", 100, "INSERT 0 100; idle"),
+    ];
+    for (definition, row_count, expected) in cases {
+        run_scenario(async |cell| {
+            let mut client = Client::connect(&cell, 0).await;
+            let setup = "CREATE TABLE items (id int);
+                CREATE FUNCTION raise_warning() RETURNS trigger LANGUAGE plpgsql
+                    AS $$ BEGIN RAISE WARNING '%', repeat('x', 1000); RETURN NULL; END $$;
+                CREATE CONSTRAINT TRIGGER raise_warning AFTER INSERT ON items INITIALLY DEFERRED
+                    FOR EACH ROW EXECUTE FUNCTION raise_warning()";
+            client.query(setup).await;
+            cell.network.set_cut(COMPUTE_NODES[0], GATEWAYS[0], true);
+            let text = format!("{definition}INSERT INTO items SELECT generate_series(1, {row_count})");
+            client.submit(Messages::new().query(&text));
+            sleep_millis(50).await;
+            cell.fail_over(true);
+            assert_eq!(client.receive().await, expected);
+        });
+    }
+}
+
+#[test]
 fn a_cancellation_fails_one_statement_although_its_request_is_retried() {
     // The error is in a receipt, in a reply that the gateway has, or in neither.
     for second in ["INSERT INTO items VALUES (1)", "SELECT repeat('x', 70000)", ""] {
