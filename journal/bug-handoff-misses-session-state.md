@@ -43,3 +43,13 @@
 - A handoff by load still leaves a group with such state where it is, and one away from a slow node is a failover.
 
 **Test.** `crates/session/tests/simulated_cell/migrations.rs` and `crates/celldb/tests/operations/migrations.rs`.
+
+## A disconnect during a migration
+
+**Found by** the independent tester of migrations (a model). 3 of 16 moves paused every client for 5 s.
+
+**Cause.** A gateway's `Close` crossed the owner's `Migrate`. The marker counted a session that the gateway no longer had, so the next owner waited for its whole timeout.
+
+**Fix.** Such a `Close` precedes the gateway's confirmation on the same link. The old owner then appends a marker with the lower count, while the database is still suspended. That cutover takes one more commit.
+
+**Test.** `the_next_owner_does_not_wait_for_a_session_whose_close_has_crossed_its_state`.

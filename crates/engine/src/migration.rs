@@ -103,6 +103,10 @@ impl DatabaseState {
     /// It fails only if the epoch has ended or the database is closed.
     fn append_marker(&self, marker: Option<MigrationMarker>) -> SqlResult<Lsn> {
         self.tenant.cancellation.check()?;
+        self.commit_marker(marker)
+    }
+
+    fn commit_marker(&self, marker: Option<MigrationMarker>) -> SqlResult<Lsn> {
         let mut header = self.header.borrow_mut();
         header.migration = marker;
         let lsn = self.store.commit_header_on_full_disk(&header.encode())?;
@@ -123,6 +127,12 @@ impl Database {
         let result = self.0.append_marker(Some(MigrationMarker { id, session_count }));
         self.close();
         result
+    }
+
+    /// Replaces the marker of a successful [`close_for_migration`](Self::close_for_migration), and
+    /// returns the new LSN. The database must not have been opened again.
+    pub fn correct_session_count(&self, id: u64, session_count: u32) -> SqlResult<Lsn> {
+        self.0.commit_marker(Some(MigrationMarker { id, session_count }))
     }
 }
 

@@ -1,45 +1,77 @@
 //! Passes advisory locks, channels and temporary objects to the next owner of a database.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_engine::Database;
-use celldb_protocol::session::{CallAnswer, GatewayCall, SessionMigration};
+use celldb_protocol::session::{CallAnswer, GatewayCall, SessionKey, SessionMigration};
 use celldb_protocol::{DatabaseId, Lsn, Round};
+use rustc_hash::FxHashSet;
 use tokio::sync::oneshot;
 
-use super::{HoldScope, SessionServer, Slot};
+use super::{HoldScope, SessionServer, Slot, get_session_key};
 
 /// Bounds the locks and channels of one database, so that they fit in the transport's queue.
 const MAX_ENTRY_COUNT: usize = 1 << 17;
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// The key and number of each attachment that a gateway closes while a migration waits for its confirmation.
+pub(super) type ClosedAttachments = RefCell<FxHashSet<(SessionKey, u32)>>;
+
+struct Marker {
+    database: Database,
+    id: u64,
+    lsn: Lsn,
+    /// The sessions that it counts. Empty if it has not been appended.
+    attachments: Vec<(SessionKey, u32)>,
+}
+
 /// The databases that [`SessionServer::migrate_sessions`] has closed.
 #[must_use]
 #[derive(Default)]
 pub struct Migration {
-    markers: Vec<(Database, Lsn)>,
+    markers: Vec<Marker>,
+    closed_attachments: Rc<ClosedAttachments>,
     answers: Vec<oneshot::Receiver<CallAnswer>>,
 }
 
 impl Migration {
     pub fn list_databases(&self) -> impl Iterator<Item = DatabaseId> {
-        self.markers.iter().map(|(database, _)| database.get_id())
+        self.markers.iter().map(|marker| marker.database.get_id())
     }
 
     /// Waits until the markers are durable and the gateways have the state. If the next owner starts
-    /// earlier, the sessions may end as in a takeover.
-    pub async fn wait_for_confirmation(self) {
+    /// earlier, the sessions may end as in a takeover. The databases must stay closed meanwhile.
+    pub async fn wait_for_confirmation(mut self) {
         let confirmation = async {
-            for (database, lsn) in self.markers {
-                database.get_log().wait_for_quorum(lsn, Round(0)).await.ok();
-            }
             for answer in self.answers {
                 drop(answer.await);
             }
+            // A Close that has crossed the state precedes the gateway's answer.
+            for marker in &mut self.markers {
+                marker.remove_sessions(&self.closed_attachments);
+            }
+            for Marker { database, lsn, .. } in self.markers {
+                database.get_log().wait_for_quorum(lsn, Round(0)).await.ok();
+            }
         };
         tokio::time::timeout(CONFIRMATION_TIMEOUT, confirmation).await.ok();
+    }
+}
+
+impl Marker {
+    /// Keeps the next owner from waiting for the sessions of `closed_attachments`.
+    fn remove_sessions(&mut self, closed_attachments: &ClosedAttachments) {
+        let old_count = self.attachments.len();
+        self.attachments.retain(|attachment| !closed_attachments.borrow().contains(attachment));
+        if self.attachments.len() < old_count
+            && let Ok(lsn) =
+                self.database.correct_session_count(self.id, self.attachments.len() as u32)
+        {
+            self.lsn = lsn;
+        }
     }
 }
 
@@ -55,18 +87,29 @@ impl SessionServer {
     /// caller must remove those from the directory. A session with a running request loses its state.
     pub fn migrate_sessions(&self, scope: HoldScope) -> Migration {
         let (mut migration, mut links) = (Migration::default(), BTreeMap::new());
+        migration.closed_attachments =
+            self.closed_attachments.borrow().upgrade().unwrap_or_default();
+        self.closed_attachments.replace(Rc::downgrade(&migration.closed_attachments));
         for mut slots in self.list_lock_holders(scope).into_values() {
             slots.retain(|slot| slot.can_migrate());
             let Some(first) = slots.first().filter(|_| is_within_limit(&slots)) else { continue };
             let (database, id) = (first.attachment.database.clone(), rand::random());
             let result = database.close_for_migration(id, slots.len() as u32);
+            let mut attachments = Vec::new();
             for slot in slots.iter().filter(|_| result.is_ok()) {
                 let link = &slot.attachment.link;
+                attachments
+                    .push((get_session_key(link, slot.attachment.id), slot.attachment.id.number));
                 links.insert((link.id.gateway, link.id.gateway_boot), Rc::clone(link));
                 slot.attachment.migrate(slot.save_state(id));
                 self.remove_if_finished(slot);
             }
-            migration.markers.push((database, result.unwrap_or_default()));
+            migration.markers.push(Marker {
+                database,
+                id,
+                lsn: result.unwrap_or_default(),
+                attachments,
+            });
         }
         let answers = links.values().map(|link| link.call_gateway(GatewayCall::ConfirmReplies));
         Migration { answers: answers.collect(), ..migration }

@@ -9,7 +9,7 @@ mod work_timer;
 
 use std::cell::{Cell, RefCell};
 use std::panic::Location;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::{Duration, Instant};
 
 use celldb_config::CellSettings;
@@ -32,6 +32,7 @@ pub use self::admission::HoldScope;
 use self::admission::{Admission, AdmissionQueue};
 use self::hold::Drain;
 pub use self::hold::RequestHold;
+use self::migration::ClosedAttachments;
 pub use self::migration::Migration;
 use self::quorum_watch::QuorumWatch;
 use self::work_timer::WorkTimer;
@@ -132,6 +133,7 @@ pub struct SessionServer {
     active_slots: RefCell<FxHashMap<SessionKey, Rc<Slot>>>,
     queue: RefCell<AdmissionQueue<QueuedJob>>,
     drains: RefCell<Vec<Rc<Drain>>>,
+    closed_attachments: RefCell<Weak<ClosedAttachments>>,
     max_coroutine_count: Cell<usize>,
     request_counter: metrics::Counter,
     refusal_counter: metrics::Counter,
@@ -149,6 +151,7 @@ impl SessionServer {
             active_slots: RefCell::default(),
             queue: RefCell::new(AdmissionQueue::new()),
             drains: RefCell::default(),
+            closed_attachments: RefCell::default(),
             max_coroutine_count: Cell::new(MAX_COROUTINE_COUNT),
             request_counter: metrics::counter!("celldb_compute_requests_total"),
             refusal_counter: metrics::counter!("celldb_compute_refused_requests_total"),
@@ -337,6 +340,9 @@ impl SessionServer {
             }
             ToCompute::Answer(answer) => link.handle_answer(answer),
             ToCompute::Close(id) => {
+                if let Some(closed_attachments) = self.closed_attachments.borrow().upgrade() {
+                    closed_attachments.borrow_mut().insert((get_session_key(&link, id), id.number));
+                }
                 drop(link.take_upload(id));
                 if let Some(slot) = self.find_slot(&link, id) {
                     slot.attachment.close();

@@ -3,11 +3,12 @@
 use std::rc::Rc;
 
 use celldb_protocol::session::MIGRATION_TIMEOUT;
+use celldb_session::HoldScope;
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 
 use crate::cell::{
-    COMPUTE_NODES, GATEWAYS, SimulatedCell, get_seeds, run_scenario, simulate, sleep_millis,
+    COMPUTE_NODES, GATEWAYS, GROUP, SimulatedCell, get_seeds, run_scenario, simulate, sleep_millis,
 };
 use crate::client::{Client, Messages};
 
@@ -63,6 +64,34 @@ fn other_sessions_wait_for_one_that_attaches_late() {
         assert!(late.receive().await.contains("first"));
         assert_eq!(late.query("SELECT a FROM cart").await, "<a>; (7); SELECT 1; idle");
     });
+}
+
+#[test]
+fn the_next_owner_does_not_wait_for_a_session_whose_close_has_crossed_its_state() {
+    for has_remaining_holder in [false, true] {
+        run_scenario(async |cell| {
+            let (mut holder, mut other) = connect_holder(&cell).await;
+            if !has_remaining_holder {
+                holder.query(UNLOCK).await;
+            }
+            let mut leaver = Client::connect(&cell, 1).await;
+            leaver.query("SELECT pg_advisory_lock(2)").await;
+            cell.network.delay_messages(GATEWAYS[1], COMPUTE_NODES[0], MIGRATION_TIMEOUT / 50);
+            drop(leaver);
+            let (server, scope) = (&cell.get_owner().server, HoldScope::Group(GROUP));
+            server.migrate_sessions(scope).wait_for_confirmation().await;
+            cell.get_owner().stop_serving(|_| true);
+            cell.network.delay_messages(GATEWAYS[0], COMPUTE_NODES[1], MIGRATION_TIMEOUT / 25);
+            cell.fail_over(false);
+            let start_time = Instant::now();
+            assert_eq!(
+                other.query(TRY_LOCK).await,
+                if has_remaining_holder { FALSE } else { TRUE }
+            );
+            assert!(start_time.elapsed() < MIGRATION_TIMEOUT / 10);
+            assert_eq!(other.query("SELECT pg_try_advisory_lock(2) AS a").await, TRUE);
+        });
+    }
 }
 
 #[test]
