@@ -138,3 +138,15 @@ and the last four of `ordered_inputs`.
 **Fix.** A trigger writes the fields that its body assigns, which the row writer already relies on. A look-up's sort by a column whose values it lists counts as returning that column, because the client could sort those values itself.
 
 **Test.** `sorted_locks_conflict_only_with_a_write_that_may_change_an_unknown_order`.
+
+## Repetitions that stalled other writers
+
+**Found by** the same tester. Beside one unrelated open writer, payments in one round trip fell from 1,793 to 73 in 5 s.
+
+**Cause.** Each repetition for an early value queued all writers behind the database lock, timed out on the open writer, and then took its id before its row lock again.
+
+**Fix.** It takes the row locks of the failed attempt before it obtains any value, as optional locks that a deadlock revokes, and no database lock. If it fails that way too, or has no or over 256 row locks, the next attempt requests the database lock as before.
+
+**Rejected.** Repeating only the first attempt: the second could then commit the order that the rule exists to prevent.
+
+**Test.** `a_request_that_runs_again_for_an_early_id_waits_only_for_its_rows`.

@@ -103,6 +103,10 @@ pub(crate) struct SessionState {
     awaited_locks: RefCell<Vec<Lock>>,
     /// The `awaited_locks` of the attempt before the last restart.
     retry_locks: RefCell<Vec<Lock>>,
+    /// The row locks of a transaction that has read a row with a later value, and runs again.
+    pub late_row_locks: RefCell<Vec<Lock>>,
+    /// The `late_row_locks` of the attempt before the last restart.
+    pub retry_row_locks: RefCell<Vec<Lock>>,
     /// See [`Session::take_lost_exclusion`].
     has_lost_exclusion: Cell<bool>,
     is_waiting_for_advisory_lock: Cell<bool>,
@@ -123,6 +127,8 @@ impl Session {
             transaction_locks: RefCell::default(),
             awaited_locks: RefCell::default(),
             retry_locks: RefCell::default(),
+            late_row_locks: RefCell::default(),
+            retry_row_locks: RefCell::default(),
             has_lost_exclusion: Cell::default(),
             is_waiting_for_advisory_lock: Cell::default(),
             visible_lsn: Cell::default(),
@@ -228,6 +234,7 @@ impl Session {
     pub fn set_restart_point(&self) {
         self.0.changes.take();
         self.0.awaited_locks.take();
+        self.0.late_row_locks.take();
     }
 
     /// Returns `false` if another session may have acted on a change since the restart point.
@@ -239,6 +246,7 @@ impl Session {
     /// [`can_restore_restart_point`](Self::can_restore_restart_point).
     pub fn restore_restart_point(&self) -> SqlResult<()> {
         self.0.retry_locks.replace(self.0.awaited_locks.take());
+        self.0.retry_row_locks.replace(self.0.late_row_locks.take());
         self.0.changes.take().undo(&self.0)
     }
 

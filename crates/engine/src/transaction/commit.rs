@@ -162,7 +162,7 @@ fn try_commit(
     if checks.result.is_err() {
         return checks.keep(context)?.0.map(|()| None);
     }
-    check_row_order(context, workspace)?;
+    check_row_order(context, workspace).inspect_err(|_| locks.save_row_locks_for_retry())?;
     context
         .ordered_values
         .borrow()

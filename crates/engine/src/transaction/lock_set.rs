@@ -20,6 +20,9 @@ use crate::session::SessionState;
 const SHARED_DATABASE: Lock = Lock { target: LockTarget::Database, mode: Mode::SHARED };
 const EXCLUSIVE_DATABASE: Lock = Lock { target: LockTarget::Database, mode: Mode::EXCLUSIVE };
 
+/// A retry that would need more row locks in advance takes the database lock instead.
+const MAX_RETRY_ROW_LOCK_COUNT: usize = 256;
+
 /// How a transaction is protected from the others. Only the transaction itself changes its mode, so
 /// a grant that happens while it is suspended changes nothing about the work in progress.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,6 +59,8 @@ pub(crate) struct LockSet {
     /// Whether attempts are being discarded without progress. The row, key and advisory locks that a run
     /// gives up then stay held as optional ones, so that a later run has all of them at once.
     pub(super) is_starving: Cell<bool>,
+    /// Whether it has begun with the row locks of its previous attempt.
+    has_retry_row_locks: Cell<bool>,
 }
 
 impl LockSet {
@@ -71,6 +76,7 @@ impl LockSet {
             blind_locks: RefCell::default(),
             retained_locks: RefCell::default(),
             is_starving: Cell::new(false),
+            has_retry_row_locks: Cell::new(false),
         });
         session.transaction_locks.replace(Rc::downgrade(&locks));
         locks
@@ -215,12 +221,13 @@ impl LockSet {
     }
 
     /// Like [`lock_database_exclusively`](Self::lock_database_exclusively), but returns `false` after
-    /// `timeout`, or beside a pinned transaction, for whose tables the holder might have to wait.
+    /// `timeout`, or beside a pinned transaction, for whose tables the holder might have to wait, or
+    /// if the row locks of the previous attempt take its place.
     pub fn try_lock_database_exclusively(&self, timeout: Duration) -> SqlResult<bool> {
         let SessionState { database, lock_owner, interrupt, .. } = &*self.session;
         let locks = &database.locks;
         self.session.acquire_retry_locks()?;
-        if locks.is_locked(LockTarget::Maintenance) {
+        if self.acquire_retry_row_locks()? || locks.is_locked(LockTarget::Maintenance) {
             return Ok(false);
         }
         match locks.wait_for_lock(lock_owner, EXCLUSIVE_DATABASE, Some(timeout), interrupt) {
@@ -233,6 +240,32 @@ impl LockSet {
         }
         self.is_exclusive.set(true);
         self.lock_database_exclusively(true).map(|_| true)
+    }
+
+    /// Follows a failure for an early value. The next attempt takes these row locks before it obtains
+    /// its values, and so needs no database lock, unless this attempt has done that in vain.
+    pub fn save_row_locks_for_retry(&self) {
+        let is_row_lock = |lock: &Lock| {
+            matches!(lock.target, LockTarget::Row(_)) && lock.mode != Mode::BLIND_UPDATE
+        };
+        let row_locks = Vec::from_iter(self.locks.borrow().iter().copied().filter(is_row_lock));
+        if !self.has_retry_row_locks.get() && row_locks.len() <= MAX_RETRY_ROW_LOCK_COUNT {
+            self.session.late_row_locks.replace(row_locks);
+        }
+    }
+
+    /// Takes the saved row locks as optional ones. Returns whether there are any.
+    fn acquire_retry_row_locks(&self) -> SqlResult<bool> {
+        let SessionState { database, lock_owner, retry_row_locks, .. } = &*self.session;
+        let row_locks = retry_row_locks.borrow().clone();
+        self.has_retry_row_locks.set(!row_locks.is_empty());
+        for lock in row_locks {
+            self.begin_writing(true)?;
+            if self.request_lock(lock, true)? == Acquisition::Granted {
+                database.locks.make_optional(lock_owner, lock);
+            }
+        }
+        Ok(self.has_retry_row_locks.get())
     }
 
     /// Takes the locks that a transaction which is not pinned needs for the use `table`.

@@ -769,8 +769,7 @@ fn ordinary_payments_commit_behind_later_ones() {
 #[test]
 fn sorted_locks_conflict_only_with_a_write_that_may_change_an_unknown_order() {
     const SET_TIME: &str = "NEW.updated_at = now()";
-    const SET_ROW: &str =
-        "SELECT NEW.id, NEW.number, NEW.balance, now() INTO NEW";
+    const SET_ROW: &str = "SELECT NEW.id, NEW.number, NEW.balance, now() INTO NEW";
     const SUBTRACT: &str = "balance = balance - 1";
     for (trigger_statement, look_up, assignment, expected) in [
         (SET_TIME, "id IN (1, 2) ORDER BY id", SUBTRACT, "COMMIT"),

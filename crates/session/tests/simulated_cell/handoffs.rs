@@ -191,7 +191,8 @@ fn a_receipt_has_the_notices_of_a_deferred_trigger() {
                     FOR EACH ROW EXECUTE FUNCTION raise_warning()";
             client.query(setup).await;
             cell.network.set_cut(COMPUTE_NODES[0], GATEWAYS[0], true);
-            let text = format!("{definition}INSERT INTO items SELECT generate_series(1, {row_count})");
+            let text =
+                format!("{definition}INSERT INTO items SELECT generate_series(1, {row_count})");
             client.submit(Messages::new().query(&text));
             sleep_millis(50).await;
             cell.fail_over(true);

@@ -182,6 +182,37 @@ fn a_request_that_has_read_a_row_with_a_later_id_runs_again_with_a_new_one() {
 }
 
 #[test]
+fn a_request_that_runs_again_for_an_early_id_waits_only_for_its_rows() {
+    run_scenario(async |cell| {
+        let mut clients = Vec::new();
+        for index in 0..4 {
+            clients.push(Client::connect(&cell, index % 2).await);
+        }
+        let [client, first, second, open_writer] = &mut clients[..] else { unreachable!() };
+        client
+            .query(&format!("{SCHEMA}; INSERT INTO orders VALUES (1, 0); CREATE SEQUENCE ids"))
+            .await;
+        open_writer.query("BEGIN; INSERT INTO prices VALUES (1)").await;
+        let take_id = "INSERT INTO events VALUES (nextval('ids'))";
+        let credit = "UPDATE orders SET amount = amount + 1 WHERE id = 1 RETURNING amount";
+        first.query(&format!("BEGIN; {credit}")).await;
+        client.submit(Messages::new().query(&format!("{take_id}; {credit}")));
+        sleep_millis(100).await;
+        second.submit(Messages::new().query(&format!("BEGIN; {credit}")));
+        sleep_millis(100).await;
+        first.query(&format!("{take_id}; COMMIT")).await;
+        assert!(second.receive().await.ends_with("(2); UPDATE 1; open"));
+        sleep_millis(100).await;
+        // The second attempt has no id yet, so this commit cannot make it fail too.
+        second.query(&format!("{take_id}; COMMIT")).await;
+        assert!(client.receive().await.ends_with("(3); UPDATE 1; idle"));
+        let answer = client.query("SELECT id FROM events ORDER BY id").await;
+        assert_eq!(answer, "<id>; (2); (3); (4); SELECT 3; idle");
+        assert_eq!(client.query("SELECT currval('ids')").await, "<currval>; (4); SELECT 1; idle");
+    });
+}
+
+#[test]
 fn an_unprepared_posting_commits_behind_a_later_request_id() {
     run_scenario(async |cell| {
         let (mut client, mut other) =
