@@ -150,3 +150,13 @@ and the last four of `ordered_inputs`.
 **Rejected.** Repeating only the first attempt: the second could then commit the order that the rule exists to prevent.
 
 **Test.** `a_request_that_runs_again_for_an_early_id_waits_only_for_its_rows`.
+
+## The replay with a later `now()`
+
+**Found by** the same tester. Withdrawals of 15, 80 and 85 from 100 all committed. In other runs the replay caused 40P01, or kept a job locked that its worker had not claimed.
+
+**Cause.** With the later time, the replay waited for rows that the client had never asked for, and kept their locks. After such a wait it took a new snapshot with the time still moved, dropped the commits in between as not later, and then returned to the old time. A query that it had run also counted as validated for the old time, under which its rows were later ones.
+
+**Fix.** The trial is one attempt that waits for no lock. Unless it succeeds, the old time returns before the next snapshot, its locks go with the statement's discarded ones, and every query runs again.
+
+**Tests.** The three `replay_with_a_later_time_` tests of `ordered_inputs`.

@@ -65,6 +65,7 @@ pub(crate) use lock_set::LockSet;
 use ordered_values::{InputContext, OrderedValues};
 use pinning::{Prefix, PrefixState};
 pub use query_watch::{QueryReads, TableWatch};
+use rebase::TimeTrial;
 pub use savepoints::Savepoint;
 use savepoints::SavepointMark;
 use workspace::Workspace;
@@ -113,6 +114,7 @@ struct TransactionContext {
     prefix_state: Cell<PrefixState>,
     /// See [`Transaction::start_recording_reads`].
     query_reads: RefCell<Option<Box<QueryReads>>>,
+    time_trial: Cell<Option<TimeTrial>>,
 }
 
 impl TransactionContext {
@@ -182,6 +184,7 @@ impl Transaction {
             prefix_locks: RefCell::default(),
             prefix_state: Cell::default(),
             query_reads: RefCell::default(),
+            time_trial: Cell::default(),
         };
         Self {
             history_charge: MemoryCharge::new(&context.session.database.memory),

@@ -218,9 +218,8 @@ impl OrderedValues {
         Some(time)
     }
 
-    /// Undoes [`move_time`](Self::move_time), which has returned `time`, for good.
+    /// Undoes [`move_time`](Self::move_time), which has returned `time`.
     pub fn restore_time(&mut self, time: Timestamp) {
-        self.fix_time();
         let calls = self.first_calls.iter_mut().filter(|call| call.source == ValueSource::Clock);
         calls.for_each(|call| call.position = time.0);
     }

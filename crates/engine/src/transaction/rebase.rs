@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use celldb_sql::catalog::{Catalog, Oid};
 use celldb_sql::{Plan, SqlConnection, TableHost, TableLock, TableLockMode, TransactionState};
-use celldb_sql_types::{SqlError, SqlResult, SqlState, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, SqlState, Timestamp, sql_error};
 
 use super::attempts::Attempts;
 use super::history::{Outcome, ReadSet, RecordedStatement, SavepointCommand, Step};
@@ -20,6 +20,14 @@ use super::{Isolation, Transaction, TransactionContext, create_serialization_err
 /// has done this multiple of the original work, and a fixed amount more.
 const MAX_REPLAY_WORK_RATIO: u64 = 4;
 const EXTRA_REPLAY_CHECK_COUNT: u64 = 2000;
+
+/// The state of a replay with a later `now()`. It must not wait for a lock, which the transaction may
+/// not need with its own time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum TimeTrial {
+    Running,
+    Blocked,
+}
 
 /// Why a replay has ended early.
 enum ReplayError {
@@ -98,33 +106,42 @@ impl Transaction {
     fn rebase(&mut self, may_move_time: bool) -> SqlResult<()> {
         self.check_replayable()?;
         let mut attempts = Attempts::default();
-        let values = self.context.ordered_values.clone();
-        let mut previous_time = None;
-        let result = loop {
-            let result = self.replay_history(|| {
-                if may_move_time && let Some(time) = values.borrow_mut().move_time() {
-                    previous_time.get_or_insert(time);
+        let mut should_move_time = may_move_time;
+        loop {
+            let lock_count = self.context.locks.get_lock_count();
+            let mut previous_time = None;
+            let result = self.replay_history(|context| {
+                if should_move_time {
+                    previous_time = context.ordered_values.borrow_mut().move_time();
                 }
+                context.time_trial.set(previous_time.map(|_| TimeTrial::Running));
             });
-            match result {
-                Ok(()) => break Ok(()),
-                Err(ReplayError::Stale(progress)) => {
-                    if let Err(error) = attempts.add_attempt(&self.context, progress) {
-                        break Err(error);
+            let is_blocked = self.context.time_trial.take() == Some(TimeTrial::Blocked);
+            if let Some(time) = previous_time.filter(|_| is_blocked || result.is_err()) {
+                self.undo_time_trial(time, lock_count);
+                match result {
+                    Err(ReplayError::Failed(error))
+                        if error.state != SqlState::SERIALIZATION_FAILURE =>
+                    {
+                        return Err(error);
                     }
+                    Err(ReplayError::Failed(_)) if !is_blocked => {
+                        self.context.ordered_values.borrow_mut().fix_time()
+                    }
+                    _ => {}
                 }
-                Err(ReplayError::Failed(error)) => match previous_time {
-                    Some(time) if error.state == SqlState::SERIALIZATION_FAILURE => {
-                        values.borrow_mut().restore_time(time);
-                        previous_time = None;
-                    }
-                    _ => break Err(error),
-                },
+                should_move_time = false;
+                continue;
             }
-        };
-        result.inspect_err(|_| {
-            previous_time.into_iter().for_each(|time| values.borrow_mut().restore_time(time))
-        })?;
+            match result {
+                Ok(()) => break,
+                Err(ReplayError::Stale(progress)) => {
+                    attempts.add_attempt(&self.context, progress)?
+                }
+                Err(ReplayError::Failed(error)) => return Err(error),
+            }
+            should_move_time = may_move_time;
+        }
         self.split_workspace().1.is_valid = true;
         if self.context.locks.is_pinned() {
             let mut steps = std::mem::take(&mut self.history.steps);
@@ -137,6 +154,19 @@ impl Transaction {
         Ok(())
     }
 
+    /// Returns to the value `time` of `now()` and to the first `lock_count` locks. It must precede the
+    /// next snapshot, which keeps only the commits that are later than `now()`.
+    fn undo_time_trial(&mut self, time: Timestamp, lock_count: usize) {
+        self.context.ordered_values.borrow_mut().restore_time(time);
+        self.context.locks.retain_later_locks(lock_count);
+        // The next replay must not omit a query, whose rows may be later ones again.
+        for step in &mut self.history.steps {
+            if let Step::Statement(statement) = step {
+                statement.read_set = None;
+            }
+        }
+    }
+
     /// Adds the prefix to the overlay. The caller must have made sure that its tables cannot change.
     pub(super) fn replay_prefix(&mut self) -> SqlResult<()> {
         let (context, workspace) = self.split_workspace();
@@ -145,13 +175,16 @@ impl Transaction {
     }
 
     /// Calls `on_snapshot` once the workspace is on the new snapshot.
-    fn replay_history(&mut self, on_snapshot: impl FnOnce()) -> Result<(), ReplayError> {
+    fn replay_history(
+        &mut self,
+        on_snapshot: impl FnOnce(&TransactionContext),
+    ) -> Result<(), ReplayError> {
         let Self { context, workspace: Some(workspace), history, savepoints, .. } = self else {
             return Ok(());
         };
         let is_pinned = context.locks.try_pin(context.options.isolation);
         workspace.reset(&context.session)?;
-        on_snapshot();
+        on_snapshot(context);
         let mut prefix_length = 0;
         if is_pinned {
             workspace.connection.get_view().begin_private_allocation()?;

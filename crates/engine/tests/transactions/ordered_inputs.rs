@@ -803,3 +803,60 @@ fn sorted_locks_conflict_only_with_a_write_that_may_change_an_unknown_order() {
         });
     }
 }
+
+const DELETE_EXPIRED_HOLDS: &str = "DELETE FROM holds WHERE expires_at < now()";
+const RECORD_REQUEST: &str = "INSERT INTO requests DEFAULT VALUES RETURNING created_at";
+/// The hold expires after the time of each transaction that has begun.
+const ADD_HOLD: &str = "INSERT INTO holds VALUES (clock_timestamp())";
+
+fn create_holds(fixture: &Fixture) {
+    create_postings(fixture, "timestamptz DEFAULT now()");
+    fixture.connect().run_all(
+        "CREATE TABLE holds (expires_at timestamptz); INSERT INTO holds VALUES ('infinity');
+         CREATE TABLE requests (created_at timestamptz DEFAULT now())",
+    );
+}
+
+#[test]
+fn replay_with_a_later_time_keeps_no_further_lock() {
+    run_test(|fixture| {
+        create_holds(&fixture);
+        let [client] = fixture.begin(&format!("BEGIN; {DELETE_EXPIRED_HOLDS}"));
+        fixture.connect().run_all(&format!("{ADD_HOLD}; {CREDIT}"));
+        client.run_all(DEBIT);
+        assert_eq!(fixture.run("SELECT 1 FROM holds FOR UPDATE NOWAIT"), "1, 1");
+        assert_eq!(client.run("COMMIT"), "COMMIT");
+    });
+}
+
+#[test]
+fn replay_with_a_later_time_neither_waits_nor_forgets_a_later_posting() {
+    run_test(|fixture| {
+        create_holds(&fixture);
+        let begin = format!("BEGIN; {DELETE_EXPIRED_HOLDS}; {RECORD_REQUEST}");
+        let [first] = fixture.begin(&begin);
+        fixture.connect().run_all(ADD_HOLD);
+        let [second] = fixture.begin(&begin);
+        fixture.connect().run_all(CREDIT);
+        first.run_all(DEBIT);
+        second.run_all(&format!("{}; COMMIT", format_posting(BALANCE_QUERIES[0], 1, -15)));
+        first.run_all(&format_posting(BALANCE_QUERIES[0], 1, -80));
+        assert_eq!(first.run("COMMIT"), "40001");
+    });
+}
+
+#[test]
+fn replay_with_a_later_time_does_not_validate_a_read_for_the_old_time() {
+    run_test(|fixture| {
+        create_holds(&fixture);
+        let [client] = fixture.begin(&format!(
+            "BEGIN; SELECT balance FROM postings WHERE account = 1 ORDER BY position DESC LIMIT 1; {RECORD_REQUEST}"
+        ));
+        for amount in [50, -50] {
+            fixture.connect().run_all(&format_posting(BALANCE_QUERIES[0], 1, amount));
+        }
+        fixture.connect().run_all(CREDIT);
+        client.run_all(&format!("{DEBIT}; INSERT INTO postings (account, balance) VALUES (1, 20)"));
+        assert_eq!(client.run("COMMIT"), "40001");
+    });
+}
