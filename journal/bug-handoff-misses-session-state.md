@@ -53,3 +53,13 @@
 **Fix.** Such a `Close` precedes the gateway's confirmation on the same link. The old owner then appends a marker with the lower count, while the database is still suspended. That cutover takes one more commit.
 
 **Test.** `the_next_owner_does_not_wait_for_a_session_whose_close_has_crossed_its_state`.
+
+## A slow reader in a move
+
+**Found by** the same tester. An unforced move stopped the database for 5 s, and then gave a lock to another session while its holder still worked.
+
+**Cause.** In a move, the connection's task offers the session to the other cell. It reached that step only after its write to the client, which was not reading, so the migration expired.
+
+**Fix.** A write for a migrating session stops at the next tick after the move. Its rest and the queued output are kept, and the relay writes them before the other cell's. Such a session extends the pause by up to one tick.
+
+**Test.** `move_keeps_the_lock_and_the_output_of_a_client_that_does_not_read`.

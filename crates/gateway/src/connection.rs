@@ -125,6 +125,8 @@ impl Connection<'_> {
         let Registration { id, ref mailbox, ref throttle, mut keepalive, .. } = self.registration;
         let (ticks, mut scanner) = (&self.gateway.ticks, RequestScanner::default());
         let mut state_memory = WorkingMemory::new(&self.registration.accounts.session_state);
+        // The next owner waits only briefly for a migrating session, whose client may be reading slowly.
+        let must_follow = || mailbox.has_move() && self.gateway.is_migrating(id);
         loop {
             // Errors about the input are raised only between requests, when no commit is in doubt.
             if !is_busy {
@@ -144,7 +146,7 @@ impl Connection<'_> {
                         stream.read_ahead()?;
                     }
                     if let Some(message) = keepalive.handle_tick() {
-                        stream.write_with_read_ahead(&message, ticks).await?;
+                        stream.write_with_read_ahead(&message, ticks, must_follow).await?;
                     }
                     continue;
                 }
@@ -152,7 +154,7 @@ impl Connection<'_> {
             match delivery {
                 Delivery::Partial(data) => {
                     keepalive.record_output(&data);
-                    stream.write_with_read_ahead(&data, ticks).await?;
+                    stream.write_with_read_ahead(&data, ticks, must_follow).await?;
                     if !mailbox.has_reply() {
                         self.gateway
                             .update_multiplexer(|multiplexer| multiplexer.acknowledge_replies(id));
@@ -162,11 +164,13 @@ impl Connection<'_> {
                     keepalive.record_output(&data);
                     throttle.wait_for_turn().await;
                     stream.release_taken_input();
-                    stream.write_with_read_ahead(&data, ticks).await?;
+                    stream.write_with_read_ahead(&data, ticks, must_follow).await?;
                     is_busy = false;
                     state_memory.resize(self.gateway.get_state_bytes(id))?;
                 }
-                Delivery::Notification(data) => stream.write_with_read_ahead(&data, ticks).await?,
+                Delivery::Notification(data) => {
+                    stream.write_with_read_ahead(&data, ticks, must_follow).await?
+                }
                 Delivery::Fatal(error) => return Ok(error),
                 Delivery::Moved => {
                     if let Some(outcome) = Box::pin(self.follow_database(stream)).await {

@@ -50,6 +50,10 @@ impl Mailbox {
         self.deliveries.borrow().iter().any(is_reply)
     }
 
+    pub fn has_move(&self) -> bool {
+        self.deliveries.borrow().contains(&Delivery::Moved)
+    }
+
     /// It is cancel safe.
     pub fn receive(&self) -> impl Future<Output = Delivery> {
         poll_fn(|context| match self.deliveries.borrow_mut().pop_front() {

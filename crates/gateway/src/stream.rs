@@ -65,6 +65,8 @@ pub struct ClientStream {
     read_ahead: Option<ReadAheadQueue>,
     /// The bytes that have left the socket since the last call of `read_ahead`.
     recent_byte_count: usize,
+    /// The rest of an interrupted write, and all later output.
+    unwritten_output: Option<Vec<u8>>,
 }
 
 impl ClientStream {
@@ -75,6 +77,7 @@ impl ClientStream {
             charge: None,
             read_ahead: None,
             recent_byte_count: 0,
+            unwritten_output: None,
         }
     }
 
@@ -152,19 +155,31 @@ impl ClientStream {
         self.charge.as_mut().map_or(Ok(()), |charge| charge.resize(byte_count))
     }
 
+    pub fn take_unwritten_output(&mut self) -> Bytes {
+        self.unwritten_output.take().unwrap_or_default().into()
+    }
+
     pub async fn write_output(&mut self, data: &[u8]) -> io::Result<()> {
+        let unwritten_output = self.take_unwritten_output();
+        self.socket.write_all(&unwritten_output).await?;
         self.socket.write_all(data).await?;
         self.socket.flush().await
     }
 
     /// Like [`write_output`](Self::write_output). While the client reads nothing, this reads ahead at
-    /// each of `ticks`, because the client may still be sending its pipeline.
+    /// each of `ticks`, because the client may still be sending its pipeline. Once `should_stop`
+    /// holds at a tick, the output is only queued for [`take_unwritten_output`](Self::take_unwritten_output).
     pub async fn write_with_read_ahead(
         &mut self,
         mut data: &[u8],
         ticks: &Notify,
+        should_stop: impl Fn() -> bool,
     ) -> io::Result<()> {
         loop {
+            if let Some(output) = &mut self.unwritten_output {
+                output.extend_from_slice(data);
+                return Ok(());
+            }
             let write = async {
                 self.socket.write_all_buf(&mut data).await?;
                 self.socket.flush().await
@@ -174,6 +189,7 @@ impl ClientStream {
                 result = write => return result,
                 () = ticks.notified() => self.read_ahead()?,
             }
+            self.unwritten_output = should_stop().then(Vec::new);
         }
     }
 
@@ -238,7 +254,7 @@ mod tests {
             }
         };
         tokio::select! {
-            _ = stream.write_with_read_ahead(&[0; 2 * BUFFER_BYTES], &ticks) => unreachable!(),
+            _ = stream.write_with_read_ahead(&[0; 2 * BUFFER_BYTES], &ticks, || false) => unreachable!(),
             result = client.write_all(&[1; 8 * BUFFER_BYTES]) => result.unwrap(),
             () = send_ticks => panic!("the client's upload is blocked"),
         }

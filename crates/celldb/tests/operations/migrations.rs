@@ -90,3 +90,39 @@ async fn drain_keeps_locks_listeners_and_temporary_tables() {
 async fn move_keeps_locks_listeners_and_temporary_tables() {
     check_sessions(2, &["db move --cell cell2 shop"]).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn move_keeps_the_lock_and_the_output_of_a_client_that_does_not_read() {
+    // Their size exceeds the buffers of the socket.
+    const NOTIFICATION_COUNT: usize = 900;
+    let region = TestRegion::start_with(2, |config, _| {
+        config.cells.iter_mut().for_each(|cell| cell.settings.failure_timeout_ms = 3000);
+    })
+    .await;
+    let url = region.create_database("--cell cell1 shop").await;
+    let other = connect(&url).await.unwrap();
+    let (holder, mut connection) = tokio_postgres::connect(&url, NoTls).await.unwrap();
+    tokio::select! {
+        result = holder.batch_execute("SELECT pg_advisory_lock(1); LISTEN events") => result.unwrap(),
+        result = &mut connection => panic!("the connection has ended with {result:?}"),
+    }
+    let notify = format!(
+        "SELECT pg_notify('events', lpad(n::text, 7000)) FROM generate_series(1, {NOTIFICATION_COUNT}) n"
+    );
+    other.batch_execute(&notify).await.unwrap();
+    region.run("db move --cell cell2 shop").await.unwrap();
+    assert!(!query_boolean(&other, "SELECT pg_try_advisory_lock(1)").await);
+
+    other.batch_execute(&format!("NOTIFY events, '{}'", NOTIFICATION_COUNT + 1)).await.unwrap();
+    for number in 1..=NOTIFICATION_COUNT + 1 {
+        let message = poll_fn(|context| connection.poll_message(context));
+        match tokio::time::timeout(Duration::from_secs(60), message).await.unwrap() {
+            Some(Ok(AsyncMessage::Notification(notification))) => {
+                assert_eq!(notification.payload().trim_start(), number.to_string())
+            }
+            message => panic!("expected notification {number}, got {message:?}"),
+        }
+    }
+    tokio::spawn(connection);
+    assert!(query_boolean(&holder, "SELECT pg_advisory_unlock(1)").await);
+}

@@ -116,6 +116,7 @@ impl Forwarder {
 
         let input = Bytes::from([request, client.take_all_input()].concat());
         client.release_taken_input();
+        let output = client.take_unwritten_output();
         let (client_reader, client_writer) = tokio::io::split(client.get_socket());
         let (server_reader, server_writer) = tokio::io::split(stream);
         // A cancellation holds this until it has arrived, so that no later statement overtakes it.
@@ -130,7 +131,7 @@ impl Forwarder {
             biased;
             () = cell.relay_cancellations(mailbox, gateway.config.id, cancel_key, &input_lock) => {}
             _ = relay_bytes(input, client_reader, server_writer, admit_input) => {}
-            _ = relay_bytes(Bytes::new(), server_reader, client_writer, async || throttle.wait_for_turn().await) => {}
+            _ = relay_bytes(output, server_reader, client_writer, async || throttle.wait_for_turn().await) => {}
             () = gateway.wait_for_eviction() => {}
         }
         Ok(Bytes::new())
