@@ -37,7 +37,7 @@ pub fn get_type_name(data_type: Type) -> String {
 
 pub fn get_small_value(data_type: Type) -> String {
     let literal = match data_type {
-        Type::Record => return "(SELECT ROW(1))".into(),
+        Type::Record => return "(SELECT ROW('1'::jsonb))".into(),
         Type::Array(_) | Type::AnyArray | Type::AnyCompatibleArray => "{1}",
         Type::Date | Type::Time | Type::Timestamp | Type::Timestamptz => "2024-01-01 12:00",
         Type::Uuid => "00000000000000000000000000000001",
