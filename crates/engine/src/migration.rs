@@ -4,7 +4,7 @@
 //! until the removal of the marker is durable. A marker therefore proves that no lock has been granted,
 //! no notification sent and no temporary object dropped since it was written.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 
 use celldb_protocol::session::{MIGRATION_TIMEOUT, SavedLock, SavedLockKey, SessionKey};
@@ -40,19 +40,24 @@ enum BarrierState {
 
 #[derive(Default)]
 pub(crate) struct MigrationBarrier {
-    state: watch::Sender<BarrierState>,
+    /// Empty until the first migration, which saves an idle database its allocation.
+    state: OnceCell<watch::Sender<BarrierState>>,
     /// A follower only reads, and cannot remove a marker.
     pub is_disabled: Cell<bool>,
 }
 
 impl MigrationBarrier {
+    fn get_state(&self) -> &watch::Sender<BarrierState> {
+        self.state.get_or_init(watch::Sender::default)
+    }
+
     fn is_open(&self) -> bool {
-        matches!(*self.state.borrow(), BarrierState::Open)
+        self.state.get().is_none_or(|state| matches!(*state.borrow(), BarrierState::Open))
     }
 
     pub fn wait_until_open(&self, interrupt: &Interrupt) -> SqlResult<()> {
         if !self.is_open() {
-            let mut receiver = self.state.subscribe();
+            let mut receiver = self.get_state().subscribe();
             drop(interrupt.wait(receiver.wait_for(|state| matches!(state, BarrierState::Open)))?);
         }
         Ok(())
@@ -60,7 +65,7 @@ impl MigrationBarrier {
 
     /// Counts `session`, and returns `true`, if the sessions of the migration `id` are awaited.
     fn admit_session(&self, id: u64, session: SessionKey) -> bool {
-        self.state.send_if_modified(|state| match state {
+        self.get_state().send_if_modified(|state| match state {
             BarrierState::Restoring { id: expected_id, restored_sessions }
                 if *expected_id == id =>
             {
@@ -78,7 +83,7 @@ impl DatabaseState {
         let marker = self.header.borrow().migration.filter(|_| !self.migration.is_disabled.get());
         let Some(MigrationMarker { id, session_count }) = marker else { return };
         let restored_sessions = FxHashSet::default();
-        self.migration.state.send_replace(BarrierState::Restoring { id, restored_sessions });
+        self.migration.get_state().send_replace(BarrierState::Restoring { id, restored_sessions });
         let database = Rc::clone(self);
         tokio::task::spawn_local(async move {
             if database.finish_session_restoration(session_count as usize).await.is_err() {
@@ -88,15 +93,15 @@ impl DatabaseState {
     }
 
     async fn finish_session_restoration(&self, session_count: usize) -> SqlResult<()> {
-        let mut receiver = self.migration.state.subscribe();
+        let mut receiver = self.migration.get_state().subscribe();
         let restoration = receiver.wait_for(|state| {
             matches!(state, BarrierState::Restoring { restored_sessions, .. }
                 if restored_sessions.len() >= session_count)
         });
         drop(tokio::time::timeout(MIGRATION_TIMEOUT, restoration).await);
-        self.migration.state.send_replace(BarrierState::RemovingMarker);
+        self.migration.get_state().send_replace(BarrierState::RemovingMarker);
         self.log.wait_for_quorum(self.append_marker(None)?, Round(0)).await?;
-        self.migration.state.send_replace(BarrierState::Open);
+        self.migration.get_state().send_replace(BarrierState::Open);
         Ok(())
     }
 
