@@ -160,3 +160,5 @@ and the last four of `ordered_inputs`.
 **Fix.** The trial is one attempt that waits for no lock. Unless it succeeds, the old time returns before the next snapshot, its locks go with the statement's discarded ones, and every query runs again.
 
 **Tests.** The three `replay_with_a_later_time_` tests of `ordered_inputs`.
+
+**Not fixed, and not attempted.** The same tester found that the exceptions for sums and for equality miss an order by `sum(id)` or by the other side of a join (`indirect_order_loses_posting.py`). It also found false 40001 where a returned column counts as ordering (`two_ledgers_get_40001.py`).
