@@ -161,6 +161,11 @@ impl GroupState {
         self.list_pending_batches().map(|batch| batch.header.start_time).fold(self.time, Ord::min)
     }
 
+    /// Returns a time by which the group's first round had run.
+    pub fn get_max_start_time(&self) -> Timestamp {
+        self.databases.values().map(|database| database.creation_time).fold(self.time, Ord::min)
+    }
+
     /// Returns the highest tolerance of the rounds around `time` and later.
     pub fn find_max_tolerance(&self, time: Timestamp) -> Duration {
         let tolerances = self.tolerances.iter();

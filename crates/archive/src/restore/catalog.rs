@@ -80,7 +80,7 @@ pub(super) async fn read_catalog<'a>(
         let (store, mut outcome) = (Store::open(get_location(cell)?)?, Ok(()));
         let ReadableHistories { ids, error } =
             list_readable_histories(&store, &cell.name, live_histories).await?;
-        for (index, history) in ids.into_iter().map(|id| History::new(&store, id)).enumerate() {
+        for (index, history) in ids.iter().map(|&id| History::new(&store, id)).enumerate() {
             for result in read_groups(&history, selected_group).await {
                 outcome = outcome.and(result.map(|(id, state)| {
                     let (history, is_adopted) = (history.clone(), index > 0);
@@ -95,10 +95,47 @@ pub(super) async fn read_catalog<'a>(
             }
         }
         outcome.with_context(|| format!("cannot read the archive of {}", cell.name))?;
+        if selected_group.is_none() {
+            record_missing_histories(&store, cell, &ids, &mut groups).await?;
+        }
         error.map_or(Ok(()), Err)
     };
     let error = read_histories.await.err();
     CellCatalog { groups, error }
+}
+
+/// Sets `unknown_name_time` for each history that one of `ids` has adopted, and that `groups` lacks,
+/// as after the deletion of its directory. Its databases may have had any name until the adopting history began.
+async fn record_missing_histories(
+    store: &Store,
+    cell: &CellConfig,
+    ids: &[HistoryId],
+    groups: &mut [ArchivedGroup<'_>],
+) -> anyhow::Result<()> {
+    let mut end_times = BTreeMap::new();
+    for &id in ids {
+        let identity = match find_any_identity(&History::new(store, id)).await {
+            Err(error) if error.is_damage() => None,
+            result => result?,
+        };
+        let own_groups = groups.iter().filter(|group| group.history.id == id);
+        let start_time = own_groups.map(|group| group.state.get_max_start_time()).min();
+        for adopted_id in identity.into_iter().flat_map(|identity| identity.adopted_histories) {
+            let end_time = end_times.entry(adopted_id).or_insert(Timestamp::MAX);
+            *end_time = start_time.map_or(*end_time, |time| time.min(*end_time));
+        }
+    }
+    for (id, end_time) in end_times {
+        if groups.iter().any(|group| group.history.id == id) {
+            continue;
+        }
+        ensure!(!groups.is_empty(), "the adopted history {id} of {} is missing", cell.name);
+        for group in &mut *groups {
+            let state = Rc::make_mut(&mut group.state);
+            state.unknown_name_time = state.unknown_name_time.max(Some(end_time));
+        }
+    }
+    Ok(())
 }
 
 /// A group that is unreadable does not hide the others.

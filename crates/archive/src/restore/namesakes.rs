@@ -60,6 +60,10 @@ impl ArchivedDatabase<'_> {
         self.is_whole() && self.get_state().creation_time <= time
     }
 
+    pub fn is_adopted_by(&self, cell: &str) -> bool {
+        self.group.is_adopted && self.group.cell.name == cell
+    }
+
     pub fn is_live(&self, request: &RestoreRequest) -> bool {
         request.live_database.as_ref().is_some_and(|live| {
             !self.group.is_adopted && live.cell == self.group.cell.name && live.id == self.id

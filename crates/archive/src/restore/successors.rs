@@ -38,9 +38,15 @@ pub(super) fn find_possible_successor(
     let is_selected = |cell: &str| request.source_cell.as_ref().is_none_or(|name| name == cell);
     let mut known_cells = request.live_histories.keys().filter(|cell| is_selected(cell));
     if let Some(cell) = known_cells
+        .clone()
         .find(|cell| has_unarchived_namesake(cell, &list_own_groups(cell), request, newest))
     {
         return Some(format!("{cell} has one that it has not archived"));
+    }
+    if let Some(cell) =
+        known_cells.find(|cell| has_unarchived_names(cell, &list_own_groups(cell), request, newest))
+    {
+        return Some(format!("{cell} has deleted some whose names it has not archived"));
     }
     let silent_cell = config.cells.iter().find(|cell| {
         request.source_cell.is_none()
@@ -108,8 +114,7 @@ fn has_unarchived_namesake(
         let Some(ArchivedGroup { state, .. }) = own_groups.iter().find(|own| own.id == group)
         else {
             // An adoption supersedes the databases that the cell has deleted before it.
-            let is_adopted = newest.group.is_adopted && newest.group.cell.name == cell;
-            return !(is_adopted && removal_index.is_some());
+            return !(newest.is_adopted_by(cell) && removal_index.is_some());
         };
         state.time < request.target.get_max_time()
             && removal_index.is_none_or(|index| index >= state.removal_count)
@@ -124,6 +129,24 @@ fn has_unarchived_namesake(
                 name == request.name && is_unarchived(group, id, Some(index))
             })
         })
+}
+
+/// Returns whether the map of `cell` has dropped the name of a removal that its archive lacks.
+fn has_unarchived_names(
+    cell: &str,
+    own_groups: &[&ArchivedGroup],
+    request: &RestoreRequest,
+    newest: &ArchivedDatabase,
+) -> bool {
+    request.removals.get(cell).into_iter().flatten().any(|(&group, removals)| {
+        let dropped_count = removals.list_databases().next().map_or(0, |(index, ..)| index);
+        match own_groups.iter().find(|own| own.id == group) {
+            Some(ArchivedGroup { state, .. }) => {
+                state.time < request.target.get_max_time() && state.removal_count < dropped_count
+            }
+            None => dropped_count > 0 && !newest.is_adopted_by(cell),
+        }
+    })
 }
 
 fn is_current(cell: &CellConfig, own_groups: &[&ArchivedGroup], max_time: Timestamp) -> bool {

@@ -175,12 +175,17 @@ async fn prefers_successor_to_moved_database_that_was_noticed_later() {
 
 /// Empties every directory of cell2, ends the store's faults, and adopts the cell's former history.
 async fn replace_cell2(region: &TestRegion, store: &MockS3) {
+    rebuild_cell2(region, || store.set_rule(|_| Verdict::Serve)).await;
+}
+
+/// Calls `prepare_start` while all nodes of cell2 are stopped.
+async fn rebuild_cell2(region: &TestRegion, prepare_start: impl FnOnce()) {
     let nodes = &region.get_config().cells[1].nodes;
     for node in nodes {
         region.region.kill_node(&node.name).unwrap();
         fs::remove_dir_all(&node.data_dir).unwrap();
     }
-    store.set_rule(|_| Verdict::Serve);
+    prepare_start();
     nodes.iter().for_each(|node| region.region.start_node(&node.name).unwrap());
     region.restart_node("control");
     region.region.wait_until_serving().await.unwrap();
@@ -385,6 +390,61 @@ async fn refuses_name_whose_successor_is_in_cell_without_archive() {
     let error = restore_value(&region, "").await.unwrap_err();
     assert!(error.contains("cell2 has one that it has not archived"), "{error}");
     assert_eq!(restore_value(&region, "--source-cell cell1").await, Ok(1));
+}
+
+#[tokio::test]
+async fn refuses_name_that_cell_without_archive_has_dropped_from_its_map() {
+    let region = TestRegion::start_with(2, |config, directory| {
+        enable_archive(config, directory);
+        config.cells[1].settings.group_count = 2;
+    })
+    .await;
+    write_value(&region.create_database("--cell cell1 shop").await, 1).await;
+    wait_until_cell_is_current(&region.get_config().cells[0]).await;
+    region.run("db delete shop").await.unwrap();
+    let other_names = Vec::from_iter((0..100).map(|index| format!("trial{index}"))).join(" ");
+    for names in ["shop", &other_names] {
+        region.create_database(&format!("--cell cell2 {names}")).await;
+        region.run(&format!("db delete {names}")).await.unwrap();
+    }
+    let error = restore_value(&region, "").await.unwrap_err();
+    assert!(error.contains("cell2 has deleted some whose names it has not archived"), "{error}");
+    assert_eq!(restore_value(&region, "--source-cell cell1").await, Ok(1));
+}
+
+#[tokio::test]
+async fn refuses_name_whose_successor_was_in_deleted_history() {
+    let region = TestRegion::start_with(2, |config, directory| {
+        enable_archive(config, directory);
+        config.cells[1].archive = Some(ArchiveLocation::Directory(directory.join("archive2")));
+        config.cells[1].settings.archive_interval_ms = 100;
+    })
+    .await;
+    create_archived_database(&region, 1).await;
+    region.run("db delete shop").await.unwrap();
+    wait_until_current(&region).await;
+    write_value(&region.create_database("--cell cell2 shop").await, 2).await;
+    wait_until_current(&region).await;
+    let time_option = wait_past_tolerance().await;
+    wait_until_current(&region).await;
+    let history = region.run("archive list --cell cell2").await.unwrap();
+    rebuild_cell2(&region, || {}).await;
+    assert_eq!(restore_value(&region, &time_option).await, Ok(2));
+
+    fs::remove_dir_all(region.directory.path().join("archive2").join(&history[..16])).unwrap();
+    for options in [time_option.as_str(), ""] {
+        let error = restore_value(&region, options).await.unwrap_err();
+        assert!(error.contains("the archive of cell2 lacks the names of some"), "{error}");
+    }
+    assert_eq!(restore_value(&region, "--source-cell cell1").await, Ok(1));
+
+    // The deleted history precedes every database that outlives the rebuild.
+    region.create_database("--cell cell2 other").await;
+    wait_until_current(&region).await;
+    create_archived_database(&region, 3).await;
+    region.run("db delete shop").await.unwrap();
+    wait_until_current(&region).await;
+    assert_eq!(restore_value(&region, "").await, Ok(3));
 }
 
 #[tokio::test]
