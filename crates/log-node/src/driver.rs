@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use celldb_event_loop::{Phase, Schedule};
 use celldb_protocol::heartbeat::Heartbeat;
@@ -139,7 +139,8 @@ impl Driver {
         tokio::task::yield_now().await;
         self.handle_queued_events();
         self.process_output(false);
-        if let Some(job) = self.server.start_flush() {
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        if let Some(job) = self.server.start_dated_flush(Some(unix_time)) {
             self.flush_worker.submit_job(job);
         }
     }

@@ -17,9 +17,10 @@ mod worker;
 use std::sync::Arc;
 
 use anyhow::Context;
+use celldb_archive::LoadedLog;
 use celldb_config::{DiskPlan, RegionConfig, make_directory_private};
 use celldb_protocol::BootId;
-use celldb_replication::{LogServer, LogServerOptions, count_ticks};
+use celldb_replication::{LogServer, LogServerOptions, count_ticks, load_flush_time};
 use celldb_storage::{LogOptions, LogStore, PageOptions};
 
 use crate::driver::Driver;
@@ -70,11 +71,13 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
             .as_ref()
             .map_or(0, |_| count_ticks(settings.get_archive_retention())),
     };
+    let flush_unix_time = load_flush_time(&store)?;
     let mut server = LogServer::open(options, store, &report, Arc::new(initial_map))?;
     let incarnation = network.get_cell_incarnation().context("the cell has no incarnation")?;
     let (proof_file, proof) = ProofFile::open(incarnation, node.id);
     proof.inspect(|proof| server.accept_flush_proof(proof));
-    celldb_archive::start_archiver(cell, node.id, &network)?;
+    let loaded_log = LoadedLog { flush_unix_time, replicas: server.build_status().replicas };
+    celldb_archive::start_archiver(cell, node.id, &network, loaded_log)?;
     let free_space = FreeSpaceMonitor::open(&config, node, emergency_space)?;
     free_space.check_disk_size(required_disk_bytes)?;
     free_space.report_space(&mut server, &mut pages)?;

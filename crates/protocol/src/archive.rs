@@ -36,7 +36,7 @@ pub enum ArchiveMessage {
         group: GroupId,
         max_age: Duration,
     },
-    CommitSamples(GroupId, Vec<CommitSample>),
+    CommitSamples(GroupId, Vec<CommitSample>, Option<DowntimeSample>),
     /// The sender is archiving these groups, each complete up to a Unix time in milliseconds.
     Progress(Vec<(GroupId, i64)>),
     /// Has a random number, which the reply repeats.
@@ -57,6 +57,16 @@ pub struct ArchiverStatus {
 pub struct CommitSample {
     /// The time from the sample to the reply. Unlike a time of day, it needs no common clock.
     pub age: Duration,
+    pub log_end: LogEnd,
+}
+
+/// Where the log of a replica ended while its node was last stopped.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DowntimeSample {
+    /// The time from the last flush before the stop to the reply.
+    pub max_age: Duration,
+    /// The time from the last moment at which the log was unchanged to the reply.
+    pub min_age: Duration,
     pub log_end: LogEnd,
 }
 

@@ -23,7 +23,7 @@ mod writer;
 pub use clock_witness::{CLOCK_REPORT_PERIOD, witness_disk_clock};
 pub use log_server::{
     FlushProof, FreeSpace, LogRead, LogReadResult, LogServer, LogServerError, LogServerOptions,
-    LogServerOutput,
+    LogServerOutput, load_flush_time,
 };
 pub use outbox::{Message, Outbox};
 pub use owner::{Owner, OwnerEvent};

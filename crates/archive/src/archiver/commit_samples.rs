@@ -93,7 +93,7 @@ fn compute_sample_delay(interval: Duration) -> Duration {
 }
 
 /// Returns `None` if `node` has disconnected or has not replied within `STATUS_TIMEOUT`.
-async fn request_replicas(
+pub(super) async fn request_replicas(
     (sender, receiver): &mut (Sender<MapMessage>, Receiver<MapMessage>),
     node: NodeId,
 ) -> Option<Vec<ReplicaStatus>> {

@@ -10,6 +10,7 @@ mod check;
 mod clock;
 mod commit_samples;
 mod compaction;
+mod downtime;
 mod election;
 mod expiry;
 mod fork;
@@ -46,6 +47,8 @@ pub(crate) use self::cell_reader::CellReader;
 use self::cell_view::CellObserver;
 use self::clock::read_local_clock;
 use self::commit_samples::CommitSampler;
+use self::downtime::DowntimeTracker;
+pub use self::downtime::LoadedLog;
 use self::election::{ANNOUNCEMENT_INTERVAL, Election};
 use self::peer_client::PeerClient;
 use self::sample_client::SampleClient;
@@ -69,6 +72,7 @@ struct Archiver {
     reader: CellReader,
     observer: CellObserver,
     sampler: CommitSampler,
+    downtime_tracker: DowntimeTracker,
     sample_client: Mutex<SampleClient>,
     election: RefCell<Election>,
     /// With the identifier of its store. `None` while the location is unreachable, belongs to another
@@ -91,7 +95,12 @@ struct Archiver {
 
 /// Starts the archiver of the log node `node` on a new thread, if `cell` has an archive. It takes the
 /// `Control` channel of `network`, and retries every failure forever.
-pub fn start_archiver(cell: &CellConfig, node: NodeId, network: &Network) -> io::Result<()> {
+pub fn start_archiver(
+    cell: &CellConfig,
+    node: NodeId,
+    network: &Network,
+    loaded_log: LoadedLog,
+) -> io::Result<()> {
     if cell.archive.is_none() {
         return Ok(());
     }
@@ -99,6 +108,7 @@ pub fn start_archiver(cell: &CellConfig, node: NodeId, network: &Network) -> io:
         counter!(name).increment(0);
     }
     let (cell, network) = (cell.clone(), network.clone());
+    let downtime_tracker = DowntimeTracker::new(loaded_log);
     let run_archiver = async move || {
         let interval = cell.settings.get_archive_interval();
         let archiver = Rc::new(Archiver {
@@ -106,6 +116,7 @@ pub fn start_archiver(cell: &CellConfig, node: NodeId, network: &Network) -> io:
             reader: CellReader::new(network.clone()),
             observer: CellObserver::new(&network),
             sampler: CommitSampler::default(),
+            downtime_tracker,
             sample_client: SampleClient::new(&network).into(),
             election: Election::new(node, Instant::now()).into(),
             history: RefCell::default(),
@@ -121,6 +132,7 @@ pub fn start_archiver(cell: &CellConfig, node: NodeId, network: &Network) -> io:
         tokio::join!(
             archiver.observer.observe_cell(&network, interval),
             archiver.sampler.take_samples(&network, node, &archiver.observer, interval),
+            archiver.downtime_tracker.extend_downtimes(&network, node),
             archiver.watch_location(),
             archiver.serve_peers(&network),
         )
@@ -159,7 +171,8 @@ impl Archiver {
                     }
                     Event::Message(peer, ArchiveMessage::GetCommitSamples { group, max_age }) => {
                         let samples = self.sampler.list_samples(group, max_age);
-                        sender.send(peer, &ArchiveMessage::CommitSamples(group, samples));
+                        let downtime = self.downtime_tracker.find_sample(group);
+                        sender.send(peer, &ArchiveMessage::CommitSamples(group, samples, downtime));
                     }
                     Event::Message(peer, ArchiveMessage::GetStatus(request_id)) => {
                         let (unix_time, store_id) = (read_local_clock(), self.store_id.get());

@@ -12,6 +12,7 @@ use tracing::warn;
 
 use super::cell_view::{CellView, Replicas};
 use super::clock::MAX_CLOCK_ERROR;
+use super::downtime::merge_downtimes;
 use super::fork::{Lineage, compare_lineage};
 use super::scan::LogScan;
 use super::timeline::{Observation, merge_samples};
@@ -149,8 +150,10 @@ impl GroupWriter {
         }
         let (mut client, replicas) =
             (self.archiver.sample_client.lock().await, view.get_replicas(self.group));
-        let samples = client.collect_samples(self.group, replicas, last_time, view.clock).await;
+        let (samples, downtimes) =
+            client.collect_samples(self.group, replicas, last_time, view.clock).await;
         let mut observations = merge_samples(samples);
+        observations.extend(merge_downtimes(&downtimes, &view.map.groups[&self.group].members));
         observations.retain(|missed| last_time < missed.start_time && missed.end_time < time);
         observations
     }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use celldb_protocol::archive::{ArchiveMessage, CommitSample};
+use celldb_protocol::archive::{ArchiveMessage, CommitSample, DowntimeSample};
 use celldb_protocol::{GroupId, NodeId};
 use celldb_transport::{Channel, Event, Network, Receiver, Sender};
 use jiff::Timestamp;
@@ -14,6 +14,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::cell_view::Replicas;
 use super::clock::ClockReading;
+use super::downtime::Downtime;
 use super::timeline::{MIN_REPLICA_COUNT, Observation, Samples};
 
 /// The timeout of the first attempt. A reply within it matches those of other nodes.
@@ -26,6 +27,7 @@ pub(super) struct SampleClient(Sender<ArchiveMessage>, Receiver<ArchiveMessage>)
 struct Reply {
     delay: Duration,
     samples: Samples,
+    downtime: Option<Downtime>,
 }
 
 impl SampleClient {
@@ -34,15 +36,15 @@ impl SampleClient {
         Self(sender, receiver)
     }
 
-    /// Returns the samples that `replicas` have taken since `start_time`. Each has a time that is
-    /// no earlier than the true one.
+    /// Returns the samples that `replicas` have taken since `start_time`, and their downtimes. Each
+    /// time is no earlier than the true one.
     pub async fn collect_samples(
         &mut self,
         group: GroupId,
         replicas: &Replicas,
         start_time: Timestamp,
         clock: ClockReading,
-    ) -> Samples {
+    ) -> (Samples, BTreeMap<NodeId, Downtime>) {
         let mut fastest_replies = BTreeMap::<NodeId, Reply>::new();
         for attempt in 0..MAX_ATTEMPT_COUNT {
             let nodes = replicas.iter().map(|&(node, _)| node).collect();
@@ -54,12 +56,19 @@ impl SampleClient {
                     fastest_replies.insert(node, reply);
                 }
             }
-            let replies = fastest_replies.values();
-            if replies.filter(|reply| reply.delay <= MAX_PROMPT_DELAY).count() > MIN_REPLICA_COUNT {
+            let replies = || fastest_replies.values();
+            let prompt_count = replies().filter(|reply| reply.delay <= MAX_PROMPT_DELAY).count();
+            // A downtime may need every replica.
+            let lacks_downtime =
+                replies().len() < replicas.len() && replies().any(|reply| reply.downtime.is_some());
+            if prompt_count > MIN_REPLICA_COUNT && !lacks_downtime {
                 break;
             }
         }
-        fastest_replies.into_values().flat_map(|reply| reply.samples).collect()
+        let replies = fastest_replies.iter();
+        let downtimes =
+            replies.filter_map(|(&node, reply)| Some((node, reply.downtime?))).collect();
+        (fastest_replies.into_values().flat_map(|reply| reply.samples).collect(), downtimes)
     }
 
     async fn request_samples(
@@ -81,17 +90,27 @@ impl SampleClient {
             && let Ok(event) = timeout_at(send_time + time_limit, receiver.recv()).await
         {
             match event {
-                Event::Message(node, ArchiveMessage::CommitSamples(reply_group, samples))
-                    if reply_group == group && nodes.remove(&node) =>
-                {
+                Event::Message(
+                    node,
+                    ArchiveMessage::CommitSamples(reply_group, samples, downtime),
+                ) if reply_group == group && nodes.remove(&node) => {
                     let reply_time = clock.get_current_time();
+                    let convert_age = |age: Duration| {
+                        reply_time - Duration::from_millis(age.min(max_age).as_millis() as u64)
+                    };
                     let convert_sample = |CommitSample { age, log_end }| {
-                        let age = Duration::from_millis(age.min(max_age).as_millis() as u64);
-                        let time = reply_time - age;
+                        let time = convert_age(age);
                         (node, Observation { start_time: time, end_time: time, log_end })
                     };
                     let samples = samples.into_iter().map(convert_sample).collect();
-                    replies.push((node, Reply { delay: send_time.elapsed(), samples }));
+                    let downtime = downtime.filter(|downtime| downtime.min_age < max_age).map(
+                        |DowntimeSample { max_age, min_age, log_end }| Downtime {
+                            first_time: convert_age(max_age),
+                            last_time: convert_age(min_age),
+                            log_end,
+                        },
+                    );
+                    replies.push((node, Reply { delay: send_time.elapsed(), samples, downtime }));
                 }
                 Event::Message(..) => {}
                 Event::Disconnected(node) => drop(nodes.remove(&node)),

@@ -34,11 +34,15 @@ pub(super) type Samples = Vec<(NodeId, Observation)>;
 pub(super) fn find_log_end(map: &CellMap, node: NodeId, replica: &ReplicaStatus) -> Option<LogEnd> {
     let members = &map.groups.get(&replica.group)?.members;
     let is_member = members.iter().any(|member| member.node == node);
-    (is_member && replica.state == ReplicaState::Voting).then(|| LogEnd {
+    (is_member && replica.state == ReplicaState::Voting).then(|| get_log_end(replica))
+}
+
+pub(super) fn get_log_end(replica: &ReplicaStatus) -> LogEnd {
+    LogEnd {
         marker_lsn: replica.committed_span.map_or(Lsn::ZERO, |span| span.marker_lsn),
         commit_lsn: replica.commit_lsn,
         tail_lsn: replica.last_lsn,
-    })
+    }
 }
 
 /// Returns the end of the group's log, if `ends` are those of a read quorum. The tail of a replica

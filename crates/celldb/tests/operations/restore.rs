@@ -471,6 +471,41 @@ async fn restores_time_at_which_group_had_no_owner() {
 }
 
 #[tokio::test]
+async fn restores_times_at_which_cell_was_stopped() {
+    let (region, store) = MockS3::start_cells(1, |_| {}).await;
+    let client = create_source(&region).await;
+    wait_until_archived(&region, 0).await;
+    store.set_rule(|_| Verdict::Deny);
+    add_entries(&client, 1).await;
+    let running_option = wait_past_tolerance().await;
+    add_entries(&client, 1).await;
+    region.wait_until_healthy().await;
+    let nodes = &region.get_config().cells[0].nodes;
+    nodes.iter().for_each(|node| region.region.kill_node(&node.name).unwrap());
+    let stopped_option = wait_past_tolerance().await;
+    // Four log nodes open their disks, but have no quorum.
+    let early_nodes = Vec::from_iter(list_log_nodes(&region).take(4).map(|node| &node.name));
+    early_nodes.iter().for_each(|name| region.region.start_node(name).unwrap());
+    wait_past_tolerance().await;
+    let starting_option = wait_past_tolerance().await;
+    for node in nodes.iter().filter(|node| !early_nodes.contains(&&node.name)) {
+        region.region.start_node(&node.name).unwrap();
+    }
+    region.region.wait_until_serving().await.unwrap();
+    region.wait_until_healthy().await;
+    add_entries(&connect(region.run("db url shop").await.unwrap().trim_end()).await.unwrap(), 1)
+        .await;
+    store.set_rule(|_| Verdict::Serve);
+    wait_until_archived(&region, 3).await;
+    for options in [&stopped_option, &starting_option] {
+        assert_eq!(restore(&region, options).await, Ok(2), "{options}");
+    }
+    // The samples from before the stop are lost, and nothing else tells the two commits apart.
+    let error = restore(&region, &running_option).await.unwrap_err();
+    assert!(error.contains("the archive has no state between"), "{error}");
+}
+
+#[tokio::test]
 async fn restores_database_whose_first_transaction_was_rolled_back() {
     let region = TestRegion::start_with(1, enable_archive).await;
     let client = connect(&region.create_database("shop").await).await.unwrap();

@@ -3,6 +3,7 @@
 mod archive_backlog;
 mod disk_clock;
 mod flush_proof;
+mod flush_time;
 mod flush_timer;
 mod hosted_replica;
 mod inventory;
@@ -22,6 +23,8 @@ use self::disk_clock::DISK_CLOCK_KEY;
 pub use self::disk_clock::DiskClockStore;
 pub use self::flush_proof::FlushProof;
 use self::flush_proof::{ACCEPTED_FLUSH_KEY, FLUSH_ID_KEY};
+use self::flush_time::FLUSH_TIME_KEY;
+pub use self::flush_time::load_flush_time;
 pub use self::hosted_replica::HostedReplica;
 use self::inventory::{INVENTORY_KEY, is_inventory_complete, set_inventory_complete};
 pub use self::log_disk::LogDisk;
@@ -58,6 +61,7 @@ impl ReplicaHost {
                 MAP_PLACEMENT_KEY,
                 SHORT_RUNS_KEY,
                 FLUSH_ID_KEY,
+                FLUSH_TIME_KEY,
                 ACCEPTED_FLUSH_KEY,
             ]
             .contains(group)
