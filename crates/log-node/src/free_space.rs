@@ -135,6 +135,7 @@ impl FreeSpaceMonitor {
             usable_log_bytes: log.space.usable_log_bytes,
             is_scarce: log.space.is_scarce || pages.space.is_scarce,
             max_commit_mib: log.space.max_commit_mib.min(pages.space.max_commit_mib),
+            max_freeing_commit_mib: log.space.max_freeing_commit_mib,
             ..pages.space
         });
         let space = PageSpace { free_bytes: pages.free_bytes, reserve_bytes: pages.reserve_bytes };
@@ -168,21 +169,26 @@ fn compute_reserve_bytes(total_bytes: u64, node_count: u64) -> u64 {
 }
 
 fn classify_space(free_bytes: u64, total_bytes: u64, node_count: u64) -> FreeSpace {
-    let usable_bytes = free_bytes.saturating_sub(compute_reserve_bytes(total_bytes, node_count));
+    let reserve_bytes = compute_reserve_bytes(total_bytes, node_count);
+    let usable_bytes = free_bytes.saturating_sub(reserve_bytes);
     // A commit goes to two logs and one page file per zone. The pages count twice, because those of
     // the previous commit may not have been written yet.
     let (log_count, page_file_count) =
         (node_count.min(2 * ZONE_COUNT as u64), node_count.min(ZONE_COUNT as u64));
     // A load stops this far from the reserve, so that the small commits of other databases continue.
     let headroom_bytes = compute_reserve_bytes(total_bytes, 1) / 2;
-    let max_commit_bytes =
-        usable_bytes.saturating_sub(headroom_bytes) / (log_count + 2 * page_file_count);
+    let compute_commit_mib = |available_bytes: u64| {
+        let commit_bytes = available_bytes / (log_count + 2 * page_file_count);
+        u32::try_from(commit_bytes >> 20).unwrap_or(u32::MAX)
+    };
     FreeSpace {
         usable_bytes,
         usable_log_bytes: usable_bytes / node_count,
         node_count,
         is_scarce: usable_bytes < SCARCE_RESERVE_COUNT * compute_reserve_bytes(total_bytes, 1),
-        max_commit_mib: u32::try_from(max_commit_bytes >> 20).unwrap_or(u32::MAX),
+        max_commit_mib: compute_commit_mib(usable_bytes.saturating_sub(headroom_bytes)),
+        // Below a quarter no pages are written, so nothing would be freed. Takeovers need the rest.
+        max_freeing_commit_mib: compute_commit_mib(free_bytes.saturating_sub(reserve_bytes / 4)),
     }
 }
 

@@ -114,6 +114,8 @@ pub struct AppendReply {
     pub is_disk_full: bool,
     /// The size of the largest commit for which the replica has disk space.
     pub max_commit_mib: u32,
+    /// The same for a commit that frees pages, which may use the reserve.
+    pub max_freeing_commit_mib: u32,
 }
 
 /// A replica's log as far as a takeover or a recovery needs it. Its size is bounded by the

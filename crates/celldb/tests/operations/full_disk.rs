@@ -84,7 +84,7 @@ impl SmallDisk {
     }
 
     /// Appends to the file `filler` until no block is free.
-    fn fill_space(&self) {
+    pub fn fill_space(&self) {
         let mut file =
             File::options().create(true).append(true).open(self.get_path("filler")).unwrap();
         let block = vec![1; 1 << 20];

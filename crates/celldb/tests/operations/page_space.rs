@@ -229,6 +229,45 @@ async fn dropped_table_frees_disks_below_their_reserve() {
 }
 
 #[tokio::test]
+async fn dropped_table_takes_no_emergency_space() {
+    let Some(()) = enter_mount_namespace() else { return };
+    // The segments that truncation may yet free are smaller than a quarter of the reserve.
+    let disks = [(); 9].map(|()| SmallDisk::mount_with_size(4 * DISK_MIB));
+    let test = TestRegion::start_with(1, |config, directory| {
+        let cell = &mut config.cells[0];
+        (cell.settings.group_count, cell.settings.log_disk_limit_mib) = (2, Some(64));
+        let nodes = cell.nodes.iter_mut().filter(|node| node.role == Role::Log);
+        nodes.zip(&disks).for_each(|(node, disk)| mount_directory(node, directory, "log", disk));
+    })
+    .await;
+    let client = create_documents(&test, "runaway").await;
+    for _ in 0..8 {
+        insert_documents(&client, ROWS_PER_MIB).await.unwrap();
+    }
+    disks.iter().for_each(SmallDisk::fill_space);
+    wait_until("every log node reports a full disk", async || {
+        let nodes = get_status(test.get_config()).await.unwrap().nodes.into_iter();
+        nodes.filter_map(|node| node.log).filter(|log| log.is_disk_full).count() == disks.len()
+    })
+    .await;
+    wait_until("writes are refused", async || {
+        let result = client.batch_execute("INSERT INTO documents VALUES ('')").await;
+        result.map_err(get_sqlstate) == Err(DISK_FULL.to_owned())
+    })
+    .await;
+    // The replies to a read's quorum round carry the space of a write quorum.
+    client.batch_execute("SELECT count(*) FROM documents").await.unwrap();
+    let drop_table =
+        async || client.batch_execute("DROP TABLE documents").await.map_err(get_sqlstate);
+    assert_eq!(drop_table().await, Err(DISK_FULL.to_owned()));
+
+    for disk in &disks {
+        fs::remove_file(disk.get_path("filler")).unwrap();
+    }
+    wait_until("the table is dropped", async || drop_table().await.is_ok()).await;
+}
+
+#[tokio::test]
 async fn reserve_follows_file_system_of_log() {
     let Some(()) = enter_mount_namespace() else { return };
     let disk = SmallDisk::mount_with_size(DISK_MIB);

@@ -90,6 +90,8 @@ impl WriteAdmission {
     /// Like [`Self::admit_commit`], for a commit that frees pages. It may use the replicas' headroom,
     /// and a bounded part of their reserve.
     pub fn admit_freeing_commit(&self, log: &GroupLog, payload: &[u8]) -> Result<(), LogError> {
+        let size_mib = get_required_mib(log, payload.len());
+        check_disk_space(log, |writer| writer.has_reserve_space(size_mib))?;
         let full_disk_bytes = match log.use_writer(|writer| writer.has_disk_space(0))? {
             true => 0,
             false => log.full_disk_bytes.get() + payload.len(),
@@ -132,13 +134,17 @@ fn record_refusal(log: &GroupLog) -> LogError {
 }
 
 fn check_bulk_space(log: &GroupLog, byte_count: usize, is_load: bool) -> Result<(), LogError> {
-    let size_mib = compute_required_mib(
-        log.client.borrow_owner().list_writers().map(|(_, writer)| writer),
-        byte_count,
-    );
+    let size_mib = get_required_mib(log, byte_count);
     check_disk_space(log, |writer| {
         writer.has_disk_space(size_mib) && (!is_load || writer.has_page_space(size_mib))
     })
+}
+
+fn get_required_mib(log: &GroupLog, byte_count: usize) -> u32 {
+    compute_required_mib(
+        log.client.borrow_owner().list_writers().map(|(_, writer)| writer),
+        byte_count,
+    )
 }
 
 /// The replicas' reports of their space do not include the records that are still in this node's
@@ -229,6 +235,7 @@ mod tests {
                 checkpoint_lsn: Lsn::ZERO,
                 is_disk_full: false,
                 max_commit_mib: MAX_COMMIT_MIB,
+                max_freeing_commit_mib: MAX_COMMIT_MIB,
             };
             for node in NODES {
                 writer.handle_reply(node, LogBody::AppendReply(reply.clone()), &mut outbox);

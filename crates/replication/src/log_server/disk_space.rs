@@ -18,6 +18,8 @@ pub struct FreeSpace {
     pub is_scarce: bool,
     /// The size of the largest commit that still fits.
     pub max_commit_mib: u32,
+    /// The same for a commit that frees pages, which may use most of the reserve of the log.
+    pub max_freeing_commit_mib: u32,
 }
 
 impl FreeSpace {
@@ -27,6 +29,7 @@ impl FreeSpace {
         node_count: 1,
         is_scarce: false,
         max_commit_mib: u32::MAX,
+        max_freeing_commit_mib: u32::MAX,
     };
 }
 

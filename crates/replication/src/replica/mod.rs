@@ -41,6 +41,7 @@ pub struct ReplicaContext<'a> {
     pub witnessed_clocks: &'a BTreeMap<NodeId, DiskClocks>,
     pub is_disk_full: bool,
     pub max_commit_mib: u32,
+    pub max_freeing_commit_mib: u32,
     pub checkpoint_lsn: Lsn,
     pub has_current_pages: bool,
 }
@@ -321,6 +322,7 @@ impl Replica {
             checkpoint_lsn: context.checkpoint_lsn,
             is_disk_full: context.is_disk_full,
             max_commit_mib: context.max_commit_mib,
+            max_freeing_commit_mib: context.max_freeing_commit_mib,
         });
         match repeated {
             Some(_) => context.outbox.send_log(writer, self.group, reply),

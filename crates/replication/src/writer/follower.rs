@@ -29,6 +29,7 @@ pub(super) struct Follower {
     pub has_current_pages: bool,
     pub is_disk_full: bool,
     pub max_commit_mib: u32,
+    pub max_freeing_commit_mib: u32,
     /// The end of the latest read lease that it has granted, on the owner's clock.
     pub lease_expires_at: Duration,
 }
@@ -46,6 +47,7 @@ impl Follower {
             has_current_pages: false,
             is_disk_full: false,
             max_commit_mib: u32::MAX,
+            max_freeing_commit_mib: u32::MAX,
             lease_expires_at: Duration::ZERO,
         }
     }

@@ -185,6 +185,12 @@ impl Writer {
             || self.has_quorum_with_disk_space(size_mib)
     }
 
+    /// Like [`Self::has_disk_space`], for a commit that frees pages.
+    pub fn has_reserve_space(&self, size_mib: u32) -> bool {
+        let has_space = |follower: &Follower| size_mib <= follower.max_freeing_commit_mib;
+        self.followers.iter().all(has_space) || self.has_responsive_quorum(has_space)
+    }
+
     /// Returns false if such a commit would take a page replica into its reserve, and another lacks the
     /// space too. Unlike the log, pages cannot skip a commit. One full disk must not stop a load, though,
     /// nor must replicas that the load can no longer harm.
@@ -423,6 +429,7 @@ impl Writer {
         let follower = &mut self.followers[index];
         follower.is_disk_full = reply.is_disk_full;
         follower.max_commit_mib = reply.max_commit_mib;
+        follower.max_freeing_commit_mib = reply.max_freeing_commit_mib;
         follower.has_current_pages = reply.has_current_pages;
         follower.durable_lsn = follower.durable_lsn.max(reply.durable_lsn);
         if reply.durable_lsn.is_none() {
@@ -511,17 +518,26 @@ impl Writer {
     }
 
     /// A follower with a full disk gets records only while the quorum depends on it. New commits
-    /// are refused then, so it gets at most the ones in flight.
+    /// are refused then, so it gets at most the ones in flight, and those that free pages. The latter
+    /// are admitted only while the quorum needs no follower whose reserve is used up.
     fn should_stream(&self, index: usize) -> bool {
         let follower = &self.followers[index];
+        let has_reserve =
+            |follower: &Follower| !follower.is_disk_full || follower.max_freeing_commit_mib > 0;
         follower.is_responsive(self.now)
             && !(follower.is_disk_full && self.has_quorum_with_disk_space(0))
+            && (has_reserve(follower) || !self.has_responsive_quorum(has_reserve))
     }
 
     fn has_quorum_with_disk_space(&self, size_mib: u32) -> bool {
-        let usable = self.followers.iter().filter(|follower| {
-            follower.is_responsive(self.now) && follower.has_disk_space(size_mib)
-        });
+        self.has_responsive_quorum(|follower| follower.has_disk_space(size_mib))
+    }
+
+    fn has_responsive_quorum(&self, is_usable: impl Fn(&Follower) -> bool) -> bool {
+        let usable = self
+            .followers
+            .iter()
+            .filter(|follower| follower.is_responsive(self.now) && is_usable(follower));
         usable.count() >= self.get_quorum()
     }
 

@@ -108,6 +108,7 @@ impl Node {
             witnessed_clocks: &BTreeMap::new(),
             is_disk_full: false,
             max_commit_mib: u32::MAX,
+            max_freeing_commit_mib: u32::MAX,
             checkpoint_lsn: Lsn::ZERO,
             has_current_pages: false,
         };

@@ -77,6 +77,7 @@ impl HostedReplica {
         let mut context = ReplicaContext {
             is_disk_full: environment.space.is_disk_full(),
             max_commit_mib: environment.space.free_space.max_commit_mib,
+            max_freeing_commit_mib: environment.space.free_space.max_freeing_commit_mib,
             checkpoint_lsn: feed.map_or(Lsn::ZERO, |feed| feed.get_progress().checkpoint_lsn),
             has_current_pages: feed
                 .is_some_and(|feed| feed.is_current(commit_lsn) && !feed.is_lagging()),
