@@ -14,4 +14,4 @@ Lowering the threshold of the existing throttle was rejected by reasoning: the d
 
 **What remains.** Small commits keep 11/16 of the capacity instead of the planned 12/16, less about a 40th per day for each database that keeps loading. A load in smaller commits is only slowed from three quarters on. A takeover refills the budget.
 
-**Tests.** `load_leaves_space_of_planned_outage` in the `operations` suite, and `admits_hourly_bytes_and_ends_with_the_limit` in `crates/compute`.
+**Tests.** `load_leaves_space_of_planned_outage` in the `operations` suite, and `admits_hourly_bytes_and_ends_with_the_limit` in `crates/compute`. `small_commits_use_outage_space.py` shows the load in smaller commits.
