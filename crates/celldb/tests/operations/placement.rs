@@ -14,11 +14,11 @@ const PAGE_DISK_MIB: u64 = 16;
 const TENANT_MIB: usize = 9;
 
 /// Returns a region with two databases per group, and their URLs in the order of their identifiers.
-async fn start_region() -> (TestRegion, Vec<String>) {
+async fn start_region(page_disk_mib: u64) -> (TestRegion, Vec<String>) {
     let region = TestRegion::start_with(1, |config, directory| {
         enable_archive(config, directory);
         let settings = &mut config.cells[0].settings;
-        (settings.page_disk_mib, settings.planned_size_mib) = (PAGE_DISK_MIB, 1.0);
+        (settings.page_disk_mib, settings.planned_size_mib) = (page_disk_mib, 1.0);
     })
     .await;
     let urls = region.create_database("a b c d e f g h i j k l").await;
@@ -45,7 +45,7 @@ fn list_groups(map: &CellMap) -> Vec<GroupId> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn separates_groups_that_outgrow_their_nodes_without_control() {
-    let (region, urls) = start_region().await;
+    let (region, urls) = start_region(PAGE_DISK_MIB).await;
     region.region.kill_node("control").unwrap();
     let map = region.read_map("cell1").await;
     let groups = list_groups(&map);
@@ -74,7 +74,7 @@ async fn separates_groups_that_outgrow_their_nodes_without_control() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn separates_tenants_that_outgrow_their_group() {
-    let (region, urls) = start_region().await;
+    let (region, urls) = start_region(PAGE_DISK_MIB).await;
     let groups = list_groups(&region.read_map("cell1").await);
     assert_eq!(groups[0], groups[6]);
     let workloads = [grow_tenant(&urls[0]).await, grow_tenant(&urls[6]).await];
@@ -104,7 +104,9 @@ async fn separates_tenants_that_outgrow_their_group() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn reports_aborted_move_out_of_oversized_group() {
-    let (region, urls) = start_region().await;
+    // The group exceeds a quarter of a disk, but not the 75% at which a rebalance would change its
+    // members, which ends its transactions.
+    let (region, urls) = start_region(3 * PAGE_DISK_MIB).await;
     let mut lock_holders = Vec::new();
     for url in [&urls[0], &urls[6]] {
         let client = connect(url).await.unwrap();
