@@ -157,6 +157,9 @@ pub enum GatewayCall {
     /// Sets [`Retry::has_signal`]. It is refused if the request has gone to a later attachment.
     RecordSignal(AttachmentId),
     ListDetachedSessions(DatabaseId),
+    /// Raises [`Retry::sent_after`] to this committed LSN of the group, up to which the request has
+    /// no receipt or `setval` mark that a retry needs. It is refused like `RecordSignal`.
+    AdvanceRetry(AttachmentId, Lsn),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -266,7 +269,8 @@ pub struct Attachment {
 /// What the gateway knows about earlier attempts of a request.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retry {
-    /// An LSN that was committed before the first attempt, so any commit of the request follows it.
+    /// An LSN that was committed before the first attempt, or that of [`GatewayCall::AdvanceRetry`],
+    /// so any commit of the request follows it.
     /// It includes [`SessionState::lsn_offset`] as of that attempt.
     pub sent_after: Lsn,
     /// The number of replies that the gateway has received.

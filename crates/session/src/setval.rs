@@ -39,6 +39,11 @@ impl SetvalGuard {
         self.reached_position.set(database.find_setval_position(self.point.get(), sent_after));
     }
 
+    /// Returns whether an earlier attempt of the request may have called `setval`.
+    pub fn has_earlier_call(&self) -> bool {
+        self.reached_position.get().is_some()
+    }
+
     pub fn record_progress(&self, progress: &Progress) {
         let statement_index = match progress.phase {
             Phase::Query { statement_index } => statement_index,

@@ -19,6 +19,12 @@ impl Multiplexer {
                     CallAnswer::Done
                 })
             }
+            GatewayCall::AdvanceRetry(id, lsn) => {
+                self.find_attached(id).map_or(CallAnswer::Refused, |session| {
+                    session.advance_retry(lsn);
+                    CallAnswer::Done
+                })
+            }
             GatewayCall::ListDetachedSessions(database) => {
                 CallAnswer::Sessions(self.list_detached_sessions(link, database))
             }

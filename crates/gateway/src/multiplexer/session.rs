@@ -302,6 +302,13 @@ impl Session {
         }
     }
 
+    /// Handles [`AdvanceRetry`](celldb_protocol::session::GatewayCall::AdvanceRetry).
+    pub fn advance_retry(&mut self, lsn: Lsn) {
+        if let Some(retry) = self.request.as_mut().and_then(|request| request.retry.as_mut()) {
+            retry.sent_after = retry.sent_after.max(Lsn(lsn.0 + self.state.lsn_offset));
+        }
+    }
+
     /// Prepares to send the current request to `route`, attaching if necessary.
     pub fn begin_attempt(&mut self, route: ServedGroup, binding: Binding) {
         let Some(request) = &mut self.request else { return };

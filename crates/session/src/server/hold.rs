@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use celldb_protocol::session::GatewayCall;
+use celldb_protocol::session::{CallAnswer, GatewayCall};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{HoldScope, QueuedJob, SessionServer, Slot};
@@ -68,6 +69,19 @@ impl SessionServer {
         None
     }
 
+    /// Tells the gateways that the requests in `scope` that can wait on the next owner have committed
+    /// nothing. That owner could not prove it once a receipt that is newer than them has been evicted.
+    fn advance_waiters(&self, scope: HoldScope) -> Vec<oneshot::Receiver<CallAnswer>> {
+        let slots = self.active_slots.borrow();
+        let waiters =
+            slots.values().filter(|slot| slot.is_in(scope) && slot.can_wait_on_next_owner());
+        let call_gateway = |Slot { attachment, .. }: &Slot| {
+            let lsn = attachment.database.get_log().get_committed_lsn();
+            attachment.link.call_gateway(GatewayCall::AdvanceRetry(attachment.id, lsn))
+        };
+        waiters.map(Rc::as_ref).map(call_gateway).collect()
+    }
+
     /// Waits until the gateways have the replies that have ended transactions and locks in `scope`.
     /// A gateway that learned of the next owner first would take those for lost.
     async fn confirm_replies(&self, scope: HoldScope) {
@@ -112,8 +126,8 @@ impl Slot {
         scope.contains(self.attachment.group, self.attachment.database.get_id())
     }
 
-    /// Returns whether the request waits for an advisory lock, which may take for ever, and its client
-    /// has seen nothing that a retry would lose.
+    /// Returns whether the request waits for an advisory lock, which may take for ever, and a retry
+    /// would lose nothing: it has not committed, and its client has seen nothing.
     fn can_wait_on_next_owner(&self) -> bool {
         self.was_restorable.get()
             && self.attachment.engine.is_waiting_for_advisory_lock()
@@ -129,9 +143,15 @@ impl RequestHold<'_> {
         while !is_idle() && Instant::now() < deadline {
             sleep(IDLE_POLL_INTERVAL).await;
         }
-        is_idle()
-            && timeout(CONFIRMATION_TIMEOUT, self.server.confirm_replies(self.scope)).await.is_ok()
-            && is_idle()
+        // A forced handoff or cutover goes ahead even if the result is `false`.
+        let answers = self.server.advance_waiters(self.scope);
+        let confirmation = async {
+            self.server.confirm_replies(self.scope).await;
+            for answer in answers {
+                drop(answer.await);
+            }
+        };
+        is_idle() && timeout(CONFIRMATION_TIMEOUT, confirmation).await.is_ok() && is_idle()
     }
 
     /// Like [`wait_until_idle`](Self::wait_until_idle), but every session must also be able to

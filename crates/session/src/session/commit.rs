@@ -271,6 +271,7 @@ impl Session {
             self.context.receipt_settings.set(Some(Rc::clone(&self.output.settings)));
             self.context.receipt_sequence_values.replace(self.output.sequence_values.clone());
             self.attachment.record_possible_commit();
+            self.attachment.record_irreversible_effect();
         }
         match self.block.take_transaction() {
             Some(mut transaction) => {

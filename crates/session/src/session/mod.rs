@@ -539,6 +539,9 @@ impl Session {
             let reply =
                 receipt::find_missing_reply(&self.attachment, self.key, self.sequence, retry)?;
             self.context.setval_guard.begin_retry(&self.attachment.database, retry.sent_after);
+            if reply.is_some() || self.context.setval_guard.has_earlier_call() {
+                self.attachment.record_irreversible_effect();
+            }
             self.output.gate.record_detached_read(self.attachment.database.get_last_lsn());
             let outcome = if reply.is_some() { "committed" } else { "not_committed" };
             metrics::counter!("celldb_compute_resolved_requests_total", "outcome" => outcome)

@@ -25,6 +25,7 @@ mod reader;
 mod refusals;
 mod replays;
 mod replicated_log;
+mod retries;
 mod session_state;
 mod settings;
 mod transactions;

@@ -1,0 +1,80 @@
+//! Requests that are in flight while their owner changes.
+
+use crate::cell::{COMPUTE_NODES, GATEWAYS, SimulatedCell, run_scenario, sleep_millis};
+use crate::client::{Client, Messages};
+
+const LOCK: &str = "SELECT pg_advisory_lock(1)";
+const UNLOCK: &str = "SELECT pg_advisory_unlock(1)";
+
+/// Returns a session that holds lock 1, and a session that is running `waiting_query`.
+async fn start_waiter(cell: &SimulatedCell, waiting_query: &str) -> (Client, Client) {
+    let (mut holder, waiter) = (Client::connect(cell, 0).await, Client::connect(cell, 1).await);
+    holder.query("CREATE TABLE items (id int); CREATE SEQUENCE ids").await;
+    holder.query(LOCK).await;
+    waiter.submit(Messages::new().query(waiting_query));
+    sleep_millis(100).await;
+    (holder, waiter)
+}
+
+/// `Retry::sent_after` decides about evicted `setval` marks as about evicted receipts, and the marks
+/// are evicted after 32 sessions instead of 32,768.
+#[test]
+fn a_migration_keeps_a_waiter_that_is_older_than_an_eviction() {
+    run_scenario(async |cell| {
+        let query = format!("{LOCK}; SELECT setval('ids', 7)");
+        let (mut holder, mut waiter) = start_waiter(&cell, &query).await;
+        for _ in 0..2 {
+            for _ in 0..40 {
+                Client::connect(&cell, 0).await.query("SELECT setval('ids', 1)").await;
+            }
+            assert!(cell.migrate_sessions().await);
+            cell.fail_over(false);
+            sleep_millis(500).await;
+        }
+        holder.query(UNLOCK).await;
+        let answer = waiter.receive().await;
+        assert!(answer.ends_with("(7); SELECT 1; idle"), "{answer}");
+    });
+}
+
+#[test]
+fn a_migration_waits_for_a_waiter_whose_request_has_committed() {
+    let cases = [("SELECT pg_advisory_lock(2);", false), ("", false), ("", true)];
+    for (statement, is_retry) in cases {
+        run_scenario(async |cell| {
+            let query = format!("BEGIN; {statement} INSERT INTO items VALUES (1); COMMIT; {LOCK}");
+            let (_holder, _waiter) = start_waiter(&cell, &query).await;
+            if is_retry {
+                cell.migrate_sessions().await;
+                cell.fail_over(true);
+                sleep_millis(500).await;
+            }
+            assert!(!cell.migrate_sessions().await, "{query}, is_retry={is_retry}");
+        });
+    }
+}
+
+/// Without a reset, the gateway first waits for the `Detached` of a handoff.
+#[test]
+fn a_request_that_outlives_two_silent_owners_is_resolved_but_not_run_again() {
+    for (should_adopt_tail, expected) in [(true, "INSERT 0 1; idle"), (false, "ERROR 40001; idle")]
+    {
+        run_scenario(async |cell| {
+            let set_cut = |node, is_cut| {
+                GATEWAYS.iter().for_each(|&gateway| cell.network.set_cut(node, gateway, is_cut));
+            };
+            let mut client = Client::connect(&cell, 0).await;
+            client.query("CREATE TABLE items (id int)").await;
+            client.submit(Messages::new().query("INSERT INTO items VALUES (1)"));
+            for should_adopt_tail in [false, should_adopt_tail] {
+                cell.get_log().set_stalled(true);
+                sleep_millis(250).await;
+                COMPUTE_NODES.iter().for_each(|&node| set_cut(node, false));
+                sleep_millis(500).await;
+                set_cut(cell.get_owner_id(), true);
+                cell.fail_over_to_new_process(should_adopt_tail);
+            }
+            assert_eq!(client.receive().await, expected);
+        });
+    }
+}
