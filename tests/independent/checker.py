@@ -13,6 +13,7 @@ from history import (
     BULK_KEY,
     BULK_ROW_COUNT,
     LARGE_KEY,
+    NOTICE_SECONDS,
     History,
     Measurement,
     Step,
@@ -20,6 +21,8 @@ from history import (
 )
 
 FAILOVER_LIMIT_SECONDS = 30
+# The `tcp_user_timeout` of the printed URL.
+TCP_USER_TIMEOUT_SECONDS = 5
 # The codes of docs/clients.md, and the 23505 of the step `insert`.
 EXPECTED_SQLSTATES = (None, "40001", "40P01", "53000", "57P03", "08007", "23505")
 CONFLICT_MESSAGE = "could not serialize"
@@ -196,7 +199,10 @@ def check_errors(history: History) -> Iterator[str]:
             is_path_broken = any(interval.cell in transaction.relay_cells for interval in intervals)
             has_upload = any(step.kind in ("copy", "copy_batch") for step in transaction.steps)
             is_upload_blocked = (has_upload and transaction.sqlstate is None) and any(
-                interval.name == transaction.gateway and interval.kind == "gateway_frozen"
+                interval.name == transaction.gateway
+                and interval.kind == "gateway_frozen"
+                and interval.end_time - NOTICE_SECONDS - interval.start_time
+                >= TCP_USER_TIMEOUT_SECONDS
                 for interval in intervals
             )
             has_gateway_failed = is_gateway_killed or is_gateway_cut_off or is_upload_blocked

@@ -13,10 +13,10 @@ import psycopg
 from checker import FAILOVER_LIMIT_SECONDS
 from clients import Database, connect
 from faults import Fault
-from history import Interval, Transaction
+from history import NOTICE_SECONDS, Interval, Transaction
 from large_clients import LOCKING_SIZE_MIB
 from load import create_database, expect_padding, insert_padding
-from region import NOTICE_SECONDS, Node, Region, wait_until
+from region import Node, Region, wait_until
 
 DISK_SIZE_MIB = 1024
 # Below the reserve of docs/storage.md, which is an eighth of this file system.

@@ -6,6 +6,8 @@ from typing import Literal, NamedTuple
 BULK_KEY = -1
 BULK_ROW_COUNT = 25_000
 LARGE_KEY = -2
+# A client notices a closed connection only at its next request.
+NOTICE_SECONDS = 3
 
 StepKind = Literal[
     "read", "lock", "update", "upsert", "insert", "rolled_back_upsert", "nextval",

@@ -9,6 +9,7 @@ from batches import check_batches
 from history import (
     BULK_KEY,
     LARGE_KEY,
+    NOTICE_SECONDS,
     Batch,
     History,
     Interval,
@@ -99,6 +100,11 @@ def iterate_mutants(history: History) -> Iterator[tuple[str, checker.Check, Hist
     upload = [Step("copy", BULK_KEY, "-1.0")]
     closed_upload = with_error_during(other_gateway, None, relay_cells=[], steps=upload)
     yield "upload ended by another gateway's pause", checker.check_errors, closed_upload
+    short_freeze = replace(
+        frozen_gateway, start_time=write.start_time, end_time=write.start_time + 4 + NOTICE_SECONDS
+    )
+    closed_upload = with_error_during(short_freeze, None, relay_cells=[], steps=upload)
+    yield "upload ended by a pause of 4 s", checker.check_errors, closed_upload
     unrelated_cut_offs = {
         "during another gateway's cut-off": Interval("gateway_cut_off", "another gateway", 0),
         "before a cut-off": Interval("gateway_cut_off", write.gateway, write.end_time + 1e-6),

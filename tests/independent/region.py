@@ -15,12 +15,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from history import Interval, Measurement
+from history import NOTICE_SECONDS, Interval, Measurement
 
 # Each suite has a network namespace of its own. The ports are below the ephemeral range.
 BASE_PORT = 28000
-# A client notices a closed connection only at its next request.
-NOTICE_SECONDS = 3
 
 
 def wait_until(

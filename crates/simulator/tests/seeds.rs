@@ -28,6 +28,9 @@ fn check_seeds(
             run_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
         statistics.into_iter().for_each(|(name, count)| *totals.entry(name).or_default() += count);
     }
+    // `run_seed` forgives a timeout after a zone loss if the map needs that zone to recover.
+    // None of these seeds needs that.
+    assert_eq!(totals.get("cold starts that wait for a zone"), None);
     for name in expected_events {
         assert!(totals.get(name).is_some_and(|count| *count > 0), "the seeds caused no {name}");
     }
@@ -64,14 +67,14 @@ fn passes_seeds_0_to_199_with_partial_failures() {
 }
 
 #[test]
-fn passes_seeds_0_to_119_with_outages() {
+fn passes_seeds_0_to_143_with_outages() {
     let expected_events = [
         "cold starts with late nodes",
         "cold starts without disks",
         "failures during page copies",
         "restarts during repairs",
     ];
-    check_seeds(0..120, run_seed_with_outages, &expected_events);
+    check_seeds(0..144, run_seed_with_outages, &expected_events);
 }
 
 #[test]

@@ -129,7 +129,15 @@ async fn restores_all_times_around_a_jump_ahead_of_all_clocks() {
     })
     .await;
     let mut time_options = vec![format!("--time {}", Timestamp::now())];
-    clocks.run_with_offset(&nodes, 400 * DAY_SECONDS, add_entries(&client, 1)).await;
+    let has_seen_jump = |node: &&NodeConfig| {
+        let log = fs::read_to_string(region.region.get_log_path(&node.name)).unwrap();
+        log.contains("clocks have jumped ahead")
+    };
+    let write_during_jump = async {
+        add_entries(&client, 1).await;
+        wait_until("a log node rejects the jump", async || nodes.iter().any(has_seen_jump)).await;
+    };
+    clocks.run_with_offset(&nodes, 400 * DAY_SECONDS, write_during_jump).await;
     for _ in 0..2 {
         wait_until_current(&region).await;
         time_options.push(wait_past_tolerance().await);

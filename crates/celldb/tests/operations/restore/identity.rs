@@ -156,7 +156,10 @@ async fn treats_cell_on_old_snapshots_as_new_incarnation() {
     .await;
     let (_, command) = error.split_once("`celldb ").unwrap();
     let result = restore(&region, "").await;
-    assert!(matches!(result, Ok(5 | 6) | Err(_)), "{result:?}");
+    let is_refusal = |error: &String| {
+        error.ends_with(command) || error.ends_with("database \"shop\" has no base yet\n")
+    };
+    assert!(result.as_ref().map_or_else(is_refusal, |count| matches!(count, 5 | 6)), "{result:?}");
 
     // The backups continue by themselves, but all that precedes them needs the adoption.
     wait_until_archived(&region, 6).await;
