@@ -81,6 +81,7 @@ impl Run<'_> {
     ) -> SqlResult<bool> {
         let TransactionContext { session, locks, .. } = self.transaction;
         self.effects.borrow_mut().should_refresh = true;
+        locks.has_limited_waits.update(|is_set| is_set || !should_wait);
         let was_held = session.advisory_locks.borrow().has_lock(lock);
         let is_held =
             self.request_lock(should_wait, |should_wait| match is_transaction_scoped {
@@ -225,6 +226,9 @@ impl Host for Run<'_> {
 
     fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String> {
         let session = &self.transaction.session;
+        if name.to_ascii_lowercase().ends_with("_timeout") {
+            self.transaction.locks.has_limited_waits.set(true);
+        }
         let call =
             Call::SetSetting { name: name.to_owned(), value: value.map(str::to_owned), is_local };
         let (new_value, settings) = self.make_call(call, || {
@@ -324,6 +328,9 @@ impl Host for Run<'_> {
             _ => mode,
         };
         let lock = Lock { target: LockTarget::Row(row), mode: Mode::Row(mode) };
+        if policy != WaitPolicy::Wait {
+            self.transaction.locks.has_limited_waits.set(true);
+        }
         if policy == WaitPolicy::SkipLocked {
             let try_lock = || self.acquire_lock(lock, false);
             if !self.claim_row(row, try_lock)? {

@@ -61,6 +61,9 @@ pub(crate) struct LockSet {
     pub(super) is_starving: Cell<bool>,
     /// Whether it has begun with the row locks of its previous attempt.
     has_retry_row_locks: Cell<bool>,
+    /// Whether it has used `SKIP LOCKED`, `NOWAIT` or a `pg_try_advisory` function, or `set_config` for a
+    /// timeout. A retry that took its row locks in advance would ignore these.
+    pub(super) has_limited_waits: Cell<bool>,
 }
 
 impl LockSet {
@@ -77,6 +80,7 @@ impl LockSet {
             retained_locks: RefCell::default(),
             is_starving: Cell::new(false),
             has_retry_row_locks: Cell::new(false),
+            has_limited_waits: Cell::new(false),
         });
         session.transaction_locks.replace(Rc::downgrade(&locks));
         locks
@@ -245,6 +249,9 @@ impl LockSet {
     /// Follows a failure for an early value. The next attempt takes these row locks before it obtains
     /// its values, and so needs no database lock, unless this attempt has done that in vain.
     pub fn save_row_locks_for_retry(&self) {
+        if self.has_limited_waits.get() {
+            return;
+        }
         let is_row_lock = |lock: &Lock| {
             matches!(lock.target, LockTarget::Row(_)) && lock.mode != Mode::BLIND_UPDATE
         };

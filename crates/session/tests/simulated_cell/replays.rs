@@ -213,6 +213,39 @@ fn a_request_that_runs_again_for_an_early_id_waits_only_for_its_rows() {
 }
 
 #[test]
+fn a_request_that_runs_again_for_an_early_id_keeps_its_limits_on_lock_waits() {
+    const LOCK: &str = "SELECT FROM prices FOR UPDATE";
+    for (statements, expected) in [
+        (format!("{LOCK} SKIP LOCKED"), "UPDATE 1; idle"),
+        (format!("{LOCK} NOWAIT"), "55P03"),
+        (format!("SELECT set_config('lock_timeout', '1s', true); {LOCK}"), "55P03"),
+    ] {
+        run_scenario(async |cell| {
+            let mut clients = Vec::new();
+            for index in 0..3 {
+                clients.push(Client::connect(&cell, index % 2).await);
+            }
+            let [client, first, second] = &mut clients[..] else { unreachable!() };
+            client
+                .query(&format!("{SCHEMA}; INSERT INTO orders VALUES (1, 0); CREATE SEQUENCE ids"))
+                .await;
+            let take_id = "INSERT INTO events VALUES (nextval('ids'))";
+            let credit = "UPDATE orders SET amount = amount + 1 WHERE id = 1 RETURNING amount";
+            first.query(&format!("BEGIN; {credit}")).await;
+            client.submit(Messages::new().query(&format!("{take_id}; {statements}; {credit}")));
+            sleep_millis(100).await;
+            // It gets the row between the two attempts, and keeps it.
+            second.submit(Messages::new().query(&format!("BEGIN; {LOCK}")));
+            sleep_millis(100).await;
+            first.query(&format!("{take_id}; COMMIT")).await;
+            assert!(second.receive().await.ends_with("open"));
+            let answer = client.receive().await;
+            assert!(answer.contains(expected), "{statements}: {answer}");
+        });
+    }
+}
+
+#[test]
 fn an_unprepared_posting_commits_behind_a_later_request_id() {
     run_scenario(async |cell| {
         let (mut client, mut other) =
