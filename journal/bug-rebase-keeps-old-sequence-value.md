@@ -161,4 +161,5 @@ and the last four of `ordered_inputs`.
 
 **Tests.** The three `replay_with_a_later_time_` tests of `ordered_inputs`.
 
-**Not fixed, and not attempted.** The same tester found that the exceptions for sums and for equality miss an order by `sum(id)` or by the other side of a join (`indirect_order_loses_posting.py`). It also found false 40001 where a returned column counts as ordering (`two_ledgers_get_40001.py`).
+The same tester found [an order through a sum or a join](bug-indirect-order-loses-posting.md) and
+[a needless 40001](bug-two-ledgers-get-40001.md). The ledger in fixed slots has [its own entry](bug-locked-slots-lose-posting.md).

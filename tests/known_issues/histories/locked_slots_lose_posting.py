@@ -1,4 +1,4 @@
-"""A ledger in two fixed rows, which the client locks by key and orders itself, loses a posting.
+"""A ledger in two fixed rows, which the client locks by key and orders by a time, loses a posting.
 
 With --control, each transaction obtains its position after the locks.
 """
@@ -6,10 +6,9 @@ With --control, each transaction obtains its position after the locks.
 from harness import IS_CONTROL, Client, Region, run_script
 
 SCHEMA = """
-    CREATE SEQUENCE positions START 3;
     CREATE TABLE slots (id int PRIMARY KEY, position bigint, balance int);
     INSERT INTO slots VALUES (1, 1, 100), (2, 2, 100)"""
-NEXT_POSITION = "SELECT nextval('positions')"
+NEXT_POSITION = "SELECT (extract(epoch FROM clock_timestamp()) * 1000000)::bigint"
 
 
 def read_rows(client, query):

@@ -8,7 +8,8 @@
 //! - Equality and sums are the same in any order of the values, and a single row has no order.
 //! - [`StoredColumns`] knows the columns that get a value of another source, or none.
 //! - Existing rows that it finds by key and locks may be updated, unless the statement sorts them. That
-//!   is a transfer between accounts, which must never fail.
+//!   is a transfer between accounts, which must never fail. It does not apply to a sequence value or
+//!   an id that no inserted row can hold, because the updated rows are then its only destination.
 
 use std::cell::RefCell;
 
@@ -139,6 +140,14 @@ impl LaterReads {
         };
         let get_updated = |table_id| self.tables[&table_id].updated.get_columns(source);
         let get_stored = |table_id| get_inserted(table_id) | get_updated(table_id);
+        // A transfer stores its id in a new row. Its time may be only in the accounts' `updated_at`.
+        let may_be_transfer = source == ValueSource::Clock
+            || self.tables.keys().any(|&table_id| !get_inserted(table_id).is_empty());
+        let updates_position = |table_id| {
+            !may_be_transfer
+                && self.tables[&table_id].looked_up_columns.intersects(get_updated(table_id))
+        };
+        let updates_any_position = self.tables.keys().any(|&table_id| updates_position(table_id));
 
         let mut has_conflict = false;
         let mut has_later_row = false;
@@ -161,19 +170,24 @@ impl LaterReads {
                     let columns =
                         if is_locked { scan.sorted_columns } else { get_used_columns(&scan) };
                     has_conflict |= columns.intersects(get_updated(table_id));
-                    if is_new_row && (!is_locked || (state.has_inserts)(table_id)) {
+                    if updates_any_position
+                        || (is_new_row && (!is_locked || (state.has_inserts)(table_id)))
+                    {
                         ordered_table_ids.insert(table_id);
                     }
                 }
             }
         }
-        let is_ordered = |id: &&Oid| ordered_table_ids.contains(*id) || (state.has_inserts)(**id);
+        let is_ordered = |id: &&Oid| {
+            ordered_table_ids.contains(*id) || (state.has_inserts)(**id) || updates_position(**id)
+        };
         let has_several_rows = self.returned_table_ids.iter().filter(is_ordered).count() > 1;
         let stores_order = |(&table_id, table): (&Oid, &TableUse)| {
             table.ordering_columns.intersects(get_stored(table_id))
                 || (has_several_rows
                     && (table.selected_columns.intersects(get_stored(table_id))
-                        || table.looked_up_columns.intersects(get_inserted(table_id))))
+                        || table.looked_up_columns.intersects(get_inserted(table_id))
+                        || updates_position(table_id)))
         };
         let stores_bounded = |(&table_id, table): (&Oid, &TableUse)| {
             table.bounded_columns.intersects(get_stored(table_id))

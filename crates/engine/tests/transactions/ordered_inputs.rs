@@ -804,6 +804,96 @@ fn sorted_locks_conflict_only_with_a_write_that_may_change_an_unknown_order() {
     }
 }
 
+#[test]
+fn rejects_posting_that_orders_rows_through_a_sum_or_an_equality() {
+    const SERIES: &str = "generate_series(1::bigint, 9) n";
+    for query in [
+        "SELECT sum(balance) FROM postings GROUP BY position ORDER BY sum(position) DESC LIMIT 1",
+        "SELECT avg(position), sum(balance) FROM all_postings GROUP BY position",
+        "SELECT sum(balance) FROM postings GROUP BY position HAVING sum(position) > 2",
+        "SELECT balance FROM $series JOIN postings ON position = n ORDER BY n DESC LIMIT 1",
+        "SELECT balance FROM $series LEFT JOIN all_postings ON n = position ORDER BY n LIMIT 1",
+        "SELECT n FROM $series, postings WHERE n IN (position, 0)",
+        "SELECT max(n) FROM $series WHERE EXISTS (SELECT FROM postings WHERE position = n)",
+        "SELECT n, (SELECT sum(balance) FROM postings WHERE position = n) FROM $series",
+        "SELECT balance FROM numbers JOIN postings USING (position)
+         ORDER BY numbers.position DESC LIMIT 1",
+        "SELECT balance FROM unnest('{1,2,3,4}'::bigint[]) WITH ORDINALITY u (n, rank), postings
+         WHERE position = n ORDER BY rank DESC LIMIT 1",
+        "SELECT balance FROM $series, numbers a, numbers b, numbers c, numbers d, numbers e,
+             numbers f, postings p
+         WHERE n = a.position AND a.position = b.position AND b.position = c.position
+             AND c.position = d.position AND d.position = e.position AND e.position = f.position
+             AND f.position = p.position ORDER BY n DESC LIMIT 1",
+    ] {
+        run_test(move |fixture| {
+            create_postings(&fixture, "bigserial");
+            fixture.connect().run_all(&format!(
+                "CREATE TABLE numbers (position bigint); INSERT INTO numbers SELECT * FROM {SERIES}"
+            ));
+            let query = query.replace("$series", SERIES);
+            let statements =
+                format!("{DEBIT}; {query}; INSERT INTO postings VALUES (lastval(), 1, 0)");
+            let take_position = "SELECT nextval('postings_position_seq')";
+            let result = commit_behind_later_transaction(&fixture, take_position, &statements);
+            assert_eq!(result, "40001", "{query}");
+        });
+    }
+}
+
+#[test]
+fn payment_that_joins_its_accounts_to_their_sums_commits() {
+    for query in [
+        "SELECT id, sum(p.balance) FROM accounts JOIN postings p ON account = id
+         WHERE id IN (1, 2) GROUP BY id ORDER BY id",
+        "SELECT id, (SELECT sum(balance) FROM postings WHERE account = id) FROM accounts
+         WHERE id IN (1, 2) ORDER BY id FOR UPDATE",
+        "WITH locked AS (SELECT id FROM accounts WHERE id IN (1, 2) FOR UPDATE)
+         SELECT id, sum(balance) FROM locked LEFT JOIN all_postings ON account = id GROUP BY id",
+        "SELECT count(position), sum(balance) >= 10 FROM postings WHERE account = 1",
+        "SELECT FROM postings GROUP BY account HAVING sum(balance) < 10",
+    ] {
+        run_test(move |fixture| {
+            create_postings(&fixture, "bigserial PRIMARY KEY");
+            fixture.connect().run_all("CREATE TABLE payments (id serial)");
+            let statements =
+                format!("{DEBIT}; {query}; INSERT INTO postings (account, balance) VALUES (1, 5)");
+            let record_payment = "INSERT INTO payments DEFAULT VALUES";
+            let result = commit_behind_later_transaction(&fixture, record_payment, &statements);
+            assert_eq!(result, "COMMIT", "{query}");
+        });
+    }
+}
+
+#[test]
+fn rejects_early_position_that_only_locked_rows_can_store() {
+    const TAKE_POSITION: &str = "SELECT nextval('positions')";
+    const LOCK_BOTH: &str = "SELECT * FROM slots WHERE id IN (1, 2) FOR UPDATE";
+    const LOCK_EACH: &str =
+        "SELECT * FROM slots WHERE id = 1 FOR UPDATE; SELECT * FROM slots WHERE id = 2 FOR UPDATE";
+    const RECORD_PAYMENT: &str = "SELECT nextval('positions'); INSERT INTO payments VALUES (7)";
+    for (first_statement, look_up, assignment, expected) in [
+        (TAKE_POSITION, LOCK_BOTH, "position = lastval()", "40001"),
+        (TAKE_POSITION, LOCK_EACH, "position = 7", "40001"),
+        ("SELECT txid_current()", LOCK_BOTH, "position = txid_current()", "40001"),
+        (TAKE_POSITION, LOCK_BOTH, "balance = balance - 1", "COMMIT"),
+        (TAKE_POSITION, "SELECT * FROM slots WHERE id = 1 FOR UPDATE", "balance = 7", "COMMIT"),
+        (RECORD_PAYMENT, LOCK_BOTH, "balance = 7", "COMMIT"),
+        ("SELECT now()", LOCK_BOTH, "balance = 7", "COMMIT"),
+    ] {
+        run_test(move |fixture| {
+            fixture.connect().run_all(
+                "CREATE SEQUENCE positions; CREATE TABLE payments (id bigint);
+                 CREATE TABLE slots (id int PRIMARY KEY, position bigint, balance int);
+                 INSERT INTO slots VALUES (1, -1, 100), (2, 0, 100)",
+            );
+            let statements = format!("{look_up}; UPDATE slots SET {assignment} WHERE id = 1");
+            let result = commit_behind_later_transaction(&fixture, first_statement, &statements);
+            assert_eq!(result, expected, "{first_statement}; {statements}");
+        });
+    }
+}
+
 const DELETE_EXPIRED_HOLDS: &str = "DELETE FROM holds WHERE expires_at < now()";
 const RECORD_REQUEST: &str = "INSERT INTO requests DEFAULT VALUES RETURNING created_at";
 /// The hold expires after the time of each transaction that has begun.

@@ -10,39 +10,27 @@ use std::rc::Rc;
 use celldb_sql_parser::ast::JoinKind;
 use celldb_sql_types::{Category, Type, Value};
 
+use super::column_uses::{
+    ColumnUses, Equalities, Usage, get_column_number, list_identifying_columns,
+};
 use super::key_lookup::KeyAnalysis;
 use super::stored_columns::TableWrite;
 use super::table_access::{
     ColumnMask, Condition, Restriction, ScanKind, ScanPlan, TableAccess, TableScan, is_repeatable,
 };
-use crate::catalog::{Catalog, Oid};
+use crate::catalog::{Catalog, Oid, Table};
 use crate::routine::internal;
 use crate::tree::{
     Action, AggregateFunction, Comparison, Expr, ExprKind, Field, FromItem, InsertSource,
     Modification, Query, QueryBody, Select, SourceId, Statement, Step, push_down,
 };
 
-/// The aggregates whose result tells nothing about the order of their arguments.
-const ADDITIVE_AGGREGATES: [&str; 3] = ["avg", "count", "sum"];
-
 /// Each subquery gets a copy of the conditions around it. Beyond this total, it gets none, so that the
 /// work and the memory stay linear in the size of the statement.
 const MAX_COPIED_NODE_COUNT: usize = 20_000;
 
-/// What a value may be used for.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Usage {
-    /// It is matched for equality, added up, or stored.
-    Neutral,
-    /// It is returned from at most one row.
-    Selected,
-    Returned,
-    /// A condition may compare it with a bound.
-    Tested,
-    Sorted,
-    /// It is a rowid, whose row is locked.
-    Locking,
-}
+/// Each pass carries the uses of columns across one equality. The last one assumes all possible uses.
+const MAX_PASS_COUNT: usize = 6;
 
 /// Who reads the outputs of a query.
 #[derive(Clone, Copy)]
@@ -56,8 +44,10 @@ struct Analysis<'a> {
     catalog: &'a Catalog,
     keys: KeyAnalysis<'a>,
     access: TableAccess,
-    /// Each with a column id for a table, and with an index for a subquery.
-    column_uses: BTreeSet<(SourceId, Usage, i32)>,
+    column_uses: ColumnUses,
+    equalities: Equalities,
+    /// The uses that `equalities` imply, and that this pass has lacked.
+    missing_uses: ColumnUses,
     copied_node_count: usize,
     /// Whether the steps are the clauses of `MERGE`, which write the rows that its join has found.
     is_merge_clause: bool,
@@ -67,11 +57,31 @@ struct Analysis<'a> {
 
 impl TableAccess {
     pub fn new(statement: &Statement, catalog: &Catalog) -> Self {
+        let mut implied_uses = ColumnUses::new();
+        let mut analysis = Analysis::run_pass(statement, catalog, &implied_uses);
+        for pass_number in 2..=MAX_PASS_COUNT {
+            if analysis.missing_uses.is_subset(&implied_uses) {
+                break;
+            }
+            if pass_number == MAX_PASS_COUNT {
+                implied_uses.extend(analysis.equalities.list_possible_uses());
+            }
+            implied_uses.append(&mut analysis.missing_uses);
+            analysis = Analysis::run_pass(statement, catalog, &implied_uses);
+        }
+        analysis.access
+    }
+}
+
+impl<'a> Analysis<'a> {
+    fn run_pass(statement: &'a Statement, catalog: &'a Catalog, implied_uses: &ColumnUses) -> Self {
         let mut analysis = Analysis {
             catalog,
             keys: KeyAnalysis::new(statement, catalog),
-            access: Self::default(),
-            column_uses: BTreeSet::new(),
+            access: TableAccess::default(),
+            column_uses: implied_uses.clone(),
+            equalities: Equalities::default(),
+            missing_uses: ColumnUses::new(),
             copied_node_count: 0,
             is_merge_clause: false,
             merge_target_id: find_merge_target(statement),
@@ -81,18 +91,24 @@ impl TableAccess {
             analysis.is_merge_clause = statement.merge_table_index.is_some_and(|join| index > join);
             match step {
                 Step::Query(query) => analysis.add_independent_query(query),
-                Step::Modification(modification) => analysis.add_modification(modification),
+                Step::Modification(modification) => {
+                    analysis.column_uses.extend(implied_uses);
+                    analysis.add_modification(modification)
+                }
             }
         }
         let subplans = statement.subplans.iter().map(|subplan| &subplan.query);
         for query in subplans.chain(statement.common_tables.iter().map(|table| &table.query)) {
             analysis.add_independent_query(query);
         }
-        analysis.access
+        analysis.collect_missing_uses();
+        analysis
     }
-}
 
-impl Analysis<'_> {
+    fn collect_missing_uses(&mut self) {
+        self.missing_uses.extend(self.equalities.find_implied_uses(&self.column_uses));
+    }
+
     fn add_modification(&mut self, modification: &Modification) {
         let Modification { table_id, action, returning, .. } = modification;
         self.access.writes.extend(TableWrite::new(modification, self.catalog));
@@ -129,6 +145,8 @@ impl Analysis<'_> {
             .chain(returning.iter().map(|expr| (expr, Usage::Returned)));
         let keyed_ids = Vec::from_iter(self.is_merge_clause.then_some(SourceId::TARGET));
         self.add_block(&items, filter, uses, Restriction { keyed_ids, ..Restriction::default() });
+        self.collect_missing_uses();
+        self.equalities.remove_source(SourceId::TARGET);
         self.column_uses.retain(|(source, ..)| *source != SourceId::TARGET);
     }
 
@@ -198,9 +216,9 @@ impl Analysis<'_> {
         let outputs = select.outputs.iter().enumerate();
         let (mut uses, mut other_uses) = (Vec::new(), Vec::new());
         for (index, expr) in outputs {
-            use Usage::{Locking, Neutral, Returned, Selected, Sorted, Tested};
+            use Usage::{Grouped, Locking, Neutral, Returned, Selected, Sorted, Summed, Tested};
             // The subqueries of `expr` are added once, with the first usage.
-            let mut usages = [Locking, Sorted, Tested, Returned, Selected]
+            let mut usages = [Locking, Sorted, Tested, Returned, Selected, Summed, Grouped]
                 .into_iter()
                 .filter(|&usage| is_used(usage, index))
                 .map(|usage| if usage == Returned && has_single_row { Selected } else { usage });
@@ -210,7 +228,7 @@ impl Analysis<'_> {
         other_uses.into_iter().for_each(|(expr, usage)| self.add_columns(expr, usage));
         uses.extend(select.order_by.iter().map(|key| (&key.expr, Usage::Sorted)));
         if let Some(grouping) = &select.grouping {
-            uses.extend(grouping.keys.iter().map(|key| (key, Usage::Neutral)));
+            uses.extend(grouping.keys.iter().map(|key| (key, Usage::Grouped)));
             uses.extend(grouping.having.iter().flat_map(list_condition_uses));
         }
         for count in select.limit.iter().chain(&select.offset) {
@@ -248,6 +266,7 @@ impl Analysis<'_> {
         (restriction.conditions)
             .retain(|condition| !condition.sources.iter().any(|id| optional_ids.contains(id)));
         self.keys.add_keyed_items(&block.required_items, &mut restriction);
+        self.equalities.keyed_ids.extend(&restriction.keyed_ids);
 
         let conditions = block.conditions.iter().chain(&block.full_join_conditions);
         let arguments = block.required_items.iter().filter_map(|item| match item {
@@ -308,11 +327,10 @@ impl Analysis<'_> {
     fn add_columns(&mut self, expr: &Expr, usage: Usage) {
         let operand_usage = match &expr.kind {
             ExprKind::Column(column) => {
-                let number = match column.field {
-                    Field::Table { id, .. } => id.into(),
-                    Field::Output(index) => index as i32,
-                    Field::Rowid if usage == Usage::Locking => 0,
-                    Field::Rowid | Field::HasConflict => return,
+                let number = match get_column_number(*column) {
+                    Some(number) => number,
+                    None if column.field == Field::Rowid && usage == Usage::Locking => 0,
+                    None => return,
                 };
                 self.column_uses.insert((column.source, usage, number));
                 return;
@@ -326,10 +344,20 @@ impl Analysis<'_> {
                     AggregateFunction::Native { name, .. } => name,
                     AggregateFunction::Custom(callee) => callee.get_name(),
                 };
-                let is_additive = aggregate.window.is_none() && ADDITIVE_AGGREGATES.contains(&name);
-                if is_additive { Usage::Neutral } else { Usage::Sorted }
+                match name {
+                    _ if aggregate.window.is_some() => Usage::Sorted,
+                    "count" => Usage::Neutral,
+                    "avg" | "sum" if usage != Usage::Sorted => Usage::Summed,
+                    _ => Usage::Sorted,
+                }
             }
-            _ if expr.data_type == Type::Bool => get_test_usage(expr),
+            _ if expr.data_type == Type::Bool => {
+                let test_usage = get_test_usage(expr);
+                if test_usage == Usage::Neutral {
+                    self.equalities.add_test(expr);
+                }
+                test_usage
+            }
             _ => usage,
         };
         expr.get_operands()
@@ -337,8 +365,26 @@ impl Analysis<'_> {
             .for_each(|operand| self.add_columns(operand, operand_usage));
     }
 
+    /// A sum returns the values of single rows if it adds up an identifying column or a group key, or if
+    /// such a column is a group key.
+    fn add_identifying_columns(&mut self, source: SourceId, table: &Table) {
+        let identifying_ids = list_identifying_columns(table);
+        self.equalities.identifying_columns.extend(identifying_ids.iter().map(|&id| (source, id)));
+        let has_usage = |usage, id: i32| self.column_uses.contains(&(source, usage, id));
+        let has_single_row_groups = identifying_ids.iter().any(|&id| has_usage(Usage::Grouped, id));
+        let column_ids = table.columns.iter().map(|column| i32::from(column.id));
+        let returned_ids = Vec::from_iter(column_ids.filter(|&id| {
+            has_usage(Usage::Summed, id)
+                && (has_single_row_groups
+                    || identifying_ids.contains(&id)
+                    || has_usage(Usage::Grouped, id))
+        }));
+        self.column_uses.extend(returned_ids.into_iter().map(|id| (source, Usage::Returned, id)));
+    }
+
     fn add_table(&mut self, source: SourceId, table_id: Oid, restriction: &Rc<Restriction>) {
         let Ok(table) = self.catalog.get_table(table_id) else { return };
+        self.add_identifying_columns(source, table);
         let column_uses = &self.column_uses;
         let list_columns = |usage| {
             table.columns.iter().enumerate().filter(move |(_, column)| {
@@ -374,6 +420,7 @@ impl Analysis<'_> {
         let lookup_condition =
             self.keys.prove_lookup(table, source, restriction).filter(|_| !is_keyed).map(Rc::new);
         if is_keyed || lookup_condition.is_some() {
+            self.equalities.keyed_ids.insert(source);
             let has_listed_keys = self.keys.has_listed_keys(table, source, restriction);
             let is_single_row = has_listed_keys
                 && !restriction.conditions.iter().any(|condition| {

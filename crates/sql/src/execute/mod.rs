@@ -4,6 +4,7 @@
 //! and checks each new row in Rust, and writes it with a statement that addresses one rowid.
 
 mod access_analysis;
+mod column_uses;
 mod evaluate;
 mod foreign_key;
 mod hash_grouping;
