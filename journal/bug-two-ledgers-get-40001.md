@@ -9,3 +9,7 @@ stores the payment's id in two new entries. It fails if a later payment has comm
 
 **Not fixed.** A ledger that alternates between two accounts sends the same queries, and continues from the row with the
 higher `payment_id`. Exempting the rows of sorted searches with `LIMIT 1` would make it lose a posting.
+
+**More forms.** Another tester (a model) showed that two returned balances suffice, because any computed column may
+hold the early value. So does a locking search by a column that is not unique. And only the first value of a source is
+compared, although the second entry gets a new id after its account's lock (`locked_transfers_get_40001.py`).
