@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -102,6 +103,10 @@ impl DatabaseLog for DatabaseLogHandle {
         self.fetch_backlog
             .measure_fetch(client.fetch_pages(group, self.database, pages, min_lsn))
             .await
+    }
+
+    fn get_epoch_age(&self) -> Duration {
+        self.group_log.start_time.elapsed()
     }
 
     fn has_fetch_backlog(&self) -> bool {

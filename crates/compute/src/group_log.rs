@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use celldb_engine::LogError;
@@ -27,6 +28,7 @@ pub(crate) struct GroupLog {
     pub client: Rc<LogClient>,
     group: GroupId,
     epoch: Epoch,
+    pub start_time: Instant,
     /// The last known commit LSN, which stays valid after the epoch has ended.
     committed_lsn: Cell<Lsn>,
     /// Covers the records of imports and of closed handles, of which an open database knows nothing.
@@ -44,6 +46,7 @@ impl GroupLog {
             client,
             group,
             epoch,
+            start_time: Instant::now(),
             committed_lsn: Cell::default(),
             min_fetch_lsns: RefCell::default(),
             trackers: RefCell::default(),

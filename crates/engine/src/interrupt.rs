@@ -53,6 +53,7 @@ pub(crate) struct Interrupt {
     /// The number of calls of [`check`](Self::check), which is a measure of work that no clock affects.
     check_count: Cell<u64>,
     max_check_count: Cell<u64>,
+    is_waiting_for_pages: Cell<bool>,
 }
 
 impl Interrupt {
@@ -63,6 +64,7 @@ impl Interrupt {
             cancellation: Cancellation::default(),
             check_count: Cell::new(0),
             max_check_count: Cell::new(u64::MAX),
+            is_waiting_for_pages: Cell::new(false),
         }
     }
 
@@ -133,10 +135,17 @@ impl Interrupt {
 
     /// Like [`wait`](Self::wait), but fails with 57P03 if the pages of `fetch` take too long.
     pub fn wait_for_pages<T>(&self, fetch: impl Future<Output = T>) -> SqlResult<T> {
-        self.wait(tokio::time::timeout(HOLD_TIMEOUT, fetch))?.map_err(|_| {
+        self.is_waiting_for_pages.set(true);
+        let result = self.wait(tokio::time::timeout(HOLD_TIMEOUT, fetch));
+        self.is_waiting_for_pages.set(false);
+        result?.map_err(|_| {
             sql_error!(CANNOT_CONNECT_NOW, "no page replica has answered within {HOLD_TIMEOUT:?}")
                 .with_hint("Retry the transaction.")
         })
+    }
+
+    pub fn is_waiting_for_pages(&self) -> bool {
+        self.is_waiting_for_pages.get()
     }
 
     /// Blocks until `future` is ready or the work is cancelled.

@@ -1,5 +1,7 @@
 //! The interface between a database and the replicated log that stores it.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use celldb_protocol::page::FetchedPages;
@@ -59,6 +61,11 @@ pub trait DatabaseLog {
     /// Returns whether so many fetches wait for the disks that no transaction should begin.
     fn has_fetch_backlog(&self) -> bool {
         false
+    }
+
+    /// Returns the time since the takeover that began the epoch.
+    fn get_epoch_age(&self) -> Duration {
+        Duration::MAX
     }
 
     /// Returns the first quorum round that has not been sent yet.

@@ -109,6 +109,8 @@ pub(crate) struct SessionState {
     pub retry_row_locks: RefCell<Vec<Lock>>,
     /// See [`Session::take_lost_exclusion`].
     has_lost_exclusion: Cell<bool>,
+    /// Whether a transaction has lost its tables to waiting writers. Its retry takes no database lock.
+    pub has_stalled_writers: Cell<bool>,
     is_waiting_for_advisory_lock: Cell<bool>,
     visible_lsn: Cell<Lsn>,
     has_live_read: Cell<bool>,
@@ -130,6 +132,7 @@ impl Session {
             late_row_locks: RefCell::default(),
             retry_row_locks: RefCell::default(),
             has_lost_exclusion: Cell::default(),
+            has_stalled_writers: Cell::default(),
             is_waiting_for_advisory_lock: Cell::default(),
             visible_lsn: Cell::default(),
             has_live_read: Cell::default(),

@@ -12,6 +12,7 @@ use celldb_protocol::page::{FetchedPages, verify_page};
 use celldb_protocol::{DatabaseId, Lsn, PAGE_SIZE, Page, PageNumber, Round};
 use celldb_sql_types::{SqlError, SqlResult, TimeZone};
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::{DatabaseLog, LogError, SessionContext};
 
@@ -32,8 +33,11 @@ pub struct MemoryLog {
     pub unreadable_page: Cell<Option<PageNumber>>,
     /// The size of the largest fetch so far.
     pub max_fetch_page_count: Cell<usize>,
+    /// How long each fetch takes.
+    pub fetch_latency: Cell<Option<Duration>>,
     is_disk_full: Cell<bool>,
     is_fenced: Cell<bool>,
+    takeover_time: Option<Instant>,
     statistics: Cell<LogStatistics>,
     state_changed: Notify,
 }
@@ -84,7 +88,13 @@ impl MemoryLog {
         self.state_changed.notify_waiters();
         self.apply_records(self.committed_lsn.get());
         let (last_lsn, committed_lsn) = (self.committed_lsn.clone(), self.committed_lsn.clone());
-        Rc::new(Self { replica: self.replica.clone(), last_lsn, committed_lsn, ..Self::default() })
+        Rc::new(Self {
+            replica: self.replica.clone(),
+            last_lsn,
+            committed_lsn,
+            takeover_time: Some(Instant::now()),
+            ..Self::default()
+        })
     }
 
     /// While commits are paused, appended records stay uncommitted.
@@ -189,8 +199,15 @@ impl DatabaseLog for MemoryLog {
                     .collect(),
             }
         };
-        tokio::task::yield_now().await;
+        match self.fetch_latency.get() {
+            Some(latency) => tokio::time::sleep(latency).await,
+            None => tokio::task::yield_now().await,
+        }
         self.wait_until(|| !self.are_fetches_paused.get()).await.map(|()| reply)
+    }
+
+    fn get_epoch_age(&self) -> Duration {
+        self.takeover_time.map_or(Duration::MAX, |time| time.elapsed())
     }
 
     fn get_round(&self) -> Round {

@@ -160,10 +160,18 @@ impl LockTable {
 
     /// Returns whether `owner` holds a target for which a session waits.
     pub fn holds_contended_lock(&self, owner: &Rc<LockOwner>) -> bool {
-        let (queues, targets) = (self.queues.borrow(), self.contended_targets.borrow());
-        let queues = targets.iter().filter_map(|target| queues.get(target));
-        let mut holders = queues.flat_map(LockQueue::list_holders);
-        holders.any(|(holder, _)| Rc::ptr_eq(holder, owner))
+        !self.list_contended_locks(owner).is_empty()
+    }
+
+    /// Returns the locks of `owner` on the targets for which a session waits.
+    pub fn list_contended_locks(&self, owner: &Rc<LockOwner>) -> Vec<Lock> {
+        let (queues, mut locks) = (self.queues.borrow(), Vec::new());
+        for &target in self.contended_targets.borrow().iter() {
+            let holders = queues.get(&target).into_iter().flat_map(LockQueue::list_holders);
+            let own_locks = holders.filter(|(holder, _)| Rc::ptr_eq(holder, owner));
+            locks.extend(own_locks.map(|(_, mode)| Lock { target, mode }));
+        }
+        locks
     }
 
     pub fn try_acquire(&self, owner: &Rc<LockOwner>, lock: Lock) -> Acquisition {

@@ -107,6 +107,7 @@ impl Transaction {
         workspace.connection.stage_writes()?;
         context.session.regain_revoked_locks(true)?;
         attempts.stop_head(context)?;
+        context.locks.check_pages_held()?;
         workspace.advance(&context.session)?;
         if self.has_pending_prefix() {
             self.replay_prefix()?;
@@ -176,6 +177,7 @@ fn try_commit(
         if !is_freeing {
             capacity?;
         }
+        locks.check_pages_held()?;
         locks.assert_locks_held();
         let has_locks = locks.find_revoked_lock().is_none()
             && session.lock_owner.find_revoked_lock().is_none()

@@ -8,9 +8,10 @@ use std::time::Duration;
 use celldb_protocol::Lsn;
 use celldb_sql::catalog::Oid;
 use celldb_sql::{LockMode, RowId, TableLock, TableLockMode};
-use celldb_sql_types::{SqlResult, SqlState};
+use celldb_sql_types::{SqlResult, SqlState, sql_error};
 use rustc_hash::FxHashSet;
 
+use super::stall_limit::start_stall_limit;
 use super::table_set::TableSet;
 use super::{Isolation, create_serialization_error};
 use crate::advisory_locks::LockScope;
@@ -40,7 +41,7 @@ pub(super) enum LockingMode {
 }
 
 pub(crate) struct LockSet {
-    session: Rc<SessionState>,
+    pub(super) session: Rc<SessionState>,
     mode: Cell<LockingMode>,
     /// See [`TransactionOptions::is_exclusive`](super::TransactionOptions::is_exclusive).
     is_exclusive: Cell<bool>,
@@ -64,6 +65,8 @@ pub(crate) struct LockSet {
     /// Whether it has used `SKIP LOCKED`, `NOWAIT` or a `pg_try_advisory` function, or `set_config` for a
     /// timeout. A retry that took its row locks in advance would ignore these.
     pub(super) has_limited_waits: Cell<bool>,
+    /// See [`stall_limit`](super::stall_limit).
+    pub(super) has_lost_pages: Cell<bool>,
 }
 
 impl LockSet {
@@ -81,6 +84,7 @@ impl LockSet {
             is_starving: Cell::new(false),
             has_retry_row_locks: Cell::new(false),
             has_limited_waits: Cell::new(false),
+            has_lost_pages: Cell::new(false),
         });
         session.transaction_locks.replace(Rc::downgrade(&locks));
         locks
@@ -96,6 +100,18 @@ impl LockSet {
 
     pub fn is_exclusive(&self) -> bool {
         self.is_exclusive.get()
+    }
+
+    /// Fails if other transactions may have changed the tables of a pinned transaction.
+    pub fn check_pages_held(&self) -> SqlResult<()> {
+        if self.has_lost_pages.get() {
+            return Err(sql_error!(
+                SERIALIZATION_FAILURE,
+                "the transaction has delayed other writers for too long after a takeover"
+            )
+            .with_hint("The transaction might succeed if retried."));
+        }
+        Ok(())
     }
 
     /// Like the other requests, it returns [`Acquisition::Blocked`] only if `should_wait` is false.
@@ -231,7 +247,10 @@ impl LockSet {
         let SessionState { database, lock_owner, interrupt, .. } = &*self.session;
         let locks = &database.locks;
         self.session.acquire_retry_locks()?;
-        if self.acquire_retry_row_locks()? || locks.is_locked(LockTarget::Maintenance) {
+        if self.session.has_stalled_writers.take()
+            || self.acquire_retry_row_locks()?
+            || locks.is_locked(LockTarget::Maintenance)
+        {
             return Ok(false);
         }
         match locks.wait_for_lock(lock_owner, EXCLUSIVE_DATABASE, Some(timeout), interrupt) {
@@ -435,6 +454,7 @@ impl LockSet {
             self.mode.set(LockingMode::Pinned);
             self.session.release_commit_lock();
             self.session.release_lock(SHARED_DATABASE);
+            start_stall_limit(&self.session);
             metrics::counter!("celldb_compute_pinned_transactions_total").increment(1);
         }
         self.is_pinned()

@@ -19,7 +19,8 @@
 //!   a run that the client or another session may have acted on is never discarded ([`run`]).
 //! - TXN-6: a transaction works without row locks and history only in the `Pinned` mode
 //!   ([`lock_set`]), in which no other commit changes a table that it has written, or whose reads it
-//!   must serialize. It enters that mode only by a rebase ([`pinning`]), never within a run.
+//!   must serialize. It enters that mode only by a rebase ([`pinning`]), never within a run. If it
+//!   loses those tables ([`stall_limit`]), it stays on its snapshot and cannot commit.
 
 mod activity_host;
 mod attempts;
@@ -41,6 +42,7 @@ mod row_changes;
 mod run;
 mod savepoints;
 mod skipped_rows;
+mod stall_limit;
 mod statement;
 mod table_host;
 mod table_set;

@@ -61,6 +61,7 @@ impl Transaction {
             }
         });
         self.context.session.interrupt.check_cancellation()?;
+        self.context.locks.check_pages_held()?;
         self.prefetch_pages(&plan, parameters)?;
         self.acquire_statement_locks(&plan)?;
 
@@ -117,6 +118,7 @@ impl Transaction {
             self.record_statement(plan, parameters, inputs, &result, trace)?;
         }
         let tag = result?;
+        self.context.locks.check_pages_held()?;
         self.context.locks.release_retained_locks();
         run_preemptible(&self.context.session.interrupt, || rows.send_rows(sink)).map(|()| tag)
     }

@@ -136,6 +136,8 @@ impl Workspace {
     }
 
     pub fn advance_to(&self, snapshot: Rc<Snapshot>, session: &SessionState) -> SqlResult<()> {
+        let locks = session.transaction_locks.borrow().upgrade();
+        locks.map_or(Ok(()), |locks| locks.check_pages_held())?;
         // This drops the unchanged pages in SQLite's cache.
         self.connection.use_sqlite(rusqlite::Connection::release_memory)?;
         self.connection.get_view().replace_snapshot(snapshot);

@@ -19,4 +19,5 @@ mod read_committed;
 mod repetition_bounds;
 mod row_locks;
 mod serializable;
+mod stall_limit;
 mod table_locks;

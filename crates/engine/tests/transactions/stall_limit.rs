@@ -1,0 +1,63 @@
+//! Pinned transactions that fetch their pages while writers wait.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::harness::{Client, Fixture, PendingStatement, run_test, sleep};
+
+const REPORT: &str = "INSERT INTO accounts
+    SELECT 10 + n, (SELECT length(content) FROM archive WHERE id = 1 + n * 2777 % 8000)
+    FROM generate_series(1, 100) AS n";
+const UPDATE: &str = "UPDATE archive SET content = 'y' WHERE id = 2778";
+const BEGIN_PINNED: &str = "BEGIN; CREATE TABLE reports (id int); SAVEPOINT";
+
+/// Starts a report that fetches pages for over 30 s, `delay` after a takeover.
+fn start_report(fixture: &Fixture, delay: Duration) -> (Fixture, Client, PendingStatement) {
+    fixture.connect().run_all(
+        "CREATE TABLE archive (id int PRIMARY KEY, content text);
+         INSERT INTO archive SELECT n, repeat('x', 1000) FROM generate_series(1, 8000) AS n",
+    );
+    let fixture = fixture.take_over();
+    sleep(delay);
+    let [client] = fixture.begin(BEGIN_PINNED);
+    fixture.log.fetch_latency.set(Some(Duration::from_millis(500)));
+    let report = client.start_blocked(REPORT);
+    (fixture, client, report)
+}
+
+#[test]
+fn pinned_transaction_loses_its_tables_to_waiting_writers_after_a_takeover() {
+    run_test(|fixture| {
+        let (fixture, client, report) = start_report(&fixture, Duration::ZERO);
+        let start_time = Instant::now();
+        assert_eq!(fixture.run(UPDATE), "UPDATE 1");
+        assert_eq!(fixture.run("UPDATE accounts SET balance = 7 WHERE id = 1"), "UPDATE 1");
+        assert!(start_time.elapsed() < Duration::from_secs(15), "{:?}", start_time.elapsed());
+        assert_eq!(report.finish(), "40001");
+        client.run_all("ROLLBACK TO");
+        assert_eq!(client.run("COMMIT"), "40001");
+        assert_eq!(fixture.get_balances(), "7, 100, 100");
+
+        let start_time = Instant::now();
+        client.run_all(&format!("{BEGIN_PINNED}; {REPORT}; COMMIT"));
+        assert!(start_time.elapsed() < Duration::from_secs(5), "{:?}", start_time.elapsed());
+        assert_eq!(fixture.take_over().run("SELECT sum(balance) FROM accounts"), "99208");
+    });
+}
+
+#[test]
+fn pinned_transaction_keeps_its_tables_without_a_waiter_or_a_recent_takeover() {
+    for (delay_seconds, has_waiter) in [(0, false), (60, true)] {
+        run_test(move |fixture| {
+            let (fixture, client, report) =
+                start_report(&fixture, Duration::from_secs(delay_seconds));
+            let writer = fixture.connect();
+            writer.settings.lock_timeout.set(Some(Duration::from_secs(600)));
+            let update = has_waiter.then(|| writer.start_blocked(UPDATE));
+            assert_eq!(report.finish(), "INSERT 0 100");
+            client.run_all("COMMIT");
+            assert!(update.is_none_or(|update| update.finish() == "UPDATE 1"));
+        });
+    }
+}
