@@ -19,6 +19,6 @@
 
 **Cost.** A load gets 53100 when two page replicas of its group are nearly full, and no longer only when a write quorum is.
 
-**What remains.** The records of a commit are consecutive in its group's log, so the group's other commits wait for all of them. Interleaving them changes the format of the log, of the archive and of the LSNs in pages, and was not attempted. The [designs that keep those formats](large-transactions.md#options) make a takeover finish or undo the commit. `large_commit_stalls_group.py` shows it. More than three compute nodes can together still admit more than a disk holds.
+**What remains.** The records of a commit are consecutive in its group's log, so the group's other commits wait for all of them. Interleaving them changes the format of the log, of the archive and of the LSNs in pages, and was not attempted. The [designs that keep those formats](large-transactions.md#options) make a takeover finish or undo the commit. Replicating the commit faster needs a larger window than 2 MiB, which is the bound on the work of a takeover, and refusing it would fail statements that succeed today. `large_commit_stalls_group.py` shows it. More than three compute nodes can together still admit more than a disk holds.
 
 **Tests.** `load_stops_before_second_page_replica_is_full` in the `operations` suite, `zeroes_pages_of_abandoned_load_without_later_writer` in the engine's `transactions` suite, `admits_concurrent_commits_of_groups_against_the_same_space` in `crates/compute`, and `scales_reserve_and_commit_size_with_nodes_on_file_system`.

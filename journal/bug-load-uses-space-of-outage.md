@@ -14,4 +14,6 @@ Lowering the threshold of the existing throttle was rejected by reasoning: the d
 
 **What remains.** Small commits keep 11/16 of the capacity instead of the planned 12/16, less about a 40th per day for each database that keeps loading. A load in smaller commits is only slowed from three quarters on. A takeover refills the budget.
 
+A limit for smaller commits was considered, and not built. A lower size threshold only moves the gap, and refuses planned traffic with larger rows. A budget for all commits of a database refuses a busy tenant within the planned peak, because the plan bounds the sum over a log node's databases, and gives none of them a share. A correct limit needs each log node to compare its growth with the plan since the start of the outage, and to store that start across restarts, which changes a stored format.
+
 **Tests.** `load_leaves_space_of_planned_outage` in the `operations` suite, and `admits_hourly_bytes_and_ends_with_the_limit` in `crates/compute`. `small_commits_use_outage_space.py` shows the load in smaller commits.

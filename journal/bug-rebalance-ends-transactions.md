@@ -4,8 +4,14 @@
 
 **Symptom.** Without any fault, an automatic rebalance ended a session that had an advisory lock and an open transaction with 08006. `celldb config apply` and `celldb remove` change members in the same way.
 
-**Cause.** The map's owner commits a new generation and fences the group's owner, which has taken no hold and migrated no session. Only handoffs and moves do that.
+**Cause.** The map's owner commits a new generation and fences the group's owner, which has taken no hold and migrated no session. Only handoffs and moves did that.
 
-**Not fixed, and not attempted.** The group's owner would have to hold its requests and migrate its sessions before each voluntary `BeginRepair` and each change of page replicas, with a deadline so that a transaction cannot keep a disk full. That is a new exchange between the map's owner and the group's.
+**Fix.** The map's owner announces each change that can wait. The group's owner finds a moment without open transactions and migrates its sessions, as in a drain, and then replies and holds new transactions for up to 2 s. The steps of the repair are unchanged, so a lost or late message costs only availability.
 
-**Test.** `tests/known_issues/histories/rebalance_ends_transaction.py` is expected to fail. `reports_aborted_move_out_of_oversized_group` met the same rebalance, and now has disks on which none starts.
+Keeping the transactions across the two generations was rejected by reasoning: the new epoch's markers take the LSNs of uncommitted records, on which open snapshots and cached pages depend.
+
+**Cost.** Each such change starts up to 60 s later, or 90 s if the owner does not reply.
+
+**What remains.** A transaction that outlasts those 60 s gets 40001, as in a drain. It must not keep a disk full or a replica missing.
+
+**Test.** `rebalance_keeps_transactions_and_session_locks` in the `operations` suite.

@@ -156,12 +156,14 @@ impl Driver {
 
     /// The protocol repairs lost messages by itself, so a disconnection needs no action.
     fn handle_event<M>(&self, event: Event<M>, wrap: fn(M) -> Message) {
-        if let Event::Message(sender, message) = event {
-            self.client.borrow_owner().handle_message(
-                sender,
-                wrap(message),
-                &mut self.client.borrow_outbox(),
-            );
+        let (Event::Message(sender, message), client) = (event, &self.client) else { return };
+        match wrap(message) {
+            Message::Log(LogMessage { group, body: LogBody::AnnounceChange { epoch } }) => {
+                client.announced_changes.record_announcement(sender, group, epoch)
+            }
+            message => {
+                client.borrow_owner().handle_message(sender, message, &mut client.borrow_outbox())
+            }
         }
     }
 

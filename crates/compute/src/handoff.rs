@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::database_log::DatabaseLogHandle;
 use crate::directory::{Directory, Suspension};
 use crate::log_client::LogClient;
+use crate::member_change::prepare_member_change;
 
 /// Spaces handoffs out, so that the successor warms its cache one group at a time.
 const HANDOFF_INTERVAL: Duration = Duration::from_millis(250);
@@ -26,7 +27,7 @@ const MAX_DRAIN_GRACE_PERIOD: Duration = Duration::from_secs(60);
 
 /// The failed attempts to hand one group off.
 #[derive(Clone, Copy)]
-struct Failures {
+pub(crate) struct Failures {
     count: u32,
     retry_time: Instant,
     /// The time of the first one since the node was drained.
@@ -42,11 +43,11 @@ impl Failures {
 
 /// Orders the attempts, and decides when one may abort transactions.
 #[derive(Default)]
-struct Schedule(FxHashMap<GroupId, Failures>);
+pub(crate) struct Schedule(FxHashMap<GroupId, Failures>);
 
 impl Schedule {
     /// Returns the next of `handoffs`, and its earlier failures.
-    fn select_handoff(
+    pub fn select_handoff(
         &mut self,
         handoffs: &[(GroupId, NodeId)],
         is_slow: bool,
@@ -67,7 +68,7 @@ impl Schedule {
     }
 
     /// Returns the number of failed attempts.
-    fn record_failure(
+    pub fn record_failure(
         &mut self,
         group: GroupId,
         previous: Option<Failures>,
@@ -91,9 +92,12 @@ pub(crate) async fn run_handoffs(
     directory: Rc<Directory>,
     sessions: Rc<SessionServer>,
 ) {
-    let mut schedule = Schedule::default();
+    let (mut schedule, mut change_schedule) = (Schedule::default(), Schedule::default());
     loop {
         sleep(HANDOFF_INTERVAL).await;
+        if !client.borrow_owner().is_slow() {
+            prepare_member_change(&mut change_schedule, &client, &directory, &sessions).await;
+        }
         let is_drained = is_drained(&client.get_map(), node);
         let is_slow = client.borrow_owner().is_slow();
         let handoffs = list_handoffs(&balancer.borrow(), &client, is_drained || is_slow);
@@ -135,7 +139,7 @@ pub(crate) async fn run_handoffs(
 
 /// Returns a hold under which a handoff of `group` aborts nothing, if one can be reached. Unless it
 /// `should_migrate` sessions, their state prevents it.
-async fn hold_idle_group(
+pub(crate) async fn hold_idle_group(
     sessions: &SessionServer,
     group: GroupId,
     should_drain: bool,
@@ -162,7 +166,7 @@ async fn hold_idle_group(
 }
 
 /// The databases whose sessions migrate stay closed for as long as the result lives.
-async fn migrate_sessions(
+pub(crate) async fn migrate_sessions(
     directory: &Rc<Directory>,
     sessions: &SessionServer,
     group: GroupId,

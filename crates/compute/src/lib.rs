@@ -16,6 +16,7 @@ mod import;
 mod lease_clock;
 mod load;
 mod log_client;
+mod member_change;
 mod moves;
 mod pacing;
 mod reader_thread;

@@ -13,11 +13,13 @@ use celldb_replication::{Outbox, Owner};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 
+use crate::member_change::AnnouncedChanges;
 use crate::pacing::RoundPacer;
 
 pub(crate) struct LogClient {
     /// When a commit was last refused for lack of disk space.
     pub space_refusal_time: Cell<Option<Instant>>,
+    pub announced_changes: AnnouncedChanges,
     pub pacer: RoundPacer,
     pub uses_leases: bool,
     /// Whether the logs are provisioned for an outage, whose space bulk loads must leave.
@@ -35,6 +37,7 @@ impl LogClient {
             uses_leases: settings.read_leases,
             has_planned_outage: settings.planned_outage_hours > 0.0,
             space_refusal_time: Cell::default(),
+            announced_changes: AnnouncedChanges::default(),
             pacer: RoundPacer::default(),
             owner: owner.into(),
             outbox: RefCell::default(),

@@ -22,6 +22,8 @@ use crate::status::{CellStatus, GroupStatus, Health, ZoneStatus, get_cell_status
 use crate::{compute_database_limit, set_drained, wait_for_handoff};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// An idle group holds its requests until the next poll.
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A former member drops a replica after the group's next checkpoint, which is due every 20 s.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(300);
 /// A plan changes a group a few times per zone, unless repairs or another command keep undoing it.
@@ -140,6 +142,9 @@ impl<'a> Membership<'a> {
             }
             report_progress(count_groups(&map));
             for step in steps {
+                if let MapChange::BeginRepair { group, .. } = step {
+                    self.wait_for_idle_group(group).await?;
+                }
                 match self.client.change_map(step, MAP_TIMEOUT).await {
                     // The cell has changed the group by itself, and the next round plans anew.
                     Ok(_)
@@ -153,6 +158,18 @@ impl<'a> Membership<'a> {
         bail!(
             "replicas still move after {max_round_count} rounds; see `celldb status`, and run the command again"
         )
+    }
+
+    /// Waits until a change of the members of `group` aborts nothing, or its grace period has ended.
+    async fn wait_for_idle_group(&mut self, group: GroupId) -> Result<(), MapClientError> {
+        loop {
+            match self.client.change_map(MapChange::PrepareRepair(group), MAP_TIMEOUT).await {
+                Err(MapClientError::Rejected(MapChangeError::GroupBusy(_))) => {
+                    sleep(IDLE_POLL_INTERVAL).await
+                }
+                result => return result.map(drop),
+            }
+        }
     }
 
     /// A healthy cell looks degraded for a moment during each handoff.

@@ -30,7 +30,7 @@ pub(crate) type ChangeResult<T = ()> = Result<T, MapChangeError>;
 pub fn apply_change(map: &CellMap, change: &MapChange) -> ChangeResult<CellMap> {
     let mut next = map.clone();
     match change {
-        MapChange::ReadVersion => {}
+        MapChange::ReadVersion | MapChange::PrepareRepair(_) => {}
         MapChange::CreateDatabases(databases) => {
             require_no_arrival(map, databases)?;
             create_databases(&mut next, map, databases)?;

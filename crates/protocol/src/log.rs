@@ -11,6 +11,10 @@ use crate::{BootId, Epoch, GroupId, Lsn, NodeId, Record, Round};
 /// How long a replica withholds promises after a [`LogBody::LeaseGrant`]. It is part of the
 /// protocol and no setting, because a restarted replica must know it without its disk.
 pub const LEASE_DURATION: Duration = Duration::from_millis(400);
+/// How long a group's owner waits for open transactions after [`LogBody::AnnounceChange`].
+pub const CHANGE_GRACE_PERIOD: Duration = Duration::from_secs(60);
+/// How long it waits for the change after [`LogBody::ReadyForChange`].
+pub const CHANGE_HOLD_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LogMessage {
@@ -83,6 +87,14 @@ pub enum LogBody {
     ThinkTime(Duration),
     /// A lock holder waits for the preceding appends, so their group commit should start at once.
     ExpediteFlush,
+    /// The owner of the map is about to end `epoch` by a change of members that can wait.
+    AnnounceChange {
+        epoch: Epoch,
+    },
+    /// The writer of `epoch` begins no transaction for [`CHANGE_HOLD_DURATION`].
+    ReadyForChange {
+        epoch: Epoch,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -156,6 +156,9 @@ pub enum MapChange {
         previous_id: Option<u64>,
         id: u64,
     },
+    /// Like `ReadVersion`, once the group's owner is ready for a `BeginRepair`, which must follow at
+    /// once. Until then it is rejected with `GroupBusy`.
+    PrepareRepair(GroupId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -173,6 +176,8 @@ pub enum MapChangeError {
     GenerationMismatch { group: GroupId, expected_generation: u32, actual_generation: u32 },
     #[error("{reason}")]
     Invalid { reason: String },
+    #[error("group {0} has open transactions")]
+    GroupBusy(GroupId),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

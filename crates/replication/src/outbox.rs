@@ -22,7 +22,7 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub(crate) fn send_log(&mut self, recipient: NodeId, group: GroupId, body: LogBody) {
+    pub fn send_log(&mut self, recipient: NodeId, group: GroupId, body: LogBody) {
         self.messages.push((recipient, Message::Log(LogMessage { group, body })));
     }
 

@@ -1,5 +1,6 @@
 //! A cell whose tenants outgrow their log nodes or their group, and that rebalances under load.
 
+use std::cell::Cell;
 use std::os::unix::fs::MetadataExt;
 
 use celldb_placement::utilization::CellUtilization;
@@ -29,6 +30,11 @@ async fn start_region(page_disk_mib: u64) -> (TestRegion, Vec<String>) {
 async fn grow_tenant(url: &str) -> Workload {
     create_tables(url, 1).await;
     let workload = Workload::start(&[url.to_owned(), url.to_owned()], 1).await;
+    insert_documents(url).await;
+    workload
+}
+
+async fn insert_documents(url: &str) {
     let client = connect(url).await.unwrap();
     client.batch_execute("CREATE TABLE documents (body bytea)").await.unwrap();
     let sql = "INSERT INTO documents SELECT decode(string_agg(md5(random()::text), ''), 'hex')
@@ -36,11 +42,21 @@ async fn grow_tenant(url: &str) -> Workload {
     for _ in 0..TENANT_MIB {
         client.batch_execute(sql).await.unwrap();
     }
-    workload
 }
 
 fn list_groups(map: &CellMap) -> Vec<GroupId> {
     map.databases.values().map(|entry| entry.group).collect()
+}
+
+async fn wait_until_separated(region: &TestRegion, groups: [GroupId; 2]) {
+    wait_until("no node has the pages of both groups", async || {
+        let map = region.read_map("cell1").await;
+        let [first, second] = groups.map(|group| &map.groups[&group].members);
+        let page_replicas = || first.iter().chain(second).filter(|member| member.keeps_pages);
+        page_replicas().count() == 2 * ZONE_COUNT
+            && page_replicas().all(|member| !(first.contains(member) && second.contains(member)))
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -55,14 +71,7 @@ async fn separates_groups_that_outgrow_their_nodes_without_control() {
     assert_ne!(groups[0], groups[index]);
     let workloads = [grow_tenant(&urls[0]).await, grow_tenant(&urls[index]).await];
 
-    wait_until("no node has the pages of both groups", async || {
-        let map = region.read_map("cell1").await;
-        let [first, second] = [groups[0], groups[index]].map(|group| &map.groups[&group].members);
-        let page_replicas = || first.iter().chain(second).filter(|member| member.keeps_pages);
-        page_replicas().count() == 2 * ZONE_COUNT
-            && page_replicas().all(|member| !(first.contains(member) && second.contains(member)))
-    })
-    .await;
+    wait_until_separated(&region, [groups[0], groups[index]]).await;
     for (workload, url) in workloads.into_iter().zip([&urls[0], &urls[index]]) {
         workload.wait_for_commits().await;
         workload.verify(url).await;
@@ -70,6 +79,42 @@ async fn separates_groups_that_outgrow_their_nodes_without_control() {
     let map = region.read_map("cell1").await;
     assert!(CellUtilization::new(&map).nodes.values().all(|node| node.page_space < 1.0));
     region.wait_until_healthy().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rebalance_keeps_transactions_and_session_locks() {
+    let region = TestRegion::start_with(1, |config, _| {
+        let settings = &mut config.cells[0].settings;
+        (settings.page_disk_mib, settings.planned_size_mib) = (PAGE_DISK_MIB, 1.0);
+        // A pause of the machine must not count as a failure, which does end these sessions.
+        settings.failure_timeout_ms = 3000;
+    })
+    .await;
+    let urls = region.create_database("a b c d").await;
+    let urls = [0, 3].map(|index| urls.lines().nth(index).unwrap());
+    let groups = list_groups(&region.read_map("cell1").await);
+    let is_done = Cell::new(false);
+    let run_transactions = async |url| {
+        let client = connect(url).await.unwrap();
+        client
+            .batch_execute("SELECT pg_advisory_lock(1); CREATE TABLE items (id int)")
+            .await
+            .unwrap();
+        while !is_done.get() {
+            client.batch_execute("BEGIN; INSERT INTO items VALUES (1)").await.unwrap();
+            client.batch_execute("SELECT pg_sleep(0.3); COMMIT").await.unwrap();
+        }
+        let row = client.query_one("SELECT pg_advisory_unlock(1)", &[]).await.unwrap();
+        assert!(row.get::<_, bool>(0));
+    };
+    let cause_rebalance = async {
+        for url in urls {
+            insert_documents(url).await;
+        }
+        wait_until_separated(&region, [groups[0], groups[3]]).await;
+        is_done.set(true);
+    };
+    tokio::join!(run_transactions(urls[0]), run_transactions(urls[1]), cause_rebalance);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -322,6 +322,7 @@ impl LogServer {
             | LogBody::AppendReply(_)
             | LogBody::BarrierReply { .. }
             | LogBody::Refusal { .. }
+            | LogBody::ReadyForChange { .. }
             | LogBody::Handoff { .. } => {
                 map_owner.handle_reply(sender, group, body, &mut environment.outbox)
             }

@@ -171,6 +171,10 @@ impl Owner {
             Message::Log(LogMessage { group, body: LogBody::Handoff { epoch } }) => {
                 self.accept_handoff(sender, group, epoch, outbox)
             }
+            // A caller that has transactions to finish answers this message itself.
+            Message::Log(LogMessage { group, body: LogBody::AnnounceChange { epoch } }) => {
+                outbox.send_log(sender, group, LogBody::ReadyForChange { epoch })
+            }
             Message::Log(LogMessage { group, body: LogBody::Probe { sent_at } }) => {
                 outbox.send_log(sender, group, LogBody::ProbeReply { sent_at, flush_ms: 0 })
             }

@@ -1,5 +1,6 @@
 //! The map service: a log node's copy of the cell map, and its part in owning and changing the map.
 
+mod announcements;
 mod demands;
 mod editor;
 mod follower;

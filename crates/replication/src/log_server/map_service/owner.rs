@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use celldb_protocol::log::{LogBody, LogMessage};
 use celldb_protocol::map::GroupPlacement;
-use celldb_protocol::map_service::{ChangeOutcome, MapChange, MapMessage};
+use celldb_protocol::map_service::{ChangeOutcome, MapChange, MapChangeError, MapMessage};
 use celldb_protocol::{CellMap, DatabaseId, GroupId, Lsn, NodeId};
 use celldb_storage::PageCommand;
 
@@ -87,6 +87,9 @@ impl MapOwner {
         body: LogBody,
         outbox: &mut Outbox,
     ) {
+        if let LogBody::ReadyForChange { epoch } = body {
+            return self.planner.announcements.record_readiness(group, epoch);
+        }
         match group {
             GroupId::MAP => {
                 self.owner.handle_message(replica, Message::Log(LogMessage { group, body }), outbox)
@@ -102,16 +105,18 @@ impl MapOwner {
         change: &MapChange,
         outbox: &mut Outbox,
     ) {
-        match &mut self.editor {
-            Some(editor) => editor.handle_request(client, request_id, change),
-            None => outbox.send_map(
-                client,
-                MapMessage::ChangeReply {
-                    request_id,
-                    outcome: ChangeOutcome::NotOwner { owner: self.find_owner() },
-                },
-            ),
-        }
+        let outcome = match (&mut self.editor, change) {
+            (Some(editor), &MapChange::PrepareRepair(group)) => {
+                let (map, health) = (editor.get_uncommitted_map(), self.owner.get_health());
+                if self.planner.announcements.request_change(group, map, health) {
+                    return editor.handle_request(client, request_id, &MapChange::ReadVersion);
+                }
+                ChangeOutcome::Rejected(MapChangeError::GroupBusy(group))
+            }
+            (Some(editor), _) => return editor.handle_request(client, request_id, change),
+            (None, _) => ChangeOutcome::NotOwner { owner: self.find_owner() },
+        };
+        outbox.send_map(client, MapMessage::ChangeReply { request_id, outcome });
     }
 
     pub fn handle_pages(&mut self, lsn: Lsn, pages: &[Bytes]) -> Result<(), LogServerError> {
@@ -173,6 +178,7 @@ impl MapOwner {
         if now.is_multiple_of(HEARTBEAT_TICKS) {
             let connectivity = Connectivity::collect(map, &self.owner, witness);
             let misses_compute_nodes = connectivity.misses_compute_nodes(map);
+            self.planner.announcements.send_announcements(map, *now, outbox);
             self.planner.observe_cell(map, &connectivity, *now);
             self.membership.observe_cell(map, connectivity.health, *now);
             if let Some(editor) = &mut self.editor {

@@ -8,11 +8,13 @@ use celldb_protocol::map::{Member, Role};
 use celldb_protocol::map_service::MapChange;
 use celldb_protocol::{CellMap, Epoch, GroupId, NodeId};
 
+use super::announcements::Announcements;
 use super::demands::{Connectivity, LinkQuality};
 use super::editor::MapEditor;
 use super::page_copies::{has_space_for_pages, plan_demotion, plan_promotion};
 use super::rebalancer::{REBALANCE_INTERVAL_TICKS, plan_rebalance_change};
 use crate::backoff::Backoff;
+use crate::owner::HealthView;
 use crate::quorum::has_write_quorum;
 use crate::time::{HEARTBEAT_TICKS, TICKS_PER_SECOND, Tick};
 
@@ -62,6 +64,9 @@ pub(super) struct RepairPlanner {
     preemptions: Backoff,
     preempted_at: Option<Tick>,
     voluntary_change_at: Tick,
+    pub announcements: Announcements,
+    /// The group for whose owner the next step of a rebalance waits.
+    rebalanced_group: Option<GroupId>,
 }
 
 impl RepairPlanner {
@@ -75,6 +80,8 @@ impl RepairPlanner {
             preemptions: Backoff::default(),
             preempted_at: None,
             voluntary_change_at: 0,
+            announcements: Announcements::default(),
+            rebalanced_group: None,
         }
     }
 
@@ -146,17 +153,31 @@ impl RepairPlanner {
                 editor.change_replica_set(&change);
             }
         }
-        if now.is_multiple_of(REBALANCE_INTERVAL_TICKS) {
-            let expired_nodes = self.list_failed_nodes(self.replace_delay, now);
-            match plan_rebalance_change(
-                editor.get_uncommitted_map(),
-                connectivity.health,
-                &expired_nodes,
-            ) {
-                Some(change @ MapChange::RecordUsage(_)) => drop(editor.apply_change(&change)),
-                Some(change) => editor.change_replica_set(&change),
-                None => {}
+        if now.is_multiple_of(REBALANCE_INTERVAL_TICKS)
+            || self.rebalanced_group.is_some_and(|group| self.announcements.is_ready(group))
+        {
+            self.apply_rebalance_step(editor, connectivity.health, now);
+        }
+    }
+
+    fn apply_rebalance_step(&mut self, editor: &mut MapEditor, health: &HealthView, now: Tick) {
+        let expired_nodes = self.list_failed_nodes(self.replace_delay, now);
+        let map = editor.get_uncommitted_map().clone();
+        let change = plan_rebalance_change(&map, health, &expired_nodes);
+        self.rebalanced_group = match change {
+            Some(MapChange::BeginRepair { group, .. }) => Some(group),
+            Some(_) => self.rebalanced_group,
+            None => None,
+        };
+        let may_start = (self.rebalanced_group)
+            .is_some_and(|group| self.announcements.request_change(group, &map, health));
+        match change {
+            Some(change @ MapChange::RecordUsage(_)) => drop(editor.apply_change(&change)),
+            Some(change) if may_start => {
+                self.rebalanced_group = None;
+                editor.change_replica_set(&change);
             }
+            _ => {}
         }
     }
 
@@ -188,14 +209,17 @@ impl RepairPlanner {
         if let Some(nodes) = plan_promotion(group, map, health, &lost_nodes) {
             return Some(MapChange::SetPageReplicas { group, generation, nodes });
         }
-        if now - self.voluntary_change_at < VOLUNTARY_CHANGE_INTERVAL_TICKS {
+        let is_announced = self.announcements.is_announced(group);
+        if !is_announced && now - self.voluntary_change_at < VOLUNTARY_CHANGE_INTERVAL_TICKS {
             return None;
         }
         let replacement = self.plan_replacement(group, map, connectivity, now).map(begin_repair);
         let change =
             replacement.or_else(|| plan_demotion(group, placement, health, &lost_nodes))?;
-        self.voluntary_change_at = now;
-        Some(change)
+        if !is_announced {
+            self.voluntary_change_at = now;
+        }
+        self.announcements.request_change(group, map, health).then_some(change)
     }
 
     /// Replaces the members that have been down, slow or unreachable for `replace_delay`.
