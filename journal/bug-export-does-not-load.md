@@ -12,6 +12,8 @@
 
 **Regression.** The independent tester of the operator's tools (a model) found that a valid check whose function locks a row was dumped as `NOT VALID`: the search took its own transaction's 25006 for a violation. Such a check is now left to the load's test. `keeps_check_valid_whose_function_locks_a_row` shows it.
 
+A view with a call in a refused position also stopped the export, which reads each view to validate it. That read now runs in a savepoint, and this refusal is ignored (`view_with_refused_call`).
+
 **Cost.** One more scan of each table with checks. A load into PostgreSQL always needs the database's owner.
 
 **Test.** The cases of `tests/migration/check_export.py` compare each database with its copies in PostgreSQL and celldb.

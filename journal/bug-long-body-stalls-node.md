@@ -16,6 +16,8 @@
 
 The parser and the binder now charge an estimate of their trees to the database, and so does a running `DO`. A refusal acts like a cancellation: the plan cache keeps errors, and checks of stored definitions ignore them, so an ordinary error would have outlived its cause.
 
+A compilation on a worker checked its cancellation only once in 256 allocations, which could take seconds. It now checks at each one (`cancelled_compilation_fails_at_its_next_allocation`).
+
 **Cost.** A session can have at most 32,768 setting names. Without the quadratic time, 1 MiB of short names would take many times that in memory.
 
 **Not fixed.**

@@ -10,6 +10,6 @@
 
 **Cost.** The cell is `degraded` meanwhile, and `/health` of those compute nodes fails.
 
-**What remains.** Below the reserve of a write quorum, only `db delete` frees space.
+A drop below the reserve is [fixed separately](bug-full-disk-refuses-drop.md).
 
 **Test.** `reports_refused_loads_and_accepts_dropped_table` in the `operations` suite.
