@@ -192,7 +192,7 @@ impl Host for TestHost {
     }
 
     fn get_session_sequence_value(&self, _sequence: &Sequence) -> Option<i64> {
-        None
+        Some(self.last_sequence_value.get()).filter(|&value| value > 0)
     }
 
     fn get_last_sequence_id(&self) -> Option<u32> {

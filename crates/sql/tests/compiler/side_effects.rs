@@ -793,3 +793,55 @@ fn does_not_repeat_a_random_value() {
     assert_eq!(database.run(query).unwrap(), ["3"]);
     assert_unsupported(&mut database, "SELECT first_value(gen_random_uuid()) OVER () FROM request");
 }
+
+#[test]
+fn refuses_only_call_if_it_would_miss_an_earlier_row() {
+    let schema = "CREATE TABLE payout (amount int);
+        CREATE FUNCTION is_within_limit(int) RETURNS bool LANGUAGE sql
+            AS 'SELECT coalesce(sum(amount), 0) + $1 <= 100 FROM payout'";
+    let format_insert = |amounts: &str| {
+        format!(
+            "INSERT INTO payout SELECT amount FROM unnest(ARRAY[{amounts}]) AS amount
+                 WHERE amount < 50 OR is_within_limit(amount) RETURNING amount"
+        )
+    };
+    assert_unsupported(&mut Database::new(schema), &format_insert("40, 90"));
+    assert_eq!(Database::new(schema).run(&format_insert("90, 40")).unwrap(), ["90", "40"]);
+    let mut database = Database::new(&schema.replace("LANGUAGE", "STABLE LANGUAGE"));
+    assert_eq!(database.run(&format_insert("40, 90")).unwrap(), ["40", "90"]);
+}
+
+#[test]
+fn accepts_call_beside_constant_branch_that_is_not_null() {
+    for (factor, expected_count) in [
+        ("CASE WHEN 'USD' = 'USD' THEN 1 ELSE id END", 5),
+        ("CASE WHEN 'USD' = 'EUR' THEN 1.5 ELSE id END", 5),
+        ("coalesce(1, pay(id))", 5),
+    ] {
+        let mut database = Database::new(PAYOUT_SCHEMA);
+        database.run(&format!("SELECT pay(id) * {factor} FROM claim")).unwrap();
+        assert_eq!(database.run("TABLE payout").unwrap().len(), expected_count, "{factor}");
+    }
+    assert_unsupported(
+        &mut Database::new(PAYOUT_SCHEMA),
+        "SELECT pay(id) * CASE WHEN 'USD' = 'EUR' THEN id END FROM claim",
+    );
+}
+
+#[test]
+fn refuses_currval_that_would_have_the_value_of_a_later_row() {
+    let mut database = Database::new(
+        "CREATE SEQUENCE ids;
+         CREATE TABLE invoice (id int, reference text DEFAULT 'INV-' || currval('ids'))",
+    );
+    let format_insert = |source: &str| {
+        format!("INSERT INTO invoice SELECT nextval('ids') FROM {source} RETURNING reference")
+    };
+    assert_eq!(database.run(&format_insert("generate_series(1, 2)")).unwrap(), ["INV-1", "INV-2"]);
+    assert_eq!(database.run(&format_insert("invoice WHERE id = 1")).unwrap(), ["INV-3"]);
+    assert_unsupported(&mut database, &format_insert("invoice"));
+    assert_unsupported(
+        &mut database,
+        "INSERT INTO invoice SELECT nextval('ids'), '' FROM invoice RETURNING currval('ids')",
+    );
+}

@@ -7,7 +7,7 @@ use celldb_sql_types::Value;
 use super::planner::{Scan, has_constant_test};
 use super::{Checker, Mismatch};
 use crate::routine::Routine;
-use crate::tree::{Comparison, Expr, ExprKind, FromItem};
+use crate::tree::{Comparison, Expr, ExprKind, Field, FromItem};
 
 pub(super) const FOLDED_CONSTANT: &str = "beside a part that PostgreSQL replaces with a constant";
 
@@ -114,6 +114,20 @@ pub(super) fn has_folded_null(expr: &Expr) -> bool {
 pub(super) fn may_become_constant(operand: &Expr) -> bool {
     has_folded_null(operand)
         || (operand.is_row_dependent() && operand.contains(&has_constant_branch))
+}
+
+/// Returns false only if PostgreSQL cannot reduce `operand` to a null constant while it plans.
+pub(super) fn may_become_null(operand: &Expr) -> bool {
+    match &operand.kind {
+        ExprKind::Constant(value) => *value == Value::Null,
+        ExprKind::Column(column) => !matches!(column.field, Field::Table { .. }),
+        ExprKind::Cast { operand, .. } => may_become_null(operand),
+        ExprKind::Case { branches, otherwise, .. } => {
+            may_become_null(otherwise) || branches.iter().any(|(_, result)| may_become_null(result))
+        }
+        ExprKind::Coalesce(operands) => operands.iter().all(may_become_null),
+        _ => true,
+    }
 }
 
 /// Returns whether PostgreSQL chooses the operand of a `CASE` or `COALESCE` while it plans.

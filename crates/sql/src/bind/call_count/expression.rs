@@ -3,7 +3,7 @@
 use celldb_sql_types::{SqlResult, Value, count_steps};
 
 use super::conditions::{
-    FOLDED_CONSTANT, may_be_restructured, may_become_constant, may_share_conjunct,
+    FOLDED_CONSTANT, may_be_restructured, may_become_constant, may_become_null, may_share_conjunct,
 };
 use super::planner::depends_on_row;
 use super::{Checker, Demand, Mismatch, Position};
@@ -122,7 +122,11 @@ impl<'q> Checker<'q, '_> {
             _ => false,
         };
         let is_constant = |operand: &Expr| {
-            is_foldable && !operand.is_folded_to_null() && may_become_constant(operand)
+            is_foldable
+                && !operand.is_folded_to_null()
+                && may_become_constant(operand)
+                && (matches!(expr.kind, ExprKind::And(_) | ExprKind::Or(_))
+                    || may_become_null(operand))
         };
         let constant_count = operands.iter().filter(|operand| is_constant(operand)).count()
             + usize::from(

@@ -51,6 +51,11 @@ struct RunningSource {
 }
 
 impl CallOrder {
+    /// Returns whether a running source has buffered a row that PostgreSQL would have processed.
+    pub fn has_buffered_row(&self) -> bool {
+        self.running_sources.borrow().iter().any(|source| source.row_count > 0)
+    }
+
     fn get_positions(&self) -> Positions {
         let get_all = |progress: &Rc<Progress>| progress.positions.each_ref().map(Cell::get);
         self.progress.get().map(get_all).unwrap_or_default()
@@ -227,8 +232,7 @@ impl Environment<'_> {
         call: impl FnOnce() -> SqlResult<T>,
     ) -> SqlResult<T> {
         let order = &self.call_history.order;
-        let is_ahead = function.volatility == Volatility::Volatile
-            && order.running_sources.borrow().iter().any(|source| source.row_count > 0);
+        let is_ahead = function.volatility == Volatility::Volatile && order.has_buffered_row();
         if !is_ahead && order.progress.get().is_none() {
             return call();
         }

@@ -213,7 +213,8 @@ impl Environment<'_> {
             )?;
         }
         let (Some(tables), history) = (self.tables, &self.call_history) else { return Ok(()) };
-        let is_later_call = history.has_call.replace(true);
+        let is_later_call = history.has_call.replace(true)
+            || (function.volatility == Volatility::Volatile && history.order.has_buffered_row());
         let argument_table =
             access.written.intersection(&tables.scanned_by_arguments).next().copied();
         let table_id = (history.changed_argument_table.replace(argument_table))

@@ -24,6 +24,8 @@ pub(super) struct InsertPlan {
     query: Option<SqliteQuery>,
     /// Whether each row of `query` is inserted before the next is computed.
     is_streaming: bool,
+    /// See [`reads_source_sequence`].
+    reads_source_sequence: bool,
     rows: Vec<RowTemplate>,
     writer: TableWriter,
     keys: KeyWatcher,
@@ -92,6 +94,30 @@ enum Conflict {
     Own,
 }
 
+/// Returns whether a default or `returning` calls `currval` of a sequence that an output of the
+/// query of `source` advances for each row. After buffering, all rows would get the last value.
+fn reads_source_sequence(source: &InsertSource, returning: &[Expr]) -> bool {
+    fn list_sequences<'e>(exprs: &'e [Expr], function_name: &str) -> Vec<&'e Expr> {
+        let mut sequences = Vec::new();
+        let mut pending = Vec::from_iter(exprs);
+        while let Some(expr) = pending.pop() {
+            let is_call =
+                expr.get_callee().is_some_and(|callee| callee.get_name() == function_name);
+            if is_call { &mut sequences } else { &mut pending }.extend(expr.get_operands());
+        }
+        sequences
+    }
+    let InsertSource::Query { query, row, .. } = source else { return false };
+    let (mut sequences, advanced) =
+        (list_sequences(row, "currval"), list_sequences(row, "nextval"));
+    sequences.extend(list_sequences(returning, "currval"));
+    sequences.retain(|sequence| !advanced.contains(sequence));
+    !sequences.is_empty()
+        && (query.list_queries().into_iter().filter_map(tree::Query::as_select))
+            .flat_map(|select| list_sequences(&select.outputs, "nextval"))
+            .any(|sequence| sequences.contains(&sequence))
+}
+
 impl InsertPlan {
     pub fn has_conflict_clause(&self) -> bool {
         !self.arbiters.is_empty()
@@ -106,6 +132,7 @@ impl InsertPlan {
         returning: &[Expr],
         lowering: Lowering,
     ) -> SqlResult<(Self, Vec<ColumnRef>)> {
+        let reads_source_sequence = reads_source_sequence(&source, returning);
         let (query, source_columns, rows) = match source {
             InsertSource::Values(rows) => (None, Vec::new(), rows),
             InsertSource::Query { id, query, row } => {
@@ -145,6 +172,7 @@ impl InsertPlan {
             Self {
                 query,
                 is_streaming: false,
+                reads_source_sequence,
                 rows,
                 writer,
                 keys,
@@ -249,6 +277,12 @@ impl<'p> WriteRun<'_, 'p, '_> {
         let (source_rows, schedule) = executor
             .environment
             .buffer_source(|sink| executor.stream_query(query, inputs, sink))?;
+        if insert.reads_source_sequence && source_rows.len() > 1 {
+            return Err(SqlError::unsupported(
+                "currval in a default or in RETURNING, after nextval in the query of this INSERT,",
+            )
+            .with_hint("Call currval in the select list, after nextval."));
+        }
         for (row_index, joined) in source_rows.into_iter().enumerate() {
             schedule.enter_row(row_index);
             insert_row(&joined)?;
