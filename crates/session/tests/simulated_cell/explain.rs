@@ -30,7 +30,7 @@ fn shows_the_scans_with_the_names_of_the_catalog() {
         ),
         (
             "SELECT note, count(*) FROM payments GROUP BY 1",
-            "(HashAggregate); (  ->  Seq Scan on payments); (Materialize); (  ->  Function Scan); \
+            "(HashAggregate); (  ->  Seq Scan on payments); (Subquery); (  ->  Function Scan); \
              (Subquery Scan)",
         ),
         (
