@@ -13,7 +13,7 @@ use jiff::Timestamp;
 use tokio::time::{Instant, timeout_at};
 
 use super::cell_view::Replicas;
-use super::clock::ClockReading;
+use super::clock::{ClockReading, MAX_CLOCK_ERROR};
 use super::downtime::Downtime;
 use super::timeline::{MIN_REPLICA_COUNT, Observation, Samples};
 
@@ -104,8 +104,13 @@ impl SampleClient {
                     };
                     let samples = samples.into_iter().map(convert_sample).collect();
                     let downtime = downtime.filter(|downtime| downtime.min_age < max_age).map(
-                        |DowntimeSample { max_age, min_age, log_end }| Downtime {
-                            first_time: convert_age(max_age),
+                        |DowntimeSample { max_age: flush_age, min_age, log_end }| Downtime {
+                            // A flush before `start_time` dates no later record: its clock may have been slow.
+                            first_time: if flush_age > max_age + MAX_CLOCK_ERROR {
+                                start_time
+                            } else {
+                                convert_age(flush_age)
+                            },
                             last_time: convert_age(min_age),
                             log_end,
                         },

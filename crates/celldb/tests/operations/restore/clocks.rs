@@ -177,3 +177,24 @@ async fn waits_while_all_clocks_are_behind_and_refuses_times_that_they_repeat() 
     let error = restore(&region, &second_option).await.unwrap_err();
     assert!(error.ends_with(" twice\n"), "{error}");
 }
+
+#[tokio::test]
+async fn does_not_date_commits_by_a_flush_with_slow_clocks() {
+    let (region, clocks) = Clocks::start_region().await;
+    let (client, nodes) = (create_source(&region).await, Vec::from_iter(list_log_nodes(&region)));
+    wait_until_archived(&region, 0).await;
+    let mut time_option = String::new();
+    let write_and_stop = async {
+        time_option = wait_past_tolerance().await;
+        wait_past_tolerance().await;
+        add_entries(&client, 1).await;
+        nodes.iter().for_each(|node| region.region.kill_node(&node.name).unwrap());
+    };
+    clocks.run_with_offset(&nodes, -600, write_and_stop).await;
+    nodes.iter().for_each(|node| region.region.start_node(&node.name).unwrap());
+    region.region.wait_until_serving().await.unwrap();
+    wait_until_archived(&region, 1).await;
+    let result = restore(&region, &time_option).await;
+    let is_refused = result.as_ref().is_err_and(|error| error.contains("has no state between"));
+    assert!(is_refused || result == Ok(0), "{result:?}");
+}
