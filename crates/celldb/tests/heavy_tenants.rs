@@ -215,20 +215,24 @@ async fn prepared_statements_and_portals_are_limited_per_database() {
     check_refusals(&statements, 55..65);
 
     let mut client = connect(&tenants.heavy_urls[1]).await.unwrap();
-    let transaction = client.transaction().await.unwrap();
-    let (statement, mut portals) =
-        (transaction.prepare("SELECT length($1::text)").await.unwrap(), Vec::new());
-    for _ in 0..100 {
-        portals.push(transaction.bind(&statement, &[&padding]).await.map_err(get_sqlstate));
-        if portals.last().unwrap().is_err() {
-            break;
+    // A portal runs at its Sync, so one that returns its parameter holds that row too.
+    for (query, expected_range) in
+        [("SELECT length($1::text)", 25..40), ("SELECT $1::text", 16..25)]
+    {
+        let transaction = client.transaction().await.unwrap();
+        let (statement, mut portals) = (transaction.prepare(query).await.unwrap(), Vec::new());
+        for _ in 0..100 {
+            portals.push(transaction.bind(&statement, &[&padding]).await.map_err(get_sqlstate));
+            if portals.last().unwrap().is_err() {
+                break;
+            }
         }
-    }
-    check_refusals(&portals, 25..40);
+        check_refusals(&portals, expected_range);
 
-    tenants.neighbour.prepare(&sql).await.unwrap();
-    assert_eq!(read_text(&clients[0], "SELECT 'small'").await.unwrap(), "small");
-    transaction.rollback().await.unwrap();
+        tenants.neighbour.prepare(&sql).await.unwrap();
+        assert_eq!(read_text(&clients[0], "SELECT 'small'").await.unwrap(), "small");
+        transaction.rollback().await.unwrap();
+    }
     clients[0].batch_execute("DEALLOCATE ALL").await.unwrap();
     clients[1].prepare(&sql).await.unwrap();
     tenants.check_no_takeover().await;

@@ -295,16 +295,26 @@ fn rejects_posting_that_has_seen_a_row_with_a_later_position() {
              WHERE b.position IS NULL",
         ];
         for query in DERIVED_QUERIES.into_iter().chain(other_queries) {
-            run_test(move |fixture| {
-                create_derived_postings(&fixture, column);
-                let query = query.replace("$order", order).replace("$account", "1");
-                let [client] = fixture
-                    .begin("BEGIN; INSERT INTO postings (account) VALUES (3) RETURNING position");
-                fixture.connect().run_all("INSERT INTO postings (account) VALUES (1)");
-                fixture.connect().run_all(CREDIT);
-                client.run_all(&format!("SELECT FROM accounts FOR UPDATE; {query}"));
-                assert_eq!(client.run("COMMIT"), "40001", "{column}, {query}");
-            });
+            for returning in ["RETURNING position", ""] {
+                run_test(move |fixture| {
+                    create_derived_postings(&fixture, column);
+                    let query = query.replace("$order", order).replace("$account", "1");
+                    let insert = format!("INSERT INTO postings (account) VALUES (3) {returning}");
+                    let [client] = fixture.begin(&format!("BEGIN; {insert}"));
+                    fixture.connect().run_all("INSERT INTO postings (account) VALUES (1)");
+                    fixture.connect().run_all(CREDIT);
+                    client.run_all(&format!("SELECT FROM accounts FOR UPDATE; {query}"));
+                    if column.contains("now()") && returning.is_empty() {
+                        // No result has shown the time, so it moves behind the other commit.
+                        client.run_all("COMMIT");
+                        let newest =
+                            format!("SELECT account FROM postings ORDER BY {order} LIMIT 2");
+                        assert_eq!(fixture.run(&newest), "3, 1", "{query}");
+                    } else {
+                        assert_eq!(client.run("COMMIT"), "40001", "{column}, {insert}, {query}");
+                    }
+                });
+            }
         }
     }
 }

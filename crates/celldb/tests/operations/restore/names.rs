@@ -106,7 +106,10 @@ async fn refuses_name_whose_successor_was_lost_with_its_heads() {
         region.region.wait_until_serving().await.unwrap();
         wait_until_cell_is_current(config).await;
         let result = restore_value(&region, options).await;
-        assert!(matches!(result, Ok(2) | Err(_)), "is_adopted={is_adopted}: {result:?}");
+        let refusals = ["a later database named", "no base of it is left"];
+        let is_refused =
+            result.as_ref().is_err_and(|error| refusals.iter().any(|text| error.contains(text)));
+        assert!(is_refused || result == Ok(2), "is_adopted={is_adopted}: {result:?}");
     }
 }
 
