@@ -14,6 +14,6 @@
 
 **Cost.** In these cases, the restore of a deleted database asks for `--time` or `--source-cell`. After over 32 deletions in one group, it does so until the next round.
 
-**Not fixed.** In the third case, the cell's disks and archive are those of a cell that has just been added, and an unadopted history can be another region's. To refuse there would refuse every earlier deleted database after a cell is added. Control could remember incarnations, but it keeps no durable data.
+The third case has [its own fix](bug-lost-history-restores-earlier-namesake.md).
 
-**Tests.** `refuses_name_whose_successor_was_in_deleted_history` and `refuses_name_that_cell_without_archive_has_dropped_from_its_map` in the `operations` suite. `lost_history_restores_earlier_namesake.py` shows the third case.
+**Tests.** `refuses_name_whose_successor_was_in_deleted_history` and `refuses_name_that_cell_without_archive_has_dropped_from_its_map` in the `operations` suite.

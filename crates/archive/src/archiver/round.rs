@@ -89,7 +89,7 @@ impl GroupWriter {
             }
         }
         let tolerance = get_time_tolerance(&self.archiver.cell.settings);
-        self.state.borrow_mut().tolerances.insert(tolerance, view.time);
+        self.state.borrow_mut().record_round(tolerance, view.time);
         self.state.borrow_mut().advance_arrivals(&view.map, view.time);
         self.store_scan(&mut scan).await?;
         Ok(true)

@@ -48,7 +48,8 @@ pub(crate) struct GroupState {
     pub unknown_name_time: Option<Timestamp>,
     /// The cell and the new identifier of each of `databases` that has moved.
     pub destinations: BTreeMap<DatabaseId, (String, DatabaseId)>,
-    /// Until when the rounds have had each tolerance, which follows `archive_interval_ms`.
+    /// Until when the rounds have had each tolerance, which follows `archive_interval_ms`. The
+    /// entry of `Duration::ZERO` is the time of the first round.
     pub tolerances: BTreeMap<Duration, Timestamp>,
 }
 
@@ -163,7 +164,18 @@ impl GroupState {
 
     /// Returns a time by which the group's first round had run.
     pub fn get_max_start_time(&self) -> Timestamp {
-        self.databases.values().map(|database| database.creation_time).fold(self.time, Ord::min)
+        let creation_times = self.databases.values().map(|database| database.creation_time);
+        let first_round_time = self.tolerances.get(&Duration::ZERO).copied();
+        creation_times.chain(first_round_time).fold(self.time, Ord::min)
+    }
+
+    /// Records that a round with `tolerance` has run at `time`.
+    pub fn record_round(&mut self, tolerance: Duration, time: Timestamp) {
+        // A state of an earlier release lacks the entry, but its databases bound it.
+        let creation_times = self.databases.values().map(|database| database.creation_time);
+        let get_start_time = || creation_times.fold(time, Ord::min);
+        self.tolerances.entry(Duration::ZERO).or_insert_with(get_start_time);
+        self.tolerances.insert(tolerance, time);
     }
 
     /// Returns the highest tolerance of the rounds around `time` and later.

@@ -53,7 +53,36 @@ pub(super) fn find_possible_successor(
             && !request.live_histories.contains_key(&cell.name)
             && !is_current(cell, &list_own_groups(&cell.name), request.target.get_max_time())
     });
-    silent_cell.map(|cell| format!("{} does not answer, and its archive is behind", cell.name))
+    if let Some(cell) = silent_cell {
+        return Some(format!("{} does not answer, and its archive is behind", cell.name));
+    }
+    let later_cell = config
+        .cells
+        .iter()
+        .find(|cell| request.source_cell.is_none() && has_later_archive(cell, groups, newest));
+    later_cell.map(|cell| {
+        format!(
+            "the archive of {} starts after this one ended, and may lack an earlier incarnation of \
+             that cell (--source-cell {} ignores it)",
+            cell.name, newest.group.cell.name
+        )
+    })
+}
+
+/// Returns whether all histories of `cell` began after `newest` may have ended. Nothing distinguishes
+/// a cell that was added then from one that was rebuilt without its history.
+fn has_later_archive(
+    cell: &CellConfig,
+    groups: &[ArchivedGroup],
+    newest: &ArchivedDatabase,
+) -> bool {
+    let cell_groups = groups.iter().filter(|group| group.cell.name == cell.name);
+    let start_time = cell_groups.map(|group| group.state.get_max_start_time()).min();
+    // Cells that start together have their first rounds within the tolerance.
+    let max_start_time = newest.get_min_end_time() + get_time_tolerance(&cell.settings);
+    cell.archive.is_some()
+        && cell.name != newest.group.cell.name
+        && start_time.unwrap_or_else(Timestamp::now) > max_start_time
 }
 
 /// Returns when the last database of each name was deleted, among those that only tombstone objects

@@ -450,6 +450,64 @@ async fn refuses_name_whose_successor_was_in_deleted_history() {
     assert_eq!(restore_value(&region, "").await, Ok(3));
 }
 
+async fn start_cells_with_directory_archives() -> TestRegion {
+    TestRegion::start_with(2, |config, directory| {
+        enable_archive(config, directory);
+        config.cells[1].archive = Some(ArchiveLocation::Directory(directory.join("archive2")));
+        config.cells[1].settings.archive_interval_ms = 100;
+    })
+    .await
+}
+
+#[tokio::test]
+async fn restores_name_that_ended_after_deleted_history_of_cell_without_databases() {
+    let region = start_cells_with_directory_archives().await;
+    write_value(&region.create_database("--cell cell2 other").await, 2).await;
+    wait_until_current(&region).await;
+    let history = region.run("archive list --cell cell2").await.unwrap();
+    rebuild_cell2(&region, || {}).await;
+    fs::remove_dir_all(region.directory.path().join("archive2").join(&history[..16])).unwrap();
+
+    create_archived_database(&region, 1).await;
+    region.run("db delete shop").await.unwrap();
+    wait_until_current(&region).await;
+    wait_until_current(&region).await;
+    assert_eq!(restore_value(&region, "").await, Ok(1));
+}
+
+#[tokio::test]
+async fn refuses_name_whose_successor_was_in_lost_history() {
+    let region = start_cells_with_directory_archives().await;
+    create_archived_database(&region, 1).await;
+    let first_option = wait_past_tolerance().await;
+    wait_until_current(&region).await;
+    region.run("db delete shop").await.unwrap();
+    write_value(&region.create_database("--cell cell2 shop").await, 2).await;
+    let second_option = wait_past_tolerance().await;
+    let nodes = &region.get_config().cells[1].nodes;
+    for node in nodes {
+        region.region.kill_node(&node.name).unwrap();
+        fs::remove_dir_all(&node.data_dir).unwrap();
+    }
+    fs::remove_dir_all(region.directory.path().join("archive2")).unwrap();
+    nodes.iter().for_each(|node| region.region.start_node(&node.name).unwrap());
+    region.restart_node("control");
+    region.region.wait_until_serving().await.unwrap();
+    wait_until_current(&region).await;
+
+    for options in [second_option.as_str(), ""] {
+        let error = restore_value(&region, options).await.unwrap_err();
+        assert!(error.contains("the archive of cell2 starts after this one ended"), "{error}");
+    }
+    for options in [first_option.as_str(), "--source-cell cell1"] {
+        assert_eq!(restore_value(&region, options).await, Ok(1), "{options}");
+    }
+    create_archived_database(&region, 3).await;
+    region.run("db delete shop").await.unwrap();
+    wait_until_current(&region).await;
+    assert_eq!(restore_value(&region, "").await, Ok(3));
+}
+
 #[tokio::test]
 async fn refuses_name_that_was_reused_before_deletion_reached_log() {
     let (region, store) = MockS3::start_cells(2, |_| {}).await;
