@@ -68,6 +68,8 @@ DIFFERENCES = [
         f"{PAYMENTS} CREATE TABLE t (id int REFERENCES payments); ALTER TABLE t DISABLE TRIGGER ALL",
         "disabled_constraints",
     ),
+    ("DROP SCHEMA public; CREATE SCHEMA app; CREATE TABLE app.t (id int)", "public_schema"),
+    ("CREATE TABLE t (id int); ALTER SCHEMA public RENAME TO app", "public_schema"),
 ]
 
 

@@ -26,6 +26,7 @@ pub async fn list_omitted_objects(source: &mut Source) -> anyhow::Result<Vec<Dif
             "the source has disabled the triggers of these, and celldb cannot",
         ),
         ("invalid_indexes", "these invalid indexes reject duplicates, and are not copied"),
+        ("public_schema", "the source has dropped or renamed this schema, and celldb cannot"),
     ];
     let describe = |(name, summary)| {
         let objects = objects.iter().filter(|object| object.name == name);

@@ -6,4 +6,6 @@ WHERE tgisinternal AND tgenabled IN ('D', 'R')
 UNION ALL
 SELECT 'invalid_indexes', indexrelid::regclass::text
 FROM pg_index WHERE indisunique AND indisready AND NOT indisvalid
+UNION ALL
+SELECT 'public_schema', 'public' WHERE NOT EXISTS (SELECT FROM pg_namespace WHERE nspname = 'public')
 ORDER BY 1, 2
