@@ -4,8 +4,10 @@
 
 **Symptom.** After `DROP TABLE` below the reserve, log nodes reported a gap in an archive that had no outage. No restore failed.
 
-**Probable cause.** Below the reserve, `ArchiveBacklog` keeps no record for the archive, so a checkpoint removes the freeing commits before the archiver's next round.
+**Cause.** Below the reserve, the limit of `ArchiveBacklog` is zero, so a checkpoint removed the freeing commits before the archiver's next round.
 
-**Not fixed, and not attempted.** Keeping them delays the truncation that returns space to a full disk, so it needs a bound of its own.
+**Fix.** A record within the node's newest 64 MiB stays for twice the tolerance of a round, whatever the limit. The archiver's confirmation still releases it at once.
 
-**Test.** `full_disk_leaves_archive_gap.py` is expected to fail.
+**Cost.** On a full disk, those records return their space up to one round later, or 16 s later by default while the archive is down.
+
+**Tests.** `dropped_tables_below_reserve_leave_no_archive_gap` in the `operations` suite, and `keeps_recent_records_without_space_up_to_age_and_size`.

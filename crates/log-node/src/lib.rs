@@ -70,6 +70,8 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
             .archive
             .as_ref()
             .map_or(0, |_| count_ticks(settings.get_archive_retention())),
+        // One round may be late, and the next one may need another writer.
+        min_archive_retention: count_ticks(2 * celldb_archive::get_time_tolerance(settings)),
     };
     let flush_unix_time = load_flush_time(&store)?;
     let mut server = LogServer::open(options, store, &report, Arc::new(initial_map))?;

@@ -101,6 +101,7 @@ impl LogProcess {
             replace_delay: environment.options.replace_delay_ticks,
             log_limit_bytes: environment.options.log_limit_bytes,
             archive_retention: 0,
+            min_archive_retention: 0,
         };
         let [log_disk, page_disk] = machine.disks.clone().map(Arc::new);
         let (store, report) = LogStore::open(log_disk, log_options)?;

@@ -141,7 +141,7 @@ pub fn start_archiver(
 }
 
 /// Returns how much earlier than a requested time a restored state may be.
-pub(crate) fn get_time_tolerance(settings: &CellSettings) -> Duration {
+pub fn get_time_tolerance(settings: &CellSettings) -> Duration {
     settings.get_archive_interval() + MAX_ROUND_DELAY
 }
 

@@ -4,6 +4,7 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::Path;
+use std::time::Duration;
 
 use celldb_config::NodeConfig;
 use celldb_control::get_status;
@@ -15,6 +16,7 @@ use crate::full_disk::{
     DISK_FULL, SmallDisk, enter_mount_namespace, generate_incompressible_bytes,
 };
 use crate::harness::{TestRegion, connect, get_sqlstate, read_value, wait_until, write_value};
+use crate::restore::{enable_archive, sum_metric, wait_until_current};
 
 /// The page replica in zone a of the first, the third and every other database.
 const NODE: &str = "cell1-log-a1";
@@ -226,6 +228,36 @@ async fn dropped_table_frees_disks_below_their_reserve() {
 
     client.batch_execute("DROP TABLE documents").await.unwrap();
     wait_until("writes are accepted", async || insert_payment().await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn dropped_tables_below_reserve_leave_no_archive_gap() {
+    let Some(()) = enter_mount_namespace() else { return };
+    let disks = [(); 9].map(|()| SmallDisk::mount_with_size(1024));
+    let test = TestRegion::start_with(1, |config, directory| {
+        enable_archive(config, directory);
+        let cell = &mut config.cells[0];
+        (cell.settings.group_count, cell.settings.log_disk_limit_mib) = (2, Some(1024));
+        cell.settings.archive_interval_ms = 5000;
+        let nodes = cell.nodes.iter_mut().filter(|node| node.role == Role::Log);
+        nodes.zip(&disks).for_each(|(node, disk)| node.data_dir = disk.get_path(&node.name));
+    })
+    .await;
+    let client = connect(&test.create_database("shop").await).await.unwrap();
+    for index in 0..6 {
+        let sql = format!(
+            "CREATE TABLE t{index} AS SELECT repeat(md5(n::text), 30) FROM generate_series(1, 6000) n"
+        );
+        client.batch_execute(&sql).await.unwrap();
+    }
+    wait_until_current(&test).await;
+    disks.iter().for_each(|disk| disk.set_free_space(80));
+    for index in 0..6 {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        client.batch_execute(&format!("DROP TABLE t{index}")).await.unwrap();
+    }
+    wait_until_current(&test).await;
+    assert_eq!(sum_metric(&test, "gaps_total").await, 0.0);
 }
 
 #[tokio::test]

@@ -78,7 +78,7 @@ async fn read_node_metric(nodes: impl Iterator<Item = &NodeConfig>, name: &str) 
     lines.map(|line| line.rsplit(' ').next().unwrap().parse().unwrap()).collect()
 }
 
-async fn sum_metric(region: &TestRegion, name: &str) -> f64 {
+pub async fn sum_metric(region: &TestRegion, name: &str) -> f64 {
     read_metric(region, name).await.iter().sum()
 }
 
@@ -94,7 +94,7 @@ async fn rebuild_region(region: &TestRegion) {
     region.region.wait_until_serving().await.unwrap();
 }
 
-async fn wait_until_current(region: &TestRegion) {
+pub async fn wait_until_current(region: &TestRegion) {
     join_all(region.get_config().cells.iter().map(wait_until_cell_is_current)).await;
 }
 

@@ -17,6 +17,8 @@ pub struct LogServerOptions {
     pub log_limit_bytes: u64,
     /// How long records that the cell no longer needs stay readable until they are archived.
     pub archive_retention: Tick,
+    /// How long such records stay readable if the disk has no space for an outage of the archive.
+    pub min_archive_retention: Tick,
 }
 
 pub struct Environment {

@@ -148,6 +148,7 @@ impl HostedReplica {
             commit_lsn,
             written_bytes,
             limit_bytes,
+            environment.options.min_archive_retention,
             environment.now,
         );
         if environment.space.get_log_space().log_bytes >= limit_bytes {
