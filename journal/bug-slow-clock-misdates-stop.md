@@ -9,3 +9,5 @@
 **Fix.** A flush time over 1 s before the last round gives no observation, so the times of such a pause are refused.
 
 **Test.** `does_not_date_commits_by_a_flush_with_slow_clocks` in `restore::clocks`.
+
+**A zone that stops earlier.** The same tester showed that such replicas still counted at the true flush time of a zone that had stopped before them, which dated their later commits. A replica with a flush before the last round and records after it now counts only from its restart. The test is `does_not_date_commits_of_slow_zones_by_earlier_stop_of_third_zone`.

@@ -150,8 +150,15 @@ impl GroupWriter {
         }
         let (mut client, replicas) =
             (self.archiver.sample_client.lock().await, view.get_replicas(self.group));
-        let (samples, downtimes) =
+        let (samples, mut downtimes) =
             client.collect_samples(self.group, replicas, last_time, view.clock).await;
+        // A flush before the last round dates no record that the round lacks: its clock may have been slow.
+        let last_lsn = self.state.borrow().cursor.last_lsn;
+        for downtime in downtimes.values_mut() {
+            if downtime.first_time <= last_time && downtime.log_end.tail_lsn > last_lsn {
+                downtime.first_time = downtime.last_time;
+            }
+        }
         let mut observations = merge_samples(samples);
         observations.extend(merge_downtimes(&downtimes, &view.map.groups[&self.group].members));
         observations.retain(|missed| last_time < missed.start_time && missed.end_time < time);

@@ -198,3 +198,29 @@ async fn does_not_date_commits_by_a_flush_with_slow_clocks() {
     let is_refused = result.as_ref().is_err_and(|error| error.contains("has no state between"));
     assert!(is_refused || result == Ok(0), "{result:?}");
 }
+
+#[tokio::test]
+async fn does_not_date_commits_of_slow_zones_by_earlier_stop_of_third_zone() {
+    let (region, clocks) = Clocks::start_region().await;
+    let (client, nodes) = (create_source(&region).await, Vec::from_iter(list_log_nodes(&region)));
+    wait_until_archived(&region, 0).await;
+    let (correct_nodes, slow_nodes): (Vec<_>, Vec<_>) =
+        nodes.iter().copied().partition(|node| node.zone == nodes[0].zone);
+    let mut time_option = String::new();
+    let write_and_stop = async {
+        wait_past_tolerance().await;
+        add_entries(&client, 1).await;
+        correct_nodes.iter().for_each(|node| region.region.kill_node(&node.name).unwrap());
+        time_option = wait_past_tolerance().await;
+        wait_past_tolerance().await;
+        add_entries(&client, 1).await;
+        slow_nodes.iter().for_each(|node| region.region.kill_node(&node.name).unwrap());
+    };
+    clocks.run_with_offset(&slow_nodes, -600, write_and_stop).await;
+    nodes.iter().for_each(|node| region.region.start_node(&node.name).unwrap());
+    region.region.wait_until_serving().await.unwrap();
+    wait_until_archived(&region, 2).await;
+    let result = restore(&region, &time_option).await;
+    let is_refused = result.as_ref().is_err_and(|error| error.contains("has no state between"));
+    assert!(is_refused || result == Ok(1), "{result:?}");
+}
