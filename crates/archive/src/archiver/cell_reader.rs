@@ -23,7 +23,7 @@ use crate::HistoryId;
 /// cause is load, which a short timeout would only add to.
 const FIRST_RECORD_TIMEOUT: Duration = Duration::from_secs(2);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long after a timeout a node is asked only if the other replicas fail.
+/// How long after a failed request a node is asked only if the other replicas fail.
 const AVOIDANCE_PERIOD: Duration = Duration::from_mins(1);
 const MAP_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -33,8 +33,12 @@ pub(crate) struct CellReader {
     network: Network,
     map_client: Mutex<MapClient>,
     /// Channels without a request in flight, so that any message on one answers its next request.
-    idle_channels: RefCell<Vec<Connections>>,
-    /// When a request to each node last timed out.
+    /// Each has one peer, so that the failure of one node closes no connection to another.
+    idle_channels: RefCell<BTreeMap<NodeId, Vec<Connections>>>,
+    /// Channels whose request has timed out. They become idle with its reply, because under load a
+    /// new handshake would take as long.
+    late_channels: RefCell<Vec<(NodeId, Connections)>>,
+    /// When the last request to each node timed out or lost its connection, unless one has succeeded since.
     timeout_times: RefCell<BTreeMap<NodeId, Instant>>,
     confirmation_channel: RefCell<(Sender<MapMessage>, Receiver<MapMessage>)>,
 }
@@ -44,6 +48,7 @@ impl CellReader {
         Self {
             map_client: MapClient::new(&network).into(),
             idle_channels: RefCell::default(),
+            late_channels: RefCell::default(),
             timeout_times: RefCell::default(),
             confirmation_channel: network.open_client_channel(Channel::Map).into(),
             network,
@@ -157,7 +162,7 @@ impl CellReader {
         bail!("no replica of group {group} returns the pages of database {database}")
     }
 
-    /// Keeps the order of `replicas`, except that nodes that have just timed out come last.
+    /// Keeps the order of `replicas`, except that nodes that have just failed come last.
     fn order_nodes<'a>(
         &self,
         replicas: impl Iterator<Item = &'a (NodeId, ReplicaStatus)>,
@@ -176,7 +181,8 @@ impl CellReader {
         request: &TransferMessage,
         time_limit: Duration,
     ) -> Option<TransferMessage> {
-        let idle_channel = self.idle_channels.borrow_mut().pop();
+        self.collect_late_replies();
+        let idle_channel = self.idle_channels.borrow_mut().get_mut(&node).and_then(Vec::pop);
         let (sender, mut receiver) =
             idle_channel.unwrap_or_else(|| self.network.open_client_channel(Channel::Pages));
         while receiver.try_recv().is_some() {}
@@ -184,15 +190,35 @@ impl CellReader {
         let reply = loop {
             let Ok(event) = timeout(time_limit, receiver.recv()).await else {
                 self.timeout_times.borrow_mut().insert(node, Instant::now());
+                self.late_channels.borrow_mut().push((node, (sender, receiver)));
                 return None;
             };
             match event {
                 Event::Message(_, reply) => break reply,
-                Event::Disconnected(peer) if peer == node => return None,
+                Event::Disconnected(peer) if peer == node => {
+                    self.timeout_times.borrow_mut().insert(node, Instant::now());
+                    return None;
+                }
                 Event::Disconnected(_) => {}
             }
         };
-        self.idle_channels.borrow_mut().push((sender, receiver));
+        self.timeout_times.borrow_mut().remove(&node);
+        self.release_channel(node, (sender, receiver));
         Some(reply)
+    }
+
+    /// Discards the late replies, and the channels that have lost their connection instead.
+    fn collect_late_replies(&self) {
+        for (node, (sender, mut receiver)) in self.late_channels.take() {
+            match receiver.try_recv() {
+                Some(Event::Message(..)) => self.release_channel(node, (sender, receiver)),
+                Some(Event::Disconnected(_)) => {}
+                None => self.late_channels.borrow_mut().push((node, (sender, receiver))),
+            }
+        }
+    }
+
+    fn release_channel(&self, node: NodeId, channel: Connections) {
+        self.idle_channels.borrow_mut().entry(node).or_default().push(channel);
     }
 }

@@ -60,7 +60,11 @@ impl CommitSampler {
             let log_ends = Vec::from_iter(replicas.iter().filter_map(|replica| {
                 Some((replica.group, find_log_end(&view.map, node, replica)?))
             }));
-            if log_ends.is_empty() || reply_time > start_time + MAX_STATUS_DELAY {
+            if log_ends.is_empty() {
+                continue;
+            }
+            if reply_time > start_time + MAX_STATUS_DELAY {
+                delay = Duration::ZERO;
                 continue;
             }
             let mut entries = self.entries.borrow_mut();

@@ -21,6 +21,8 @@ use super::timeline::{MIN_REPLICA_COUNT, Observation, Samples};
 const MAX_PROMPT_DELAY: Duration = Duration::from_millis(200);
 /// An outage without samples can never be restored by time. Each attempt doubles the timeout.
 const MAX_ATTEMPT_COUNT: u32 = 4;
+/// The same while fewer replicas than a read quorum have replied at all.
+const MAX_UNANSWERED_ATTEMPT_COUNT: u32 = 6;
 
 pub(super) struct SampleClient(Sender<ArchiveMessage>, Receiver<ArchiveMessage>);
 
@@ -46,7 +48,10 @@ impl SampleClient {
         clock: ClockReading,
     ) -> (Samples, BTreeMap<NodeId, Downtime>) {
         let mut fastest_replies = BTreeMap::<NodeId, Reply>::new();
-        for attempt in 0..MAX_ATTEMPT_COUNT {
+        for attempt in 0..MAX_UNANSWERED_ATTEMPT_COUNT {
+            if attempt >= MAX_ATTEMPT_COUNT && fastest_replies.len() >= MIN_REPLICA_COUNT {
+                break;
+            }
             let nodes = replicas.iter().map(|&(node, _)| node).collect();
             let time_limit = MAX_PROMPT_DELAY * (1 << attempt);
             for (node, reply) in

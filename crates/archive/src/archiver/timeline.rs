@@ -17,6 +17,8 @@ use jiff::Timestamp;
 pub(super) const MIN_REPLICA_COUNT: usize = 3;
 /// Samples of different nodes that are this close belong to one round.
 const MAX_SAMPLE_SPREAD: Duration = MIN_SAMPLE_INTERVAL.checked_div(2).unwrap();
+/// A round that lacks a read quorum is completed by the samples within this time of its first.
+const MAX_LATE_SAMPLE_DELAY: Duration = Duration::from_secs(2);
 
 /// The records up to `log_end` were written before `end_time`, and include every commit that was
 /// acknowledged before `start_time`.
@@ -58,17 +60,25 @@ pub(super) fn merge_samples(mut samples: Samples) -> Vec<Observation> {
     samples.sort_unstable_by_key(|(_, sample)| sample.end_time);
     let (mut observations, mut remaining) = (Vec::new(), samples.as_slice());
     while let [(_, first), ..] = remaining {
-        let max_time = first.end_time + MAX_SAMPLE_SPREAD;
-        let count = remaining.partition_point(|(_, sample)| sample.end_time <= max_time);
-        let (round, rest) = remaining.split_at(count);
-        let ends = BTreeMap::from_iter(round.iter().map(|(node, sample)| (node, sample.log_end)));
-        if let Some(log_end) = merge_log_ends(&Vec::from_iter(ends.into_values())) {
-            let end_time = round[count - 1].1.end_time;
-            observations.push(Observation { end_time, log_end, ..*first });
-        }
+        let count_samples = |spread: Duration| {
+            remaining.partition_point(|(_, sample)| sample.end_time <= first.end_time + spread)
+        };
+        let mut counts = count_samples(MAX_SAMPLE_SPREAD)..=count_samples(MAX_LATE_SAMPLE_DELAY);
+        let rest = &remaining[*counts.start()..];
+        observations.extend(counts.find_map(|count| merge_round(&remaining[..count])));
         remaining = rest;
     }
     observations
+}
+
+/// Returns the observation that spans `samples`, which are sorted, if they are from a read quorum.
+fn merge_round(samples: &[(NodeId, Observation)]) -> Option<Observation> {
+    let ends = BTreeMap::from_iter(samples.iter().map(|(node, sample)| (node, sample.log_end)));
+    Some(Observation {
+        start_time: samples.first()?.1.start_time,
+        end_time: samples.last()?.1.end_time,
+        log_end: merge_log_ends(&Vec::from_iter(ends.into_values()))?,
+    })
 }
 
 impl Observation {
@@ -101,7 +111,7 @@ mod tests {
     fn needs_three_replicas_and_takes_highest_lsn_at_latest_time() {
         let samples = [
             [(1, 5000, 7), (2, 5020, 9), (3, 5010, 8)],
-            [(1, 10_000, 20), (2, 10_000, 20), (3, 10_700, 21)],
+            [(1, 10_000, 20), (2, 10_000, 20), (3, 12_001, 21)],
             [(1, 15_000, 30), (1, 15_001, 30), (2, 15_000, 30)],
             [(3, 20_400, 40), (2, 20_000, 41), (1, 20_000, 12)],
         ];
@@ -111,6 +121,17 @@ mod tests {
         assert_eq!(
             merge_samples(samples.collect()),
             [build_observation([5000, 5020], 9), build_observation([20_000, 20_400], 41)]
+        );
+    }
+
+    #[test]
+    fn completes_round_with_late_samples_and_keeps_next_round() {
+        let samples = [(1, 1000, 7), (2, 1700, 8), (3, 2000, 9), (1, 2100, 9), (4, 2150, 10)];
+        let samples =
+            samples.map(|(node, time, lsn)| (NodeId(node), build_observation([time; 2], lsn)));
+        assert_eq!(
+            merge_samples(samples.into()),
+            [build_observation([1000, 2000], 9), build_observation([1700, 2150], 10)]
         );
     }
 
