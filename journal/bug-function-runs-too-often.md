@@ -66,7 +66,7 @@ Of 85 ordinary statements written for the purpose, 6 stay refused, and 12 were b
 
 **Open.** Two further seeds of 30,000 statements gave 1 and 5 differences. The first, the cost of an integer cast, is fixed.
 Two of the five, an unused aggregate and a correlated `EXCEPT ALL` in a join, are now refused. The others have `HAVING` under `LIMIT` in `INTERSECT`, a row comparison with a subquery, and an `EXISTS` that PostgreSQL folds.
-A guarded subquery under `LIMIT 0` in `RETURNING` also runs, and so can an operand of a join that has no row.
+An operand of a join that has no row can also run.
 A function with `EXECUTE` whose write is invisible in its strings escapes the refusal if it is never called, although PostgreSQL might call it.
 
 **Not refused.** Whether an operand of a join runs when the join has no row depends on PostgreSQL's join order. Refusing that would refuse `UPDATE ... FROM f()`.

@@ -153,6 +153,8 @@ pub(crate) struct TableUse {
     pub written: BTreeSet<Oid>,
     /// The tables to which `FOR UPDATE` or one of its weaker forms applies.
     pub locked: BTreeSet<Oid>,
+    /// The volatile functions below a window that PostgreSQL streams and SQLite buffers.
+    pub window_input_function_ids: BTreeSet<Oid>,
 }
 
 impl TableUse {

@@ -42,6 +42,9 @@ impl Binder<'_> {
         let having = self.bind_filter(syntax.having.as_ref(), Clause::Having)?;
         select.order_by = self.bind_order_by(&query.order_by, &mut select.outputs, &columns)?;
         self.check_volatile_calls(&select, having.as_ref())?;
+        if self.findings.calls_user_function && syntax.group_by.is_empty() {
+            self.record_window_input(&select);
+        }
         let keys =
             self.bind_keys(&syntax.group_by, Clause::GroupBy, &mut select.outputs, &columns)?;
         keys.iter().try_for_each(|key| self.check_equal_padding([key]))?;

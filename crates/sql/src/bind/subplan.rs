@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use celldb_sql_parser::ast::SetOperator;
-use celldb_sql_types::{SqlResult, Type, Volatility, count_steps};
+use celldb_sql_types::{SqlResult, Type, Value, Volatility, count_steps};
 
 use super::Binder;
 use super::call::{create_internal_call, get_types};
@@ -97,6 +97,8 @@ impl Binder<'_> {
             create_subplan_callee(&subplan::ROWS, index, &[], query.get_column_types());
         if query.has_callee(&Callee::is_volatile_user_function) {
             callee.options.push(subplan::HAS_USER_CALL);
+        } else if query.has_callee(&Callee::is_session_write) {
+            callee.options.push(subplan::HAS_SESSION_WRITE);
         }
         Some(FromItem::Computed { id, callee: Rc::new(callee) })
     }
@@ -108,10 +110,21 @@ impl Binder<'_> {
         Some(item)
     }
 
+    /// Returns whether a limit of 0 may skip a subplan of `query` that has side effects. In a copy of
+    /// `query`, SQLite would read that subplan before it tests the limit.
+    fn may_skip_effects(&self, query: &Query) -> bool {
+        let may_be_zero = |limit: &Expr| !matches!(limit.as_constant(), Some(Value::Int(1..)));
+        !self.subplans.is_empty()
+            && query.list_queries().into_iter().any(|block| {
+                block.as_select().is_some_and(|select| select.limit.iter().any(may_be_zero))
+                    && block.has_callee(&|callee| self.is_effectful_callee(callee))
+            })
+    }
+
     /// Makes an uncorrelated, volatile `query` run once for the statement, as PostgreSQL does with a
     /// subquery in an expression.
     pub(super) fn share_volatile_query(&mut self, query: Query) -> Query {
-        if !query.has_callee(&is_unrepeatable) {
+        if !query.has_callee(&is_unrepeatable) && !self.may_skip_effects(&query) {
             return query;
         }
         let id = self.allocate_source_id();

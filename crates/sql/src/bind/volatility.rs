@@ -1,5 +1,7 @@
 //! Rejects queries in which SQLite would call a volatile function more or less often than PostgreSQL.
 
+use std::cell::RefCell;
+
 use celldb_sql_parser::ast::{JoinKind, Language};
 use celldb_sql_types::{SqlError, SqlResult, Type, Value, Volatility};
 
@@ -343,6 +345,35 @@ if matches!(&call.function, AggregateFunction::Custom(callee) if callee.get_name
             ));
         }
         Ok(())
+    }
+
+    /// Records the volatile functions in the input of `select`, if PostgreSQL computes all its windows
+    /// without a later row. The lowering streams `row_number` alone, outside expressions.
+    pub(super) fn record_window_input(&mut self, select: &Select) {
+        let (mut is_streamed, mut is_buffered_by_sqlite) = (select.order_by.is_empty(), false);
+        for output in &select.outputs {
+            output.visit(&mut |node| {
+                let ExprKind::Aggregate(call) = &node.kind else { return };
+                let name = call.function.get_name();
+                is_streamed &=
+                    ["row_number", "rank", "dense_rank", "lag", "first_value", "nth_value"]
+                        .contains(&name)
+                        && call.window.as_ref().is_some_and(|window| {
+                            window.partition_by.is_empty() && window.order_by.is_empty()
+                        });
+                is_buffered_by_sqlite |= name != "row_number" || self.subquery_depth > 0;
+            });
+        }
+        if is_streamed && is_buffered_by_sqlite {
+            let ids = RefCell::new(&mut self.findings.tables.window_input_function_ids);
+            Query::from_select(Select { outputs: Vec::new(), ..select.clone() }).has_callee(
+                &|callee| {
+                    ids.borrow_mut()
+                        .extend(callee.get_user_function_id().filter(|_| callee.is_volatile()));
+                    false
+                },
+            );
+        }
     }
 
     /// Checks `select` before it is rewritten. Its `HAVING` is still separate.

@@ -32,8 +32,8 @@ use celldb_sql_types::{SqlResult, Type, Value, encode_storage, sql_error};
 pub(crate) use foreign_key::ForeignKeyState;
 pub(crate) use hash_grouping::GroupTable;
 pub(crate) use procedural::{
-    CallHistory, ProceduralState, StoredRows, call_for_rows, call_for_value, check_sql_function,
-    record_return_clause,
+    CallHistory, ProceduralState, SessionAccess, SessionKey, StoredRows, call_for_rows,
+    call_for_value, check_sql_function, record_return_clause,
 };
 pub(crate) use program::Program;
 pub use stored_columns::{StoredColumns, TableWrite};

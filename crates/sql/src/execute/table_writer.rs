@@ -44,6 +44,8 @@ pub(super) struct UniqueIndex {
     pub definition: UniqueKey,
     /// Finds the existing row that has the key of the target row.
     search: RowSearch,
+    /// The columns in the keys and in the predicate.
+    pub columns: ColumnSet,
 }
 
 pub(super) enum Change {
@@ -97,7 +99,8 @@ impl UniqueIndex {
             Select { filter, ..Select::default() },
             lowering,
         )?;
-        Ok(Self { definition: definition.clone(), search })
+        let columns = find_target_columns(definition.get_expressions());
+        Ok(Self { definition: definition.clone(), search, columns })
     }
 
     /// Returns the key of `row`, or `None` if the row cannot conflict in this index.
@@ -372,6 +375,7 @@ impl TableWriter {
                 && let Some(other) = index.find_conflict(executor, row)?
                 && Some(other.rowid) != rowid
             {
+                executor.log_key_read(table, other.rowid, &index.columns)?;
                 let host = executor.environment.host;
                 if host.needs_locks() {
                     host.lock_row(

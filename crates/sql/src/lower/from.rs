@@ -1,5 +1,7 @@
 //! Lowering of `FROM` and `WHERE`.
 
+use std::collections::BTreeSet;
+
 use celldb_sql_parser::ast::JoinKind;
 use celldb_sql_types::{SqlResult, Type};
 
@@ -11,7 +13,13 @@ use crate::routine::Callee;
 use crate::tree::{ColumnRef, Expr, Field, FromItem, Join, Query, QueryBody, Select, SourceId};
 
 impl Writer<'_> {
-    pub(super) fn write_from_and_filter(&mut self, select: &Select, role: Role) -> SqlResult<()> {
+    /// `counter_id` is the source that [`Writer::stream_row_numbers`] has added.
+    pub(super) fn write_from_and_filter(
+        &mut self,
+        select: &Select,
+        role: Role,
+        counter_id: Option<SourceId>,
+    ) -> SqlResult<()> {
         let outer_loop = self.plan_outer_loop(select, role);
         let correlation = self.plan_correlated_probe(select);
         for (index, item) in select.from.iter().enumerate() {
@@ -30,6 +38,9 @@ impl Writer<'_> {
                 select,
                 outer_loop.as_ref(),
             )?;
+        }
+        if let Some(id) = counter_id {
+            write!(self, " CROSS JOIN scan_number('', '') AS s{}", id.0)?;
         }
         self.write_filter(select)?;
         correlation.map_or(Ok(()), |correlation| self.write_rowid_test(" AND ", &correlation))
@@ -70,11 +81,11 @@ impl Writer<'_> {
             FromItem::Subquery { id, query } => {
                 // Flattening would evaluate a volatile output once for each reference to it.
                 if query.has_volatile_expression() {
+                    let is_repeated =
+                        self.subquery_depth > 0 && reads_random_output(&select.outputs, *id, query);
                     if select.find_only_item().is_some()
-                        && !matches!(query.body, QueryBody::Values(_))
+                        && (is_repeated || !matches!(query.body, QueryBody::Values(_)))
                     {
-                        let is_repeated =
-                            self.subquery_depth > 0 && reads_random_output(select, *id, query);
                         return self.write_coroutine(*id, query, is_repeated);
                     }
                     return self.write_materialized(*id, |writer| {
@@ -146,7 +157,12 @@ impl Writer<'_> {
         is_repeated: bool,
     ) -> SqlResult<()> {
         write!(self, "(WITH w{} AS NOT MATERIALIZED (", id.0)?;
-        self.write_query_as(query, Role::Joined)?;
+        // `VALUES` takes no `LIMIT`.
+        let (prefix, suffix) = match query.body {
+            QueryBody::Values(_) => ("SELECT * FROM (", ")"),
+            _ => ("", ""),
+        };
+        self.write_between(prefix, |writer| writer.write_query_as(query, Role::Joined), suffix)?;
         match query.as_select() {
             Some(select) if select.offset.is_some() || is_barrier(select) => {}
             Some(Select { limit: Some(_), .. }) => self.push(" OFFSET 0")?,
@@ -207,13 +223,35 @@ fn shows_order(select: &Select, id: SourceId, source: &Query) -> bool {
             .is_some_and(|filter| sorted.limit.is_some() || depends_only_on(filter, &[id]))
 }
 
-/// Returns whether an output of `select` has a random output of `source`, the item `id`.
-fn reads_random_output(select: &Select, id: SourceId, source: &Query) -> bool {
-    let is_random = |column: ColumnRef| {
-        matches!((column.field, source.as_select()), (Field::Output(index), Some(inner))
-            if column.source == id && inner.outputs.get(index).is_some_and(|output| output.has_callee(&Callee::is_random)))
-    };
-    select.outputs.iter().any(|output| output.references(is_random))
+/// Returns whether one of `outputs` reads a random output of `source`, the item `id`.
+fn reads_random_output<'e>(
+    outputs: impl IntoIterator<Item = &'e Expr>,
+    id: SourceId,
+    source: &Query,
+) -> bool {
+    let mut indexes = BTreeSet::new();
+    for output in outputs {
+        output.visit(&mut |node| {
+            if let Some(ColumnRef { source, field: Field::Output(index), .. }) = node.as_column()
+                && source == id
+            {
+                indexes.insert(index);
+            }
+        });
+    }
+    has_random_output(source, &indexes)
+}
+
+/// Returns whether an output of `query` at one of `indexes` has a random value, also from a subquery in `FROM`.
+fn has_random_output(query: &Query, indexes: &BTreeSet<usize>) -> bool {
+    if let QueryBody::SetOperation { operands, .. } = &query.body {
+        return operands.iter().any(|operand| has_random_output(operand, indexes));
+    }
+    let outputs = Vec::from_iter(indexes.iter().flat_map(|&index| query.list_outputs(index)));
+    outputs.iter().any(|output| output.has_callee(&Callee::is_random))
+        || query.get_leaves().any(|item| {
+            matches!(item, FromItem::Subquery { id, query } if reads_random_output(outputs.iter().copied(), *id, query))
+        })
 }
 
 pub(super) fn has_right_join(item: &FromItem) -> bool {

@@ -19,6 +19,7 @@ mod optional_filter;
 mod outer_loop;
 mod query;
 mod selectivity;
+mod settings;
 mod stored_join;
 mod subquery;
 mod view_outputs;
@@ -68,6 +69,10 @@ impl Lowering<'_> {
         is_input: &dyn Fn(ColumnRef) -> bool,
     ) -> SqlResult<SqliteQuery> {
         let mut writer = Writer::new(self.catalog, is_input);
+        writer.changes_setting =
+            (self.common_tables.iter().map(|table| &table.query).chain([query])).any(|query| {
+                query.has_callee(&|callee| settings::may_change_setting(callee, self.catalog))
+            });
         writer.write_common_tables(self.common_tables.iter().chain(&query.common_tables))?;
         writer.write_body(query, Role::Result)?;
         let Writer { text, bindings, optional_filters, aggregate_count, .. } = writer;
@@ -100,6 +105,8 @@ struct Writer<'a> {
     catalog: &'a Catalog,
     is_input: &'a dyn Fn(ColumnRef) -> bool,
     qualifies_columns: bool,
+    /// The statement being written may call `set_config`.
+    changes_setting: bool,
     /// The operands being written already appear twice, so they must not double again.
     is_repeating: bool,
     /// The number of enclosing operands that [`Writer::write_in_order`] repeats.
@@ -126,6 +133,8 @@ struct Writer<'a> {
     volatile_tables: Vec<SourceId>,
     /// The number of enclosing queries that are not items of `FROM`.
     subquery_depth: usize,
+    /// The number of those that are operands of a set operation.
+    set_operand_depth: usize,
     full_join_count: usize,
     aggregate_count: usize,
     text: String,
@@ -142,6 +151,7 @@ impl<'a> Writer<'a> {
             catalog,
             is_input,
             qualifies_columns: true,
+            changes_setting: false,
             is_repeating: false,
             ordered_depth: 0,
             tables,
@@ -159,6 +169,7 @@ impl<'a> Writer<'a> {
             subplan_tables: FxHashMap::default(),
             reader_tables: FxHashMap::default(),
             subquery_depth: 0,
+            set_operand_depth: 0,
             full_join_count: 0,
             aggregate_count: 0,
         }

@@ -128,7 +128,10 @@ impl Writer<'_> {
             true => (" FROM (WITH operand AS MATERIALIZED (", ") SELECT * FROM operand)"),
             false => (" FROM (", ")"),
         };
-        self.write_between(prefix, |writer| writer.write_query(operand), suffix)
+        self.set_operand_depth += 1;
+        self.write_between(prefix, |writer| writer.write_query(operand), suffix)?;
+        self.set_operand_depth -= 1;
+        Ok(())
     }
 
     pub(super) fn register_tables(&mut self, select: &Select) -> SqlResult<()> {
@@ -154,9 +157,11 @@ impl Writer<'_> {
         }
         let guarded = (role != Role::Result).then(|| self.guard_view_outputs(select)).flatten();
         let select = guarded.as_ref().unwrap_or(select);
+        let numbered = self.stream_row_numbers(select, role);
+        let select = numbered.as_ref().map_or(select, |(numbered, _)| numbered);
         self.push(if select.is_distinct { "SELECT DISTINCT " } else { "SELECT " })?;
-        self.write_outputs(select, role)?;
-        self.write_from_and_filter(select, role)?;
+        self.write_outputs(self.repeat_setting_reads(select).as_ref().unwrap_or(select), role)?;
+        self.write_from_and_filter(select, role, numbered.as_ref().map(|&(_, id)| id))?;
         if let Some(Grouping { keys, having }) = &select.grouping {
             // SQLite would take an integer constant as the number of an output.
             self.write_list(" GROUP BY ", keys, |writer, key| {

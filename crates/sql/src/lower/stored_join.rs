@@ -272,7 +272,7 @@ impl Writer<'_> {
     }
 
     /// Counts down from the largest id, because the binder counts up.
-    fn allocate_source_id(&mut self) -> SourceId {
+    pub(super) fn allocate_source_id(&mut self) -> SourceId {
         self.added_source_count += 1;
         SourceId(u32::MAX - self.added_source_count)
     }

@@ -129,6 +129,11 @@ impl Callee {
         self.is_volatile() && is_random_name(self.get_name())
     }
 
+    /// Returns whether this is a built-in function that changes a sequence or a setting.
+    pub fn is_session_write(&self) -> bool {
+        ["nextval", "set_config", "setval"].contains(&self.get_name())
+    }
+
     pub fn is_volatile_user_function(&self) -> bool {
         self.is_volatile() && self.get_user_function_id().is_some()
     }

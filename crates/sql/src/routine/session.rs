@@ -10,6 +10,7 @@ use celldb_sql_types::{SqlError, SqlResult, Type, Value, sql_error};
 use super::{Body, Builtin, Callee, ScalarBody};
 use crate::catalog::Sequence;
 use crate::environment::Environment;
+use crate::execute::{SessionAccess, SessionKey};
 use crate::{AdvisoryKey, AdvisoryRequest, SearchPath};
 
 /// A [`Builtin`] that statements call by name.
@@ -136,7 +137,25 @@ fn advance_sequence(
 ) -> SqlResult<Value> {
     let sequence = find_sequence(callee, arguments, environment)?;
     environment.connection.check_sequence_use(sequence, false)?;
+    record_sequence_access(callee, sequence, true, environment)?;
     environment.host.advance_sequence(sequence).map(Value::Int)
+}
+
+fn record_sequence_access(
+    callee: &Callee,
+    sequence: &Sequence,
+    is_write: bool,
+    environment: &Environment,
+) -> SqlResult<()> {
+    if !environment.needs_session_accesses() {
+        return Ok(());
+    }
+    let access = if is_write { SessionAccess::from_sequence_write() } else { SessionAccess::READ };
+    let name = callee.get_name();
+    if ["nextval", "lastval"].contains(&name) {
+        environment.record_session_access(name, SessionKey::LastValue, access.clone())?;
+    }
+    environment.record_session_access(name, SessionKey::Sequence(sequence.id), access)
 }
 
 fn get_current_value(
@@ -145,6 +164,7 @@ fn get_current_value(
     environment: &Environment,
 ) -> SqlResult<Value> {
     let sequence = find_sequence(callee, arguments, environment)?;
+    record_sequence_access(callee, sequence, false, environment)?;
     environment.host.get_session_sequence_value(sequence).map(Value::Int).ok_or_else(|| {
         sql_error!(
             OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -154,9 +174,12 @@ fn get_current_value(
     })
 }
 
-fn get_last_value(_: &Callee, _: &[Value], environment: &Environment) -> SqlResult<Value> {
+fn get_last_value(callee: &Callee, _: &[Value], environment: &Environment) -> SqlResult<Value> {
     let Environment { host, catalog, .. } = environment;
     let sequence = host.get_last_sequence_id().and_then(|id| catalog.find_sequence(id));
+    if let Some(sequence) = sequence {
+        record_sequence_access(callee, sequence, false, environment)?;
+    }
     sequence
         .and_then(|sequence| host.get_session_sequence_value(sequence))
         .map(Value::Int)
@@ -187,6 +210,7 @@ fn set_sequence(
         ));
     }
     environment.connection.check_sequence_use(sequence, true)?;
+    record_sequence_access(callee, sequence, true, environment)?;
     environment.host.set_sequence(sequence, value, is_called)?;
     Ok(Value::Int(value))
 }
@@ -217,6 +241,10 @@ fn get_setting(
     let [Value::Text(name), is_optional @ ..] = arguments else {
         return Err(callee.create_misuse_error());
     };
+    if environment.needs_session_accesses() {
+        let key = SessionKey::Setting(name.to_lowercase());
+        environment.record_session_access(callee.get_name(), key, SessionAccess::READ)?;
+    }
     match find_setting(name, environment) {
         Some(value) => Ok(Value::Text(value)),
         None if is_optional == [Value::Bool(true)] => Ok(Value::Null),
@@ -226,14 +254,24 @@ fn get_setting(
     }
 }
 
-fn set_setting(_: &Callee, arguments: &[Value], environment: &Environment) -> SqlResult<Value> {
+fn set_setting(
+    callee: &Callee,
+    arguments: &[Value],
+    environment: &Environment,
+) -> SqlResult<Value> {
     let [Value::Text(name), value, is_local] = arguments else {
         return Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "SET requires parameter name"));
     };
     let value = if let Value::Text(value) = value { Some(value.as_str()) } else { None };
     let is_local = *is_local == Value::Bool(true);
     let Environment { connection, catalog, host, .. } = *environment;
+    let old_value = environment.needs_session_accesses().then(|| host.get_setting(name));
     let new_value = connection.procedural.set_setting(host, name, value, is_local)?;
+    if let Some(old_value) = old_value {
+        let key = SessionKey::Setting(name.to_lowercase());
+        let access = SessionAccess::from_change(old_value, host.get_setting(name));
+        environment.record_session_access(callee.get_name(), key, access)?;
+    }
     // The rest of the function would still use the search path of its catalog.
     if name.eq_ignore_ascii_case("search_path")
         && connection.procedural.is_running()

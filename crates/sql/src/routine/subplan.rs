@@ -55,6 +55,8 @@ pub const HAS_USER_CALL: i64 = 1;
 /// The second option of [`ROWS`] or [`STORED_ROWS`](super::internal::STORED_ROWS) if the rows are the
 /// outer loop of their reader in every plan.
 pub const IS_STREAMED: i64 = 2;
+/// The second option of [`ROWS`] if the subplan has no such call, but changes a sequence or a setting.
+pub const HAS_SESSION_WRITE: i64 = 3;
 
 pub(super) fn is_streamed(callee: &Callee) -> bool {
     callee.options.get(1) == Some(&IS_STREAMED)

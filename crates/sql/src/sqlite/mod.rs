@@ -8,6 +8,7 @@ pub(crate) mod decoded_values;
 mod function;
 mod hash_join;
 mod imposter;
+mod scan_number;
 mod table_function;
 
 use std::cell::RefCell;
@@ -64,6 +65,7 @@ impl SqlConnection {
         }
         function::register(&connection)?;
         table_function::register::<call_rows::CallRows>(&connection)?;
+        table_function::register::<scan_number::ScanNumber>(&connection)?;
         hash_join::register(&connection)?;
         Ok(connection)
     }

@@ -30,6 +30,9 @@ pub(super) trait TableFunction: Sized {
     /// `inputs` must be valid during the call.
     unsafe fn start(inputs: Inputs, environment: &Environment) -> SqlResult<Option<Self>>;
 
+    /// Tells a new scan how many scans its cursor has started, including this one.
+    fn set_scan_number(&mut self, _number: i64) {}
+
     /// Moves to the next row, and returns whether there is one.
     fn advance(&mut self) -> SqlResult<bool>;
 
@@ -83,6 +86,7 @@ struct TableCursor<T> {
     state: *const CallbackState,
     /// `None` before the first row and after the last.
     scan: Option<T>,
+    scan_count: i64,
 }
 
 impl<T: TableFunction> TableCursor<T> {
@@ -172,7 +176,8 @@ unsafe extern "C" fn open<T: TableFunction>(
     // SAFETY: `table` comes from `connect`, and SQLite later calls `close`.
     unsafe {
         let state = (*table.cast::<Table>()).state;
-        *cursor = Box::into_raw(Box::new(TableCursor::<T> { base, state, scan: None })).cast();
+        let new_cursor = TableCursor::<T> { base, state, scan: None, scan_count: 0 };
+        *cursor = Box::into_raw(Box::new(new_cursor)).cast();
     }
     ffi::SQLITE_OK
 }
@@ -194,6 +199,10 @@ unsafe extern "C" fn start_scan<T: TableFunction>(
     unsafe {
         run_callback::<T>(cursor, |cursor, environment| {
             cursor.scan = T::start(*inputs.cast::<Inputs>(), environment)?;
+            cursor.scan_count += 1;
+            if let Some(scan) = &mut cursor.scan {
+                scan.set_scan_number(cursor.scan_count);
+            }
             cursor.advance()
         })
     }

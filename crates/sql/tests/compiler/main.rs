@@ -1,6 +1,7 @@
 //! Tests of what the conformance corpus cannot see from a client: index use, lock requests, limits
 //! and the sharing of plans.
 
+mod call_order;
 mod database;
 mod functions;
 mod grouping;

@@ -839,9 +839,12 @@ fn refuses_currval_that_would_have_the_value_of_a_later_row() {
     };
     assert_eq!(database.run(&format_insert("generate_series(1, 2)")).unwrap(), ["INV-1", "INV-2"]);
     assert_eq!(database.run(&format_insert("invoice WHERE id = 1")).unwrap(), ["INV-3"]);
-    assert_unsupported(&mut database, &format_insert("invoice"));
+    assert_eq!(database.run(&format_insert("invoice")).unwrap(), ["INV-4", "INV-5", "INV-6"]);
+    let statement = "INSERT INTO invoice SELECT nextval('ids'), '' FROM invoice WHERE id < 3 RETURNING currval('ids')";
+    assert_eq!(database.run(statement).unwrap(), ["7", "8"]);
+    assert_unsupported(&mut database, &format_insert("invoice WHERE nextval('ids') > 0"));
     assert_unsupported(
         &mut database,
-        "INSERT INTO invoice SELECT nextval('ids'), '' FROM invoice RETURNING currval('ids')",
+        "INSERT INTO invoice SELECT id, '' FROM invoice WHERE nextval('ids') > 0 RETURNING currval('ids')",
     );
 }

@@ -68,7 +68,15 @@ impl Checker<'_, '_> {
                     && scan.list_columns(test) == [column]
             })
         };
-        let columns = scan.list_columns(condition);
+        // A column in a branch that PostgreSQL may remove does not delay the test.
+        let (mut columns, mut pending) = (Vec::new(), vec![condition]);
+        while let Some(node) = pending.pop() {
+            if !node.contains(&has_constant_branch) {
+                columns.extend(scan.list_columns(node));
+            } else if !has_constant_branch(node) {
+                pending.extend(node.get_operands());
+            }
+        }
         let is_needed = |item: &&FromItem| {
             matches!(item, FromItem::Table { id, .. }
                 if columns.iter().any(|&column| column.source == *id && !is_fixed(column)))

@@ -8,17 +8,20 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 
-use celldb_sql_types::{RowIterator, SqlResult, Value, Volatility};
+use celldb_sql_types::{RowIterator, SqlError, SqlResult, Value, Volatility};
 
 use super::conflict::create_conflict_error;
-use super::row_access::RowIndex;
+use super::row_access::{RowIndex, RowLog};
+use super::session_access::{SessionAccess, SessionIndex, SessionKey};
 use crate::RowSink;
 use crate::catalog::Function;
 use crate::environment::Environment;
 use crate::row_buffer::RowBuffer;
 
 /// The accesses of any further sources share the last slot, and never count as past.
-const SLOT_COUNT: usize = 8;
+const SLOT_COUNT: usize = 12;
+/// From this number of slots on, a source gets one only for its accesses to rows.
+const MAX_SESSION_SLOT_COUNT: usize = 4;
 const SHARED_POSITION: u32 = u32::MAX;
 /// The position of a source that has been read to its end.
 const END_POSITION: u32 = u32::MAX - 1;
@@ -32,9 +35,15 @@ pub(super) struct CallOrder {
     /// The sources that are computing a row, the innermost last.
     running_sources: RefCell<Vec<RunningSource>>,
     /// The accesses of the calls that came after the first row of a source.
-    slots: RefCell<Vec<RowIndex>>,
+    slots: RefCell<Vec<Slot>>,
     /// Present once there is a slot.
     progress: OnceCell<Rc<Progress>>,
+}
+
+#[derive(Default)]
+struct Slot {
+    rows: RowIndex,
+    session: SessionIndex,
 }
 
 #[derive(Default)]
@@ -224,8 +233,8 @@ impl Environment<'_> {
         Ok((sink.1.into_rows(), sink.0.into_schedule()))
     }
 
-    /// Runs `call` of `function`. Fails if it shares a row with an earlier call that PostgreSQL
-    /// would make later, and one of them writes that row.
+    /// Runs `call` of `function`. Fails if it shares a row, a setting or a sequence with an earlier
+    /// call that PostgreSQL would make later, and one of them writes what the other reads.
     pub(super) fn check_call_order<T>(
         &self,
         function: &Function,
@@ -238,29 +247,94 @@ impl Environment<'_> {
         }
         let (result, log) = self.connection.procedural.log_rows(call);
         let result = result?;
-        if log.is_empty() {
-            return Ok(result);
+        self.check_log(&log, is_ahead, &function.name).map(|()| result)
+    }
+
+    /// Returns whether [`Environment::record_session_access`] can have an effect.
+    pub(crate) fn needs_session_accesses(&self) -> bool {
+        let order = &self.call_history.order;
+        order.has_buffered_row()
+            || order.progress.get().is_some()
+            || self.connection.procedural.row_log.borrow().is_some()
+    }
+
+    /// Like [`Environment::check_call_order`], after a call of the built-in `function_name`.
+    pub(crate) fn record_session_access(
+        &self,
+        function_name: &str,
+        key: SessionKey,
+        access: SessionAccess,
+    ) -> SqlResult<()> {
+        let mut log = RowLog::default();
+        log.session.add_access(key, access);
+        if let Some(outer_log) = &mut *self.connection.procedural.row_log.borrow_mut() {
+            outer_log.session.extend(&log.session);
         }
+        self.check_log(&log, true, function_name)
+    }
+
+    /// Checks the `log` of a call of `function_name`. If the call `may_be_ahead`, adds the log to the
+    /// running sources that have a buffered row.
+    fn check_log(&self, log: &RowLog, may_be_ahead: bool, function_name: &str) -> SqlResult<()> {
+        if !log.has_rows() && log.session.is_empty() {
+            return Ok(());
+        }
+        let order = &self.call_history.order;
         let (mut sources, mut slots) =
             (order.running_sources.borrow_mut(), order.slots.borrow_mut());
-        let progress = order.progress.get_or_init(Rc::default);
-        for (index, slot) in slots.iter().enumerate() {
-            if !progress.is_ignored[index].get()
-                && !sources.iter().any(|source| source.slot_index == Some(index))
-                && let Some(table_id) = slot.find_conflict(&log, progress.positions[index].get())
+        for (index, slot) in slots.iter_mut().enumerate() {
+            let Some(progress) = order.progress.get() else { break };
+            if progress.is_ignored[index].get()
+                || sources.iter().any(|source| source.slot_index == Some(index))
             {
-                let callee = format!("function {}", function.name);
+                continue;
+            }
+            let position = progress.positions[index].get();
+            if let Some(table_id) = slot.rows.find_conflict(log, position) {
+                let callee = format!("function {function_name}");
                 return Err(create_conflict_error(&callee, table_id, self.catalog));
             }
+            // At position 0, the reader may as well have read all rows.
+            if position > 0
+                && let Some(key) = slot.session.check_log(&log.session, position)
+            {
+                return Err(self.create_session_error(function_name, key));
+            }
         }
-        for source in sources.iter_mut().filter(|source| is_ahead && source.row_count > 0) {
+        for source in sources.iter_mut().filter(|source| may_be_ahead && source.row_count > 0) {
+            if source.slot_index.is_none()
+                && !log.has_rows()
+                && slots.len() >= MAX_SESSION_SLOT_COUNT
+            {
+                continue;
+            }
+            order.progress.get_or_init(Rc::default);
             let index = *source.slot_index.get_or_insert(slots.len().min(SLOT_COUNT - 1));
             if index == slots.len() {
-                slots.push(RowIndex::default());
+                slots.push(Slot::default());
             }
-            let position = if index == SLOT_COUNT - 1 { SHARED_POSITION } else { source.row_count };
-            slots[index].add_log(&log, position);
+            if index == SLOT_COUNT - 1 {
+                slots[index].rows.add_log(log, SHARED_POSITION);
+            } else {
+                slots[index].rows.add_log(log, source.row_count);
+                slots[index].session.add_log(&log.session, source.row_count);
+            }
         }
-        Ok(result)
+        Ok(())
+    }
+
+    fn create_session_error(&self, function_name: &str, key: &SessionKey) -> SqlError {
+        let subject = match key {
+            SessionKey::Setting(name) => format!("setting \"{name}\""),
+            SessionKey::LastValue => "the value of lastval".to_owned(),
+            SessionKey::Sequence(id) => {
+                let name = self.catalog.find_sequence(*id).map_or("", |sequence| &sequence.name);
+                format!("the current value of sequence \"{name}\"")
+            }
+        };
+        SqlError::unsupported(format!(
+            "using {subject} both for a later row of this statement's source and in function {function_name}, where one of them changes it,"
+        ))
+        .with_hint("Pass the value in a column, or use one statement for each row.")
     }
 }

@@ -68,6 +68,8 @@ pub(crate) struct CallHistory {
     /// A table that one of them has written, and that the arguments of a later one may scan.
     changed_argument_table: Cell<Option<Oid>>,
     written_tables: RefCell<BTreeSet<Oid>>,
+    /// The accesses of [`TableUse::window_input_function_ids`] after their first call.
+    window_input_access: RefCell<Option<Access>>,
     /// Whether the statement inserts one row of a `COPY`.
     pub(in crate::execute) is_copy: Cell<bool>,
     /// Whether the statement itself has written a row.
@@ -130,6 +132,28 @@ impl Environment<'_> {
         table_id.filter(|_| function.volatility != Volatility::Volatile)
     }
 
+    /// Returns a table that `function` shares with a call for a later row of a buffered window input,
+    /// if one of them writes it and the other reads it.
+    fn find_window_conflict(
+        &self,
+        function: &Function,
+        access: &Access,
+        tables: &TableUse,
+    ) -> Option<Oid> {
+        let input_access = &mut *self.call_history.window_input_access.borrow_mut();
+        if tables.window_input_function_ids.contains(&function.id) {
+            match input_access {
+                Some(input_access) => input_access.extend(access),
+                None => *input_access = Some(Access::default()),
+            }
+            return None;
+        }
+        let input_access = input_access.as_ref()?;
+        let mut table_ids = (access.written.intersection(&input_access.read))
+            .chain(access.read.intersection(&input_access.written));
+        table_ids.next().copied()
+    }
+
     /// The `AFTER` triggers of a `COPY` fire before its later rows are computed and inserted. This
     /// fails if a call with `access`, or an earlier one, could notice that.
     pub(super) fn check_copy_access(&self, access: &Access, is_after: bool) -> SqlResult<()> {
@@ -166,7 +190,9 @@ impl Environment<'_> {
                 (access.written_columns.get(id))
                     .is_some_and(|columns| columns.intersects(get_query_columns(tables, *id)))
             };
-            table_id = table_id.or(tables.scanned_after_write.iter().copied().find(is_noticed));
+            table_id = table_id
+                .or(tables.scanned_after_write.iter().copied().find(is_noticed))
+                .or_else(|| self.find_window_conflict(function, access, tables));
         }
         history.written_tables.borrow_mut().extend(&access.written);
         table_id.map_or(Ok(()), |id| {
@@ -221,7 +247,8 @@ impl Environment<'_> {
             .or(access.written.intersection(&tables.scanned).next().copied())
             // The statement may or may not have written its earlier rows yet.
             .or(access.read.intersection(&tables.written).next().copied().filter(|_| is_later_call))
-            .or_else(|| self.find_changed_table(function, access, tables));
+            .or_else(|| self.find_changed_table(function, access, tables))
+            .or_else(|| self.find_window_conflict(function, access, tables));
         history.written_tables.borrow_mut().extend(&access.written);
         self.check_copy_access(access, false)?;
         table_id.map_or(Ok(()), |table_id| {

@@ -11,6 +11,7 @@ mod control;
 mod diagnostics;
 mod frame;
 mod row_access;
+mod session_access;
 mod statement;
 mod trigger_call;
 mod undo;
@@ -30,6 +31,7 @@ pub(crate) use self::conflict::{CallHistory, CopyAccess};
 use self::control::Flow;
 use self::frame::Frame;
 use self::row_access::RowLog;
+pub(crate) use self::session_access::{SessionAccess, SessionKey};
 use self::statement::StatementCache;
 pub(super) use self::trigger_call::{TriggerEvent, fire_trigger, test_trigger_condition};
 

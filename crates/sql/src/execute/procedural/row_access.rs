@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use super::ProceduralState;
 use super::conflict::get_query_columns;
+use super::session_access::SessionLog;
 use crate::bind::TableUse;
 use crate::catalog::{ColumnId, Oid, Table};
 use crate::execute::evaluate::Inputs;
@@ -53,6 +54,7 @@ pub(super) struct RowLog {
     reads: Vec<RowUse>,
     /// Each written row before and after the write, with the hashes of all its comparable columns.
     writes: Vec<RowUse>,
+    pub session: SessionLog,
 }
 
 fn add_use(uses: &mut Vec<RowUse>, mut row_use: RowUse) {
@@ -66,8 +68,8 @@ fn add_use(uses: &mut Vec<RowUse>, mut row_use: RowUse) {
 }
 
 impl RowLog {
-    pub fn is_empty(&self) -> bool {
-        self.reads.is_empty() && self.writes.is_empty()
+    pub fn has_rows(&self) -> bool {
+        !self.reads.is_empty() || !self.writes.is_empty()
     }
 }
 
@@ -156,6 +158,7 @@ impl ProceduralState {
         if let Some(outer_log) = &mut outer_log {
             log.reads.iter().for_each(|read| add_use(&mut outer_log.reads, read.clone()));
             log.writes.iter().for_each(|write| add_use(&mut outer_log.writes, write.clone()));
+            outer_log.session.extend(&log.session);
         }
         self.row_log.replace(outer_log);
         (result, log)
@@ -237,6 +240,29 @@ impl Executor<'_> {
         rowid: i64,
         columns: ColumnMask,
     ) -> SqlResult<()> {
+        self.log_row(table, rowid, columns, |log| &mut log.writes)
+    }
+
+    /// Logs a read of the row `rowid`, which a unique check has found, and of its `column_indexes`.
+    pub(in crate::execute) fn log_key_read<'c>(
+        self,
+        table: &Table,
+        rowid: i64,
+        column_indexes: impl IntoIterator<Item = &'c usize>,
+    ) -> SqlResult<()> {
+        // An insert or a delete also writes the id 0, which no column has.
+        let column_ids =
+            column_indexes.into_iter().map(|&index| table.columns[index].id).chain([0]);
+        self.log_row(table, rowid, column_ids.collect(), |log| &mut log.reads)
+    }
+
+    fn log_row(
+        self,
+        table: &Table,
+        rowid: i64,
+        columns: ColumnMask,
+        get_uses: fn(&mut RowLog) -> &mut Vec<RowUse>,
+    ) -> SqlResult<()> {
         let log = &self.connection.procedural.row_log;
         if log.borrow().is_none() {
             return Ok(());
@@ -258,7 +284,7 @@ impl Executor<'_> {
             }
         }
         if let Some(log) = &mut *log.borrow_mut() {
-            add_use(&mut log.writes, (set, columns));
+            add_use(get_uses(log), (set, columns));
         }
         Ok(())
     }

@@ -5,6 +5,7 @@ use celldb_sql_types::{SqlError, SqlResult, Value, sql_error};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::WriteRun;
+use super::late_outputs::LateOutputs;
 use super::update::RowUpdate;
 use crate::catalog::{Oid, Table};
 use crate::execute::Executor;
@@ -24,8 +25,7 @@ pub(super) struct InsertPlan {
     query: Option<SqliteQuery>,
     /// Whether each row of `query` is inserted before the next is computed.
     is_streaming: bool,
-    /// See [`reads_source_sequence`].
-    reads_source_sequence: bool,
+    late_outputs: Option<Box<LateOutputs>>,
     rows: Vec<RowTemplate>,
     writer: TableWriter,
     keys: KeyWatcher,
@@ -67,6 +67,8 @@ impl RowTemplate {
 struct ConflictUpdate {
     update: RowUpdate,
     filter: Option<RowExpr>,
+    /// The columns of the existing row that decide more than their own new values.
+    observed_columns: ColumnSet,
 }
 
 /// The rows that one `ON CONFLICT` statement has inserted or updated so far.
@@ -94,30 +96,6 @@ enum Conflict {
     Own,
 }
 
-/// Returns whether a default or `returning` calls `currval` of a sequence that an output of the
-/// query of `source` advances for each row. After buffering, all rows would get the last value.
-fn reads_source_sequence(source: &InsertSource, returning: &[Expr]) -> bool {
-    fn list_sequences<'e>(exprs: &'e [Expr], function_name: &str) -> Vec<&'e Expr> {
-        let mut sequences = Vec::new();
-        let mut pending = Vec::from_iter(exprs);
-        while let Some(expr) = pending.pop() {
-            let is_call =
-                expr.get_callee().is_some_and(|callee| callee.get_name() == function_name);
-            if is_call { &mut sequences } else { &mut pending }.extend(expr.get_operands());
-        }
-        sequences
-    }
-    let InsertSource::Query { query, row, .. } = source else { return false };
-    let (mut sequences, advanced) =
-        (list_sequences(row, "currval"), list_sequences(row, "nextval"));
-    sequences.extend(list_sequences(returning, "currval"));
-    sequences.retain(|sequence| !advanced.contains(sequence));
-    !sequences.is_empty()
-        && (query.list_queries().into_iter().filter_map(tree::Query::as_select))
-            .flat_map(|select| list_sequences(&select.outputs, "nextval"))
-            .any(|sequence| sequences.contains(&sequence))
-}
-
 impl InsertPlan {
     pub fn has_conflict_clause(&self) -> bool {
         !self.arbiters.is_empty()
@@ -132,12 +110,13 @@ impl InsertPlan {
         returning: &[Expr],
         lowering: Lowering,
     ) -> SqlResult<(Self, Vec<ColumnRef>)> {
-        let reads_source_sequence = reads_source_sequence(&source, returning);
+        let mut late_outputs = None;
         let (query, source_columns, rows) = match source {
             InsertSource::Values(rows) => (None, Vec::new(), rows),
-            InsertSource::Query { id, query, row } => {
+            InsertSource::Query { id, mut query, row } => {
                 let columns =
                     query.get_column_references(id).iter().filter_map(Expr::as_column).collect();
+                late_outputs = LateOutputs::extract(&mut query, lowering)?.map(Box::new);
                 (Some(lowering.lower_query(&query)?), columns, vec![row])
             }
         };
@@ -149,12 +128,18 @@ impl InsertPlan {
         let tree::OnConflict { arbiters, update } = on_conflict.unwrap_or_default();
         let mut conflict_columns = ColumnSet::new();
         let plan_update = |tree::ConflictUpdate { assignments, filter }| {
+            let mut observed_columns = find_target_columns(filter.iter().chain(returning));
+            for tree::Assignment { column_index, value } in &assignments {
+                let columns = find_target_columns([value]).into_iter();
+                observed_columns.extend(columns.filter(|index| index != column_index));
+            }
             let update = RowUpdate::new(table, rules, assignments, None, &[], lowering)?;
             conflict_columns =
                 &find_target_columns(filter.iter().chain(returning)) | &update.required_columns;
             SqlResult::Ok(Box::new(ConflictUpdate {
                 update,
                 filter: filter.map(create_expr).transpose()?,
+                observed_columns,
             }))
         };
         let conflict_update = update.map(plan_update).transpose()?;
@@ -172,7 +157,7 @@ impl InsertPlan {
             Self {
                 query,
                 is_streaming: false,
-                reads_source_sequence,
+                late_outputs,
                 rows,
                 writer,
                 keys,
@@ -268,7 +253,10 @@ impl<'p> WriteRun<'_, 'p, '_> {
                 .try_for_each(|row| self.insert_row(insert, row, inputs, own_rows));
         };
         let mut insert_row = |joined: &[Value]| {
-            let inputs = &Inputs { joined, ..*inputs };
+            let completed = (insert.late_outputs.as_ref())
+                .map(|outputs| outputs.complete_row(executor, joined, inputs))
+                .transpose()?;
+            let inputs = &Inputs { joined: completed.as_deref().unwrap_or(joined), ..*inputs };
             self.insert_row(insert, (first_template, first_row.clone()), inputs, own_rows)
         };
         if insert.is_streaming {
@@ -277,12 +265,6 @@ impl<'p> WriteRun<'_, 'p, '_> {
         let (source_rows, schedule) = executor
             .environment
             .buffer_source(|sink| executor.stream_query(query, inputs, sink))?;
-        if insert.reads_source_sequence && source_rows.len() > 1 {
-            return Err(SqlError::unsupported(
-                "currval in a default or in RETURNING, after nextval in the query of this INSERT,",
-            )
-            .with_hint("Call currval in the select list, after nextval."));
-        }
         for (row_index, joined) in source_rows.into_iter().enumerate() {
             schedule.enter_row(row_index);
             insert_row(&joined)?;
@@ -357,6 +339,13 @@ impl<'p> WriteRun<'_, 'p, '_> {
         {
             let Some(key) = index.compute_key(executor, row)? else { continue };
             if let Some(existing) = index.find_conflict(executor, row)? {
+                let observed_columns =
+                    insert.conflict_update.iter().flat_map(|update| &update.observed_columns);
+                executor.log_key_read(
+                    self.table,
+                    existing.rowid,
+                    index.columns.iter().chain(observed_columns),
+                )?;
                 if own_rows.rowids.contains(&existing.rowid) {
                     return Ok(Some(Conflict::Own));
                 }

@@ -1,6 +1,7 @@
 //! Execution of `INSERT`, `UPDATE` and `DELETE`.
 
 mod insert;
+mod late_outputs;
 mod update;
 
 use std::collections::BTreeSet;

@@ -1,0 +1,256 @@
+//! The order of the calls in a source and in its reader. The expected values are PostgreSQL 15's.
+
+use crate::database::Database;
+
+/// Each account covers one debit.
+fn create_bank(second_payer: u32) -> Database {
+    Database::new(&format!(
+        "CREATE TABLE account (id int PRIMARY KEY, balance int);
+         INSERT INTO account VALUES (1, 100), (2, 100);
+         CREATE TABLE request (id int PRIMARY KEY, payer int);
+         INSERT INTO request VALUES (1, 1), (2, {second_payer});
+         CREATE TABLE entry (payer int, line_number int);
+         CREATE FUNCTION is_covered(int) RETURNS bool LANGUAGE sql
+             AS 'SELECT balance >= 60 FROM account WHERE id = $1';
+         CREATE FUNCTION debit_account(int) RETURNS int LANGUAGE sql
+             AS 'UPDATE account SET balance = balance - 60 WHERE id = $1 RETURNING balance';
+         CREATE FUNCTION post_entry() RETURNS trigger LANGUAGE plpgsql
+             AS 'BEGIN PERFORM debit_account(NEW.payer); RETURN NEW; END';
+         CREATE TRIGGER post BEFORE INSERT ON entry FOR EACH ROW EXECUTE FUNCTION post_entry();
+         CREATE VIEW due AS SELECT * FROM request WHERE is_covered(payer)"
+    ))
+}
+
+/// Runs `statement`, and returns the rows of `query` or the SQLSTATE of the statement's error.
+fn get_outcome(mut database: Database, statement: &str, query: &str) -> String {
+    match database.run(statement) {
+        Ok(_) => database.run(query).unwrap().join(" "),
+        Err(error) => error.state.as_str().to_owned(),
+    }
+}
+
+fn get_balances(second_payer: u32, statement: &str) -> String {
+    let statement = statement.replace("$payer", &second_payer.to_string());
+    get_outcome(create_bank(second_payer), &statement, "SELECT balance FROM account ORDER BY id")
+}
+
+#[test]
+fn check_sees_the_debits_of_earlier_rows() {
+    for statement in [
+        "SELECT debit_account(payer), row_number() OVER () FROM due",
+        "SELECT debit_account(payer) FROM (SELECT *, row_number() OVER () FROM request WHERE is_covered(payer)) AS numbered",
+        "WITH paid AS (SELECT balance FROM due, debit_account(payer) AS balance) TABLE paid",
+        "SELECT count(*) FROM (SELECT balance FROM due, debit_account(payer) AS balance) AS paid",
+        "SELECT balance FROM due LEFT JOIN LATERAL debit_account(payer) AS balance ON true WHERE id > 0",
+        "SELECT balance FROM due, debit_account(payer) AS balance UNION SELECT 1",
+        "SELECT debit_account(payer), row_number() OVER () FROM due UNION SELECT 1, 1",
+        "(SELECT debit_account(payer), row_number() OVER () FROM due OFFSET 0) UNION ALL SELECT 1, 1",
+        "SELECT (SELECT count(balance + step) FROM due, debit_account(payer) AS balance WHERE step > 0) FROM generate_series(1, 1) AS step",
+        "SELECT debit_account(payer) FROM (VALUES (1, is_covered(1)), ($payer, is_covered($payer))) AS batch (payer, is_accepted) WHERE is_accepted",
+    ] {
+        assert_eq!(get_balances(1, statement), "40 100", "{statement}");
+        assert_eq!(get_balances(2, statement), "40 40", "{statement}");
+    }
+}
+
+#[test]
+fn refuses_buffered_check_that_would_miss_a_debit() {
+    for statement in [
+        "INSERT INTO entry SELECT payer, row_number() OVER () FROM request WHERE is_covered(payer)",
+        "INSERT INTO entry SELECT payer, generate_series(1, 1) FROM due",
+        "INSERT INTO entry SELECT payer FROM (VALUES (1, is_covered(1)), ($payer, is_covered($payer))) AS batch (payer, is_accepted) WHERE is_accepted",
+        "WITH numbered AS (SELECT *, row_number() OVER () FROM due) SELECT debit_account(payer) FROM numbered",
+    ] {
+        assert_eq!(get_balances(1, statement), "0A000", "{statement}");
+        assert_eq!(get_balances(2, statement), "40 40", "{statement}");
+    }
+    for statement in [
+        "INSERT INTO entry SELECT payer, lag(id) OVER () FROM due",
+        "SELECT debit_account(payer), first_value(id) OVER () FROM due",
+        "SELECT (SELECT count(debit_account(payer) + number) FROM (SELECT payer, row_number() OVER () AS number FROM due WHERE id >= first_id) AS numbered) FROM generate_series(1, 1) AS first_id",
+    ] {
+        assert_eq!(get_balances(1, statement), "0A000", "{statement}");
+    }
+    assert_eq!(get_balances(1, "SELECT lag(id) OVER () FROM due"), "100 100");
+    assert_eq!(
+        get_balances(1, "SELECT debit_account(payer), count(*) OVER () FROM due"),
+        "-20 100"
+    );
+}
+
+#[test]
+fn numbers_rows_before_outer_conditions_branches_and_offsets() {
+    let mut database = create_bank(2);
+    for query in [
+        "SELECT number FROM (SELECT id, row_number() OVER () AS number FROM due) AS numbered WHERE id = 2",
+        "SELECT number FROM account JOIN (SELECT id, row_number() OVER () AS number FROM due) AS numbered USING (id) WHERE id = 2",
+        "SELECT CASE WHEN id = 2 THEN row_number() OVER () END FROM due OFFSET 1",
+    ] {
+        // The second execution reuses the prepared statement.
+        for _ in 0..2 {
+            assert_eq!(database.run(query).unwrap(), ["2"], "{query}");
+        }
+    }
+}
+
+#[test]
+fn counts_unique_check_as_a_read() {
+    let schema = "CREATE TABLE request (id int PRIMARY KEY, result int);
+        INSERT INTO request VALUES (1), (2);
+        CREATE TABLE claim (key int PRIMARY KEY, total int DEFAULT 1);
+        CREATE FUNCTION claim_key(int) RETURNS bool LANGUAGE plpgsql
+            AS 'BEGIN INSERT INTO claim VALUES ($1) ON CONFLICT DO NOTHING; RETURN FOUND; END';
+        CREATE FUNCTION try_insert(int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN
+            INSERT INTO claim VALUES ($1); RETURN true;
+            EXCEPTION WHEN unique_violation THEN RETURN false; END';
+        CREATE FUNCTION release_key(int) RETURNS int LANGUAGE sql
+            AS 'DELETE FROM claim WHERE key = $1 RETURNING key';
+        CREATE FUNCTION add_use(int) RETURNS int LANGUAGE sql AS 'INSERT INTO claim VALUES ($1)
+            ON CONFLICT (key) DO UPDATE SET total = claim.total + 1; SELECT 1';
+        CREATE FUNCTION take_number(int) RETURNS int LANGUAGE sql AS 'INSERT INTO claim VALUES ($1)
+            ON CONFLICT (key) DO UPDATE SET total = claim.total + 1 RETURNING total'";
+    for (clauses, expected) in [
+        ("release_key(7) WHERE claim_key(7)", "0A000"),
+        ("release_key(7) WHERE try_insert(7)", "0A000"),
+        ("take_number(7) WHERE take_number(7) > 0", "0A000"),
+        ("release_key(id) WHERE claim_key(id)", "1 2"),
+        ("add_use(7) WHERE add_use(7) > 0", "1 1"),
+    ] {
+        let statement = format!("UPDATE request SET result = {clauses}");
+        let actual = get_outcome(Database::new(schema), &statement, "SELECT result FROM request");
+        assert_eq!(actual, expected, "{statement}");
+    }
+}
+
+#[test]
+fn trigger_does_not_read_the_setting_of_a_later_row() {
+    let schema = "CREATE TABLE request (id int PRIMARY KEY);
+        INSERT INTO request VALUES (1), (2), (3);
+        CREATE TABLE event (label text, context text);
+        CREATE FUNCTION set_context(int) RETURNS bool LANGUAGE sql
+            AS $$ SELECT set_config('app.request', $1::text, true) <> '' $$;
+        CREATE FUNCTION copy_context() RETURNS trigger LANGUAGE plpgsql
+            AS $$ BEGIN NEW.context = current_setting('app.request'); RETURN NEW; END $$;
+        CREATE TRIGGER context BEFORE INSERT ON event FOR EACH ROW EXECUTE FUNCTION copy_context()";
+    let query = "SELECT set_config('app.request', id::text, true) FROM request";
+    for (source, expected) in [
+        (query.to_owned(), "1 2 3"),
+        (format!("{query} ORDER BY -id LIMIT 2"), "3 2"),
+        ("SELECT id FROM request WHERE set_context(id)".to_owned(), "0A000"),
+        ("SELECT id FROM request WHERE set_context(7)".to_owned(), "7 7 7"),
+        (format!("WITH changed AS ({query}) TABLE changed"), "0A000"),
+        (format!("WITH changed AS ({query}) SELECT count(*) FROM changed"), "3"),
+        (format!("WITH changed AS ({query}) SELECT (SELECT count(*) FROM changed)"), "3"),
+    ] {
+        let statement = format!("INSERT INTO event {source}");
+        let actual = get_outcome(Database::new(schema), &statement, "SELECT context FROM event");
+        assert_eq!(actual, expected, "{statement}");
+    }
+}
+
+#[test]
+fn alternates_outputs_of_source_with_triggers() {
+    let schema = "CREATE TABLE audit (event text);
+        CREATE TABLE request (id int PRIMARY KEY);
+        INSERT INTO request VALUES (1), (2);
+        CREATE TABLE entry (amount int);
+        CREATE FUNCTION log_amount(amount int) RETURNS int LANGUAGE sql
+            AS $$ INSERT INTO audit VALUES ('call') RETURNING amount $$;
+        CREATE FUNCTION log_entry() RETURNS trigger LANGUAGE plpgsql
+            AS $$ BEGIN INSERT INTO audit VALUES (NEW.amount); RETURN NEW; END $$;
+        CREATE TRIGGER log BEFORE INSERT ON entry FOR EACH ROW EXECUTE FUNCTION log_entry()";
+    for source in ["generate_series(1, 2) AS id", "request", "request ORDER BY id FOR UPDATE"] {
+        let statement = format!("INSERT INTO entry SELECT log_amount(id) FROM {source}");
+        let actual = get_outcome(Database::new(schema), &statement, "TABLE audit");
+        assert_eq!(actual, "call 1 call 2", "{statement}");
+    }
+}
+
+#[test]
+fn skips_call_under_limit_zero_in_a_sort_key() {
+    for source in [
+        "debit_account(1) AS balance",
+        "(SELECT * FROM debit_account(1) AS balance WHERE EXISTS (TABLE request)) AS paid",
+    ] {
+        for (limit, expected) in [("0", "100 100"), ("1 - 1", "100 100"), ("2 - 1", "40 100")] {
+            let statement = format!(
+                "SELECT (SELECT cardinality(ARRAY(SELECT balance FROM {source} LIMIT {limit}))
+                     FROM request WHERE id = 2 ORDER BY 1)"
+            );
+            assert_eq!(get_balances(2, &statement), expected, "{statement}");
+        }
+    }
+}
+
+#[test]
+fn computes_random_output_of_nested_subquery_for_each_outer_row() {
+    let mut database = Database::new(
+        "CREATE TABLE account (id int PRIMARY KEY);
+         INSERT INTO account VALUES (1), (2);
+         CREATE VIEW token AS SELECT id, gen_random_uuid() AS value FROM account",
+    );
+    for source in [
+        "(TABLE token) AS nested",
+        "(SELECT id, value::text || id AS value FROM (TABLE token) AS copied) AS nested",
+        "(TABLE token UNION ALL SELECT 9, NULL) AS nested",
+        "(VALUES (1, gen_random_uuid()), (2, gen_random_uuid())) AS nested (id, value)",
+    ] {
+        let query = format!(
+            "SELECT count(DISTINCT (SELECT value FROM {source} WHERE id = 1 + step % 2))
+             FROM generate_series(1, 6) AS step"
+        );
+        assert_eq!(database.run(&query).unwrap(), ["6"], "{query}");
+    }
+}
+
+#[test]
+fn output_reads_the_setting_of_its_own_row() {
+    let mut database = Database::new(
+        "CREATE FUNCTION get_tenant() RETURNS text STABLE LANGUAGE sql
+             AS $$ SELECT current_setting('app.tenant') $$",
+    );
+    let change = "set_config('app.tenant', id::text, true)";
+    for output in ["current_setting('app.tenant')", "get_tenant()"] {
+        for query in [
+            format!("SELECT {output} FROM generate_series(1, 3) AS id WHERE {change} <> ''"),
+            format!("SELECT right({change} || {output}, 1) FROM generate_series(1, 3) AS id"),
+            format!(
+                "WITH changed AS (SELECT {change} FROM generate_series(1, 3) AS id) SELECT {output} FROM changed"
+            ),
+        ] {
+            assert_eq!(database.run(&query).unwrap(), ["1", "2", "3"], "{query}");
+        }
+    }
+}
+
+#[test]
+fn refuses_currval_of_a_later_row_of_a_with_query() {
+    let schema = "CREATE TABLE payment (id serial, amount int);
+        CREATE TABLE entry (amount int, payment_id bigint DEFAULT currval('payment_id_seq'))";
+    let paid = "WITH paid AS (INSERT INTO payment (amount) VALUES (5), (6) RETURNING amount)";
+    let numbered = "WITH numbered AS (SELECT nextval('payment_id_seq') FROM generate_series(1, 2))";
+    for (statement, expected) in [
+        (
+            format!("{paid} INSERT INTO entry SELECT amount, currval('payment_id_seq') FROM paid"),
+            "0A000",
+        ),
+        (format!("{paid} INSERT INTO entry SELECT sum(amount) FROM paid"), "2"),
+        (format!("{numbered} INSERT INTO entry TABLE numbered"), "0A000"),
+    ] {
+        let actual = get_outcome(Database::new(schema), &statement, "SELECT payment_id FROM entry");
+        assert_eq!(actual, expected, "{statement}");
+    }
+}
+
+#[test]
+fn refuses_join_condition_that_needs_a_table_only_in_a_removed_branch() {
+    let rate = "CASE WHEN 'USD' = 'USD' THEN 1 ELSE other.id END";
+    for (argument, expected) in
+        [("request.payer", "0A000"), ("request.payer + 0 * other.id", "-20 -20")]
+    {
+        let statement = format!(
+            "SELECT 1 FROM request, request AS other WHERE debit_account({argument}) * {rate} > 0"
+        );
+        assert_eq!(get_balances(2, &statement), expected, "{statement}");
+    }
+}

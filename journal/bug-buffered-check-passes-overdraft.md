@@ -1,0 +1,23 @@
+# A buffered balance check passed an overdraft
+
+**Found by** the independent tester of SQL answers (a model). A model that compared neighbouring forms with PostgreSQL found the last three rows.
+
+**Symptom.** A volatile check ran for all rows before the first debit, so two requests of 60 committed against a balance of 100.
+
+| Form | Cause | Fix |
+|---|---|---|
+| `row_number() OVER ()` above the check | SQLite's window reads the next row before it returns one | The virtual table `scan_number` numbers the rows instead |
+| A lateral debit in a subquery or `WITH` query | The first `FROM` item was a coroutine only at the top level | It is one at every level. A query with a volatile subquery is never flattened, so it stays the outer loop |
+| `LEFT JOIN LATERAL` with a filter | The join counted as reorderable | A lateral function cannot precede its argument |
+| The check in `VALUES` | `VALUES` was always materialized | It is a coroutine too |
+| A set-returning function in the select list | Its `CROSS JOIN` counted as reorderable | It does not |
+| A lateral debit in an operand of `UNION` or a correlated subquery | The same as in a subquery | The same |
+| `lag`, `first_value`, `nth_value`, `rank` or `dense_rank` with `OVER ()`, and `row_number` in a subquery of an expression | SQLite buffers the input, and `scan_number` cannot restart its count | 0A000 if a later call or trigger changes a table that the check has read |
+
+Where the debit is in a trigger or reads a `WITH` query, the rows are still buffered, and the existing check of call order now sees the conflict: 0A000 for one payer, and success for different ones.
+
+**Cost.** The refusal in the last row is by table, so it also applies to different payers.
+
+**Open.** If the check is in an operand of a join with a table, below `DISTINCT`, or below an ordered window, PostgreSQL's plan decides whether it sees earlier rows.
+
+**Tests.** `check_sees_the_debits_of_earlier_rows`, `refuses_buffered_check_that_would_miss_a_debit` and `numbers_rows_before_outer_conditions_branches_and_offsets`.
