@@ -140,7 +140,7 @@ pub(crate) async fn run_handoffs(
 /// Returns a hold under which a handoff of `group` aborts nothing, if one can be reached. Unless it
 /// `should_migrate` sessions, their state prevents it.
 pub(crate) async fn hold_idle_group(
-    sessions: &SessionServer,
+    sessions: &Rc<SessionServer>,
     group: GroupId,
     should_drain: bool,
     should_migrate: bool,

@@ -53,7 +53,7 @@ pub(crate) async fn prepare_member_change(
     schedule: &mut Schedule,
     client: &LogClient,
     directory: &Rc<Directory>,
-    sessions: &SessionServer,
+    sessions: &Rc<SessionServer>,
 ) {
     let changes = client.announced_changes.list_changes(directory);
     let is_overdue = |change: &AnnouncedChange| change.first_time.elapsed() >= CHANGE_GRACE_PERIOD;
@@ -76,7 +76,7 @@ async fn hold_until_changed(
     is_forced: bool,
     client: &LogClient,
     directory: &Rc<Directory>,
-    sessions: &SessionServer,
+    sessions: &Rc<SessionServer>,
 ) -> bool {
     let _hold = if is_forced {
         let hold = sessions.hold_requests(HoldScope::Group(group));

@@ -36,6 +36,10 @@ pub(crate) enum LockScope {
 #[derive(Default)]
 pub(crate) struct AdvisoryLocks {
     counts: FxHashMap<(Lock, LockScope), u64>,
+    /// The session-level acquisitions of the running request that it has not released.
+    request_counts: FxHashMap<Lock, u64>,
+    /// Whether the running request has released a session-level acquisition of an earlier request.
+    has_released_earlier_lock: bool,
 }
 
 impl AdvisoryLocks {
@@ -51,6 +55,22 @@ impl AdvisoryLocks {
 
     pub fn add_lock(&mut self, lock: Lock, scope: LockScope) {
         *self.counts.entry((lock, scope)).or_default() += 1;
+        if scope == LockScope::Session {
+            *self.request_counts.entry(lock).or_default() += 1;
+        }
+    }
+
+    pub fn finish_request(&mut self) {
+        (self.request_counts, self.has_released_earlier_lock) = Default::default();
+    }
+
+    pub fn has_released_earlier_lock(&self) -> bool {
+        self.has_released_earlier_lock
+    }
+
+    /// Counts the session-level acquisitions of `lock` that precede the running request.
+    pub fn count_earlier_acquisitions(&self, lock: Lock) -> u64 {
+        self.get_count(lock, LockScope::Session) - self.request_counts.get(&lock).unwrap_or(&0)
     }
 
     pub fn restore_session_lock(&mut self, lock: Lock, acquisition_count: u64) {
@@ -62,10 +82,16 @@ impl AdvisoryLocks {
     }
 
     pub fn remove_lock(&mut self, lock: Lock, scope: LockScope) {
-        decrement_count(&mut self.counts, (lock, scope));
+        if decrement_count(&mut self.counts, (lock, scope)) && scope == LockScope::Session {
+            self.has_released_earlier_lock |= !decrement_count(&mut self.request_counts, lock);
+        }
     }
 
     pub fn remove_session_locks(&mut self) -> Vec<Lock> {
+        let has_earlier_lock =
+            self.list_session_locks().any(|lock| self.count_earlier_acquisitions(lock) > 0);
+        self.has_released_earlier_lock |= has_earlier_lock;
+        self.request_counts.clear();
         let removed = self.counts.extract_if(|(_, scope), _| *scope == LockScope::Session);
         removed.map(|((lock, _), _)| lock).collect()
     }

@@ -15,7 +15,7 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::advisory_locks::{LockScope, create_advisory_lock};
+use crate::advisory_locks::create_advisory_lock;
 use crate::database::DatabaseState;
 use crate::interrupt::Interrupt;
 use crate::locks::{Acquisition, LockTarget, Mode};
@@ -146,6 +146,17 @@ impl Session {
         self.0.advisory_locks.borrow().count_locks()
     }
 
+    /// Makes the locks of the request that has ended count for `save_session_locks`.
+    pub fn finish_request(&self) {
+        self.0.advisory_locks.borrow_mut().finish_request();
+    }
+
+    /// Returns whether the running request has released a lock that an earlier one acquired.
+    pub fn has_released_earlier_lock(&self) -> bool {
+        self.0.advisory_locks.borrow().has_released_earlier_lock()
+    }
+
+    /// Omits the acquisitions of a running request, which its retry repeats.
     pub fn save_session_locks(&self) -> Vec<SavedLock> {
         let locks = self.0.advisory_locks.borrow();
         let saved_locks = locks.list_session_locks().map(|lock| SavedLock {
@@ -157,9 +168,9 @@ impl Session {
                 _ => unreachable!("session-level locks are advisory"),
             },
             is_shared: lock.mode == Mode::SHARED,
-            acquisition_count: locks.get_count(lock, LockScope::Session),
+            acquisition_count: locks.count_earlier_acquisitions(lock),
         });
-        saved_locks.collect()
+        saved_locks.filter(|lock| lock.acquisition_count > 0).collect()
     }
 
     /// Blocks to load the database, and takes `locks`. Returns `false` if the migration `id` is over.

@@ -19,6 +19,7 @@ use tokio::task::JoinHandle;
 
 use crate::gate::GateCondition;
 use crate::link::Link;
+use crate::session::RetainedState;
 
 /// A larger reply waits for room on the link.
 const SMALL_REPLY_BYTES: usize = 4 << 10;
@@ -32,6 +33,8 @@ pub struct Attachment {
     pub engine: celldb_engine::Session,
     /// Whether a retry has given up the database lock to wait for its client.
     pub has_stopped_excluding: Cell<bool>,
+    /// As of the end of the last request, or as a migration has restored it.
+    pub retained_state: RefCell<RetainedState>,
     signals: Signals,
     think_timer: ThinkTimer,
 }
@@ -77,6 +80,7 @@ impl Attachment {
             database,
             engine,
             has_stopped_excluding: Cell::new(false),
+            retained_state: RefCell::default(),
             signals: Signals::default(),
             think_timer: ThinkTimer::default(),
         }
@@ -160,8 +164,15 @@ impl Attachment {
         self.signals.has_irreversible_effect.set(true);
     }
 
+    /// A retry of the request could not start from the channels that the session had before it.
+    pub fn record_channel_change(&self) {
+        if self.retained_state.borrow().has_session_locks {
+            self.record_irreversible_effect();
+        }
+    }
+
     pub fn is_request_repeatable(&self) -> bool {
-        !self.signals.has_irreversible_effect.get()
+        !self.signals.has_irreversible_effect.get() && !self.engine.has_released_earlier_lock()
     }
 
     /// Ends the effect of [`cancel_statement`](Self::cancel_statement).
@@ -204,6 +215,7 @@ impl Attachment {
     /// The session ends unless its next request arrives within `idle_timeout`.
     pub fn finish_request(&self, idle_timeout: Option<Duration>) {
         self.think_timer.record_reply();
+        self.engine.finish_request();
         self.signals.is_running.set(false);
         self.signals.may_have_committed.set(false);
         self.signals.deferred_error.take().inspect(|error| self.terminate(error));
@@ -307,6 +319,11 @@ impl Attachment {
 
     pub async fn send_reply(&self, mut reply: Reply) -> SqlResult<()> {
         self.record_irreversible_effect();
+        if !reply.is_last {
+            // A hold may have resumed the listener while the statement waited for a lock.
+            let listener = self.retained_state.borrow().listener.upgrade();
+            listener.inspect(|listener| listener.set_paused(true));
+        }
         while reply.data.len() > SMALL_REPLY_BYTES {
             self.wait_for_link_capacity().await;
             if reply.data.len() <= FRAGMENT_BYTES {

@@ -62,6 +62,12 @@ impl Listener {
         });
     }
 
+    /// Returns whether notifications wait for the end of the listener's transaction.
+    pub fn has_paused_notifications(&self) -> bool {
+        let queue = self.queue.borrow();
+        queue.is_paused && !queue.notifications.is_empty()
+    }
+
     pub fn has_sent_all(&self) -> bool {
         !self.has_overflowed.get() && self.queue.borrow().notifications.is_empty()
     }

@@ -170,6 +170,23 @@ impl<Job> AdmissionQueue<Job> {
         self.holds.entry(scope).or_default();
     }
 
+    /// Removes the selected jobs from the hold of `scope`, except those that another hold covers.
+    pub fn take_held_jobs(
+        &mut self,
+        scope: HoldScope,
+        is_selected: impl Fn(&Job) -> bool,
+    ) -> Vec<Job> {
+        let Some(mut held_jobs) = self.holds.remove(&scope) else { return Vec::new() };
+        let selected_jobs = held_jobs
+            .extract_if(.., |(group, database, job)| {
+                is_selected(job) && !self.is_held(*group, *database)
+            })
+            .map(|(.., job)| job)
+            .collect();
+        self.holds.insert(scope, held_jobs);
+        selected_jobs
+    }
+
     /// The time that a request was held does not count toward its refusal.
     pub fn release_requests(&mut self, scope: HoldScope) {
         for (group, database, job) in self.holds.remove(&scope).unwrap_or_default() {

@@ -6,10 +6,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_protocol::session::{CallAnswer, GatewayCall};
+use rustc_hash::FxHashSet;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{HoldScope, QueuedJob, SessionServer, Slot};
+use super::{Admission, HoldScope, QueuedJob, SessionServer, Slot};
 
 /// The longest that new transactions are held while the open ones finish.
 const IDLE_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
@@ -29,14 +30,17 @@ pub(super) struct Drain {
 /// Dropping it ends the hold. The held requests begin with the next message from any gateway.
 #[must_use]
 pub struct RequestHold<'a> {
-    server: &'a SessionServer,
+    server: &'a Rc<SessionServer>,
     scope: HoldScope,
+    /// Only a hold that follows a drain does. Any other may precede a forced handoff, which would end
+    /// the session of a holder that it has admitted.
+    admits_lock_holders: bool,
 }
 
 impl SessionServer {
-    pub fn hold_requests(&self, scope: HoldScope) -> RequestHold<'_> {
+    pub fn hold_requests(self: &Rc<Self>, scope: HoldScope) -> RequestHold<'_> {
         self.queue.borrow_mut().hold_requests(scope);
-        RequestHold { server: self, scope }
+        RequestHold { server: self, scope, admits_lock_holders: false }
     }
 
     /// Like [`hold_requests`](Self::hold_requests), but first lets long transactions run out.
@@ -44,14 +48,15 @@ impl SessionServer {
     /// If they overlap, no moment is free of them, and holding everything until they end would stall
     /// the short ones. Here each session waits at most as long as its own transactions take. The
     /// call must not be cancelled.
-    pub async fn drain_and_hold_requests(&self, scope: HoldScope) -> RequestHold<'_> {
+    pub async fn drain_and_hold_requests(self: &Rc<Self>, scope: HoldScope) -> RequestHold<'_> {
         let deadline = self.predict_idle_time(scope).min(Instant::now() + MAX_DRAIN_DURATION);
         let drain = Rc::new(Drain { scope, deadline, deferred_jobs: RefCell::default() });
         self.drains.borrow_mut().push(Rc::clone(&drain));
         while deadline.min(self.predict_idle_time(scope)) > Instant::now() {
             sleep(IDLE_POLL_INTERVAL).await;
         }
-        let hold = self.hold_requests(scope);
+        let mut hold = self.hold_requests(scope);
+        hold.admits_lock_holders = true;
         self.drains.borrow_mut().retain(|other| !Rc::ptr_eq(other, &drain));
         drain.deferred_jobs.take().into_iter().for_each(|job| self.queue_job(job));
         hold
@@ -126,12 +131,17 @@ impl Slot {
         scope.contains(self.attachment.group, self.attachment.database.get_id())
     }
 
+    fn has_paused_notifications(&self) -> bool {
+        self.find_listener().is_some_and(|listener| listener.has_paused_notifications())
+    }
+
     /// Returns whether the request waits for an advisory lock, which may take for ever, and a retry
     /// would lose nothing: it has not committed, and its client has seen nothing.
-    fn can_wait_on_next_owner(&self) -> bool {
+    pub(super) fn can_wait_on_next_owner(&self) -> bool {
         self.was_restorable.get()
             && self.attachment.engine.is_waiting_for_advisory_lock()
             && self.attachment.is_request_repeatable()
+            && (self.was_idle.get() || !self.has_paused_notifications())
     }
 }
 
@@ -139,10 +149,17 @@ impl RequestHold<'_> {
     /// Returns whether the open transactions have finished in time, and their gateways know it.
     pub async fn wait_until_idle(&self) -> bool {
         let deadline = Instant::now() + IDLE_WAIT_TIMEOUT;
-        let is_idle = || self.server.count_open_transactions(self.scope) == 0;
-        while !is_idle() && Instant::now() < deadline {
+        while !self.is_idle() && Instant::now() < deadline {
             sleep(IDLE_POLL_INTERVAL).await;
         }
+        self.confirm_idle().await
+    }
+
+    fn is_idle(&self) -> bool {
+        self.server.count_open_transactions(self.scope) == 0
+    }
+
+    async fn confirm_idle(&self) -> bool {
         // A forced handoff or cutover goes ahead even if the result is `false`.
         let answers = self.server.advance_waiters(self.scope);
         let confirmation = async {
@@ -151,20 +168,57 @@ impl RequestHold<'_> {
                 drop(answer.await);
             }
         };
-        is_idle() && timeout(CONFIRMATION_TIMEOUT, confirmation).await.is_ok() && is_idle()
+        self.is_idle()
+            && timeout(CONFIRMATION_TIMEOUT, confirmation).await.is_ok()
+            && self.is_idle()
     }
 
     /// Like [`wait_until_idle`](Self::wait_until_idle), but every session must also be able to
     /// [migrate](SessionServer::migrate_sessions).
     pub async fn wait_until_migratable(&self) -> bool {
-        let Self { server, scope } = *self;
-        let is_idle = self.wait_until_idle().await;
-        // Listeners may still have to be sent the notifications of the last commits.
+        let is_migratable = || self.is_idle() && self.server.can_migrate_sessions(self.scope);
+        self.unblock_sessions_until(|| self.is_idle()).await;
+        if self.is_idle() {
+            // Listeners may still have to be sent the notifications of the last commits.
+            self.unblock_sessions_until(is_migratable).await;
+        }
+        self.confirm_idle().await && is_migratable()
+    }
+
+    /// Returns after [`IDLE_WAIT_TIMEOUT`] at the latest.
+    async fn unblock_sessions_until(&self, condition: impl Fn() -> bool) {
         let deadline = Instant::now() + IDLE_WAIT_TIMEOUT;
-        while is_idle && !server.can_migrate_sessions(scope) && Instant::now() < deadline {
+        while !condition() && Instant::now() < deadline {
+            self.unblock_sessions();
             sleep(IDLE_POLL_INTERVAL).await;
         }
-        is_idle && server.count_open_transactions(scope) == 0 && server.can_migrate_sessions(scope)
+    }
+
+    /// Lets those sessions proceed that the hold itself keeps from becoming migratable.
+    fn unblock_sessions(&self) {
+        let mut blocked_databases = FxHashSet::default();
+        let slots = self.server.active_slots.borrow();
+        for slot in slots.values().filter(|slot| slot.is_in(self.scope)) {
+            if slot.can_wait_on_next_owner() {
+                // The client has no output of the request, so for it these precede the transaction.
+                let listener = slot.find_listener().filter(|_| slot.was_idle.get());
+                listener.inspect(|listener| listener.set_paused(false));
+            } else if self.admits_lock_holders
+                && slot.attachment.engine.is_waiting_for_advisory_lock()
+            {
+                blocked_databases.insert(slot.attachment.database.get_id());
+            }
+        }
+        drop(slots);
+        let is_blocking = |QueuedJob { slot, session, .. }: &QueuedJob| {
+            (!session.is_idle() && slot.has_paused_notifications())
+                || (blocked_databases.contains(&slot.attachment.database.get_id())
+                    && slot.attachment.engine.holds_contended_lock())
+        };
+        let jobs = self.server.queue.borrow_mut().take_held_jobs(self.scope, is_blocking);
+        for job in jobs {
+            self.server.start_job(Admission { job, is_refused: false });
+        }
     }
 
     /// Leaves the end of a group's hold to [`SessionServer::drop_group`].

@@ -12,6 +12,7 @@ use rustc_hash::FxHashSet;
 use tokio::sync::oneshot;
 
 use super::{HoldScope, SessionServer, Slot, get_session_key};
+use crate::notifications::Listener;
 
 /// Bounds the locks and channels of one database, so that they fit in the transport's queue.
 const MAX_ENTRY_COUNT: usize = 1 << 17;
@@ -84,7 +85,8 @@ impl SessionServer {
     }
 
     /// Closes each database in `scope` in which a session has state to pass on. Before it yields, the
-    /// caller must remove those from the directory. A session with a running request loses its state.
+    /// caller must remove those from the directory. A session with a running request loses its state,
+    /// unless that request can wait on the next owner.
     pub fn migrate_sessions(&self, scope: HoldScope) -> Migration {
         let (mut migration, mut links) = (Migration::default(), BTreeMap::new());
         migration.closed_attachments =
@@ -120,7 +122,7 @@ impl SessionServer {
         for slot in self.slots.borrow().values() {
             let attachment = &slot.attachment;
             if slot.is_in(scope)
-                && slot.retained_state.borrow().has_session_locks
+                && attachment.retained_state.borrow().has_session_locks
                 && !(attachment.is_closed() || attachment.database.is_closed())
             {
                 holders.entry(attachment.database.get_id()).or_default().push(Rc::clone(slot));
@@ -132,24 +134,26 @@ impl SessionServer {
 
 fn is_within_limit(slots: &[Rc<Slot>]) -> bool {
     let count_entries = |slot: &Rc<Slot>| {
-        let listener = slot.retained_state.borrow().listener.upgrade();
         slot.attachment.engine.count_advisory_locks()
-            + listener.map_or(0, |listener| listener.channels.borrow().len())
+            + slot.find_listener().map_or(0, |listener| listener.channels.borrow().len())
     };
     slots.iter().map(count_entries).sum::<usize>() <= MAX_ENTRY_COUNT
 }
 
 impl Slot {
+    pub(super) fn find_listener(&self) -> Option<Rc<Listener>> {
+        self.attachment.retained_state.borrow().listener.upgrade()
+    }
+
     /// Returns whether the gateway has been sent everything that has happened to the session.
     fn can_migrate(&self) -> bool {
-        let listener = self.retained_state.borrow().listener.upgrade();
-        !self.has_started_job.get()
+        (!self.has_started_job.get() || self.can_wait_on_next_owner())
             && !self.attachment.database.is_restoring_sessions()
-            && listener.is_none_or(|listener| listener.has_sent_all())
+            && self.find_listener().is_none_or(|listener| listener.has_sent_all())
     }
 
     fn save_state(&self, id: u64) -> SessionMigration {
-        let state = self.retained_state.borrow();
+        let state = self.attachment.retained_state.borrow();
         let channels = state.listener.upgrade().map(|listener| listener.channels.borrow().clone());
         SessionMigration {
             id,

@@ -19,7 +19,7 @@ use celldb_protocol::credentials::Login;
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_protocol::session::{
     self as messages, AttachmentId, Envelope, Request, ServedGroup, SessionKey, SessionMessage,
-    ToCompute, ToGateway, count_ticks,
+    ToCompute, ToGateway, TransactionState, count_ticks,
 };
 use celldb_protocol::{DatabaseId, Epoch, GroupId, NodeId};
 use celldb_sql_types::{SqlResult, sql_error};
@@ -41,7 +41,7 @@ use crate::context::Context;
 use crate::link::{Link, LinkTable, MessageSender};
 use crate::receipt::ReceiptKey;
 use crate::running::run_attributed_request;
-use crate::session::{Job, Restoration, RetainedState, Session, SharedState};
+use crate::session::{Job, Restoration, Session, SharedState};
 
 /// How often requests that wait for a backlog of fetches or for coroutines are considered again.
 const DISK_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -92,12 +92,13 @@ struct Slot {
     attachment: Rc<Attachment>,
     /// Empty while a request has the session.
     session: Cell<Option<Box<Session>>>,
-    /// As of the end of the last request.
-    retained_state: RefCell<RetainedState>,
     /// A request has left the queue, and has not finished.
     has_started_job: Cell<bool>,
-    /// Another owner could have continued the session at the start of the latest request.
+    /// Another owner could have continued the session at the start of the latest request, given a
+    /// migration of its locks, channels and temporary objects.
     was_restorable: Cell<bool>,
+    /// The session was outside a transaction block at that time.
+    was_idle: Cell<bool>,
     /// Until the gateway has this many messages of the link, its copy of the session may still be in
     /// a transaction or have locks that have ended here.
     required_message_count: Cell<u64>,
@@ -244,14 +245,14 @@ impl SessionServer {
     /// Returns whether a session of `group` has state outside transactions that a handoff loses.
     pub fn has_session_state(&self, group: GroupId) -> bool {
         let slots = self.slots.borrow();
-        let has_state = |slot: &Slot| !slot.retained_state.borrow().is_empty();
+        let has_state = |slot: &Slot| !slot.attachment.retained_state.borrow().is_empty();
         slots.values().any(|slot| slot.attachment.group == group && has_state(slot))
     }
 
     /// Returns whether a session of `group` has a cursor `WITH HOLD`, which does not migrate.
     pub fn has_held_cursor(&self, group: GroupId) -> bool {
         let slots = self.slots.borrow();
-        let has_cursor = |slot: &Slot| slot.retained_state.borrow().has_held_cursor;
+        let has_cursor = |slot: &Slot| slot.attachment.retained_state.borrow().has_held_cursor;
         slots.values().any(|slot| slot.attachment.group == group && has_cursor(slot))
     }
 
@@ -453,9 +454,9 @@ impl SessionServer {
             login,
             attachment,
             session,
-            retained_state: RefCell::default(),
             has_started_job: Cell::new(false),
             was_restorable: Cell::new(false),
+            was_idle: Cell::new(false),
             required_message_count: Cell::new(0),
             work: WorkTimer::default(),
             quorum_watch: QuorumWatch::default(),
@@ -469,11 +470,18 @@ impl SessionServer {
         self.request_counter.increment(1);
         self.refusal_counter.increment(job.is_refused.into());
         // Such a job may have locks, or a transaction, of which the slot knows nothing yet.
-        let is_restoring = job.restoration.as_ref().is_some_and(|restoration| {
-            restoration.state.has_session_locks || restoration.state.transaction.has_statements()
-        });
-        slot.was_restorable
-            .set(!slot.work.is_open() && slot.retained_state.borrow().is_empty() && !is_restoring);
+        let state = job.restoration.as_ref().map(|restoration| &restoration.state);
+        let has_session_locks = slot.attachment.retained_state.borrow().has_session_locks
+            || state.is_some_and(|state| state.has_session_locks);
+        slot.was_restorable.set(
+            !slot.work.is_open()
+                && !slot.attachment.retained_state.borrow().has_held_cursor
+                && !state.is_some_and(|state| state.transaction.has_statements()),
+        );
+        slot.was_idle.set(
+            session.is_idle()
+                && state.is_none_or(|state| state.transaction == TransactionState::Idle),
+        );
         slot.has_started_job.set(true);
         slot.work.begin_work();
         slot.quorum_watch.restart();
@@ -490,7 +498,7 @@ impl SessionServer {
                 run_attributed_request(slot.attachment.database.get_id(), session.run_job(job))
                     .await;
             std::mem::forget(guard);
-            if !slot.was_restorable.get() || session.has_partial_replies() {
+            if !slot.was_restorable.get() || has_session_locks || session.has_partial_replies() {
                 slot.required_message_count.set(slot.attachment.link.get_sent_count());
             }
             server.finish_job(&slot, session);
@@ -501,7 +509,7 @@ impl SessionServer {
         let latency = slot.arrival_time.get().elapsed();
         self.activity.borrow_mut().record_request(slot.attachment.database.get_id(), latency);
         slot.attachment.finish_request(session.get_idle_timeout());
-        slot.retained_state.replace(session.describe_retained_state());
+        slot.attachment.retained_state.replace(session.describe_retained_state());
         slot.has_started_job.set(false);
         if session.is_transaction_restorable() {
             slot.work.end_work();

@@ -41,8 +41,9 @@ impl Session {
                     ChannelCommand::Listen(channel) => _ = channels.insert(channel.clone()),
                     ChannelCommand::Unlisten(Some(channel)) => _ = channels.remove(channel),
                     ChannelCommand::Unlisten(None) => channels.clear(),
-                    ChannelCommand::Notify { .. } => {}
+                    ChannelCommand::Notify { .. } => continue,
                 }
+                self.attachment.record_channel_change();
             }
         }
         self.listener.take_if(|listener| listener.channels.borrow().is_empty());

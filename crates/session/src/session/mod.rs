@@ -598,6 +598,7 @@ impl Session {
             listener.channels.borrow_mut().extend(channels);
             self.listener = Some(listener);
         }
+        self.attachment.retained_state.replace(self.describe_retained_state());
         Ok(())
     }
 

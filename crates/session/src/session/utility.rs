@@ -326,6 +326,7 @@ impl Session {
                 self.context.settings.borrow_mut().reset_values()?;
                 self.statements.remove_all_named(&mut self.output.progress.changes);
                 self.attachment.engine.reset();
+                self.attachment.record_channel_change();
                 self.listener = None;
                 self.drop_temporary_objects()?;
                 Ok("DISCARD ALL")

@@ -112,6 +112,94 @@ fn a_waiter_keeps_waiting_on_the_next_owner() {
 }
 
 #[test]
+fn a_waiter_keeps_the_state_that_it_had_before_its_request() {
+    run_scenario(async |cell| {
+        let (mut holder, mut waiter) = connect_holder(&cell).await;
+        waiter.query("CREATE TEMPORARY TABLE cart AS SELECT 7 AS a; LISTEN events").await;
+        waiter.query("SELECT pg_advisory_lock(2)").await;
+        let query = "SELECT pg_advisory_lock(2), pg_advisory_lock(3); SELECT pg_advisory_lock(1)";
+        waiter.submit(Messages::new().query(query));
+        for index in 0..3 {
+            sleep_millis(500).await;
+            holder.query(&format!("NOTIFY events, '{index}'")).await;
+            assert!(cell.migrate_sessions().await, "migration {index}");
+            cell.fail_over_to_new_process(false);
+            let start_time = Instant::now();
+            assert_eq!(holder.query("SELECT pg_try_advisory_lock(2) AS a").await, FALSE);
+            assert!(start_time.elapsed() < MIGRATION_TIMEOUT / 10);
+            assert_eq!(waiter.count_unread_replies(), 1);
+            assert_eq!(waiter.receive().await, format!("notification events {index}"));
+        }
+        assert_eq!(holder.query(UNLOCK).await, TRUE);
+        assert!(waiter.receive().await.ends_with("SELECT 1; idle"));
+        for key in [2, 2, 3] {
+            let unlock = format!("SELECT pg_advisory_unlock({key}) AS a");
+            assert_eq!(waiter.query(&unlock).await, TRUE);
+        }
+        let try_locks = "SELECT pg_try_advisory_lock(2) AND pg_try_advisory_lock(3) AS a";
+        assert_eq!(holder.query(try_locks).await, TRUE);
+        assert_eq!(waiter.query("SELECT a FROM cart").await, "<a>; (7); SELECT 1; idle");
+    });
+}
+
+#[test]
+fn a_waiter_does_not_migrate_if_its_request_has_changed_its_earlier_state() {
+    for statement in [
+        "SELECT pg_advisory_unlock(2)",
+        "SELECT pg_advisory_unlock(2), pg_advisory_lock(2)",
+        "SELECT pg_advisory_unlock_all()",
+        "UNLISTEN events",
+        "LISTEN other_events",
+        "DISCARD ALL",
+    ] {
+        run_scenario(async |cell| {
+            let (_holder, mut waiter) = connect_holder(&cell).await;
+            waiter.query("LISTEN events").await;
+            if statement.starts_with("SELECT") {
+                waiter.query("SELECT pg_advisory_lock(2)").await;
+            }
+            waiter.submit(Messages::new().query(statement).query("SELECT pg_advisory_lock(1)"));
+            sleep_millis(500).await;
+            assert!(!cell.migrate_sessions().await, "{statement}");
+        });
+    }
+}
+
+#[test]
+fn a_hold_lets_a_listener_end_the_block_that_delays_its_notifications() {
+    run_scenario(async |cell| {
+        let (mut notifier, mut listener) = connect_holder(&cell).await;
+        listener.query("LISTEN events").await;
+        listener.query("BEGIN").await;
+        notifier.query("NOTIFY events").await;
+        let finish_block = async {
+            sleep_millis(5).await;
+            assert_eq!(listener.query("SELECT 1 AS a").await, "<a>; (1); SELECT 1; open");
+            assert_eq!(listener.query("COMMIT").await, "COMMIT; idle");
+            assert_eq!(listener.receive().await, "notification events");
+        };
+        tokio::join!(async { assert!(cell.migrate_sessions().await) }, finish_block);
+    });
+}
+
+#[test]
+fn a_hold_after_a_drain_admits_the_holder_for_which_an_open_transaction_waits() {
+    run_scenario(async |cell| {
+        let (mut holder, mut waiter) = connect_holder(&cell).await;
+        waiter.query("CREATE TABLE items (id int)").await;
+        waiter.query("BEGIN; INSERT INTO items VALUES (1)").await;
+        waiter.submit(Messages::new().query("SELECT pg_advisory_lock(1); COMMIT"));
+        sleep_millis(500).await;
+        let server = &cell.get_owner().server;
+        let hold = server.drain_and_hold_requests(HoldScope::Group(GROUP)).await;
+        holder.submit(Messages::new().query(UNLOCK));
+        assert!(hold.wait_until_migratable().await);
+        assert_eq!(holder.receive().await, TRUE);
+        assert!(waiter.receive().await.ends_with("COMMIT; idle"));
+    });
+}
+
+#[test]
 fn a_forced_migration_ends_transactions_and_keeps_only_the_locks_of_idle_sessions() {
     run_scenario(async |cell| {
         let (mut holder, mut busy) = connect_holder(&cell).await;
