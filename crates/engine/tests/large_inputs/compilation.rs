@@ -31,3 +31,31 @@ fn compilation_is_charged_and_its_refusal_is_not_cached() {
         }
     });
 }
+
+#[test]
+fn refuses_only_more_compared_constants_than_the_limit() {
+    run_test(|fixture| {
+        fixture.run("CREATE TABLE items (id int)");
+        let session = open_session(&fixture.database);
+        let catalog = session.begin(TransactionOptions::default()).get_catalog().unwrap();
+        let refusal = Err(SqlState::STATEMENT_TOO_COMPLEX);
+        for (count, template, separator, expected) in [
+            (32_768, "id <> $n", " AND ", Ok(())),
+            (32_769, "id <> $n", " AND ", refusal),
+            (100_000, "$n < id", " OR ", refusal),
+            (40_000, "id = $n AND id > 0", " OR ", Ok(())),
+            (40_000, "id NOT IN ($n, -1)", " AND ", Ok(())),
+        ] {
+            let conditions = Vec::from_iter(
+                (0..count).map(|number| template.replace("$n", &number.to_string())),
+            );
+            let sql = format!("SELECT FROM items WHERE {}", conditions.join(separator));
+            let result = session.run_preemptible(|| PlanCache::new(0).prepare(&sql, &[], &catalog));
+            assert_eq!(
+                result.map(drop).map_err(|error| error.state),
+                expected,
+                "{count}: {template}"
+            );
+        }
+    });
+}

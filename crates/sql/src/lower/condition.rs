@@ -29,7 +29,12 @@ impl Writer<'_> {
             ExprKind::Or(operands) if condition.has_subquery() && self.needs_order(operands) => {
                 self.write_in_order(operands, true)
             }
-            ExprKind::Or(operands) => self.write_disjunction(operands),
+            ExprKind::Or(operands) => {
+                self.disjunction_depth += 1;
+                self.write_disjunction(operands)?;
+                self.disjunction_depth -= 1;
+                Ok(())
+            }
             ExprKind::InQuery { operands, query } => self.write_membership_test(operands, query),
             ExprKind::Compare { .. } => self.write_comparison_test(condition),
             ExprKind::Column(_) => self.write_wrapped("(", condition, " = 1)"),

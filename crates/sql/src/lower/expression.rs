@@ -2,13 +2,16 @@
 
 use celldb_sql_types::{
     Collation, Cost, SqlError, SqlResult, StoredValue, Type, Value, Volatility, count_steps,
-    encode_storage,
+    encode_storage, sql_error,
 };
 
 use super::Writer;
 use crate::environment::CompileContext;
 use crate::routine::{Callee, internal};
 use crate::tree::{ColumnRef, Expr, ExprKind, Field, Query};
+
+/// SQLite compares each such constant with all earlier ones, and continues after a cancellation.
+const MAX_COMPARED_CONSTANT_COUNT: usize = 32_768;
 
 /// Returns whether SQLite may store values of `data_type` as text, which collations apply to.
 fn needs_collation(data_type: Type) -> bool {
@@ -135,13 +138,36 @@ impl Writer<'_> {
     }
 
     fn write_comparison(&mut self, left: &Expr, symbol: &str, right: &Expr) -> SqlResult<()> {
-        self.write_between(
-            "(",
-            |writer| writer.write_left_operand(left, std::slice::from_ref(right)),
-            " ",
-        )?;
-        self.push(symbol)?;
-        self.write_wrapped(" ", right, ")")
+        self.push("(")?;
+        let left_offset = self.text.len();
+        self.write_left_operand(left, std::slice::from_ref(right))?;
+        self.record_compared_constant(left, symbol, left_offset)?;
+        write!(self, " {symbol} ")?;
+        let right_offset = self.text.len();
+        self.write_expr(right)?;
+        self.record_compared_constant(right, symbol, right_offset)?;
+        self.push(")")
+    }
+
+    /// Counts `operand`, whose text starts at `offset`, if it is a new constant. Equalities below `OR`
+    /// are exempt, because SQLite turns most of them into an `IN` list or into index searches.
+    fn record_compared_constant(
+        &mut self,
+        operand: &Expr,
+        symbol: &str,
+        offset: usize,
+    ) -> SqlResult<()> {
+        if operand.as_constant().is_some() && (symbol != "=" || self.disjunction_depth == 0) {
+            self.compared_constants.insert(self.text[offset..].into());
+        }
+        if self.compared_constants.len() > MAX_COMPARED_CONSTANT_COUNT {
+            return Err(sql_error!(
+                STATEMENT_TOO_COMPLEX,
+                "a query can compare with at most {MAX_COMPARED_CONSTANT_COUNT} distinct constants"
+            )
+            .with_hint("Use IN, NOT IN or an array."));
+        }
+        Ok(())
     }
 
     /// Writes an operand that is compared with each of `others`. SQLite uses no index for an `OR`

@@ -28,7 +28,7 @@ mod window;
 use std::fmt::{self, Write};
 
 use celldb_sql_types::{SqlResult, Type, sql_error};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 pub(crate) use self::condition::{MAX_ORDERED_DEPTH, MAX_ORDERED_OPERAND_COUNT};
 use self::optional_filter::OptionalFilter;
@@ -137,6 +137,10 @@ struct Writer<'a> {
     set_operand_depth: usize,
     full_join_count: usize,
     aggregate_count: usize,
+    /// See [`Writer::record_compared_constant`].
+    compared_constants: FxHashSet<Box<str>>,
+    /// The number of enclosing `OR` conditions.
+    disjunction_depth: usize,
     text: String,
     bindings: Vec<Expr>,
     /// The index in `bindings` of each statement parameter that is in use.
@@ -172,6 +176,8 @@ impl<'a> Writer<'a> {
             set_operand_depth: 0,
             full_join_count: 0,
             aggregate_count: 0,
+            compared_constants: FxHashSet::default(),
+            disjunction_depth: 0,
         }
     }
 
