@@ -175,7 +175,7 @@ fn skips_call_under_limit_zero_in_a_sort_key() {
         for (limit, expected) in [("0", "100 100"), ("1 - 1", "100 100"), ("2 - 1", "40 100")] {
             let statement = format!(
                 "SELECT (SELECT cardinality(ARRAY(SELECT balance FROM {source} LIMIT {limit}))
-                     FROM request WHERE id = 2 ORDER BY 1)"
+                     FROM request WHERE payer = 2 ORDER BY 1)"
             );
             assert_eq!(get_balances(2, &statement), expected, "{statement}");
         }
