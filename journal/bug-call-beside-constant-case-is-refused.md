@@ -6,6 +6,6 @@
 
 **Cause.** Any operand that PostgreSQL may fold counted as removing the other operands. For a strict call or a comparison, only a null does.
 
-**Fix.** A `CASE` or `COALESCE` whose results are non-null constants or table columns is accepted there.
+**Fix.** A `CASE` or `COALESCE` whose results are non-null constants, table columns, or arithmetic on those is accepted there.
 
 **Test.** `accepts_call_beside_constant_branch_that_is_not_null`.

@@ -14,6 +14,6 @@
 
 **Its fix.** One run sees one state, so it is right if either group of inputs is unchanged. The transaction tracks the tables that change after the Bind, and the early run records what it reads. The first fetch keeps that run, repeats it, or fails with 0A000 if both groups have changed. A query with side effects has no early run, so a change of its tables is enough for the error. A snapshot per portal, with the transaction's earlier writes, would give an answer in these cases too. It was not attempted.
 
-**Cost.** Changes are tracked by table, so the error also follows a write to other rows, where the result was right before. A query that calls both stable and volatile functions counts the tables of each as those of both. `tests/known_issues/histories/bound_portal_is_refused_after_change.py` shows the error.
+**Cost.** Changes are tracked by table, so the error also follows a write to other rows, where the result was right before. `tests/known_issues/histories/bound_portal_is_refused_after_change.py` shows the error.
 
 **Tests.** `a_portal_has_the_session_state_of_its_first_fetch` and `only_the_volatile_functions_of_a_portal_see_changes_after_its_bind`.

@@ -29,7 +29,7 @@
 | A quotient of a `UNION ALL` view failed on a filtered row | SQLite moves conditions into it in reverse order, and replaces a column with its constant | The condition is guarded, and the equality becomes a range |
 | The text of a view had `public.orders.id` after `orders` became an alias | The alias was added alone | The schema is removed |
 | A chain after an error kept the modes of `SET TRANSACTION`, and the level could change after `DEALLOCATE` | The error did not undo them, and only a read counted as a query | PostgreSQL's rules |
-| A read-only transaction could not write a temporary table | The check ignored the table | Statements and `COPY` can. Functions and temporary sequences still get 25006 |
+| A read-only transaction could not write a temporary table | The check ignored the table | Statements and `COPY` can. So can [functions](bug-read-only-temporary-write.md) |
 | Five valid forms gave 42601, such as `COLLATION FOR`, and `GROUPING` in a subquery 42803 | No rule named them | 0A000 |
 | `EXPLAIN` of 8,192 branches stalled a node; a view could have 1,650 columns | No limits | 54001 and 54011 |
 | After `SS TZH`, `to_timestamp` read a minus as the sign | The separator was not consumed | PostgreSQL's count of skipped separators |

@@ -153,6 +153,10 @@ pub trait Host: TableHost {
 
     /// Fails with 25006 if the transaction is read-only.
     fn check_writable(&self, command: &str) -> SqlResult<()>;
+    /// Like [`Host::check_writable`], for a `command` that changes only temporary objects.
+    fn check_temporary_write(&self, command: &str) -> SqlResult<()> {
+        self.check_writable(command)
+    }
 
     /// Returns whether the statement must call [`Host::lock_row`] and [`Host::lock_key`].
     fn needs_locks(&self) -> bool;

@@ -90,6 +90,7 @@ impl Host for TrackedHost<'_> {
         fn get_sequence_state(sequence: &Sequence) -> SqlResult<(i64, bool)>;
         fn get_activity_host() -> SqlResult<&dyn ActivityHost>;
         fn check_writable(command: &str) -> SqlResult<()>;
+        fn check_temporary_write(command: &str) -> SqlResult<()>;
         fn needs_locks() -> bool;
         fn lock_row(row: RowId, mode: LockMode, policy: WaitPolicy) -> SqlResult<bool>;
         fn lock_key(key: KeyId) -> SqlResult<()>;

@@ -1,4 +1,4 @@
-"""The early run of a bound portal raises errors, takes row locks and keeps outdated values.
+"""The early run of a bound portal takes its row locks before the first fetch.
 
 With --control, the other statement runs before the Bind. With --postgres, POSTGRES_URL answers.
 """
@@ -12,16 +12,11 @@ from harness import IS_CONTROL, Region, run_script
 
 SCHEMA = """
     CREATE SCHEMA portals;
-    CREATE TABLE rates (id int PRIMARY KEY, rate int); INSERT INTO rates VALUES (1, 0);
-    CREATE FUNCTION get_rate() RETURNS int LANGUAGE plpgsql
-        AS 'BEGIN RETURN (SELECT rate FROM rates); END';
-    CREATE FUNCTION get_fee() RETURNS int LANGUAGE plpgsql STABLE AS 'BEGIN RETURN get_rate(); END'"""
+    CREATE TABLE rates (id int PRIMARY KEY, rate int); INSERT INTO rates VALUES (1, 0)"""
 UPDATE = "UPDATE rates SET rate = 7"
 # The query, the statement before its fetch, and whether another session runs that statement.
 CASES = {
-    "setting": ("SELECT current_setting('app.tenant')::int", "SET LOCAL app.tenant = 7", False),
     "row_lock": ("SELECT rate FROM rates FOR UPDATE", UPDATE, True),
-    "volatile_below_stable": ("SELECT get_fee()", UPDATE, False),
 }
 
 

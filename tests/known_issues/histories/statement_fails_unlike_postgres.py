@@ -48,10 +48,6 @@ CASES = {
         CHECKED_DEBIT.format("LIMIT 2"),
         CHECKED_DEBIT.format("ORDER BY id LIMIT 2"),
     ),
-    "write_beside_constant_case": (
-        "SELECT debit(id) * CASE WHEN 'USD' = 'USD' THEN 1 ELSE total + 1 END FROM shares",
-        "SELECT debit(id) * 1 FROM shares",
-    ),
     "domain_parameter_in_group_key": (
         GROUPED_PRODUCT.format(""),
         GROUPED_PRODUCT.format("(numeric)"),

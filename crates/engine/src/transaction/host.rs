@@ -127,6 +127,17 @@ impl Run<'_> {
     }
 }
 
+impl Run<'_> {
+    /// A read-only transaction of the owner may change a temporary `sequence`.
+    fn check_sequence_writable(&self, sequence: &Sequence, command: &str) -> SqlResult<()> {
+        self.inputs.check_writable(command).or_else(|error| {
+            let is_allowed = self.transaction.session.context.is_owner()
+                && self.workspace.connection.catalog.is_temporary(sequence.id);
+            is_allowed.then_some(()).ok_or(error)
+        })
+    }
+}
+
 impl Host for Run<'_> {
     fn get_transaction_time(&self) -> Timestamp {
         let values = &mut *self.transaction.ordered_values.borrow_mut();
@@ -251,7 +262,7 @@ impl Host for Run<'_> {
     fn advance_sequence(&self, sequence: &Sequence) -> SqlResult<i64> {
         self.begin_ordered_call()?;
         self.make_call(Call::AdvanceSequence { id: sequence.id }, || {
-            self.inputs.check_writable("nextval()")?;
+            self.check_sequence_writable(sequence, "nextval()")?;
             self.lock_sequence(sequence)?;
             self.wait_for_sequence_position(sequence)?;
             let value =
@@ -266,7 +277,8 @@ impl Host for Run<'_> {
 
     fn set_sequence(&self, sequence: &Sequence, value: i64, is_called: bool) -> SqlResult<()> {
         self.make_call(Call::SetSequence { id: sequence.id, value, is_called }, || {
-            self.check_writable("setval()")?;
+            self.check_sequence_writable(sequence, "setval()")?;
+            self.begin_writing()?;
             self.lock_sequence(sequence)?;
             self.wait_for_sequence_position(sequence)?;
             let (session, position) = (&self.transaction.session, Position { value, is_called });
@@ -301,6 +313,13 @@ impl Host for Run<'_> {
 
     fn check_writable(&self, command: &str) -> SqlResult<()> {
         self.inputs.check_writable(command)?;
+        self.begin_writing()
+    }
+
+    fn check_temporary_write(&self, command: &str) -> SqlResult<()> {
+        if !self.transaction.session.context.is_owner() {
+            self.inputs.check_writable(command)?;
+        }
         self.begin_writing()
     }
 

@@ -15,7 +15,7 @@ use celldb_sql_types::{SqlError, SqlResult};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::run::Run;
-use super::{Isolation, Transaction};
+use super::{Isolation, Savepoint, Transaction, is_transient};
 
 /// The tables that have changed since a point in a transaction.
 #[derive(Clone)]
@@ -64,6 +64,21 @@ impl Transaction {
             *value = self.context.session.context.get_setting(name);
         }
         reads
+    }
+
+    /// Releases the `savepoint` that precedes the early run of a query, and returns the error of its
+    /// `result` that the first fetch must raise. Fails with an error that the query has not caused.
+    pub fn finish_early_run<T>(
+        &mut self,
+        savepoint: Savepoint,
+        result: SqlResult<T>,
+    ) -> SqlResult<Option<SqlError>> {
+        let error = match result {
+            Ok(_) => None,
+            Err(error) if is_transient(&error) => return Err(error),
+            Err(error) => self.rollback_to_savepoint(savepoint).map(|()| Some(error))?,
+        };
+        self.release_savepoint(savepoint).map(|()| error)
     }
 
     /// Fails unless a run with `reads` has the rows that it would have had at the start of `watch`.
@@ -126,18 +141,12 @@ impl Run<'_> {
     }
 
     pub fn record_table_reads(&self, tables: &[TableLock]) {
-        let Some(plan) = self.plan else { return };
         self.record_read(|reads| {
-            let table_ids = tables.iter().map(|table| table.table_id);
-            let is_volatile =
-                plan.calls_volatile_function() && !std::ptr::eq(tables, plan.get_table_locks());
-            if is_volatile {
-                reads.volatile_table_ids.extend(table_ids.clone());
-            }
-            // With functions of both kinds, either may be the one that opens `tables`.
-            if !is_volatile || plan.calls_stable_function() {
-                reads.snapshot_table_ids.extend(table_ids);
-            }
+            let table_ids = match self.workspace.connection.sql.is_in_volatile_call() {
+                true => &mut reads.volatile_table_ids,
+                false => &mut reads.snapshot_table_ids,
+            };
+            table_ids.extend(tables.iter().map(|table| table.table_id));
         });
     }
 

@@ -32,14 +32,21 @@ impl Session {
         }
         let formats = portal.formats.clone();
         let destination = self.create_spooling_destination(formats, 0);
-        let (_, reads) =
-            self.record_reads(|session| session.start_portal(name, &binding, destination))?;
-        self.portals.get_portal("portal", name)?.early_run =
-            Some(Box::new(EarlyRun { binding, watch, reads }));
+        let savepoint = self.block.access_database(&mut self.output.gate)?.create_savepoint()?;
+        let (result, reads) =
+            self.record_reads(|session| Ok(session.start_portal(name, &binding, destination)))?;
+        let transaction = self.block.access_database(&mut self.output.gate)?;
+        let error = transaction.finish_early_run(savepoint, result)?;
+        let portal = self.portals.get_portal("portal", name)?;
+        if error.is_some() {
+            portal.state = PortalState::Failed;
+        }
+        portal.early_run = Some(Box::new(EarlyRun { binding, watch, reads, error }));
         Ok(())
     }
 
-    /// Precedes each fetch. Binds the portal `name` again if its early run has outdated inputs.
+    /// Precedes each fetch. Binds the portal `name` again if its early run has outdated inputs, and
+    /// otherwise raises the error of that run.
     pub(super) fn discard_outdated_run(&mut self, name: &str) -> SqlResult<()> {
         let portal = self.portals.get_portal("cursor", name)?;
         let Some(run) = portal.early_run.take() else { return Ok(()) };
@@ -48,7 +55,7 @@ impl Session {
         let transaction = self.block.access_database(&mut self.output.gate)?;
         portal.state = match transaction.needs_second_run(&run.watch, &run.reads)? {
             true => PortalState::Bound(run.binding),
-            false => state,
+            false => run.error.map_or(Ok(state), Err)?,
         };
         Ok(())
     }

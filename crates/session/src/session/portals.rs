@@ -5,7 +5,7 @@ use std::rc::Rc;
 use celldb_engine::{QueryReads, TableWatch};
 use celldb_quota::{Account, WorkingMemory};
 use celldb_sql::Plan;
-use celldb_sql_types::{SqlResult, Value, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, Value, sql_error};
 
 use super::statements::{Command, PreparedStatement};
 use crate::rows::{Columns, Formats, UnfetchedRows};
@@ -40,6 +40,7 @@ pub struct EarlyRun {
     pub binding: Binding,
     pub watch: Rc<TableWatch>,
     pub reads: QueryReads,
+    pub error: Option<SqlError>,
 }
 
 pub enum PortalState {

@@ -78,7 +78,9 @@ const LEDGER: &str = "CREATE TABLE accounts (id int PRIMARY KEY, balance int);
     CREATE FUNCTION get_balance() RETURNS int LANGUAGE plpgsql SET search_path = public
         AS 'BEGIN RETURN (SELECT balance FROM accounts); END';
     CREATE FUNCTION get_amount() RETURNS int LANGUAGE plpgsql STABLE
-        AS 'BEGIN RETURN (SELECT amount FROM payouts); END'";
+        AS 'BEGIN RETURN (SELECT amount FROM payouts); END';
+    CREATE FUNCTION get_limit() RETURNS int LANGUAGE plpgsql STABLE
+        AS 'BEGIN RETURN get_balance(); END'";
 const CHANGE_BALANCE: &str = "UPDATE accounts SET balance = 70";
 const CHANGE_AMOUNT: &str = "UPDATE payouts SET amount = 5";
 
@@ -117,6 +119,7 @@ fn a_portal_has_the_session_state_of_its_first_fetch() {
         (read_tenant, "SET LOCAL app.tenant = 2", Some("2")),
         (read_tenant, "SELECT set_config('app.tenant', '2', true)", Some("2")),
         (read_tenant, CHANGE_AMOUNT, Some("1")),
+        ("SELECT current_setting('app.region')", "SET LOCAL app.region = 2", Some("2")),
         (read_tenant, change_both, None),
         ("SELECT amount FROM payouts", change_both, Some("40")),
         ("SELECT amount + get_balance() FROM payouts", change_both, Some("140")),
@@ -137,6 +140,10 @@ fn only_the_volatile_functions_of_a_portal_see_changes_after_its_bind() {
     let cases = [
         ("SELECT get_balance() FROM payouts", CHANGE_BALANCE, Some("70")),
         ("SELECT get_amount()", CHANGE_AMOUNT, Some("40")),
+        ("SELECT get_limit()", CHANGE_BALANCE, Some("70")),
+        ("SELECT get_amount() + get_balance()", CHANGE_BALANCE, Some("110")),
+        ("SELECT get_amount() + get_balance()", CHANGE_AMOUNT, Some("140")),
+        ("SELECT 60 / (100 - get_balance())", CHANGE_BALANCE, Some("2")),
         ("SELECT get_balance() + (SELECT amount FROM payouts)", CHANGE_AMOUNT, Some("140")),
         ("SELECT pay(amount) FROM payouts", CHANGE_BALANCE, Some("30")),
         (
@@ -160,6 +167,24 @@ fn only_the_volatile_functions_of_a_portal_see_changes_after_its_bind() {
     check_late_fetch(query, CHANGE_BALANCE, false, None);
     let query = "SELECT pay(amount) FROM payouts";
     check_late_fetch(query, "CREATE TABLE notes (id int)", false, Some("60"));
+}
+
+#[test]
+fn a_portal_raises_the_error_of_its_query_at_its_first_fetch() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        let query = "SELECT 1 / (id - 1) FROM items";
+        let bind_query = || Messages::new().parse("", query).bind("rows", "", 0, &[]).sync();
+        client.query("BEGIN; INSERT INTO items VALUES (1)").await;
+        assert_eq!(client.send(bind_query()).await, "parsed; bound; open");
+        assert_eq!(client.query("COMMIT").await, "COMMIT; idle");
+
+        client.query("BEGIN").await;
+        assert_eq!(client.send(bind_query()).await, "parsed; bound; open");
+        assert_eq!(client.query("DELETE FROM items").await, "DELETE 1; open");
+        let answer = client.send(Messages::new().execute("rows", 0).sync()).await;
+        assert_eq!(answer, "ERROR 22012; failed");
+    });
 }
 
 #[test]

@@ -13,9 +13,8 @@ use super::rewrite::check_function_width;
 use super::scan_effects::keep_order;
 use super::scope::{Range, RangeKind};
 use super::subplan::is_unrepeatable;
-use super::{Binder, Locate, get_with_clause};
+use super::{Binder, Locate, ScanPath, get_with_clause};
 use crate::ResultColumn;
-use crate::catalog::Oid;
 use crate::routine::{Callee, internal, subplan};
 use crate::sqlite::MAX_FUNCTION_COLUMN_COUNT;
 use crate::tree::{
@@ -40,7 +39,7 @@ pub(super) struct VisibleTable {
     exists_count: usize,
     properties: TableProperties,
     /// The tables that a reader of this one scans through it.
-    scanned_ids: BTreeSet<Oid>,
+    scan_paths: BTreeSet<ScanPath>,
 }
 
 /// What the query of a common table does, those that it reads included.
@@ -102,7 +101,7 @@ impl VisibleTable {
             reference_count: 0,
             exists_count: 0,
             properties: TableProperties::default(),
-            scanned_ids: BTreeSet::new(),
+            scan_paths: BTreeSet::new(),
         }
     }
 
@@ -143,17 +142,16 @@ impl Binder<'_> {
             }
             let id = self.allocate_source_id();
             let recursion = with.is_recursive.then_some(Recursion { index, id });
-            let later_table_ids = take(&mut self.findings.tables.scanned_after_write);
+            let later_paths = take(&mut self.findings.tables.scanned_after_write);
             let (step, size) = self
                 .measure(|binder| binder.bind_common_table(&table.statement, recursion))
                 .locate(table.position)?;
-            let scanned_ids =
-                replace(&mut self.findings.tables.scanned_after_write, later_table_ids);
+            let scan_paths = replace(&mut self.findings.tables.scanned_after_write, later_paths);
             if !with.is_recursive {
                 self.visible_tables.push(VisibleTable::new(table));
             }
             self.visible_tables[index].size = size;
-            self.visible_tables[index].scanned_ids = scanned_ids;
+            self.visible_tables[index].scan_paths = scan_paths;
             self.visible_tables[index].set_columns(step.get_columns())?;
             self.visible_tables[index].state = match step {
                 Step::Query(mut query) => {
@@ -325,14 +323,38 @@ matches!(item, FromItem::CommonTable { common_table_id, .. } if *common_table_id
                 ..reader
             }
         });
-        let item = self.evaluate_once(id, whole_recursion.as_ref().unwrap_or(&table.query))?;
+        let mut item = self.evaluate_once(id, whole_recursion.as_ref().unwrap_or(&table.query))?;
+        if let FromItem::Computed { callee, .. } = &mut item
+            && callee.options.len() == 1
+            && self.has_lock_beside_trigger(table.id)
+        {
+            // As for calls, the position of a reader decides which locks precede a trigger.
+            Rc::make_mut(callee).options.push(subplan::HAS_USER_CALL);
+        }
         let index = item.get_callee().and_then(subplan::find_index);
+        self.findings.tables.subplan_indexes.extend(index.map(|index| (table.id, index)));
         // At a second reference, SQLite would fill a materialized table before it tests a guard.
         let is_materialized =
             index.filter(|&index| self.subplans[index].has_effects).map(|_| false);
         (table.query, table.is_materialized) =
             (table.query.create_reader(id, item), is_materialized);
         index
+    }
+
+    /// Returns whether the main query reads locked rows through the common table `id`, in a statement
+    /// that may fire a `BEFORE` row trigger.
+    fn has_lock_beside_trigger(&self, id: SourceId) -> bool {
+        let tables = &self.findings.tables;
+        let is_locked = |path: &ScanPath| {
+            path.common_table_ids.contains(&id) && tables.locked.contains(&path.table_id)
+        };
+        !self.stored_tables.is_empty()
+            && tables.scanned_after_write.iter().any(is_locked)
+            && self.catalog.get_triggers().any(|trigger| {
+                trigger.is_before
+                    && trigger.is_per_row
+                    && tables.written.contains(&trigger.table_id)
+            })
     }
 
     /// Notes that `query` is the operand of `EXISTS`.
@@ -499,7 +521,10 @@ matches!(item, FromItem::CommonTable { common_table_id, .. } if *common_table_id
                 ));
             }
             State::Defined(common_table_id) => {
-                self.findings.tables.scanned_after_write.extend(&table.scanned_ids);
+                for mut path in table.scan_paths.iter().cloned() {
+                    path.common_table_ids.push(common_table_id);
+                    self.findings.tables.scanned_after_write.insert(path);
+                }
                 FromItem::CommonTable { id, common_table_id }
             }
             State::Stored(_) if table.columns.is_empty() => {

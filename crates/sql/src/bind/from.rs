@@ -143,7 +143,10 @@ impl Binder<'_> {
                 let id = self.allocate_source_id();
                 self.record_table_scan(table);
                 self.queried_table_ids.insert(table.id);
-                self.findings.tables.scanned_after_write.insert(table.id);
+                self.findings
+                    .tables
+                    .scanned_after_write
+                    .insert(super::ScanPath::from_table(table.id));
                 (FromItem::Table { id, table_id: table.id }, Range::from_table(table, None, id))
             }
             Relation::View(view) => self.bind_view(view)?,

@@ -59,6 +59,12 @@ fn find_bound_test(given: Comparison, required: Comparison) -> Option<Comparison
     }
 }
 
+/// Returns whether `a given b` implies `a required b`.
+fn implies_comparison(given: Comparison, required: Comparison) -> bool {
+    use Comparison::*;
+    matches!(find_bound_test(given, required), Some(Equal | LessOrEqual | GreaterOrEqual))
+}
+
 fn create_boolean(value: bool) -> Expr {
     Expr::from_constant(Value::Bool(value), Type::Bool)
 }
@@ -181,7 +187,13 @@ impl Binder<'_> {
                 Formula::Pair(left, given, right, data_type),
                 Formula::Pair(a, required, b, other_type),
             ) => {
-                Ok(create_boolean((left, given, right, data_type) == (a, required, b, other_type)))
+                let is_implied = ((left, right) == (a, b) && implies_comparison(*given, *required))
+                    || ((left, right) == (b, a)
+                        && implies_comparison(swap_operands(*given), *required));
+                Ok(create_boolean(is_implied && data_type == other_type))
+            }
+            (Formula::Pair(left, _, right, _), Formula::NotNull(operand)) => {
+                Ok(create_boolean(left == operand || right == operand))
             }
             _ => Ok(create_boolean(false)),
         }

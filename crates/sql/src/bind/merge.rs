@@ -18,11 +18,9 @@ use crate::catalog::Table;
 use crate::routine::{Callee, internal};
 use crate::tree::{
     Action, Aggregate, AggregateFunction, Assignment, Comparison, Expr, ExprKind, Field, FromItem,
-    Grouping, InsertSource, Join, MERGE_CLAUSE_INDEX, Query, Search, Select, SourceId, Step,
-    StoredTable,
+    Grouping, InsertSource, Join, MERGE_CLAUSE_INDEX, MERGE_ROWID_INDEX, Query, Search, Select,
+    SourceId, Step, StoredTable,
 };
-
-const ROWID_INDEX: usize = 0;
 
 /// The values that a clause writes.
 enum Write {
@@ -224,7 +222,7 @@ fn create_action(write: Write, number: i64, id: SourceId, callee: &Rc<Callee>) -
         create_equality(get_stored_integer(id, MERGE_CLAUSE_INDEX), Expr::from_integer(number));
     let is_target = create_equality(
         Expr::from_column(SourceId::TARGET, Field::Rowid, Type::Int8, false),
-        get_stored_integer(id, ROWID_INDEX),
+        get_stored_integer(id, MERGE_ROWID_INDEX),
     );
     let search = Search {
         joined: vec![FromItem::Computed { id, callee: Rc::clone(callee) }],
@@ -249,7 +247,7 @@ fn create_action(write: Write, number: i64, id: SourceId, callee: &Rc<Callee>) -
 /// Returns a query that has no rows, and fails if two stored rows change one row of the target.
 fn create_cardinality_check(id: SourceId, callee: Rc<Callee>) -> Query {
     let [rowid, clause_number] =
-        [ROWID_INDEX, MERGE_CLAUSE_INDEX].map(|index| get_stored_integer(id, index));
+        [MERGE_ROWID_INDEX, MERGE_CLAUSE_INDEX].map(|index| get_stored_integer(id, index));
     let function = AggregateFunction::Native { name: "count", is_distinct: false };
     let count = Aggregate { function, arguments: vec![clause_number], filter: None, window: None };
     let count = Expr::new(ExprKind::Aggregate(Box::new(count)), Type::Int8);

@@ -147,7 +147,9 @@ pub(crate) struct TableUse {
     /// Scanned by the arguments of a user's function, which are complete before it runs.
     pub scanned_by_arguments: BTreeSet<Oid>,
     /// Scanned by the parts of a query that run after its data-modifying `WITH` statements.
-    pub scanned_after_write: BTreeSet<Oid>,
+    pub scanned_after_write: BTreeSet<ScanPath>,
+    /// The subplan of each common table that is evaluated once for all its readers.
+    pub subplan_indexes: BTreeMap<SourceId, usize>,
     /// See [`Statement::find_query_columns`].
     pub query_columns: BTreeMap<Oid, BTreeSet<ColumnId>>,
     pub written: BTreeSet<Oid>,
@@ -157,7 +159,31 @@ pub(crate) struct TableUse {
     pub window_input_function_ids: BTreeSet<Oid>,
 }
 
+/// A scanned table, and the common tables through which a query reaches it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ScanPath {
+    pub table_id: Oid,
+    pub common_table_ids: Vec<SourceId>,
+}
+
+impl ScanPath {
+    fn from_table(table_id: Oid) -> Self {
+        Self { table_id, common_table_ids: Vec::new() }
+    }
+}
+
 impl TableUse {
+    /// Returns the subplans on `path`. Once one of them has run, the scan is complete.
+    pub fn list_subplan_indexes(&self, path: &ScanPath) -> impl Iterator<Item = usize> {
+        path.common_table_ids.iter().filter_map(|id| self.subplan_indexes.get(id).copied())
+    }
+
+    /// Returns whether the statement writes or locks rows, and only those of temporary tables.
+    pub fn changes_only_temporary_tables(&self, catalog: &Catalog) -> bool {
+        let mut table_ids = self.written.iter().chain(&self.locked).peekable();
+        table_ids.peek().is_some() && table_ids.all(|&id| catalog.is_temporary(id))
+    }
+
     pub fn scans_written_table(&self) -> bool {
         self.scanned.union(&self.scanned_by_arguments).any(|id| self.written.contains(id))
     }

@@ -136,7 +136,7 @@ impl Catalog {
         self.find_object_schema(object_id).map_or(PUBLIC_SCHEMA, |schema| &schema.name)
     }
 
-    pub(crate) fn is_temporary(&self, object_id: Oid) -> bool {
+    pub fn is_temporary(&self, object_id: Oid) -> bool {
         parse_temporary_schema(self.get_schema_name(object_id)).is_some()
     }
 

@@ -285,7 +285,10 @@ impl Program {
         for (step, destination) in &self.steps {
             match *destination {
                 Destination::Client => {
+                    let checks_each_row = (self.merge_clauses.as_ref())
+                        .is_some_and(|clauses| clauses.may_skip_rows(environment.catalog));
                     row_count = match self.call_restrictions.early_effects {
+                        _ if checks_each_row => 0,
                         Some(effects) => {
                             let row_count = (effects == EarlyEffects::InCondition).into();
                             step.run(state, &mut CompleteSink { sink, row_count })?

@@ -1,6 +1,6 @@
 //! Runs the [subplans](crate::tree::Subplan) of a statement on demand, and keeps their results.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use celldb_sql_types::{SqlResult, Value};
@@ -41,6 +41,8 @@ pub(crate) struct SubplanRuns {
     parameters: Vec<Value>,
     /// Parallel to `subplans`.
     results: Vec<RefCell<Results>>,
+    /// See [`SubplanRuns::run_before_table`].
+    is_running_early: Cell<bool>,
 }
 
 #[derive(Default)]
@@ -49,12 +51,19 @@ struct Results {
     budget: MemoryBudget,
     /// The fields of the last row that have not been read.
     unread_fields: Vec<Option<Value>>,
+    /// A step has needed the rows for its own first row, so PostgreSQL has started the query too.
+    has_leading_reader: bool,
 }
 
 impl SubplanRuns {
     pub(super) fn new(subplans: &Rc<[Subplan]>, parameters: &[Value]) -> Self {
         let results = subplans.iter().map(|_| RefCell::default()).collect();
-        Self { subplans: Rc::clone(subplans), parameters: parameters.to_vec(), results }
+        Self {
+            subplans: Rc::clone(subplans),
+            parameters: parameters.to_vec(),
+            results,
+            is_running_early: Cell::new(false),
+        }
     }
 
     /// Runs the subplans that must precede the stored table `table_index`.
@@ -70,7 +79,11 @@ impl SubplanRuns {
             .collect();
         // The common tables of one clause become subplans from the last to the first.
         due.reverse();
-        due.into_iter().try_for_each(|index| self.get_rows(index, &[], environment).map(drop))
+        self.is_running_early.set(true);
+        let result =
+            due.into_iter().try_for_each(|index| self.get_rows(index, &[], environment).map(drop));
+        self.is_running_early.set(false);
+        result
     }
 
     /// See [`ROWS`](crate::routine::subplan::ROWS).
@@ -82,6 +95,9 @@ impl SubplanRuns {
     ) -> SqlResult<StoredRows> {
         let (inputs, key) = arguments.split_at(self.subplans[index].inputs.len());
         let key: Vec<_> = key.iter().map(Value::as_int).collect();
+        if !self.is_running_early.get() && !environment.has_buffered_row() {
+            self.results[index].borrow_mut().has_leading_reader = true;
+        }
         if let Some(rows) = self.results[index].borrow().rows_by_key.get(&key) {
             return Ok(rows.clone());
         }
@@ -92,6 +108,13 @@ impl SubplanRuns {
         let rows = StoredRows::new(rows, schedule);
         results.rows_by_key.insert(key, rows.clone());
         Ok(rows)
+    }
+
+    /// Returns whether a write cannot change the rows of the subplan `index` any more. If it
+    /// `locks_rows`, PostgreSQL skips those that change before a reader needs them.
+    pub(super) fn has_result(&self, index: usize, locks_rows: bool) -> bool {
+        let results = self.results[index].borrow();
+        !results.rows_by_key.is_empty() && (results.has_leading_reader || !locks_rows)
     }
 
     pub fn reset(&self, index: usize) {

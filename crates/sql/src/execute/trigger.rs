@@ -142,6 +142,10 @@ impl TriggerSet {
             .any(|is_before| self.get_triggers(catalog, is_before, false).next().is_some())
     }
 
+    pub fn has_before_row_triggers(&self, catalog: &Catalog) -> bool {
+        self.get_triggers(catalog, true, true).next().is_some()
+    }
+
     pub fn has_before_statement_triggers(&self, catalog: &Catalog) -> bool {
         self.get_triggers(catalog, true, false).next().is_some()
     }

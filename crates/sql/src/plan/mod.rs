@@ -12,7 +12,7 @@ use std::rc::Rc;
 use celldb_sql_parser::ast::{
     AlterAction, ChannelCommand, CopyTarget, Deferral, Definition, QualifiedName, Statement,
 };
-use celldb_sql_types::{SqlError, SqlResult, Type, Volatility, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
 use self::key_search::AccessHints;
 pub use self::key_search::{KeyField, KeySearch};
@@ -20,8 +20,7 @@ pub use self::row_insert::{compile_row_insert, compile_row_insert_completion};
 use crate::bind::{Binder, Parameters, Recording, TableUse};
 use crate::catalog::{Bindings, Catalog, Oid, TypeDescriptor};
 use crate::execute::Program;
-use crate::routine::Callee;
-use crate::tree::{self, Expr};
+use crate::tree::Expr;
 use crate::{TableLock, TableLockMode, ddl};
 
 /// One column of a statement's result, as a `RowDescription` message reports it.
@@ -118,8 +117,6 @@ pub struct Plan {
     writes_rows: bool,
     locks_rows: bool,
     calls_locking_function: bool,
-    calls_stable_function: bool,
-    calls_volatile_function: bool,
     has_effects_per_row: bool,
     needs_literals: bool,
     has_time_literals: bool,
@@ -193,8 +190,6 @@ impl Plan {
             writes_rows,
             locks_rows: false,
             calls_locking_function: false,
-            calls_stable_function: false,
-            calls_volatile_function: false,
             has_effects_per_row: false,
             needs_literals: false,
             has_time_literals: false,
@@ -256,10 +251,6 @@ impl Plan {
         let (parameter_types, columns) =
             (parameters.get_types()?, bound.main.get_columns().to_vec());
         let hints = AccessHints::new(&bound, catalog);
-        let [calls_stable_function, calls_volatile_function] =
-            [Volatility::Stable, Volatility::Volatile].map(|volatility| {
-                findings.calls_user_function && has_user_call(&bound, volatility, catalog)
-            });
         let mut program = Program::new(bound, findings.eager_calls, catalog)?;
         if !findings.calls_user_function && !findings.tables.scans_written_table() {
             program.allow_streaming();
@@ -274,8 +265,6 @@ impl Plan {
             hints,
             locks_rows: findings.locks_rows,
             calls_locking_function: findings.calls_locking_function,
-            calls_stable_function,
-            calls_volatile_function,
             has_effects_per_row: findings.has_effects_per_row && !program.writes_rows(),
             has_time_literals: findings.usage.has_time_literals,
             has_converted_arguments: findings.usage.has_converted_arguments,
@@ -345,10 +334,8 @@ impl Plan {
 
     /// Returns whether a read-only transaction may run the statement, although it writes or locks rows.
     pub fn changes_only_temporary_tables(&self) -> bool {
-        let mut table_ids = self.tables.written.iter().chain(&self.tables.locked).peekable();
         matches!(self.kind, PlanKind::Program(_))
-            && table_ids.peek().is_some()
-            && table_ids.all(|&id| self.catalog.is_temporary(id))
+            && self.tables.changes_only_temporary_tables(&self.catalog)
     }
 
     /// Returns whether the statement has `FOR UPDATE` or one of its weaker forms.
@@ -359,16 +346,6 @@ impl Plan {
     /// Returns whether a function of the user's may take an advisory lock.
     pub fn calls_locking_function(&self) -> bool {
         self.calls_locking_function
-    }
-
-    /// Returns whether the query itself calls a `STABLE` function of the user's.
-    pub fn calls_stable_function(&self) -> bool {
-        self.calls_stable_function
-    }
-
-    /// Returns whether the query itself calls a `VOLATILE` function of the user's.
-    pub fn calls_volatile_function(&self) -> bool {
-        self.calls_volatile_function
     }
 
     /// Returns whether the statement is a query whose functions may have side effects for each row,
@@ -488,19 +465,6 @@ impl Plan {
     pub(crate) fn needs_literals(&self) -> bool {
         self.needs_literals
     }
-}
-
-/// Returns whether a query of `statement` calls a user's function that has `volatility`.
-fn has_user_call(statement: &tree::Statement, volatility: Volatility, catalog: &Catalog) -> bool {
-    let is_match = |callee: &Callee| {
-        let function = callee.get_user_function_id().and_then(|id| catalog.get_function(id).ok());
-        function.is_some_and(|function| function.volatility == volatility)
-    };
-    let steps = statement.stored_tables.iter().map(|table| &table.step).chain([&statement.main]);
-    (steps.filter_map(|step| step.find_source_query()))
-        .chain(statement.common_tables.iter().map(|table| &table.query))
-        .chain(statement.subplans.iter().map(|subplan| &subplan.query))
-        .any(|query| query.has_callee(&is_match))
 }
 
 /// Returns the deferrable constraints that `names` refer to.

@@ -43,9 +43,7 @@ pub static CHECK_DOMAIN: Builtin = define_hosted("check_domain", Stable, check_d
 /// Argument: how often `MERGE` would change one row.
 pub static CHECK_MERGE_COUNT: Builtin =
     define_strict("check_merge_count", Immutable, |_, arguments, _| match arguments {
-        [Value::Int(2..)] => {
-            Err(sql_error!(CARDINALITY_VIOLATION, "MERGE command cannot affect row a second time"))
-        }
+        [Value::Int(2..)] => Err(create_repeated_merge_error()),
         _ => Ok(Value::Bool(true)),
     });
 /// `IS NULL` of a record.
@@ -468,6 +466,10 @@ fn get_like_end(_: &Callee, arguments: &[Value], _: &dyn Context) -> SqlResult<V
 const WAIT_POLICIES: [WaitPolicy; 3] =
     [WaitPolicy::Wait, WaitPolicy::SkipLocked, WaitPolicy::NoWait];
 
+pub fn create_repeated_merge_error() -> SqlError {
+    sql_error!(CARDINALITY_VIOLATION, "MERGE command cannot affect row a second time")
+}
+
 /// Returns the options of a call of [`LOCK_ROW`].
 pub fn get_lock_options(table_id: u32, mode: LockMode, policy: WaitPolicy) -> Vec<i64> {
     let policy_index = WAIT_POLICIES.iter().take_while(|candidate| **candidate != policy).count();
@@ -491,6 +493,9 @@ fn lock_row(callee: &Callee, arguments: &[Value], environment: &Environment) -> 
     let is_locked = !host.needs_locks() || host.lock_row(row, mode, policy)?;
     if let Some(locked_rows) = &mut *environment.locked_rows.borrow_mut() {
         locked_rows.extend(is_locked.then_some(row));
+    }
+    if is_locked {
+        environment.record_locked_row(row)?;
     }
     Ok(Value::Bool(is_locked))
 }

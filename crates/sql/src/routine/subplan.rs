@@ -50,7 +50,8 @@ pub static FIELD: Builtin = define(
 
 pub(super) static ALL: &[&Builtin] = &[&ROWS, &RESET, &FIELD];
 
-/// The second option of [`ROWS`] if the subplan calls a volatile function of the user's.
+/// The second option of [`ROWS`] if the subplan calls a volatile function of the user's, or locks
+/// rows that a trigger may change.
 pub const HAS_USER_CALL: i64 = 1;
 /// The second option of [`ROWS`] or [`STORED_ROWS`](super::internal::STORED_ROWS) if the rows are the
 /// outer loop of their reader in every plan.

@@ -120,6 +120,7 @@ pub(crate) struct Statement {
     pub calls_user_function: bool,
 }
 
+pub(crate) const MERGE_ROWID_INDEX: usize = 0;
 pub(crate) const MERGE_CLAUSE_INDEX: usize = 1;
 
 /// A query that is a SQLite statement of its own, so that the executor decides how often it runs.

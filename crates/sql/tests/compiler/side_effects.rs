@@ -562,6 +562,32 @@ fn accepts_statements_that_cannot_notice_the_write_of_a_call() {
 }
 
 #[test]
+fn main_query_reads_the_common_table_that_preceded_a_trigger() {
+    let run_payment = |filter: &str, source: &str| {
+        let statement = format!(
+            "WITH payer AS (SELECT * FROM account WHERE {filter}),
+                  added AS (INSERT INTO entry {source} RETURNING *)
+             SELECT (SELECT count(*) FROM added), (SELECT sum(balance) FROM payer)"
+        );
+        let result = Database::new(ACCOUNTS_SCHEMA).run(&statement);
+        result.map_or_else(|error| error.state.as_str().to_owned(), |rows| rows.concat())
+    };
+    for (filter, source, expected) in [
+        ("id = 1 FOR UPDATE", "SELECT id FROM payer WHERE balance > 60", "1,100"),
+        ("id = 1 FOR UPDATE", "SELECT 1 WHERE (SELECT balance FROM payer) > 60", "1,100"),
+        ("id < 3 ORDER BY id FOR UPDATE", "SELECT id FROM payer", "2,200"),
+        ("id < 3", "SELECT 3 - id FROM payer", "2,200"),
+        // PostgreSQL skips an account that the trigger changes before the query locks it.
+        ("id < 3 FOR UPDATE", "SELECT 3 - id FROM payer", "0A000"),
+        ("id < 3 FOR UPDATE", "SELECT 2 FROM payer LIMIT 1", "0A000"),
+        ("id = 1 FOR UPDATE", "SELECT 1 UNION ALL SELECT id FROM payer", "0A000"),
+        ("id = 1 FOR UPDATE", "VALUES (1)", "0A000"),
+    ] {
+        assert_eq!(run_payment(filter, source), expected, "{filter}: {source}");
+    }
+}
+
+#[test]
 fn refuses_to_discard_rows_that_had_side_effects() {
     let format_block = |condition: &str| {
         format!(
@@ -728,6 +754,60 @@ fn later_row_changes_the_row_that_a_trigger_has_skipped() {
 }
 
 #[test]
+fn merge_does_not_count_a_row_that_a_trigger_has_skipped() {
+    let schema = format!(
+        "{BALANCE_SCHEMA};
+         CREATE FUNCTION skip_unchanged() RETURNS trigger LANGUAGE plpgsql
+             AS 'BEGIN IF NEW.balance = OLD.balance THEN RETURN NULL; END IF; RETURN NEW; END';
+         CREATE TRIGGER skip BEFORE UPDATE ON account FOR EACH ROW EXECUTE FUNCTION skip_unchanged()"
+    );
+    for (values, expected) in [
+        ("100, 7", Ok("7")),
+        ("100, 100", Ok("100")),
+        ("7, 7", Err("21000")),
+        ("100, 7, 8", Err("21000")),
+    ] {
+        let mut database = Database::new(&schema);
+        let result = database.run(&format!(
+            "MERGE INTO account USING unnest(ARRAY[{values}]) AS value ON id = 1
+             WHEN MATCHED THEN UPDATE SET balance = value"
+        ));
+        match expected {
+            Ok(balance) => {
+                result.unwrap();
+                assert_eq!(database.run("SELECT balance FROM account").unwrap(), [balance]);
+            }
+            Err(state) => assert_eq!(result.unwrap_err().state.as_str(), state, "{values}"),
+        }
+    }
+}
+
+#[test]
+fn infers_partial_index_from_commuted_or_stricter_comparison() {
+    for (predicate, condition, is_implied) in [
+        ("low < high", "high > low", true),
+        ("low <> high", "high <> low", true),
+        ("low <= high", "high > low", true),
+        ("low IS NOT NULL", "low < high", true),
+        ("low < high", "high < low", false),
+        ("low < high", "high >= low", false),
+        ("low <> high", "low = high", false),
+    ] {
+        let mut database = Database::new(&format!(
+            "CREATE TABLE item (key int, low int, high int);
+             CREATE UNIQUE INDEX ON item (key) WHERE {predicate}"
+        ));
+        let result = database.run(&format!(
+            "INSERT INTO item VALUES (1, 1, 2), (1, 1, 2) ON CONFLICT (key) WHERE {condition} DO NOTHING RETURNING key"
+        ));
+        match is_implied {
+            true => assert_eq!(result.unwrap(), ["1"], "{condition}"),
+            false => assert_eq!(result.unwrap_err().state.as_str(), "42P10", "{condition}"),
+        }
+    }
+}
+
+#[test]
 fn infers_partial_index_whose_list_has_columns() {
     for (predicate, row) in [
         ("key IN (long, short)", "1, 1, 2"),
@@ -817,6 +897,8 @@ fn accepts_call_beside_constant_branch_that_is_not_null() {
         ("CASE WHEN 'USD' = 'USD' THEN 1 ELSE id END", 5),
         ("CASE WHEN 'USD' = 'EUR' THEN 1.5 ELSE id END", 5),
         ("coalesce(1, pay(id))", 5),
+        ("CASE WHEN 'USD' = 'USD' THEN 1 ELSE id + 1 END", 5),
+        ("CASE WHEN 'USD' = 'EUR' THEN 1 ELSE round(id * 1.5) END", 5),
     ] {
         let mut database = Database::new(PAYOUT_SCHEMA);
         database.run(&format!("SELECT pay(id) * {factor} FROM claim")).unwrap();
@@ -825,6 +907,15 @@ fn accepts_call_beside_constant_branch_that_is_not_null() {
     assert_unsupported(
         &mut Database::new(PAYOUT_SCHEMA),
         "SELECT pay(id) * CASE WHEN 'USD' = 'EUR' THEN id END FROM claim",
+    );
+    assert_unsupported(
+        &mut Database::new(PAYOUT_SCHEMA),
+        "SELECT pay(id) * CASE WHEN 'USD' = 'EUR' THEN 1 ELSE id + nullif(1, 1) END FROM claim",
+    );
+    assert_unsupported(
+        &mut Database::new(PAYOUT_SCHEMA),
+        "SELECT FROM claim AS own, claim AS other
+         WHERE pay(own.id) * CASE WHEN 'USD' = 'USD' THEN 1 ELSE other.id + 1 END > 0",
     );
 }
 

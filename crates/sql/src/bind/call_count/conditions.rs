@@ -10,6 +10,9 @@ use crate::routine::Routine;
 use crate::tree::{Comparison, Expr, ExprKind, Field, FromItem};
 
 pub(super) const FOLDED_CONSTANT: &str = "beside a part that PostgreSQL replaces with a constant";
+/// These return null only for a null argument.
+const NULL_PRESERVING_ROUTINES: [&str; 11] =
+    ["+", "-", "*", "/", "%", "||", "abs", "ceil", "floor", "round", "trunc"];
 
 impl Checker<'_, '_> {
     /// Returns the mismatch of `condition`, one of the conjuncts of the filter of `scan`, that the
@@ -134,6 +137,12 @@ pub(super) fn may_become_null(operand: &Expr) -> bool {
             may_become_null(otherwise) || branches.iter().any(|(_, result)| may_become_null(result))
         }
         ExprKind::Coalesce(operands) => operands.iter().all(may_become_null),
+        ExprKind::Call { callee, arguments }
+            if callee.get_user_function_id().is_none()
+                && NULL_PRESERVING_ROUTINES.contains(&callee.get_name()) =>
+        {
+            arguments.iter().any(may_become_null)
+        }
         _ => true,
     }
 }

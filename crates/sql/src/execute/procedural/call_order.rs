@@ -10,13 +10,15 @@ use std::rc::Rc;
 
 use celldb_sql_types::{RowIterator, SqlError, SqlResult, Value, Volatility};
 
-use super::conflict::create_conflict_error;
+use super::conflict::{create_conflict_error, get_query_columns};
 use super::row_access::{RowIndex, RowLog};
 use super::session_access::{SessionAccess, SessionIndex, SessionKey};
-use crate::RowSink;
+use crate::bind::TableUse;
 use crate::catalog::Function;
 use crate::environment::Environment;
+use crate::execute::Executor;
 use crate::row_buffer::RowBuffer;
+use crate::{RowId, RowSink};
 
 /// The accesses of any further sources share the last slot, and never count as past.
 const SLOT_COUNT: usize = 12;
@@ -213,6 +215,11 @@ impl StoredRows {
 }
 
 impl Environment<'_> {
+    /// See [`CallOrder::has_buffered_row`].
+    pub(in crate::execute) fn has_buffered_row(&self) -> bool {
+        self.call_history.order.has_buffered_row()
+    }
+
     pub(in crate::execute) fn begin_source(&self) -> BufferedSource<'_> {
         let order = &self.call_history.order;
         order.running_sources.borrow_mut().push(RunningSource::default());
@@ -248,6 +255,22 @@ impl Environment<'_> {
         let (result, log) = self.connection.procedural.log_rows(call);
         let result = result?;
         self.check_log(&log, is_ahead, &function.name).map(|()| result)
+    }
+
+    /// Records the lock of `row` by a `WITH` query that the main query reads after a write. PostgreSQL
+    /// locks a row when a reader needs it, and skips it if a trigger has changed it by then.
+    pub(crate) fn record_locked_row(&self, row: RowId) -> SqlResult<()> {
+        let is_ahead = |tables: &&TableUse| self.has_buffered_row() && !tables.written.is_empty();
+        if let Some(tables) = self.tables.filter(is_ahead)
+            && tables.scanned_after_write.iter().any(|path| path.table_id == row.table_id)
+        {
+            let executor = Executor { connection: self.connection, environment: self };
+            let (table, columns) =
+                (self.catalog.get_table(row.table_id)?, get_query_columns(tables, row.table_id));
+            let log = executor.create_read_log(table, row.rowid, columns)?;
+            self.check_log(&log, true, "lock_row")?;
+        }
+        Ok(())
     }
 
     /// Returns whether [`Environment::record_session_access`] can have an effect.

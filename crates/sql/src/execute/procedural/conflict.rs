@@ -190,8 +190,14 @@ impl Environment<'_> {
                 (access.written_columns.get(id))
                     .is_some_and(|columns| columns.intersects(get_query_columns(tables, *id)))
             };
+            let runs = self.subplans.borrow();
+            let pending_scans = tables.scanned_after_write.iter().filter(|path| {
+                let locks_rows = tables.locked.contains(&path.table_id);
+                let has_result = |index| runs.iter().any(|runs| runs.has_result(index, locks_rows));
+                !tables.list_subplan_indexes(path).any(has_result)
+            });
             table_id = table_id
-                .or(tables.scanned_after_write.iter().copied().find(is_noticed))
+                .or(pending_scans.map(|path| path.table_id).find(is_noticed))
                 .or_else(|| self.find_window_conflict(function, access, tables));
         }
         history.written_tables.borrow_mut().extend(&access.written);

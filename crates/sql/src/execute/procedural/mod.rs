@@ -172,6 +172,13 @@ impl ProceduralState {
     }
 }
 
+impl crate::SqlConnection {
+    /// Returns whether the running statement is in a volatile function, or in a function below one.
+    pub fn is_in_volatile_call(&self) -> bool {
+        self.procedural.has_volatile_call.get()
+    }
+}
+
 /// A function or a trigger, and the table for which it runs, or 0.
 type BodyKey = (Oid, Oid);
 

@@ -256,6 +256,18 @@ impl Executor<'_> {
         self.log_row(table, rowid, column_ids.collect(), |log| &mut log.reads)
     }
 
+    /// Returns a log that reads `columns` of the row `rowid`.
+    pub(super) fn create_read_log(
+        self,
+        table: &Table,
+        rowid: i64,
+        columns: ColumnMask,
+    ) -> SqlResult<RowLog> {
+        let read_row = || self.log_row(table, rowid, columns, |log| &mut log.reads);
+        let (result, log) = self.connection.procedural.log_rows(read_row);
+        result.map(|()| log)
+    }
+
     fn log_row(
         self,
         table: &Table,

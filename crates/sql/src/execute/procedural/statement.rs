@@ -266,7 +266,11 @@ impl Interpreter<'_> {
         let Compiled { program, expression, columns, tables, .. } = compiled;
         let state = self.get_state();
         if program.writes_rows() || compiled.locks_rows {
-            self.caller.host.check_writable("a statement that writes or locks rows")?;
+            let command = "a statement that writes or locks rows";
+            match tables.changes_only_temporary_tables(self.caller.catalog) {
+                true => self.caller.host.check_temporary_write(command)?,
+                false => self.caller.host.check_writable(command)?,
+            }
             state.check_write_allowed()?;
         }
         if program.writes_rows() && state.is_committing.get() {
