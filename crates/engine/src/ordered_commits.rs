@@ -63,6 +63,8 @@ pub(crate) struct OrderedCommits {
     call_count: i64,
     /// That of the last transaction that has called each source.
     next_calls: FxHashMap<ValueSource, NextCall>,
+    /// The last value of each sequence, and the last transaction id.
+    pub last_values: FxHashMap<ValueSource, i64>,
 }
 
 impl OrderedCommits {

@@ -4,6 +4,7 @@
 //! share. If the panic's location is in a library, only this tells which of the two has called it.
 
 use std::cell::Cell;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use celldb_sql_types::{Cost, SqlError, SqlResult, TimeZone, Timestamp};
@@ -11,7 +12,8 @@ use celldb_sql_types::{Cost, SqlError, SqlResult, TimeZone, Timestamp};
 use crate::catalog::{Oid, Sequence};
 use crate::{
     ActivityHost, AdvisoryRequest, Host, IndexBuild, KeyId, LockMark, LockMode, RaiseLevel, RowId,
-    RowProbe, SettingDescription, TableHost, TableLock, TableScan, TableWrite, WaitPolicy,
+    RowProbe, SettingDescription, TableHost, TableLock, TableScan, TableWrite, TestedRow,
+    WaitPolicy,
 };
 
 thread_local! {
@@ -51,6 +53,9 @@ impl TableHost for TrackedHost<'_> {
         fn open_tables(tables: &[TableLock], is_self_contained: bool) -> SqlResult<()>;
         fn record_write(write: &TableWrite);
         fn record_scan(scan: &TableScan, probe: &mut RowProbe) -> SqlResult<()>;
+        fn has_later_rows(table_id: Oid) -> bool;
+        fn list_later_rowids(table_id: Oid) -> Vec<RangeInclusive<i64>>;
+        fn record_tested_row(test: &TestedRow);
         fn begin_claim(row_limit: Option<u64>);
         fn end_claim();
         fn lock_table_explicitly(lock: TableLock, should_wait: bool) -> SqlResult<bool>;

@@ -1,10 +1,12 @@
 //! The interface through which a statement locks tables.
 
+use std::ops::RangeInclusive;
+
 pub use celldb_sql_parser::ast::LockMode as TableLockMode;
 use celldb_sql_types::SqlResult;
 
 use crate::catalog::Oid;
-use crate::{RowProbe, TableScan, TableWrite};
+use crate::{RowProbe, TableScan, TableWrite, TestedRow};
 
 /// A lock on a table, a view or a sequence. The modes conflict as they do in PostgreSQL.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +32,19 @@ pub trait TableHost {
     fn record_scan(&self, _scan: &TableScan, _probe: &mut RowProbe) -> SqlResult<()> {
         Ok(())
     }
+
+    /// Returns whether a commit with a later sequence value, time or id may have written the table.
+    fn has_later_rows(&self, _table_id: Oid) -> bool {
+        false
+    }
+
+    /// Returns ranges that contain the rowids of all rows that such commits have written there.
+    fn list_later_rowids(&self, _table_id: Oid) -> Vec<RangeInclusive<i64>> {
+        Vec::new()
+    }
+
+    /// Precedes the test of a row of a table that [`has_later_rows`](Self::has_later_rows).
+    fn record_tested_row(&self, _test: &TestedRow) {}
 
     /// Precedes an execution with `SKIP LOCKED`. If it locks `row_limit` different rows that way, it
     /// has stopped at its `LIMIT`. The executions that it starts end before it.

@@ -6,6 +6,7 @@ use rustc_hash::FxHashSet;
 
 use super::attempts::Attempts;
 use super::later_reads::CommitState;
+use super::lock_set::LockingMode;
 use super::run::{FinishedRun, RunKind};
 use super::workspace::Workspace;
 use super::{Transaction, TransactionContext};
@@ -30,6 +31,11 @@ impl Transaction {
     fn append_writes(&mut self, receipt: Option<&Receipt>) -> SqlResult<()> {
         self.check_not_failed()?;
         if !self.has_writes() {
+            let TransactionContext { locks, ordered_values, .. } = &self.context;
+            if locks.get_mode() != LockingMode::Reading {
+                let result = ordered_values.borrow().check_tested_rows();
+                result.inspect_err(|_| locks.save_row_locks_for_retry())?;
+            }
             if receipt.is_none() {
                 return Ok(());
             }
@@ -78,7 +84,7 @@ impl Transaction {
     /// at its snapshot, so its reads are not replayed.
     fn become_empty_writer(&mut self) -> SqlResult<()> {
         (self.history, self.savepoints) = Default::default();
-        self.context.ordered_values.borrow_mut().later_reads = Default::default();
+        self.context.ordered_values.borrow_mut().clear_reads();
         self.context.locks.begin_writing(true)?;
         // The first schema change creates the table of receipts.
         if self.update_workspace()?.connection.schema == Some(SchemaFingerprint::default()) {
@@ -131,6 +137,7 @@ fn run_deferred_checks(context: &TransactionContext, workspace: &Workspace) -> F
 
 fn check_row_order(context: &TransactionContext, workspace: &Workspace) -> SqlResult<()> {
     let values = context.ordered_values.borrow();
+    values.check_tested_rows()?;
     if values.later_reads.is_empty() {
         return Ok(());
     }

@@ -231,7 +231,10 @@ impl Host for Run<'_> {
         session.observe_header();
         new_id.inspect(|&new_id| {
             id.set(Some(new_id));
-            self.transaction.ordered_values.borrow_mut().add_value(ValueSource::TransactionIds);
+            self.transaction
+                .ordered_values
+                .borrow_mut()
+                .add_value(ValueSource::TransactionIds, new_id);
         })
     }
 
@@ -270,7 +273,7 @@ impl Host for Run<'_> {
             self.transaction
                 .ordered_values
                 .borrow_mut()
-                .add_value(ValueSource::Sequence(sequence.id));
+                .add_value(ValueSource::Sequence(sequence.id), value);
             Ok(value)
         })
     }

@@ -83,6 +83,14 @@ impl LaterReads {
         self.tables.iter().filter(|(_, table)| table.is_read).map(|(&table_id, _)| table_id)
     }
 
+    /// Returns the columns in which an update may store a value of `source`.
+    pub fn get_updated_columns(&self, table_id: Oid, source: ValueSource) -> ColumnMask {
+        self.tables
+            .get(&table_id)
+            .map(|table| table.updated.get_columns(source))
+            .unwrap_or_default()
+    }
+
     pub fn count_returned_rows(&self) -> usize {
         self.returned_table_ids.len()
     }

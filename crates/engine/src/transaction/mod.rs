@@ -46,6 +46,7 @@ mod stall_limit;
 mod statement;
 mod table_host;
 mod table_set;
+mod tested_rows;
 mod workspace;
 
 use std::cell::{Cell, RefCell};

@@ -13,14 +13,15 @@ use std::rc::Rc;
 
 use celldb_protocol::Lsn;
 use celldb_sql::catalog::Oid;
-use celldb_sql::{RowId, TableWrite, ValueSource};
+use celldb_sql::{RowId, TableWrite, TestedRow, ValueSource};
 use celldb_sql_types::{SqlResult, TimeContext, TimeZone, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::claims::Claims;
 use super::later_reads::{CommitState, LaterReads};
-use super::read_clock;
+use super::tested_rows::IssuedValues;
+use super::{create_serialization_error, read_clock};
 use crate::database::DatabaseState;
 use crate::ordered_commits::{
     CallPositions, MAX_HISTORY_BYTES, NextCall, OrderedCommit, WrittenRows,
@@ -34,6 +35,8 @@ struct FirstCall {
     source: ValueSource,
     /// For the clock, it is the value of `now()`.
     position: i64,
+    /// The sequence value or the id.
+    value: Option<i64>,
     next_call: NextCall,
 }
 
@@ -93,6 +96,8 @@ pub(super) struct OrderedValues {
     /// For each table, the end of the last statement that has written it or locked a row for a write.
     write_positions: SmallVec<[(Oid, i64); 4]>,
     pub later_reads: LaterReads,
+    /// The tests of all runs that an early value may have decided.
+    tested_rows: FxHashSet<TestedRow>,
     pub has_unlocked_scan: bool,
     /// Whether any run has obtained a value, or has read the position of a sequence.
     pub has_ordered_input: bool,
@@ -116,6 +121,7 @@ impl OrderedValues {
             later_table_ids: FxHashSet::default(),
             write_positions: SmallVec::new(),
             later_reads: LaterReads::default(),
+            tested_rows: FxHashSet::default(),
             has_unlocked_scan: false,
             has_ordered_input: false,
             claims: Claims::default(),
@@ -123,7 +129,10 @@ impl OrderedValues {
     }
 
     pub fn get_size(&self) -> usize {
-        self.later_commit_bytes + self.later_reads.get_size() + self.claims.get_size()
+        self.later_commit_bytes
+            + self.later_reads.get_size()
+            + self.claims.get_size()
+            + self.tested_rows.len() * size_of::<TestedRow>()
     }
 
     pub fn get_snapshot_lsn(&self) -> Lsn {
@@ -238,12 +247,15 @@ impl OrderedValues {
         }
     }
 
-    /// Follows a call of `nextval` or the first of `txid_current`.
-    pub fn add_value(&mut self, source: ValueSource) {
+    /// Follows a call of `nextval` or the first of `txid_current`, which has returned `value`.
+    pub fn add_value(&mut self, source: ValueSource, value: i64) {
         let position = self.database.ordered_commits.borrow_mut().allocate_position();
         let index = self.add_call(source, position, position);
-        let next_call = &self.first_calls[index].next_call;
-        self.database.ordered_commits.borrow_mut().add_call(source, position, next_call);
+        let call = &mut self.first_calls[index];
+        call.value.get_or_insert(value);
+        let history = &mut *self.database.ordered_commits.borrow_mut();
+        history.add_call(source, position, &call.next_call);
+        history.last_values.insert(source, value);
     }
 
     /// Returns the index of `source` in `first_calls`.
@@ -254,9 +266,19 @@ impl OrderedValues {
         }
         self.first_calls.iter().position(|call| call.source == source).unwrap_or_else(|| {
             let next_call = Rc::new(Cell::new(i64::MAX));
-            self.first_calls.push(FirstCall { source, position: first_position, next_call });
+            self.first_calls.push(FirstCall {
+                source,
+                position: first_position,
+                value: None,
+                next_call,
+            });
             self.first_calls.len() - 1
         })
+    }
+
+    pub fn clear_reads(&mut self) {
+        self.later_reads = LaterReads::default();
+        self.tested_rows.clear();
     }
 
     pub fn count_sources(&self) -> usize {
@@ -333,6 +355,46 @@ impl OrderedValues {
             }
         }
         later_rows
+    }
+
+    fn get_issued_values(&self, call: &FirstCall) -> IssuedValues {
+        let first = call.value.unwrap_or(call.position);
+        let last = match call.source {
+            ValueSource::Clock => Some(self.snapshot_time.0.max(first)),
+            source => self.database.ordered_commits.borrow().last_values.get(&source).copied(),
+        };
+        IssuedValues { source: call.source, first, last: last.unwrap_or(first) }
+    }
+
+    /// Returns whether the value of `call` may have decided `test`, if the row is a later one.
+    fn may_decide_test(&self, call: &FirstCall, test: &TestedRow) -> bool {
+        let updated = self.later_reads.get_updated_columns(test.row.table_id, call.source);
+        (test.may_exceed_new_value && updated.intersects(test.column))
+            || self.get_issued_values(call).may_contain_operands(test)
+    }
+
+    pub fn add_tested_row(&mut self, test: &TestedRow) {
+        if self.first_calls.iter().any(|call| self.may_decide_test(call, test)) {
+            self.tested_rows.insert(*test);
+        }
+    }
+
+    /// Precedes the commit, also without writes, because the test may have prevented them.
+    pub fn check_tested_rows(&self) -> SqlResult<()> {
+        let has_conflict = |call| {
+            let later_rows = self.find_later_rows(call);
+            self.tested_rows.iter().any(|test| {
+                later_rows.find_row(test.row.table_id, Some(test.row.rowid)).is_some()
+                    && self.may_decide_test(call, test)
+            })
+        };
+        if !self.tested_rows.is_empty() && self.first_calls.iter().any(has_conflict) {
+            return Err(create_serialization_error().with_detail(
+                "This transaction may have compared its sequence value, time or id with the later \
+                 one of a transaction that has committed first.",
+            ));
+        }
+        Ok(())
     }
 
     /// Precedes the commit, after the last run on the version that the commit will follow.

@@ -6,6 +6,7 @@ mod blind_updates;
 mod cold_reads;
 mod database_lock;
 mod durability;
+mod early_guards;
 mod fairness;
 mod freed_pages;
 mod functions;

@@ -10,6 +10,7 @@ use std::rc::Rc;
 use celldb_sql_parser::ast::JoinKind;
 use celldb_sql_types::{Category, Type, Value};
 
+use super::column_tests::{ColumnTest, LookupTest};
 use super::column_uses::{
     ColumnUses, Equalities, Usage, get_column_number, list_identifying_columns,
 };
@@ -46,9 +47,12 @@ struct Analysis<'a> {
     access: TableAccess,
     column_uses: ColumnUses,
     equalities: Equalities,
+    /// Those of the tables that `add_table` has not reached.
+    column_tests: Vec<ColumnTest>,
     /// The uses that `equalities` imply, and that this pass has lacked.
     missing_uses: ColumnUses,
     copied_node_count: usize,
+    test_node_count: usize,
     /// Whether the steps are the clauses of `MERGE`, which write the rows that its join has found.
     is_merge_clause: bool,
     /// The target in that join, which cannot order its rows.
@@ -81,8 +85,10 @@ impl<'a> Analysis<'a> {
             access: TableAccess::default(),
             column_uses: implied_uses.clone(),
             equalities: Equalities::default(),
+            column_tests: Vec::new(),
             missing_uses: ColumnUses::new(),
             copied_node_count: 0,
+            test_node_count: 0,
             is_merge_clause: false,
             merge_target_id: find_merge_target(statement),
         };
@@ -144,7 +150,11 @@ impl<'a> Analysis<'a> {
         let uses = (expressions.into_iter().map(|expr| (expr, Usage::Neutral)))
             .chain(returning.iter().map(|expr| (expr, Usage::Returned)));
         let keyed_ids = Vec::from_iter(self.is_merge_clause.then_some(SourceId::TARGET));
+        let earlier_tests = std::mem::take(&mut self.access.lookup_tests);
         self.add_block(&items, filter, uses, Restriction { keyed_ids, ..Restriction::default() });
+        self.access.lookup_tests.retain_mut(|test| test.apply_assignments(assignments));
+        self.access.lookup_tests.extend(earlier_tests);
+        self.column_tests.retain(|test| test.source != SourceId::TARGET);
         self.collect_missing_uses();
         self.equalities.remove_source(SourceId::TARGET);
         self.column_uses.retain(|(source, ..)| *source != SourceId::TARGET);
@@ -316,6 +326,14 @@ impl<'a> Analysis<'a> {
         self.copied_node_count <= MAX_COPIED_NODE_COUNT
     }
 
+    /// Returns whether the separate budget of `column_tests` permits a copy of `test`.
+    fn try_copy_test(&mut self, test: &Expr) -> bool {
+        if self.test_node_count <= MAX_COPIED_NODE_COUNT {
+            self.test_node_count += count_nodes(test);
+        }
+        self.test_node_count <= MAX_COPIED_NODE_COUNT
+    }
+
     fn copy_restriction(&mut self, restriction: &Restriction) -> Restriction {
         match self.try_copy_nodes(restriction.tables.len() + restriction.conditions.len()) {
             true => restriction.clone(),
@@ -355,6 +373,9 @@ impl<'a> Analysis<'a> {
                 let test_usage = get_test_usage(expr);
                 if test_usage == Usage::Neutral {
                     self.equalities.add_test(expr);
+                }
+                if is_inequality(expr) && self.try_copy_test(expr) {
+                    self.column_tests.extend(ColumnTest::from_comparison(expr));
                 }
                 test_usage
             }
@@ -451,6 +472,7 @@ impl<'a> Analysis<'a> {
                 true => restriction.clone(),
                 false => select_conditions(|condition| !condition.contains(&is_inequality)),
             };
+            self.add_lookup_tests(table, source, &restriction, &lookup_condition, false);
             self.add_scan(scan, source, restriction, lookup_condition.clone());
         }
         if is_keyed {
@@ -460,8 +482,40 @@ impl<'a> Analysis<'a> {
         // A bound may be an early value, which hides exactly the later rows. A claim may skip any row.
         if !search.tested_columns.is_empty() && !search.is_claim {
             let scan = TableScan { kind: ScanKind::Candidates, needs_probe: true, ..search };
-            self.add_scan(scan, source, select_conditions(is_order_independent), lookup_condition);
+            let restriction = select_conditions(is_order_independent);
+            // The host checks no scan of a transaction that has written nothing.
+            if source == SourceId::TARGET {
+                self.add_lookup_tests(table, source, &restriction, &None, true);
+            }
+            self.add_scan(scan, source, restriction, lookup_condition);
         }
+    }
+
+    /// `restriction` must have no inequality that tests the item `source`.
+    fn add_lookup_tests(
+        &mut self,
+        table: &Table,
+        source: SourceId,
+        restriction: &Rc<Restriction>,
+        lookup_condition: &Option<Rc<Expr>>,
+        is_search: bool,
+    ) {
+        let tests = Vec::from_iter(self.column_tests.extract_if(.., |test| test.source == source));
+        if tests.is_empty() {
+            return;
+        }
+        let mut probed = Restriction::clone(restriction);
+        probed.conditions.retain(|condition| is_repeatable(&condition.expr));
+        let is_exact = self.keys.has_listed_keys(table, source, &probed);
+        self.access.lookup_tests.extend(tests.into_iter().map(|test| LookupTest {
+            test,
+            table_id: table.id,
+            restriction: restriction.clone(),
+            is_exact,
+            is_search,
+            lookup_condition: lookup_condition.clone(),
+            probe: OnceCell::new(),
+        }));
     }
 
     fn add_scan(
@@ -568,7 +622,7 @@ fn get_test_usage(test: &Expr) -> Usage {
 }
 
 /// Returns whether `test` would have the same result if a source had issued its values in another order.
-fn is_order_independent(test: &Expr) -> bool {
+pub(super) fn is_order_independent(test: &Expr) -> bool {
     let is_column = |operand: &Expr| operand.skip_relabeling().as_column().is_some();
     let is_atom = |operand: &Expr| is_column(operand) || list_sources(operand).is_empty();
     let is_zero = |operand: &Expr| {
@@ -602,7 +656,7 @@ fn is_order_independent(test: &Expr) -> bool {
     }
 }
 
-fn is_inequality(test: &Expr) -> bool {
+pub(super) fn is_inequality(test: &Expr) -> bool {
     matches!(
         &test.kind,
         ExprKind::Compare { operator, .. } | ExprKind::CompareRows { operator, .. }

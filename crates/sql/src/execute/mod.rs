@@ -4,6 +4,7 @@
 //! and checks each new row in Rust, and writes it with a statement that addresses one rowid.
 
 mod access_analysis;
+mod column_tests;
 mod column_uses;
 mod evaluate;
 mod foreign_key;
@@ -29,6 +30,7 @@ use std::rc::Rc;
 use celldb_sql_parser::ast::Definition;
 use celldb_sql_types::{SqlResult, Type, Value, encode_storage, sql_error};
 
+pub use column_tests::{TestOperands, TestedRow};
 pub(crate) use foreign_key::ForeignKeyState;
 pub(crate) use hash_grouping::GroupTable;
 pub(crate) use procedural::{

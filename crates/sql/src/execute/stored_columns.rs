@@ -137,7 +137,7 @@ fn list_value_sources(value: &Expr) -> Option<Vec<ValueSource>> {
 }
 
 /// Returns whether `assignment` only adds a given amount to its column, or subtracts one.
-fn is_increment(Assignment { column_index, value }: &Assignment) -> bool {
+pub(super) fn is_increment(Assignment { column_index, value }: &Assignment) -> bool {
     let mut value = value;
     while let ExprKind::Cast { operand, .. } = &value.kind {
         value = operand;

@@ -10,6 +10,7 @@ use std::rc::Rc;
 use celldb_sql_types::{SqlResult, Type, Value, Volatility};
 
 use super::Executor;
+use super::column_tests::LookupTest;
 use super::evaluate::Inputs;
 use super::stored_columns::TableWrite;
 use crate::catalog::{Catalog, ColumnId, Oid};
@@ -132,6 +133,7 @@ pub(super) struct ScanPlan {
 pub(super) struct TableAccess {
     pub scans: Vec<ScanPlan>,
     pub writes: Vec<TableWrite>,
+    pub lookup_tests: Vec<LookupTest>,
     /// The number of lock calls with `SKIP LOCKED`.
     pub skipping_lock_count: usize,
     /// The `LIMIT` above such a call, if its query runs only once.
@@ -169,6 +171,11 @@ impl TableAccess {
                 })
             })?;
         }
+        for test in &self.lookup_tests {
+            if test.lookup_condition.as_ref().is_none_or(|condition| is_true(condition)) {
+                test.report_rows(executor, inputs)?;
+            }
+        }
         if self.skipping_lock_count == 0 {
             return execute();
         }
@@ -189,34 +196,59 @@ impl ScanPlan {
         rowids: RangeInclusive<i64>,
         max_row_count: usize,
     ) -> SqlResult<Option<Vec<i64>>> {
-        let probe = self.probe.get_or_init(|| self.create_probe(executor.environment.catalog));
+        let catalog = executor.environment.catalog;
+        let probe =
+            self.probe.get_or_init(|| self.restriction.create_probe(self.source, None, catalog));
         let Some(probe) = probe else { return Ok(None) };
-        let joined = &[Value::Int(*rowids.start()), Value::Int(*rowids.end())];
-        let inputs =
-            Inputs { parameters, joined, joined_columns: &ROWID_BOUNDS, ..Inputs::default() };
-        let result = executor.open_query(probe, &inputs).and_then(|mut cursor| {
-            let mut rowids = Vec::new();
-            while rowids.len() < max_row_count && cursor.advance()? {
-                rowids.extend(cursor.read(0, Type::Int8)?.as_int());
-            }
-            Ok(rowids)
-        });
-        match result {
-            // A condition that the probe lacks may keep the statement from this error.
-            Err(error) if ["21", "22"].contains(&&error.state.as_str()[..2]) => Ok(None),
-            result => result.map(Some),
-        }
+        let rows = read_probe_rows(probe, executor, parameters, rowids, max_row_count)?;
+        Ok(rows.map(|rows| rows.into_iter().map(|(rowid, _)| rowid).collect()))
     }
+}
 
-    /// Returns a query for the rows between [`ROWID_BOUNDS`] that meet the restriction.
-    fn create_probe(&self, catalog: &Catalog) -> Option<Box<SqliteQuery>> {
-        let Restriction { tables, conditions, .. } = &*self.restriction;
+/// Returns the rowid of each row with the second output of `probe` or null, or `None` after a data error.
+pub(super) fn read_probe_rows(
+    probe: &SqliteQuery,
+    executor: Executor,
+    parameters: &[Value],
+    rowids: RangeInclusive<i64>,
+    max_row_count: usize,
+) -> SqlResult<Option<Vec<(i64, Value)>>> {
+    let joined = &[Value::Int(*rowids.start()), Value::Int(*rowids.end())];
+    let inputs = Inputs { parameters, joined, joined_columns: &ROWID_BOUNDS, ..Inputs::default() };
+    let result = executor.open_query(probe, &inputs).and_then(|mut cursor| {
+        let mut rows = Vec::new();
+        while rows.len() < max_row_count && cursor.advance()? {
+            let value = match probe.column_types.get(1) {
+                Some(&data_type) => cursor.read(1, data_type)?,
+                None => Value::Null,
+            };
+            rows.extend(cursor.read(0, Type::Int8)?.as_int().map(|rowid| (rowid, value)));
+        }
+        Ok(rows)
+    });
+    match result {
+        // A condition that the probe lacks may keep the statement from this error.
+        Err(error) if ["21", "22"].contains(&&error.state.as_str()[..2]) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+impl Restriction {
+    /// Returns a query for the rowid and `output` of the rows of `probed_source` that are between
+    /// [`ROWID_BOUNDS`] and meet the restriction.
+    pub fn create_probe(
+        &self,
+        probed_source: SourceId,
+        output: Option<&Expr>,
+        catalog: &Catalog,
+    ) -> Option<Box<SqliteQuery>> {
+        let Self { tables, conditions, .. } = self;
         let is_table = |source: &SourceId| tables.iter().any(|(id, _)| id == source);
         let mut conditions = Vec::from_iter(conditions.iter().filter(|condition| {
             condition.sources.iter().all(is_table) && is_repeatable(&condition.expr)
         }));
         // A table that no condition links to the scan may be empty without any effect on it.
-        let mut sources = vec![self.source];
+        let mut sources = vec![probed_source];
         while sources.len() < MAX_PROBED_TABLE_COUNT
             && let Some(&source) = (conditions.iter())
                 .filter(|condition| condition.sources.iter().any(|id| sources.contains(id)))
@@ -230,7 +262,7 @@ impl ScanPlan {
         });
         let read = |source, field| Expr::from_column(source, field, Type::Int8, false);
         let compare_rowid = |(operator, bound): (Comparison, ColumnRef)| {
-            let rowid = read(self.source, Field::Rowid);
+            let rowid = read(probed_source, Field::Rowid);
             Expr::from_comparison(operator, rowid, read(bound.source, bound.field))
         };
         let operators = [Comparison::GreaterOrEqual, Comparison::LessOrEqual];
@@ -238,7 +270,10 @@ impl ScanPlan {
             .chain(conditions.iter().map(|condition| condition.expr.clone()));
         let tables = tables.iter().filter(|(id, _)| sources.contains(id));
         let query = Query::from_select(Select {
-            outputs: vec![read(self.source, Field::Rowid)],
+            outputs: [read(probed_source, Field::Rowid)]
+                .into_iter()
+                .chain(output.cloned())
+                .collect(),
             from: tables.map(|&(id, table_id)| FromItem::Table { id, table_id }).collect(),
             filter: Expr::from_conjuncts(conjuncts.collect()),
             ..Select::default()

@@ -9,6 +9,7 @@ use super::late_outputs::LateOutputs;
 use super::update::RowUpdate;
 use crate::catalog::{Oid, Table};
 use crate::execute::Executor;
+use crate::execute::column_tests::ColumnTest;
 use crate::execute::evaluate::{Inputs, RowExpr};
 use crate::execute::foreign_key::KeyWatcher;
 use crate::execute::search::{ColumnSet, FoundRow, find_target_columns};
@@ -69,6 +70,7 @@ struct ConflictUpdate {
     filter: Option<RowExpr>,
     /// The columns of the existing row that decide more than their own new values.
     observed_columns: ColumnSet,
+    column_tests: Vec<ColumnTest>,
 }
 
 /// The rows that one `ON CONFLICT` statement has inserted or updated so far.
@@ -133,6 +135,7 @@ impl InsertPlan {
                 let columns = find_target_columns([value]).into_iter();
                 observed_columns.extend(columns.filter(|index| index != column_index));
             }
+            let column_tests = ColumnTest::from_conflict_update(filter.as_ref(), &assignments);
             let update = RowUpdate::new(table, rules, assignments, None, &[], lowering)?;
             conflict_columns =
                 &find_target_columns(filter.iter().chain(returning)) | &update.required_columns;
@@ -140,6 +143,7 @@ impl InsertPlan {
                 update,
                 filter: filter.map(create_expr).transpose()?,
                 observed_columns,
+                column_tests,
             }))
         };
         let conflict_update = update.map(plan_update).transpose()?;
@@ -386,6 +390,9 @@ impl<'p> WriteRun<'_, 'p, '_> {
         let mode =
             if conflict.filter.is_some() { LockMode::NoKeyLock } else { LockMode::NoKeyUpdate };
         self.lock_row(rowid, mode)?;
+        for test in &conflict.column_tests {
+            test.report_conflicting_row(self.executor, inputs, self.get_row_id(rowid));
+        }
         self.executor.environment.call_history.upserted_row.set(Some(self.get_row_id(rowid)));
         if let Some(filter) = &conflict.filter
             && self.executor.compute(filter, inputs)? != Value::Bool(true)

@@ -1,0 +1,156 @@
+//! Look-ups that compare a row of a later commit with an early sequence value, time or transaction id.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use crate::harness::run_test;
+
+const LOCK_WALLET: &str = "SELECT FROM wallets WHERE id = 1 FOR UPDATE";
+/// Each is a type, an expression that obtains a value, and one that repeats it.
+const SOURCES: [(&str, &str, &str); 5] = [
+    ("int", "nextval('up')", "currval('up')"),
+    ("bigint", "nextval('up')", "lastval()"),
+    ("bigint", "txid_current()", "txid_current()"),
+    ("timestamptz", "now()", "now()"),
+    ("timestamp", "now()", "now()"),
+];
+const DERIVED_SOURCES: [(&str, &str, &str); 3] = [
+    ("numeric", "extract(epoch FROM now())", "extract(epoch FROM now())"),
+    ("bigint", "nextval('up') * 1000", "currval('up') * 1000"),
+    ("text", "to_char(nextval('up'), 'FM000')", "to_char(currval('up'), 'FM000')"),
+];
+const GUARDED_WRITES: [&str; 5] = [
+    "UPDATE wallets SET balance = balance + 10, version = $own WHERE id = 1 AND version < $own",
+    "UPDATE wallets SET balance = balance + 10, version = $own
+     WHERE id IN (1, 9) AND (version IS NULL OR $own >= version)",
+    "UPDATE wallets SET balance = balance + 10, version = $own
+     WHERE id = 1 AND coalesce(version, $old) < $own",
+    "UPDATE wallets SET balance = CASE WHEN version > $own THEN balance ELSE balance + 10 END,
+     version = greatest(version, $own) WHERE id = 1",
+    "INSERT INTO wallets VALUES (1, 10, $own) ON CONFLICT (id) DO UPDATE
+     SET balance = wallets.balance + 10, version = excluded.version
+     WHERE wallets.version < excluded.version",
+];
+
+/// Runs `statements` in a transaction behind `later_statements` of one with a later value of `source`.
+/// Returns the result of its commit.
+fn commit_with_early_value(
+    (data_type, new_value, own_value): (&'static str, &'static str, &'static str),
+    uses_literal: bool,
+    later_statements: &str,
+    statements: &str,
+) -> String {
+    let result = Rc::new(RefCell::new(String::new()));
+    let (output, texts) = (result.clone(), [later_statements, statements].map(str::to_owned));
+    run_test(move |fixture| {
+        fixture.connect().run_all(&format!(
+            "CREATE SEQUENCE up; CREATE SEQUENCE down INCREMENT -1; CREATE TABLE payments (id int);
+             CREATE TABLE wallets (id int PRIMARY KEY, balance int, version {data_type});
+             INSERT INTO wallets VALUES (1, 100, {new_value}), (2, 100, {new_value})"
+        ));
+        let old_value = format!("'{}'", fixture.run("SELECT min(version) FROM wallets"));
+        let [first, second] = [(); 2].map(|()| {
+            // The next commit gives each transaction its own `now()`.
+            fixture.connect().run_all("INSERT INTO payments VALUES (0)");
+            let [client] = fixture.begin("BEGIN");
+            let literal = client.run(&format!("SELECT ({new_value})::{data_type}"));
+            (client, if uses_literal { format!("'{literal}'") } else { own_value.to_owned() })
+        });
+        for ((client, value), text) in [second, first].into_iter().zip(texts) {
+            client.run_all(&text.replace("$own", &value).replace("$old", &old_value));
+            output.replace(client.run("COMMIT"));
+        }
+    });
+    result.take()
+}
+
+#[test]
+fn rejects_write_whose_guard_has_compared_an_early_value() {
+    for source in SOURCES.into_iter().chain(DERIVED_SOURCES) {
+        for (write, uses_literal) in GUARDED_WRITES.iter().flat_map(|w| [(w, false), (w, true)]) {
+            // Without the insert, the rejected write leaves the transaction without any.
+            for suffix in ["", "; INSERT INTO payments VALUES (1)"] {
+                let statements = format!("{LOCK_WALLET}; {write}{suffix}");
+                let result = commit_with_early_value(source, uses_literal, write, &statements);
+                assert_eq!(result, "40001", "{source:?}, {uses_literal}, {statements}");
+            }
+        }
+    }
+}
+
+#[test]
+fn rejects_test_of_a_later_value_that_assigns_no_column() {
+    let later_write = "UPDATE wallets SET version = $own WHERE id = 1";
+    let descending_source = ("bigint", "nextval('down')", "currval('down')");
+    for source in SOURCES.into_iter().chain([descending_source]) {
+        for test in [
+            "SELECT FROM wallets WHERE id = 1 AND version >= $own FOR UPDATE",
+            "SELECT version < $own FROM wallets WHERE id = 1",
+            "DELETE FROM wallets WHERE id = 1 AND version < $own",
+            "UPDATE wallets SET balance = balance + 10 WHERE id = 1 AND (version, id) < ($own, 2)",
+            "UPDATE wallets w SET balance = balance + 10 FROM (VALUES (1, $own)) v (id, version)
+             WHERE w.id = v.id AND w.version < v.version",
+            "MERGE INTO wallets w USING (SELECT 1 AS id) v ON w.id = v.id
+             WHEN MATCHED AND version < $own THEN UPDATE SET balance = balance + 10",
+        ] {
+            for uses_literal in [test.starts_with("MERGE"), !test.contains("VALUES")] {
+                let statements = format!("{LOCK_WALLET}; {test}");
+                let result =
+                    commit_with_early_value(source, uses_literal, later_write, &statements);
+                assert_eq!(result, "40001", "{source:?}, {uses_literal}, {test}");
+            }
+        }
+    }
+}
+
+#[test]
+fn rejects_search_whose_guard_has_prevented_the_only_write() {
+    let write = "UPDATE wallets SET version = $own WHERE balance = 100 AND version < $own";
+    for source in SOURCES {
+        let result =
+            commit_with_early_value(source, true, write, &format!("{LOCK_WALLET}; {write}"));
+        assert_eq!(result, "40001", "{source:?}");
+    }
+}
+
+#[test]
+fn accepts_guard_whose_row_has_no_later_value() {
+    let later_statements = "UPDATE wallets SET version = $own WHERE id = 2;
+        UPDATE wallets SET balance = 50 WHERE id = 1";
+    let cases = (SOURCES.map(|source| (source, false)).into_iter())
+        .chain(SOURCES.into_iter().chain(DERIVED_SOURCES).map(|source| (source, true)));
+    for (source, uses_literal) in cases {
+        for write in GUARDED_WRITES {
+            let statements = format!("{LOCK_WALLET}; {write}; INSERT INTO payments VALUES (1)");
+            let result =
+                commit_with_early_value(source, uses_literal, later_statements, &statements);
+            assert_eq!(result, "COMMIT", "{source:?}, {uses_literal}, {write}");
+        }
+    }
+}
+
+#[test]
+fn accepts_test_of_an_amount_or_of_an_old_bound() {
+    // The sequence `up` has issued 3 and 4 to the two transactions.
+    let later_write = "UPDATE wallets SET balance = 4, version = $own WHERE id = 1";
+    for source in SOURCES {
+        for statement in [
+            "UPDATE wallets SET balance = balance - 3, version = $own WHERE id = 1 AND balance >= 3",
+            "UPDATE wallets SET balance = balance - 9 WHERE id = 1 AND balance >= 9",
+            "UPDATE wallets SET balance = 2, version = $own WHERE id = 1 AND balance >= 2",
+            "UPDATE wallets SET balance = CASE WHEN balance < 2 THEN balance ELSE 2 END WHERE id = 1",
+            "UPDATE wallets SET balance = -5 WHERE id = 1 AND balance >= 9",
+            "UPDATE wallets SET balance = CASE WHEN balance >= 1 THEN balance - 1 ELSE 0 END WHERE id = 1",
+            "INSERT INTO wallets VALUES (1, 3) ON CONFLICT (id) DO UPDATE
+             SET balance = wallets.balance - excluded.balance WHERE wallets.balance >= excluded.balance",
+            match source.1 {
+                "now()" => "UPDATE wallets SET version = now() WHERE id = 1 AND version > now() - interval '1 day'",
+                _ => "UPDATE wallets SET version = $own WHERE id = 1 AND version > $old",
+            },
+        ] {
+            let statements = format!("{LOCK_WALLET}; {statement}; INSERT INTO payments VALUES (1)");
+            let result = commit_with_early_value(source, false, later_write, &statements);
+            assert_eq!(result, "COMMIT", "{source:?}, {statement}");
+        }
+    }
+}

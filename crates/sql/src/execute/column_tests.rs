@@ -1,0 +1,274 @@
+//! Reports the values that a look-up or `ON CONFLICT` compares with a bound, as in `last_id < $1`.
+//!
+//! The statement alone does not tell such a bound from an amount, as in `balance >= $1`. The host
+//! therefore compares the values with those that the sources have issued.
+
+use std::cell::OnceCell;
+use std::rc::Rc;
+
+use celldb_sql_types::{SqlResult, Type, Value, Volatility};
+
+use super::Executor;
+use super::access_analysis::{is_inequality, is_order_independent, list_sources};
+use super::evaluate::Inputs;
+use super::stored_columns::is_increment;
+use super::table_access::{ColumnMask, Restriction, is_repeatable, read_probe_rows};
+use crate::RowId;
+use crate::catalog::{ColumnId, Oid};
+use crate::lower::SqliteQuery;
+use crate::routine::{compare, internal};
+use crate::tree::{Assignment, ColumnRef, Comparison, Expr, ExprKind, Field, SourceId};
+
+/// The values of further rows in one range of rowids are reported as unknown.
+const MAX_PROBED_ROW_COUNT: usize = 256;
+
+/// A comparison of a column of one row with a bound.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct TestedRow {
+    pub row: RowId,
+    pub column: ColumnMask,
+    /// `None` unless the bound may be the unchanged value of a source.
+    pub operands: Option<TestOperands>,
+    /// Whether the statement assigns the bound to the column, which may have a higher value.
+    pub may_exceed_new_value: bool,
+}
+
+/// Integers, or times in microseconds. `None` is an unknown value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct TestOperands {
+    pub is_time: bool,
+    pub value: Option<i64>,
+    pub bound: Option<i64>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct ColumnTest {
+    pub source: SourceId,
+    column_id: ColumnId,
+    /// The column, with its casts and its replacement for null.
+    operand: Expr,
+    bound: Expr,
+    /// Whether the test is true for the values below `bound`.
+    is_upper_bound: bool,
+    /// The values that the statement may assign to the column if it is below `bound`.
+    new_values: Vec<Expr>,
+}
+
+impl ColumnTest {
+    /// Returns the tests that the node `test` makes: one for each operand that is a column of a table.
+    pub fn from_comparison(test: &Expr) -> Vec<Self> {
+        let (operator, left, right) = match &test.kind {
+            _ if !is_inequality(test) || is_order_independent(test) => return Vec::new(),
+            ExprKind::Compare { operator, left, right } => (operator, &**left, &**right),
+            ExprKind::CompareRows { operator, left, right } if !left.is_empty() => {
+                (operator, &left[0], &right[0])
+            }
+            _ => return Vec::new(),
+        };
+        let is_less = matches!(operator, Comparison::Less | Comparison::LessOrEqual);
+        let create_test = |(operand, bound, is_upper_bound): (&Expr, &Expr, bool)| {
+            let ColumnRef { source, field: Field::Table { id, .. }, .. } = find_column(operand)?
+            else {
+                return None;
+            };
+            (!list_sources(bound).contains(&source)).then(|| Self {
+                source,
+                column_id: id,
+                operand: operand.clone(),
+                bound: bound.clone(),
+                is_upper_bound,
+                new_values: Vec::new(),
+            })
+        };
+        [(left, right, is_less), (right, left, !is_less)]
+            .into_iter()
+            .filter_map(create_test)
+            .collect()
+    }
+
+    /// Returns the tests of the existing row in `ON CONFLICT DO UPDATE`.
+    pub fn from_conflict_update(filter: Option<&Expr>, assignments: &[Assignment]) -> Vec<Self> {
+        let mut tests = Vec::new();
+        for expr in assignments.iter().map(|assignment| &assignment.value).chain(filter) {
+            expr.visit(&mut |node| tests.extend(Self::from_comparison(node)));
+        }
+        tests
+            .retain_mut(|test| test.source == SourceId::TARGET && test.add_new_values(assignments));
+        tests
+    }
+
+    /// Returns `false` if `assignments` increment the column, which is then an amount.
+    fn add_new_values(&mut self, assignments: &[Assignment]) -> bool {
+        let is_assigned = |assignment: &&Assignment| {
+            matches!(
+                find_column(&self.operand).map(|column| column.field),
+                Some(Field::Table { index, .. }) if index == assignment.column_index
+            )
+        };
+        let Some(assignment) = assignments.iter().find(is_assigned) else { return true };
+        self.new_values =
+            list_new_values(&assignment.value, self.is_upper_bound).into_iter().cloned().collect();
+        !is_increment(assignment)
+    }
+
+    /// Reports the row `inputs.target`, which `ON CONFLICT` has found.
+    pub fn report_conflicting_row(&self, executor: Executor, inputs: &Inputs, row: RowId) {
+        if executor.environment.host.has_later_rows(row.table_id) {
+            let value = executor.evaluate(&self.operand, inputs).ok();
+            self.report_row(executor, inputs, row, value.as_deref(), true);
+        }
+    }
+
+    /// `value` is that of `operand`, if it is known. Unless `is_exact`, the statement may not test `row`.
+    fn report_row(
+        &self,
+        executor: Executor,
+        inputs: &Inputs,
+        row: RowId,
+        value: Option<&Value>,
+        is_exact: bool,
+    ) {
+        let evaluate = |expr: &Expr| {
+            let has_no_effect = is_repeatable(expr) && !expr.has_subquery();
+            has_no_effect.then(|| executor.evaluate(expr, inputs).ok())?.map(|v| v.into_owned())
+        };
+        let bound = evaluate(&self.bound);
+        if value.is_some_and(Value::is_null) || bound.as_ref().is_some_and(Value::is_null) {
+            return;
+        }
+        let data_type = self.operand.data_type;
+        let is_time = matches!(data_type, Type::Timestamp | Type::Timestamptz);
+        let is_source_type = is_time || matches!(data_type, Type::Int2 | Type::Int4 | Type::Int8);
+        let operands =
+            (is_source_type && (bound.is_some() || !is_computed(&self.bound))).then(|| {
+                let (value, bound) =
+                    (value.and_then(get_integer), bound.as_ref().and_then(get_integer));
+                TestOperands { is_time, value, bound }
+            });
+        let assigns_bound = self.new_values.iter().any(|new_value| {
+            new_value == skip_casts(&self.bound)
+                || (bound.is_some() && evaluate(new_value) == bound)
+        });
+        let may_exceed_bound = || match (value, &bound) {
+            (Some(value), Some(bound)) => {
+                compare(Comparison::Greater, value, bound, data_type, executor.environment)
+                    .is_ok_and(|result| result == Value::Bool(true))
+            }
+            _ => operands.is_none(),
+        };
+        executor.environment.host.record_tested_row(&TestedRow {
+            row,
+            column: ColumnMask::from_iter([self.column_id]),
+            operands,
+            may_exceed_new_value: is_exact && assigns_bound && may_exceed_bound(),
+        });
+    }
+}
+
+/// A test of the rows that a look-up finds.
+#[derive(Debug)]
+pub(super) struct LookupTest {
+    pub test: ColumnTest,
+    pub table_id: Oid,
+    /// It has no condition with an inequality.
+    pub restriction: Rc<Restriction>,
+    /// Whether the probe finds only the rows whose keys the statement lists.
+    pub is_exact: bool,
+    /// Whether it belongs to the search of an `UPDATE` instead, and counts only if that assigns the column.
+    pub is_search: bool,
+    /// See [`ScanPlan::lookup_condition`](super::table_access::ScanPlan::lookup_condition).
+    pub lookup_condition: Option<Rc<Expr>>,
+    pub probe: OnceCell<Option<Box<SqliteQuery>>>,
+}
+
+impl LookupTest {
+    /// Applies the `assignments` of the statement's target. Returns whether the test still counts.
+    pub fn apply_assignments(&mut self, assignments: &[Assignment]) -> bool {
+        self.test.source != SourceId::TARGET
+            || (self.test.add_new_values(assignments)
+                && !(self.is_search && self.test.new_values.is_empty()))
+    }
+
+    pub fn report_rows(&self, executor: Executor, inputs: &Inputs) -> SqlResult<()> {
+        let Self { test, table_id, is_exact, .. } = self;
+        let host = executor.environment.host;
+        if !host.has_later_rows(*table_id) {
+            return Ok(());
+        }
+        let probe = self.probe.get_or_init(|| {
+            let catalog = executor.environment.catalog;
+            self.restriction.create_probe(test.source, Some(&test.operand), catalog)
+        });
+        let Some(probe) = probe else { return Ok(()) };
+        let ranges =
+            if *is_exact { vec![i64::MIN..=i64::MAX] } else { host.list_later_rowids(*table_id) };
+        let max_row_count = if *is_exact { usize::MAX } else { MAX_PROBED_ROW_COUNT + 1 };
+        for rowids in ranges {
+            let rows = read_probe_rows(probe, executor, inputs.parameters, rowids, max_row_count)?;
+            for (index, (rowid, value)) in rows.into_iter().flatten().enumerate() {
+                let value = (index + 1 < max_row_count).then_some(&value);
+                let row = RowId { table_id: *table_id, rowid };
+                test.report_row(executor, inputs, row, value, *is_exact);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the column whose value `operand` has unless it is null.
+fn find_column(operand: &Expr) -> Option<ColumnRef> {
+    match &operand.kind {
+        ExprKind::Column(column) => Some(*column),
+        ExprKind::Cast { operand: inner, callee } => {
+            let is_immutable =
+                callee.as_ref().is_none_or(|callee| callee.volatility == Volatility::Immutable);
+            find_column(inner).filter(|_| is_immutable || inner.data_type == Type::Timestamp)
+        }
+        ExprKind::Coalesce(operands) => {
+            let (first, others) = operands.split_first()?;
+            let is_constant = |other: &Expr| is_repeatable(other) && !other.is_row_dependent();
+            find_column(first).filter(|_| others.iter().all(is_constant))
+        }
+        _ => None,
+    }
+}
+
+fn skip_casts(expr: &Expr) -> &Expr {
+    match &expr.kind {
+        ExprKind::Cast { operand, .. } => skip_casts(operand),
+        _ => expr,
+    }
+}
+
+/// Returns the values, without their casts, that `value` may have if the column is below the bound.
+/// `is_upper_bound` says that the test is true then.
+fn list_new_values(value: &Expr, is_upper_bound: bool) -> Vec<&Expr> {
+    let value = skip_casts(value);
+    let values = match &value.kind {
+        ExprKind::Call { callee, arguments } if callee.get_name() == internal::GREATEST.name => {
+            Vec::from_iter(arguments)
+        }
+        ExprKind::Case { branches, .. } if is_upper_bound => {
+            branches.iter().map(|(_, result)| result).collect()
+        }
+        ExprKind::Case { otherwise, .. } => vec![&**otherwise],
+        _ => Vec::from_iter(is_upper_bound.then_some(value)),
+    };
+    values.into_iter().map(skip_casts).collect()
+}
+
+/// Returns whether `bound` changes the result of a call that is not immutable, as `now() - $1` does.
+fn is_computed(bound: &Expr) -> bool {
+    matches!(
+        &skip_casts(bound).kind,
+        ExprKind::Call { callee, arguments }
+            if callee.get_name() != "currval" && !arguments.iter().all(is_repeatable)
+    )
+}
+
+fn get_integer(value: &Value) -> Option<i64> {
+    match value {
+        Value::Timestamp(time) | Value::Timestamptz(time) => Some(time.0),
+        _ => value.as_int(),
+    }
+}
