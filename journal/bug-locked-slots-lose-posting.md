@@ -29,3 +29,7 @@ They differ only in whether the client has compared `updated_at` or `last_paymen
 so the server cannot replace them. It can only fail both programs, or make each transaction wait at its first time or id
 until all earlier ones have ended. The first breaks the promise that transfers which lock their rows never get 40001.
 The second lets one idle client stop all writers.
+
+Comparing the actual values, as for [guards](bug-early-id-guard-skips-credit.md), does not separate them either. In both
+programs, the client obtains a later `updated_at` and stores an earlier one. Storing a new time at the commit would keep
+the order, but would differ from the `now()` that the client has seen, and a value from a parameter cannot be replaced.

@@ -10,6 +10,10 @@ stores the payment's id in two new entries. It fails if a later payment has comm
 **Not fixed.** A ledger that alternates between two accounts sends the same queries, and continues from the row with the
 higher `payment_id`. Exempting the rows of sorted searches with `LIMIT 1` would make it lose a posting.
 
-**More forms.** Another tester (a model) showed that two returned balances suffice, because any computed column may
-hold the early value. So does a locking search by a column that is not unique. And only the first value of a source is
-compared, although the second entry gets a new id after its account's lock (`locked_transfers_get_40001.py`).
+**More forms.** The same holds if the client obtains only the two balances, because any column that it computes may
+hold the early value. The forms in which the server computes them are [fixed](bug-running-balances-get-40001.md).
+
+A locking search by a column that is not unique also fails (`locked_transfers_get_40001.py`). An attempt counted the
+rows that it locks, and treated one row like `LIMIT 1`. That passed all tests, and was withdrawn: a client that runs
+`SELECT * FROM state FOR UPDATE` and compares `last_id` with its early id would again skip its credit, and it sends the
+same statements as a debit of one wallet.

@@ -10,9 +10,12 @@
 //! - Existing rows that it finds by key and locks may be updated, unless the statement sorts them. That
 //!   is a transfer between accounts, which must never fail. It does not apply to a sequence value or
 //!   an id that no inserted row can hold, because the updated rows are then its only destination.
+//! - An insert that continues the newest row with a new value of its sequence follows all rows of its
+//!   snapshot, although an earlier statement has obtained an early value for another ledger.
 
 use std::cell::RefCell;
 
+use celldb_protocol::Lsn;
 use celldb_sql::catalog::Oid;
 use celldb_sql::{
     ColumnMask, Plan, RowId, RowProbe, ScanKind, StoredColumns, TableScan, TableWrite, ValueSource,
@@ -26,6 +29,8 @@ use super::run::Run;
 
 /// A look-up with more rows counts as having read each row of its table.
 const MAX_LOOKUP_ROW_COUNT: usize = 256;
+/// A scan of a table with more own rows counts as having read one of them.
+const MAX_PROBED_OWN_ROW_COUNT: usize = 16;
 
 /// What all runs of a transaction, kept or not, have done with one table.
 #[derive(Default)]
@@ -48,6 +53,16 @@ struct RowRead {
     scan: TableScan,
     /// `None` for any row of the table.
     rowid: Option<i64>,
+    /// Whether the row precedes the statement's value of `scan.position_source`, and the scan has read
+    /// no row that the transaction has inserted.
+    precedes_statement: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct ReturnedRow {
+    table_id: Oid,
+    /// See [`TableScan::is_only_inserted`]. Two such rows cannot be compared with each other.
+    is_only_inserted: bool,
 }
 
 /// What the transaction holds when it commits.
@@ -62,8 +77,8 @@ pub(super) struct CommitState<'a> {
 pub(super) struct LaterReads {
     tables: FxHashMap<Oid, TableUse>,
     reads: FxHashSet<RowRead>,
-    /// A table for each row whose values a kept run has obtained, up to two for each.
-    returned_table_ids: Vec<Oid>,
+    /// The rows whose values a kept run has obtained, with up to two equal entries.
+    returned_rows: Vec<ReturnedRow>,
 }
 
 impl LaterReads {
@@ -92,12 +107,12 @@ impl LaterReads {
     }
 
     pub fn count_returned_rows(&self) -> usize {
-        self.returned_table_ids.len()
+        self.returned_rows.len()
     }
 
     /// Forgets all but the first `row_count` rows, which only a discarded run has obtained.
     pub fn truncate_returned_rows(&mut self, row_count: usize) {
-        self.returned_table_ids.truncate(row_count);
+        self.returned_rows.truncate(row_count);
     }
 
     pub fn add_write(&mut self, write: &TableWrite) {
@@ -127,11 +142,11 @@ impl LaterReads {
             ScanKind::Lookup => get_used_columns(scan),
             ScanKind::Candidates => return,
         };
-        let ids = &mut self.returned_table_ids;
-        let free_count = 2 - ids.iter().filter(|&&id| id == scan.table_id).count();
+        let row = ReturnedRow { table_id: scan.table_id, is_only_inserted: scan.is_only_inserted };
+        let free_count = 2 - self.returned_rows.iter().filter(|&&other| other == row).count();
         let row_count = if scan.returns_single_row { 1 } else { 2 };
         if !columns.is_empty() {
-            ids.extend(std::iter::repeat_n(scan.table_id, free_count.min(row_count)));
+            self.returned_rows.extend(std::iter::repeat_n(row, free_count.min(row_count)));
         }
     }
 
@@ -161,11 +176,17 @@ impl LaterReads {
         let mut has_later_row = false;
         // The tables with a later row that the transaction may have ordered among those of any table.
         let mut ordered_table_ids = FxHashSet::default();
-        for &RowRead { scan, rowid } in &self.reads {
+        for &RowRead { scan, rowid, precedes_statement } in &self.reads {
             let table_id = scan.table_id;
             let Some(is_new_row) = later_rows.find_row(table_id, rowid) else { continue };
             has_later_row |= scan.kind != ScanKind::Candidates;
+            // An update or a read could still pass what the scan has found to a row with the early value.
+            let is_in_order = precedes_statement
+                && scan.position_source == Some(source)
+                && get_updated(table_id).is_empty()
+                && !self.returned_rows.contains(&ReturnedRow { table_id, is_only_inserted: false });
             match scan.kind {
+                ScanKind::Search if is_in_order => {}
                 ScanKind::Search => _ = ordered_table_ids.insert(table_id),
                 ScanKind::Candidates => {
                     has_conflict |= scan.tested_columns.intersects(get_stored(table_id))
@@ -186,10 +207,12 @@ impl LaterReads {
                 }
             }
         }
-        let is_ordered = |id: &&Oid| {
-            ordered_table_ids.contains(*id) || (state.has_inserts)(**id) || updates_position(**id)
+        let is_ordered = |&&ReturnedRow { table_id: id, .. }: &&ReturnedRow| {
+            ordered_table_ids.contains(&id) || (state.has_inserts)(id) || updates_position(id)
         };
-        let has_several_rows = self.returned_table_ids.iter().filter(is_ordered).count() > 1;
+        let ordered_rows = || self.returned_rows.iter().filter(is_ordered);
+        let has_several_rows =
+            ordered_rows().count() > 1 && !ordered_rows().all(|row| row.is_only_inserted);
         let stores_order = |(&table_id, table): (&Oid, &TableUse)| {
             table.ordering_columns.intersects(get_stored(table_id))
                 || (has_several_rows
@@ -259,14 +282,48 @@ impl Run<'_> {
             }
             return Ok(());
         }
+        if scan.position_source.is_none() || self.may_read_own_row(scan.table_id, probe)? {
+            return self.probe_later_rows(scan, probe, Lsn::default(), false);
+        }
+        self.probe_later_rows(scan, probe, Lsn::default(), true)?;
+        self.probe_later_rows(scan, probe, self.inputs.snapshot_lsn, false)
+    }
+
+    fn may_read_own_row(&self, table_id: Oid, probe: &mut RowProbe) -> SqlResult<bool> {
+        // `inserted_rows` has only the rows of earlier top-level statements.
+        if self.is_pinned() || self.plan.is_none_or(Plan::may_run_functions) {
+            return Ok(true);
+        }
+        let rows = self.workspace.inserted_rows.list_rows().filter(|row| row.table_id == table_id);
+        for (index, RowId { rowid, .. }) in rows.enumerate() {
+            if index == MAX_PROBED_OWN_ROW_COUNT
+                || probe(rowid..=rowid, 1)?.is_none_or(|rowids| !rowids.is_empty())
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Adds the reads of a search among the rows of the later commits after `start_lsn`.
+    fn probe_later_rows(
+        &self,
+        scan: &TableScan,
+        probe: &mut RowProbe,
+        start_lsn: Lsn,
+        precedes_statement: bool,
+    ) -> SqlResult<()> {
+        let values = &self.transaction.ordered_values;
         // One row for each source decides as much as all of them.
-        let rowid_lists = values.borrow().list_later_rowids(scan.table_id);
+        let rowid_lists = values.borrow().list_later_rowids(scan.table_id, start_lsn);
         for ranges in rowid_lists {
             for range in ranges {
                 let is_unknown = range == ALL_ROWIDS;
                 let rowids = probe(range, 1)?;
                 if rowids.as_ref().is_none_or(|rowids| !rowids.is_empty()) {
-                    self.add_read(scan, rowids.filter(|_| !is_unknown).map(|rowids| rowids[0]));
+                    let rowid = rowids.filter(|_| !is_unknown).map(|rowids| rowids[0]);
+                    let read = RowRead { scan: *scan, rowid, precedes_statement };
+                    values.borrow_mut().later_reads.reads.insert(read);
                     break;
                 }
             }
@@ -276,7 +333,7 @@ impl Run<'_> {
 
     fn add_read(&self, scan: &TableScan, rowid: Option<i64>) {
         let reads = &mut self.transaction.ordered_values.borrow_mut().later_reads.reads;
-        reads.insert(RowRead { scan: *scan, rowid });
+        reads.insert(RowRead { scan: *scan, rowid, precedes_statement: false });
     }
 
     /// Follows each lock on a row of another transaction.

@@ -309,15 +309,25 @@ impl OrderedValues {
         self.later_table_ids.contains(&table_id) || self.has_unknown_rows(table_id)
     }
 
-    fn list_later_writes(&self, call: &FirstCall) -> impl Iterator<Item = &WrittenRows> {
-        self.later_commits.iter().filter(|commit| call.precedes(commit)).map(|commit| &commit.rows)
+    fn list_later_writes(
+        &self,
+        call: &FirstCall,
+        start_lsn: Lsn,
+    ) -> impl Iterator<Item = &WrittenRows> {
+        let commits = self.later_commits.iter().filter(move |commit| commit.lsn > start_lsn);
+        commits.filter(|commit| call.precedes(commit)).map(|commit| &commit.rows)
     }
 
     /// Returns the rows of the table `table_id` that are later in each source, without equal lists.
-    pub fn list_later_rowids(&self, table_id: Oid) -> Vec<Vec<RangeInclusive<i64>>> {
+    /// It may omit the commits up to `start_lsn`.
+    pub fn list_later_rowids(
+        &self,
+        table_id: Oid,
+        start_lsn: Lsn,
+    ) -> Vec<Vec<RangeInclusive<i64>>> {
         let list_ranges = |call| {
             let mut rowids = Vec::new();
-            for writes in self.list_later_writes(call) {
+            for writes in self.list_later_writes(call, start_lsn) {
                 match writes {
                     WrittenRows::Rows { rows, .. } => rowids.extend(
                         rows.iter().filter(|row| row.table_id == table_id).map(|row| row.rowid),
@@ -342,7 +352,7 @@ impl OrderedValues {
         let mut later_rows = LaterRows::default();
         let read_table_ids = self.later_reads.list_read_tables();
         later_rows.unknown_table_ids.extend(read_table_ids.filter(|&id| self.has_unknown_rows(id)));
-        for writes in self.list_later_writes(call) {
+        for writes in self.list_later_writes(call, Lsn::default()) {
             match writes {
                 WrittenRows::Rows { rows, inserted_count } => {
                     for (index, row) in rows.iter().rev().enumerate() {

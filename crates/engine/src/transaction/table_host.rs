@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::ops::RangeInclusive;
 
+use celldb_protocol::Lsn;
 use celldb_sql::TableLockMode::{AccessExclusive, AccessShare};
 use celldb_sql::catalog::Oid;
 use celldb_sql::{
@@ -192,7 +193,11 @@ impl TableHost for Run<'_> {
     }
 
     fn list_later_rowids(&self, table_id: Oid) -> Vec<RangeInclusive<i64>> {
-        self.transaction.ordered_values.borrow().list_later_rowids(table_id).concat()
+        self.transaction
+            .ordered_values
+            .borrow()
+            .list_later_rowids(table_id, Lsn::default())
+            .concat()
     }
 
     fn record_tested_row(&self, test: &TestedRow) {

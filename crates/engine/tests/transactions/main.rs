@@ -12,6 +12,7 @@ mod freed_pages;
 mod functions;
 mod large_transactions;
 mod limits;
+mod locked_transfers;
 mod old_snapshots;
 mod ordered_inputs;
 mod random_histories;

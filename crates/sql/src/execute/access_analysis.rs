@@ -22,8 +22,8 @@ use super::table_access::{
 use crate::catalog::{Catalog, Oid, Table};
 use crate::routine::internal;
 use crate::tree::{
-    Action, AggregateFunction, Comparison, Expr, ExprKind, Field, FromItem, InsertSource,
-    Modification, Query, QueryBody, Select, SourceId, Statement, Step, push_down,
+    Action, AggregateFunction, Assignment, Comparison, Expr, ExprKind, Field, FromItem,
+    InsertSource, Modification, Query, QueryBody, Select, SourceId, Statement, Step, push_down,
 };
 
 /// Each subquery gets a copy of the conditions around it. Beyond this total, it gets none, so that the
@@ -73,6 +73,7 @@ impl TableAccess {
             implied_uses.append(&mut analysis.missing_uses);
             analysis = Analysis::run_pass(statement, catalog, &implied_uses);
         }
+        analysis.access.mark_inserted_reads(statement, catalog);
         analysis.access
     }
 }
@@ -147,8 +148,11 @@ impl<'a> Analysis<'a> {
         );
         let filter = search.and_then(|search| search.filter.as_ref());
         self.column_uses.insert((SourceId::TARGET, Usage::Locking, 0));
+        let has_trigger = self.catalog.get_triggers().any(|trigger| trigger.table_id == *table_id);
+        let returning =
+            returning.iter().filter(|expr| has_trigger || !is_overwritten(expr, assignments));
         let uses = (expressions.into_iter().map(|expr| (expr, Usage::Neutral)))
-            .chain(returning.iter().map(|expr| (expr, Usage::Returned)));
+            .chain(returning.map(|expr| (expr, Usage::Returned)));
         let keyed_ids = Vec::from_iter(self.is_merge_clause.then_some(SourceId::TARGET));
         let earlier_tests = std::mem::take(&mut self.access.lookup_tests);
         self.add_block(&items, filter, uses, Restriction { keyed_ids, ..Restriction::default() });
@@ -171,6 +175,8 @@ impl<'a> Analysis<'a> {
             is_locking: true,
             is_claim: false,
             needs_probe: false,
+            is_only_inserted: false,
+            position_source: None,
         };
         let tables = vec![(SourceId::TARGET, table_id)];
         let restriction = Rc::new(Restriction { tables, ..Restriction::default() });
@@ -429,6 +435,8 @@ impl<'a> Analysis<'a> {
             is_locking,
             is_claim: is_locking && self.access.skipping_lock_count > 0,
             needs_probe: !is_locking,
+            is_only_inserted: false,
+            position_source: None,
         };
         let select_conditions = |is_kept: fn(&Expr) -> bool| {
             let mut restriction = Restriction::clone(restriction);
@@ -574,6 +582,18 @@ impl<'e> Block<'e> {
     }
 }
 
+/// Returns whether `output` is a column of the target that `assignments` compute without reading a row.
+fn is_overwritten(output: &Expr, assignments: &[Assignment]) -> bool {
+    let Some(column) = output.as_column().filter(|column| column.source == SourceId::TARGET) else {
+        return false;
+    };
+    assignments.iter().any(|Assignment { column_index, value }| {
+        matches!(column.field, Field::Table { index, .. } if index == *column_index)
+            && !value.has_subquery()
+            && !value.references(|_| true)
+    })
+}
+
 fn find_merge_target(statement: &Statement) -> Option<SourceId> {
     let Step::Query(query) = &statement.stored_tables[statement.merge_table_index?].step else {
         return None;
@@ -608,7 +628,7 @@ fn count_nodes(expr: &Expr) -> usize {
 }
 
 /// Returns the subqueries of `expr` that no other one contains.
-fn list_subqueries(expr: &Expr) -> Vec<&Query> {
+pub(super) fn list_subqueries(expr: &Expr) -> Vec<&Query> {
     let inner_queries = expr.get_operands().into_iter().flat_map(list_subqueries);
     expr.get_query().into_iter().chain(inner_queries).collect()
 }

@@ -9,6 +9,7 @@ mod column_uses;
 mod evaluate;
 mod foreign_key;
 mod hash_grouping;
+mod inserted_reads;
 mod key_lookup;
 mod merge;
 mod notification;

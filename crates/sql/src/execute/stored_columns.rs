@@ -26,6 +26,16 @@ impl StoredColumns {
         entry.map_or(self.any_source, |&(_, columns)| self.any_source | columns)
     }
 
+    /// Returns the sequence from whose calls alone all of `columns` are computed.
+    pub(super) fn find_sequence(&self, columns: ColumnMask) -> Option<ValueSource> {
+        let mut entries = self.by_source.iter().filter(|(_, mask)| mask.intersects(columns));
+        let &(source, mask) = entries.next().filter(|_| entries.next().is_none())?;
+        (matches!(source, ValueSource::Sequence(_))
+            && mask.contains(columns)
+            && !self.any_source.intersects(columns))
+        .then_some(source)
+    }
+
     pub fn merge(&mut self, other: &Self) {
         self.any_source |= other.any_source;
         other.by_source.iter().for_each(|&(source, columns)| self.add_columns(source, columns));

@@ -44,6 +44,10 @@ impl ColumnMask {
     pub fn intersects(self, other: Self) -> bool {
         self.0 & other.0 != 0
     }
+
+    pub fn contains(self, other: Self) -> bool {
+        self.0 & other.0 == other.0
+    }
 }
 
 impl BitOr for ColumnMask {
@@ -94,6 +98,11 @@ pub struct TableScan {
     pub is_claim: bool,
     /// Whether its locks fail to show which rows matter.
     pub needs_probe: bool,
+    /// Whether its single row reaches only a new row that depends on no other scan of the statement.
+    pub is_only_inserted: bool,
+    /// Present if that new row is in the same table, and gets the next value of this sequence in
+    /// the columns by which the scan sorts.
+    pub position_source: Option<ValueSource>,
 }
 
 /// Returns the rowids within the range that a scan may read, up to the given number of them, or

@@ -1,0 +1,124 @@
+//! Transfers that obtain a value before their last lock, and the similar ledgers that must fail.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use crate::harness::run_test;
+
+const INSERT_PAYMENT: &str = "INSERT INTO payments DEFAULT VALUES RETURNING *";
+const NEWEST_ENTRY: &str = "FROM entries WHERE wallet = $wallet ORDER BY id DESC LIMIT 1";
+const POST_ENTRY: &str =
+    "INSERT INTO entries (wallet, balance) VALUES ($wallet, 1 + (SELECT balance $newest))";
+
+fn format_for_wallet(statements: &str, wallet: &str) -> String {
+    statements.replace("$newest", NEWEST_ENTRY).replace("$wallet", wallet)
+}
+
+fn format_lock(wallet: &str) -> String {
+    format!("SELECT id FROM wallets WHERE id = {wallet} FOR UPDATE")
+}
+
+fn format_locked_posting(statement: &str, wallet: &str) -> String {
+    format!("{}; {}", format_lock(wallet), format_for_wallet(statement, wallet))
+}
+
+/// Runs a whole transaction with 2 for `$own` between the two steps of one with 1. Returns the first
+/// error of that one, or else the balances of the entries of the wallet 3.
+fn run_overtaken_transfer(first_step: &str, second_step: &str) -> String {
+    let result = Rc::new(RefCell::new(String::new()));
+    let (output, steps) = (result.clone(), [first_step, second_step].map(str::to_owned));
+    run_test(move |fixture| {
+        fixture.connect().run_all(
+            "CREATE TABLE wallets (id int PRIMARY KEY, owner int, balance int, updated_at timestamptz);
+             INSERT INTO wallets SELECT g, g, 100 FROM generate_series(1, 3) g;
+             CREATE TABLE payments (id serial PRIMARY KEY);
+             CREATE TABLE entries (id serial PRIMARY KEY, wallet int, balance int, payment_id int);
+             INSERT INTO entries (wallet, balance) SELECT id, 100 FROM wallets",
+        );
+        let [client] = fixture.begin(&format!("BEGIN; {}", steps[0].replace("$own", "1")));
+        fixture
+            .connect()
+            .run_all(&format!("BEGIN; {}; COMMIT", steps.join(";").replace("$own", "2")));
+        let statements = format!("{}; COMMIT", steps[1].replace("$own", "1"));
+        let error = statements.split(';').find_map(|sql| client.try_run(sql.trim()).err());
+        output.replace(error.map_or_else(
+            || fixture.run("SELECT balance FROM entries WHERE wallet = 3 ORDER BY id"),
+            |error| error.state.to_string(),
+        ));
+    });
+    result.take()
+}
+
+#[test]
+fn transfer_that_continues_two_running_balances_commits() {
+    let touch = "UPDATE wallets SET balance = balance + 1, updated_at = now() WHERE id = $wallet RETURNING *";
+    for posting in [
+        POST_ENTRY,
+        "INSERT INTO entries (wallet, balance) SELECT $wallet, balance + 1 $newest RETURNING id",
+        "INSERT INTO entries (wallet, balance)
+         VALUES ($wallet, coalesce((SELECT balance $newest), 0) + 1) RETURNING id, wallet",
+    ] {
+        let [own, shared] = ["$own", "3"].map(|wallet| format_locked_posting(posting, wallet));
+        let [own_touch, shared_touch] =
+            ["$own", "3"].map(|wallet| format_for_wallet(touch, wallet));
+        for (first_step, second_step) in [
+            (own.clone(), shared.clone()),
+            (own_touch, format!("{shared_touch}; {own}; {shared}")),
+            (INSERT_PAYMENT.to_owned(), format!("{own}; {shared}")),
+        ] {
+            let result = run_overtaken_transfer(&first_step, &second_step);
+            assert_eq!(result, "100, 101, 102", "{first_step}; {second_step}");
+        }
+    }
+}
+
+#[test]
+fn rejects_running_balance_that_may_reach_a_row_with_the_early_id() {
+    let shared = format_locked_posting(POST_ENTRY, "3");
+    let own = format_locked_posting(POST_ENTRY, "$own");
+    for (first_step, second_step) in [
+        // The scan finds the later row instead of the transaction's own.
+        ("INSERT INTO entries (wallet, balance) VALUES (3, $own)", shared.clone()),
+        (&own, format!("{shared}; UPDATE entries SET wallet = 3 WHERE id = $own + 3")),
+        (&own, format!("{shared}; SELECT balance FROM entries WHERE id = 8")),
+        (&own, format!("{shared} RETURNING balance")),
+        (
+            "SELECT nextval('entries_id_seq')",
+            format_locked_posting(
+                "INSERT INTO entries SELECT lastval(), 3, balance + 1 $newest",
+                "3",
+            ),
+        ),
+    ] {
+        assert_eq!(run_overtaken_transfer(first_step, &second_step), "40001", "{second_step}");
+    }
+}
+
+#[test]
+fn rejects_posting_that_can_compare_the_newest_entries_of_two_wallets() {
+    let locks = format!("{}; {}", format_lock("$own"), format_lock("3"));
+    let [own, shared] =
+        ["$own", "3"].map(|wallet| format_for_wallet("SELECT payment_id $newest", wallet));
+    let insert = "INSERT INTO entries (wallet, payment_id) VALUES";
+    for statements in [
+        format!("{insert} (3, greatest(({own}), ({shared}), lastval()))"),
+        format!("{own}; {insert} (3, 1 + ({shared}))"),
+        format!("{insert} ($own, ({own})); {insert} (3, (({shared}) < lastval())::int)"),
+        format!("{insert} ($own, ({own})) RETURNING *; {insert} (3, ({shared})) RETURNING *"),
+    ] {
+        let result = run_overtaken_transfer(INSERT_PAYMENT, &format!("{locks}; {statements}"));
+        assert_eq!(result, "40001", "{statements}");
+    }
+}
+
+#[test]
+fn update_by_search_orders_no_row_by_a_column_that_it_overwrites() {
+    for (new_time, expected) in [("now()", "100"), ("greatest(updated_at, now())", "40001")] {
+        let update = format!(
+            "UPDATE wallets SET balance = balance + 1, updated_at = {new_time}
+             WHERE owner = $wallet RETURNING *"
+        );
+        let [own, shared] = ["$own", "3"].map(|wallet| format_for_wallet(&update, wallet));
+        assert_eq!(run_overtaken_transfer(&own, &shared), expected, "{new_time}");
+    }
+}
