@@ -62,7 +62,7 @@ pub(crate) struct LockSet {
     pub(super) is_starving: Cell<bool>,
     /// Whether it has begun with the row locks of its previous attempt.
     has_retry_row_locks: Cell<bool>,
-    /// Whether it has used `SKIP LOCKED`, `NOWAIT` or a `pg_try_advisory` function, or `set_config` for a
+    /// Whether it has used `SKIP LOCKED`, `NOWAIT` or a `pg_try_advisory` function, or has changed a
     /// timeout. A retry that took its row locks in advance would ignore these.
     pub(super) has_limited_waits: Cell<bool>,
     /// See [`stall_limit`](super::stall_limit).

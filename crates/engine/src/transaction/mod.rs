@@ -252,6 +252,11 @@ impl Transaction {
         self.context.is_repeatable = true;
     }
 
+    /// Follows a change of a timeout, which a retry would ignore while it waits for its saved row locks.
+    pub fn mark_limited_waits(&self) {
+        self.context.locks.has_limited_waits.set(true);
+    }
+
     /// Returns whether [`commit`](Self::commit) would append a record.
     pub fn has_writes(&self) -> bool {
         self.workspace.as_ref().is_some_and(|workspace| workspace.has_changes)

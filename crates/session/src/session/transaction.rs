@@ -98,6 +98,11 @@ impl TransactionBlock {
         self.context.settings.borrow().get_transaction_modes()
     }
 
+    /// See [`Transaction::mark_limited_waits`]. A retry repeats a change before the first statement in time.
+    pub fn mark_limited_waits(&self) {
+        self.transaction.iter().for_each(Transaction::mark_limited_waits);
+    }
+
     pub fn get_wire_status(&self) -> TransactionStatus {
         match self.status {
             Status::Idle | Status::Implicit => TransactionStatus::Idle,

@@ -99,6 +99,7 @@ impl Session {
                 self.set_setting(name, &[], false).map(|()| "RESET")?
             }
             SessionStatement::Reset(None) => {
+                self.block.mark_limited_waits();
                 self.context.settings.borrow_mut().reset_values().map(|()| "RESET")?
             }
             SessionStatement::Show(name) => {
@@ -169,6 +170,9 @@ impl Session {
                 modes.is_deferrable = parse_bool(value).ok_or_else(|| create_error(value))?
             }
             (_, value) => {
+                if name.to_ascii_lowercase().ends_with("_timeout") {
+                    self.block.mark_limited_waits();
+                }
                 return self.context.settings.borrow_mut().set_value(name, value, is_local);
             }
         }

@@ -219,6 +219,8 @@ fn a_request_that_runs_again_for_an_early_id_keeps_its_limits_on_lock_waits() {
         (format!("{LOCK} SKIP LOCKED"), "UPDATE 1; idle"),
         (format!("{LOCK} NOWAIT"), "55P03"),
         (format!("SELECT set_config('lock_timeout', '1s', true); {LOCK}"), "55P03"),
+        (format!("SET LOCAL lock_timeout = '1s'; {LOCK}"), "55P03"),
+        (format!("SET statement_timeout = '1s'; {LOCK}"), "57014"),
     ] {
         run_scenario(async |cell| {
             let mut clients = Vec::new();
