@@ -56,6 +56,7 @@ impl TableHost for TrackedHost<'_> {
         fn has_later_rows(table_id: Oid) -> bool;
         fn list_later_rowids(table_id: Oid) -> Vec<RangeInclusive<i64>>;
         fn record_tested_row(test: &TestedRow);
+        fn discard_sequence_value(sequence_id: Oid);
         fn begin_claim(row_limit: Option<u64>);
         fn end_claim();
         fn lock_table_explicitly(lock: TableLock, should_wait: bool) -> SqlResult<bool>;

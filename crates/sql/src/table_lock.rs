@@ -46,6 +46,9 @@ pub trait TableHost {
     /// Precedes the test of a row of a table that [`has_later_rows`](Self::has_later_rows).
     fn record_tested_row(&self, _test: &TestedRow) {}
 
+    /// Follows a conflict of an inserted row, whose value from the sequence nothing has stored or shown.
+    fn discard_sequence_value(&self, _sequence_id: Oid) {}
+
     /// Precedes an execution with `SKIP LOCKED`. If it locks `row_limit` different rows that way, it
     /// has stopped at its `LIMIT`. The executions that it starts end before it.
     fn begin_claim(&self, _row_limit: Option<u64>) {}

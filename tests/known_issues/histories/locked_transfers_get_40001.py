@@ -11,34 +11,19 @@ SCHEMA = """
     CREATE INDEX ON accounts (user_id);
     INSERT INTO accounts SELECT g, g, 100 FROM generate_series(1, 3) g;
     CREATE TABLE payments (id serial PRIMARY KEY);
-    CREATE TABLE entries (id serial PRIMARY KEY, account_id int, balance int);
+    CREATE TABLE entries (id serial PRIMARY KEY, payment_id int, account_id int, balance int);
     INSERT INTO entries (account_id, balance) SELECT id, 100 FROM accounts"""
-INSERT_PAYMENT = "INSERT INTO payments DEFAULT VALUES;"
-
-
-def lock_account(account_id):
-    return f"SELECT id FROM accounts WHERE id = {account_id} FOR UPDATE;"
-
-
-def update_account(column, value):
-    return f"""UPDATE accounts SET balance = balance + 1, updated_at = now()
-        WHERE {column} = {value} RETURNING *;"""
-
-
-def post_entry(account_id):
-    return f"""INSERT INTO entries (account_id, balance) VALUES ({account_id},
-        1 + (SELECT balance FROM entries WHERE account_id = {account_id} ORDER BY id DESC LIMIT 1));"""
-
-
+INSERT_PAYMENT = "INSERT INTO payments DEFAULT VALUES RETURNING id;"
+LOCK_ACCOUNTS = "SELECT FROM accounts WHERE id IN (@, 3) ORDER BY id FOR UPDATE;"
+INSERT_ENTRIES = "INSERT INTO entries (payment_id, account_id, balance) VALUES (@, @, 9), (@, 3, @);"
+READ_BALANCES = """SELECT balance FROM entries WHERE account_id = @ ORDER BY id DESC LIMIT 1;
+    SELECT balance FROM entries WHERE account_id = 3 ORDER BY id DESC LIMIT 1;"""
 CASES = {
-    "lock_and_post_each": (lock_account("@") + post_entry("@"), lock_account(3) + post_entry(3)),
-    "update_first": (
-        update_account("id", "@"),
-        update_account("id", 3) + post_entry("@") + post_entry(3),
-    ),
-    "unstored_payment_id": (
-        INSERT_PAYMENT,
-        lock_account("@") + lock_account(3) + post_entry("@") + post_entry(3),
+    "client_computes_balances": (INSERT_PAYMENT, LOCK_ACCOUNTS + READ_BALANCES + INSERT_ENTRIES),
+    "join_own_entries": (
+        INSERT_PAYMENT + INSERT_ENTRIES,
+        """UPDATE accounts a SET balance = a.balance + e.balance FROM entries e
+            WHERE e.payment_id = @ AND e.account_id = a.id RETURNING a.id, a.balance""",
     ),
     "wallet_by_user": (
         INSERT_PAYMENT,
@@ -47,7 +32,6 @@ CASES = {
             "UPDATE accounts SET balance = 90 + @ WHERE id = 3;"
         ),
     ),
-    "update_by_user": (update_account("user_id", "@"), update_account("user_id", 3)),
 }
 
 

@@ -292,6 +292,7 @@ impl Host for Run<'_> {
 
     fn get_sequence_state(&self, sequence: &Sequence) -> SqlResult<(i64, bool)> {
         self.begin_ordered_call()?;
+        self.transaction.ordered_values.borrow_mut().has_sequence_read = true;
         let position = self.make_call(Call::GetSequenceState { id: sequence.id }, || {
             self.effects.borrow_mut().get_sequence_position(&self.transaction.session, sequence)
         })?;
@@ -300,6 +301,7 @@ impl Host for Run<'_> {
 
     fn get_session_sequence_value(&self, &Sequence { id, .. }: &Sequence) -> Option<i64> {
         self.record_sequence_value_read();
+        self.transaction.ordered_values.borrow_mut().has_sequence_read = true;
         let read_value = || Ok(self.transaction.session.sequence_values.borrow().get_value(id));
         self.make_call(Call::GetSessionSequenceValue { id }, read_value).ok()?
     }
@@ -310,6 +312,7 @@ impl Host for Run<'_> {
 
     fn get_last_sequence_id(&self) -> Option<u32> {
         self.record_sequence_value_read();
+        self.transaction.ordered_values.borrow_mut().has_sequence_read = true;
         let read_id = || Ok(self.transaction.session.sequence_values.borrow().last_sequence_id);
         self.make_call(Call::GetLastSequenceId, read_id).ok()?
     }

@@ -37,6 +37,8 @@ struct FirstCall {
     position: i64,
     /// The sequence value or the id.
     value: Option<i64>,
+    /// The number of such values from the source that `ON CONFLICT` has not discarded.
+    used_value_count: u64,
     next_call: NextCall,
 }
 
@@ -101,6 +103,8 @@ pub(super) struct OrderedValues {
     pub has_unlocked_scan: bool,
     /// Whether any run has obtained a value, or has read the position of a sequence.
     pub has_ordered_input: bool,
+    /// Whether any run has called `currval` or `lastval`, or has read the position of a sequence.
+    pub has_sequence_read: bool,
     pub claims: Claims,
 }
 
@@ -124,6 +128,7 @@ impl OrderedValues {
             tested_rows: FxHashSet::default(),
             has_unlocked_scan: false,
             has_ordered_input: false,
+            has_sequence_read: false,
             claims: Claims::default(),
         }))
     }
@@ -253,9 +258,25 @@ impl OrderedValues {
         let index = self.add_call(source, position, position);
         let call = &mut self.first_calls[index];
         call.value.get_or_insert(value);
+        call.used_value_count += 1;
         let history = &mut *self.database.ordered_commits.borrow_mut();
         history.add_call(source, position, &call.next_call);
         history.last_values.insert(source, value);
+    }
+
+    /// Implements [`TableHost::discard_sequence_value`](celldb_sql::TableHost::discard_sequence_value).
+    pub fn discard_value(&mut self, sequence_id: Oid) {
+        let source = ValueSource::Sequence(sequence_id);
+        for call in self.first_calls.iter_mut().filter(|call| call.source == source) {
+            call.used_value_count = call.used_value_count.saturating_sub(1);
+        }
+    }
+
+    /// Returns the first calls of the sources whose values a row or the client may have got.
+    fn list_used_calls(&self) -> impl Iterator<Item = &FirstCall> {
+        self.first_calls.iter().filter(|call| {
+            call.source == ValueSource::Clock || call.used_value_count > 0 || self.has_sequence_read
+        })
     }
 
     /// Returns the index of `source` in `first_calls`.
@@ -270,6 +291,7 @@ impl OrderedValues {
                 source,
                 position: first_position,
                 value: None,
+                used_value_count: 0,
                 next_call,
             });
             self.first_calls.len() - 1
@@ -398,7 +420,7 @@ impl OrderedValues {
                     && self.may_decide_test(call, test)
             })
         };
-        if !self.tested_rows.is_empty() && self.first_calls.iter().any(has_conflict) {
+        if !self.tested_rows.is_empty() && self.list_used_calls().any(has_conflict) {
             return Err(create_serialization_error().with_detail(
                 "This transaction may have compared its sequence value, time or id with the later \
                  one of a transaction that has committed first.",
@@ -409,7 +431,7 @@ impl OrderedValues {
 
     /// Precedes the commit, after the last run on the version that the commit will follow.
     pub fn check_row_order(&self, state: &CommitState) -> SqlResult<()> {
-        self.first_calls.iter().try_for_each(|call| {
+        self.list_used_calls().try_for_each(|call| {
             self.later_reads.check_source(call.source, &self.find_later_rows(call), state)
         })
     }

@@ -206,6 +206,12 @@ impl TableHost for Run<'_> {
         }
     }
 
+    fn discard_sequence_value(&self, sequence_id: Oid) {
+        if self.is_original() {
+            self.transaction.ordered_values.borrow_mut().discard_value(sequence_id);
+        }
+    }
+
     fn begin_claim(&self, row_limit: Option<u64>) {
         self.open_claim(row_limit);
     }

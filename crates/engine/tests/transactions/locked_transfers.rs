@@ -31,6 +31,8 @@ fn run_overtaken_transfer(first_step: &str, second_step: &str) -> String {
         fixture.connect().run_all(
             "CREATE TABLE wallets (id int PRIMARY KEY, owner int, balance int, updated_at timestamptz);
              INSERT INTO wallets SELECT g, g, 100 FROM generate_series(1, 3) g;
+             CREATE TABLE devices (id serial PRIMARY KEY, key int UNIQUE, last_id int);
+             INSERT INTO devices (key) VALUES (1), (2);
              CREATE TABLE payments (id serial PRIMARY KEY);
              CREATE TABLE entries (id serial PRIMARY KEY, wallet int, balance int, payment_id int);
              INSERT INTO entries (wallet, balance) SELECT id, 100 FROM wallets",
@@ -120,5 +122,38 @@ fn update_by_search_orders_no_row_by_a_column_that_it_overwrites() {
         );
         let [own, shared] = ["$own", "3"].map(|wallet| format_for_wallet(&update, wallet));
         assert_eq!(run_overtaken_transfer(&own, &shared), expected, "{new_time}");
+    }
+}
+
+const ASSIGN_BALANCES: &str = "SELECT * FROM wallets WHERE id IN ($own, 3) ORDER BY id FOR UPDATE;
+    UPDATE wallets SET balance = 90 WHERE id = $own; UPDATE wallets SET balance = 90 + $own WHERE id = 3";
+
+#[test]
+fn id_that_a_conflict_has_discarded_orders_no_row() {
+    let upsert = "INSERT INTO devices (key) VALUES ($own) ON CONFLICT (key) DO";
+    for (first_step, expected) in [
+        (format!("{upsert} NOTHING"), "100"),
+        (format!("{upsert} UPDATE SET key = excluded.key RETURNING id"), "100"),
+        (format!("{upsert} UPDATE SET last_id = excluded.id RETURNING *"), "40001"),
+        (format!("{upsert} UPDATE SET last_id = (SELECT excluded.id) RETURNING *"), "40001"),
+        (format!("{upsert} NOTHING; SELECT lastval()"), "40001"),
+        (format!("{upsert} NOTHING; SELECT currval('devices_id_seq')"), "40001"),
+        (format!("SELECT nextval('devices_id_seq'); {upsert} NOTHING"), "40001"),
+    ] {
+        assert_eq!(run_overtaken_transfer(&first_step, ASSIGN_BALANCES), expected, "{first_step}");
+    }
+}
+
+#[test]
+fn sums_by_listed_wallets_order_no_row() {
+    let posting = "INSERT INTO entries (wallet, balance) VALUES (3, $own)";
+    for (condition, expected) in [("wallet IN ($own, 3)", "100, 2, 1"), ("wallet <> 9", "40001")] {
+        for order in ["", "ORDER BY wallet"] {
+            let query = format!(
+                "SELECT wallet, sum(balance) FROM entries WHERE {condition} GROUP BY wallet {order}"
+            );
+            let second_step = format!("{ASSIGN_BALANCES}; {posting}; {query}");
+            assert_eq!(run_overtaken_transfer(INSERT_PAYMENT, &second_step), expected, "{query}");
+        }
     }
 }

@@ -422,8 +422,18 @@ impl<'a> Analysis<'a> {
                     )
             })
         };
-        let find_columns =
-            |usage| list_columns(usage).map(|(_, column)| column.id).collect::<ColumnMask>();
+        // Groups of listed values show no more than one query for each of these values does.
+        let is_listed_group = |index: usize, id: i32| {
+            column_uses.contains(&(source, Usage::Grouped, id))
+                && !self.equalities.identifying_columns.contains(&(source, id))
+                && self.keys.has_listed_values(table, index, source, restriction)
+        };
+        let find_columns = |usage| {
+            let columns = list_columns(usage).filter(|&(index, column)| {
+                usage == Usage::Tested || !is_listed_group(index, column.id.into())
+            });
+            columns.map(|(_, column)| column.id).collect::<ColumnMask>()
+        };
         let is_locking = self.column_uses.contains(&(source, Usage::Locking, 0));
         let search = TableScan {
             table_id,

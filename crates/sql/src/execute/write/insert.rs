@@ -16,7 +16,9 @@ use crate::execute::search::{ColumnSet, FoundRow, find_target_columns};
 use crate::execute::table_writer::{Change, TableWriter};
 use crate::execute::trigger::TriggerSet;
 use crate::lower::{Lowering, SqliteQuery};
-use crate::tree::{self, Arbiter, ColumnRef, Expr, InsertSource, TableRules};
+use crate::tree::{
+    self, Arbiter, ColumnRef, Expr, ExprKind, Field, InsertSource, SourceId, TableRules,
+};
 use crate::{KeyId, LockMode, RowSink};
 
 #[derive(Debug)]
@@ -34,6 +36,8 @@ pub(super) struct InsertPlan {
     /// Empty without `ON CONFLICT`.
     arbiters: Vec<Arbiter>,
     conflict_update: Option<Box<ConflictUpdate>>,
+    /// See [`list_discarded_sequences`].
+    discarded_sequence_ids: Vec<Oid>,
 }
 
 /// PostgreSQL computes constant values while planning, so their errors consume no sequence value.
@@ -98,6 +102,37 @@ enum Conflict {
     Own,
 }
 
+/// Returns the sequences from which each of `rows` takes a value that is unused if the row has a conflict.
+fn list_discarded_sequences(rows: &[Vec<Expr>], on_conflict: &tree::OnConflict) -> Vec<Oid> {
+    fn find_sequence_id(value: &Expr) -> Option<Oid> {
+        match &value.kind {
+            ExprKind::Cast { operand, .. } => find_sequence_id(operand),
+            ExprKind::Call { callee, arguments }
+                if callee.get_name() == "nextval" && callee.get_user_function_id().is_none() =>
+            {
+                arguments.first()?.skip_relabeling().as_constant()?.as_int()?.try_into().ok()
+            }
+            _ => None,
+        }
+    }
+    let is_read = |column_index| {
+        let is_column = |column: ColumnRef| {
+            column.source == SourceId::EXCLUDED
+                && matches!(column.field, Field::Table { index, .. } if index == column_index)
+        };
+        on_conflict.update.iter().any(|update| {
+            let values = update.assignments.iter().map(|assignment| &assignment.value);
+            values.chain(&update.filter).any(|expr| expr.references(is_column))
+        })
+    };
+    let find_column_sequence = |(index, value)| {
+        find_sequence_id(value).filter(|&id| {
+            rows.iter().all(|row| find_sequence_id(&row[index]) == Some(id)) && !is_read(index)
+        })
+    };
+    rows.iter().take(1).flatten().enumerate().filter_map(find_column_sequence).collect()
+}
+
 impl InsertPlan {
     pub fn has_conflict_clause(&self) -> bool {
         !self.arbiters.is_empty()
@@ -122,6 +157,12 @@ impl InsertPlan {
                 (Some(lowering.lower_query(&query)?), columns, vec![row])
             }
         };
+        let triggers =
+            TriggerSet::new(lowering.catalog, table, TriggerOperation::Insert, &ColumnSet::new());
+        // A trigger or a generated column may pass the value on.
+        let discarded_sequence_ids = (on_conflict.as_ref())
+            .filter(|_| triggers.is_empty() && rules.generated_columns.is_empty())
+            .map_or(Vec::new(), |on_conflict| list_discarded_sequences(&rows, on_conflict));
         let create_expr = |expr| RowExpr::new(expr, &source_columns, lowering);
         let rows = rows
             .into_iter()
@@ -155,8 +196,6 @@ impl InsertPlan {
             lowering,
         )?;
         let keys = KeyWatcher::for_insert(table)?;
-        let triggers =
-            TriggerSet::new(lowering.catalog, table, TriggerOperation::Insert, &ColumnSet::new());
         Ok((
             Self {
                 query,
@@ -168,6 +207,7 @@ impl InsertPlan {
                 triggers,
                 arbiters,
                 conflict_update,
+                discarded_sequence_ids,
             },
             source_columns,
         ))
@@ -302,7 +342,11 @@ impl<'p> WriteRun<'_, 'p, '_> {
         }
         writer.compute_generated_columns(executor, &mut row)?;
         writer.check_row(executor, self.table, &row)?;
-        let rowid = match (self.find_conflict(insert, &row, own_rows)?, &insert.conflict_update) {
+        let conflict = self.find_conflict(insert, &row, own_rows)?;
+        for &id in insert.discarded_sequence_ids.iter().filter(|_| conflict.is_some()) {
+            executor.environment.host.discard_sequence_value(id);
+        }
+        let rowid = match (conflict, &insert.conflict_update) {
             (None, _) => {
                 writer.lock_new_keys(executor, &row, None)?;
                 self.queue_row_events(&insert.keys, &insert.triggers, None, Some(&row))?;
