@@ -30,6 +30,7 @@ impl Transaction {
 
     fn append_writes(&mut self, receipt: Option<&Receipt>) -> SqlResult<()> {
         self.check_not_failed()?;
+        self.context.locks.check_pages_held()?;
         if !self.has_writes() {
             let TransactionContext { locks, ordered_values, .. } = &self.context;
             if locks.get_mode() != LockingMode::Reading {

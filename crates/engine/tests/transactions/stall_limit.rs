@@ -61,3 +61,31 @@ fn pinned_transaction_keeps_its_tables_without_a_waiter_or_a_recent_takeover() {
         });
     }
 }
+
+#[test]
+fn pinned_transaction_without_writes_cannot_commit_after_it_has_lost_its_rows() {
+    run_test(|fixture| {
+        fixture.connect().run_all(
+            "CREATE TABLE archive (id int PRIMARY KEY, content text);
+             INSERT INTO archive SELECT n, repeat('x', 1000) FROM generate_series(1, 8000) AS n;
+             CREATE TABLE numbers AS SELECT generate_series(1, 21000) AS id",
+        );
+        let fixture = fixture.take_over();
+        let [client] = fixture.begin(
+            "BEGIN; SELECT FROM numbers WHERE id > 2 FOR UPDATE;
+             SELECT FROM numbers WHERE id = 2 FOR UPDATE;
+             SELECT FROM numbers WHERE id = 1 FOR UPDATE; SAVEPOINT",
+        );
+        fixture.log.fetch_latency.set(Some(Duration::from_millis(500)));
+        let report = client.start_blocked(
+            "SELECT sum((SELECT length(content) FROM archive WHERE id = 1 + n * 2777 % 8000) / (100 - n))
+             FROM generate_series(1, 100) AS n",
+        );
+        let writer = fixture.connect();
+        writer.settings.lock_timeout.set(Some(Duration::from_secs(600)));
+        assert_eq!(writer.run("DELETE FROM numbers WHERE id = 1"), "DELETE 1");
+        assert_eq!(report.finish(), "22012");
+        client.run_all("ROLLBACK TO");
+        assert_eq!(client.run("COMMIT"), "40001");
+    });
+}
