@@ -10,4 +10,4 @@
 
 **Cost.** On a full disk, those records return their space up to one round later, or 16 s later by default while the archive is down.
 
-**Tests.** `dropped_tables_below_reserve_leave_no_archive_gap` in the `operations` suite, and `keeps_recent_records_without_space_up_to_age_and_size`.
+**Tests.** `keeps_recent_records_without_space_up_to_age_and_size` checks the rule. `dropped_tables_below_reserve_leave_no_archive_gap` in the `operations` suite runs the scenario, but also passed without the fix, because a checkpoint must fall between a drop and the next round. With an interval of 35 s it found gaps in one of two complete runs without the fix, and in none of two with it, but timed out under load.
