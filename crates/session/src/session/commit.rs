@@ -74,6 +74,9 @@ impl Session {
             }
             &(TransactionStatement::Commit { is_chained }
             | TransactionStatement::Rollback { is_chained }) => {
+                if matches!(statement, TransactionStatement::Commit { .. }) {
+                    self.block.check_failed_commit()?;
+                }
                 self.check_block_end("ROLLBACK", is_chained)?;
                 let modes = self.block.get_modes();
                 self.roll_back_transaction();
@@ -303,11 +306,11 @@ impl Session {
     }
 
     /// Applies an error: an explicit block fails, and anything else rolls back.
-    pub(super) fn fail_transaction(&mut self) {
+    pub(super) fn fail_transaction(&mut self, error: &SqlError) {
         self.restart_point = None;
         match self.block.status {
             Status::Idle | Status::Implicit => self.roll_back_transaction(),
-            Status::Explicit | Status::Failed => self.block.fail(),
+            Status::Explicit | Status::Failed => self.block.fail(error),
         }
     }
 }

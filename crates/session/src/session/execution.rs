@@ -16,6 +16,7 @@ use super::commit::Completion;
 use super::explain::get_explain_columns;
 use super::portals::{Lifetime, PortalState};
 use super::statements::{Command, PreparedStatement};
+use super::transaction::Status;
 use super::utility::get_show_columns;
 use crate::attachment::StatementTimer;
 use crate::reader::Backoff;
@@ -44,8 +45,16 @@ impl Session {
     }
 
     pub(super) fn check_command(&self, command: &Command) -> SqlResult<()> {
-        let is_always_allowed = matches!(command, Command::Empty) || command.can_end_failure();
-        if is_always_allowed { Ok(()) } else { self.block.check_usable() }
+        let is_allowed =
+            matches!(command, Command::Empty) || self.is_allowed_in_lost_block(command);
+        if is_allowed { Ok(()) } else { self.block.check_usable() }
+    }
+
+    /// Drivers send `RELEASE` together with `ROLLBACK TO SAVEPOINT`, and ignore the errors of both.
+    /// JDBC's `autosave` sends `SAVEPOINT` even before `ROLLBACK`, which an error would skip.
+    pub(super) fn is_allowed_in_lost_block(&self, command: &Command) -> bool {
+        command.can_end_failure()
+            || (command.is_savepoint_or_release() && self.block.status == Status::Explicit)
     }
 
     pub(super) fn get_catalog(&mut self) -> SqlResult<Rc<Catalog>> {

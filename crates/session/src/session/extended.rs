@@ -71,7 +71,7 @@ impl Session {
                 bind.statement
             ));
         }
-        if !statement.command.can_end_failure() {
+        if !self.is_allowed_in_lost_block(&statement.command) {
             self.block.check_usable()?;
         }
         self.block.begin_implicit();

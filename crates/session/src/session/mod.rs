@@ -405,7 +405,7 @@ impl Session {
         self.context.write_notices(&mut self.output.buffer);
         backend::write_error(&mut self.output.buffer, Severity::Error, error);
         self.portals.fail_running();
-        self.fail_transaction();
+        self.fail_transaction(error);
         if is_ready {
             self.write_ready_for_query();
         } else {

@@ -74,6 +74,12 @@ impl Command {
         }
     }
 
+    pub fn is_savepoint_or_release(&self) -> bool {
+        use TransactionStatement::{Release, Savepoint};
+        matches!(self, Self::Utility(statement)
+            if matches!(**statement, Statement::Transaction(Savepoint(_) | Release(_))))
+    }
+
     /// Returns `false` if the command changes no row that a portal of its transaction could show.
     pub fn may_change_rows(&self) -> bool {
         use SessionStatement::{Close, Deallocate, Prepare, Show};

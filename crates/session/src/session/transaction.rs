@@ -10,7 +10,7 @@ use celldb_protocol::session::{IsolationLevel, TransactionModes, TransactionStat
 use celldb_quota::{Account, Charge};
 use celldb_sql::CursorPosition;
 use celldb_sql_parser::ast::ChannelCommand;
-use celldb_sql_types::{SqlError, SqlResult, TimeContext, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, SqlState, TimeContext, sql_error};
 
 use crate::context::Context;
 use crate::gate::OutputGate;
@@ -40,6 +40,8 @@ pub struct TransactionBlock {
     pub status: Status,
     /// The block was open on an earlier attachment, and has been rolled back.
     is_lost: bool,
+    /// The error of the last rollback to an existing savepoint, or a later error of a quota.
+    rollback_error: Option<Box<SqlError>>,
     /// The block has run a statement other than `BEGIN`.
     has_statements: bool,
     /// The transaction takes the database lock.
@@ -66,6 +68,7 @@ impl TransactionBlock {
         Self {
             status: Status::Idle,
             is_lost: false,
+            rollback_error: None,
             has_statements: false,
             is_exclusive: false,
             database_lock_timeout: None,
@@ -152,6 +155,14 @@ impl TransactionBlock {
         if self.is_lost { Err(create_takeover_error()) } else { Ok(()) }
     }
 
+    /// Fails the `COMMIT` of a failed block that PostgreSQL might have kept usable, and so ends it.
+    /// Drivers ignore errors of `ROLLBACK TO SAVEPOINT` and `DEALLOCATE`, and then take the tag
+    /// `ROLLBACK` for success.
+    pub fn check_failed_commit(&mut self) -> SqlResult<()> {
+        let result = self.rollback_error.take().map_or(Ok(()), |error| Err(*error));
+        self.check_not_lost().and(result).inspect_err(|_| self.status = Status::Implicit)
+    }
+
     pub fn begin_implicit(&mut self) {
         if self.status == Status::Idle {
             self.status = Status::Implicit;
@@ -198,8 +209,7 @@ impl TransactionBlock {
         self.has_statements = true;
     }
 
-    /// Returns the transaction for reading or writing. This is the only way to the database, so
-    /// the gate learns of every access.
+    /// Returns the transaction for reading or writing. The gate learns of every access.
     pub fn access_database(&mut self, gate: &mut OutputGate) -> SqlResult<&mut Transaction> {
         self.check_not_lost()?;
         if let Some(error) = &self.refusal {
@@ -210,12 +220,17 @@ impl TransactionBlock {
         {
             self.is_exclusive = self.get_transaction(gate).try_exclude_writers(timeout)?;
         }
+        Ok(self.record_access(gate))
+    }
+
+    /// Ignores `refusal`, which does not apply to the end of a savepoint.
+    fn record_access(&mut self, gate: &mut OutputGate) -> &mut Transaction {
         if self.get_transaction(gate).get_options().isolation == Isolation::ReadCommitted {
             gate.begin_snapshot();
         }
         gate.record_access();
         self.has_snapshot = true;
-        Ok(self.get_transaction(gate))
+        self.get_transaction(gate)
     }
 
     pub fn create_time_context(&mut self, gate: &mut OutputGate) -> impl TimeContext + use<> {
@@ -248,7 +263,11 @@ impl TransactionBlock {
     }
 
     /// Enters the failed state. The locks since the last savepoint, or all, are released at once.
-    pub fn fail(&mut self) {
+    pub fn fail(&mut self, error: &SqlError) {
+        // A quota may have refused the Parse or Bind of a `ROLLBACK TO SAVEPOINT`.
+        if !self.savepoints.is_empty() && is_quota_error(error) {
+            self.rollback_error = Some(Box::new(error.clone()));
+        }
         if let Some(modes) =
             self.savepoints.last().map(|savepoint| savepoint.modes).or(self.initial_modes)
         {
@@ -270,7 +289,7 @@ impl TransactionBlock {
         self.context.setval_guard.has_call.set(false);
         self.status = Status::Idle;
         (self.is_lost, self.has_statements, self.is_exclusive) = (false, false, false);
-        self.database_lock_timeout = None;
+        (self.database_lock_timeout, self.rollback_error) = (None, None);
     }
 
     pub fn create_savepoint(
@@ -279,6 +298,9 @@ impl TransactionBlock {
         last_portal_id: u64,
         gate: &mut OutputGate,
     ) -> SqlResult<()> {
+        if self.is_lost {
+            return Ok(());
+        }
         let settings = Rc::clone(self.context.settings.borrow().get_values());
         let previous = self.savepoints.last();
         let growth = previous.map_or(0, |previous| settings.measure_growth(&previous.settings));
@@ -297,21 +319,35 @@ impl TransactionBlock {
     }
 
     pub fn release_savepoint(&mut self, name: &str, gate: &mut OutputGate) -> SqlResult<()> {
+        if self.is_lost {
+            return Ok(());
+        }
         let index = self.find_savepoint(name)?;
         let Savepoint { engine: savepoint, modes, .. } = self.savepoints[index];
         self.context.settings.borrow_mut().transaction_modes = Some(modes);
         self.savepoints.truncate(index);
-        self.access_database(gate)?.release_savepoint(savepoint)
+        self.record_access(gate).release_savepoint(savepoint)
     }
 
     /// Returns the identifier of the last portal that is older than the savepoint.
+    ///
+    /// A lost block accepts any `name` and stays lost, so that its next statement or its `COMMIT` gets
+    /// the error. Drivers ignore an error here, and psycopg may then roll back the outer block silently.
     pub fn roll_back_to_savepoint(&mut self, name: &str, gate: &mut OutputGate) -> SqlResult<u64> {
-        self.check_not_lost()?;
-        let index = self.find_savepoint(name)?;
+        if self.is_lost {
+            self.status = Status::Explicit;
+            return Ok(u64::MAX);
+        }
+        let result = self.restore_savepoint(self.find_savepoint(name)?, gate);
+        self.rollback_error = result.as_ref().err().cloned().map(Box::new);
+        result
+    }
+
+    fn restore_savepoint(&mut self, index: usize, gate: &mut OutputGate) -> SqlResult<u64> {
         self.savepoints.truncate(index + 1);
         let Savepoint { engine, ref settings, modes, last_portal_id, .. } = self.savepoints[index];
         let settings = Rc::clone(settings);
-        self.access_database(gate)?.rollback_to_savepoint(engine)?;
+        self.record_access(gate).rollback_to_savepoint(engine)?;
         self.context.settings.borrow_mut().transaction_modes = Some(modes);
         self.context.settings.borrow_mut().roll_back_to(settings);
         self.status = Status::Explicit;
@@ -348,6 +384,10 @@ impl TransactionBlock {
             is_exclusive: self.is_exclusive,
         }
     }
+}
+
+fn is_quota_error(error: &SqlError) -> bool {
+    [SqlState::OUT_OF_MEMORY, SqlState::PROGRAM_LIMIT_EXCEEDED].contains(&error.state)
 }
 
 pub fn create_takeover_error() -> SqlError {

@@ -122,11 +122,71 @@ fn a_lost_transaction_fails_until_rollback() {
         client
             .check_queries(&[
                 ("INSERT INTO items VALUES (2)", "ERROR 40001; failed"),
-                ("ROLLBACK TO a", "ERROR 40001; failed"),
+                ("ROLLBACK TO a", "ROLLBACK; open"),
+                ("INSERT INTO items VALUES (2)", "ERROR 40001; failed"),
                 ("INSERT INTO items VALUES (3)", "ERROR 25P02; failed"),
-                ("COMMIT", "ROLLBACK; idle"),
+                ("COMMIT", "ERROR 40001; idle"),
                 ("SELECT count(*) FROM items", "<count>; (0); SELECT 1; idle"),
                 ("SHOW application_name", "<application_name>; (); SHOW; idle"),
+            ])
+            .await;
+    });
+}
+
+#[test]
+fn commit_reports_a_lost_transaction_after_statements_whose_errors_drivers_ignore() {
+    let rollback = [("ROLLBACK TO a", "ROLLBACK; open"), ("RELEASE a", "RELEASE; open")];
+    for (last_statement, later_statements) in [
+        ("INSERT INTO items VALUES (2)", &rollback[..]),
+        ("SELECT 1 / 0", &rollback),
+        ("SELECT 1", &[("SAVEPOINT b", "SAVEPOINT; open")]),
+        ("PREPARE query AS SELECT 1", &[("DEALLOCATE query", "ERROR 40001; failed")]),
+    ] {
+        for commit in ["COMMIT", "END", "COMMIT AND CHAIN"] {
+            for (is_extended, has_second_failover) in
+                [(false, false), (false, true), (true, false), (true, true)]
+            {
+                run_scenario(async |cell| {
+                    let mut client = connect_with_table(&cell).await;
+                    client.query("BEGIN; INSERT INTO items VALUES (1); SAVEPOINT a").await;
+                    client.query(last_statement).await;
+                    cell.fail_over(true);
+                    let create_request = |text| match is_extended {
+                        true => Messages::new().run(text).sync(),
+                        false => Messages::new().query(text),
+                    };
+                    for &(statement, expected) in later_statements {
+                        let answer = client.send(create_request(statement)).await;
+                        assert!(answer.ends_with(expected), "{statement}: {answer}");
+                    }
+                    if has_second_failover {
+                        cell.fail_over(true);
+                    }
+                    let answer = client.send(create_request(commit)).await;
+                    assert!(answer.ends_with("ERROR 40001; idle"), "{commit}: {answer}");
+                    client
+                        .check_queries(&[
+                            ("SELECT count(*) FROM items", "<count>; (0); SELECT 1; idle"),
+                            ("BEGIN; SELECT 1 / 0", "BEGIN; ERROR 22012; failed"),
+                            ("COMMIT", "ROLLBACK; idle"),
+                        ])
+                        .await;
+                });
+            }
+        }
+    }
+}
+
+#[test]
+fn commit_rolls_back_an_ordinary_failed_block_without_an_error() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        client.query("BEGIN; SAVEPOINT a; SELECT 1 / 0").await;
+        client
+            .check_queries(&[
+                ("ROLLBACK TO b", "ERROR 3B001; failed"),
+                ("SELECT 1", "ERROR 25P02; failed"),
+                ("COMMIT", "ROLLBACK; idle"),
             ])
             .await;
     });

@@ -102,7 +102,7 @@ impl Worker {
             if self.record_abort(&answer, "ERROR 40001; failed") {
                 let answer = self.client.query("INSERT INTO numbers VALUES (0); COMMIT").await;
                 check_answer(&answer, "ERROR 25P02; failed")?;
-                return check_answer(&self.client.query("COMMIT").await, "ROLLBACK; idle");
+                return check_answer(&self.client.query("COMMIT").await, "ERROR 40001; idle");
             }
             check_answer(&answer, "INSERT 0 1; open")?;
         }

@@ -230,7 +230,7 @@ fn a_chained_transaction_has_the_modes_of_one_that_a_failover_has_ended() {
     for (statements, later_statements) in [
         ("SELECT 1", &[][..]),
         ("SELECT 1", &["SELECT 1"]),
-        ("SAVEPOINT a; SELECT 1 / 0", &["ROLLBACK TO a"]),
+        ("SAVEPOINT a; SELECT 1 / 0", &["ROLLBACK TO a; SELECT 1"]),
     ] {
         run_scenario(async |cell| {
             let mut client = Client::connect(&cell, 0).await;
@@ -239,7 +239,8 @@ fn a_chained_transaction_has_the_modes_of_one_that_a_failover_has_ended() {
             client.query(statements).await;
             cell.fail_over(true);
             for statement in later_statements {
-                assert_eq!(client.query(statement).await, "ERROR 40001; failed");
+                let answer = client.query(statement).await;
+                assert_eq!(answer.trim_start_matches("ROLLBACK; "), "ERROR 40001; failed");
                 cell.fail_over(true);
             }
             assert_eq!(client.query("ROLLBACK AND CHAIN").await, "ROLLBACK; open");
@@ -260,12 +261,18 @@ fn a_failover_before_a_rollback_to_a_savepoint_commits_no_part_of_the_transactio
         cell.fail_over(true);
         client
             .check_queries(&[
-                ("ROLLBACK TO a; INSERT INTO items VALUES (2); COMMIT", "ERROR 40001; failed"),
+                (
+                    "ROLLBACK TO a; INSERT INTO items VALUES (2); COMMIT",
+                    "ROLLBACK; ERROR 40001; failed",
+                ),
                 ("RELEASE a", "ERROR 25P02; failed"),
                 ("SAVEPOINT a", "ERROR 25P02; failed"),
-                ("ROLLBACK TO a", "ERROR 40001; failed"),
+                (
+                    "ROLLBACK TO a; SAVEPOINT b; SELECT 1",
+                    "ROLLBACK; SAVEPOINT; ERROR 40001; failed",
+                ),
                 ("INSERT INTO items VALUES (3)", "ERROR 25P02; failed"),
-                ("COMMIT", "ROLLBACK; idle"),
+                ("COMMIT", "ERROR 40001; idle"),
                 ("SELECT count(*) FROM items", "<count>; (0); SELECT 1; idle"),
             ])
             .await;

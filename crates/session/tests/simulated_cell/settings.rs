@@ -143,6 +143,24 @@ fn savepoints_share_unchanged_settings_and_are_charged_for_changed_ones() {
 }
 
 #[test]
+fn an_exhausted_quota_allows_a_rollback_to_a_savepoint_and_fails_a_commit_without_one() {
+    for (statements, expected) in [
+        ("COMMIT", "ERROR 53200; idle"),
+        ("ROLLBACK TO item; RELEASE item; COMMIT", "ROLLBACK; RELEASE; COMMIT; idle"),
+    ] {
+        run_scenario(async |cell| {
+            let mut client = Client::connect(&cell, 0).await;
+            client.query("BEGIN").await;
+            let use_memory = "SELECT length(set_config('app.context', repeat('x', 1000000), true)); \
+                SAVEPOINT item";
+            while client.query(use_memory).await.ends_with("open") {}
+            let long_request = format!("{statements} -- {}", "x".repeat(2_000_000));
+            assert_eq!(client.query(&long_request).await, expected);
+        });
+    }
+}
+
+#[test]
 fn a_takeover_keeps_the_custom_setting_that_a_rolled_back_transaction_has_created() {
     for script in ["BEGIN; SET LOCAL app.tenant = 'a'; ROLLBACK", "SET app.tenant = 'a'; TABLE t"] {
         run_scenario(async |cell| {
