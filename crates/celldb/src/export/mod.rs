@@ -51,6 +51,7 @@ pub async fn run(config: &RegionConfig, name: &String) -> anyhow::Result<()> {
 async fn write_dump(client: &Client, output: &mut impl Write) -> anyhow::Result<()> {
     client.batch_execute(BEGIN_SNAPSHOT).await?;
     check_views(client).await?;
+    check_definitions(client).await?;
     let mut settings = settings::read_settings(client).await?;
     let schema = definitions::read_schema(client, &settings).await?;
     let position_queries = generate_statements(client, &[queries::SEQUENCE_POSITIONS]).await?;
@@ -116,6 +117,18 @@ async fn check_views(client: &Client) -> anyhow::Result<()> {
         );
     }
     Ok(client.batch_execute("RELEASE view_scans").await?)
+}
+
+/// The load binds each definition as new text, which an earlier release bound by other rules.
+async fn check_definitions(client: &Client) -> anyhow::Result<()> {
+    let row = client.query_one("SELECT pg_catalog.celldb_check_definitions()", &[]).await?;
+    let messages: Vec<String> = row.try_get(0)?;
+    anyhow::ensure!(
+        messages.is_empty(),
+        "these definitions would not load, or would change their meaning; drop or replace them:\n  {}",
+        messages.join("\n  ")
+    );
+    Ok(())
 }
 
 async fn query_catalog(client: &Client, query: &str) -> anyhow::Result<Vec<Row>> {

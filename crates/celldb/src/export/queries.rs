@@ -108,7 +108,7 @@ const FUNCTION_STUBS: &str = concat!(
 
 const DOMAINS: &str = "
     SELECT format('CREATE DOMAIN %s AS %s%s%s', type_name,
-        format_type(typbasetype, typtypmod), ' DEFAULT ' || typdefault,
+        format_type(typbasetype, typtypmod), ' DEFAULT ' || typdefaultbin,
         CASE WHEN typnotnull THEN ' NOT NULL' END), t.oid
     FROM types t WHERE typtype = 'd' ORDER BY type_name";
 

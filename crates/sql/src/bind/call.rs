@@ -99,7 +99,7 @@ pub(crate) fn find_built_in_signature(name: &str, types: &[Type]) -> Option<Vec<
 }
 
 /// Like [`find_built_in_signature`], but a polymorphic parameter keeps its pseudo-type.
-pub(super) fn find_declared_signature(name: &str, types: &[Type]) -> Option<Vec<Type>> {
+pub(crate) fn find_declared_signature(name: &str, types: &[Type]) -> Option<Vec<Type>> {
     let Resolution::Library(ResolvedCall { function, .. }) = resolve(name, types).ok()? else {
         return find_built_in_signature(name, types);
     };

@@ -50,7 +50,7 @@ use celldb_sql_parser::ast::{self, Position};
 use celldb_sql_types::{SqlResult, Type};
 
 pub(crate) use self::volatility::check_join_filter;
-pub(crate) use call::find_built_in_signature;
+pub(crate) use call::{find_built_in_signature, find_declared_signature};
 pub(crate) use call_count::create_position_error;
 use common_table::VisibleTable;
 use limits::TreeSize;

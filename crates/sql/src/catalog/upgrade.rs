@@ -135,6 +135,19 @@ impl Catalog {
     }
 }
 
+impl Bindings {
+    /// Returns the text of a [`BoundLiteral::LegacyTime`] such as `'now'`, which follows the clock.
+    pub(crate) fn find_clock_literal(&self) -> Option<&str> {
+        self.literals.values().find_map(|literal| match literal {
+            BoundLiteral::LegacyTime(text, data_type) => {
+                let value = evaluate_time_literal(text, *data_type, &TimeZone::default());
+                value.is_none().then_some(text.as_str())
+            }
+            _ => None,
+        })
+    }
+}
+
 /// Returns `None` for a literal such as `'now'`, because the time of its definition is unknown.
 /// `data_type` is `Unknown` for a literal with several time types.
 fn evaluate_time_literal(text: &str, data_type: Type, time_zone: &TimeZone) -> Option<String> {

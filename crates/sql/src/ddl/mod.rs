@@ -23,6 +23,7 @@ mod like;
 mod locking;
 mod naming;
 mod physical;
+mod reload;
 mod rename;
 mod schema;
 mod sequence;
@@ -37,6 +38,7 @@ use celldb_sql_parser::ast::{CodeObject, Definition, ObjectKind, QualifiedName, 
 use celldb_sql_types::{SqlError, SqlResult, SqlState, Value, sql_error};
 
 pub(crate) use self::locking::{list_explicit_locks, list_named_locks, lock_tables_explicitly};
+pub(crate) use self::reload::list_reload_failures;
 use crate::catalog::{Catalog, Oid, Relation, Table};
 use crate::environment::Environment;
 use crate::{CommandTag, Host, SqlConnection, system_catalog};

@@ -76,7 +76,11 @@ impl SchemaEditor<'_> {
         Ok(())
     }
 
-    fn store_trigger_condition(&self, trigger: &Trigger, text: &str) -> SqlResult<StoredBody> {
+    pub(super) fn store_trigger_condition(
+        &self,
+        trigger: &Trigger,
+        text: &str,
+    ) -> SqlResult<StoredBody> {
         let text = format!("{}({text})", StoredBody::EXPRESSION_PREFIX);
         let mut condition = StoredBody::try_from((Language::Sql, text))?;
         let recording = record_trigger_condition(trigger, &condition, &self.catalog);

@@ -8,6 +8,7 @@ use celldb_sql_types::{NO_TYPMOD, SqlResult, Type};
 
 use super::token_editor::TokenEditor;
 use super::{Style, format_expression};
+use crate::bind::{find_built_in_signature, find_declared_signature};
 use crate::catalog::{
     Bindings, BoundCall, BoundLiteral, Catalog, PUBLIC_SCHEMA, StoredExpr, ValueType,
 };
@@ -38,11 +39,11 @@ impl StoredExpr {
 
     /// Returns a syntax tree that has the same meaning in `catalog` without the bindings.
     pub(crate) fn create_syntax(&self, catalog: &Catalog) -> SqlResult<Expr> {
-        parse_expression(&self.format(catalog)?)
+        parse_expression(&BoundText::new(&self.text, &self.bindings, catalog)?.format_expression()?)
     }
 
     pub(crate) fn format_in_style(&self, catalog: &Catalog, style: Style) -> SqlResult<String> {
-        format_expression(&self.create_syntax(catalog)?, style)
+        format_expression(&parse_expression(&self.format_explicit(catalog)?)?, style)
     }
 
     /// `catalog` must have the default search path, so that the number of tokens stays the same.
@@ -90,6 +91,33 @@ impl<'a> BoundText<'a> {
         self.write_names()?;
         self.write_overloaded_calls()?;
         Ok(self.editor.apply_edits())
+    }
+
+    /// Returns the text of a canonical expression, which already has the casts of its arguments.
+    pub fn format_expression(mut self) -> SqlResult<String> {
+        self.write_names()?;
+        self.qualify_polymorphic_calls()?;
+        Ok(self.editor.apply_edits())
+    }
+
+    /// Qualifies the calls of polymorphic built-in functions that one of the user's could capture.
+    fn qualify_polymorphic_calls(&mut self) -> SqlResult<()> {
+        let calls = self.bindings.calls.iter().filter(|(_, call)| **call == BoundCall::BuiltIn);
+        for (&position, _) in calls {
+            let start = self.editor.find_token(position)?;
+            let name = self.editor.get_identifier(start);
+            let mut namesakes =
+                self.catalog.get_functions().filter(|other| Some(other.name.as_str()) == name);
+            if namesakes.any(|other| {
+                let types: Vec<_> =
+                    other.get_input_types().into_iter().map(ValueType::get_type).collect();
+                find_declared_signature(&other.name, &types)
+                    != find_built_in_signature(&other.name, &types)
+            }) {
+                self.editor.qualify_name(start, Some("pg_catalog".to_owned()));
+            }
+        }
+        Ok(())
     }
 
     fn write_names(&mut self) -> SqlResult<()> {

@@ -11,6 +11,7 @@ use celldb_sql_types::{
     resolve_operator, select_common_type, sql_error,
 };
 
+use super::printer::is_polymorphic_function;
 use super::{Style, format_expression};
 use crate::bind::find_built_in_signature;
 use crate::catalog::{Bindings, BoundCall, Catalog, PUBLIC_SCHEMA, StoredExpr, Table};
@@ -151,7 +152,7 @@ impl Canonicalizer<'_> {
         if source != target && target.get_category() != Category::Pseudo {
             *expr = match &expr.kind {
                 ExprKind::Literal(Literal::String(text)) => self.create_constant(text, target)?,
-                _ => create_cast(expr.clone(), self.create_type_name(target)),
+                _ => create_cast(expr.clone(), create_type_name(target, self.environment.catalog)),
             };
         }
         Ok(())
@@ -172,18 +173,13 @@ impl Canonicalizer<'_> {
             Type::Numeric if is_unsigned && text.contains('.') => Literal::Numeric(text),
             _ => {
                 let literal = ExprKind::Literal(Literal::String(text)).into();
-                return Ok(create_cast(literal, self.create_type_name(data_type)));
+                return Ok(create_cast(
+                    literal,
+                    create_type_name(data_type, self.environment.catalog),
+                ));
             }
         };
         Ok(ExprKind::Literal(literal).into())
-    }
-
-    fn create_type_name(&self, data_type: Type) -> TypeName {
-        let element_type = data_type.get_element_type().unwrap_or(data_type);
-        let name = self.environment.catalog.find_type_name(element_type.get_oid());
-        let name = name.unwrap_or_else(|| QualifiedName::new(element_type.get_name()));
-        let is_array = element_type != data_type;
-        TypeName { name, modifiers: Vec::new(), is_array }
     }
 
     fn coerce_all(
@@ -262,6 +258,11 @@ impl Canonicalizer<'_> {
             });
             return Ok(());
         }
+        // `pg_catalog` is kept only where a user's function could capture the call.
+        call.name.schema.take_if(|_| {
+            is_polymorphic_function(name)
+                && self.environment.catalog.get_functions().all(|other| other.name != name)
+        });
         let targets = match name {
             "nextval" | "currval" | "setval" => vec![Type::Regclass],
             "current_setting" => vec![Type::Text],
@@ -386,6 +387,14 @@ fn is_untyped(expr: &Expr) -> bool {
     matches!(expr.kind, ExprKind::Literal(Literal::String(_) | Literal::Null))
 }
 
-fn create_cast(operand: Expr, type_name: TypeName) -> Expr {
+pub(super) fn create_type_name(data_type: Type, catalog: &Catalog) -> TypeName {
+    let element_type = data_type.get_element_type().unwrap_or(data_type);
+    let name = catalog.find_type_name(element_type.get_oid());
+    let name = name.unwrap_or_else(|| QualifiedName::new(element_type.get_name()));
+    let is_array = element_type != data_type;
+    TypeName { name, modifiers: Vec::new(), is_array }
+}
+
+pub(super) fn create_cast(operand: Expr, type_name: TypeName) -> Expr {
     ExprKind::Cast { operand: Box::new(operand), type_name: Box::new(type_name) }.into()
 }

@@ -3,6 +3,7 @@
 mod bound_text;
 mod canonical;
 mod definition;
+mod explicit;
 mod printer;
 mod routine;
 mod token_editor;

@@ -4,9 +4,18 @@ use celldb_sql_parser::ast::{
     CaseBranch, Collation, Expr, ExprKind, FunctionCall, IsTest, Literal, Quantifier, TypeName,
 };
 use celldb_sql_parser::{quote_identifier, quote_literal};
-use celldb_sql_types::{NO_TYPMOD, SqlError, SqlResult, Type};
+use celldb_sql_types::{Category, NO_TYPMOD, SqlError, SqlResult, Type, list_functions};
 
 use crate::catalog::SYSTEM_SCHEMA;
+
+/// Returns whether a built-in function `name` has a parameter of a pseudo-type. Only the schema
+/// then keeps a user's function with the exact types from capturing a call.
+pub(super) fn is_polymorphic_function(name: &str) -> bool {
+    let namesakes = list_functions().iter().filter(|function| function.name == name);
+    namesakes
+        .flat_map(|function| function.parameter_types)
+        .any(|data_type| data_type.get_category() == Category::Pseudo)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Style {
@@ -179,7 +188,9 @@ impl Style {
                 if let Some(last) = arguments.last_mut().filter(|_| call.is_variadic) {
                     last.insert_str(0, "VARIADIC ");
                 }
-                let schema = call.name.schema.iter().filter(|&schema| schema != SYSTEM_SCHEMA);
+                let schema = call.name.schema.iter().filter(|&schema| {
+                    schema != SYSTEM_SCHEMA || is_polymorphic_function(&call.name.name)
+                });
                 let names = schema.chain([&call.name.name]).map(|name| quote_identifier(name));
                 format!("{}({})", names.collect::<Vec<_>>().join("."), arguments.join(", "))
             }

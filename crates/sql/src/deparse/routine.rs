@@ -35,7 +35,10 @@ fn format_parameter(parameter: &Parameter, catalog: &Catalog, has_default: bool)
         format!("{} ", quote_identifier(&parameter.name))
     };
     let default = parameter.default.as_ref().filter(|_| has_default).map(|default| {
-        format!(" DEFAULT {}", default.format(catalog).unwrap_or_else(|_| default.text.clone()))
+        format!(
+            " DEFAULT {}",
+            default.format_explicit(catalog).unwrap_or_else(|_| default.text.clone())
+        )
     });
     format!(
         "{mode}{name}{}{}",

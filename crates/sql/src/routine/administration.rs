@@ -1,4 +1,4 @@
-//! The functions that show sizes, that find and stop other sessions, and that check functions.
+//! The functions that show sizes, that find and stop other sessions, and that check definitions.
 
 use celldb_sql_types::Type::{Bool, Int4, Int8, Name, Numeric, Oid, Regclass, Text, Void};
 use celldb_sql_types::Volatility::{Stable, Volatile};
@@ -26,7 +26,20 @@ pub(super) static ADMINISTRATION_FUNCTIONS: &[SessionFunction] = &[
     define("pg_total_relation_size", &[&[Regclass]], Int8, Volatile, measure_relation),
     define("pg_size_pretty", &[&[Int8], &[Numeric]], Text, Stable, format_size),
     define("celldb_check_function", &[&[Oid]], Text, Volatile, describe_unsupported_statement),
+    define(
+        "celldb_check_definitions",
+        NO_ARGUMENTS,
+        Text.get_array_type().unwrap(),
+        Volatile,
+        check_definitions,
+    ),
 ];
+
+/// Returns a message for each stored definition that a dump cannot reproduce.
+fn check_definitions(_: &Callee, _: &[Value], environment: &Environment) -> SqlResult<Value> {
+    let messages = crate::ddl::list_reload_failures(environment)?;
+    Ok(Value::Array(messages.into_iter().map(Value::Text).collect()))
+}
 
 /// Returns the message of the first 0A000 that a call of the function could cause, or null.
 fn describe_unsupported_statement(

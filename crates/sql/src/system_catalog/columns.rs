@@ -160,6 +160,6 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         oid: Oid = get_row_oid(index),
         adrelid: Oid = table.id,
         adnum: Int2 = column.id,
-        adbin: Text = default.format(catalog)?,
+        adbin: Text = default.format_explicit(catalog)?,
     }),
 ];

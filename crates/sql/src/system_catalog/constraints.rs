@@ -147,7 +147,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         confdelsetcols: [Int2],
         conexclop: [Oid],
         conbin: Text = match constraint {
-            Constraint::Check(check) => Some(check.condition.format(catalog)?),
+            Constraint::Check(check) => Some(check.condition.format_explicit(catalog)?),
             _ => None,
         },
     }),

@@ -201,7 +201,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         typndims: Int4 = 0,
         typcollation: Oid = get_collation_oid(data_type),
         typdefaultbin: Text =
-            domain.and_then(|domain| Some(domain.default.as_ref()?.format(catalog))).transpose()?,
+            domain.and_then(|domain| Some(domain.default.as_ref()?.format_explicit(catalog))).transpose()?,
         typdefault: Text = domain.and_then(Domain::get_default_text),
         typacl: [Text],
     }),

@@ -160,15 +160,7 @@ fn keeps_the_comparisons_of_a_check_of_version_3() {
     let insert = "INSERT INTO merchant VALUES ('{USD}')";
     assert_failure(&mut database, insert, SqlState::CHECK_VIOLATION);
 
-    // Version 3 lacks the second of the two additions, which has three bytes.
-    let table =
-        database.catalog.get_objects().find(|object| matches!(object, Object::Table(_))).unwrap();
-    let (sqlite, id) = (database.connection.get_sqlite(), table.get_id());
-    let query = "SELECT definition FROM catalog WHERE id = ?1";
-    let mut row: Vec<u8> = sqlite.query_row(query, [id], |row| row.get(0)).unwrap();
-    row[postcard::to_stdvec(table).unwrap().len()] -= 1;
-    row.truncate(row.len() - 3);
-    sqlite.execute("UPDATE catalog SET definition = ?2 WHERE id = ?1", (id, row)).unwrap();
+    convert_to_version_3(&mut database);
     for change in [
         "ALTER TABLE merchant RENAME codes TO currencies",
         "ALTER TABLE merchant ADD name text",
@@ -179,6 +171,112 @@ fn keeps_the_comparisons_of_a_check_of_version_3() {
         database.run(change).unwrap();
     }
     database.run(insert).unwrap();
+}
+
+/// Stores each table and domain as version 3 did. Each must have expressions, and no other addition.
+fn convert_to_version_3(database: &mut Database) {
+    let sqlite = database.connection.get_sqlite();
+    for object in database.catalog.get_objects() {
+        if !matches!(object, Object::Table(_) | Object::Domain(_)) {
+            continue;
+        }
+        let query = "SELECT definition FROM catalog WHERE id = ?1";
+        let id = object.get_id();
+        let mut row: Vec<u8> = sqlite.query_row(query, [id], |row| row.get(0)).unwrap();
+        // Version 3 lacks the last addition: a tag, a length, and a zero for each expression.
+        row[postcard::to_stdvec(object).unwrap().len()] -= 1;
+        row.truncate(row.iter().rposition(|&byte| byte != 0).unwrap() - 1);
+        sqlite.execute("UPDATE catalog SET definition = ?2 WHERE id = ?1", (id, row)).unwrap();
+    }
+    database.catalog = CatalogCache::default().load(sqlite).unwrap();
+}
+
+/// Returns the descriptions of the definitions that a dump cannot reproduce.
+fn list_reload_failures(database: &mut Database) -> Vec<String> {
+    database
+        .run("SELECT split_part(message, ':', 1) FROM unnest(celldb_check_definitions()) message ORDER BY 1")
+        .unwrap()
+}
+
+#[test]
+fn prints_a_case_of_version_3_with_its_casts() {
+    let mut database = Database::new(
+        "CREATE DOMAIN reduced AS real CHECK (CASE VALUE WHEN 0.1 THEN true ELSE false END);
+         CREATE TABLE items (rate real CHECK (CASE rate WHEN 0.1 THEN true ELSE false END),
+             label text GENERATED ALWAYS AS (CASE rate WHEN 0.1 THEN 'reduced' ELSE 'full' END) STORED)",
+    );
+    convert_to_version_3(&mut database);
+    assert_eq!(list_reload_failures(&mut database), [""; 0]);
+    let query = "SELECT format('CREATE DOMAIN reduced AS real %s;
+            CREATE TABLE items (rate real %s, label text GENERATED ALWAYS AS (%s) STORED)',
+        (SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'reduced_check'),
+        (SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'items_rate_check'),
+        pg_get_expr(adbin, adrelid)) FROM pg_attrdef";
+    let copy = Database::new(&database.run(query).unwrap().concat());
+    for mut database in [database, copy] {
+        let insert = "INSERT INTO items VALUES (0.1::reduced) RETURNING label";
+        assert_eq!(database.run(insert).unwrap(), ["reduced"]);
+    }
+}
+
+#[test]
+fn lists_the_comparisons_of_version_3_that_have_no_printed_form() {
+    let mut database = Database::new(
+        "CREATE TABLE merchant (codes char(4)[] CHECK (NOT codes @> '{USD}'),
+             has_euro bool GENERATED ALWAYS AS (codes @> '{EUR}') STORED);
+         CREATE INDEX pounds ON merchant (has_euro) WHERE codes && '{GBP}';
+         CREATE TABLE ordinary (code char(3) CHECK (code IN ('USD', 'EUR')),
+             rate real DEFAULT 0.1 CHECK (rate <> 'NaN' AND rate IN (0.1, 0.5)),
+             name varchar(9) CHECK (CASE name WHEN 'a' THEN false ELSE true END))",
+    );
+    assert_eq!(list_reload_failures(&mut database), [""; 0]);
+    convert_to_version_3(&mut database);
+    assert_eq!(
+        list_reload_failures(&mut database),
+        [
+            "check merchant_codes_check of table public.merchant",
+            "generated column has_euro of table public.merchant",
+            "index pounds of table public.merchant",
+        ]
+    );
+}
+
+#[test]
+fn lists_an_old_view_whose_printed_form_is_refused_or_differs() {
+    assert_eq!(list_reload_failures(&mut open_fixture(VERSION_2).0), [""; 0]);
+    for (condition, is_listed) in [
+        ("due_at >= '2025-01-02'", false),
+        ("due_at::time < 'now'", true),
+        ("EXISTS (SELECT a FROM accounts a UNION ALL SELECT i FROM invoices i)", true),
+    ] {
+        let (old_query, new_query) = (format_old_query(OLD_CONDITION), format_old_query(condition));
+        let (mut database, _file) =
+            open_fixture(&replace_stored_text(VERSION_1, &old_query, &new_query));
+        database.run("DROP VIEW unreadable; TABLE due_invoices").unwrap();
+        let expected = Vec::from_iter(is_listed.then_some("view public.due_invoices"));
+        assert_eq!(list_reload_failures(&mut database), expected, "{condition}");
+    }
+}
+
+#[test]
+fn prints_the_schema_of_a_polymorphic_function_that_has_an_overload() {
+    let mut database = Database::new(
+        "CREATE TABLE lists (items int[] CHECK (cardinality(items) < 3));
+         CREATE FUNCTION cardinality(int[]) RETURNS int LANGUAGE sql AS 'SELECT 9'",
+    );
+    let query = "SELECT pg_get_constraintdef(oid) FROM pg_constraint";
+    assert_eq!(database.run(query).unwrap(), ["CHECK ((pg_catalog.cardinality(items) < 3))"]);
+    database
+        .run(
+            "CREATE TABLE qualified (items int[] CHECK (pg_catalog.cardinality(items) < 3));
+             CREATE TABLE copied (LIKE lists INCLUDING ALL);
+             INSERT INTO qualified VALUES ('{1}'); INSERT INTO copied VALUES ('{1}')",
+        )
+        .unwrap();
+
+    let mut database =
+        Database::new("CREATE TABLE lists (items int[] CHECK (pg_catalog.cardinality(items) < 3))");
+    assert_eq!(database.run(query).unwrap(), ["CHECK ((cardinality(items) < 3))"]);
 }
 
 /// Replaces the stored text `old_text` in a catalog of version 1 or 2 with `new_text`.
