@@ -105,7 +105,8 @@ fn transaction_fails_every_statement_after_takeover_until_rollback() -> TestResu
             let error = postgres.execute(&increment, &[]).await.unwrap_err();
             assert_eq!(error.code().map(|code| code.code()), Some(expected));
         }
-        postgres.batch_execute("COMMIT").await?;
+        let error = postgres.batch_execute("COMMIT").await.unwrap_err();
+        assert_eq!(error.code().map(|code| code.code()), Some("40001"));
         assert_eq!(read_counter(&mut client).await?, [1]);
         // The session and its prepared statement have survived.
         postgres.execute(&increment, &[]).await?;

@@ -50,11 +50,11 @@ impl Session {
         if is_allowed { Ok(()) } else { self.block.check_usable() }
     }
 
-    /// Drivers send `RELEASE` together with `ROLLBACK TO SAVEPOINT`, and ignore the errors of both.
+    /// Drivers send `RELEASE` and `DEALLOCATE` after `ROLLBACK TO SAVEPOINT`, and ignore all errors.
     /// JDBC's `autosave` sends `SAVEPOINT` even before `ROLLBACK`, which an error would skip.
     pub(super) fn is_allowed_in_lost_block(&self, command: &Command) -> bool {
         command.can_end_failure()
-            || (command.is_savepoint_or_release() && self.block.status == Status::Explicit)
+            || (command.accompanies_rollback() && self.block.status == Status::Explicit)
     }
 
     pub(super) fn get_catalog(&mut self) -> SqlResult<Rc<Catalog>> {

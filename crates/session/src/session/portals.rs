@@ -120,9 +120,13 @@ impl PortalTable {
         if name.is_empty() {
             self.remove(name);
         }
-        self.check_new_name(name)?;
         let byte_count = name.len() + state.get_memory_bytes();
-        self.memory.resize(self.get_total_bytes() + byte_count)?;
+        let is_exempt = name.is_empty()
+            && matches!(&state, PortalState::Bound(binding) if binding.statement.is_exempt_from_quotas());
+        if !is_exempt {
+            self.check_new_name(name)?;
+            self.memory.resize(self.get_total_bytes() + byte_count)?;
+        }
         let id = self.allocate_id();
         self.portals.push(Portal {
             name: name.into(),

@@ -23,6 +23,8 @@ use crate::reader::Backoff;
 const MAX_TABLE_BYTES: usize = 16 << 20;
 /// What a statement costs in addition to its name and text.
 const STATEMENT_OVERHEAD_BYTES: usize = 256;
+/// The size up to which a statement can be exempt from quotas.
+const MAX_EXEMPT_BYTES: usize = 1024;
 
 /// One statement, parsed as far as is necessary to dispatch it.
 pub enum Command {
@@ -74,10 +76,12 @@ impl Command {
         }
     }
 
-    pub fn is_savepoint_or_release(&self) -> bool {
+    /// Returns whether drivers send the command before or after one that `can_end_failure`.
+    pub fn accompanies_rollback(&self) -> bool {
+        use SessionStatement::Deallocate;
         use TransactionStatement::{Release, Savepoint};
-        matches!(self, Self::Utility(statement)
-            if matches!(**statement, Statement::Transaction(Savepoint(_) | Release(_))))
+        matches!(self, Self::Utility(statement) if matches!(**statement,
+            Statement::Transaction(Savepoint(_) | Release(_)) | Statement::Session(Deallocate(_))))
     }
 
     /// Returns `false` if the command changes no row that a portal of its transaction could show.
@@ -156,6 +160,14 @@ impl PreparedStatement {
     pub fn is_plain_query(&self) -> bool {
         matches!(self.command, Command::Data)
             && self.plan.borrow().as_ref().is_some_and(|plan| plan.is_read_only())
+    }
+
+    /// Returns whether no quota may refuse this as the unnamed statement or portal, of which a
+    /// session has one each. Drivers ignore errors of a rollback to a savepoint.
+    pub fn is_exempt_from_quotas(&self) -> bool {
+        (self.command.can_end_failure() || self.command.accompanies_rollback())
+            && self.parameter_types.is_empty()
+            && self.text.len() <= MAX_EXEMPT_BYTES
     }
 
     pub fn save(&self) -> SavedStatement {
@@ -256,7 +268,9 @@ impl StatementTable {
                 "the prepared statements of the session exceed the limit of {MAX_TABLE_BYTES} bytes"
             ));
         }
-        self.memory.resize(new_bytes + if name.is_empty() { 0 } else { self.unnamed_bytes })?;
+        if !(name.is_empty() && statement.is_exempt_from_quotas()) {
+            self.memory.resize(new_bytes + if name.is_empty() { 0 } else { self.unnamed_bytes })?;
+        }
         self.limit_plans();
         let previous = self.replace_entry(name, Some(statement));
         self.history.push((name.into(), previous));
@@ -293,7 +307,7 @@ impl StatementTable {
 
     pub fn finish_request(&mut self) {
         self.history = Vec::new();
-        // Only restored statements can be refused here. They stay, and their gateway limits them.
+        // Only exempt statements and restored ones, which their gateway limits, can be refused here.
         let _ = self.memory.resize(self.named_bytes + self.unnamed_bytes);
         self.limit_plans();
     }

@@ -140,7 +140,12 @@ fn commit_reports_a_lost_transaction_after_statements_whose_errors_drivers_ignor
         ("INSERT INTO items VALUES (2)", &rollback[..]),
         ("SELECT 1 / 0", &rollback),
         ("SELECT 1", &[("SAVEPOINT b", "SAVEPOINT; open")]),
-        ("PREPARE query AS SELECT 1", &[("DEALLOCATE query", "ERROR 40001; failed")]),
+        ("PREPARE query AS SELECT 1", &[("DEALLOCATE query", "DEALLOCATE; open")]),
+        (
+            "PREPARE query AS SELECT 1",
+            &[rollback[0], rollback[1], ("DEALLOCATE ALL", "DEALLOCATE ALL; open")],
+        ),
+        ("SELECT 1", &[("CLOSE ALL", "ERROR 40001; failed")]),
     ] {
         for commit in ["COMMIT", "END", "COMMIT AND CHAIN"] {
             for (is_extended, has_second_failover) in

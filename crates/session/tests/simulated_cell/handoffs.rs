@@ -229,8 +229,11 @@ fn a_chained_transaction_has_the_modes_of_one_that_a_failover_has_ended() {
         current_setting('transaction_read_only') AS b";
     for (statements, later_statements) in [
         ("SELECT 1", &[][..]),
-        ("SELECT 1", &["SELECT 1"]),
-        ("SAVEPOINT a; SELECT 1 / 0", &["ROLLBACK TO a; SELECT 1"]),
+        ("SELECT 1", &[("SELECT 1", "ERROR 40001; failed")]),
+        (
+            "SAVEPOINT a; SELECT 1 / 0",
+            &[("ROLLBACK TO a; SELECT 1", "ROLLBACK; ERROR 40001; failed")],
+        ),
     ] {
         run_scenario(async |cell| {
             let mut client = Client::connect(&cell, 0).await;
@@ -238,9 +241,8 @@ fn a_chained_transaction_has_the_modes_of_one_that_a_failover_has_ended() {
             client.query("BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY").await;
             client.query(statements).await;
             cell.fail_over(true);
-            for statement in later_statements {
-                let answer = client.query(statement).await;
-                assert_eq!(answer.trim_start_matches("ROLLBACK; "), "ERROR 40001; failed");
+            for &(statement, expected) in later_statements {
+                assert_eq!(client.query(statement).await, expected);
                 cell.fail_over(true);
             }
             assert_eq!(client.query("ROLLBACK AND CHAIN").await, "ROLLBACK; open");

@@ -161,6 +161,52 @@ fn an_exhausted_quota_allows_a_rollback_to_a_savepoint_and_fails_a_commit_withou
 }
 
 #[test]
+fn an_exhausted_quota_allows_the_parse_and_bind_of_a_rollback_to_a_savepoint() {
+    let pad_text = |text: &str| format!("{text:1000}");
+    for (uses_portals, text_bytes, expected_error) in [
+        (false, 500, "ERROR 53200; failed"),
+        (true, 500, "ERROR 53200; failed"),
+        (true, 0, "ERROR 54000; failed"),
+    ] {
+        run_scenario(async |cell| {
+            let mut client = Client::connect(&cell, 0).await;
+            let filler_text = format!("{:text_bytes$}", "ROLLBACK");
+            client.send(Messages::new().parse("filler", &filler_text).sync()).await;
+            client.query("BEGIN").await;
+            let use_memory = "SELECT length(set_config('app.context', repeat('x', 1000000), true)); \
+                SAVEPOINT item";
+            while client.query(use_memory).await.ends_with("open") {}
+            // Statements use the rest of the quota, so that the portals cannot.
+            for is_portal in [false, true].into_iter().take(1 + usize::from(uses_portals)) {
+                for index in 0.. {
+                    let name = format!("filler{index}");
+                    let request = match is_portal {
+                        true => Messages::new().bind(&name, "filler", 0, &[]),
+                        false => Messages::new().parse(&name, &format!("{:500}", "ROLLBACK")),
+                    };
+                    let answer = client.send(request.sync()).await;
+                    if answer.contains("ERROR") {
+                        let expected =
+                            if is_portal { expected_error } else { "ERROR 53200; failed" };
+                        assert_eq!(answer, expected);
+                        break;
+                    }
+                }
+            }
+            for (statement, expected) in [
+                ("ROLLBACK TO item", "ROLLBACK; open"),
+                ("RELEASE item", "RELEASE; open"),
+                ("DEALLOCATE ALL", "DEALLOCATE ALL; open"),
+                ("COMMIT", "COMMIT; idle"),
+            ] {
+                let answer = client.send(Messages::new().run(&pad_text(statement)).sync()).await;
+                assert!(answer.ends_with(expected), "{statement}: {answer}");
+            }
+        });
+    }
+}
+
+#[test]
 fn a_takeover_keeps_the_custom_setting_that_a_rolled_back_transaction_has_created() {
     for script in ["BEGIN; SET LOCAL app.tenant = 'a'; ROLLBACK", "SET app.tenant = 'a'; TABLE t"] {
         run_scenario(async |cell| {
