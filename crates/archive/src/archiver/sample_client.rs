@@ -23,6 +23,8 @@ const MAX_PROMPT_DELAY: Duration = Duration::from_millis(200);
 const MAX_ATTEMPT_COUNT: u32 = 4;
 /// The same while fewer replicas than a read quorum have replied at all.
 const MAX_UNANSWERED_ATTEMPT_COUNT: u32 = 6;
+/// A reply's delay extends its downtime by up to that much, so a later reply contributes only samples.
+const MAX_DOWNTIME_DELAY: Duration = MAX_PROMPT_DELAY.saturating_mul(1 << (MAX_ATTEMPT_COUNT - 1));
 
 pub(super) struct SampleClient(Sender<ArchiveMessage>, Receiver<ArchiveMessage>);
 
@@ -39,7 +41,7 @@ impl SampleClient {
     }
 
     /// Returns the samples that `replicas` have taken since `start_time`, and their downtimes. Each
-    /// time is no earlier than the true one.
+    /// time is no earlier than the true one, except for the `start_time` of a sample.
     pub async fn collect_samples(
         &mut self,
         group: GroupId,
@@ -99,15 +101,17 @@ impl SampleClient {
                     node,
                     ArchiveMessage::CommitSamples(reply_group, samples, downtime),
                 ) if reply_group == group && nodes.remove(&node) => {
-                    let reply_time = clock.get_current_time();
+                    let (reply_time, delay) = (clock.get_current_time(), send_time.elapsed());
                     let convert_age = |age: Duration| {
                         reply_time - Duration::from_millis(age.min(max_age).as_millis() as u64)
                     };
                     let convert_sample = |CommitSample { age, log_end }| {
-                        let time = convert_age(age);
-                        (node, Observation { start_time: time, end_time: time, log_end })
+                        // The node has measured `age` at some time between the request and the reply.
+                        let end_time = convert_age(age);
+                        (node, Observation { start_time: end_time - delay, end_time, log_end })
                     };
                     let samples = samples.into_iter().map(convert_sample).collect();
+                    let downtime = downtime.filter(|_| delay <= MAX_DOWNTIME_DELAY);
                     let downtime = downtime.filter(|downtime| downtime.min_age < max_age).map(
                         |DowntimeSample { max_age: flush_age, min_age, log_end }| Downtime {
                             // A flush before `start_time` dates no later record: its clock may have been slow.
@@ -120,7 +124,7 @@ impl SampleClient {
                             log_end,
                         },
                     );
-                    replies.push((node, Reply { delay: send_time.elapsed(), samples, downtime }));
+                    replies.push((node, Reply { delay, samples, downtime }));
                 }
                 Event::Message(..) => {}
                 Event::Disconnected(node) => drop(nodes.remove(&node)),

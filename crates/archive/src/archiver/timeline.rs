@@ -75,7 +75,7 @@ pub(super) fn merge_samples(mut samples: Samples) -> Vec<Observation> {
 fn merge_round(samples: &[(NodeId, Observation)]) -> Option<Observation> {
     let ends = BTreeMap::from_iter(samples.iter().map(|(node, sample)| (node, sample.log_end)));
     Some(Observation {
-        start_time: samples.first()?.1.start_time,
+        start_time: samples.iter().map(|(_, sample)| sample.start_time).min()?,
         end_time: samples.last()?.1.end_time,
         log_end: merge_log_ends(&Vec::from_iter(ends.into_values()))?,
     })
@@ -133,6 +133,14 @@ mod tests {
             merge_samples(samples.into()),
             [build_observation([1000, 2000], 9), build_observation([1700, 2150], 10)]
         );
+    }
+
+    #[test]
+    fn starts_round_at_earliest_possible_time_of_its_samples() {
+        let samples = [(1, [4990, 5000], 7), (2, [1000, 5010], 7), (3, [5010, 5020], 7)];
+        let samples =
+            samples.map(|(node, times, lsn)| (NodeId(node), build_observation(times, lsn)));
+        assert_eq!(merge_samples(samples.into()), [build_observation([1000, 5020], 7)]);
     }
 
     #[test]
