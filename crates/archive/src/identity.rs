@@ -262,6 +262,11 @@ async fn find_identity(history: &History) -> Result<Option<Identity>, StoreError
     history.store.find_object(IDENTITY_KEY).await
 }
 
+/// Returns when `history` began or had its last adoption, by the store's clock.
+pub(crate) async fn find_identity_time(history: &History) -> Result<Option<Timestamp>, StoreError> {
+    history.store.find_write_time(IDENTITY_KEY).await
+}
+
 /// A damaged object counts as absent, so that the next claim replaces it.
 async fn find_fork_identity(history: &History) -> Result<Option<Identity>, StoreError> {
     let result = history.store.find_object(FORK_KEY).await;

@@ -79,6 +79,9 @@ impl GroupWriter {
         if observations.is_empty() {
             return Ok(false);
         }
+        if self.state.borrow().time == Timestamp::default() {
+            self.state.borrow_mut().record_start_time(view.time);
+        }
         self.state.borrow_mut().committed_span = span;
         self.wait_for_compaction().await?;
         let (replicas, mut scan) = (view.get_replicas(self.group), LogScan::default());
@@ -89,7 +92,7 @@ impl GroupWriter {
             }
         }
         let tolerance = get_time_tolerance(&self.archiver.cell.settings);
-        self.state.borrow_mut().record_round(tolerance, view.time);
+        self.state.borrow_mut().tolerances.insert(tolerance, view.time);
         self.state.borrow_mut().advance_arrivals(&view.map, view.time);
         self.store_scan(&mut scan).await?;
         Ok(true)

@@ -49,7 +49,7 @@ pub(crate) struct GroupState {
     /// The cell and the new identifier of each of `databases` that has moved.
     pub destinations: BTreeMap<DatabaseId, (String, DatabaseId)>,
     /// Until when the rounds have had each tolerance, which follows `archive_interval_ms`. The
-    /// entry of `Duration::ZERO` is the time of the first round.
+    /// entry of `Duration::ZERO` is the time of the first round, unless an earlier release ran that.
     pub tolerances: BTreeMap<Duration, Timestamp>,
 }
 
@@ -162,20 +162,21 @@ impl GroupState {
         self.list_pending_batches().map(|batch| batch.header.start_time).fold(self.time, Ord::min)
     }
 
-    /// Returns a time by which the group's first round had run.
+    /// Returns a time by which the group's archive had begun.
     pub fn get_max_start_time(&self) -> Timestamp {
         let creation_times = self.databases.values().map(|database| database.creation_time);
         let first_round_time = self.tolerances.get(&Duration::ZERO).copied();
         creation_times.chain(first_round_time).fold(self.time, Ord::min)
     }
 
-    /// Records that a round with `tolerance` has run at `time`.
-    pub fn record_round(&mut self, tolerance: Duration, time: Timestamp) {
-        // A state of an earlier release lacks the entry, but its databases bound it.
-        let creation_times = self.databases.values().map(|database| database.creation_time);
-        let get_start_time = || creation_times.fold(time, Ord::min);
-        self.tolerances.entry(Duration::ZERO).or_insert_with(get_start_time);
-        self.tolerances.insert(tolerance, time);
+    /// Returns false for a state that an earlier release has begun.
+    pub fn has_start_time(&self) -> bool {
+        self.tolerances.contains_key(&Duration::ZERO)
+    }
+
+    /// Records that the group's archive had begun by `time`, unless it has a start time.
+    pub fn record_start_time(&mut self, time: Timestamp) {
+        self.tolerances.entry(Duration::ZERO).or_insert(time);
     }
 
     /// Returns the highest tolerance of the rounds around `time` and later.

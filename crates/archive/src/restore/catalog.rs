@@ -15,7 +15,8 @@ use super::successors::{find_unknown_name, read_expired_deletions};
 use crate::format::History;
 use crate::format::state::GroupState;
 use crate::identity::{
-    ReadableHistories, find_any_identity, get_location, list_history_ids, list_readable_histories,
+    ReadableHistories, find_any_identity, find_identity_time, get_location, list_history_ids,
+    list_readable_histories,
 };
 use crate::store::{Store, StoreError, StoreResult};
 use crate::{HistoryId, LiveHistories};
@@ -96,12 +97,37 @@ pub(super) async fn read_catalog<'a>(
         }
         outcome.with_context(|| format!("cannot read the archive of {}", cell.name))?;
         if selected_group.is_none() {
+            record_start_times(&store, &ids, &mut groups).await?;
             record_missing_histories(&store, cell, &ids, &mut groups).await?;
         }
         error.map_or(Ok(()), Err)
     };
     let error = read_histories.await.err();
     CellCatalog { groups, error }
+}
+
+/// Dates the `groups` that an earlier release has begun by the identity of their history. Their oldest
+/// database may be much younger than that, and they may have none.
+async fn record_start_times(
+    store: &Store,
+    ids: &[HistoryId],
+    groups: &mut [ArchivedGroup<'_>],
+) -> StoreResult {
+    for &id in ids {
+        let undated_groups = Vec::from_iter(
+            groups
+                .iter_mut()
+                .filter(|group| group.history.id == id && !group.state.has_start_time()),
+        );
+        if !undated_groups.is_empty()
+            && let Some(time) = find_identity_time(&History::new(store, id)).await?
+        {
+            for group in undated_groups {
+                Rc::make_mut(&mut group.state).record_start_time(time);
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Sets `unknown_name_time` for each history that one of `ids` has adopted, and that `groups` lacks,

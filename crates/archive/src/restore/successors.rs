@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use celldb_config::{CellConfig, RegionConfig};
-use celldb_protocol::{DatabaseId, GroupId};
+use celldb_protocol::{DatabaseId, GroupId, Lsn};
 use jiff::Timestamp;
 
 use super::catalog::ArchivedGroup;
@@ -77,6 +77,10 @@ fn has_later_archive(
     newest: &ArchivedDatabase,
 ) -> bool {
     let cell_groups = groups.iter().filter(|group| group.cell.name == cell.name);
+    // Nothing dates the start of a history of format 1.
+    if cell_groups.clone().any(|group| group.state.legacy_lsn > Lsn::ZERO) {
+        return false;
+    }
     let start_time = cell_groups.map(|group| group.state.get_max_start_time()).min();
     // Cells that start together have their first rounds within the tolerance.
     let max_start_time = newest.get_min_end_time() + get_time_tolerance(&cell.settings);
@@ -181,4 +185,61 @@ fn has_unarchived_names(
 fn is_current(cell: &CellConfig, own_groups: &[&ArchivedGroup], max_time: Timestamp) -> bool {
     let min_time = max_time.min(Timestamp::now()) - get_time_tolerance(&cell.settings);
     own_groups.iter().map(|group| group.state.time).min() >= Some(min_time)
+}
+
+#[cfg(test)]
+mod tests {
+    use celldb_config::{ArchiveLocation, Secret};
+    use jiff::SignedDuration;
+
+    use super::*;
+    use crate::HistoryId;
+    use crate::format::History;
+    use crate::format::state::{DatabaseState, GroupState};
+    use crate::identity::claim_history;
+    use crate::restore::catalog::read_catalog;
+    use crate::store::Store;
+
+    /// Returns whether a history that begins now with `state` counts as later than a database of
+    /// another cell that was deleted at `deletion_time`.
+    async fn is_history_later(state: GroupState, deletion_time: Timestamp) -> bool {
+        let directory = tempfile::tempdir().unwrap();
+        let location = ArchiveLocation::Directory(directory.path().into());
+        let [first_cell, second_cell] = ["cell1", "cell2"].map(|name| CellConfig {
+            name: name.to_owned(),
+            secret: Secret::generate(),
+            archive: Some(location.clone()),
+            settings: Default::default(),
+            nodes: Vec::new(),
+        });
+        let (store, history_id) = (Store::open(&location).unwrap(), HistoryId(1));
+        claim_history(&store, "cell2", history_id, Timestamp::MAX).await.unwrap();
+        History::new(&store, history_id).store_head(GroupId(1), &state).await.unwrap();
+        let groups = read_catalog(&second_cell, &BTreeMap::new(), None).await.groups;
+
+        let database = DatabaseState {
+            deletion_time: Some(deletion_time),
+            last_seen_time: deletion_time,
+            ..DatabaseState::default()
+        };
+        let id = DatabaseId(1);
+        let state = GroupState { databases: [(id, database)].into(), ..state }.into();
+        let group = ArchivedGroup { cell: &first_cell, state, ..groups[0].clone() };
+        has_later_archive(&second_cell, &groups, &ArchivedDatabase { group, id })
+    }
+
+    #[tokio::test]
+    async fn dates_history_of_earlier_release_by_its_identity() {
+        let add_hours = |hours| Timestamp::now() + SignedDuration::from_hours(hours);
+        let state = GroupState { sequence: 1, time: add_hours(3), ..GroupState::default() };
+        assert!(!is_history_later(state.clone(), add_hours(1)).await);
+        assert!(is_history_later(state.clone(), add_hours(-1)).await);
+
+        let legacy_state = GroupState { legacy_lsn: Lsn(1), ..state.clone() };
+        assert!(!is_history_later(legacy_state, add_hours(-1)).await);
+
+        let mut dated_state = state;
+        dated_state.record_start_time(add_hours(2));
+        assert!(is_history_later(dated_state, add_hours(1)).await);
+    }
 }

@@ -140,15 +140,33 @@ impl Store {
         if let Some(file) = self.find_local_path(path) {
             return directory::has_file(file).await;
         }
+        Ok(self.find_listed_object(path).await?.is_some())
+    }
+
+    /// Returns when the object `key` was written, by the store's clock.
+    pub async fn find_write_time(&self, key: &str) -> StoreResult<Option<Timestamp>> {
+        let path = self.get_path(key);
+        let object = match &*self.backend {
+            Backend::Bucket(_) => self.find_listed_object(&path).await?,
+            Backend::Directory(_) => match self.objects.head(&path).await {
+                Err(object_store::Error::NotFound { .. }) => None,
+                result => Some(result?),
+            },
+        };
+        let milliseconds = object.map(|object| object.last_modified.timestamp_millis());
+        Ok(milliseconds.and_then(|time| Timestamp::from_millisecond(time).ok()))
+    }
+
+    async fn find_listed_object(&self, path: &Path) -> StoreResult<Option<ObjectMeta>> {
         // Keys are ASCII, and a listing is sorted, so this reads only its first page.
         let offset = Path::from(&path.as_ref()[..path.as_ref().len() - 1]);
         let mut listing = self.objects.list_with_offset(path.parent().as_ref(), &offset);
         while let Some(object) = listing.try_next().await? {
             if object.location >= *path {
-                return Ok(object.location == *path);
+                return Ok((object.location == *path).then_some(object));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// Writes the object atomically, unless it exists. In that case it returns the existing value.
