@@ -60,11 +60,13 @@ pub(super) fn find_possible_successor(
         .cells
         .iter()
         .find(|cell| request.source_cell.is_none() && has_later_archive(cell, groups, newest));
+    // A database that has moved is restored as one of its destination.
+    let source_cell = newest.find_destination().map_or(&*newest.group.cell.name, |(cell, _)| cell);
     later_cell.map(|cell| {
         format!(
             "the archive of {} starts after this one ended, and may lack an earlier incarnation of \
-             that cell (--source-cell {} ignores it)",
-            cell.name, newest.group.cell.name
+             that cell (--source-cell {source_cell} ignores it)",
+            cell.name
         )
     })
 }

@@ -475,15 +475,7 @@ async fn restores_name_that_ended_after_deleted_history_of_cell_without_database
     assert_eq!(restore_value(&region, "").await, Ok(1));
 }
 
-#[tokio::test]
-async fn refuses_name_whose_successor_was_in_lost_history() {
-    let region = start_cells_with_directory_archives().await;
-    create_archived_database(&region, 1).await;
-    let first_option = wait_past_tolerance().await;
-    wait_until_current(&region).await;
-    region.run("db delete shop").await.unwrap();
-    write_value(&region.create_database("--cell cell2 shop").await, 2).await;
-    let second_option = wait_past_tolerance().await;
+async fn rebuild_cell2_without_archive(region: &TestRegion) {
     let nodes = &region.get_config().cells[1].nodes;
     for node in nodes {
         region.region.kill_node(&node.name).unwrap();
@@ -493,7 +485,33 @@ async fn refuses_name_whose_successor_was_in_lost_history() {
     nodes.iter().for_each(|node| region.region.start_node(&node.name).unwrap());
     region.restart_node("control");
     region.region.wait_until_serving().await.unwrap();
+    wait_until_current(region).await;
+}
+
+#[tokio::test]
+async fn recommends_destination_of_database_that_moved_to_lost_history() {
+    let region = start_cells_with_directory_archives().await;
+    create_archived_database(&region, 1).await;
+    region.run("db move --cell cell2 shop").await.unwrap();
     wait_until_current(&region).await;
+    wait_past_tolerance().await;
+    rebuild_cell2_without_archive(&region).await;
+
+    let error = restore_value(&region, "").await.unwrap_err();
+    assert!(error.contains("--source-cell cell2 ignores it"), "{error}");
+    assert_eq!(restore_value(&region, "--source-cell cell2").await, Ok(1));
+}
+
+#[tokio::test]
+async fn refuses_name_whose_successor_was_in_lost_history() {
+    let region = start_cells_with_directory_archives().await;
+    create_archived_database(&region, 1).await;
+    let first_option = wait_past_tolerance().await;
+    wait_until_current(&region).await;
+    region.run("db delete shop").await.unwrap();
+    write_value(&region.create_database("--cell cell2 shop").await, 2).await;
+    let second_option = wait_past_tolerance().await;
+    rebuild_cell2_without_archive(&region).await;
 
     for options in [second_option.as_str(), ""] {
         let error = restore_value(&region, options).await.unwrap_err();
