@@ -18,6 +18,6 @@ Where the debit is in a trigger or reads a `WITH` query, the rows are still buff
 
 **Cost.** The refusal in the last row is by table, so it also applies to different payers.
 
-**Open.** If the check is in an operand of a join with a table, below `DISTINCT`, or below an ordered window, PostgreSQL's plan decides whether it sees earlier rows.
+**Open.** If the check is in an operand of a join with a table, below `DISTINCT`, or below an ordered window, PostgreSQL's plan decides whether it sees earlier rows. Both directions showed: with `FROM due, other_table` PostgreSQL made 1 debit and celldb 6, and with the check in the `WHERE` of a join PostgreSQL made 3 and celldb 1. Below `DISTINCT`, 4ea0cca made 6 like PostgreSQL's hash aggregate, and celldb now makes 1. So no fixed order gives PostgreSQL's answer, and the refusal by table would include joins with different payers, which are right. Neither was implemented. `answer_differs_from_postgres.py` shows the join.
 
 **Tests.** `check_sees_the_debits_of_earlier_rows`, `refuses_buffered_check_that_would_miss_a_debit` and `numbers_rows_before_outer_conditions_branches_and_offsets`.

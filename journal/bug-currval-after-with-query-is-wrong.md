@@ -6,6 +6,6 @@
 
 **Cause.** The guard compared the text of `nextval` and `currval` calls in one `INSERT`. It missed `WITH` queries and computed sequence names.
 
-**Fix.** The [check at run time](bug-trigger-reads-setting-of-later-row.md) replaces that guard, and gives 0A000.
+**Fix.** The [check at run time](bug-trigger-reads-setting-of-later-row.md) gives 0A000. The guard [is still needed](bug-currval-of-joined-subquery-is-wrong.md) for subqueries.
 
 **Test.** `refuses_currval_of_a_later_row_of_a_with_query`.

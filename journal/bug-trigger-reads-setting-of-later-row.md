@@ -8,6 +8,9 @@
 
 **Fix.** A call in the select list is [computed with its row](bug-source-calls-precede-triggers.md), which gives PostgreSQL's answer. Elsewhere the check now tracks settings and sequences, and gives 0A000 if a later row has changed the value. A call that sets the same value again, or restores it, is no change.
 
-**Open.** The check misses a setting that a `STABLE` function of the source reads, the implicit use of a setting such as `TimeZone`, a `WITH` query that is not the outer loop of its reader, and a statement's fifth and later sources that change only such values.
+In the reverse case, a `BEFORE` trigger changes a setting that the select list of an `INSERT` reads. SQLite read it once, and the check ignored `STABLE` functions. The read is now repeated for each row and logged, which gives 0A000.
 
-**Tests.** `trigger_does_not_read_the_setting_of_a_later_row` and `refuses_currval_that_would_have_the_value_of_a_later_row`.
+**Open.** The check misses a read that is in a sorted, grouped or nested source and has no column as an argument, or is two `STABLE` functions deep. It also misses the implicit use of a setting such as `TimeZone`, and a statement's fifth and later sources that change only such values.
+It ignores a `WITH` query that is not the outer loop of its reader. PostgreSQL reads that query row by row or all at once, depending on its plan, so a refusal would include statements that are right. No fix was tried. `answer_differs_from_postgres.py` shows it.
+
+**Tests.** `trigger_does_not_read_the_setting_of_a_later_row`, `refuses_source_that_would_miss_the_setting_of_a_trigger` and `refuses_currval_that_would_have_the_value_of_a_later_row`.

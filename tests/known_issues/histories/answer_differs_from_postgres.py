@@ -13,10 +13,33 @@ SCHEMA = """
     CREATE FUNCTION log_entry() RETURNS trigger LANGUAGE plpgsql
         AS $$ BEGIN INSERT INTO audit (event) VALUES ('trigger'); RETURN NEW; END $$;
     CREATE TRIGGER log BEFORE INSERT ON entries FOR EACH ROW EXECUTE FUNCTION log_entry();
+    CREATE TABLE accounts (id int PRIMARY KEY, balance int);
+    CREATE TABLE requests (id int PRIMARY KEY, payer int);
+    INSERT INTO requests VALUES (1, 1), (2, 1);
+    CREATE TABLE fees (amount int PRIMARY KEY);
+    INSERT INTO fees VALUES (60);
+    CREATE FUNCTION is_covered(int) RETURNS bool LANGUAGE plpgsql
+        AS 'BEGIN RETURN (SELECT balance >= 60 FROM accounts WHERE id = $1); END';
+    CREATE FUNCTION debit_account(int) RETURNS int LANGUAGE sql
+        AS $$ INSERT INTO audit (event) VALUES ('debit');
+        UPDATE accounts SET balance = balance - 60 WHERE id = $1 RETURNING balance $$;
+    CREATE VIEW due AS SELECT * FROM requests WHERE is_covered(payer);
+    CREATE TABLE payments (payer int);
+    CREATE FUNCTION post_payment() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN PERFORM debit_account(NEW.payer); RETURN NEW; END';
+    CREATE TRIGGER post BEFORE INSERT ON payments FOR EACH ROW EXECUTE FUNCTION post_payment();
+    CREATE TABLE notes (id int);
+    CREATE FUNCTION log_request() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        INSERT INTO audit (event) VALUES (current_setting('app.request')); RETURN NEW; END $$;
+    CREATE TRIGGER log BEFORE INSERT ON notes FOR EACH ROW EXECUTE FUNCTION log_request();
     CREATE VIEW tokens AS SELECT id, gen_random_uuid() AS value FROM generate_series(1, 2) id"""
 DISTINCT_TOKENS = """INSERT INTO audit (event)
     SELECT count(DISTINCT (SELECT value FROM {} WHERE id = 1 + step % 2))
     FROM generate_series(1, 6) step"""
+LOCKED_PAYMENT = """WITH locked AS (SELECT id FROM accounts WHERE id = 1 FOR UPDATE)
+    INSERT INTO payments SELECT {} UNION ALL SELECT id FROM locked"""
+SET_REQUEST = "set_config('app.request', id::text, true)"
+RESET = "DELETE FROM audit; DELETE FROM accounts; INSERT INTO accounts VALUES (1, 100)"
 EVENTS = "SELECT string_agg(event, ' ' ORDER BY id) FROM audit"
 
 # The trigger, the control, and the expected events.
@@ -32,6 +55,27 @@ CASES = {
         DISTINCT_TOKENS.format("tokens"),
         "6",
     ),
+    "joined_check_misses_debit": (
+        "SELECT debit_account(payer) FROM due, fees WHERE amount = 60",
+        "SELECT debit_account(payer) FROM due",
+        "debit",
+    ),
+    "locking_query_returns_row_that_trigger_changed": (
+        LOCKED_PAYMENT.format("1"),
+        LOCKED_PAYMENT.format("1 WHERE false"),
+        "debit",
+    ),
+    "call_runs_beside_computed_null": (
+        "SELECT log_amount(1), debit_account(1) * nullif(1, 1)",
+        "SELECT log_amount(1), debit_account(1) * NULL",
+        "call",
+    ),
+    "joined_with_query_changes_setting_early": (
+        f"""WITH changed AS (SELECT id, {SET_REQUEST} FROM requests)
+            INSERT INTO notes SELECT id FROM changed JOIN requests USING (id)""",
+        f"INSERT INTO notes SELECT {SET_REQUEST}::int FROM requests",
+        "1 2",
+    ),
 }
 
 
@@ -41,7 +85,7 @@ def main():
         client = Client(region.create_databases("shop")[0], 10)
         client.execute(SCHEMA)
         for name, (trigger, control, expected[name]) in CASES.items():
-            client.execute("DELETE FROM audit")
+            client.execute(RESET)
             client.execute(control if IS_CONTROL else trigger)
             actual[name] = client.execute(EVENTS)[0][0]
     return actual != expected, f"expected {expected}, got {actual}"

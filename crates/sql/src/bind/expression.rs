@@ -32,6 +32,11 @@ impl Binder<'_> {
         }
         let result = self.descend(|binder| binder.bind_syntax(&expr.kind, expr.position));
         self.next_source_id = self.next_source_id.max(unused_id);
+        if let Ok(Expr { kind: ExprKind::Case { operand, branches, .. }, .. }) = &result
+            && let Some(test) = operand.as_deref().or(branches.first().map(|(test, _)| test))
+        {
+            self.findings.has_constant_case |= !test.is_row_dependent();
+        }
         result
             .and_then(|bound| self.check_case_mapping(&expr.kind).map(|()| bound))
             .and_then(|bound| self.check_row_identifier_use(&bound).map(|()| bound))

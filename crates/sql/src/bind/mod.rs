@@ -135,6 +135,8 @@ pub(crate) struct Findings {
     /// Parameters cannot replace the literals, because expressions must be recognized as equal: for
     /// a partial or an expression index, or as sort or group keys.
     pub needs_literals: bool,
+    /// A `CASE` has a first test that reads no row. Its literals may remove a call beside it.
+    pub has_constant_case: bool,
     /// Calls on constants and parameters that may fail. PostgreSQL computes them while planning,
     /// so it raises their errors even if no row needs their values.
     pub eager_calls: Vec<Expr>,

@@ -357,6 +357,12 @@ impl Catalog {
         self.may_reach(function, false, |body| body.words.iter().any(|word| is_match(word)))
     }
 
+    /// Returns whether `function`, or one that it calls directly, names `current_setting`.
+    pub(crate) fn has_setting_read(&self, function: &Function) -> bool {
+        let has_call = |function: &Function| function.body.has_word("current_setting");
+        has_call(function) || self.list_called_functions(function).any(has_call)
+    }
+
     /// Returns the user's functions that the body of `function` calls by name.
     pub(crate) fn list_called_functions<'a>(
         &'a self,

@@ -430,7 +430,7 @@ fn run_statement<'v>(
         RowOperation::Insert => {
             executor.log_write(table, connection.get_sqlite().last_insert_rowid(), columns)
         }
-        RowOperation::Update(rowid) => executor.log_write(table, rowid, columns),
+        RowOperation::Update(rowid) => executor.log_updated_row(table, rowid, columns),
         RowOperation::Delete(_) => Ok(()),
     }
 }

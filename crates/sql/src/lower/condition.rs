@@ -23,7 +23,7 @@ impl Writer<'_> {
 
     fn write_test(&mut self, condition: &Expr) -> SqlResult<()> {
         match &condition.kind {
-            _ if condition.is_folded_to_null() => self.push("NULL"),
+            _ if condition.is_reduced_to_null() => self.push("NULL"),
             ExprKind::And(operands) => self.write_connective(" AND ", operands),
             // The order prevents an index search for each operand.
             ExprKind::Or(operands) if condition.has_subquery() && self.needs_order(operands) => {

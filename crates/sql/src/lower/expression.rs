@@ -48,7 +48,7 @@ impl Writer<'_> {
     pub(super) fn write_expr(&mut self, expr: &Expr) -> SqlResult<()> {
         count_steps(1)?;
         match &expr.kind {
-            _ if expr.is_folded_to_null() => self.push("NULL"),
+            _ if expr.is_reduced_to_null() => self.push("NULL"),
             // SQLite reads a literal without yielding. Only a query can have parameters.
             ExprKind::Constant(value)
                 if self.qualifies_columns && Cost::of_value(value).is_high() =>

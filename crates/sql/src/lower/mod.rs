@@ -25,6 +25,8 @@ mod subquery;
 mod view_outputs;
 mod window;
 
+pub(crate) use settings::repeat_reads_for_triggers;
+
 use std::fmt::{self, Write};
 
 use celldb_sql_types::{SqlResult, Type, sql_error};
@@ -124,6 +126,8 @@ struct Writer<'a> {
     added_source_count: u32,
     /// The common tables that have `ORDER BY`.
     sorted_tables: Vec<SourceId>,
+    /// The common tables for which [`Writer::has_unlimited_sort`] holds.
+    tables_with_sort: Vec<SourceId>,
     /// The common tables that only read a subplan, and of which each reference is a copy. SQLite
     /// would take two such copies for a self-join, and fill them before it tests a guard.
     subplan_tables: FxHashMap<SourceId, crate::routine::Callee>,
@@ -169,6 +173,7 @@ impl<'a> Writer<'a> {
             open_common_tables: Vec::new(),
             added_source_count: 0,
             sorted_tables: Vec::new(),
+            tables_with_sort: Vec::new(),
             volatile_tables: Vec::new(),
             subplan_tables: FxHashMap::default(),
             reader_tables: FxHashMap::default(),

@@ -86,6 +86,6 @@ fn get_numeric_call(expr: &Expr) -> Option<(&Callee, &[Expr])> {
         _ => return None,
     };
     let is_unchanged = callee.get_result_type().is_integer() == expr.data_type.is_integer();
-    (can_combine(callee) && is_unchanged && expr.is_row_dependent() && !expr.is_folded_to_null())
+    (can_combine(callee) && is_unchanged && expr.is_row_dependent() && !expr.is_reduced_to_null())
         .then_some((callee, arguments))
 }

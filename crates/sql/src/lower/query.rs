@@ -56,6 +56,9 @@ impl Writer<'_> {
             if query.has_callee(&subplan::may_have_effects) || writer.reads_volatile_table(query) {
                 writer.volatile_tables.push(*id);
             }
+            if writer.has_unlimited_sort(query) {
+                writer.tables_with_sort.push(*id);
+            }
             writer.sorted_tables.extend(
                 query.as_select().filter(|select| !select.order_by.is_empty()).map(|_| *id),
             );

@@ -7,9 +7,9 @@ use std::rc::Rc;
 use celldb_sql_types::Volatility;
 
 use super::Writer;
-use crate::catalog::{Catalog, Function};
+use crate::catalog::{Catalog, Function, Table};
 use crate::routine::Callee;
-use crate::tree::{Expr, ExprKind, Select};
+use crate::tree::{Expr, ExprKind, Query, QueryBody, Select};
 
 fn find_function<'c>(callee: &Callee, catalog: &'c Catalog) -> Option<&'c Function> {
     catalog.get_function(callee.get_user_function_id()?).ok()
@@ -21,13 +21,9 @@ pub(super) fn may_change_setting(callee: &Callee, catalog: &Catalog) -> bool {
             .is_some_and(|function| catalog.may_reach_word(function, |word| word == "set_config"))
 }
 
-/// Follows one level of nested calls.
 fn reads_setting(callee: &Callee, catalog: &Catalog) -> bool {
-    let has_call = |function: &Function| function.body.has_word("current_setting");
     callee.get_name() == "current_setting"
-        || find_function(callee, catalog).is_some_and(|function| {
-            has_call(function) || catalog.list_called_functions(function).any(has_call)
-        })
+        || find_function(callee, catalog).is_some_and(|function| catalog.has_setting_read(function))
 }
 
 fn mark_setting_reads(expr: &mut Expr, catalog: &Catalog) {
@@ -38,6 +34,23 @@ fn mark_setting_reads(expr: &mut Expr, catalog: &Catalog) {
         Rc::make_mut(callee).volatility = Volatility::Volatile;
     }
     expr.get_operands_mut().into_iter().for_each(|operand| mark_setting_reads(operand, catalog));
+}
+
+/// Marks the reads of settings in the outputs of `source` volatile, if a `BEFORE` row trigger of its
+/// target `table` may change one. The check of call order then sees a read for each row.
+pub(crate) fn repeat_reads_for_triggers(source: &mut Query, table: &Table, catalog: &Catalog) {
+    let may_change_setting = (catalog.get_triggers())
+        .filter(|trigger| trigger.table_id == table.id && trigger.is_before && trigger.is_per_row)
+        .filter_map(|trigger| catalog.get_function(trigger.function_id).ok())
+        .any(|function| catalog.may_reach_word(function, |word| word == "set_config"));
+    if let QueryBody::Select(select) = &mut source.body
+        && may_change_setting
+        && select.grouping.is_none()
+        && !select.is_distinct
+        && select.order_by.is_empty()
+    {
+        select.outputs.iter_mut().for_each(|output| mark_setting_reads(output, catalog));
+    }
 }
 
 impl Writer<'_> {

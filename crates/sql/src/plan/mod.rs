@@ -268,7 +268,8 @@ impl Plan {
             has_effects_per_row: findings.has_effects_per_row && !program.writes_rows(),
             has_time_literals: findings.usage.has_time_literals,
             has_converted_arguments: findings.usage.has_converted_arguments,
-            needs_literals: findings.needs_literals,
+            needs_literals: findings.needs_literals
+                || (findings.has_constant_case && findings.calls_writing_function),
             ..create(PlanKind::Program(program), command, writes_rows)
         })
     }

@@ -470,30 +470,77 @@ impl Expr {
     /// Returns whether this is a strict call on a null constant, whose other operands PostgreSQL never
     /// evaluates. A call on an aggregate is excluded, because that makes its query an aggregate query.
     pub fn is_folded_to_null(&self) -> bool {
-        let mut has_aggregate = false;
-        self.is_always_null() && {
-            self.visit(&mut |node| has_aggregate |= matches!(node.kind, ExprKind::Aggregate(_)));
-            !has_aggregate
-        }
+        self.is_always_null(false) && !self.has_aggregate_call()
     }
 
-    /// Replaces each call outside subqueries that [is folded](Self::is_folded_to_null) with a constant.
+    /// Like [`Expr::is_folded_to_null`], but also follows the branches that literals select.
+    pub fn is_reduced_to_null(&self) -> bool {
+        self.is_always_null(true) && !self.has_aggregate_call()
+    }
+
+    fn has_aggregate_call(&self) -> bool {
+        self.contains(&|node| matches!(node.kind, ExprKind::Aggregate(_)))
+    }
+
+    /// Replaces each call outside subqueries that [is folded](Self::is_reduced_to_null) with a constant.
     pub fn fold_null_calls(&mut self) {
-        if self.is_folded_to_null() {
+        if self.is_reduced_to_null() {
             self.kind = ExprKind::Constant(Value::Null);
         }
         self.get_operands_mut().into_iter().for_each(Self::fold_null_calls);
     }
 
-    fn is_always_null(&self) -> bool {
+    /// Returns whether `self` equals `other`, if both are integer or `text` literals.
+    fn test_literal_equality(&self, other: &Self) -> Option<bool> {
+        match (self.as_constant()?, other.as_constant()?) {
+            (Value::Int(left), Value::Int(right))
+                if self.data_type.is_integer() && other.data_type.is_integer() =>
+            {
+                Some(left == right)
+            }
+            (Value::Text(left), Value::Text(right))
+                if self.data_type == Type::Text && other.data_type == Type::Text =>
+            {
+                Some(left == right)
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the result of a `CASE`, if literals select it.
+    fn find_selected_branch(&self) -> Option<&Self> {
+        let ExprKind::Case { operand, branches, otherwise } = &self.kind else { return None };
+        for (test, result) in branches {
+            let is_selected = match (operand, &test.kind) {
+                (Some(operand), _) => operand.test_literal_equality(test)?,
+                (None, ExprKind::Constant(value)) => *value == Value::Bool(true),
+                (None, ExprKind::Compare { operator: Comparison::Equal, left, right }) => {
+                    left.test_literal_equality(right)?
+                }
+                (None, ExprKind::Compare { operator: Comparison::NotEqual, left, right }) => {
+                    !left.test_literal_equality(right)?
+                }
+                _ => return None,
+            };
+            if is_selected {
+                return Some(result);
+            }
+        }
+        Some(otherwise)
+    }
+
+    fn is_always_null(&self, follows_branches: bool) -> bool {
+        let is_null = |operand: &Self| operand.is_always_null(follows_branches);
         match &self.skip_relabeling().kind {
             ExprKind::Constant(value) => *value == Value::Null,
-            ExprKind::Compare { left, right, .. } => {
-                left.is_always_null() || right.is_always_null()
-            }
+            ExprKind::Compare { left, right, .. } => is_null(left) || is_null(right),
             ExprKind::Call { callee, arguments } => {
-                callee.is_strict_scalar() && arguments.iter().any(Self::is_always_null)
+                callee.is_strict_scalar() && arguments.iter().any(is_null)
             }
+            ExprKind::Case { .. } if follows_branches => {
+                self.skip_relabeling().find_selected_branch().is_some_and(is_null)
+            }
+            ExprKind::Coalesce(operands) if follows_branches => operands.iter().all(is_null),
             _ => false,
         }
     }

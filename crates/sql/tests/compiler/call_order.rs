@@ -254,3 +254,119 @@ fn refuses_join_condition_that_needs_a_table_only_in_a_removed_branch() {
         assert_eq!(get_balances(2, &statement), expected, "{statement}");
     }
 }
+
+#[test]
+fn numbers_rows_in_the_order_of_a_sorted_source() {
+    let mut database = create_bank(2);
+    database.run("CREATE VIEW latest AS SELECT * FROM request ORDER BY -id").unwrap();
+    database.run("CREATE VIEW nested AS SELECT id, payer FROM latest WHERE id > 0").unwrap();
+    let select = "SELECT id * 10 + row_number() OVER () FROM";
+    for query in [
+        format!("{select} latest WHERE is_covered(payer)"),
+        format!("{select} nested WHERE is_covered(payer)"),
+        format!("{select} (SELECT * FROM due ORDER BY -id) AS sorted"),
+        format!(
+            "WITH changed AS (UPDATE request SET payer = payer RETURNING id)
+             {select} (SELECT * FROM changed ORDER BY -id) AS sorted"
+        ),
+    ] {
+        assert_eq!(database.run(&query).unwrap(), ["21", "12"], "{query}");
+    }
+    let statement = "SELECT debit_account(payer), row_number() OVER ()
+        FROM (SELECT payer, is_covered(payer) AS is_accepted FROM request ORDER BY id OFFSET 0) AS sorted
+        WHERE is_accepted";
+    assert_eq!(get_balances(1, statement), "40 100");
+}
+
+#[test]
+fn insert_does_not_compute_a_view_column_that_an_output_skips() {
+    let schema = "CREATE SEQUENCE ids;
+        CREATE TABLE item (total int, quantity int);
+        INSERT INTO item VALUES (10, 2), (0, 0);
+        CREATE VIEW price AS SELECT quantity, total / quantity AS unit_price FROM item;
+        CREATE TABLE report (id bigint, label text)";
+    for source in ["price", "(TABLE price) AS nested"] {
+        for (output, expected) in [
+            ("CASE WHEN quantity > 0 THEN to_char(unit_price, 'FM9') ELSE '-' END", "5 -"),
+            ("coalesce(nullif(quantity, 2), unit_price + 0 * nextval('ids'))", "5 0"),
+            ("quantity > 0 AND to_char(unit_price, 'FM9') = '5'", "true false"),
+        ] {
+            let statement =
+                format!("INSERT INTO report SELECT nextval('ids'), {output} FROM {source}");
+            let actual = get_outcome(Database::new(schema), &statement, "SELECT label FROM report");
+            assert_eq!(actual, expected, "{statement}");
+        }
+    }
+}
+
+#[test]
+fn insert_buffers_results_of_calls_whose_order_is_not_observable() {
+    let mut database = Database::new(
+        "CREATE TABLE document (body text);
+         INSERT INTO document VALUES (repeat('x', 1000000));
+         CREATE TABLE hit (id serial, size int);
+         CREATE FUNCTION get_size(text, int) RETURNS int LANGUAGE sql
+             AS 'SELECT octet_length($1) + $2'",
+    );
+    // The arguments exceed the limit of 1 GiB on intermediate rows.
+    let statement = "INSERT INTO hit (size) SELECT get_size(body, step) FROM document, generate_series(1, 1100) AS step";
+    database.run(statement).unwrap();
+    assert_eq!(database.run("SELECT count(*) FROM hit").unwrap(), ["1100"]);
+}
+
+#[test]
+fn skips_strict_call_beside_a_null_that_literals_select() {
+    for (factor, expected) in [
+        ("CASE WHEN 'USD' = 'USD' THEN abs(NULL) ELSE 1 END", "100 100"),
+        ("CASE WHEN 'USD' <> 'USD' THEN 1 END", "100 100"),
+        ("CASE 'USD' WHEN 'EUR' THEN id END", "100 100"),
+        ("coalesce(NULL, CASE WHEN 1 = 2 THEN 1 END)", "100 100"),
+        ("CASE WHEN 'USD' = 'USD' THEN 1 END", "40 40"),
+        ("CASE WHEN id = 3 THEN 1 END", "40 40"),
+        ("coalesce(CASE WHEN 1 = 2 THEN 1 END, 2)", "40 40"),
+    ] {
+        for statement in [
+            format!("SELECT debit_account(id) * {factor} FROM request"),
+            format!("UPDATE request SET payer = debit_account(id) * {factor}"),
+        ] {
+            assert_eq!(get_balances(2, &statement), expected, "{statement}");
+        }
+    }
+}
+
+#[test]
+fn refuses_source_that_would_miss_the_setting_of_a_trigger() {
+    let schema = "CREATE TABLE event (id int, context text);
+        CREATE FUNCTION get_setting(text) RETURNS text STABLE LANGUAGE sql
+            AS 'SELECT current_setting($1, true)';
+        CREATE FUNCTION set_context() RETURNS trigger LANGUAGE plpgsql
+            AS $$ BEGIN PERFORM set_config('app.last', NEW.id::text, true); RETURN NEW; END $$;
+        CREATE TRIGGER context BEFORE INSERT ON event FOR EACH ROW EXECUTE FUNCTION set_context()";
+    for (output, expected) in [
+        ("current_setting('app.last', true)", "0A000"),
+        ("get_setting('app.last')", "0A000"),
+        ("get_setting('app.other')", "1 2"),
+    ] {
+        let statement =
+            format!("INSERT INTO event SELECT id, {output} FROM generate_series(1, 2) AS id");
+        let actual = get_outcome(Database::new(schema), &statement, "SELECT id FROM event");
+        assert_eq!(actual, expected, "{statement}");
+    }
+}
+
+#[test]
+fn accepts_upserts_that_assign_their_key_its_own_value() {
+    let schema = "CREATE TABLE request (id int PRIMARY KEY, result int);
+        INSERT INTO request VALUES (1), (2);
+        CREATE TABLE tag (id serial, name text UNIQUE);
+        CREATE FUNCTION get_tag(text) RETURNS int LANGUAGE sql AS 'INSERT INTO tag (name) VALUES ($1)
+            ON CONFLICT (name) DO UPDATE SET name = excluded.name RETURNING id';
+        CREATE FUNCTION rename_tag(text) RETURNS int LANGUAGE sql
+            AS 'UPDATE tag SET name = name || id WHERE name = $1 RETURNING id'";
+    for (function, expected) in [("get_tag", "1 1"), ("rename_tag", "0A000")] {
+        let statement =
+            format!("UPDATE request SET result = {function}('a') WHERE get_tag('a') > 0");
+        let actual = get_outcome(Database::new(schema), &statement, "SELECT result FROM request");
+        assert_eq!(actual, expected, "{statement}");
+    }
+}

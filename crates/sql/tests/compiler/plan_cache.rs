@@ -116,3 +116,23 @@ fn counts_the_views_and_the_catalogs_that_plans_keep() {
     (1..8).for_each(|number| drop(prepare(number)));
     assert!(first_plan.upgrade().is_none());
 }
+
+#[test]
+fn keeps_literals_that_may_remove_a_writing_call() {
+    let (cache, mut database) = (PlanCache::new(1 << 20), Database::new(SCHEMA));
+    let definition = "CREATE FUNCTION add_job() RETURNS int LANGUAGE sql
+        AS 'INSERT INTO jobs DEFAULT VALUES RETURNING 1'";
+    database.run(definition).unwrap();
+    for (sql, has_parameters) in [
+        ("SELECT add_job() * CASE WHEN 'USD' = 'EUR' THEN 2 END", false),
+        ("SELECT add_job() * CASE 2 WHEN 3 THEN 4 END", false),
+        ("SELECT add_job() * 2", true),
+        ("SELECT id * CASE 2 WHEN 3 THEN 4 END FROM t", true),
+    ] {
+        assert_eq!(
+            prepare_with_literals(&cache, &database, sql).is_some(),
+            has_parameters,
+            "{sql}"
+        );
+    }
+}

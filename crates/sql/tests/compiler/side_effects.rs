@@ -934,6 +934,17 @@ fn refuses_currval_that_would_have_the_value_of_a_later_row() {
     let statement = "INSERT INTO invoice SELECT nextval('ids'), '' FROM invoice WHERE id < 3 RETURNING currval('ids')";
     assert_eq!(database.run(statement).unwrap(), ["7", "8"]);
     assert_unsupported(&mut database, &format_insert("invoice WHERE nextval('ids') > 0"));
+    for source in [
+        "nextval('ids') FROM invoice OFFSET 1",
+        "number FROM (SELECT id, nextval('ids') AS number FROM invoice) AS numbered LEFT JOIN invoice USING (id)",
+        "number FROM (VALUES (nextval('ids')), (nextval('ids'))) AS numbered (number) LEFT JOIN invoice ON id = number",
+    ] {
+        assert_unsupported(&mut database, &format!("INSERT INTO invoice SELECT {source}"));
+        let statement = format!(
+            "INSERT INTO invoice (reference, id) SELECT '', {source} RETURNING currval('ids')"
+        );
+        assert_unsupported(&mut database, &statement);
+    }
     assert_unsupported(
         &mut database,
         "INSERT INTO invoice SELECT id, '' FROM invoice WHERE nextval('ids') > 0 RETURNING currval('ids')",

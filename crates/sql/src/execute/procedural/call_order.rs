@@ -249,6 +249,14 @@ impl Environment<'_> {
     ) -> SqlResult<T> {
         let order = &self.call_history.order;
         let is_ahead = function.volatility == Volatility::Volatile && order.has_buffered_row();
+        // A function that is not volatile sees no later change of a row, but does see that of a setting.
+        if !is_ahead && order.has_buffered_row() && function.body.has_word("current_setting") {
+            let (result, mut log) = self.connection.procedural.log_rows(call);
+            let (result, mut session_log) = (result?, RowLog::default());
+            session_log.session = std::mem::take(&mut log.session);
+            self.check_log(&log, false, &function.name)?;
+            return self.check_log(&session_log, true, &function.name).map(|()| result);
+        }
         if !is_ahead && order.progress.get().is_none() {
             return call();
         }

@@ -11,7 +11,7 @@ use super::ProceduralState;
 use super::conflict::get_query_columns;
 use super::session_access::SessionLog;
 use crate::bind::TableUse;
-use crate::catalog::{ColumnId, Oid, Table};
+use crate::catalog::{Column, ColumnId, Oid, Table};
 use crate::execute::evaluate::Inputs;
 use crate::execute::table_access::{ScanPlan, is_repeatable};
 use crate::execute::{ColumnMask, Executor, Program};
@@ -241,6 +241,35 @@ impl Executor<'_> {
         columns: ColumnMask,
     ) -> SqlResult<()> {
         self.log_row(table, rowid, columns, |log| &mut log.writes)
+    }
+
+    /// Like [`Executor::log_write`], after an update whose old row is the last logged write. A column
+    /// that has kept its value does not count as written.
+    pub(in crate::execute) fn log_updated_row(
+        self,
+        table: &Table,
+        rowid: i64,
+        columns: ColumnMask,
+    ) -> SqlResult<()> {
+        self.log_write(table, rowid, columns)?;
+        if let Some(log) = &mut *self.connection.procedural.row_log.borrow_mut()
+            && log.writes.len() < MAX_LOGGED_USE_COUNT
+            && let [.., (old_row, old_columns), (new_row, new_columns)] = &mut log.writes[..]
+        {
+            // Null and an empty text have one hash. Equal values may differ in their scale or padding.
+            let null_hash = compute_hash(&Value::Null, Type::Text);
+            let is_unchanged = |column: &Column| {
+                !matches!(column.data_type, Type::Numeric | Type::Bpchar)
+                    && (old_row.hashes.iter().zip(&new_row.hashes))
+                        .any(|(old, new)| old.0 == column.id && old == new && old.1 != null_hash)
+            };
+            let ids = table.columns.iter().filter(|column| !is_unchanged(column));
+            let ids = ids.map(|column| column.id).chain([0]);
+            *new_columns =
+                ids.filter(|&id| columns.contains(ColumnMask::from_iter([id]))).collect();
+            *old_columns = *new_columns;
+        }
+        Ok(())
     }
 
     /// Logs a read of the row `rowid`, which a unique check has found, and of its `column_indexes`.

@@ -5,7 +5,7 @@ use celldb_sql_types::{SqlError, SqlResult, Value, sql_error};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::WriteRun;
-use super::late_outputs::LateOutputs;
+use super::late_outputs::{LateOutputs, is_order_observable};
 use super::update::RowUpdate;
 use crate::catalog::{Oid, Table};
 use crate::execute::Executor;
@@ -15,6 +15,7 @@ use crate::execute::foreign_key::KeyWatcher;
 use crate::execute::search::{ColumnSet, FoundRow, find_target_columns};
 use crate::execute::table_writer::{Change, TableWriter};
 use crate::execute::trigger::TriggerSet;
+use crate::lower::repeat_reads_for_triggers;
 use crate::lower::{Lowering, SqliteQuery};
 use crate::tree::{
     self, Arbiter, ColumnRef, Expr, ExprKind, Field, InsertSource, SourceId, TableRules,
@@ -29,6 +30,8 @@ pub(super) struct InsertPlan {
     /// Whether each row of `query` is inserted before the next is computed.
     is_streaming: bool,
     late_outputs: Option<Box<LateOutputs>>,
+    /// See [`reads_source_sequence`].
+    reads_source_sequence: bool,
     rows: Vec<RowTemplate>,
     writer: TableWriter,
     keys: KeyWatcher,
@@ -133,6 +136,33 @@ fn list_discarded_sequences(rows: &[Vec<Expr>], on_conflict: &tree::OnConflict) 
     rows.iter().take(1).flatten().enumerate().filter_map(find_column_sequence).collect()
 }
 
+/// Returns whether `row` or `returning` calls `currval` of a sequence that an output in `query`
+/// advances for each row. After buffering, all rows would get the last value. The check of call
+/// order misses that if SQLite materializes a subquery before the first row.
+fn reads_source_sequence(query: &tree::Query, row: &[Expr], returning: &[Expr]) -> bool {
+    fn list_sequences<'e>(
+        exprs: impl IntoIterator<Item = &'e Expr>,
+        function_name: &str,
+    ) -> Vec<&'e Expr> {
+        let mut sequences = Vec::new();
+        let mut pending = Vec::from_iter(exprs);
+        while let Some(expr) = pending.pop() {
+            let is_call =
+                expr.get_callee().is_some_and(|callee| callee.get_name() == function_name);
+            if is_call { &mut sequences } else { &mut pending }.extend(expr.get_operands());
+        }
+        sequences
+    }
+    let (mut sequences, advanced) =
+        (list_sequences(row.iter().chain(returning), "currval"), list_sequences(row, "nextval"));
+    sequences.retain(|sequence| !advanced.contains(sequence));
+    !sequences.is_empty()
+        && (query.list_queries().into_iter())
+            .flat_map(|block| (0..block.columns.len()).flat_map(|index| block.list_outputs(index)))
+            .flat_map(|output| list_sequences([output], "nextval"))
+            .any(|sequence| sequences.contains(&sequence))
+}
+
 impl InsertPlan {
     pub fn has_conflict_clause(&self) -> bool {
         !self.arbiters.is_empty()
@@ -147,13 +177,29 @@ impl InsertPlan {
         returning: &[Expr],
         lowering: Lowering,
     ) -> SqlResult<(Self, Vec<ColumnRef>)> {
-        let mut late_outputs = None;
+        let (mut late_outputs, mut has_sequence_conflict) = (None, false);
         let (query, source_columns, rows) = match source {
             InsertSource::Values(rows) => (None, Vec::new(), rows),
             InsertSource::Query { id, mut query, row } => {
                 let columns =
                     query.get_column_references(id).iter().filter_map(Expr::as_column).collect();
-                late_outputs = LateOutputs::extract(&mut query, lowering)?.map(Box::new);
+                let updates = on_conflict.iter().filter_map(|clause| clause.update.as_ref());
+                let assignments = updates.clone().flat_map(|update| &update.assignments);
+                let exprs = (row.iter().chain(returning).chain(&rules.checks))
+                    .chain(updates.flat_map(|update| &update.filter))
+                    .chain(assignments.map(|assignment| &assignment.value));
+                // The inputs of late outputs may need a much larger buffer than their values.
+                if is_order_observable(
+                    &query,
+                    table,
+                    exprs,
+                    on_conflict.is_some(),
+                    lowering.catalog,
+                ) {
+                    late_outputs = LateOutputs::extract(&mut query, lowering)?.map(Box::new);
+                }
+                has_sequence_conflict = reads_source_sequence(&query, &row, returning);
+                repeat_reads_for_triggers(&mut query, table, lowering.catalog);
                 (Some(lowering.lower_query(&query)?), columns, vec![row])
             }
         };
@@ -201,6 +247,7 @@ impl InsertPlan {
                 query,
                 is_streaming: false,
                 late_outputs,
+                reads_source_sequence: has_sequence_conflict,
                 rows,
                 writer,
                 keys,
@@ -309,6 +356,12 @@ impl<'p> WriteRun<'_, 'p, '_> {
         let (source_rows, schedule) = executor
             .environment
             .buffer_source(|sink| executor.stream_query(query, inputs, sink))?;
+        if insert.reads_source_sequence && source_rows.len() > 1 {
+            return Err(SqlError::unsupported(
+                "currval in a default or in RETURNING, after nextval in the query of this INSERT,",
+            )
+            .with_hint("Call currval in the select list, after nextval."));
+        }
         for (row_index, joined) in source_rows.into_iter().enumerate() {
             schedule.enter_row(row_index);
             insert_row(&joined)?;
