@@ -157,3 +157,28 @@ fn sums_by_listed_wallets_order_no_row() {
         }
     }
 }
+
+#[test]
+fn rejects_posting_that_computes_its_id_from_an_early_one() {
+    // The first step obtains the id 3 + $own.
+    let posting = "INSERT INTO entries (id, wallet, balance)
+        VALUES (least(3 + $own, nextval('entries_id_seq')), 3, 1 + (SELECT balance $newest))";
+    let second_step = format_locked_posting(posting, "3");
+    assert_eq!(run_overtaken_transfer("SELECT nextval('entries_id_seq')", &second_step), "40001");
+}
+
+#[test]
+fn rejects_posting_that_selects_the_newest_of_listed_groups() {
+    let groups = "FROM entries WHERE payment_id IN (1, 2) GROUP BY payment_id ORDER BY payment_id";
+    let insert = "INSERT INTO entries (wallet, payment_id, balance)";
+    for statements in [
+        format!(
+            "{insert} SELECT 3, $own, coalesce((SELECT sum(balance) {groups} DESC LIMIT 1), 0)"
+        ),
+        format!("SELECT sum(balance) {groups} DESC; {insert} VALUES (3, $own, 1)"),
+        format!("SELECT sum(balance) {groups} OFFSET 1; {insert} VALUES (3, $own, 1)"),
+    ] {
+        let second_step = format_locked_posting(&statements, "3");
+        assert_eq!(run_overtaken_transfer(INSERT_PAYMENT, &second_step), "40001", "{statements}");
+    }
+}

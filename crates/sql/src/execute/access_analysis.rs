@@ -57,6 +57,8 @@ struct Analysis<'a> {
     is_merge_clause: bool,
     /// The target in that join, which cannot order its rows.
     merge_target_id: Option<SourceId>,
+    /// See [`list_fully_returned_items`].
+    fully_returned_ids: Vec<SourceId>,
 }
 
 impl TableAccess {
@@ -92,6 +94,7 @@ impl<'a> Analysis<'a> {
             test_node_count: 0,
             is_merge_clause: false,
             merge_target_id: find_merge_target(statement),
+            fully_returned_ids: list_fully_returned_items(statement),
         };
         let stored_steps = statement.stored_tables.iter().map(|table| &table.step);
         for (index, step) in stored_steps.chain([&statement.main]).enumerate() {
@@ -429,8 +432,10 @@ impl<'a> Analysis<'a> {
                 && self.keys.has_listed_values(table, index, source, restriction)
         };
         let find_columns = |usage| {
+            let may_select_group = usage == Usage::Tested
+                || (usage == Usage::Sorted && !self.fully_returned_ids.contains(&source));
             let columns = list_columns(usage).filter(|&(index, column)| {
-                usage == Usage::Tested || !is_listed_group(index, column.id.into())
+                may_select_group || !is_listed_group(index, column.id.into())
             });
             columns.map(|(_, column)| column.id).collect::<ColumnMask>()
         };
@@ -602,6 +607,26 @@ fn is_overwritten(output: &Expr, assignments: &[Assignment]) -> bool {
             && !value.has_subquery()
             && !value.references(|_| true)
     })
+}
+
+/// Returns the `FROM` items of a query that returns all of its groups, in ascending order if in any.
+/// A function that reads only the first row therefore does not find the newest one.
+fn list_fully_returned_items(statement: &Statement) -> Vec<SourceId> {
+    let Step::Query(query) = &statement.main else { return Vec::new() };
+    let Some(select) = query.as_select().filter(|select| {
+        select.limit.is_none()
+            && select.offset.is_none()
+            && select
+                .order_by
+                .iter()
+                .all(|key| !key.is_descending && key.expr.as_column().is_some())
+            && !select.outputs.iter().any(|output| output.contains(&Expr::is_window_call))
+    }) else {
+        return Vec::new();
+    };
+    let block = Block::new(&Vec::from_iter(&select.from), None);
+    let items = block.optional_items.iter().map(|(item, _)| item).chain(&block.required_items);
+    items.filter_map(|item| item.get_id()).collect()
 }
 
 fn find_merge_target(statement: &Statement) -> Option<SourceId> {

@@ -233,7 +233,7 @@ fn find_column(operand: &Expr) -> Option<ColumnRef> {
     }
 }
 
-fn skip_casts(expr: &Expr) -> &Expr {
+pub(super) fn skip_casts(expr: &Expr) -> &Expr {
     match &expr.kind {
         ExprKind::Cast { operand, .. } => skip_casts(operand),
         _ => expr,

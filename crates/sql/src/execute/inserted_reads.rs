@@ -3,7 +3,8 @@
 use celldb_sql_types::Volatility;
 
 use super::access_analysis::{is_inequality, list_subqueries};
-use super::table_access::{ScanKind, TableAccess};
+use super::column_tests::skip_casts;
+use super::table_access::{ColumnMask, ScanKind, TableAccess};
 use crate::catalog::Catalog;
 use crate::routine::Callee;
 use crate::tree::{
@@ -29,17 +30,36 @@ impl TableAccess {
         {
             return;
         }
+        let other_columns = find_columns_without_next_value(insert, catalog);
         for scan in self.scans.iter_mut().map(|plan| &mut plan.scan) {
             scan.is_only_inserted = scan.returns_single_row;
             if scan.is_only_inserted
                 && scan.kind == ScanKind::Search
                 && scan.table_id == write.table_id
                 && scan.tested_columns.is_empty()
+                && !scan.sorted_columns.intersects(other_columns)
             {
                 scan.position_source = write.inserted.find_sequence(scan.sorted_columns);
             }
         }
     }
+}
+
+/// Returns the columns in which a row of `insert` has anything but an unchanged result of `nextval`.
+fn find_columns_without_next_value(insert: &Modification, catalog: &Catalog) -> ColumnMask {
+    let (Action::Insert { source, .. }, Ok(table)) =
+        (&insert.action, catalog.get_table(insert.table_id))
+    else {
+        return ColumnMask::ALL;
+    };
+    let rows = match source {
+        InsertSource::Values(rows) => &rows[..],
+        InsertSource::Query { row, .. } => std::slice::from_ref(row),
+    };
+    let is_next_value =
+        |value| skip_casts(value).get_callee().is_some_and(|callee| callee.get_name() == "nextval");
+    let values = rows.iter().flat_map(|row| row.iter().zip(&table.columns));
+    values.filter(|&(value, _)| !is_next_value(value)).map(|(_, column)| column.id).collect()
 }
 
 /// Returns whether each new row of `insert` has at most one scan, whose result it neither returns
