@@ -33,8 +33,8 @@ pub use activity::{
     ActivityHost, ActivityState, LockStatus, LockedObject, SessionActivity, SessionSignal,
 };
 pub use execute::{
-    ColumnMask, RowProbe, ScanKind, StoredColumns, TableScan, TableWrite, TestOperands, TestedRow,
-    TransactionState, ValueSource, execute,
+    ColumnMask, KnownBound, RowProbe, ScanKind, StoredColumns, TableScan, TableWrite, TestOperands,
+    TestedRow, TransactionState, ValueSource, execute,
 };
 pub use explanation::Explanation;
 pub use host::{

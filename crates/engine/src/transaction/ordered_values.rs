@@ -401,8 +401,11 @@ impl OrderedValues {
     /// Returns whether the value of `call` may have decided `test`, if the row is a later one.
     fn may_decide_test(&self, call: &FirstCall, test: &TestedRow) -> bool {
         let updated = self.later_reads.get_updated_columns(test.row.table_id, call.source);
-        (test.may_exceed_new_value && updated.intersects(test.column))
-            || self.get_issued_values(call).may_contain_operands(test)
+        let issued_values = self.get_issued_values(call);
+        (test.may_exceed_new_value
+            && updated.intersects(test.column)
+            && test.known_bound.is_none_or(|bound| issued_values.may_derive_bound(bound)))
+            || issued_values.may_contain_operands(test)
     }
 
     pub fn add_tested_row(&mut self, test: &TestedRow) {

@@ -154,3 +154,30 @@ fn accepts_test_of_an_amount_or_of_an_old_bound() {
         }
     }
 }
+
+#[test]
+fn accepts_maximum_that_no_source_has_issued() {
+    for (data_type, lower_value, higher_value) in [
+        ("int", "5500", "9000"),
+        ("int", "3000", "9000"),
+        ("numeric", "800.25", "900.50"),
+        ("float8", "800.25", "900.50"),
+        ("bigint", "1704067200000", "1706832000000"),
+        ("timestamptz", "'2004-01-01'", "'2004-02-02'"),
+        ("date", "'2004-01-01'", "'2004-02-02'"),
+    ] {
+        for write in GUARDED_WRITES {
+            let [later_write, own_write] = [higher_value, lower_value].map(|value| {
+                let write = write.replace("$own", value).replace("$old", value);
+                format!("{LOCK_WALLET}; {write}; INSERT INTO payments VALUES (1)")
+            });
+            // The transactions obtain a time, and the values 3 and 4 of the sequence.
+            let new_value = format!(
+                "CASE WHEN nextval('up') > 0 AND now() IS NULL THEN {lower_value}::{data_type} END"
+            );
+            let source = (data_type, &*new_value.leak(), "");
+            let result = commit_with_early_value(source, false, &later_write, &own_write);
+            assert_eq!(result, "COMMIT", "{data_type}, {own_write}");
+        }
+    }
+}

@@ -31,6 +31,29 @@ pub struct TestedRow {
     pub operands: Option<TestOperands>,
     /// Whether the statement assigns the bound to the column, which may have a higher value.
     pub may_exceed_new_value: bool,
+    /// `None` if the bound is unknown or has another type. It may then be derived from any value.
+    pub known_bound: Option<KnownBound>,
+}
+
+/// A bound whose value shows whether a client may have derived it from the value of a source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum KnownBound {
+    /// The bound and the value of the column, in millionths.
+    Number { bound: i128, value: i128 },
+    /// Microseconds since 2000.
+    Time(i64),
+    /// Days since 2000.
+    Date(i32),
+}
+
+impl KnownBound {
+    fn new(bound: &Value, value: &Value) -> Option<Self> {
+        Some(match bound {
+            Value::Timestamp(time) | Value::Timestamptz(time) => Self::Time(time.0),
+            Value::Date(date) => Self::Date(date.0),
+            _ => Self::Number { bound: get_millionths(bound)?, value: get_millionths(value)? },
+        })
+    }
 }
 
 /// Integers, or times in microseconds. `None` is an unknown value.
@@ -161,6 +184,10 @@ impl ColumnTest {
             column: ColumnMask::from_iter([self.column_id]),
             operands,
             may_exceed_new_value: is_exact && assigns_bound && may_exceed_bound(),
+            known_bound: bound
+                .as_ref()
+                .zip(value)
+                .and_then(|(bound, value)| KnownBound::new(bound, value)),
         });
     }
 }
@@ -264,6 +291,19 @@ fn is_computed(bound: &Expr) -> bool {
         ExprKind::Call { callee, arguments }
             if callee.get_name() != "currval" && !arguments.iter().all(is_repeatable)
     )
+}
+
+/// Returns `None` unless `value` is a number. One that is too large or not finite gives `i128::MAX`.
+fn get_millionths(value: &Value) -> Option<i128> {
+    let text = match value {
+        Value::Int(integer) => return Some(i128::from(*integer) * 1_000_000),
+        Value::Numeric(number) => number.to_string(),
+        Value::Float4(number) => number.to_string(),
+        Value::Float8(number) => number.to_string(),
+        _ => return None,
+    };
+    let (whole, fraction) = text.split_once('.').unwrap_or((&text, ""));
+    Some(format!("{whole}{fraction:0<6.6}").parse().unwrap_or(i128::MAX))
 }
 
 fn get_integer(value: &Value) -> Option<i64> {

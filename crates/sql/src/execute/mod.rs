@@ -31,7 +31,7 @@ use std::rc::Rc;
 use celldb_sql_parser::ast::Definition;
 use celldb_sql_types::{SqlResult, Type, Value, encode_storage, sql_error};
 
-pub use column_tests::{TestOperands, TestedRow};
+pub use column_tests::{KnownBound, TestOperands, TestedRow};
 pub(crate) use foreign_key::ForeignKeyState;
 pub(crate) use hash_grouping::GroupTable;
 pub(crate) use procedural::{
