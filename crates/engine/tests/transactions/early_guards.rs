@@ -173,11 +173,54 @@ fn accepts_maximum_that_no_source_has_issued() {
             });
             // The transactions obtain a time, and the values 3 and 4 of the sequence.
             let new_value = format!(
-                "CASE WHEN nextval('up') > 0 AND now() IS NULL THEN {lower_value}::{data_type} END"
+                "CASE WHEN nextval('up') > 0 AND now() IS NOT NULL THEN {lower_value}::{data_type} END"
             );
             let source = (data_type, &*new_value.leak(), "");
             let result = commit_with_early_value(source, false, &later_write, &own_write);
             assert_eq!(result, "COMMIT", "{data_type}, {own_write}");
         }
     }
+}
+
+#[test]
+fn rejects_guard_whose_operands_have_casts_or_calls() {
+    let epoch = "extract(epoch FROM now()) * 1000000";
+    let id = "currval('up')";
+    let json_source = ("jsonb", "jsonb_build_object('id', nextval('up'))", id);
+    for (source, uses_literal, new_value, guard) in [
+        (("bigint", epoch, epoch), false, "$own", "version < $own"),
+        (("bigint", epoch, epoch), false, "($own)::bigint", "version < ($own)::bigint"),
+        (("bigint", epoch, epoch), true, "$own", "version < $own"),
+        (("numeric", "nextval('up')", id), true, "$own::int", "version < $own::int"),
+        (SOURCES[1], true, "$own::int + 1", "version <= $own"),
+        (SOURCES[1], false, "$own + 1", "version <= $own"),
+        (SOURCES[1], true, "$own", "version + 1 <= $own"),
+        (SOURCES[1], true, "$own", "greatest(version, 0) < $own"),
+        (json_source, false, "jsonb_build_object('id', $own)", "(version->>'id')::bigint < $own"),
+    ] {
+        let write = format!(
+            "UPDATE wallets SET balance = balance + 10, version = {new_value} WHERE id = 1 AND {guard}"
+        );
+        let statements = format!("{LOCK_WALLET}; {write}");
+        let result = commit_with_early_value(source, uses_literal, &write, &statements);
+        assert_eq!(result, "40001", "{source:?}, {uses_literal}, {write}");
+    }
+}
+
+/// A session passes each literal of a statement as a separate parameter, as this function does.
+#[test]
+fn rejects_guard_whose_equal_constants_are_separate_parameters() {
+    run_test(|fixture| {
+        fixture.connect().run_all(
+            "CREATE SEQUENCE up; CREATE TABLE wallets (id int PRIMARY KEY, version bigint);
+             INSERT INTO wallets VALUES (1, 0);
+             CREATE FUNCTION credit(a int, b int) RETURNS void LANGUAGE sql AS $$
+                 UPDATE wallets SET version = lastval() * a WHERE id = 1 AND version < lastval() * b $$",
+        );
+        let [client] = fixture.begin("BEGIN; SELECT nextval('up')");
+        let credit = format!("{LOCK_WALLET}; SELECT credit(7, 7)");
+        fixture.connect().run_all(&format!("BEGIN; SELECT nextval('up'); {credit}; COMMIT"));
+        client.run_all(&credit);
+        assert_eq!(client.run("COMMIT"), "40001");
+    });
 }

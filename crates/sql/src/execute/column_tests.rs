@@ -68,7 +68,7 @@ pub struct TestOperands {
 pub(super) struct ColumnTest {
     pub source: SourceId,
     column_id: ColumnId,
-    /// The column, with its casts and its replacement for null.
+    /// An expression of only that column. See [`find_column`].
     operand: Expr,
     bound: Expr,
     /// Whether the test is true for the values below `bound`.
@@ -162,16 +162,19 @@ impl ColumnTest {
         let data_type = self.operand.data_type;
         let is_time = matches!(data_type, Type::Timestamp | Type::Timestamptz);
         let is_source_type = is_time || matches!(data_type, Type::Int2 | Type::Int4 | Type::Int8);
+        let assigns_successor =
+            self.new_values.iter().any(|new_value| is_successor(new_value, &self.bound, &evaluate));
         let operands =
             (is_source_type && (bound.is_some() || !is_computed(&self.bound))).then(|| {
                 let (value, bound) =
                     (value.and_then(get_integer), bound.as_ref().and_then(get_integer));
+                let value = value.map(|value| value.saturating_sub(assigns_successor.into()));
                 TestOperands { is_time, value, bound }
             });
-        let assigns_bound = self.new_values.iter().any(|new_value| {
-            new_value == skip_casts(&self.bound)
-                || (bound.is_some() && evaluate(new_value) == bound)
-        });
+        let assigns_bound = self
+            .new_values
+            .iter()
+            .any(|new_value| is_same_value(new_value, &self.bound, &evaluate));
         let may_exceed_bound = || match (value, &bound) {
             (Some(value), Some(bound)) => {
                 compare(Comparison::Greater, value, bound, data_type, executor.environment)
@@ -183,7 +186,9 @@ impl ColumnTest {
             row,
             column: ColumnMask::from_iter([self.column_id]),
             operands,
-            may_exceed_new_value: is_exact && assigns_bound && may_exceed_bound(),
+            may_exceed_new_value: is_exact
+                && (assigns_bound || assigns_successor)
+                && may_exceed_bound(),
             known_bound: bound
                 .as_ref()
                 .zip(value)
@@ -242,14 +247,19 @@ impl LookupTest {
     }
 }
 
-/// Returns the column whose value `operand` has unless it is null.
+/// Returns the column from which `operand` is computed by casts and by immutable calls with constants.
 fn find_column(operand: &Expr) -> Option<ColumnRef> {
     match &operand.kind {
         ExprKind::Column(column) => Some(*column),
         ExprKind::Cast { operand: inner, callee } => {
             let is_immutable =
                 callee.as_ref().is_none_or(|callee| callee.volatility == Volatility::Immutable);
-            find_column(inner).filter(|_| is_immutable || inner.data_type == Type::Timestamp)
+            find_column(inner)
+                .filter(|_| is_immutable || matches!(inner.data_type, Type::Timestamp | Type::Text))
+        }
+        ExprKind::Call { arguments, .. } if is_repeatable(operand) && !operand.is_set_call() => {
+            let mut variables = arguments.iter().filter(|argument| argument.is_row_dependent());
+            find_column(variables.next().filter(|_| variables.next().is_none())?)
         }
         ExprKind::Coalesce(operands) => {
             let (first, others) = operands.split_first()?;
@@ -265,6 +275,44 @@ pub(super) fn skip_casts(expr: &Expr) -> &Expr {
         ExprKind::Cast { operand, .. } => skip_casts(operand),
         _ => expr,
     }
+}
+
+/// Returns whether `left` and `right` differ only in their casts and in the form of their constants.
+fn is_same_value(left: &Expr, right: &Expr, evaluate: &impl Fn(&Expr) -> Option<Value>) -> bool {
+    if let Some(left_value) = evaluate(left)
+        && let Some(right_value) = evaluate(right)
+        && (left_value == right_value
+            || get_millionths(&left_value)
+                .is_some_and(|number| get_millionths(&right_value) == Some(number)))
+    {
+        return true;
+    }
+    let (left, right) = (skip_casts(left), skip_casts(right));
+    match (&left.kind, &right.kind) {
+        (
+            ExprKind::Call { callee, arguments },
+            ExprKind::Call { callee: other_callee, arguments: other_arguments },
+        ) => {
+            callee == other_callee
+                && arguments.len() == other_arguments.len()
+                && (arguments.iter().zip(other_arguments))
+                    .all(|(left, right)| is_same_value(left, right, evaluate))
+        }
+        _ => left == right,
+    }
+}
+
+/// Returns whether `value` is the number `bound + 1`, as in `SET next_id = $1 + 1 WHERE next_id <= $1`.
+fn is_successor(value: &Expr, bound: &Expr, evaluate: &impl Fn(&Expr) -> Option<Value>) -> bool {
+    let get_number = |expr| evaluate(expr)?.as_int();
+    if let ExprKind::Call { callee, arguments } = &value.kind
+        && let ("+", [left, right]) = (callee.get_name(), &arguments[..])
+    {
+        return get_number(right) == Some(1) && is_same_value(left, bound, evaluate);
+    }
+    get_number(bound).is_some_and(|bound| {
+        get_number(value).is_some_and(|value| value.checked_sub(1) == Some(bound))
+    })
 }
 
 /// Returns the values, without their casts, that `value` may have if the column is below the bound.
