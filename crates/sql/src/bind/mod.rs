@@ -54,7 +54,7 @@ pub(crate) use call::{find_built_in_signature, find_declared_signature};
 pub(crate) use call_count::create_position_error;
 use common_table::VisibleTable;
 use limits::TreeSize;
-pub(crate) use name_use::{NameUse, QualifiedColumn};
+pub(crate) use name_use::{NameUse, QualifiedColumn, RelationReference};
 pub(crate) use object_name::create_object_field_error;
 pub(crate) use parameters::{Parameters, UNTYPED_LITERAL};
 pub(crate) use recording::Recording;
@@ -218,6 +218,8 @@ pub(crate) struct Usage {
     pub has_converted_arguments: bool,
     /// By character position. Recorded only if it is not `None`.
     pub names: Option<BTreeMap<u32, NameUse>>,
+    /// Recorded only if `names` is.
+    pub relation_references: Vec<RelationReference>,
     /// Present while a definition is bound for the first time.
     recording: Option<Box<Recording>>,
 }

@@ -4,6 +4,7 @@ use celldb_sql_parser::ast::{Position, QualifiedName};
 
 use super::Binder;
 use super::scope::{NamedColumn, Range, Scope, find_column};
+use crate::catalog::Oid;
 
 #[derive(Debug)]
 pub(crate) enum NameUse {
@@ -19,12 +20,36 @@ pub(crate) enum NameUse {
 pub(crate) struct QualifiedColumn {
     /// `None` if no qualified name has the same meaning, as for a column that `FULL JOIN` merges.
     pub range_name: Option<String>,
+    /// The relation that `range_name` names, unless that is an alias.
+    pub relation_id: Option<Oid>,
     pub name: String,
     /// The name, with its qualifier if it has one, does not identify the column.
     pub is_ambiguous: bool,
 }
 
+/// A use of a `FROM` item without an alias, as a qualifier or as a whole row.
+#[derive(Debug)]
+pub(crate) struct RelationReference {
+    pub relation_id: Oid,
+    /// The start of `[schema.]relation.column` or `[schema.]relation.*`. The default for a bare name.
+    pub position: Position,
+    /// Without its schema, the name would refer to another `FROM` item.
+    pub is_shadowed: bool,
+}
+
 impl Binder<'_> {
+    pub(super) fn record_relation_reference(&mut self, name: &QualifiedName) {
+        if self.findings.usage.names.is_none() {
+            return;
+        }
+        let Some(range) = self.find_range(name) else { return };
+        let Some(relation_id) = range.find_unaliased_relation() else { return };
+        let innermost = self.find_range(&QualifiedName::new(&name.name));
+        let is_shadowed = innermost.is_none_or(|innermost| !std::ptr::eq(innermost, range));
+        let reference = RelationReference { relation_id, position: name.position, is_shadowed };
+        self.findings.usage.relation_references.push(reference);
+    }
+
     pub(super) fn record_name_use(
         &mut self,
         position: Position,
@@ -53,6 +78,7 @@ impl Binder<'_> {
             .filter(is_visible);
         QualifiedColumn {
             range_name: range.map(|range| range.name.clone()),
+            relation_id: range.and_then(Range::find_unaliased_relation),
             name: column.name.clone(),
             is_ambiguous: match range {
                 Some(range) => find_column(range.columns.iter(), &column.name).is_err(),

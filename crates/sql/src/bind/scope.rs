@@ -199,6 +199,13 @@ impl Range {
         self.relation_id.filter(|_| is_row)
     }
 
+    pub fn find_unaliased_relation(&self) -> Option<Oid> {
+        match self.qualifier {
+            Some(Qualifier::Schema(id)) => Some(id),
+            _ => None,
+        }
+    }
+
     pub fn get_rowid(&self) -> Expr {
         Expr::from_column(self.source, Field::Rowid, Type::Int8, self.is_nullable)
     }
@@ -408,10 +415,11 @@ impl Binder<'_> {
         };
         let name = self.bind_field_name(range.and_then(Range::find_row_relation), name, position);
         let column = self.resolve_column(table, name)?;
-        if table.is_none() {
-            self.record_name_use(position, |binder| {
+        match table {
+            Some(table) => self.record_relation_reference(table),
+            None => self.record_name_use(position, |binder| {
                 NameUse::Column(binder.qualify_column(&column))
-            });
+            }),
         }
         Ok(column)
     }
@@ -433,6 +441,9 @@ impl Binder<'_> {
             }
             Some(Referent::Row(range)) => {
                 let expr = self.create_whole_row(range.clone())?;
+                if table.is_none() {
+                    self.record_relation_reference(&QualifiedName::new(name));
+                }
                 return Ok(NamedColumn { name: name.to_owned(), expr, origin: None });
             }
             None => {}
@@ -456,6 +467,7 @@ impl Binder<'_> {
 
     /// Returns the range `name` with all columns of its whole row, which depends on none of them.
     pub(super) fn use_whole_range(&mut self, name: &QualifiedName) -> SqlResult<Range> {
+        self.record_relation_reference(name);
         self.expose_row_fields(self.resolve_range(name)?.clone())
     }
 
@@ -466,6 +478,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn bind_whole_row(&mut self, name: &QualifiedName) -> SqlResult<Expr> {
+        self.record_relation_reference(name);
         self.create_whole_row(self.resolve_range(name)?.clone())
     }
 
@@ -510,6 +523,7 @@ impl Binder<'_> {
         name: &QualifiedName,
         position: Position,
     ) -> SqlResult<Vec<NamedColumn>> {
+        self.record_relation_reference(name);
         let range = self.resolve_range(name)?;
         let mut columns = range.columns.clone();
         if let Some(relation_id) = range.find_row_relation()

@@ -11,7 +11,7 @@ use crate::catalog::{
     Bindings, Catalog, ColumnDefault, Domain, Function, Object, StoredBody, StoredExpr, Table,
     Trigger, View,
 };
-use crate::deparse::{format_return_clause, format_trigger_condition, format_view};
+use crate::deparse::{format_equivalent_view, format_return_clause, format_trigger_condition};
 use crate::environment::Environment;
 use crate::execute::record_return_clause;
 use crate::schema_support::record_query;
@@ -141,7 +141,8 @@ impl SchemaEditor<'_> {
 
     fn check_view_reload(&self, view: &View) -> SqlResult<()> {
         check_time_literals(&view.query.bindings)?;
-        let query = parse_query(format_view(view, &self.catalog)?.trim_end_matches(';'))?;
+        let query =
+            parse_query(format_equivalent_view(view, &self.catalog)?.trim_end_matches(';'))?;
         let names: Vec<_> = view.columns.iter().map(|column| column.name.clone()).collect();
         for column in self.describe_named_query(&query, &names)?.columns {
             check_result_type(&column.name, column.data_type, column.nominal_oid)?;

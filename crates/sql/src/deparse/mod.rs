@@ -19,4 +19,4 @@ pub(crate) use routine::{
     format_function, format_function_arguments, format_function_result, format_return_clause,
     format_trigger, format_trigger_action, format_trigger_condition, format_value_type,
 };
-pub(crate) use view::format_view;
+pub(crate) use view::{format_equivalent_view, format_view};

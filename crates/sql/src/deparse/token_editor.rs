@@ -103,10 +103,12 @@ impl<'a> TokenEditor<'a> {
     }
 
     /// Removes the schema from each `schema.table.column` whose table is the name at `table_index`.
+    /// Skips the names that are already replaced.
     pub fn remove_schema_qualifiers(&mut self, table_index: usize) {
         for index in 2..self.tokens.len() {
             if self.get_identifier(index) == self.get_identifier(table_index)
                 && [index - 1, index + 1].iter().all(|&dot| self.get_symbol(dot) == ".")
+                && self.edits.get(&index).is_none_or(|edit| edit.replacement.is_none())
             {
                 self.replace_tokens(index - 2..=index - 1, String::new());
             }

@@ -1,18 +1,20 @@
 //! Prints a view as a query that has its meaning in the current catalog.
 //!
 //! `*` and `NATURAL` become lists of columns, and column names get qualifiers. A relation that has
-//! changed gets an alias with the names that the text knows. All other text is kept.
+//! changed gets an alias with the names that the text knows. If a schema is needed to tell it
+//! from another `FROM` item, the alias is a new name. All other text is kept.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use celldb_sql_parser::parse_query;
-use celldb_sql_types::{SqlResult, check_interrupt, quote_identifier};
+use celldb_sql_types::{SqlError, SqlResult, check_interrupt, quote_identifier};
 
 use super::bound_text::BoundText;
 use super::token_editor::TokenEditor;
-use crate::bind::{Binder, NameUse, Parameters, QualifiedColumn};
-use crate::catalog::{BoundRange, Catalog, ColumnId, View};
+use crate::bind::{Binder, NameUse, Parameters, QualifiedColumn, RelationReference};
+use crate::catalog::{BoundRange, Catalog, ColumnId, Oid, View};
 
 struct ViewPrinter<'a> {
     text: BoundText<'a>,
@@ -20,28 +22,53 @@ struct ViewPrinter<'a> {
     used_names: BTreeSet<String>,
     /// No list of names can replace a `*`, so the relations must not show their later columns.
     has_star: bool,
+    /// The aliases of the relations that cannot use their name in the text as one.
+    fresh_aliases: BTreeMap<Oid, String>,
+    has_added_alias: bool,
+    /// A reference could not be rewritten to one of `fresh_aliases`.
+    has_stale_reference: bool,
+}
+
+/// What the names in the text of a view refer to.
+#[derive(Default)]
+struct ViewNames {
+    uses: BTreeMap<u32, NameUse>,
+    references: Vec<RelationReference>,
+}
+
+impl ViewNames {
+    fn list_shadowed_references(&self) -> impl Iterator<Item = &RelationReference> {
+        self.references.iter().filter(|reference| reference.is_shadowed)
+    }
 }
 
 /// Returns the result of `pg_get_viewdef`.
 pub(crate) fn format_view(view: &View, catalog: &Catalog) -> SqlResult<String> {
-    let text = BoundText::new(&view.query.text, &view.query.bindings, catalog)?;
-    let used_names = text.editor.list_identifiers().map(str::to_owned).collect();
-    let mut printer = ViewPrinter { text, used_names, has_star: false };
-    let name_uses = list_name_uses(view, catalog)?;
-    for (&position, name_use) in &name_uses {
-        printer.write_name_use(printer.text.editor.find_token(position)?, name_use);
+    print_view(view, catalog)?.format(view)
+}
+
+/// Like [`format_view`], but fails if the text may have another meaning than `view`.
+pub(crate) fn format_equivalent_view(view: &View, catalog: &Catalog) -> SqlResult<String> {
+    let printer = print_view(view, catalog)?;
+    if printer.has_stale_reference {
+        return Err(SqlError::unsupported(
+            "printing a reference to a relation whose name another FROM item has",
+        ));
     }
-    for (&position, range) in &view.query.bindings.ranges {
-        printer.write_range(printer.text.editor.find_token(position)?, range);
+    printer.format(view)
+}
+
+fn print_view<'a>(view: &'a View, catalog: &'a Catalog) -> SqlResult<ViewPrinter<'a>> {
+    let names = resolve_names(view, catalog)?;
+    let mut printer = ViewPrinter::new(view, catalog)?;
+    printer.write_query(&names)?;
+    // An added alias removes the schemas, which the shadowed references need.
+    if printer.has_added_alias && names.list_shadowed_references().next().is_some() {
+        printer = ViewPrinter::new(view, catalog)?;
+        printer.write_fresh_aliases(&names);
+        printer.write_query(&names)?;
     }
-    // A condition follows the alias that its right operand may have received.
-    let editor = &mut printer.text.editor;
-    for name_use in name_uses.values() {
-        if let NameUse::NaturalJoin { end, column_names } = name_use {
-            editor.insert_after(editor.find_token(end.0)?, &format_join_condition(column_names));
-        }
-    }
-    Ok(format!(" {};", apply_column_names(printer.text.format()?, view, catalog)))
+    Ok(printer)
 }
 
 /// Returns `query`, inside another one if its columns do not have the names of those of `view`.
@@ -60,26 +87,106 @@ fn apply_column_names(query: String, view: &View, catalog: &Catalog) -> String {
     }
 }
 
-fn list_name_uses(view: &View, catalog: &Catalog) -> SqlResult<BTreeMap<u32, NameUse>> {
+fn resolve_names(view: &View, catalog: &Catalog) -> SqlResult<ViewNames> {
     let mut binder = Binder::new(catalog, Parameters::default());
     binder.bindings = Rc::clone(&view.query.bindings);
     binder.is_printing = true;
     binder.findings.usage.names = Some(BTreeMap::new());
     match binder.bind_typed_query(&view.query.query) {
-        Ok(_) => Ok(binder.findings.usage.names.unwrap_or_default()),
+        Ok(_) => Ok(ViewNames {
+            uses: binder.findings.usage.names.unwrap_or_default(),
+            references: binder.findings.usage.relation_references,
+        }),
         // A catalog of version 1 or 2 can hold an invalid view, which is printed as it is stored.
-        Err(_) => check_interrupt().map(|()| BTreeMap::new()),
+        Err(_) => check_interrupt().map(|()| ViewNames::default()),
     }
 }
 
-impl ViewPrinter<'_> {
-    fn write_name_use(&mut self, index: usize, name_use: &NameUse) {
+impl<'a> ViewPrinter<'a> {
+    fn new(view: &'a View, catalog: &'a Catalog) -> SqlResult<Self> {
+        let text = BoundText::new(&view.query.text, &view.query.bindings, catalog)?;
+        Ok(Self {
+            used_names: text.editor.list_identifiers().map(str::to_owned).collect(),
+            text,
+            has_star: false,
+            fresh_aliases: BTreeMap::new(),
+            has_added_alias: false,
+            has_stale_reference: false,
+        })
+    }
+
+    fn format(self, view: &View) -> SqlResult<String> {
+        let catalog = self.text.catalog;
+        Ok(format!(" {};", apply_column_names(self.text.format()?, view, catalog)))
+    }
+
+    fn write_query(&mut self, names: &ViewNames) -> SqlResult<()> {
+        let shadowed_positions: BTreeSet<_> =
+            names.list_shadowed_references().map(|reference| reference.position.0).collect();
+        for (&position, name_use) in &names.uses {
+            if matches!(name_use, NameUse::Star(_)) && shadowed_positions.contains(&position) {
+                // The other `FROM` item could capture the names in a list.
+                self.has_star = true;
+            } else {
+                self.write_name_use(self.text.editor.find_token(position)?, name_use);
+            }
+        }
+        for (&position, range) in &self.text.bindings.ranges {
+            self.write_range(self.text.editor.find_token(position)?, range);
+        }
+        // A condition follows the alias that its right operand may have received.
         let editor = &mut self.text.editor;
+        for name_use in names.uses.values() {
+            if let NameUse::NaturalJoin { end, column_names } = name_use {
+                editor
+                    .insert_after(editor.find_token(end.0)?, &format_join_condition(column_names));
+            }
+        }
+        Ok(())
+    }
+
+    /// Chooses an alias for each relation with a shadowed reference, and writes it into all its
+    /// references. The `FROM` items of one relation can share it, as they shared their name.
+    fn write_fresh_aliases(&mut self, names: &ViewNames) {
+        let mut candidates = (1..).map(|number| format!("relation_{number}"));
+        for &RelationReference { relation_id, .. } in names.list_shadowed_references() {
+            if self.text.catalog.find_relation_by_id(relation_id).is_none() {
+                // `write_range` does not see a system relation.
+                self.has_stale_reference = true;
+            } else if let Entry::Vacant(entry) = self.fresh_aliases.entry(relation_id)
+                && let Some(alias) = candidates.find(|name| !self.used_names.contains(name))
+            {
+                self.used_names.insert(entry.insert(alias).clone());
+            }
+        }
+        let editor = &mut self.text.editor;
+        for reference in &names.references {
+            let Some(alias) = self.fresh_aliases.get(&reference.relation_id) else { continue };
+            match editor.find_token(reference.position.0) {
+                Ok(start) if editor.get_symbol(start + 1) == "." => {
+                    editor.replace_tokens(start..=editor.find_name_end(start) - 2, alias.clone());
+                }
+                // A bare name may also be the name of an output column.
+                _ => self.has_stale_reference = true,
+            }
+        }
+    }
+
+    fn format_column(&self, column: &QualifiedColumn) -> String {
+        let alias = column.relation_id.and_then(|id| self.fresh_aliases.get(&id));
+        let names = alias.or(column.range_name.as_ref()).into_iter().chain([&column.name]);
+        names.map(|name| quote_identifier(name)).collect::<Vec<_>>().join(".")
+    }
+
+    fn write_name_use(&mut self, index: usize, name_use: &NameUse) {
         match name_use {
-            NameUse::Column(column) => editor.replace_tokens(index..=index, format_column(column)),
+            NameUse::Column(column) => {
+                let text = self.format_column(column);
+                self.text.editor.replace_tokens(index..=index, text);
+            }
             NameUse::Star(columns) => self.expand_star(index, columns),
             NameUse::NaturalJoin { column_names, .. } => {
-                editor.replace_tokens(index..=index, String::new());
+                self.text.editor.replace_tokens(index..=index, String::new());
                 self.used_names.extend(column_names.iter().cloned());
             }
         }
@@ -93,7 +200,8 @@ impl ViewPrinter<'_> {
         }
         let merged_columns = columns.iter().filter(|column| column.range_name.is_none());
         self.used_names.extend(merged_columns.map(|column| column.name.clone()));
-        let list = columns.iter().map(format_column).collect::<Vec<_>>().join(", ");
+        let list =
+            columns.iter().map(|column| self.format_column(column)).collect::<Vec<_>>().join(", ");
         let editor = &mut self.text.editor;
         match find_relation_start(editor, index).checked_sub(1) {
             Some(keyword) if editor.get_symbol(keyword) == "table" => {
@@ -120,14 +228,25 @@ impl ViewPrinter<'_> {
             && !tokens.is_call
             && columns.iter().any(|&(id, _)| find_bound_name(range, id).is_none());
         let has_column_aliases = tokens.end != tokens.alias.unwrap_or(tokens.source_end);
-        if !is_renamed && !needs_subquery && !has_column_aliases && aliases.is_empty() {
+        let fresh_alias = self
+            .fresh_aliases
+            .get(&range.relation_id)
+            .filter(|_| !range.has_alias && !tokens.is_call);
+        if !is_renamed
+            && !needs_subquery
+            && !has_column_aliases
+            && aliases.is_empty()
+            && fresh_alias.is_none()
+        {
             editor.qualify_name(
                 index,
                 catalog.get_relation_name(relation).schema.filter(|_| !tokens.is_call),
             );
             return;
         }
-        let range_name = editor.get_identifier(tokens.alias.unwrap_or(tokens.name));
+        let range_name = fresh_alias
+            .map(String::as_str)
+            .or(editor.get_identifier(tokens.alias.unwrap_or(tokens.name)));
         let mut alias = quote_identifier(range_name.unwrap_or_default()).into_owned();
         let mut source = catalog.qualify_name(relation.get_id(), relation.get_name()).quote();
         if needs_subquery {
@@ -147,6 +266,7 @@ impl ViewPrinter<'_> {
                 editor.insert_after(tokens.source_end, &format!(" {alias}"));
                 // A schema cannot qualify an alias.
                 editor.remove_schema_qualifiers(tokens.name);
+                self.has_added_alias = true;
             }
         }
     }
@@ -223,11 +343,6 @@ fn format_bound_columns(range: &BoundRange, columns: &[(ColumnId, &str)]) -> Str
         Some(format!("{} AS {alias}", quote_identifier(name)))
     });
     outputs.collect::<Vec<_>>().join(", ")
-}
-
-fn format_column(column: &QualifiedColumn) -> String {
-    let names = column.range_name.iter().chain([&column.name]);
-    names.map(|name| quote_identifier(name)).collect::<Vec<_>>().join(".")
 }
 
 fn format_names(names: &[String]) -> String {

@@ -130,3 +130,65 @@ fn prints_no_schema_before_the_alias_of_a_renamed_table() {
     let definition = database.run("SELECT pg_get_viewdef('order_ids')").unwrap().concat();
     database.run(&definition).unwrap();
 }
+
+const NAMESAKE_SCHEMA: &str = "
+    CREATE SCHEMA archive;
+    CREATE TABLE public.invoice (id int, note text);
+    CREATE TABLE archive.invoice (id int, note text);
+    INSERT INTO public.invoice VALUES (1, 'a'), (2, 'b'), (3, 'c');
+    INSERT INTO archive.invoice VALUES (1, 'a'), (4, 'd')";
+
+#[test]
+fn prints_an_equivalent_view_over_two_relations_of_one_name() {
+    let conditions = [
+        "NOT EXISTS (SELECT FROM archive.invoice WHERE archive.invoice.id = public.invoice.id)",
+        "EXISTS (SELECT FROM archive.invoice WHERE id = public.invoice.id) OR invoice.id = 3",
+        "EXISTS (SELECT FROM archive.invoice AS invoice WHERE invoice.id = public.invoice.id)",
+        "EXISTS (SELECT FROM archive.invoice relation_1, (SELECT 2 AS id) invoice
+            WHERE relation_1.id + invoice.id = public.invoice.id)",
+        "(2, 'b') IN (SELECT public.invoice.* FROM archive.invoice)",
+        "EXISTS (SELECT FROM archive.invoice WHERE (public.invoice.*).id = (invoice.*).id)",
+        "EXISTS (SELECT FROM archive.invoice WHERE to_json(public.invoice.*) ->> 'id' = id::text)",
+        "EXISTS (SELECT FROM archive.invoice WHERE id = public.invoice.id AND EXISTS
+            (SELECT * FROM public.invoice WHERE invoice.id = archive.invoice.id + 1))",
+        "id IN (SELECT archive.invoice.id FROM archive.invoice)",
+    ];
+    let changes = [
+        "SELECT 1",
+        "ALTER TABLE public.invoice RENAME note TO remark",
+        "ALTER TABLE archive.invoice RENAME id TO number",
+        "ALTER TABLE public.invoice RENAME TO bill",
+        "ALTER TABLE archive.invoice RENAME TO bill",
+        "ALTER TABLE public.invoice ADD amount int",
+    ];
+    for (condition, change) in
+        conditions.iter().flat_map(|text| changes.map(|change| (text, change)))
+    {
+        let mut database = Database::new(&format!(
+            "{NAMESAKE_SCHEMA};
+             CREATE VIEW selected AS SELECT public.invoice.*, id AS key FROM public.invoice WHERE {condition};
+             {change}"
+        ));
+        let definition = database.run("SELECT pg_get_viewdef('selected')").unwrap().concat();
+        database.run(&format!("CREATE VIEW copied AS {definition}")).expect(&definition);
+        let expected = database.run("SELECT * FROM selected ORDER BY 1").unwrap();
+        let actual = database.run("SELECT * FROM copied ORDER BY 1").unwrap();
+        assert_eq!(actual, expected, "{change}: {definition}");
+        let failures = database.run("SELECT unnest(celldb_check_definitions())").unwrap();
+        assert!(failures.is_empty(), "{change}: {failures:?}");
+    }
+}
+
+#[test]
+fn reports_a_view_whose_whole_row_reference_cannot_be_printed() {
+    let mut database = Database::new(&format!(
+        "{NAMESAKE_SCHEMA};
+         CREATE VIEW selected AS SELECT to_json(invoice) FROM public.invoice
+             WHERE EXISTS (SELECT FROM archive.invoice WHERE id = public.invoice.id)"
+    ));
+    let query = "SELECT unnest(celldb_check_definitions())";
+    assert!(database.run(query).unwrap().is_empty());
+    database.run("ALTER TABLE archive.invoice RENAME TO bill").unwrap();
+    let message = database.run(query).unwrap().concat();
+    assert!(message.contains("selected") && message.contains("another FROM item"), "{message}");
+}
