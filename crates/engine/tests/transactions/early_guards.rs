@@ -224,3 +224,31 @@ fn rejects_guard_whose_equal_constants_are_separate_parameters() {
         assert_eq!(client.run("COMMIT"), "40001");
     });
 }
+
+#[test]
+fn compares_column_with_the_value_of_a_transaction_time_bound() {
+    for (data_type, bound) in [
+        ("date", "current_date"),
+        ("date", "now()::date"),
+        ("date", "(current_timestamp AT TIME ZONE 'UTC')::date"),
+        ("date", "date_trunc('month', current_date)::date"),
+        ("timestamptz", "date_trunc('day', current_timestamp)"),
+        ("timestamp", "date_trunc('day', localtimestamp)"),
+    ] {
+        // The transactions obtain a time and a sequence value.
+        let new_value =
+            format!("CASE WHEN nextval('up') > 0 AND now() IS NOT NULL THEN {bound} END");
+        let source = (data_type, &*new_value.leak(), bound);
+        for write in &GUARDED_WRITES[..4] {
+            let statements = format!("{LOCK_WALLET}; {write}; INSERT INTO payments VALUES (1)");
+            for (later_value, expected) in
+                [("$own", "COMMIT"), ("$own + interval '1 day'", "40001")]
+            {
+                let later_write =
+                    format!("UPDATE wallets SET version = {later_value} WHERE id = 1");
+                let result = commit_with_early_value(source, false, &later_write, &statements);
+                assert_eq!(result, expected, "{bound}, {later_value}, {write}");
+            }
+        }
+    }
+}

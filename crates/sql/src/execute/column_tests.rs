@@ -21,6 +21,15 @@ use crate::tree::{Assignment, ColumnRef, Comparison, Expr, ExprKind, Field, Sour
 
 /// The values of further rows in one range of rowids are reported as unknown.
 const MAX_PROBED_ROW_COUNT: usize = 256;
+const TRANSACTION_TIME_FUNCTION_NAMES: [&str; 7] = [
+    "current_date",
+    "date_trunc",
+    "localtime",
+    "localtimestamp",
+    "now",
+    "timezone",
+    "transaction_timestamp",
+];
 
 /// A comparison of a column of one row with a bound.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -175,7 +184,14 @@ impl ColumnTest {
             .new_values
             .iter()
             .any(|new_value| is_same_value(new_value, &self.bound, &evaluate));
-        let may_exceed_bound = || match (value, &bound) {
+        // Reading the clock registers it as a source, so only a write of the bound evaluates it.
+        let evaluate_time_bound = || {
+            (operands.is_none() && is_transaction_time(&self.bound))
+                .then(|| executor.evaluate(&self.bound, inputs).ok())?
+                .map(|time| time.into_owned())
+                .filter(|time| !time.is_null())
+        };
+        let may_exceed_bound = || match (value, &bound.clone().or_else(evaluate_time_bound)) {
             (Some(value), Some(bound)) => {
                 compare(Comparison::Greater, value, bound, data_type, executor.environment)
                     .is_ok_and(|result| result == Value::Bool(true))
@@ -330,6 +346,17 @@ fn list_new_values(value: &Expr, is_upper_bound: bool) -> Vec<&Expr> {
         _ => Vec::from_iter(is_upper_bound.then_some(value)),
     };
     values.into_iter().map(skip_casts).collect()
+}
+
+/// Returns whether `expr` is the time of the transaction, with at most casts, truncations and zone conversions.
+fn is_transaction_time(expr: &Expr) -> bool {
+    let ExprKind::Call { callee, arguments } = &skip_casts(expr).kind else { return false };
+    let is_constant = |argument: &Expr| {
+        is_repeatable(argument) && !argument.has_subquery() && !argument.is_row_dependent()
+    };
+    TRANSACTION_TIME_FUNCTION_NAMES.contains(&callee.get_name())
+        && !expr.has_callee(&|callee| callee.get_user_function_id().is_some())
+        && arguments.iter().all(|argument| is_constant(argument) || is_transaction_time(argument))
 }
 
 /// Returns whether `bound` changes the result of a call that is not immutable, as `now() - $1` does.
