@@ -181,6 +181,14 @@ impl Binder<'_> {
                     if self.has_join(&query) {
                         self.joined_table_ids.push(id);
                     }
+                    if self.has_sort(&query) {
+                        self.sorted_table_ids.push(id);
+                    }
+                    if self.findings.calls_user_function {
+                        let function_ids = self.list_volatile_function_ids(&query);
+                        self.table_function_ids
+                            .extend(function_ids.into_iter().map(|function_id| (id, function_id)));
+                    }
                     common_tables.push(CommonTable { id, query, is_materialized });
                     State::Defined(id)
                 }

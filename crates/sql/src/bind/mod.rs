@@ -103,6 +103,10 @@ pub(crate) struct Binder<'a> {
     queried_table_ids: BTreeSet<Oid>,
     /// The common tables whose queries have a join.
     joined_table_ids: Vec<SourceId>,
+    /// The common tables for which [`Binder::has_sort`] holds.
+    sorted_table_ids: Vec<SourceId>,
+    /// Each common table with each of its [`Binder::list_volatile_function_ids`].
+    table_function_ids: BTreeSet<(SourceId, Oid)>,
 
     /// The outputs of subqueries that are records with known fields.
     record_outputs: Vec<(ColumnRef, Vec<(String, TypeDescriptor)>)>,
@@ -246,6 +250,8 @@ impl<'a> Binder<'a> {
             row_parameters: Vec::new(),
             queried_table_ids: BTreeSet::new(),
             joined_table_ids: Vec::new(),
+            sorted_table_ids: Vec::new(),
+            table_function_ids: BTreeSet::new(),
 
             record_outputs: Vec::new(),
             has_row_identifier: false,

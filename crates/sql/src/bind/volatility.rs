@@ -1,6 +1,7 @@
 //! Rejects queries in which SQLite would call a volatile function more or less often than PostgreSQL.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 
 use celldb_sql_parser::ast::{JoinKind, Language};
 use celldb_sql_types::{SqlError, SqlResult, Type, Value, Volatility};
@@ -8,7 +9,7 @@ use celldb_sql_types::{SqlError, SqlResult, Type, Value, Volatility};
 use super::Binder;
 use super::common_table::TableProperties;
 use super::rewrite::is_volatile_call;
-use crate::catalog::Function;
+use crate::catalog::{Function, Oid};
 use crate::routine::{Callee, has_side_effect, internal, is_random_name, subplan};
 use crate::tree::{AggregateFunction, Expr, ExprKind, FromItem, Query, QueryBody, Select};
 
@@ -16,6 +17,16 @@ use crate::tree::{AggregateFunction, Expr, ExprKind, FromItem, Query, QueryBody,
 const USER_FUNCTION_COST: usize = 100;
 /// A correlated subquery that reads one page.
 const SUBQUERY_COST: usize = 400;
+
+/// Returns the user's volatile functions that `query` itself calls.
+fn list_direct_function_ids(query: &Query) -> BTreeSet<Oid> {
+    let ids = RefCell::new(BTreeSet::new());
+    query.has_callee(&|callee| {
+        ids.borrow_mut().extend(callee.get_user_function_id().filter(|_| callee.is_volatile()));
+        false
+    });
+    ids.into_inner()
+}
 
 impl Binder<'_> {
     /// Includes the joins of subqueries, common tables and unions, which SQLite may flatten.
@@ -347,8 +358,19 @@ if matches!(&call.function, AggregateFunction::Custom(callee) if callee.get_name
         Ok(())
     }
 
+    /// Returns whether `query`, or a query or common table that it reads, has `ORDER BY`.
+    pub(super) fn has_sort(&self, query: &Query) -> bool {
+        query.list_queries().into_iter().any(|block| {
+            block.as_select().is_some_and(|select| !select.order_by.is_empty())
+                || block.get_leaves().any(|item| {
+                    matches!(item, FromItem::CommonTable { common_table_id, .. } if self.sorted_table_ids.contains(common_table_id))
+                })
+        })
+    }
+
     /// Records the volatile functions in the input of `select`, if PostgreSQL computes all its windows
-    /// without a later row. The lowering streams `row_number` alone, outside expressions.
+    /// without a later row. The lowering streams `row_number` alone, outside expressions, if
+    /// the input has no `ORDER BY`.
     pub(super) fn record_window_input(&mut self, select: &Select) {
         let (mut is_streamed, mut is_buffered_by_sqlite) = (select.order_by.is_empty(), false);
         for output in &select.outputs {
@@ -364,16 +386,32 @@ if matches!(&call.function, AggregateFunction::Custom(callee) if callee.get_name
                 is_buffered_by_sqlite |= name != "row_number" || self.subquery_depth > 0;
             });
         }
-        if is_streamed && is_buffered_by_sqlite {
-            let ids = RefCell::new(&mut self.findings.tables.window_input_function_ids);
-            Query::from_select(Select { outputs: Vec::new(), ..select.clone() }).has_callee(
-                &|callee| {
-                    ids.borrow_mut()
-                        .extend(callee.get_user_function_id().filter(|_| callee.is_volatile()));
-                    false
-                },
-            );
+        if !is_streamed
+            || !select.outputs.iter().any(|output| output.contains(&Expr::is_window_call))
+        {
+            return;
         }
+        let input = Query::from_select(Select { outputs: Vec::new(), ..select.clone() });
+        let function_ids = if self.has_sort(&input) {
+            self.list_volatile_function_ids(&input)
+        } else if is_buffered_by_sqlite {
+            list_direct_function_ids(&input)
+        } else {
+            return;
+        };
+        self.findings.tables.window_input_function_ids.extend(function_ids);
+    }
+
+    /// Returns the user's volatile functions that `query`, or a common table that it reads, calls.
+    pub(super) fn list_volatile_function_ids(&self, query: &Query) -> BTreeSet<Oid> {
+        let mut function_ids = list_direct_function_ids(query);
+        for item in query.list_queries().into_iter().flat_map(Query::get_leaves) {
+            if let FromItem::CommonTable { common_table_id: id, .. } = item {
+                let entries = self.table_function_ids.range((*id, Oid::MIN)..=(*id, Oid::MAX));
+                function_ids.extend(entries.map(|&(_, function_id)| function_id));
+            }
+        }
+        function_ids
     }
 
     /// Checks `select` before it is rewritten. Its `HAVING` is still separate.

@@ -126,7 +126,7 @@ struct Writer<'a> {
     added_source_count: u32,
     /// The common tables that have `ORDER BY`.
     sorted_tables: Vec<SourceId>,
-    /// The common tables for which [`Writer::has_unlimited_sort`] holds.
+    /// The common tables for which [`Writer::has_sort`] holds.
     tables_with_sort: Vec<SourceId>,
     /// The common tables that only read a subplan, and of which each reference is a copy. SQLite
     /// would take two such copies for a self-join, and fill them before it tests a guard.

@@ -56,7 +56,7 @@ impl Writer<'_> {
             if query.has_callee(&subplan::may_have_effects) || writer.reads_volatile_table(query) {
                 writer.volatile_tables.push(*id);
             }
-            if writer.has_unlimited_sort(query) {
+            if writer.has_sort(query) {
                 writer.tables_with_sort.push(*id);
             }
             writer.sorted_tables.extend(

@@ -5,12 +5,11 @@ use celldb_sql_types::{SqlResult, Type};
 
 use super::Writer;
 use super::from::has_right_join;
-use super::index_use::list_sources;
 use super::query::Role;
 use crate::routine::{Callee, internal, subplan};
 use crate::tree::{
-    Aggregate, AggregateFunction, ColumnRef, Expr, ExprKind, Field, Frame, FrameBound, FromItem,
-    Query, Select, SourceId, Window,
+    Aggregate, AggregateFunction, Expr, ExprKind, Field, Frame, FrameBound, FromItem, Query,
+    Select, SourceId, Window,
 };
 
 fn is_unordered_row_number(expr: &Expr) -> bool {
@@ -25,25 +24,6 @@ fn replace_window_calls(expr: &mut Expr, replacement: &Expr) {
     expr.get_operands_mut()
         .into_iter()
         .for_each(|operand| replace_window_calls(operand, replacement));
-}
-
-/// Moves the `FROM` and `WHERE` of `select` into the subquery `id`, which SQLite does not flatten.
-fn move_input_to_subquery(select: &mut Select, id: SourceId) {
-    let (sources, mut outputs) = (list_sources(&select.from), Vec::<Expr>::new());
-    let mut export_column = |expr: &mut Expr| {
-        if expr.as_column().is_some_and(|column| sources.contains(&column.source)) {
-            let index = outputs.iter().position(|output| output == expr).unwrap_or_else(|| {
-                outputs.push(expr.clone());
-                outputs.len() - 1
-            });
-            let field = Field::Output(index);
-            expr.kind = ExprKind::Column(ColumnRef { source: id, field, is_nullable: true });
-        }
-    };
-    select.outputs.iter_mut().for_each(|output| output.replace_columns(&mut export_column));
-    let (from, filter) = (std::mem::take(&mut select.from), select.filter.take());
-    let input = Select { outputs, from, filter, is_barrier: true, ..Select::default() };
-    select.from = vec![FromItem::Subquery { id, query: Box::new(Query::from_select(input)) }];
 }
 
 impl Writer<'_> {
@@ -80,23 +60,20 @@ impl Writer<'_> {
         // Otherwise SQLite could flatten the query, or move an outer condition into it.
         let is_isolated =
             (role == Role::Result && self.subquery_depth == 0) || input.has_volatile_expression();
-        if is_recursive || !is_order_sensitive || !is_isolated {
+        // Without a window, SQLite drops the `ORDER BY` of a subquery that is an operand of a join.
+        if is_recursive || !is_order_sensitive || !is_isolated || self.has_sort(&input) {
             return None;
         }
         let (id, mut numbered) = (self.allocate_source_id(), select.clone());
         let row_number = Expr::from_column(id, Field::Output(0), Type::Int8, false);
         numbered.outputs.iter_mut().for_each(|output| replace_window_calls(output, &row_number));
-        // SQLite drops the `ORDER BY` of a subquery that is an operand of a join.
-        if self.has_unlimited_sort(&input) {
-            move_input_to_subquery(&mut numbered, self.allocate_source_id());
-        }
         Some((numbered, id))
     }
 
-    /// Returns whether `query`, or a query or common table that it reads, has `ORDER BY` and no `LIMIT`.
-    pub(super) fn has_unlimited_sort(&self, query: &Query) -> bool {
+    /// Returns whether `query`, or a query or common table that it reads, has `ORDER BY`.
+    pub(super) fn has_sort(&self, query: &Query) -> bool {
         query.list_queries().into_iter().any(|block| {
-            block.as_select().is_some_and(|select| !select.order_by.is_empty() && select.limit.is_none())
+            block.as_select().is_some_and(|select| !select.order_by.is_empty())
                 || block.get_leaves().any(|item| {
                     matches!(item, FromItem::CommonTable { common_table_id, .. } if self.tables_with_sort.contains(common_table_id))
                 })

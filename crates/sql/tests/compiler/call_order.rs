@@ -266,16 +266,36 @@ fn numbers_rows_in_the_order_of_a_sorted_source() {
         format!("{select} nested WHERE is_covered(payer)"),
         format!("{select} (SELECT * FROM due ORDER BY -id) AS sorted"),
         format!(
+            "{select} latest JOIN (SELECT id AS payer FROM account) AS payers USING (payer) WHERE is_covered(payer)"
+        ),
+        format!("{select} latest LEFT JOIN entry USING (payer) WHERE is_covered(id)"),
+        format!(
+            "WITH changed AS (UPDATE request SET payer = payer RETURNING *)
+             {select} (SELECT * FROM changed ORDER BY -id) AS sorted LEFT JOIN entry USING (payer)"
+        ),
+        format!(
             "WITH changed AS (UPDATE request SET payer = payer RETURNING id)
              {select} (SELECT * FROM changed ORDER BY -id) AS sorted"
         ),
     ] {
         assert_eq!(database.run(&query).unwrap(), ["21", "12"], "{query}");
     }
-    let statement = "SELECT debit_account(payer), row_number() OVER ()
-        FROM (SELECT payer, is_covered(payer) AS is_accepted FROM request ORDER BY id OFFSET 0) AS sorted
-        WHERE is_accepted";
-    assert_eq!(get_balances(1, statement), "40 100");
+}
+
+#[test]
+fn refuses_numbered_sorted_source_whose_check_would_miss_a_debit() {
+    for statement in [
+        "SELECT debit_account(payer), row_number() OVER ()
+         FROM (SELECT payer, is_covered(payer) AS is_accepted FROM request ORDER BY id OFFSET 0) AS sorted
+         WHERE is_accepted",
+        "WITH sorted AS (SELECT * FROM request ORDER BY id LIMIT 5)
+         SELECT debit_account(payer), row_number() OVER () FROM sorted WHERE is_covered(payer)",
+        "WITH sorted AS (SELECT payer, is_covered(payer) AS is_accepted FROM request ORDER BY id)
+         SELECT debit_account(payer), row_number() OVER () FROM sorted WHERE is_accepted",
+    ] {
+        // PostgreSQL's balances are 40 and 100.
+        assert_eq!(get_balances(1, statement), "0A000", "{statement}");
+    }
 }
 
 #[test]
