@@ -8,6 +8,8 @@
 
 **Fix.** The binder records the references to relations without an alias, and whether each needs its schema. If one does and the printer adds any alias, that relation gets an unused alias (`relation_1`) in all its references. Siblings: a `schema.table.*` that needs its schema is no longer expanded into names that the other item captures, and removing the schemas no longer erases an expanded list.
 
-**Limit.** A bare whole-row name of such a relation, as in `to_json(invoice)`, is not rewritten, because it can also name an output column. Neither is a system relation. `pg_get_viewdef` is then wrong, and the export fails with the name of the view.
+**Regression.** The independent tester of SQL (a model) found that `FOR UPDATE OF invoice` kept the old name, so the printed view was invalid and the export exited with 1. So did whole rows, as in `to_json(invoice)` and `(invoice).note`. All now get the alias, which is no column's name. A whole row that gives an output its name is printed as `(SELECT relation_1 AS invoice)`.
 
-**Tests.** `prints_an_equivalent_view_over_two_relations_of_one_name` and `reports_a_view_whose_whole_row_reference_cannot_be_printed` in `crates/sql/tests/compiler/schema.rs`.
+**Limit.** A system relation gets no alias. If a view needs `pg_catalog.` to tell one from another `FROM` item, `pg_get_viewdef` may be wrong after a rename, and the export fails with the name of the view.
+
+**Tests.** In `crates/sql/tests/compiler/schema.rs`: `prints_an_equivalent_view_over_two_relations_of_one_name`, `prints_the_fresh_alias_in_a_locking_clause`, `prints_the_fresh_alias_in_a_whole_row_reference`, `keeps_the_output_name_of_a_whole_row_with_a_fresh_alias` and `reports_a_view_whose_system_relation_reference_cannot_be_printed`.

@@ -4,7 +4,7 @@ use celldb_sql_parser::ast::{self, JoinKind, LockStrength, WaitPolicy};
 use celldb_sql_types::{SqlError, SqlResult, Type, count_steps, sql_error};
 
 use super::scope::{Range, RangeKind};
-use super::{Binder, Locate};
+use super::{Binder, Locate, ReferenceKind};
 use crate::catalog::Oid;
 use crate::routine::{Callee, internal};
 use crate::tree::{
@@ -52,6 +52,10 @@ impl Binder<'_> {
                     table_ids.push(table_id);
                 }
             }
+        }
+        for name in clauses.iter().flat_map(|clause| &clause.tables) {
+            let name = ast::QualifiedName { schema: None, ..name.clone() };
+            self.record_relation_reference(&name, ReferenceKind::LockTarget);
         }
         self.findings.locks_rows |= !locks.is_empty();
         self.findings.tables.locked.extend(table_ids);

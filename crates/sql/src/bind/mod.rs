@@ -54,7 +54,7 @@ pub(crate) use call::{find_built_in_signature, find_declared_signature};
 pub(crate) use call_count::create_position_error;
 use common_table::VisibleTable;
 use limits::TreeSize;
-pub(crate) use name_use::{NameUse, QualifiedColumn, RelationReference};
+pub(crate) use name_use::{NameUse, QualifiedColumn, ReferenceKind, RelationReference};
 pub(crate) use object_name::create_object_field_error;
 pub(crate) use parameters::{Parameters, UNTYPED_LITERAL};
 pub(crate) use recording::Recording;

@@ -27,18 +27,31 @@ pub(crate) struct QualifiedColumn {
     pub is_ambiguous: bool,
 }
 
-/// A use of a `FROM` item without an alias, as a qualifier or as a whole row.
+/// A use of a `FROM` item without an alias, as a qualifier, as a whole row or in `FOR UPDATE OF`.
 #[derive(Debug)]
 pub(crate) struct RelationReference {
     pub relation_id: Oid,
-    /// The start of `[schema.]relation.column` or `[schema.]relation.*`. The default for a bare name.
+    /// The start of `[schema.]relation.column`, `[schema.]relation.*` or a name without a suffix.
     pub position: Position,
     /// Without its schema, the name would refer to another `FROM` item.
     pub is_shadowed: bool,
+    pub kind: ReferenceKind,
+    /// The name of the `FROM` item.
+    pub range_name: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum ReferenceKind {
+    /// Selects one column, or expands to a list of them.
+    Columns,
+    WholeRow,
+    /// A whole row in an output whose implicit name is the name of the `FROM` item.
+    WholeRowOutput,
+    LockTarget,
 }
 
 impl Binder<'_> {
-    pub(super) fn record_relation_reference(&mut self, name: &QualifiedName) {
+    pub(super) fn record_relation_reference(&mut self, name: &QualifiedName, kind: ReferenceKind) {
         if self.findings.usage.names.is_none() {
             return;
         }
@@ -46,8 +59,23 @@ impl Binder<'_> {
         let Some(relation_id) = range.find_unaliased_relation() else { return };
         let innermost = self.find_range(&QualifiedName::new(&name.name));
         let is_shadowed = innermost.is_none_or(|innermost| !std::ptr::eq(innermost, range));
-        let reference = RelationReference { relation_id, position: name.position, is_shadowed };
+        let reference = RelationReference {
+            relation_id,
+            position: name.position,
+            is_shadowed,
+            kind,
+            range_name: name.name.clone(),
+        };
         self.findings.usage.relation_references.push(reference);
+    }
+
+    /// Records that the references from `start_index` on are in an output with the implicit `name`.
+    pub(super) fn record_implicit_name(&mut self, name: &str, start_index: usize) {
+        for reference in self.findings.usage.relation_references.iter_mut().skip(start_index) {
+            if reference.kind == ReferenceKind::WholeRow && reference.range_name == name {
+                reference.kind = ReferenceKind::WholeRowOutput;
+            }
+        }
     }
 
     pub(super) fn record_name_use(

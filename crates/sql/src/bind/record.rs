@@ -22,7 +22,7 @@ impl Binder<'_> {
             Syntax::Row(fields) => return self.bind_constructor_fields(fields).map(Some),
             Syntax::WholeRow(name) => name.clone(),
             Syntax::Column { table: None, name } if self.find_visible_column(name)?.is_none() => {
-                ast::QualifiedName::new(name)
+                ast::QualifiedName { position: expr.position, ..ast::QualifiedName::new(name) }
             }
             _ => return Ok(None),
         };
@@ -61,9 +61,11 @@ impl Binder<'_> {
             Syntax::Column { table: None, name: table }
                 if self.find_visible_column(table)?.is_none() =>
             {
-                return Ok(self
-                    .bind_column(Some(&ast::QualifiedName::new(table)), name, position)?
-                    .expr);
+                let table = ast::QualifiedName {
+                    position: operand.position,
+                    ..ast::QualifiedName::new(table)
+                };
+                return Ok(self.bind_column(Some(&table), name, position)?.expr);
             }
             _ => {}
         }

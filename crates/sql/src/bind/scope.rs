@@ -8,7 +8,7 @@ use celldb_sql_types::{SqlError, SqlResult, Type, Value, sql_error};
 
 use super::call::create_record;
 use super::variable::Referent;
-use super::{Binder, NameUse, row_identifier};
+use super::{Binder, NameUse, ReferenceKind, row_identifier};
 use crate::catalog::{Catalog, ColumnId, Oid, Table, get_row_type_oid};
 use crate::system_catalog;
 use crate::tree::{Expr, ExprKind, Field, SourceId};
@@ -414,9 +414,9 @@ impl Binder<'_> {
             None => self.get_scope().get_ranges().find(|range| range.source == SourceId::TARGET),
         };
         let name = self.bind_field_name(range.and_then(Range::find_row_relation), name, position);
-        let column = self.resolve_column(table, name)?;
+        let column = self.resolve_column(table, name, position)?;
         match table {
-            Some(table) => self.record_relation_reference(table),
+            Some(table) => self.record_relation_reference(table, ReferenceKind::Columns),
             None => self.record_name_use(position, |binder| {
                 NameUse::Column(binder.qualify_column(&column))
             }),
@@ -428,6 +428,7 @@ impl Binder<'_> {
         &mut self,
         table: Option<&QualifiedName>,
         name: &str,
+        position: Position,
     ) -> SqlResult<NamedColumn> {
         let referent = match table {
             Some(table) => self.resolve_qualified_name(table, name)?,
@@ -442,7 +443,8 @@ impl Binder<'_> {
             Some(Referent::Row(range)) => {
                 let expr = self.create_whole_row(range.clone())?;
                 if table.is_none() {
-                    self.record_relation_reference(&QualifiedName::new(name));
+                    let name = QualifiedName { position, ..QualifiedName::new(name) };
+                    self.record_relation_reference(&name, ReferenceKind::WholeRow);
                 }
                 return Ok(NamedColumn { name: name.to_owned(), expr, origin: None });
             }
@@ -467,7 +469,7 @@ impl Binder<'_> {
 
     /// Returns the range `name` with all columns of its whole row, which depends on none of them.
     pub(super) fn use_whole_range(&mut self, name: &QualifiedName) -> SqlResult<Range> {
-        self.record_relation_reference(name);
+        self.record_relation_reference(name, ReferenceKind::Columns);
         self.expose_row_fields(self.resolve_range(name)?.clone())
     }
 
@@ -478,7 +480,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn bind_whole_row(&mut self, name: &QualifiedName) -> SqlResult<Expr> {
-        self.record_relation_reference(name);
+        self.record_relation_reference(name, ReferenceKind::WholeRow);
         self.create_whole_row(self.resolve_range(name)?.clone())
     }
 
@@ -523,7 +525,7 @@ impl Binder<'_> {
         name: &QualifiedName,
         position: Position,
     ) -> SqlResult<Vec<NamedColumn>> {
-        self.record_relation_reference(name);
+        self.record_relation_reference(name, ReferenceKind::Columns);
         let range = self.resolve_range(name)?;
         let mut columns = range.columns.clone();
         if let Some(relation_id) = range.find_row_relation()

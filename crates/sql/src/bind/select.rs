@@ -172,6 +172,7 @@ impl Binder<'_> {
     }
 
     fn bind_output(&mut self, syntax: &ast::Expr, alias: Option<&str>) -> SqlResult<NamedColumn> {
+        let reference_count = self.findings.usage.relation_references.len();
         let (expr, origin) = match &syntax.kind {
             Syntax::Column { table, name } => {
                 let column = self
@@ -190,6 +191,9 @@ impl Binder<'_> {
             _ => get_column_name(syntax),
         };
         let name = name.to_owned();
+        if alias.is_none() {
+            self.record_implicit_name(&name, reference_count);
+        }
         let expr = if self.is_result_level() { self.name_fields(expr)? } else { expr };
         Ok(NamedColumn { name, expr, origin })
     }

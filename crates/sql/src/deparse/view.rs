@@ -13,7 +13,7 @@ use celldb_sql_types::{SqlError, SqlResult, check_interrupt, quote_identifier};
 
 use super::bound_text::BoundText;
 use super::token_editor::TokenEditor;
-use crate::bind::{Binder, NameUse, Parameters, QualifiedColumn, RelationReference};
+use crate::bind::{Binder, NameUse, Parameters, QualifiedColumn, ReferenceKind, RelationReference};
 use crate::catalog::{BoundRange, Catalog, ColumnId, Oid, View};
 
 struct ViewPrinter<'a> {
@@ -123,7 +123,15 @@ impl<'a> ViewPrinter<'a> {
     fn write_query(&mut self, names: &ViewNames) -> SqlResult<()> {
         let shadowed_positions: BTreeSet<_> =
             names.list_shadowed_references().map(|reference| reference.position.0).collect();
+        let aliased_positions: BTreeSet<_> = (names.references.iter())
+            .filter(|reference| self.fresh_aliases.contains_key(&reference.relation_id))
+            .map(|reference| reference.position.0)
+            .collect();
         for (&position, name_use) in &names.uses {
+            if matches!(name_use, NameUse::Column(_)) && aliased_positions.contains(&position) {
+                // The name is a whole row, which `write_fresh_aliases` has replaced.
+                continue;
+            }
             if matches!(name_use, NameUse::Star(_)) && shadowed_positions.contains(&position) {
                 // The other `FROM` item could capture the names in a list.
                 self.has_star = true;
@@ -148,7 +156,13 @@ impl<'a> ViewPrinter<'a> {
     /// Chooses an alias for each relation with a shadowed reference, and writes it into all its
     /// references. The `FROM` items of one relation can share it, as they shared their name.
     fn write_fresh_aliases(&mut self, names: &ViewNames) {
-        let mut candidates = (1..).map(|number| format!("relation_{number}"));
+        // A column would hide a whole row of the same name.
+        let ranges = self.text.bindings.ranges.values();
+        let column_names: BTreeSet<_> =
+            ranges.flat_map(|range| &range.columns).map(|(_, name)| name).collect();
+        let mut candidates = (1..)
+            .map(|number| format!("relation_{number}"))
+            .filter(|name| !column_names.contains(name));
         for &RelationReference { relation_id, .. } in names.list_shadowed_references() {
             if self.text.catalog.find_relation_by_id(relation_id).is_none() {
                 // `write_range` does not see a system relation.
@@ -162,12 +176,21 @@ impl<'a> ViewPrinter<'a> {
         let editor = &mut self.text.editor;
         for reference in &names.references {
             let Some(alias) = self.fresh_aliases.get(&reference.relation_id) else { continue };
-            match editor.find_token(reference.position.0) {
-                Ok(start) if editor.get_symbol(start + 1) == "." => {
-                    editor.replace_tokens(start..=editor.find_name_end(start) - 2, alias.clone());
-                }
-                // A bare name may also be the name of an output column.
-                _ => self.has_stale_reference = true,
+            let Ok(start) = editor.find_token(reference.position.0) else {
+                self.has_stale_reference = true;
+                continue;
+            };
+            let end = match editor.find_name_end(start) {
+                end if end == start || reference.kind == ReferenceKind::LockTarget => end,
+                end => end - 2,
+            };
+            match reference.kind {
+                // The output takes its name from the subquery.
+                ReferenceKind::WholeRowOutput => editor.replace_tokens(
+                    start..=editor.find_name_end(start),
+                    format!("(SELECT {alias} AS {})", quote_identifier(&reference.range_name)),
+                ),
+                _ => editor.replace_tokens(start..=end, alias.clone()),
             }
         }
     }

@@ -135,6 +135,7 @@ const NAMESAKE_SCHEMA: &str = "
     CREATE SCHEMA archive;
     CREATE TABLE public.invoice (id int, note text);
     CREATE TABLE archive.invoice (id int, note text);
+    CREATE VIEW alias_column AS SELECT 1 AS relation_1;
     INSERT INTO public.invoice VALUES (1, 'a'), (2, 'b'), (3, 'c');
     INSERT INTO archive.invoice VALUES (1, 'a'), (4, 'd')";
 
@@ -153,6 +154,16 @@ fn prints_an_equivalent_view_over_two_relations_of_one_name() {
             (SELECT * FROM public.invoice WHERE invoice.id = archive.invoice.id + 1))",
         "id IN (SELECT archive.invoice.id FROM archive.invoice)",
     ];
+    for condition in conditions {
+        check_printed_view(&format!(
+            "SELECT public.invoice.*, id AS key FROM public.invoice WHERE {condition}"
+        ));
+    }
+}
+
+/// Checks that a view of `query` equals its printed definition after each of several schema changes.
+/// Returns those definitions.
+fn check_printed_view(query: &str) -> Vec<String> {
     let changes = [
         "SELECT 1",
         "ALTER TABLE public.invoice RENAME note TO remark",
@@ -161,14 +172,9 @@ fn prints_an_equivalent_view_over_two_relations_of_one_name() {
         "ALTER TABLE archive.invoice RENAME TO bill",
         "ALTER TABLE public.invoice ADD amount int",
     ];
-    for (condition, change) in
-        conditions.iter().flat_map(|text| changes.map(|change| (text, change)))
-    {
-        let mut database = Database::new(&format!(
-            "{NAMESAKE_SCHEMA};
-             CREATE VIEW selected AS SELECT public.invoice.*, id AS key FROM public.invoice WHERE {condition};
-             {change}"
-        ));
+    let check_change = |change| {
+        let mut database =
+            Database::new(&format!("{NAMESAKE_SCHEMA}; CREATE VIEW selected AS {query}; {change}"));
         let definition = database.run("SELECT pg_get_viewdef('selected')").unwrap().concat();
         database.run(&format!("CREATE VIEW copied AS {definition}")).expect(&definition);
         let expected = database.run("SELECT * FROM selected ORDER BY 1").unwrap();
@@ -176,19 +182,67 @@ fn prints_an_equivalent_view_over_two_relations_of_one_name() {
         assert_eq!(actual, expected, "{change}: {definition}");
         let failures = database.run("SELECT unnest(celldb_check_definitions())").unwrap();
         assert!(failures.is_empty(), "{change}: {failures:?}");
+        definition
+    };
+    changes.map(check_change).to_vec()
+}
+
+const SHADOWING_CONDITION: &str =
+    "NOT EXISTS (SELECT FROM archive.invoice WHERE id = public.invoice.id)";
+
+#[test]
+fn prints_the_fresh_alias_in_a_locking_clause() {
+    for strength in ["UPDATE", "NO KEY UPDATE", "SHARE", "KEY SHARE"] {
+        let definitions = check_printed_view(&format!(
+            "SELECT invoice.id FROM public.invoice, archive.invoice other WHERE NOT EXISTS
+                 (SELECT FROM archive.invoice WHERE id = public.invoice.id FOR SHARE OF invoice)
+             FOR {strength} OF other, invoice NOWAIT"
+        ));
+        for definition in definitions {
+            assert!(definition.contains("FOR SHARE OF invoice)"), "{definition}");
+        }
     }
 }
 
 #[test]
-fn reports_a_view_whose_whole_row_reference_cannot_be_printed() {
-    let mut database = Database::new(&format!(
-        "{NAMESAKE_SCHEMA};
-         CREATE VIEW selected AS SELECT to_json(invoice) FROM public.invoice
-             WHERE EXISTS (SELECT FROM archive.invoice WHERE id = public.invoice.id)"
-    ));
+fn prints_the_fresh_alias_in_a_whole_row_reference() {
+    let outputs = [
+        "to_jsonb(invoice)",
+        "(invoice).note",
+        "invoice IS NULL",
+        "invoice = invoice",
+        "count(invoice)",
+        "invoice::text AS whole_row",
+        "invoice::text",
+        "(SELECT invoice::text FROM alias_column)",
+    ];
+    for output in outputs {
+        check_printed_view(&format!(
+            "SELECT {output} FROM public.invoice WHERE {SHADOWING_CONDITION}"
+        ));
+    }
+}
+
+#[test]
+fn keeps_the_output_name_of_a_whole_row_with_a_fresh_alias() {
+    for output in ["invoice::text", "(invoice.*)::text", "(SELECT invoice::text)", "invoice"] {
+        check_printed_view(&format!(
+            "SELECT source.invoice::text FROM (SELECT {output} FROM public.invoice
+             WHERE {SHADOWING_CONDITION} ORDER BY invoice DESC LIMIT 1) source"
+        ));
+    }
+}
+
+#[test]
+fn reports_a_view_whose_system_relation_reference_cannot_be_printed() {
+    let mut database = Database::new(
+        "CREATE TABLE invoice (id int);
+         CREATE VIEW selected AS SELECT relname::text FROM pg_catalog.pg_class WHERE EXISTS
+             (SELECT FROM invoice, invoice pg_class WHERE pg_catalog.pg_class.relname = 'invoice')",
+    );
     let query = "SELECT unnest(celldb_check_definitions())";
     assert!(database.run(query).unwrap().is_empty());
-    database.run("ALTER TABLE archive.invoice RENAME TO bill").unwrap();
+    database.run("ALTER TABLE invoice RENAME TO bill").unwrap();
     let message = database.run(query).unwrap().concat();
     assert!(message.contains("selected") && message.contains("another FROM item"), "{message}");
 }
