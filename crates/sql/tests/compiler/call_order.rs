@@ -354,14 +354,15 @@ fn skips_strict_call_beside_a_null_that_literals_select() {
     }
 }
 
+const CONTEXT_SCHEMA: &str = "CREATE TABLE event (id int, context text);
+    CREATE FUNCTION get_setting(text) RETURNS text STABLE LANGUAGE sql
+        AS 'SELECT current_setting($1, true)';
+    CREATE FUNCTION set_context() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN PERFORM set_config('app.last', NEW.id::text, true); RETURN NEW; END $$;
+    CREATE TRIGGER context BEFORE INSERT ON event FOR EACH ROW EXECUTE FUNCTION set_context()";
+
 #[test]
 fn refuses_source_that_would_miss_the_setting_of_a_trigger() {
-    let schema = "CREATE TABLE event (id int, context text);
-        CREATE FUNCTION get_setting(text) RETURNS text STABLE LANGUAGE sql
-            AS 'SELECT current_setting($1, true)';
-        CREATE FUNCTION set_context() RETURNS trigger LANGUAGE plpgsql
-            AS $$ BEGIN PERFORM set_config('app.last', NEW.id::text, true); RETURN NEW; END $$;
-        CREATE TRIGGER context BEFORE INSERT ON event FOR EACH ROW EXECUTE FUNCTION set_context()";
     for (output, expected) in [
         ("current_setting('app.last', true)", "0A000"),
         ("get_setting('app.last')", "0A000"),
@@ -369,9 +370,61 @@ fn refuses_source_that_would_miss_the_setting_of_a_trigger() {
     ] {
         let statement =
             format!("INSERT INTO event SELECT id, {output} FROM generate_series(1, 2) AS id");
-        let actual = get_outcome(Database::new(schema), &statement, "SELECT id FROM event");
+        let actual = get_outcome(Database::new(CONTEXT_SCHEMA), &statement, "SELECT id FROM event");
         assert_eq!(actual, expected, "{statement}");
     }
+}
+
+/// Returns the setting that each row of `query` has read, or the SQLSTATE of its `INSERT`.
+fn get_inserted_contexts(query: &str) -> String {
+    let database = Database::new(&format!(
+        "{CONTEXT_SCHEMA};
+         CREATE TABLE request (id int PRIMARY KEY, priority int);
+         INSERT INTO request VALUES (1, 1), (2, 2), (3, 3);
+         CREATE FUNCTION get_context(int) RETURNS text STABLE LANGUAGE plpgsql
+             AS $$ BEGIN RETURN coalesce(current_setting('app.last', true), '0'); END $$;
+         CREATE FUNCTION get_inlined_context(int) RETURNS text STABLE LANGUAGE sql
+             AS $$ SELECT coalesce(current_setting('app.last', true), '0') $$"
+    ));
+    get_outcome(database, &format!("INSERT INTO event {query}"), "SELECT context FROM event")
+}
+
+#[test]
+fn accepts_setting_reads_that_precede_the_first_trigger_in_every_plan() {
+    let queries = [
+        "SELECT DISTINCT id, get_context(id) FROM request",
+        "SELECT DISTINCT id, get_context(id) FROM request WHERE id > 0 ORDER BY id LIMIT 3",
+        "SELECT DISTINCT priority, get_inlined_context(id) FROM request",
+        "SELECT id, get_context(id) FROM request ORDER BY priority",
+        "SELECT id, get_context(1) FROM request ORDER BY priority FOR UPDATE",
+        "SELECT id, get_inlined_context(1) FROM request WHERE id > 0 ORDER BY priority, id FOR SHARE",
+    ];
+    assert_eq!(queries.map(get_inserted_contexts), ["0 0 0"; 6]);
+}
+
+/// For each query, PostgreSQL has a plan in which a later row sees the trigger's setting.
+#[test]
+fn refuses_setting_reads_that_an_ordered_scan_alternates_with_triggers() {
+    for query in [
+        "SELECT id, get_context(id) FROM request ORDER BY id",
+        "SELECT id, get_context(id) FROM request ORDER BY id, priority",
+        "SELECT DISTINCT id, get_inlined_context(id) FROM request ORDER BY id",
+        "SELECT id, get_context(1) FROM request ORDER BY id FOR UPDATE",
+        "SELECT id, get_context(1) FROM request ORDER BY priority LIMIT 3 FOR UPDATE",
+        "SELECT id, get_context(1) FROM (SELECT * FROM request ORDER BY priority) sorted",
+        "SELECT id, get_context(1) FROM (SELECT * FROM request ORDER BY priority) sorted FOR UPDATE",
+        "SELECT id + (random() * 0)::int, get_context(1) FROM request ORDER BY priority FOR UPDATE",
+    ] {
+        assert_eq!(get_inserted_contexts(query), "0A000", "{query}");
+    }
+}
+
+/// A known issue: PostgreSQL calls the function after the sort, and celldb before it.
+#[test]
+#[should_panic(expected = "0 0 0")]
+fn limited_sort_reads_the_setting_of_each_trigger() {
+    let query = "SELECT id, get_context(id) FROM request ORDER BY priority LIMIT 3";
+    assert_eq!(get_inserted_contexts(query), "0 1 2");
 }
 
 #[test]

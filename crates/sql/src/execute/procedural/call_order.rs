@@ -240,6 +240,14 @@ impl Environment<'_> {
         Ok((sink.1.into_rows(), sink.0.into_schedule()))
     }
 
+    /// Lets later calls change the settings that the source of `schedule` has read, because
+    /// PostgreSQL also computes all its rows first.
+    pub(in crate::execute) fn discard_session_accesses(&self, schedule: &Schedule) {
+        if let Some(index) = schedule.slot_index {
+            self.call_history.order.slots.borrow_mut()[index].session = SessionIndex::default();
+        }
+    }
+
     /// Runs `call` of `function`. Fails if it shares a row, a setting or a sequence with an earlier
     /// call that PostgreSQL would make later, and one of them writes what the other reads.
     pub(super) fn check_call_order<T>(

@@ -5,6 +5,7 @@ use celldb_sql_types::{SqlError, SqlResult, Value, sql_error};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::WriteRun;
+use super::blocking_source::is_blocking_source;
 use super::late_outputs::{LateOutputs, is_order_observable};
 use super::update::RowUpdate;
 use crate::catalog::{Oid, Table};
@@ -32,6 +33,8 @@ pub(super) struct InsertPlan {
     late_outputs: Option<Box<LateOutputs>>,
     /// See [`reads_source_sequence`].
     reads_source_sequence: bool,
+    /// See [`is_blocking_source`].
+    has_blocking_source: bool,
     rows: Vec<RowTemplate>,
     writer: TableWriter,
     keys: KeyWatcher,
@@ -178,11 +181,13 @@ impl InsertPlan {
         lowering: Lowering,
     ) -> SqlResult<(Self, Vec<ColumnRef>)> {
         let (mut late_outputs, mut has_sequence_conflict) = (None, false);
+        let mut has_blocking_source = false;
         let (query, source_columns, rows) = match source {
             InsertSource::Values(rows) => (None, Vec::new(), rows),
             InsertSource::Query { id, mut query, row } => {
                 let columns =
                     query.get_column_references(id).iter().filter_map(Expr::as_column).collect();
+                has_blocking_source = is_blocking_source(&query, lowering.catalog);
                 let updates = on_conflict.iter().filter_map(|clause| clause.update.as_ref());
                 let assignments = updates.clone().flat_map(|update| &update.assignments);
                 let exprs = (row.iter().chain(returning).chain(&rules.checks))
@@ -248,6 +253,7 @@ impl InsertPlan {
                 is_streaming: false,
                 late_outputs,
                 reads_source_sequence: has_sequence_conflict,
+                has_blocking_source,
                 rows,
                 writer,
                 keys,
@@ -361,6 +367,9 @@ impl<'p> WriteRun<'_, 'p, '_> {
                 "currval in a default or in RETURNING, after nextval in the query of this INSERT,",
             )
             .with_hint("Call currval in the select list, after nextval."));
+        }
+        if insert.has_blocking_source {
+            executor.environment.discard_session_accesses(&schedule);
         }
         for (row_index, joined) in source_rows.into_iter().enumerate() {
             schedule.enter_row(row_index);

@@ -1,5 +1,6 @@
 //! Execution of `INSERT`, `UPDATE` and `DELETE`.
 
+mod blocking_source;
 mod insert;
 mod late_outputs;
 mod update;
