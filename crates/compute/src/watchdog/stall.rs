@@ -13,6 +13,11 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// A thread that is stopped, or waits for a disk or a core, has used less. Such a stall is not
 /// attributed to its request.
 const MIN_CPU_TIME: Duration = Duration::from_millis(250);
+/// On a host that is short of CPU, a request needs longer than [`STALL_TIMEOUT`] to use
+/// [`MIN_CPU_TIME`]. Unless its thread is blocked, the node keeps its groups for up to this long.
+const ATTRIBUTION_TIMEOUT: Duration = Duration::from_secs(30);
+/// A thread counts as blocked once its CPU time has not changed for this long.
+const MIN_BLOCKED_DURATION: Duration = Duration::from_secs(2);
 
 /// Durations are counted in samples, so that time in which the whole process is paused does not count.
 pub(super) struct StallMonitor {
@@ -22,6 +27,10 @@ pub(super) struct StallMonitor {
     request_duration: Duration,
     /// The thread's CPU time at the first sample of `request`, until that has been reported.
     start_cpu_time: Option<Duration>,
+    /// The thread's CPU time at the last sample, if a request ran.
+    cpu_time: Option<Duration>,
+    /// The time since `cpu_time` last changed.
+    idle_duration: Duration,
 }
 
 impl StallMonitor {
@@ -32,11 +41,17 @@ impl StallMonitor {
             request: None,
             request_duration: Duration::ZERO,
             start_cpu_time: None,
+            cpu_time: None,
+            idle_duration: Duration::ZERO,
         }
     }
 
+    /// Returns whether the event loop is stalled, and no report of the cause is still to be expected.
     pub fn is_stalled(&self) -> bool {
-        self.stall_duration >= STALL_TIMEOUT
+        let is_report_expected = self.is_request_suspected()
+            && self.idle_duration < MIN_BLOCKED_DURATION
+            && self.stall_duration < ATTRIBUTION_TIMEOUT;
+        self.stall_duration >= STALL_TIMEOUT && !is_report_expected
     }
 
     /// Returns the database of `request`, once, when that request has caused most of a stall.
@@ -45,18 +60,36 @@ impl StallMonitor {
         has_progressed: bool,
         request: Option<RunningRequest>,
     ) -> Option<DatabaseId> {
+        self.record_sample(has_progressed, request, request.and_then(|_| self.clock.read_time()))
+    }
+
+    fn record_sample(
+        &mut self,
+        has_progressed: bool,
+        request: Option<RunningRequest>,
+        cpu_time: Option<Duration>,
+    ) -> Option<DatabaseId> {
         self.stall_duration =
             if has_progressed { Duration::ZERO } else { self.stall_duration + SAMPLE_INTERVAL };
-        let database = request?.database;
+        if cpu_time != self.cpu_time {
+            (self.cpu_time, self.idle_duration) = (cpu_time, Duration::ZERO);
+        }
         if request != self.request {
             (self.request, self.request_duration) = (request, Duration::ZERO);
-            self.start_cpu_time = self.clock.read_time();
+            self.start_cpu_time = cpu_time;
         }
+        self.idle_duration += SAMPLE_INTERVAL;
         self.request_duration += SAMPLE_INTERVAL;
-        let is_cause = self.is_stalled()
+        let is_cause = self.is_request_suspected()
+            && cpu_time?.saturating_sub(self.start_cpu_time?) >= MIN_CPU_TIME;
+        self.start_cpu_time.take_if(|_| is_cause).and(request).map(|request| request.database)
+    }
+
+    /// Returns whether the event loop has timed out in a long request that has not been reported.
+    fn is_request_suspected(&self) -> bool {
+        self.stall_duration >= STALL_TIMEOUT
             && self.request_duration > STALL_TIMEOUT * 2 / 3
-            && self.clock.read_time()?.saturating_sub(self.start_cpu_time?) >= MIN_CPU_TIME;
-        self.start_cpu_time.take_if(|_| is_cause).map(|_| database)
+            && self.start_cpu_time.is_some()
     }
 
     /// Keeps a stall from replacing the more specific cause that was reported for the last request.
@@ -102,5 +135,37 @@ mod tests {
         while !monitor.is_stalled() {
             assert_eq!(monitor.take_sample(false, REQUEST).is_some(), monitor.is_stalled());
         }
+    }
+
+    /// Returns when the node falls silent, and the database that it reports in that sample.
+    /// `get_cpu_time` receives the time since the start of the request.
+    fn run_until_stalled(get_cpu_time: fn(Duration) -> Duration) -> (Duration, Option<DatabaseId>) {
+        let mut monitor = create_monitor();
+        loop {
+            let cpu_time = get_cpu_time(monitor.stall_duration);
+            let database = monitor.record_sample(false, REQUEST, Some(cpu_time));
+            if monitor.is_stalled() {
+                return (monitor.stall_duration, database);
+            }
+        }
+    }
+
+    #[test]
+    fn reports_request_with_small_cpu_share_before_the_node_falls_silent() {
+        let expected = (MIN_CPU_TIME * 40 + SAMPLE_INTERVAL, Some(DatabaseId(7)));
+        assert_eq!(run_until_stalled(|elapsed| elapsed / 40), expected);
+    }
+
+    #[test]
+    fn does_not_wait_for_a_report_if_the_thread_is_blocked() {
+        assert_eq!(
+            run_until_stalled(|elapsed| elapsed.min(MIN_CPU_TIME / 2)),
+            (STALL_TIMEOUT, None)
+        );
+    }
+
+    #[test]
+    fn waits_for_a_report_only_until_the_attribution_timeout() {
+        assert_eq!(run_until_stalled(|elapsed| elapsed / 1000), (ATTRIBUTION_TIMEOUT, None));
     }
 }
