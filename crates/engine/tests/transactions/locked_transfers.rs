@@ -34,7 +34,8 @@ fn run_overtaken_transfer(first_step: &str, second_step: &str) -> String {
              CREATE TABLE devices (id serial PRIMARY KEY, key int UNIQUE, last_id int);
              INSERT INTO devices (key) VALUES (1), (2);
              CREATE TABLE payments (id serial PRIMARY KEY);
-             CREATE TABLE entries (id serial PRIMARY KEY, wallet int, balance int, payment_id int);
+             CREATE TABLE entries (id serial PRIMARY KEY, wallet int, balance int, payment_id int,
+                 created_at timestamptz);
              INSERT INTO entries (wallet, balance) SELECT id, 100 FROM wallets",
         );
         let [client] = fixture.begin(&format!("BEGIN; {}", steps[0].replace("$own", "1")));
@@ -180,5 +181,78 @@ fn rejects_posting_that_selects_the_newest_of_listed_groups() {
     ] {
         let second_step = format_locked_posting(&statements, "3");
         assert_eq!(run_overtaken_transfer(INSERT_PAYMENT, &second_step), "40001", "{statements}");
+    }
+}
+
+/// Each stores `$position` in the column by which it finds the newest entry.
+const POSTINGS_WITH_POSITION: [&str; 8] = [
+    "INSERT INTO entries VALUES ($position, $wallet, 1 + (SELECT balance $newest))",
+    "INSERT INTO entries SELECT $position, $wallet, balance + 1 $newest",
+    "INSERT INTO entries (balance, wallet, id) SELECT balance + 1, $wallet, $position $newest RETURNING id",
+    "INSERT INTO entries SELECT $position, $wallet, 1 + (SELECT balance $newest)",
+    "INSERT INTO entries SELECT * FROM (SELECT $position, $wallet AS w, balance + 1 $newest) entry",
+    "INSERT INTO entries SELECT * FROM (VALUES ($position, $wallet, 1 + (SELECT balance $newest))) entry",
+    "WITH entry AS (SELECT balance $newest) INSERT INTO entries SELECT $position, $wallet, balance + 1 FROM entry",
+    "INSERT INTO entries (SELECT $position, $wallet, balance + 1 $newest) UNION ALL SELECT $position, 9, 0 WHERE false",
+];
+
+fn format_posting_with_position(posting: &str, position: &str, wallet: &str) -> String {
+    format_locked_posting(&posting.replace("$position", position), wallet)
+}
+
+#[test]
+fn posting_that_calls_nextval_after_its_lock_commits() {
+    let mut failures = Vec::new();
+    for (index, posting) in POSTINGS_WITH_POSITION.into_iter().enumerate() {
+        for position in ["nextval('entries_id_seq')", "nextval('entries_id_seq'::regclass)::int"] {
+            let [own, shared] =
+                ["$own", "3"].map(|wallet| format_posting_with_position(posting, position, wallet));
+            // Only a plain `INSERT` may follow an early value of its own sequence.
+            let is_plain_insert = index < 3;
+            for first_step in [INSERT_PAYMENT].into_iter().chain(is_plain_insert.then_some(&*own)) {
+                let result = run_overtaken_transfer(first_step, &shared);
+                if result != "100, 101, 102" {
+                    failures.push(format!("{first_step}; {shared}: {result}"));
+                }
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn rejects_posting_that_selects_an_early_position() {
+    // Each first step obtains the id 3 + $own.
+    for first_step in ["SELECT nextval('entries_id_seq')", "SELECT 3 + nextval('payments_id_seq')"]
+    {
+        for posting in &POSTINGS_WITH_POSITION[1..] {
+            for position in ["3 + $own", "least(3 + $own, 9 + nextval('entries_id_seq'))"] {
+                let second_step = format_posting_with_position(posting, position, "3");
+                let result = run_overtaken_transfer(first_step, &second_step);
+                assert_eq!(result, "40001", "{first_step}; {second_step}");
+            }
+        }
+        let union = "INSERT INTO entries SELECT nextval('entries_id_seq'), 9, 0 WHERE false
+            UNION ALL (SELECT 3 + $own, 3, balance + 1 $newest)";
+        assert_eq!(run_overtaken_transfer(first_step, &format_locked_posting(union, "3")), "40001");
+    }
+}
+
+#[test]
+fn posting_that_selects_a_time_commits_unless_the_time_is_early() {
+    let posting = "INSERT INTO entries (wallet, balance, created_at) SELECT 3, balance + 1, now()
+        FROM entries WHERE wallet = 3 ORDER BY created_at DESC NULLS LAST LIMIT 1";
+    let second_step = format_locked_posting(posting, "3");
+    for (first_step, expected) in [(INSERT_PAYMENT, "100, 101, 102"), ("SELECT now()", "40001")] {
+        assert_eq!(run_overtaken_transfer(first_step, &second_step), expected, "{first_step}");
+    }
+}
+
+#[test]
+fn rejects_posting_that_calls_nextval_before_its_lock() {
+    for posting in POSTINGS_WITH_POSITION {
+        let first_step =
+            format_for_wallet(posting, "3").replace("$position", "nextval('entries_id_seq')");
+        assert_eq!(run_overtaken_transfer(&first_step, &format_lock("3")), "40001", "{first_step}");
     }
 }

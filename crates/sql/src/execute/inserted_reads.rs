@@ -4,6 +4,7 @@ use celldb_sql_types::Volatility;
 
 use super::access_analysis::{is_inequality, list_subqueries};
 use super::column_tests::skip_casts;
+use super::stored_columns::list_inserted_rows;
 use super::table_access::{ColumnMask, ScanKind, TableAccess};
 use crate::catalog::Catalog;
 use crate::routine::Callee;
@@ -52,10 +53,7 @@ fn find_columns_without_next_value(insert: &Modification, catalog: &Catalog) -> 
     else {
         return ColumnMask::ALL;
     };
-    let rows = match source {
-        InsertSource::Values(rows) => &rows[..],
-        InsertSource::Query { row, .. } => std::slice::from_ref(row),
-    };
+    let rows = list_inserted_rows(source);
     let is_next_value =
         |value| skip_casts(value).get_callee().is_some_and(|callee| callee.get_name() == "nextval");
     let values = rows.iter().flat_map(|row| row.iter().zip(&table.columns));
@@ -66,18 +64,15 @@ fn find_columns_without_next_value(insert: &Modification, catalog: &Catalog) -> 
 /// nor compares.
 fn hides_read_rows(insert: &Modification) -> bool {
     let Action::Insert { source, on_conflict: None } = &insert.action else { return false };
-    let (rows, source_query) = match source {
-        InsertSource::Values(rows) => (&rows[..], None),
-        InsertSource::Query { query, row, .. } => (std::slice::from_ref(row), Some(query)),
+    let source_query = match source {
+        InsertSource::Values(_) => None,
+        InsertSource::Query { query, .. } => Some(query),
     };
     let has_effect = |callee: &Callee| {
         callee.volatility == Volatility::Volatile && !GENERATOR_NAMES.contains(&callee.get_name())
     };
     let is_single_scan = |query: &Query| {
-        query.common_tables.is_empty()
-            && query
-                .as_select()
-                .is_some_and(|select| matches!(select.from[..], [FromItem::Table { .. }]))
+        reads_single_table(query)
             && !query.get_expressions().iter().any(|expr| expr.has_subquery())
             && !query.has_callee(&has_effect)
     };
@@ -98,5 +93,22 @@ fn hides_read_rows(insert: &Modification) -> bool {
                 .any(|value| value.has_callee(&has_effect) || value.contains(&is_inequality))
             && insert.returning.iter().all(shows_nothing)
     };
-    rows.iter().all(hides_row)
+    list_inserted_rows(source).iter().all(hides_row)
+}
+
+/// Returns whether the only `FROM` item of `query` is a table.
+fn reads_single_table(query: &Query) -> bool {
+    let Some(select) = query.as_select().filter(|_| query.common_tables.is_empty()) else {
+        return false;
+    };
+    match &select.from[..] {
+        [FromItem::Table { .. }] => true,
+        // The binder moves the scan and its sort into a subquery if an output is volatile.
+        [FromItem::Subquery { query, .. }] => {
+            query.as_select().is_some_and(|inner| inner.is_barrier)
+                && select.filter.is_none()
+                && reads_single_table(query)
+        }
+        _ => false,
+    }
 }

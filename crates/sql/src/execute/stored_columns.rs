@@ -3,14 +3,18 @@
 //! A client can pass any such value back, in any form. An assigned column therefore counts as holding
 //! the values of all sources, unless the statement computes it from nothing but calls of known ones.
 
+use std::borrow::Cow;
+
 use celldb_sql_parser::ast::TriggerOperation;
 use celldb_sql_types::Volatility;
 
+use super::column_tests::skip_casts;
 use super::table_access::{ColumnMask, ValueSource, is_repeatable};
 use super::trigger::TriggerSet;
 use crate::catalog::{Catalog, ColumnId, Oid};
 use crate::tree::{
-    Action, Assignment, ColumnRef, Expr, ExprKind, Field, InsertSource, Modification, SourceId,
+    Action, Assignment, ColumnRef, Expr, ExprKind, Field, FromItem, InsertSource, Modification,
+    Query, QueryBody, SourceId,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -72,14 +76,11 @@ impl TableWrite {
         let Modification { table_id, action, rules, .. } = modification;
         let (rows, assignments) = match action {
             Action::Insert { source, on_conflict } => {
-                let rows = match source {
-                    InsertSource::Values(rows) => &rows[..],
-                    InsertSource::Query { row, .. } => std::slice::from_ref(row),
-                };
+                let rows = list_inserted_rows(source);
                 let update = on_conflict.as_ref().and_then(|conflict| conflict.update.as_ref());
                 (rows, update.map_or(&[][..], |update| &update.assignments))
             }
-            Action::Update { assignments, .. } => (&[][..], &assignments[..]),
+            Action::Update { assignments, .. } => (Cow::default(), &assignments[..]),
             Action::Delete { .. } => return None,
         };
         let table = catalog.get_table(*table_id).ok()?;
@@ -112,6 +113,58 @@ impl TableWrite {
             updated: collect(TriggerOperation::Update, assigned_values, !assignments.is_empty()),
         })
     }
+}
+
+/// Returns the rows of `source`. A reference to a query output that is only a call, such as `nextval`
+/// or `now`, is replaced with that call, so that it has the form of a column default.
+pub(super) fn list_inserted_rows(source: &InsertSource) -> Cow<'_, [Vec<Expr>]> {
+    match source {
+        InsertSource::Values(rows) => Cow::Borrowed(rows),
+        InsertSource::Query { id, query, row } => {
+            let values = row.iter().map(|value| {
+                resolve_source_call(value, &[(*id, query)]).unwrap_or_else(|| value.clone())
+            });
+            Cow::Owned(vec![values.collect()])
+        }
+    }
+}
+
+/// Returns `value` without references to the outputs of `queries`, if only casts separate it from a
+/// call that has no input but a sequence id. Any other operand could be an early value.
+fn resolve_source_call(value: &Expr, queries: &[(SourceId, &Query)]) -> Option<Expr> {
+    let operand = skip_casts(value);
+    match &operand.kind {
+        ExprKind::Call { callee, arguments }
+            if arguments.is_empty() || callee.get_name() == "nextval" =>
+        {
+            list_value_sources(operand).map(|_| value.clone())
+        }
+        ExprKind::Column(ColumnRef { source, field: Field::Output(index), .. }) => {
+            let (_, query) = queries.iter().find(|(id, _)| id == source)?;
+            let call = resolve_output_call(query, *index)?;
+            let mut value = value.clone();
+            value.replace_columns(&mut |column| *column = call.clone());
+            Some(value)
+        }
+        _ => None,
+    }
+}
+
+/// Applies [`resolve_source_call`] to the output `index` of `query`. All its rows must have the same call.
+fn resolve_output_call(query: &Query, index: usize) -> Option<Expr> {
+    let subqueries = Vec::from_iter(query.get_leaves().filter_map(|item| match item {
+        FromItem::Subquery { id, query } => Some((*id, &**query)),
+        _ => None,
+    }));
+    let mut calls: Vec<Expr> = match &query.body {
+        QueryBody::SetOperation { operands, .. } => (operands.iter())
+            .map(|operand| resolve_output_call(operand, index))
+            .collect::<Option<_>>()?,
+        _ => (query.list_outputs(index).into_iter())
+            .map(|output| resolve_source_call(output, &subqueries))
+            .collect::<Option<_>>()?,
+    };
+    calls.pop().filter(|call| calls.iter().all(|other| other == call))
 }
 
 /// Returns the sources that `value` calls, or `None` if it may also depend on other such values.
