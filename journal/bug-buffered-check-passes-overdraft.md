@@ -12,7 +12,7 @@
 | The check in `VALUES` | `VALUES` was always materialized | It is a coroutine too |
 | A set-returning function in the select list | Its `CROSS JOIN` counted as reorderable | It does not |
 | A lateral debit in an operand of `UNION` or a correlated subquery | The same as in a subquery | The same |
-| `lag`, `first_value`, `nth_value`, `rank` or `dense_rank` with `OVER ()`, and `row_number` in a subquery of an expression | SQLite buffers the input, and `scan_number` cannot restart its count | 0A000 if a later call or trigger changes a table that the check has read |
+| `lag`, `first_value`, `nth_value`, `rank` or `dense_rank` with `OVER ()`, and `row_number` in a subquery of an expression or above a source with `ORDER BY` | SQLite buffers the input, and `scan_number` cannot restart its count | 0A000 if a later call or trigger changes a table that the check has read |
 
 Where the debit is in a trigger or reads a `WITH` query, the rows are still buffered, and the existing check of call order now sees the conflict: 0A000 for one payer, and success for different ones.
 

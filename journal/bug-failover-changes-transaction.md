@@ -12,3 +12,5 @@
 An ordinary error still returns to the default modes, as in PostgreSQL 15. A gateway cannot tell an owner that is cut off from one that has crashed, so that still counts.
 
 A failover between a caught error and `ROLLBACK TO SAVEPOINT` was suspected of letting a part of the transaction commit. It does not: `a_failover_before_a_rollback_to_a_savepoint_commits_no_part_of_the_transaction`.
+
+`a_request_that_outlives_two_owners_is_resolved_but_not_run_again` now resets the connection, because a crashed owner sends no `Detached`, and waits 250 ms instead of 50 before each failover. Its assertions are unchanged.

@@ -26,4 +26,4 @@
 **Two causes of an intermittent failure.** `returning_page_replica_recovers_after_table_is_dropped` failed in CI, and then in two of 18 runs.
 
 - In CI the peers' pages had shrunk, but the replica never began its copy. By its log, the truncation had passed it before a flush had to wait, so its outdated pages were not discarded and left no space. A deferred copy now discards them too. This case was not reproduced on its own.
-- In a later run the release of the second copies started a new epoch 1 s after the `DROP`. The count of freed pages lives in the owner's memory, so nothing zeroed them. That is open: `takeover_forgets_dropped_pages.py` shows it, and the test now drops its table after that epoch has begun.
+- In a later run the release of the second copies started a new epoch 1 s after the `DROP`. The count of freed pages lives in the owner's memory, so nothing zeroed them. That is [fixed](bug-takeover-forgets-freed-pages.md).

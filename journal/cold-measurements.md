@@ -82,7 +82,7 @@ It costs 12% more CPU, in compute and log nodes about equally. No profile was ta
 
 ## The stall and the overload, again
 
-A test build of `f2888d02`, on 20 cores that other builds and tests overloaded, with a load average above 100.
+A test build after the second release, on 20 cores that other builds and tests overloaded, with a load average above 100.
 
 ```sh
 celldb demo --cold --reuse --data-dir DIR --databases 12 --history 20000 --zone a --rate 200 \
