@@ -11,3 +11,17 @@
 **Failed attempts.** Waiting only if the request's average rate would reach 0.25 s within 20 s still lost the third node in 2 of 8 runs, at about 1% of a core. Counting the wait for a core as CPU time was rejected, because it would attribute a host's overload to any request.
 
 **Test.** `reports_request_with_small_cpu_share_before_the_node_falls_silent` in `crates/compute/src/watchdog/stall.rs`.
+
+## Preemption during the stall
+
+**Symptom.** After one report, all gateways were paused for 0.3 s, and the faulty request followed 0.6 s later. The third node took the group over 0.8 s before the second one's report, and stalled too, in 4 of 4 runs.
+
+**Cause.** A gap in the gateways' heartbeats makes an owner claim its groups as `Slow` for a second. A stalled event loop cannot update that claim, and a well-connected node preempts a slow owner after 1.5 s.
+
+**Fix.** Once a request has computed for 0.3 s without yielding, and during any report, the heartbeat thread claims the served groups as `Timely`. The same procedure then kept the third node in 8 of 8 runs.
+
+**Test.** `served_group_cannot_be_preempted_while_a_report_is_pending` in `crates/compute/src/heartbeat.rs`.
+
+## Limit
+
+A node whose heartbeats are lost for the failure timeout during its stall is still replaced before its report.

@@ -2,7 +2,7 @@
 
 use celldb_event_loop::spawn_event_loop;
 use celldb_protocol::NodeId;
-use celldb_protocol::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat, OwnerHeartbeat};
+use celldb_protocol::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat, OwnerHeartbeat, Progress};
 use celldb_protocol::map::Role;
 use celldb_replication::{CLOCK_REPORT_PERIOD, witness_disk_clock};
 use celldb_transport::{Channel, Event, Network, Sender};
@@ -78,7 +78,9 @@ impl Exchange {
                 }
             }
             if !watchdog::has_failed() {
-                let heartbeat = Heartbeat::Owner(self.own_heartbeat.borrow_and_update().clone());
+                let published = self.own_heartbeat.borrow_and_update().clone();
+                let heartbeat =
+                    Heartbeat::Owner(adjust_claims(published, watchdog::is_report_pending()));
                 recipients.iter().for_each(|recipient| sender.send(*recipient, &heartbeat));
             }
         }
@@ -113,5 +115,35 @@ impl Exchange {
             }
             Event::Disconnected(_) => {}
         }
+    }
+}
+
+/// A claim below [`Progress::Timely`] lets another node take the group, and a stalled event loop
+/// cannot update it. While `is_report_pending`, that node would run the request before a quarantine.
+fn adjust_claims(mut heartbeat: OwnerHeartbeat, is_report_pending: bool) -> OwnerHeartbeat {
+    for claim in heartbeat.claims.iter_mut().filter(|claim| is_report_pending && claim.is_serving) {
+        claim.progress = Progress::Timely;
+    }
+    heartbeat
+}
+
+#[cfg(test)]
+mod tests {
+    use celldb_protocol::heartbeat::GroupClaim;
+    use celldb_protocol::{Epoch, GroupId};
+
+    use super::*;
+
+    #[test]
+    fn served_group_cannot_be_preempted_while_a_report_is_pending() {
+        let get_progress = |is_serving, is_report_pending| {
+            let (group, epoch) = (GroupId(1), Epoch::default());
+            let claims = vec![GroupClaim { group, epoch, is_serving, progress: Progress::Slow }];
+            let heartbeat = OwnerHeartbeat { claims, ..OwnerHeartbeat::default() };
+            adjust_claims(heartbeat, is_report_pending).claims[0].progress
+        };
+        assert_eq!(get_progress(true, true), Progress::Timely);
+        assert_eq!(get_progress(true, false), Progress::Slow);
+        assert_eq!(get_progress(false, true), Progress::Slow);
     }
 }

@@ -37,6 +37,7 @@ const MAP_CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 static HAS_PROGRESSED: AtomicBool = AtomicBool::new(false);
 static HAS_FAILED: AtomicBool = AtomicBool::new(false);
+static IS_REPORT_PENDING: AtomicBool = AtomicBool::new(false);
 
 /// Shows that the event loop runs.
 pub(crate) fn record_progress() {
@@ -47,6 +48,11 @@ pub(crate) fn record_progress() {
 /// holds only after the cause has been reported, or the next owner might not know of a quarantine.
 pub(crate) fn has_failed() -> bool {
     HAS_FAILED.load(Ordering::Relaxed)
+}
+
+/// Returns whether a request is being reported, or will be unless it yields.
+pub(crate) fn is_report_pending() -> bool {
+    IS_REPORT_PENDING.load(Ordering::Relaxed)
 }
 
 /// Watches the calling thread, which must run the event loop.
@@ -78,6 +84,7 @@ pub(crate) fn start_watchdog(
                 report_crash(&network, boot, database, CrashCause::Stall).await;
             }
             HAS_FAILED.store(stalls.is_stalled(), Ordering::Relaxed);
+            IS_REPORT_PENDING.store(stalls.may_report_request(), Ordering::Relaxed);
             match memory.take_sample(request.map(|request| request.database)) {
                 // If the queue is full, the next sample with growth repeats the cancellation.
                 Some(MemoryAction::CancelStatements(database)) => {
@@ -112,6 +119,7 @@ async fn publish_cache_size(engine: Engine, cache_bytes: Arc<AtomicU64>) {
 
 /// Commits the crash, and delivers the map so that the next owner knows of a quarantine in time.
 async fn report_crash(network: &Network, boot: BootId, database: DatabaseId, cause: CrashCause) {
+    IS_REPORT_PENDING.store(true, Ordering::Relaxed);
     tracing::error!(%database, "a request has caused {cause}");
     let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     let change = MapChange::RecordCrash { database, crash: Crash { boot, cause, unix_seconds } };

@@ -18,6 +18,8 @@ const MIN_CPU_TIME: Duration = Duration::from_millis(250);
 const ATTRIBUTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// A thread counts as blocked once its CPU time has not changed for this long.
 const MIN_BLOCKED_DURATION: Duration = Duration::from_secs(2);
+/// A request that has not yielded for this long may be the start of a stall.
+const MIN_LONG_REQUEST_DURATION: Duration = Duration::from_millis(300);
 
 /// Durations are counted in samples, so that time in which the whole process is paused does not count.
 pub(super) struct StallMonitor {
@@ -48,10 +50,16 @@ impl StallMonitor {
 
     /// Returns whether the event loop is stalled, and no report of the cause is still to be expected.
     pub fn is_stalled(&self) -> bool {
-        let is_report_expected = self.is_request_suspected()
-            && self.idle_duration < MIN_BLOCKED_DURATION
-            && self.stall_duration < ATTRIBUTION_TIMEOUT;
+        let is_report_expected = self.is_request_suspected() && self.may_report_request();
         self.stall_duration >= STALL_TIMEOUT && !is_report_expected
+    }
+
+    /// Returns whether a request computes without yielding, and will be reported if it continues.
+    pub fn may_report_request(&self) -> bool {
+        self.start_cpu_time.is_some()
+            && self.request_duration >= MIN_LONG_REQUEST_DURATION
+            && self.idle_duration < MIN_BLOCKED_DURATION
+            && self.stall_duration < ATTRIBUTION_TIMEOUT
     }
 
     /// Returns the database of `request`, once, when that request has caused most of a stall.
@@ -154,6 +162,19 @@ mod tests {
     fn reports_request_with_small_cpu_share_before_the_node_falls_silent() {
         let expected = (MIN_CPU_TIME * 40 + SAMPLE_INTERVAL, Some(DatabaseId(7)));
         assert_eq!(run_until_stalled(|elapsed| elapsed / 40), expected);
+    }
+
+    #[test]
+    fn may_report_only_a_long_request_until_its_report() {
+        let mut monitor = create_monitor();
+        while monitor.record_sample(false, REQUEST, Some(monitor.stall_duration)).is_none() {
+            let expected = monitor.stall_duration >= MIN_LONG_REQUEST_DURATION;
+            assert_eq!(monitor.may_report_request(), expected);
+        }
+        for _ in 0..100 {
+            assert!(!monitor.may_report_request());
+            monitor.take_sample(false, None);
+        }
     }
 
     #[test]
