@@ -57,6 +57,8 @@ pub struct ArchiverStatus {
 pub struct CommitSample {
     /// The time from the sample to the reply. Unlike a time of day, it needs no common clock.
     pub age: Duration,
+    /// How long the sample took. It has read `log_end` up to this much earlier than `age` says.
+    pub duration: Duration,
     pub log_end: LogEnd,
 }
 

@@ -6,6 +6,7 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use celldb_event_loop::compute_delay;
@@ -22,12 +23,13 @@ use super::timeline::find_log_end;
 
 /// 8 MiB. With the default settings, these are the samples of about eight hours.
 const MAX_LSN_COUNT: usize = 1 << 18;
-/// A later reply would make the sample look newer than it is.
+/// A sample that has taken longer dates little, so the next one starts at once.
 const MAX_STATUS_DELAY: Duration = Duration::from_millis(500);
 /// Until then a request keeps its connection, whose handshake can exceed `MAX_STATUS_DELAY`.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
-type Entry = (Instant, Vec<(GroupId, LogEnd)>);
+/// The instants of the request and of the reply, and the ends in that reply.
+type Entry = (Range<Instant>, Vec<(GroupId, LogEnd)>);
 
 #[derive(Default)]
 pub(super) struct CommitSampler {
@@ -65,14 +67,13 @@ impl CommitSampler {
             }
             if reply_time > start_time + MAX_STATUS_DELAY {
                 delay = Duration::ZERO;
-                continue;
             }
             let mut entries = self.entries.borrow_mut();
             if entries.is_empty() {
                 info!("took the first sample of the logs");
             }
             lsn_count += log_ends.len();
-            entries.push_back((reply_time, log_ends));
+            entries.push_back((start_time..reply_time, log_ends));
             while lsn_count > MAX_LSN_COUNT
                 && let Some((_, oldest_lsns)) = entries.pop_front()
             {
@@ -83,9 +84,13 @@ impl CommitSampler {
 
     pub fn list_samples(&self, group: GroupId, max_age: Duration) -> Vec<CommitSample> {
         let entries = self.entries.borrow();
-        let samples = entries.iter().rev().filter_map(|(time, log_ends)| {
+        let samples = entries.iter().rev().filter_map(|(times, log_ends)| {
             let &(_, log_end) = log_ends.iter().find(|(other, _)| *other == group)?;
-            Some(CommitSample { age: time.elapsed(), log_end })
+            Some(CommitSample {
+                age: times.end.elapsed(),
+                duration: times.end - times.start,
+                log_end,
+            })
         });
         samples.take_while(|sample| sample.age <= max_age).collect()
     }

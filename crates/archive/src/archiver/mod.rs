@@ -15,6 +15,7 @@ mod election;
 mod expiry;
 mod fork;
 mod location;
+mod missed_rounds;
 mod peer_client;
 mod round;
 mod sample_client;

@@ -12,10 +12,9 @@ use tracing::warn;
 
 use super::cell_view::{CellView, Replicas};
 use super::clock::MAX_CLOCK_ERROR;
-use super::downtime::merge_downtimes;
 use super::fork::{Lineage, compare_lineage};
 use super::scan::LogScan;
-use super::timeline::{Observation, merge_samples};
+use super::timeline::Observation;
 use super::writer::GroupWriter;
 use super::{get_time_tolerance, report_gap};
 use crate::format::state::{SegmentEntry, SegmentName};
@@ -132,40 +131,11 @@ impl GroupWriter {
         context: &mut RoundContext,
     ) -> Vec<Observation> {
         let observations = context.undecided_observation.into_iter();
-        let (mut observations, undecided): (Vec<_>, Vec<_>) = observations
+        let (observations, undecided): (Vec<_>, Vec<_>) = observations
             .chain(view.get_observation(self.group))
             .partition(|observation| observation.is_decided(span));
         context.undecided_observation = undecided.first().copied();
-        if let Some(newest) = observations.last() {
-            let missed = self.list_missed_observations(view, newest.end_time).await;
-            observations.extend(missed.into_iter().filter(|missed| missed.is_decided(span)));
-            observations.sort_by_key(|observation| observation.end_time);
-        }
-        observations
-    }
-
-    /// Makes up for the rounds before `time` that no writer ran, so that their times can be restored.
-    async fn list_missed_observations(&self, view: &CellView, time: Timestamp) -> Vec<Observation> {
-        let last_time = self.state.borrow().time;
-        let is_new = last_time == Timestamp::default();
-        if is_new || time <= last_time + get_time_tolerance(&self.archiver.cell.settings) {
-            return Vec::new();
-        }
-        let (mut client, replicas) =
-            (self.archiver.sample_client.lock().await, view.get_replicas(self.group));
-        let (samples, mut downtimes) =
-            client.collect_samples(self.group, replicas, last_time, view.clock).await;
-        // A flush before the last round dates no record that the round lacks: its clock may have been slow.
-        let last_lsn = self.state.borrow().cursor.last_lsn;
-        for downtime in downtimes.values_mut() {
-            if downtime.first_time <= last_time && downtime.log_end.tail_lsn > last_lsn {
-                downtime.first_time = downtime.last_time;
-            }
-        }
-        let mut observations = merge_samples(samples);
-        observations.extend(merge_downtimes(&downtimes, &view.map.groups[&self.group].members));
-        observations.retain(|missed| last_time < missed.start_time && missed.end_time < time);
-        observations
+        self.add_missed_observations(view, span, observations).await
     }
 
     /// Reads the log, which is committed up to `commit_lsn`, up to the end of `observation`. Returns

@@ -12,21 +12,33 @@ use celldb_transport::{Channel, Event, Network, Receiver, Sender};
 use jiff::Timestamp;
 use tokio::time::{Instant, timeout_at};
 
-use super::cell_view::Replicas;
 use super::clock::{ClockReading, MAX_CLOCK_ERROR};
 use super::downtime::Downtime;
-use super::timeline::{MIN_REPLICA_COUNT, Observation, Samples};
+use super::timeline::{Observation, Samples};
 
-/// The timeout of the first attempt. A reply within it matches those of other nodes.
+/// A reply within it matches those of other nodes, so its request is not repeated.
 const MAX_PROMPT_DELAY: Duration = Duration::from_millis(200);
-/// An outage without samples can never be restored by time. Each attempt doubles the timeout.
-const MAX_ATTEMPT_COUNT: u32 = 4;
-/// The same while fewer replicas than a read quorum have replied at all.
-const MAX_UNANSWERED_ATTEMPT_COUNT: u32 = 6;
 /// A reply's delay extends its downtime by up to that much, so a later reply contributes only samples.
-const MAX_DOWNTIME_DELAY: Duration = MAX_PROMPT_DELAY.saturating_mul(1 << (MAX_ATTEMPT_COUNT - 1));
+const MAX_DOWNTIME_DELAY: Duration = Duration::from_millis(1600);
 
-pub(super) struct SampleClient(Sender<ArchiveMessage>, Receiver<ArchiveMessage>);
+pub(super) struct SampleClient {
+    sender: Sender<ArchiveMessage>,
+    receiver: Receiver<ArchiveMessage>,
+    /// Of the unanswered requests. A reply does not identify its request, so a node has at most one.
+    send_times: BTreeMap<NodeId, Instant>,
+}
+
+/// Collects the samples of `group` since `start_time`, and the downtimes of its replicas. Each time
+/// is no earlier than the true one, except for the `start_time` of a sample.
+pub(super) struct SampleQuery<'a> {
+    client: &'a mut SampleClient,
+    group: GroupId,
+    start_time: Timestamp,
+    clock: ClockReading,
+    /// The `max_age` of each unanswered request that this query has sent.
+    max_ages: BTreeMap<NodeId, Duration>,
+    fastest_replies: BTreeMap<NodeId, Reply>,
+}
 
 struct Reply {
     delay: Duration,
@@ -37,99 +49,107 @@ struct Reply {
 impl SampleClient {
     pub fn new(network: &Network) -> Self {
         let (sender, receiver) = network.open_client_channel(Channel::Control);
-        Self(sender, receiver)
+        Self { sender, receiver, send_times: BTreeMap::new() }
     }
 
-    /// Returns the samples that `replicas` have taken since `start_time`, and their downtimes. Each
-    /// time is no earlier than the true one, except for the `start_time` of a sample.
-    pub async fn collect_samples(
+    pub fn start_query(
         &mut self,
         group: GroupId,
-        replicas: &Replicas,
         start_time: Timestamp,
         clock: ClockReading,
-    ) -> (Samples, BTreeMap<NodeId, Downtime>) {
-        let mut fastest_replies = BTreeMap::<NodeId, Reply>::new();
-        for attempt in 0..MAX_UNANSWERED_ATTEMPT_COUNT {
-            if attempt >= MAX_ATTEMPT_COUNT && fastest_replies.len() >= MIN_REPLICA_COUNT {
-                break;
+    ) -> SampleQuery<'_> {
+        let (max_ages, fastest_replies) = Default::default();
+        SampleQuery { client: self, group, start_time, clock, max_ages, fastest_replies }
+    }
+}
+
+impl SampleQuery<'_> {
+    /// Waits for up to `MAX_PROMPT_DELAY` until each of `nodes` has replied promptly. A later call
+    /// receives the replies that are still outstanding.
+    pub async fn request_samples(&mut self, nodes: &BTreeSet<NodeId>) {
+        let deadline = Instant::now() + MAX_PROMPT_DELAY;
+        while !self.has_prompt_replies(nodes) && Instant::now() < deadline {
+            // The transport drops a request while a `Disconnected` event of its node is queued.
+            while let Some(event) = self.client.receiver.try_recv() {
+                self.handle_event(event);
             }
-            let nodes = replicas.iter().map(|&(node, _)| node).collect();
-            let time_limit = MAX_PROMPT_DELAY * (1 << attempt);
-            for (node, reply) in
-                self.request_samples(group, nodes, start_time, clock, time_limit).await
-            {
-                if fastest_replies.get(&node).is_none_or(|fastest| reply.delay < fastest.delay) {
-                    fastest_replies.insert(node, reply);
-                }
-            }
-            let replies = || fastest_replies.values();
-            let prompt_count = replies().filter(|reply| reply.delay <= MAX_PROMPT_DELAY).count();
-            // A downtime may need every replica.
-            let lacks_downtime =
-                replies().len() < replicas.len() && replies().any(|reply| reply.downtime.is_some());
-            if prompt_count > MIN_REPLICA_COUNT && !lacks_downtime {
-                break;
+            nodes.iter().for_each(|&node| self.send_request(node));
+            if let Ok(event) = timeout_at(deadline, self.client.receiver.recv()).await {
+                self.handle_event(event);
             }
         }
-        let replies = fastest_replies.iter();
-        let downtimes =
-            replies.filter_map(|(&node, reply)| Some((node, reply.downtime?))).collect();
-        (fastest_replies.into_values().flat_map(|reply| reply.samples).collect(), downtimes)
     }
 
-    async fn request_samples(
-        &mut self,
-        group: GroupId,
-        mut nodes: BTreeSet<NodeId>,
-        start_time: Timestamp,
-        clock: ClockReading,
-        time_limit: Duration,
-    ) -> Vec<(NodeId, Reply)> {
-        let (Self(sender, receiver), mut replies) = (self, Vec::new());
-        while receiver.try_recv().is_some() {}
-        let max_age =
-            clock.get_current_time().duration_since(start_time).try_into().unwrap_or_default();
-        let (request, send_time) =
-            (ArchiveMessage::GetCommitSamples { group, max_age }, Instant::now());
-        nodes.iter().for_each(|&node| sender.send(node, &request));
-        while !nodes.is_empty()
-            && let Ok(event) = timeout_at(send_time + time_limit, receiver.recv()).await
+    pub fn has_prompt_replies<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> bool {
+        let mut replies = nodes.into_iter().map(|node| self.fastest_replies.get(node));
+        replies.all(|reply| reply.is_some_and(|reply| reply.delay <= MAX_PROMPT_DELAY))
+    }
+
+    pub fn list_samples(&self) -> Samples {
+        self.fastest_replies.values().flat_map(|reply| &reply.samples).copied().collect()
+    }
+
+    pub fn list_downtimes(&self) -> BTreeMap<NodeId, Downtime> {
+        let replies = self.fastest_replies.iter();
+        replies.filter_map(|(&node, reply)| Some((node, reply.downtime?))).collect()
+    }
+
+    fn send_request(&mut self, node: NodeId) {
+        if self.client.send_times.contains_key(&node) || self.has_prompt_replies([&node]) {
+            return;
+        }
+        let max_age = self.clock.get_current_time().duration_since(self.start_time);
+        let (group, max_age) = (self.group, max_age.try_into().unwrap_or_default());
+        self.max_ages.insert(node, max_age);
+        self.client.send_times.insert(node, Instant::now());
+        self.client.sender.send(node, &ArchiveMessage::GetCommitSamples { group, max_age });
+    }
+
+    fn handle_event(&mut self, event: Event<ArchiveMessage>) {
+        let (Event::Message(node, _) | Event::Disconnected(node)) = event;
+        let request = self.client.send_times.remove(&node).zip(self.max_ages.remove(&node));
+        if let Some((send_time, max_age)) = request
+            && let Event::Message(_, ArchiveMessage::CommitSamples(group, samples, downtime)) =
+                event
+            && group == self.group
         {
-            match event {
-                Event::Message(
-                    node,
-                    ArchiveMessage::CommitSamples(reply_group, samples, downtime),
-                ) if reply_group == group && nodes.remove(&node) => {
-                    let (reply_time, delay) = (clock.get_current_time(), send_time.elapsed());
-                    let convert_age = |age: Duration| {
-                        reply_time - Duration::from_millis(age.min(max_age).as_millis() as u64)
-                    };
-                    let convert_sample = |CommitSample { age, log_end }| {
-                        // The node has measured `age` at some time between the request and the reply.
-                        let end_time = convert_age(age);
-                        (node, Observation { start_time: end_time - delay, end_time, log_end })
-                    };
-                    let samples = samples.into_iter().map(convert_sample).collect();
-                    let downtime = downtime.filter(|_| delay <= MAX_DOWNTIME_DELAY);
-                    let downtime = downtime.filter(|downtime| downtime.min_age < max_age).map(
-                        |DowntimeSample { max_age: flush_age, min_age, log_end }| Downtime {
-                            // A flush before `start_time` dates no later record: its clock may have been slow.
-                            first_time: if flush_age > max_age + MAX_CLOCK_ERROR {
-                                start_time
-                            } else {
-                                convert_age(flush_age)
-                            },
-                            last_time: convert_age(min_age),
-                            log_end,
-                        },
-                    );
-                    replies.push((node, Reply { delay, samples, downtime }));
-                }
-                Event::Message(..) => {}
-                Event::Disconnected(node) => drop(nodes.remove(&node)),
+            let reply = self.convert_reply(node, send_time, max_age, samples, downtime);
+            if self.fastest_replies.get(&node).is_none_or(|fastest| reply.delay < fastest.delay) {
+                self.fastest_replies.insert(node, reply);
             }
         }
-        replies
+    }
+
+    fn convert_reply(
+        &self,
+        node: NodeId,
+        send_time: Instant,
+        max_age: Duration,
+        samples: Vec<CommitSample>,
+        downtime: Option<DowntimeSample>,
+    ) -> Reply {
+        let (reply_time, delay) = (self.clock.get_current_time(), send_time.elapsed());
+        let convert_age =
+            |age: Duration| reply_time - Duration::from_millis(age.min(max_age).as_millis() as u64);
+        let convert_sample = |CommitSample { age, duration, log_end }| {
+            // The node has measured `age` at some time between the request and the reply.
+            let end_time = convert_age(age);
+            (node, Observation { start_time: end_time - delay - duration, end_time, log_end })
+        };
+        let samples = samples.into_iter().map(convert_sample).collect();
+        let downtime = downtime.filter(|_| delay <= MAX_DOWNTIME_DELAY);
+        let downtime = downtime.filter(|downtime| downtime.min_age < max_age).map(
+            |DowntimeSample { max_age: flush_age, min_age, log_end }| Downtime {
+                // A flush before `start_time` dates no later record: its clock may have been slow.
+                first_time: if flush_age > max_age + MAX_CLOCK_ERROR {
+                    self.start_time
+                } else {
+                    convert_age(flush_age)
+                },
+                last_time: convert_age(min_age),
+                log_end,
+            },
+        );
+        Reply { delay, samples, downtime }
     }
 }

@@ -13,6 +13,8 @@ use celldb_protocol::map_service::ReplicaStatus;
 use celldb_protocol::{CellMap, Lsn, NodeId, Record, RecordKind};
 use jiff::Timestamp;
 
+use crate::format::state::GroupState;
+
 /// A read quorum.
 pub(super) const MIN_REPLICA_COUNT: usize = 3;
 /// Samples of different nodes that are this close belong to one round.
@@ -71,14 +73,35 @@ pub(super) fn merge_samples(mut samples: Samples) -> Vec<Observation> {
     observations
 }
 
-/// Returns the observation that spans `samples`, which are sorted, if they are from a read quorum.
+/// Returns the observation of `samples`, which are sorted, if they are from a read quorum. It starts
+/// with the latest read quorum among them, so that a slow replica does not widen it.
 fn merge_round(samples: &[(NodeId, Observation)]) -> Option<Observation> {
-    let ends = BTreeMap::from_iter(samples.iter().map(|(node, sample)| (node, sample.log_end)));
+    let last_samples = BTreeMap::from_iter(samples.iter().copied()).into_values();
+    let (mut start_times, ends): (Vec<_>, Vec<_>) =
+        last_samples.map(|sample| (sample.start_time, sample.log_end)).unzip();
+    start_times.sort_unstable();
     Some(Observation {
-        start_time: samples.iter().map(|(_, sample)| sample.start_time).min()?,
+        start_time: *start_times.iter().nth_back(MIN_REPLICA_COUNT - 1)?,
         end_time: samples.last()?.1.end_time,
-        log_end: merge_log_ends(&Vec::from_iter(ends.into_values()))?,
+        log_end: merge_log_ends(&ends)?,
     })
+}
+
+/// Returns whether `observations`, which are sorted, date a record after `state` less precisely than
+/// `tolerance`. The records before a group's first round need no time.
+pub(super) fn has_undated_records(
+    state: &GroupState,
+    observations: &[Observation],
+    tolerance: Duration,
+) -> bool {
+    let (mut time, mut position) = (state.time, (state.marker_lsn, state.cursor.last_lsn));
+    state.time != Timestamp::default()
+        && observations.iter().any(|&Observation { start_time, end_time, log_end }| {
+            let next_position = (log_end.marker_lsn, log_end.tail_lsn);
+            let is_undated = next_position != position && end_time > time + tolerance;
+            (time, position) = (time.max(start_time), next_position);
+            is_undated
+        })
 }
 
 impl Observation {
@@ -131,7 +154,7 @@ mod tests {
             samples.map(|(node, time, lsn)| (NodeId(node), build_observation([time; 2], lsn)));
         assert_eq!(
             merge_samples(samples.into()),
-            [build_observation([1000, 2000], 9), build_observation([1700, 2150], 10)]
+            [build_observation([1000, 2000], 9), build_observation([2000, 2150], 10)]
         );
     }
 
@@ -141,6 +164,36 @@ mod tests {
         let samples =
             samples.map(|(node, times, lsn)| (NodeId(node), build_observation(times, lsn)));
         assert_eq!(merge_samples(samples.into()), [build_observation([1000, 5020], 7)]);
+    }
+
+    #[test]
+    fn starts_round_with_latest_read_quorum() {
+        let samples = [
+            (1, [4990, 5000]),
+            (2, [1000, 5010]),
+            (3, [5010, 5020]),
+            (4, [5020, 5030]),
+            (4, [5030, 5040]),
+        ];
+        let samples = samples.map(|(node, times)| (NodeId(node), build_observation(times, 7)));
+        assert_eq!(merge_samples(samples.into()), [build_observation([4990, 5040], 7)]);
+    }
+
+    #[test]
+    fn finds_undated_records_only_where_log_has_changed() {
+        let time = Timestamp::from_second(1).unwrap();
+        let mut state = GroupState { time, marker_lsn: Lsn(1), ..GroupState::default() };
+        state.cursor.last_lsn = Lsn(7);
+        for (observations, expected) in [
+            ([([9000, 9100], 7), ([12_000, 12_000], 8)], false),
+            ([([9000, 9100], 7), ([12_000, 12_001], 8)], true),
+            ([([3900, 4000], 8), ([20_000, 20_000], 8)], false),
+            ([([3900, 4001], 8), ([5000, 5000], 8)], true),
+        ] {
+            let observations = observations.map(|(times, lsn)| build_observation(times, lsn));
+            let is_undated = has_undated_records(&state, &observations, Duration::from_secs(3));
+            assert_eq!(is_undated, expected, "{observations:?}");
+        }
     }
 
     #[test]

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use celldb_archive::Timestamp;
 
+use super::mock_s3::{MockS3, Verdict};
 use super::{
     add_entries, create_source, enable_archive, list_log_nodes, read_metric, read_node_metric,
-    restore, wait_until_archived,
+    restore, wait_past_tolerance, wait_until_archived,
 };
 use crate::harness::{TestRegion, connect, replace_hosts, wait_until};
 
@@ -53,4 +54,29 @@ async fn archives_without_control_and_zone_and_fences_resumed_writers() {
     for name in ["gaps_total", "damage_total"] {
         assert_eq!(read_metric(&region, name).await, [0.0; 9], "{name}");
     }
+}
+
+#[tokio::test]
+async fn waits_for_samples_of_zone_that_stalls_when_outage_ends() {
+    let (region, store) = MockS3::start_region(|_| {}).await;
+    let client = create_source(&region).await;
+    wait_until_archived(&region, 0).await;
+    store.set_rule(|_| Verdict::Deny);
+    add_entries(&client, 1).await;
+    let time_option = wait_past_tolerance().await;
+    wait_past_tolerance().await;
+    add_entries(&client, 1).await;
+    let list_names = |zone_index: usize| {
+        let zone = &region.get_config().zones[zone_index];
+        list_log_nodes(&region).filter(move |node| node.zone == *zone).map(|node| &node.name)
+    };
+    // Zone 0 loses its samples, so a read quorum needs those of zone 1.
+    list_names(0).for_each(|name| region.restart_node(name));
+    region.wait_until_healthy().await;
+    list_names(1).for_each(|name| region.region.freeze_node(name).unwrap());
+    store.set_rule(|_| Verdict::Serve);
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    list_names(1).for_each(|name| region.region.resume_node(name).unwrap());
+    wait_until_archived(&region, 2).await;
+    assert_eq!(restore(&region, &time_option).await, Ok(1));
 }
