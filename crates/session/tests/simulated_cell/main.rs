@@ -14,6 +14,7 @@ mod faults;
 mod handoffs;
 mod interleavings;
 mod load_limits;
+mod local_time_guards;
 mod log;
 mod migrations;
 mod network;

@@ -198,6 +198,14 @@ impl TimeZone {
         }
     }
 
+    /// Returns the microseconds east of UTC a day before and after `local`. They differ near a
+    /// transition, where a local time may have either.
+    pub fn list_nearby_offsets(&self, local: Timestamp) -> [i64; 2] {
+        [-MICROS_PER_DAY, MICROS_PER_DAY].map(|shift| {
+            self.get_offset(Timestamp(local.0.saturating_add(shift))) * MICROS_PER_SECOND
+        })
+    }
+
     pub(super) fn get_abbreviation(&self, instant: Timestamp) -> String {
         match &self.rules {
             Rules::Fixed { .. } => split_posix_abbreviation(self.get_name()).0.to_owned(),

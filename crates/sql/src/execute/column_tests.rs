@@ -198,7 +198,7 @@ impl ColumnTest {
             }
             _ => operands.is_none(),
         };
-        executor.environment.host.record_tested_row(&TestedRow {
+        let tested_row = TestedRow {
             row,
             column: ColumnMask::from_iter([self.column_id]),
             operands,
@@ -209,7 +209,18 @@ impl ColumnTest {
                 .as_ref()
                 .zip(value)
                 .and_then(|(bound, value)| KnownBound::new(bound, value)),
-        });
+        };
+        let host = executor.environment.host;
+        host.record_tested_row(&tested_row);
+        // A time without a zone may be in UTC, as above, or in the zone of the session.
+        if let (Some(operands), Some(Value::Timestamp(local_time))) = (operands, value) {
+            for offset in host.get_time_zone().list_nearby_offsets(*local_time) {
+                let convert = |time: Option<i64>| time.map(|time| time.saturating_sub(offset));
+                let (value, bound) = (convert(operands.value), convert(operands.bound));
+                let operands = Some(TestOperands { value, bound, ..operands });
+                host.record_tested_row(&TestedRow { operands, ..tested_row });
+            }
+        }
     }
 }
 
