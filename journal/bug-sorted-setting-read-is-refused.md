@@ -19,6 +19,6 @@
 
 Joins, and the bodies of SQL functions, are not analyzed. A `DISTINCT` that needs them for the proof stays refused.
 
-**Open.** With `ORDER BY` and `LIMIT`, or beside a volatile output, PostgreSQL calls a PL/pgSQL function after the sort, between the triggers. It also skips the sort for `ORDER BY` of `WITH ORDINALITY`. Here every row gets the initial value, as in 4ea0cca. No fix was tried. `limited_sort_reads_the_setting_of_each_trigger` is expected to fail.
+[Reads that follow the sort](bug-limited-sort-misses-setting-of-trigger.md) are refused too.
 
 **Tests.** `accepts_setting_reads_that_precede_the_first_trigger_in_every_plan` and `refuses_setting_reads_that_an_ordered_scan_alternates_with_triggers` in `crates/sql/tests/compiler/call_order.rs`.

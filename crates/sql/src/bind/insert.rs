@@ -98,7 +98,14 @@ impl Binder<'_> {
             };
             return rows.iter().map(bind_row).collect::<SqlResult<_>>().map(InsertSource::Values);
         }
-        let query = self.bind_query(source, None)?;
+        let has_trigger = self
+            .catalog
+            .get_triggers()
+            .any(|trigger| trigger.table_id == table.id && trigger.is_before);
+        let was_trigger_source = std::mem::replace(&mut self.is_trigger_source, has_trigger);
+        let query = self.bind_query(source, None);
+        self.is_trigger_source = was_trigger_source;
+        let query = query?;
         builder.check_value_count(query.columns.len(), insert)?;
         if let QueryBody::Select(select) = &query.body {
             for (output, &index) in select.outputs.iter().zip(&builder.column_indexes) {

@@ -36,6 +36,7 @@ mod row_identifier;
 mod scan_effects;
 mod scope;
 mod select;
+mod sorted_setting_reads;
 mod subplan;
 mod subscript_assignment;
 mod table;
@@ -105,6 +106,8 @@ pub(crate) struct Binder<'a> {
     joined_table_ids: Vec<SourceId>,
     /// The common tables for which [`Binder::has_sort`] holds.
     sorted_table_ids: Vec<SourceId>,
+    /// Whether the query being bound is the source of an `INSERT` into a table with a `BEFORE` trigger.
+    is_trigger_source: bool,
     /// Each common table with each of its [`Binder::list_volatile_function_ids`].
     table_function_ids: BTreeSet<(SourceId, Oid)>,
 
@@ -251,6 +254,7 @@ impl<'a> Binder<'a> {
             queried_table_ids: BTreeSet::new(),
             joined_table_ids: Vec::new(),
             sorted_table_ids: Vec::new(),
+            is_trigger_source: false,
             table_function_ids: BTreeSet::new(),
 
             record_outputs: Vec::new(),

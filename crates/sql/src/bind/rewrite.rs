@@ -149,6 +149,7 @@ impl Binder<'_> {
                 output.contains(&is_postponed)
                     && (!is_key(output) || select.outputs[..index].contains(output))
             });
+        let late_indexes = self.list_late_setting_reads(&select, has_postponed_output);
         if !distinct_keys.is_empty() {
             check_no_set_call(
                 select.get_projection().chain(&distinct_keys),
@@ -157,8 +158,8 @@ impl Binder<'_> {
             Ok(self.rewrite_distinct_on(select, distinct_keys))
         } else if has_call(Expr::is_set_call) {
             self.rewrite_set_calls(select)
-        } else if !locks.is_empty() || has_postponed_output {
-            Ok(self.evaluate_after_sort(select, locks, is_postponed))
+        } else if !locks.is_empty() || has_postponed_output || !late_indexes.is_empty() {
+            Ok(self.evaluate_after_sort(select, locks, is_postponed, &late_indexes))
         } else {
             Ok(select)
         }
@@ -184,12 +185,14 @@ impl Binder<'_> {
         Split { outer, ..split }
     }
 
-    /// Takes `locks` and calls volatile functions in sorted order, and only until the limit.
+    /// Takes `locks` and calls volatile functions in sorted order, and only until the limit. In the
+    /// outputs at `late_indexes`, that applies to all user-defined functions.
     fn evaluate_after_sort(
         &mut self,
         mut select: Select,
         locks: Vec<Expr>,
         is_postponed: fn(&Expr) -> bool,
+        late_indexes: &[usize],
     ) -> Select {
         let (order_by, output_count) = (std::mem::take(&mut select.order_by), select.outputs.len());
         select.outputs.extend(locks);
@@ -203,7 +206,18 @@ impl Binder<'_> {
             })
             .map(|(index, output)| (index, output.take()))
             .collect();
+        let late_outputs =
+            Vec::from_iter(late_indexes.iter().map(|&index| (index, select.outputs[index].take())));
         let mut split = self.split(select, is_postponed);
+        for (index, mut output) in late_outputs {
+            output.fold_null_calls();
+            split.move_inside(&mut output, |node| {
+                is_volatile_call(node)
+                    || node.get_callee().and_then(Callee::get_user_function_id).is_some()
+                    || node.get_query().is_some_and(Query::is_volatile)
+            });
+            split.outer.outputs[index] = output;
+        }
         for (index, mut output) in key_outputs {
             split.move_inside(&mut output, |_| false);
             split.outer.outputs[index] = output;

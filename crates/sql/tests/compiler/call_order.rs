@@ -419,12 +419,40 @@ fn refuses_setting_reads_that_an_ordered_scan_alternates_with_triggers() {
     }
 }
 
-/// A known issue: PostgreSQL calls the function after the sort, and celldb before it.
+/// PostgreSQL calls the function after the sort, and stores 0, 1 and 2.
 #[test]
-#[should_panic(expected = "0 0 0")]
-fn limited_sort_reads_the_setting_of_each_trigger() {
-    let query = "SELECT id, get_context(id) FROM request ORDER BY priority LIMIT 3";
-    assert_eq!(get_inserted_contexts(query), "0 1 2");
+fn refuses_setting_reads_that_follow_the_sort() {
+    let queries = [
+        "SELECT id, get_context(id) FROM request ORDER BY priority LIMIT 3",
+        "SELECT id, get_context(1) FROM request ORDER BY priority LIMIT 3",
+        "SELECT id, get_context(id) FROM request ORDER BY priority LIMIT ALL",
+        "SELECT id, get_context(id) FROM request ORDER BY priority LIMIT 3 FOR UPDATE",
+        "SELECT id + (random() * 0)::int, get_context(id) FROM request ORDER BY priority",
+        "SELECT id, get_context(id) FROM unnest(ARRAY[1, 2, 3]) WITH ORDINALITY AS item (id, number) ORDER BY number",
+    ];
+    assert_eq!(queries.map(get_inserted_contexts), ["0A000"; 6]);
+}
+
+#[test]
+fn accepts_sorted_setting_reads_that_miss_no_change() {
+    for (query, expected) in [
+        ("SELECT id, get_context(id) || id FROM request ORDER BY -priority LIMIT 1 OFFSET 1", "02"),
+        ("SELECT id, get_context(id) FROM request ORDER BY 2 LIMIT 3", "0 0 0"),
+        ("SELECT id, get_inlined_context(id) FROM request ORDER BY priority LIMIT 3", "0 0 0"),
+        (
+            "SELECT id, get_context(id) FROM unnest(ARRAY[1, 2, 3]) WITH ORDINALITY AS item (id, number) ORDER BY number DESC",
+            "0 0 0",
+        ),
+    ] {
+        assert_eq!(get_inserted_contexts(query), expected, "{query}");
+    }
+    let database = Database::new(&format!(
+        "{CONTEXT_SCHEMA};
+         CREATE FUNCTION get_label(int) RETURNS text STABLE LANGUAGE plpgsql
+             AS $$ BEGIN RETURN concat(current_setting('app.other', true), $1); END $$"
+    ));
+    let statement = "INSERT INTO event SELECT id, get_label(id) FROM generate_series(1, 3) AS id GROUP BY id ORDER BY -id LIMIT 2";
+    assert_eq!(get_outcome(database, statement, "SELECT context FROM event"), "3 2");
 }
 
 #[test]
