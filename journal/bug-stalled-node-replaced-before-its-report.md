@@ -6,9 +6,9 @@
 
 **Cause.** A node fell silent after a stall of 3 s, but reported the request only once that had used 0.25 s of CPU. With less than 8% of a core, the silence came first. The third owner thus ran the request before the database was quarantined.
 
-**Fix.** The node keeps sending heartbeats while one unreported request has the thread and the thread's CPU time still grows, for at most 30 s. A blocked thread still falls silent after 3 s. The cost is a later failover from an endless request on a host that is short of CPU.
+**Fix.** The node keeps sending heartbeats while one unreported request has the thread and the thread's CPU time still grows, for at most 8 s. A blocked thread still falls silent after 3 s. The cost is a later failover from an endless request on a host that is short of CPU.
 
-**Failed attempts.** Waiting only if the request's average rate would reach 0.25 s within 20 s still lost the third node in 2 of 8 runs, at about 1% of a core. Counting the wait for a core as CPU time was rejected, because it would attribute a host's overload to any request.
+**Failed attempts.** A limit of 30 s let a starved owner keep its groups for 18.5 s during a large commit, as the independent tester of recent fixes (a model) showed. With 8 s, a request that gets under 3% of a core can still stall a third node. Waiting only if the request's average rate would reach 0.25 s within 20 s still lost the third node in 2 of 8 runs, at about 1% of a core. Counting the wait for a core as CPU time was rejected, because it would attribute a host's overload to any request.
 
 **Test.** `reports_request_with_small_cpu_share_before_the_node_falls_silent` in `crates/compute/src/watchdog/stall.rs`.
 

@@ -15,7 +15,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_CPU_TIME: Duration = Duration::from_millis(250);
 /// On a host that is short of CPU, a request needs longer than [`STALL_TIMEOUT`] to use
 /// [`MIN_CPU_TIME`]. Unless its thread is blocked, the node keeps its groups for up to this long.
-const ATTRIBUTION_TIMEOUT: Duration = Duration::from_secs(30);
+/// It leaves time to replace a stalled owner within the promised 10 s.
+const ATTRIBUTION_TIMEOUT: Duration = Duration::from_secs(8);
 /// A thread counts as blocked once its CPU time has not changed for this long.
 const MIN_BLOCKED_DURATION: Duration = Duration::from_secs(2);
 /// A request that has not yielded for this long may be the start of a stall.
@@ -160,8 +161,8 @@ mod tests {
 
     #[test]
     fn reports_request_with_small_cpu_share_before_the_node_falls_silent() {
-        let expected = (MIN_CPU_TIME * 40 + SAMPLE_INTERVAL, Some(DatabaseId(7)));
-        assert_eq!(run_until_stalled(|elapsed| elapsed / 40), expected);
+        let expected = (MIN_CPU_TIME * 20 + SAMPLE_INTERVAL, Some(DatabaseId(7)));
+        assert_eq!(run_until_stalled(|elapsed| elapsed / 20), expected);
     }
 
     #[test]
