@@ -4,13 +4,15 @@ use std::rc::Rc;
 
 use celldb_engine::Receipt;
 use celldb_postgres_wire::backend::{self, EmptyMessage, Severity};
-use celldb_protocol::session::{IsolationLevel, Phase, TransactionModes, TransactionState};
+use celldb_protocol::session::{
+    IsolationLevel, Phase, StateChange, TransactionModes, TransactionState,
+};
 use celldb_sql::CommandTag;
 use celldb_sql_parser::ast::{self, ChannelCommand, TransactionStatement};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::Session;
-use super::transaction::Status;
+use super::transaction::{SessionMark, Status};
 use crate::receipt;
 
 /// How a statement has ended. The client learns of it only after any commit that follows.
@@ -87,11 +89,12 @@ impl Session {
             }
             TransactionStatement::Savepoint(name) => {
                 self.require_explicit_block("SAVEPOINT")?;
-                self.block.create_savepoint(
-                    name,
-                    self.portals.get_last_id(),
-                    &mut self.output.gate,
-                )?;
+                let session_mark = SessionMark {
+                    last_portal_id: self.portals.get_last_id(),
+                    has_temporary_objects: self.has_temporary_objects
+                        && !self.has_dropped_temporary_objects,
+                };
+                self.block.create_savepoint(name, session_mark, &mut self.output.gate)?;
                 "SAVEPOINT"
             }
             TransactionStatement::Release(name) => {
@@ -101,10 +104,11 @@ impl Session {
             }
             TransactionStatement::RollbackTo(name) => {
                 self.require_explicit_block("ROLLBACK TO SAVEPOINT")?;
-                let last_portal_id =
+                let session_mark =
                     self.block.roll_back_to_savepoint(name, &mut self.output.gate)?;
-                self.portals.remove_after(last_portal_id);
-                self.finish_temporary_drop(false);
+                self.portals.remove_after(session_mark.last_portal_id);
+                self.has_dropped_temporary_objects =
+                    self.has_temporary_objects && !session_mark.has_temporary_objects;
                 "ROLLBACK"
             }
             TransactionStatement::SetModes(modes) => {
@@ -201,7 +205,7 @@ impl Session {
         self.portals.commit();
         self.attachment.engine.finish_sequence_creations(true);
         self.output.gate.finish_transaction(true);
-        self.finish_temporary_drop(true);
+        self.finish_temporary_changes(true);
         self.block.finish();
         self.restart_point = None;
         if let Some(modes) = chained_modes {
@@ -244,7 +248,12 @@ impl Session {
             if !needs_receipt {
                 break (mark, None);
             }
-            let reply = receipt::encode_reply(&self.output);
+            let mut reply = receipt::encode_reply(&self.output);
+            // The pending progress gets this change only after the commit, which may still fail.
+            if self.has_dropped_temporary_objects && !self.has_locks_or_listener() {
+                let change = StateChange::SessionLocks(false);
+                reply = reply.and_then(|reply| receipt::append_change(&reply, change));
+            }
             if reply.is_some() || !has_earlier_output {
                 break (mark, Some(receipt::create_receipt(self.key, self.sequence, reply)));
             }
@@ -300,7 +309,7 @@ impl Session {
         self.portals.roll_back();
         self.attachment.engine.finish_sequence_creations(false);
         self.output.gate.finish_transaction(false);
-        self.finish_temporary_drop(false);
+        self.finish_temporary_changes(false);
         self.block.finish();
         self.restart_point = None;
     }

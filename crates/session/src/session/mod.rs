@@ -161,6 +161,8 @@ pub struct Session {
     /// Whether a Sync or the end of the query follows the running statement.
     is_last_statement: bool,
     has_temporary_objects: bool,
+    /// The session had none of them before the open transaction.
+    has_only_uncommitted_temporary_objects: bool,
     /// The open transaction has dropped the last of them.
     has_dropped_temporary_objects: bool,
     /// The value that the gateway has.
@@ -201,6 +203,7 @@ impl Session {
             is_multi_statement: false,
             is_last_statement: false,
             has_temporary_objects: false,
+            has_only_uncommitted_temporary_objects: false,
             has_dropped_temporary_objects: false,
             has_session_locks: false,
             simple_query_backoff: Backoff::default(),
@@ -432,12 +435,14 @@ impl Session {
         if !self.output.progress.transaction.has_statements() {
             self.output.record_sequence_values(false);
         }
-        let has_locks = self.attachment.engine.has_session_locks()
-            || self.has_temporary_objects
-            || self.listener.is_some();
+        let has_locks = self.has_locks_or_listener() || self.has_temporary_objects;
         if std::mem::replace(&mut self.has_session_locks, has_locks) != has_locks {
             self.output.progress.changes.push(StateChange::SessionLocks(has_locks));
         }
+    }
+
+    fn has_locks_or_listener(&self) -> bool {
+        self.attachment.engine.has_session_locks() || self.listener.is_some()
     }
 
     /// Yields and sends a partial reply, if either is due, between two messages or statements.

@@ -15,13 +15,19 @@ impl Session {
     pub(super) fn track_temporary_objects(&mut self, catalog: &Catalog) {
         let has_objects = catalog.find_temporary_schema().is_some();
         self.has_dropped_temporary_objects = self.has_temporary_objects && !has_objects;
+        self.has_only_uncommitted_temporary_objects |=
+            has_objects && !self.has_temporary_objects && self.block.has_writes();
         if has_objects || !self.block.has_writes() {
             self.set_temporary_objects(has_objects);
         }
     }
 
-    pub(super) fn finish_temporary_drop(&mut self, is_committed: bool) {
-        if std::mem::take(&mut self.has_dropped_temporary_objects) && is_committed {
+    /// Applies the commit or the rollback of the whole transaction.
+    pub(super) fn finish_temporary_changes(&mut self, is_committed: bool) {
+        let are_dropped = std::mem::take(&mut self.has_dropped_temporary_objects);
+        let are_uncommitted = std::mem::take(&mut self.has_only_uncommitted_temporary_objects);
+        let are_absent = if is_committed { are_dropped } else { are_uncommitted };
+        if are_absent {
             self.set_temporary_objects(false);
         }
     }

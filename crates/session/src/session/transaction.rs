@@ -26,12 +26,20 @@ pub enum Status {
     Failed,
 }
 
+/// What a savepoint records of the session outside its [`TransactionBlock`].
+#[derive(Clone, Copy)]
+pub struct SessionMark {
+    /// The last portal that is older than the savepoint.
+    pub last_portal_id: u64,
+    pub has_temporary_objects: bool,
+}
+
 struct Savepoint {
     name: String,
     engine: celldb_engine::Savepoint,
     settings: Rc<Values>,
     modes: TransactionModes,
-    last_portal_id: u64,
+    session_mark: SessionMark,
     /// For the part of `settings` that the previous savepoint does not have.
     _charge: Charge,
 }
@@ -295,7 +303,7 @@ impl TransactionBlock {
     pub fn create_savepoint(
         &mut self,
         name: &str,
-        last_portal_id: u64,
+        session_mark: SessionMark,
         gate: &mut OutputGate,
     ) -> SqlResult<()> {
         if self.is_lost {
@@ -312,7 +320,7 @@ impl TransactionBlock {
             engine,
             settings,
             modes,
-            last_portal_id,
+            session_mark,
             _charge,
         });
         Ok(())
@@ -329,29 +337,33 @@ impl TransactionBlock {
         self.record_access(gate).release_savepoint(savepoint)
     }
 
-    /// Returns the identifier of the last portal that is older than the savepoint.
+    /// Returns the `session_mark` with which the savepoint was created.
     ///
     /// A lost block accepts any `name` and stays lost, so that its next statement or its `COMMIT` gets
     /// the error. Drivers ignore an error here, and psycopg may then roll back the outer block silently.
-    pub fn roll_back_to_savepoint(&mut self, name: &str, gate: &mut OutputGate) -> SqlResult<u64> {
+    pub fn roll_back_to_savepoint(
+        &mut self,
+        name: &str,
+        gate: &mut OutputGate,
+    ) -> SqlResult<SessionMark> {
         if self.is_lost {
             self.status = Status::Explicit;
-            return Ok(u64::MAX);
+            return Ok(SessionMark { last_portal_id: u64::MAX, has_temporary_objects: true });
         }
         let result = self.restore_savepoint(self.find_savepoint(name)?, gate);
         self.rollback_error = result.as_ref().err().cloned().map(Box::new);
         result
     }
 
-    fn restore_savepoint(&mut self, index: usize, gate: &mut OutputGate) -> SqlResult<u64> {
+    fn restore_savepoint(&mut self, index: usize, gate: &mut OutputGate) -> SqlResult<SessionMark> {
         self.savepoints.truncate(index + 1);
-        let Savepoint { engine, ref settings, modes, last_portal_id, .. } = self.savepoints[index];
+        let Savepoint { engine, ref settings, modes, session_mark, .. } = self.savepoints[index];
         let settings = Rc::clone(settings);
         self.record_access(gate).rollback_to_savepoint(engine)?;
         self.context.settings.borrow_mut().transaction_modes = Some(modes);
         self.context.settings.borrow_mut().roll_back_to(settings);
         self.status = Status::Explicit;
-        Ok(last_portal_id)
+        Ok(session_mark)
     }
 
     fn find_savepoint(&self, name: &str) -> SqlResult<usize> {

@@ -175,6 +175,45 @@ fn a_client_cannot_drop_the_temporary_schema_of_another_session() {
     });
 }
 
+/// Requests, and whether their session has state that a takeover loses afterwards.
+fn list_temporary_table_requests() -> [(String, bool); 15] {
+    let (create, drop) = ("CREATE TEMP TABLE drafts AS SELECT 5 AS id", "DROP TABLE drafts");
+    [
+        (format!("{create}; INSERT INTO items TABLE drafts; {drop}"), false),
+        (format!("{create}; DISCARD TEMP"), false),
+        (format!("BEGIN; {create}; COMMIT; {drop}"), false),
+        (format!("BEGIN; {create}; ROLLBACK"), false),
+        (format!("{create}; SELECT 1 / 0"), false),
+        (format!("BEGIN; SAVEPOINT a; {create}; ROLLBACK TO a; COMMIT"), false),
+        (format!("BEGIN; {create}; {drop}; SAVEPOINT a; {create}; ROLLBACK TO a; COMMIT"), false),
+        (format!("{create}; {drop}; {create}"), true),
+        (format!("{create}; {drop}; DO $$ BEGIN CREATE TEMP TABLE drafts (); END $$"), true),
+        (format!("BEGIN; {create}; COMMIT; BEGIN; {drop}; ROLLBACK"), true),
+        (format!("BEGIN; {create}; COMMIT; BEGIN; {drop}; {create}; ROLLBACK"), true),
+        (format!("BEGIN; {create}; SAVEPOINT a; {drop}; SAVEPOINT b; ROLLBACK TO a; COMMIT"), true),
+        (format!("BEGIN; {create}; SAVEPOINT a; DISCARD TEMP; ROLLBACK TO a; COMMIT"), true),
+        (format!("{create}; SELECT pg_advisory_lock(1); {drop}"), true),
+        (format!("{create}; LISTEN jobs; {drop}"), true),
+    ]
+}
+
+#[test]
+fn a_takeover_ends_a_session_only_if_its_temporary_table_still_exists() {
+    for is_reply_lost in [false, true] {
+        for (request, has_state) in list_temporary_table_requests() {
+            run_scenario(async |cell| {
+                let mut client = connect_with_table(&cell).await;
+                if !is_reply_lost {
+                    client.query(&request).await;
+                }
+                cell.network.set_cut(COMPUTE_NODES[0], GATEWAYS[0], true);
+                let answer = client.query(if is_reply_lost { &request } else { "BEGIN" }).await;
+                assert_eq!(answer.contains("FATAL 0800"), has_state, "{request}: {answer}");
+            });
+        }
+    }
+}
+
 #[test]
 fn a_retry_does_not_repeat_or_deny_a_notification() {
     let cases =
