@@ -36,6 +36,7 @@ mod lock_set;
 mod ordered_values;
 mod output;
 mod pinning;
+mod plan_updater;
 mod query_watch;
 mod rebase;
 mod row_changes;
@@ -67,6 +68,7 @@ use inputs::Inputs;
 pub(crate) use lock_set::LockSet;
 use ordered_values::{InputContext, OrderedValues};
 use pinning::{Prefix, PrefixState};
+use plan_updater::PlanUpdater;
 pub use query_watch::{QueryReads, TableWatch};
 use rebase::TimeTrial;
 pub use savepoints::Savepoint;
@@ -118,6 +120,7 @@ struct TransactionContext {
     /// See [`Transaction::start_recording_reads`].
     query_reads: RefCell<Option<Box<QueryReads>>>,
     time_trial: Cell<Option<TimeTrial>>,
+    plan_updater: PlanUpdater,
 }
 
 impl TransactionContext {
@@ -188,6 +191,7 @@ impl Transaction {
             prefix_state: Cell::default(),
             query_reads: RefCell::default(),
             time_trial: Cell::default(),
+            plan_updater: PlanUpdater::default(),
         };
         Self {
             history_charge: MemoryCharge::new(&context.session.database.memory),

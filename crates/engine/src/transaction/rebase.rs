@@ -1,8 +1,6 @@
 //! Moves a transaction to the newest version of its database.
 
-use std::rc::Rc;
-
-use celldb_sql::catalog::{Catalog, Oid};
+use celldb_sql::catalog::Oid;
 use celldb_sql::{Plan, SqlConnection, TableHost, TableLock, TableLockMode, TransactionState};
 use celldb_sql_types::{SqlError, SqlResult, SqlState, Timestamp, sql_error};
 
@@ -307,7 +305,10 @@ fn replay_statement(
     if plan.get_catalog().get_hash() != workspace.connection.catalog.get_hash() {
         *read_set = None;
     }
-    update_plan(plan, &workspace.connection.catalog).map_err(|_| create_serialization_error())?;
+    context
+        .plan_updater
+        .update_plan(plan, &workspace.connection.catalog)
+        .map_err(|_| create_serialization_error())?;
     let kind = if *is_rolled_back { RunKind::ReplayWithoutLocks } else { RunKind::Replay };
     if let Some(ReadSet { table_ids, lsn }) =
         read_set.as_ref().filter(|_| !context.locks.is_pinned())
@@ -369,18 +370,4 @@ fn finish_replay<T>(
         true => Err(ReplayError::Stale(run.discard(context, workspace)?)),
         false => Ok(run.keep(context)?.0),
     }
-}
-
-/// Compiles `plan` again if the schema has changed. The client must not notice the difference.
-pub(super) fn update_plan(plan: &mut Rc<Plan>, catalog: &Rc<Catalog>) -> SqlResult<()> {
-    if plan.get_catalog().get_hash() != catalog.get_hash() {
-        let new_plan = plan.recompile(catalog)?;
-        if new_plan.get_columns() != plan.get_columns()
-            || new_plan.get_parameter_types() != plan.get_parameter_types()
-        {
-            return Err(SqlError::changed_result_type());
-        }
-        *plan = new_plan;
-    }
-    Ok(())
 }

@@ -10,7 +10,6 @@ use super::history::{Outcome, RecordedStatement, SavepointCommand, Step};
 use super::host::read_clock;
 use super::inputs::Inputs;
 use super::lock_set::LockingMode;
-use super::rebase::update_plan;
 use super::run::{FinishedRun, Run, RunKind};
 use super::workspace::StatementTrace;
 use super::{Isolation, Transaction, TransactionContext, check_writable, is_transient};
@@ -38,8 +37,9 @@ impl Transaction {
     /// Implements `EXPLAIN`.
     pub fn explain(&mut self, plan: &Rc<Plan>) -> SqlResult<celldb_sql::Explanation> {
         let mut plan = plan.clone();
-        update_plan(&mut plan, &self.update_workspace()?.connection.catalog)?;
+        self.update_workspace()?;
         let (context, workspace) = self.split_workspace();
+        context.plan_updater.update_plan(&mut plan, &workspace.connection.catalog)?;
         let explain = |run: &Run| plan.explain(&workspace.connection.sql, run);
         let inputs = context.create_inputs();
         workspace.run_function(context, RunKind::Streamed, None, &inputs, explain).keep(context)?.0
@@ -71,8 +71,9 @@ impl Transaction {
                 self.pin_for_definition(plan.get_table_locks())?;
             }
             self.context.may_reader_continue.set(attempts.may_reader_continue());
-            let workspace = self.update_workspace_for(Some(&plan))?;
-            update_plan(&mut plan, &workspace.connection.catalog)?;
+            self.update_workspace_for(Some(&plan))?;
+            let (context, workspace) = self.split_workspace();
+            context.plan_updater.update_plan(&mut plan, &workspace.connection.catalog)?;
             let inputs = self.create_statement_inputs(&plan, statement_time, sink);
             inputs.is_statement_time_fixed.set(copy_time.is_some());
             let is_guarded = self.prepare_prefix(&plan)? || plan.only_validates_rows();

@@ -1,7 +1,10 @@
 //! Snapshots, and replay at the default isolation level.
 
-use celldb_engine::EngineOptions;
-use celldb_sql_types::sql_error;
+use std::rc::Rc;
+
+use celldb_engine::{EngineOptions, TransactionOptions};
+use celldb_sql::PlanCache;
+use celldb_sql_types::{SqlState, sql_error};
 
 use crate::harness::{run_test, run_test_with_options};
 
@@ -189,5 +192,29 @@ fn recording_of_long_setting_names_stays_within_the_memory_limit() {
         fixture.connect().run_all("DELETE FROM accounts WHERE id = 2");
         // The 10 MB of names have not been kept, so the query cannot be replayed.
         assert_eq!(client.run("COMMIT"), "40001");
+    });
+}
+
+#[test]
+fn repeated_statement_shares_its_plan_after_unrelated_ddl() {
+    const BATCH_ROW_COUNT: usize = 100;
+    run_test(|fixture| {
+        let client = fixture.connect();
+        client.run_all("CREATE TABLE items (id serial CHECK (id <= 300))");
+        let mut transaction = client.session.begin(TransactionOptions::default());
+        let catalog = transaction.get_catalog().unwrap();
+        let sql = "INSERT INTO items DEFAULT VALUES";
+        let plan = PlanCache::new(1 << 20).prepare(sql, &[], &catalog).unwrap();
+        for index in 0..3 {
+            fixture.connect().run_all(&format!("CREATE TABLE unrelated_{index} (id int)"));
+            for _ in 0..BATCH_ROW_COUNT {
+                transaction.execute(&plan, &[], &mut Vec::new()).unwrap();
+            }
+            // Each compiled plan in the history holds a reference to the catalog.
+            let reference_count = Rc::strong_count(&transaction.get_catalog().unwrap());
+            assert!(reference_count < BATCH_ROW_COUNT, "reference_count is {reference_count}");
+        }
+        let error = transaction.execute(&plan, &[], &mut Vec::new()).unwrap_err();
+        assert_eq!(error.state, SqlState::CHECK_VIOLATION);
     });
 }
