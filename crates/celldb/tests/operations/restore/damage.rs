@@ -53,6 +53,8 @@ async fn scheduled_check_reports_and_replaces_each_kind_of_lost_object() {
             let old_changes = list_objects(&region, "changes/1");
             add_entries(&client, 1).await;
             entry_count += 1;
+            // Otherwise the new object may have only records that precede the base.
+            wait_until_current(&region).await;
             wait_until("the entry is compacted", async || {
                 let changes = list_objects(&region, "changes/1");
                 changes.len() > old_changes.len() && list_objects(&region, "segments/1").is_empty()
