@@ -359,7 +359,16 @@ impl Catalog {
 
     /// Returns whether `function`, or one that it calls directly, names `current_setting`.
     pub(crate) fn has_setting_read(&self, function: &Function) -> bool {
-        let has_call = |function: &Function| function.body.has_word("current_setting");
+        self.has_shallow_call(function, "current_setting")
+    }
+
+    /// Like [`Catalog::has_setting_read`], for `currval` and `lastval`.
+    pub(crate) fn has_sequence_read(&self, function: &Function) -> bool {
+        ["currval", "lastval"].iter().any(|name| self.has_shallow_call(function, name))
+    }
+
+    fn has_shallow_call(&self, function: &Function, name: &str) -> bool {
+        let has_call = |function: &Function| function.body.has_word(name);
         has_call(function) || self.list_called_functions(function).any(has_call)
     }
 

@@ -471,3 +471,63 @@ fn accepts_upserts_that_assign_their_key_its_own_value() {
         assert_eq!(actual, expected, "{statement}");
     }
 }
+
+/// Returns the value that each row of `query` has read, or the SQLSTATE of its `INSERT` into `table`.
+fn get_inserted_sequence_values(table: &str, query: &str) -> String {
+    let database = Database::new(
+        "CREATE SEQUENCE counter; CREATE SEQUENCE other;
+         SELECT nextval('counter'), setval('other', 1);
+         CREATE TABLE event (id int, previous bigint);
+         CREATE TABLE entry (id int, previous bigint, number bigint DEFAULT nextval('counter'));
+         CREATE TABLE request (id int PRIMARY KEY, priority int);
+         INSERT INTO request VALUES (1, 1), (2, 2), (3, 3);
+         CREATE FUNCTION advance_counter() RETURNS trigger LANGUAGE plpgsql
+             AS $$ BEGIN PERFORM nextval('counter'); RETURN NEW; END $$;
+         CREATE TRIGGER counter BEFORE INSERT ON event FOR EACH ROW EXECUTE FUNCTION advance_counter();
+         CREATE FUNCTION get_counter(int) RETURNS bigint STABLE LANGUAGE plpgsql
+             AS $$ BEGIN RETURN currval('counter'); END $$;
+         CREATE FUNCTION get_nested() RETURNS bigint STABLE LANGUAGE sql AS 'SELECT get_counter(1)';
+         CREATE FUNCTION get_other() RETURNS bigint STABLE LANGUAGE sql AS $$ SELECT currval('other') $$",
+    );
+    let statement = format!("INSERT INTO {table} {query}");
+    get_outcome(database, &statement, &format!("SELECT previous FROM {table}"))
+}
+
+/// PostgreSQL stores 1, 2 and 3.
+#[test]
+fn refuses_stable_sequence_reads_that_alternate_with_nextval() {
+    for table in ["event", "entry"] {
+        for query in [
+            "SELECT id, get_counter(1) FROM request",
+            "SELECT id, get_counter(id) FROM request",
+            "SELECT id, get_nested() FROM generate_series(1, 3) AS id",
+            "SELECT id, get_counter(1) FROM (VALUES (1), (2), (3)) AS item (id)",
+            "SELECT id, get_counter(1) FROM (SELECT * FROM request) AS item",
+        ] {
+            assert_eq!(get_inserted_sequence_values(table, query), "0A000", "{table}: {query}");
+        }
+    }
+}
+
+#[test]
+fn accepts_stable_sequence_reads_that_miss_no_change() {
+    for (query, expected) in [
+        ("SELECT id, get_other() FROM request", "1 1 1"),
+        ("SELECT id, get_counter(1) FROM request WHERE priority = 1", "1"),
+        ("SELECT id, get_counter(1) FROM request LIMIT 1", "1"),
+        ("SELECT id, get_counter(1) FROM request ORDER BY priority", "1 1 1"),
+        ("SELECT id, get_counter(1) FROM request ORDER BY priority OFFSET 1 FOR UPDATE", "1 1"),
+        ("SELECT DISTINCT priority, get_counter(id) FROM request", "1 1 1"),
+    ] {
+        assert_eq!(get_inserted_sequence_values("event", query), expected, "{query}");
+    }
+}
+
+/// A known issue: PostgreSQL calls the function after the sort, and celldb before it.
+#[test]
+#[should_panic(expected = "1 1 1")]
+fn limited_sort_reads_the_sequence_value_of_each_trigger() {
+    let query = "SELECT id, get_counter(1) FROM request ORDER BY id LIMIT 3";
+    let actual = get_inserted_sequence_values("event", query);
+    assert!(["1 2 3", "0A000"].contains(&actual.as_str()), "{actual}");
+}

@@ -59,12 +59,18 @@ struct Progress {
 struct RunningSource {
     row_count: u32,
     slot_index: Option<usize>,
+    /// See [`Environment::track_stable_calls`].
+    tracks_stable_calls: bool,
 }
 
 impl CallOrder {
     /// Returns whether a running source has buffered a row that PostgreSQL would have processed.
     pub fn has_buffered_row(&self) -> bool {
         self.running_sources.borrow().iter().any(|source| source.row_count > 0)
+    }
+
+    fn is_tracking_stable_calls(&self) -> bool {
+        self.running_sources.borrow().last().is_some_and(|source| source.tracks_stable_calls)
     }
 
     fn get_positions(&self) -> Positions {
@@ -240,6 +246,13 @@ impl Environment<'_> {
         Ok((sink.1.into_rows(), sink.0.into_schedule()))
     }
 
+    /// Makes the innermost running source record the session accesses of every non-volatile call.
+    pub(in crate::execute) fn track_stable_calls(&self) {
+        if let Some(source) = self.call_history.order.running_sources.borrow_mut().last_mut() {
+            source.tracks_stable_calls = true;
+        }
+    }
+
     /// Lets later calls change the settings that the source of `schedule` has read, because
     /// PostgreSQL also computes all its rows first.
     pub(in crate::execute) fn discard_session_accesses(&self, schedule: &Schedule) {
@@ -258,7 +271,10 @@ impl Environment<'_> {
         let order = &self.call_history.order;
         let is_ahead = function.volatility == Volatility::Volatile && order.has_buffered_row();
         // A function that is not volatile sees no later change of a row, but does see that of a setting.
-        if !is_ahead && order.has_buffered_row() && function.body.has_word("current_setting") {
+        if !is_ahead
+            && order.has_buffered_row()
+            && (order.is_tracking_stable_calls() || function.body.has_word("current_setting"))
+        {
             let (result, mut log) = self.connection.procedural.log_rows(call);
             let (result, mut session_log) = (result?, RowLog::default());
             session_log.session = std::mem::take(&mut log.session);

@@ -31,7 +31,7 @@ fn is_limited(select: &Select) -> bool {
     select.limit.is_some() || select.offset.is_some()
 }
 
-fn has_aggregate(select: &Select) -> bool {
+pub(super) fn has_aggregate(select: &Select) -> bool {
     select.grouping.is_some()
         || select.get_projection().any(|expr| expr.contains(&Expr::is_window_call))
 }

@@ -7,6 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::WriteRun;
 use super::blocking_source::is_blocking_source;
 use super::late_outputs::{LateOutputs, is_order_observable};
+use super::sequence_reads::repeat_sequence_reads;
 use super::update::RowUpdate;
 use crate::catalog::{Oid, Table};
 use crate::execute::Executor;
@@ -35,6 +36,8 @@ pub(super) struct InsertPlan {
     reads_source_sequence: bool,
     /// See [`is_blocking_source`].
     has_blocking_source: bool,
+    /// See [`repeat_sequence_reads`].
+    has_sequence_reads: bool,
     rows: Vec<RowTemplate>,
     writer: TableWriter,
     keys: KeyWatcher,
@@ -181,7 +184,7 @@ impl InsertPlan {
         lowering: Lowering,
     ) -> SqlResult<(Self, Vec<ColumnRef>)> {
         let (mut late_outputs, mut has_sequence_conflict) = (None, false);
-        let mut has_blocking_source = false;
+        let (mut has_blocking_source, mut has_sequence_reads) = (false, false);
         let (query, source_columns, rows) = match source {
             InsertSource::Values(rows) => (None, Vec::new(), rows),
             InsertSource::Query { id, mut query, row } => {
@@ -204,6 +207,8 @@ impl InsertPlan {
                     late_outputs = LateOutputs::extract(&mut query, lowering)?.map(Box::new);
                 }
                 has_sequence_conflict = reads_source_sequence(&query, &row, returning);
+                has_sequence_reads =
+                    repeat_sequence_reads(&mut query, table, &row, lowering.catalog);
                 repeat_reads_for_triggers(&mut query, table, lowering.catalog);
                 (Some(lowering.lower_query(&query)?), columns, vec![row])
             }
@@ -254,6 +259,7 @@ impl InsertPlan {
                 late_outputs,
                 reads_source_sequence: has_sequence_conflict,
                 has_blocking_source,
+                has_sequence_reads,
                 rows,
                 writer,
                 keys,
@@ -359,9 +365,12 @@ impl<'p> WriteRun<'_, 'p, '_> {
         if insert.is_streaming {
             return executor.stream_query(query, inputs, &mut FunctionSink(insert_row)).map(drop);
         }
-        let (source_rows, schedule) = executor
-            .environment
-            .buffer_source(|sink| executor.stream_query(query, inputs, sink))?;
+        let (source_rows, schedule) = executor.environment.buffer_source(|sink| {
+            if insert.has_sequence_reads {
+                executor.environment.track_stable_calls();
+            }
+            executor.stream_query(query, inputs, sink)
+        })?;
         if insert.reads_source_sequence && source_rows.len() > 1 {
             return Err(SqlError::unsupported(
                 "currval in a default or in RETURNING, after nextval in the query of this INSERT,",

@@ -23,7 +23,7 @@ pub(super) struct LateOutputs {
     input_columns: Vec<ColumnRef>,
 }
 
-fn may_change_state(callee: &Callee) -> bool {
+pub(super) fn may_change_state(callee: &Callee) -> bool {
     callee.is_volatile_user_function() || callee.is_session_write()
 }
 

@@ -3,6 +3,7 @@
 mod blocking_source;
 mod insert;
 mod late_outputs;
+mod sequence_reads;
 mod update;
 
 use std::collections::BTreeSet;
