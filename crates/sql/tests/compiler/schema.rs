@@ -223,6 +223,15 @@ fn prints_the_fresh_alias_in_a_whole_row_reference() {
     }
 }
 
+/// A known issue: the output is printed as a subquery, which differs from the group key.
+#[test]
+#[should_panic(expected = "42803")]
+fn prints_a_whole_row_output_that_is_also_a_group_key() {
+    check_printed_view(&format!(
+        "SELECT invoice::text FROM public.invoice WHERE {SHADOWING_CONDITION} GROUP BY invoice::text"
+    ));
+}
+
 #[test]
 fn keeps_the_output_name_of_a_whole_row_with_a_fresh_alias() {
     for output in ["invoice::text", "(invoice.*)::text", "(SELECT invoice::text)", "invoice"] {
