@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use celldb_config::Address;
+use nix::sys::socket::setsockopt;
+use nix::sys::socket::sockopt::IpBindAddressNoPort;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
@@ -93,6 +95,8 @@ pub(crate) async fn connect(
     // An ephemeral port must not keep a restarting node from listening on the same number.
     socket.set_reuseaddr(true)?;
     if let Some(ip) = source_ip.filter(can_reach_target) {
+        // Otherwise `bind` needs a port that no socket has, not even a closed one in TIME_WAIT.
+        setsockopt(&socket, IpBindAddressNoPort, &true)?;
         socket.bind(SocketAddr::new(ip, 0))?;
     }
     let stream = timeout(connect_timeout, socket.connect(target)).await??;
@@ -114,4 +118,32 @@ pub(crate) fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     )?;
     let round_trip = RoundTrip::from_socket(stream);
     socket.set_tcp_user_timeout(Some(round_trip.extend_timeout(UNACKNOWLEDGED_DATA_TIMEOUT)))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use rustix::thread::{UnshareFlags, unshare_unsafe};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn connections_to_different_peers_share_source_ports() {
+        // SAFETY: `NEWNET` does not unshare the descriptor table.
+        if let Err(error) = unsafe { unshare_unsafe(UnshareFlags::NEWNET) } {
+            assert!(std::env::var_os("CI").is_none(), "cannot create a network namespace: {error}");
+            return eprintln!("skipped: cannot create a network namespace: {error}");
+        }
+        assert!(Command::new("ip").args(["link", "set", "lo", "up"]).status().unwrap().success());
+        std::fs::write("/proc/sys/net/ipv4/ip_local_port_range", "40000 40003").unwrap();
+        let (ip, mut connections) = (IpAddr::from([127, 0, 0, 1]), Vec::new());
+        for port in 10_000..10_008 {
+            let address = Address::from(SocketAddr::new(ip, port));
+            let listener = bind_listener(&address).unwrap();
+            let stream = connect(&address, Some(ip), MAX_ROUND_TRIP).await.unwrap();
+            assert!((40_000..=40_003).contains(&stream.local_addr().unwrap().port()));
+            connections.push((listener, stream));
+        }
+    }
 }
