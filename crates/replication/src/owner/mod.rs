@@ -12,6 +12,8 @@ mod leases;
 mod links;
 mod reach;
 mod succession;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -421,8 +423,12 @@ impl Owner {
         action(writer);
         if let Some(fencing_epoch) = writer.get_fencing_epoch() {
             tracing::info!(%group, epoch = %writer.get_epoch(), %fencing_epoch, "fenced");
-            // The next generation belongs to a repair, so no other node has taken over.
-            if fencing_epoch.generation != writer.get_epoch().generation + 1 {
+            // A repair has the next generation, and starts the one after it when it ends. In both
+            // cases, no other node has taken over.
+            let repair_generation = writer.get_epoch().generation + 1;
+            if fencing_epoch.generation != repair_generation
+                && fencing_epoch != Epoch::from_generation(repair_generation + 1)
+            {
                 self.succession.record_release(group, self.now);
             }
             if fencing_epoch.generation == writer.get_epoch().generation && !was_serving {
