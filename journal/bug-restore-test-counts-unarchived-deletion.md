@@ -1,0 +1,8 @@
+# A test destroyed its cell before a deletion was archived
+
+**Found by** CI: `restores_to_time_after_deletion_and_after_loss_of_cell` counted two archived databases instead of one.
+
+**Cause.** The test waited until the list of archived names had only the surviving database. That also holds just before
+the archive learns of a short-lived copy. The last head was from 67 ms before that copy's deletion.
+
+**Fix.** The test also waits until the archive is current. Its assertions are unchanged. The race was not reproduced.
