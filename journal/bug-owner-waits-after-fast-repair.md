@@ -9,6 +9,6 @@ and waited 0.3 s for reports, which is as long as the successor waits for it.
 
 **Fix.** The start of the generation after a repair also counts as that repair, so the owner resumes at once.
 
-**Limit.** An owner that gets the new map 0.3 s after its successor can still lose the group.
+**Limit.** An owner that gets the new map 0.3 s after its successor can still lose the group. One that has missed two separate changes, and has stale reports, may fence another owner once.
 
 **Test.** `resumes_at_once_after_a_repair_whose_first_map_it_has_missed` in `celldb-replication`.

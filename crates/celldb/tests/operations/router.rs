@@ -10,6 +10,7 @@ use crate::harness::{
     EXECUTABLE, TestRegion, connect, get_sqlstate, read_value, replace_hosts, wait_until,
     write_value,
 };
+use crate::maintenance::fetch_page;
 
 #[tokio::test]
 async fn routes_by_name_and_serves_one_cell_while_other_is_frozen() {
@@ -44,8 +45,19 @@ async fn closes_connections_to_dark_gateway() {
         &region.get_config().routers[0].client_address,
     );
     write_value(&url, 1).await;
+    // The router uses another zone until it has probed its own gateway after that has started.
+    let nodes = &region.get_config().cells[0].nodes;
+    let gateway = nodes.iter().find(|node| node.name == "cell1-gateway-a1").unwrap();
+    let mut clients = Vec::new();
+    wait_until("the router selects the gateway of its zone", async || {
+        clients.push(connect(&url).await.unwrap());
+        let metrics = fetch_page(&gateway.address, "/metrics").await;
+        let gauge = metrics.lines().find(|line| line.starts_with("celldb_gateway_connections"));
+        gauge.is_some_and(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap() > 1.0)
+    })
+    .await;
     let client = connect(&url).await.unwrap();
-    region.region.freeze_node("cell1-gateway-a1").unwrap();
+    region.region.freeze_node(&gateway.name).unwrap();
     wait_until("the router closes the connection", async || client.is_closed()).await;
     assert_eq!(read_value(&url).await, Ok(1));
 }
