@@ -193,7 +193,13 @@ def run_query(connection: Connection, steps: list[Step]) -> None:
         for step in steps
         for statement in STATEMENTS[step.kind]
     ]
-    cursor.execute("; ".join(["BEGIN", *statements, "COMMIT"]))
+    try:
+        cursor.execute("; ".join(["BEGIN", *statements, "COMMIT"]))
+    except psycopg.OperationalError:
+        # After ROLLBACK TO, psycopg sends DEALLOCATE ALL as a second request. The cursor has
+        # results only if the first one has succeeded, so its COMMIT is then acknowledged.
+        if cursor.pgresult is None:
+            raise
     for step in steps:
         for _ in STATEMENTS[step.kind]:
             cursor.nextset()
