@@ -26,4 +26,4 @@
 
 A node whose heartbeats are lost for the failure timeout during its stall is still replaced before its report.
 
-The independent tester of late fixes (a model) ran an owner's event loop at nice 19 beside four busy processes, during a 50 MB commit. Another client waited 4.2 to 30.5 s, and over 10 s in two of seven runs. Two runs before these fixes took 5.2 and 6.5 s, so this may be a regression. The probable cause is that any progress resets the stall's duration, so that several stalls add up. The fixes stay, because the old fault could stop every compute node of a cell.
+The [late takeover of a starved owner](bug-starved-owner-keeps-groups.md) was suspected to come from these fixes, but is older.

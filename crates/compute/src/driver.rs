@@ -19,6 +19,7 @@ use crate::heartbeat::HeartbeatThread;
 use crate::lease_clock::read_lease_clock;
 use crate::log_client::LogClient;
 use crate::pacing::RoundKind;
+use crate::watchdog;
 use crate::write_admission::describe_space_shortage;
 
 /// A served group counts as stalled after this long without a completed round.
@@ -120,6 +121,7 @@ impl Driver {
         }
         let is_reachable = owner.is_reachable();
         owner.set_available(is_reachable);
+        owner.set_starved(watchdog::is_starved());
         owner.tick(&mut outbox);
         if self.client.uses_leases {
             owner.renew_leases(read_lease_clock(), &mut outbox);

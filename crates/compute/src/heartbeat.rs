@@ -79,8 +79,11 @@ impl Exchange {
             }
             if !watchdog::has_failed() {
                 let published = self.own_heartbeat.borrow_and_update().clone();
-                let heartbeat =
-                    Heartbeat::Owner(adjust_claims(published, watchdog::is_report_pending()));
+                let mut heartbeat = adjust_claims(published, watchdog::is_report_pending());
+                if watchdog::is_starved() {
+                    allow_preemption(&mut heartbeat);
+                }
+                let heartbeat = Heartbeat::Owner(heartbeat);
                 recipients.iter().for_each(|recipient| sender.send(*recipient, &heartbeat));
             }
         }
@@ -127,12 +130,38 @@ fn adjust_claims(mut heartbeat: OwnerHeartbeat, is_report_pending: bool) -> Owne
     heartbeat
 }
 
+/// Lets other nodes take the groups of `heartbeat`, and keeps them from handing any back. Unlike a
+/// silent node, this one continues to serve if no other can do better.
+fn allow_preemption(heartbeat: &mut OwnerHeartbeat) {
+    heartbeat.is_healthy = false;
+    for claim in &mut heartbeat.claims {
+        claim.progress = claim.progress.min(Progress::Slow);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use celldb_protocol::heartbeat::GroupClaim;
     use celldb_protocol::{Epoch, GroupId};
 
     use super::*;
+
+    #[test]
+    fn starved_node_makes_no_timely_claim() {
+        let (group, epoch) = (GroupId(1), Epoch::default());
+        let claims = [Progress::Timely, Progress::Stalled].map(|progress| GroupClaim {
+            group,
+            epoch,
+            is_serving: true,
+            progress,
+        });
+        let mut heartbeat =
+            OwnerHeartbeat { is_healthy: true, claims: claims.into(), ..OwnerHeartbeat::default() };
+        allow_preemption(&mut heartbeat);
+        let progress = Vec::from_iter(heartbeat.claims.iter().map(|claim| claim.progress));
+        assert_eq!(progress, [Progress::Slow, Progress::Stalled]);
+        assert!(!heartbeat.is_healthy);
+    }
 
     #[test]
     fn served_group_cannot_be_preempted_while_a_report_is_pending() {

@@ -6,6 +6,7 @@
 mod memory;
 mod signals;
 mod stall;
+mod starvation;
 mod thread_clock;
 
 use std::io;
@@ -29,6 +30,7 @@ pub(crate) use self::memory::get_working_capacity;
 use self::memory::{MemoryAction, MemoryMonitor};
 pub use self::signals::start_crash_report;
 use self::stall::StallMonitor;
+use self::starvation::StarvationMonitor;
 use self::thread_clock::ThreadClock;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
@@ -38,6 +40,7 @@ const MAP_CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 static HAS_PROGRESSED: AtomicBool = AtomicBool::new(false);
 static HAS_FAILED: AtomicBool = AtomicBool::new(false);
 static IS_REPORT_PENDING: AtomicBool = AtomicBool::new(false);
+static IS_STARVED: AtomicBool = AtomicBool::new(false);
 
 /// Shows that the event loop runs.
 pub(crate) fn record_progress() {
@@ -55,6 +58,11 @@ pub(crate) fn is_report_pending() -> bool {
     IS_REPORT_PENDING.load(Ordering::Relaxed)
 }
 
+/// Returns whether the event loop gets too little CPU to serve its groups. It is false during a report.
+pub(crate) fn is_starved() -> bool {
+    IS_STARVED.load(Ordering::Relaxed)
+}
+
 /// Watches the calling thread, which must run the event loop.
 pub(crate) fn start_watchdog(
     network: Network,
@@ -66,6 +74,7 @@ pub(crate) fn start_watchdog(
     let cache_bytes = Arc::new(AtomicU64::new(0));
     let mut memory = MemoryMonitor::new(settings, cache_bytes.clone());
     let mut stalls = StallMonitor::new(ThreadClock::open_for_current_thread()?);
+    let mut starvation = StarvationMonitor::open_for_current_thread()?;
     let (cancellations, cancelled_databases) = mpsc::channel(1);
     spawn_event_loop("watchdog", async move || {
         let mut ticker = tokio::time::interval(SAMPLE_INTERVAL);
@@ -85,6 +94,10 @@ pub(crate) fn start_watchdog(
             }
             HAS_FAILED.store(stalls.is_stalled(), Ordering::Relaxed);
             IS_REPORT_PENDING.store(stalls.may_report_request(), Ordering::Relaxed);
+            let is_starved = starvation.take_sample(has_progressed);
+            if !IS_STARVED.swap(is_starved, Ordering::Relaxed) && is_starved {
+                tracing::warn!("the event loop is starved of CPU; other nodes may take its groups");
+            }
             match memory.take_sample(request.map(|request| request.database)) {
                 // If the queue is full, the next sample with growth repeats the cancellation.
                 Some(MemoryAction::CancelStatements(database)) => {
@@ -120,6 +133,7 @@ async fn publish_cache_size(engine: Engine, cache_bytes: Arc<AtomicU64>) {
 /// Commits the crash, and delivers the map so that the next owner knows of a quarantine in time.
 async fn report_crash(network: &Network, boot: BootId, database: DatabaseId, cause: CrashCause) {
     IS_REPORT_PENDING.store(true, Ordering::Relaxed);
+    IS_STARVED.store(false, Ordering::Relaxed);
     tracing::error!(%database, "a request has caused {cause}");
     let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     let change = MapChange::RecordCrash { database, crash: Crash { boot, cause, unix_seconds } };

@@ -152,6 +152,11 @@ impl Owner {
         self.misses_clients = misses_clients;
     }
 
+    /// While `is_starved`, the node preempts no owner. It still takes over groups without a claim.
+    pub fn set_starved(&mut self, is_starved: bool) {
+        self.succession.is_starved = is_starved;
+    }
+
     /// Returns the writer of `group` if it is serving.
     pub fn get_writer(&mut self, group: GroupId) -> Option<&mut Writer> {
         self.writers.get_mut(&group).filter(|writer| writer.is_serving())

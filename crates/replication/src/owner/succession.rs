@@ -55,6 +55,8 @@ pub(super) struct Succession {
     node: NodeId,
     /// Per group, its last known owner and the successor that this owner chose by load.
     pub preferred_owners: BTreeMap<GroupId, [NodeId; 2]>,
+    /// Whether this node gets too little CPU to do better than a slow owner.
+    pub is_starved: bool,
     vacancies: BTreeMap<GroupId, Vacancy>,
     /// Grows with each takeover that another node interrupts.
     backoffs: BTreeMap<GroupId, Backoff>,
@@ -71,6 +73,7 @@ impl Succession {
         Self {
             node,
             preferred_owners: BTreeMap::new(),
+            is_starved: false,
             vacancies: BTreeMap::new(),
             backoffs: BTreeMap::new(),
             released_at: BTreeMap::new(),
@@ -91,7 +94,7 @@ impl Succession {
         now: Tick,
     ) -> bool {
         let placement = &map.groups[&group];
-        let max_progress = is_well_connected.then_some(Progress::Slow);
+        let max_progress = (is_well_connected && !self.is_starved).then_some(Progress::Slow);
         if !self.is_vacant(group, placement, max_progress, health)
             || self.awaits_reports(group, now)
         {
