@@ -17,6 +17,6 @@ A late reply was also taken for the reply to the next request. That understated 
 
 **Cost.** If samples are missing and a member is down, backups resume 15 s later. `CommitSample` has one more field on the wire.
 
-**Limits.** A stall of four of a group's replicas for over about 2 s can still leave times within that stall that only `--lsn` restores. A full disk produces the same message, because the log nodes then drop records; the archiver logs `the archive has a gap` for that, and `lack samples` for this.
+**Limits.** A stall of four of a group's replicas for over about 2 s can still leave times within that stall that only `--lsn` restores, unless [their pauses date them](bug-paused-cell-refuses-times.md). A full disk produces the same message, because the log nodes then drop records; the archiver logs `the archive has a gap` for that, and `lack samples` for this.
 
 **Test.** `restore::takeover::waits_for_samples_of_zone_that_stalls_when_outage_ends` in the `operations` suite covers the first cause, and `starts_round_with_latest_read_quorum` in `celldb-archive` the fourth.

@@ -16,7 +16,7 @@ mod identity;
 mod restore;
 mod store;
 
-pub use archiver::{LoadedLog, get_time_tolerance, start_archiver};
+pub use archiver::{LoadedLog, PauseDetector, get_time_tolerance, start_archiver};
 pub use identity::{HistoryId, LiveHistories, adopt_histories};
 pub use jiff::Timestamp;
 pub use restore::{

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::{Duration, Instant, SystemTime};
 
+use celldb_archive::PauseDetector;
 use celldb_event_loop::{Phase, Schedule};
 use celldb_protocol::heartbeat::Heartbeat;
 use celldb_protocol::log::LogMessage;
@@ -49,6 +50,7 @@ pub(crate) struct Driver {
     read_workers: Worker<LogRead>,
     job_results: mpsc::UnboundedReceiver<JobResult>,
     pacer: FlushPacer,
+    pause_detector: PauseDetector,
     problem_start_times: BTreeMap<&'static str, Instant>,
 }
 
@@ -59,6 +61,7 @@ impl Driver {
         proof_file: ProofFile,
         page_thread: PageThread,
         free_space: FreeSpaceMonitor,
+        pause_detector: PauseDetector,
     ) -> io::Result<Self> {
         let (flush_results, job_results) = mpsc::unbounded_channel();
         let (maintenance_results, read_results) = (flush_results.clone(), flush_results.clone());
@@ -92,6 +95,7 @@ impl Driver {
             )?,
             job_results,
             pacer: FlushPacer::default(),
+            pause_detector,
             problem_start_times: BTreeMap::new(),
         })
     }
@@ -161,6 +165,7 @@ impl Driver {
     /// The protocol repairs lost messages by itself, so a disconnection needs no action.
     fn handle_event<M>(&mut self, event: Event<M>, wrap: fn(M) -> Message) {
         if let Event::Message(sender, message) = event {
+            self.pause_detector.record_event(|| self.server.build_status().replicas);
             let message = wrap(message);
             self.pacer.record_message(sender, &message);
             self.server.handle_message(sender, message);
@@ -168,6 +173,7 @@ impl Driver {
     }
 
     fn tick(&mut self, tick_count: u64) -> anyhow::Result<()> {
+        self.pause_detector.record_event(|| self.server.build_status().replicas);
         if tick_count.is_multiple_of(HEARTBEAT_TICKS) {
             self.pacer.update_period(self.server.has_silent_peer());
             self.free_space.report_space(&mut self.server, &mut self.page_thread)?;

@@ -79,9 +79,9 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     let (proof_file, proof) = ProofFile::open(incarnation, node.id);
     proof.inspect(|proof| server.accept_flush_proof(proof));
     let loaded_log = LoadedLog { flush_unix_time, replicas: server.build_status().replicas };
-    celldb_archive::start_archiver(cell, node.id, &network, loaded_log)?;
+    let pause_detector = celldb_archive::start_archiver(cell, node.id, &network, loaded_log)?;
     let free_space = FreeSpaceMonitor::open(&config, node, emergency_space)?;
     free_space.check_disk_size(required_disk_bytes)?;
     free_space.report_space(&mut server, &mut pages)?;
-    Driver::new(&network, server, proof_file, pages, free_space)?.run().await
+    Driver::new(&network, server, proof_file, pages, free_space, pause_detector)?.run().await
 }

@@ -16,6 +16,7 @@ mod expiry;
 mod fork;
 mod location;
 mod missed_rounds;
+mod pauses;
 mod peer_client;
 mod round;
 mod sample_client;
@@ -33,7 +34,7 @@ use std::time::Duration;
 
 use celldb_config::{CellConfig, CellSettings};
 use celldb_event_loop::spawn_event_loop;
-use celldb_protocol::archive::{ArchiveMessage, ArchiverStatus};
+use celldb_protocol::archive::{ArchiveMessage, ArchiverStatus, DowntimeSample};
 use celldb_protocol::map::Role;
 use celldb_protocol::{GroupId, NodeId};
 use celldb_transport::{Channel, Event, Network};
@@ -51,6 +52,8 @@ use self::commit_samples::CommitSampler;
 use self::downtime::DowntimeTracker;
 pub use self::downtime::LoadedLog;
 use self::election::{ANNOUNCEMENT_INTERVAL, Election};
+pub use self::pauses::PauseDetector;
+use self::pauses::PauseHistory;
 use self::peer_client::PeerClient;
 use self::sample_client::SampleClient;
 use self::writer::GroupWriter;
@@ -74,6 +77,7 @@ struct Archiver {
     observer: CellObserver,
     sampler: CommitSampler,
     downtime_tracker: DowntimeTracker,
+    pauses: PauseHistory,
     sample_client: Mutex<SampleClient>,
     election: RefCell<Election>,
     /// With the identifier of its store. `None` while the location is unreachable, belongs to another
@@ -101,9 +105,11 @@ pub fn start_archiver(
     node: NodeId,
     network: &Network,
     loaded_log: LoadedLog,
-) -> io::Result<()> {
+) -> io::Result<PauseDetector> {
+    let pauses = PauseHistory::default();
+    let pause_detector = PauseDetector::new(pauses.clone());
     if cell.archive.is_none() {
-        return Ok(());
+        return Ok(pause_detector);
     }
     for name in [GAP_COUNTER, DAMAGE_COUNTER] {
         counter!(name).increment(0);
@@ -118,6 +124,7 @@ pub fn start_archiver(
             observer: CellObserver::new(&network),
             sampler: CommitSampler::default(),
             downtime_tracker,
+            pauses,
             sample_client: SampleClient::new(&network).into(),
             election: Election::new(node, Instant::now()).into(),
             history: RefCell::default(),
@@ -138,7 +145,7 @@ pub fn start_archiver(
             archiver.serve_peers(&network),
         )
     };
-    spawn_event_loop("archiver", run_archiver).map(drop)
+    spawn_event_loop("archiver", run_archiver).map(|_| pause_detector)
 }
 
 /// Returns how much earlier than a requested time a restored state may be.
@@ -172,7 +179,7 @@ impl Archiver {
                     }
                     Event::Message(peer, ArchiveMessage::GetCommitSamples { group, max_age }) => {
                         let samples = self.sampler.list_samples(group, max_age);
-                        let downtime = self.downtime_tracker.find_sample(group);
+                        let downtime = self.find_downtime(group, max_age);
                         sender.send(peer, &ArchiveMessage::CommitSamples(group, samples, downtime));
                     }
                     Event::Message(peer, ArchiveMessage::GetStatus(request_id)) => {
@@ -202,6 +209,12 @@ impl Archiver {
     /// Returns whether a writer has announced a head of `group` in the current store.
     fn was_archived(&self, group: GroupId) -> bool {
         self.election.borrow().get_complete_time(group).is_some()
+    }
+
+    /// Returns the node's last stop if that has ended within `max_age`, and otherwise a pause.
+    fn find_downtime(&self, group: GroupId, max_age: Duration) -> Option<DowntimeSample> {
+        (self.downtime_tracker.find_sample(group).filter(|stop| stop.min_age < max_age))
+            .or_else(|| self.pauses.find_sample(group, &self.observer.get_view()?.map, max_age))
     }
 
     fn list_progress(&self) -> Vec<(GroupId, i64)> {

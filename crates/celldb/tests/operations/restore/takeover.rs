@@ -80,3 +80,25 @@ async fn waits_for_samples_of_zone_that_stalls_when_outage_ends() {
     wait_until_archived(&region, 2).await;
     assert_eq!(restore(&region, &time_option).await, Ok(1));
 }
+
+#[tokio::test]
+async fn restores_time_at_which_cell_was_paused() {
+    let (region, store) = MockS3::start_region(|_| {}).await;
+    let client = create_source(&region).await;
+    wait_until_archived(&region, 0).await;
+    region.wait_until_healthy().await;
+    store.set_rule(|_| Verdict::Deny);
+    add_entries(&client, 1).await;
+    let nodes = &region.get_config().cells[0].nodes;
+    nodes.iter().for_each(|node| region.region.freeze_node(&node.name).unwrap());
+    wait_past_tolerance().await;
+    let paused_option = wait_past_tolerance().await;
+    wait_past_tolerance().await;
+    store.set_rule(|_| Verdict::Serve);
+    nodes.iter().for_each(|node| region.region.resume_node(&node.name).unwrap());
+    region.wait_until_healthy().await;
+    let url = region.run("db url shop").await.unwrap();
+    add_entries(&connect(url.trim_end()).await.unwrap(), 1).await;
+    wait_until_archived(&region, 2).await;
+    assert_eq!(restore(&region, &paused_option).await, Ok(1));
+}
