@@ -3,12 +3,24 @@
 **Found by** the independent check in CI, once, while zones were partitioned repeatedly.
 
 **Symptom.** One Query message with `ROLLBACK TO` and `COMMIT` raised "this gateway is cut off", and its write was stored.
+A proxy that drops the driver's next request reproduces it every time, also for a plain `INSERT` that evicts a statement
+from psycopg's cache.
 
-**Cause**, from reading both programs; the traffic was not captured. The gateway sends 57P03 only if it has dispatched no
-unanswered request, and 08007 otherwise. After the tag `ROLLBACK`, psycopg sends `DEALLOCATE ALL` as a second request inside the same
-`execute`. That request was dropped or still queued, and the call raised the error that ended the session.
+**Cause.** psycopg sends `DEALLOCATE ALL` or Close as a second request inside the same `execute`. That request was still in
+transit or held, so the gateway ended the session with 57P03, and the call raised it. Every other error that ends a
+session, such as 08006 or 57P01, had the same race. Overload and quarantine do not refuse a deallocation, and it needs no
+quorum.
 
-**Change.** The check's client counts the transaction as committed if its cursor has the results, so the checker then
-requires the write. A 57P03 without results still requires its absence.
+**Fix.** The gateway gives such an error the state 08007 if the unanswered request only deallocates, or if the session is
+idle and `DeallocationTracker` predicts that request from the command tags and the statements named `_pg3_*`. The check's
+client again takes every 57P03 for a transaction that has not committed.
 
-**Open.** An application sees only the error. No fix in the server was tried: it had already sent the result of `COMMIT`.
+**Rejected.** Answering the deallocation in the gateway misses the first case, in which it never arrives. Sending 08007 to
+every idle session with prepared statements would take 57P03 from most clients.
+
+**Cost.** An idle psycopg connection that has just prepared a statement, or has over 100, gets 08007 without need.
+
+**Open.** With `prepared_max` below 100, the gateway does not predict an eviction that a pipeline has postponed, or the
+first one after the limit was lowered. It recognizes that request only once it arrives.
+
+**Tests.** `deallocations.rs` in `celldb-session`.

@@ -193,13 +193,7 @@ def run_query(connection: Connection, steps: list[Step]) -> None:
         for step in steps
         for statement in STATEMENTS[step.kind]
     ]
-    try:
-        cursor.execute("; ".join(["BEGIN", *statements, "COMMIT"]))
-    except psycopg.OperationalError as error:
-        # After ROLLBACK TO, psycopg sends DEALLOCATE ALL as a second request. The cursor has
-        # results only if the first one has succeeded, so its COMMIT is then acknowledged.
-        if cursor.pgresult is None or error.sqlstate not in (None, "08007", "57P03"):
-            raise
+    cursor.execute("; ".join(["BEGIN", *statements, "COMMIT"]))
     for step in steps:
         for _ in STATEMENTS[step.kind]:
             cursor.nextset()

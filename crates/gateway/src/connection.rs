@@ -8,7 +8,7 @@ use celldb_postgres_wire::frontend::SYNC_MESSAGE;
 use celldb_postgres_wire::{RequestScanner, backend};
 use celldb_protocol::session::MIGRATION_TIMEOUT;
 use celldb_quota::WorkingMemory;
-use celldb_sql_types::sql_error;
+use celldb_sql_types::{SqlState, sql_error};
 
 use crate::databases::create_deletion_error;
 use crate::gateway::{Gateway, Registration};
@@ -166,7 +166,12 @@ impl Connection<'_> {
                     stream.release_taken_input();
                     stream.write_with_read_ahead(&data, ticks, must_follow).await?;
                     is_busy = false;
-                    state_memory.resize(self.gateway.get_state_bytes(id))?;
+                    if let Err(mut error) = state_memory.resize(self.gateway.get_state_bytes(id)) {
+                        if self.may_hide_commit() {
+                            error.state = SqlState::TRANSACTION_RESOLUTION_UNKNOWN;
+                        }
+                        return Err(error.into());
+                    }
                 }
                 Delivery::Notification(data) => {
                     stream.write_with_read_ahead(&data, ticks, must_follow).await?
@@ -193,8 +198,22 @@ impl Connection<'_> {
             gateway.update_multiplexer(|multiplexer| multiplexer.abort_session(*id, error));
             return None;
         };
+        let may_hide_commit = self.may_hide_commit();
         let session = gateway.update_multiplexer(|multiplexer| multiplexer.export_session(*id))?;
-        Some(gateway.forwarder.forward_session(forward, session, stream, registration).await)
+        let outcome =
+            gateway.forwarder.forward_session(forward, session, stream, registration).await;
+        Some(match outcome {
+            Ok(error) if may_hide_commit => Ok(backend::mark_outcome_unknown(&error).into()),
+            Err(ConnectionEnd::Error(error)) if may_hide_commit => {
+                Ok(backend::mark_outcome_unknown(&backend::encode_fatal_error(&error)).into())
+            }
+            outcome => outcome,
+        })
+    }
+
+    fn may_hide_commit(&self) -> bool {
+        self.gateway
+            .update_multiplexer(|multiplexer| multiplexer.may_hide_commit(self.registration.id))
     }
 
     /// Returns whether the input held a request.

@@ -270,6 +270,26 @@ pub fn encode_session_error(error: &SqlError, may_have_committed: bool) -> Vec<u
     encode_fatal_error(&error)
 }
 
+/// Returns the ErrorResponse `message` with the state 08007, and without the detail and the hint,
+/// which may recommend a retry. An empty `message` stays empty.
+pub fn mark_outcome_unknown(message: &[u8]) -> Vec<u8> {
+    let Ok(Some(frame)) = crate::split_frame(message) else { return message.to_vec() };
+    let mut output = Vec::new();
+    write_message(&mut output, frame.tag, |output| {
+        for field in frame.body.split_inclusive(|&byte| byte == 0) {
+            match field[0] {
+                b'C' => {
+                    output.push(b'C');
+                    write_string(output, SqlState::TRANSACTION_RESOLUTION_UNKNOWN.as_str());
+                }
+                b'D' | b'H' => {}
+                _ => output.extend_from_slice(field),
+            }
+        }
+    });
+    output
+}
+
 /// Appends `text` and a terminator. A NUL inside `text` would end the field, so it is omitted.
 fn write_string(output: &mut Vec<u8>, text: &str) {
     output.extend(text.bytes().filter(|&byte| byte != 0));

@@ -10,6 +10,7 @@
 //!    receipt of a commit by an earlier attempt.
 
 mod calls;
+mod deallocation;
 mod eviction;
 mod link;
 mod migration;
@@ -20,7 +21,9 @@ mod session;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use celldb_postgres_wire::backend::{create_termination_error, encode_session_error};
+use celldb_postgres_wire::backend::{
+    create_termination_error, encode_session_error, mark_outcome_unknown,
+};
 use celldb_protocol::session::{
     AttachmentId, Envelope, LinkId, Reply, ServedGroup, SessionId, SessionMessage, SessionState,
     ToCompute, ToGateway,
@@ -439,6 +442,8 @@ impl Multiplexer {
     }
 
     fn terminate_session(&mut self, id: SessionId, error: Bytes) {
+        let error =
+            if self.may_hide_commit(id) { mark_outcome_unknown(&error).into() } else { error };
         self.close_session(id);
         self.actions.push_back(Action::Deliver(id, Delivery::Fatal(error)));
     }

@@ -13,6 +13,7 @@ use celldb_sql_types::{SqlError, sql_error};
 use serde::{Deserialize, Serialize};
 
 use super::Multiplexer;
+use super::deallocation::DeallocationTracker;
 
 /// A request is quarantined once this many owner processes have failed while they had it. Without
 /// a limit, retries would carry a statement that crashes its owner to every compute node.
@@ -37,6 +38,7 @@ pub(super) struct Session {
     /// The size of the settings and the named statements in `state`.
     named_state_bytes: usize,
     has_held_cursor: bool,
+    deallocations: DeallocationTracker,
     sequence: u64,
     /// Where the current attachment is. It is void once the route or the link has changed.
     pub binding: Option<Binding>,
@@ -64,6 +66,7 @@ pub struct ExportedSession {
     pub request_length: usize,
     retry: Option<Retry>,
     is_cancelled: bool,
+    deallocations: DeallocationTracker,
 }
 
 impl ExportedSession {
@@ -135,6 +138,7 @@ impl Session {
             state,
             named_state_bytes,
             has_held_cursor: false,
+            deallocations: DeallocationTracker::default(),
             sequence: 0,
             binding: None,
             request: None,
@@ -155,6 +159,7 @@ impl Session {
             retry: self.request.as_ref().and_then(|request| request.retry),
             is_cancelled: self.request.as_ref().is_some_and(|request| request.is_cancelled),
             request_length: data.len(),
+            deallocations: self.deallocations,
         };
         (exported, data)
     }
@@ -171,12 +176,14 @@ impl Session {
                 retry.sent_after = retry.sent_after.min(Lsn(self.state.lsn_offset));
             }
         }
+        self.deallocations = exported.deallocations;
         (self.sequence, self.hold) = (exported.sequence, Some(Hold::UnconfirmedImport));
     }
 
     pub fn begin_request(&mut self, data: Bytes) {
         let id = self.id.session;
         assert!(self.get_client_request().is_none(), "session {id:?} already has a request");
+        self.deallocations.record_request(&data);
         self.deferred_request = Some(PendingRequest { data, ..PendingRequest::default() });
         if self.request.is_none() {
             self.finish_request();
@@ -192,6 +199,13 @@ impl Session {
     fn get_client_request(&mut self) -> Option<&mut PendingRequest> {
         let request = self.request.as_mut().filter(|request| !request.is_reattachment());
         request.or(self.deferred_request.as_mut())
+    }
+
+    /// See [`Multiplexer::may_hide_commit`].
+    fn may_hide_commit(&self) -> bool {
+        let request = self.request.as_ref().filter(|request| !request.is_reattachment());
+        let data = request.or(self.deferred_request.as_ref()).map(|request| &request.data[..]);
+        self.deallocations.may_follow_commit(data, self.state.transaction != TransactionState::Idle)
     }
 
     pub fn record_cancellation(&mut self) {
@@ -371,14 +385,16 @@ impl Session {
         (self.has_held_cursor, self.state.migration) = (reply.has_held_cursor, None);
         let has_named_change = reply.progress.changes.iter().any(changes_named_state);
         self.state.apply_progress(reply.progress, &request.data);
+        let data = join_fragments(std::mem::take(&mut request.reply_prefix), reply.data);
+        self.deallocations.record_reply(&request.data, &data);
         if has_named_change {
             self.named_state_bytes = measure_named_state(&self.state);
+            self.deallocations.record_statements(&self.state);
         }
-        let prefix = std::mem::take(&mut request.reply_prefix);
         if reply.is_last {
             self.finish_request();
         }
-        Some(join_fragments(prefix, reply.data))
+        Some(data)
     }
 }
 
@@ -386,6 +402,12 @@ impl Multiplexer {
     /// Returns the size of the statements and settings that are saved for the session.
     pub fn get_state_bytes(&self, id: SessionId) -> usize {
         self.sessions.get(&id).map_or(0, Session::get_state_bytes)
+    }
+
+    /// Returns whether a driver could raise an error that ends the session now from a call that has
+    /// committed. That error must have the state 08007.
+    pub fn may_hide_commit(&self, id: SessionId) -> bool {
+        self.sessions.get(&id).is_some_and(Session::may_hide_commit)
     }
 }
 

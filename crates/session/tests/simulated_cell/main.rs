@@ -7,6 +7,7 @@ mod concurrency;
 mod copy;
 mod counters;
 mod database_settings;
+mod deallocations;
 mod effects;
 mod explain;
 mod failover;

@@ -1,0 +1,101 @@
+//! psycopg deallocates statements after a commit, and raises any error from the call that has committed.
+
+use crate::cell::{COMPUTE_NODES, GATEWAYS, SimulatedCell, run_scenario, sleep_millis};
+use crate::client::{Client, Messages};
+use crate::failover::connect_with_table;
+
+const INSERT: &str = "INSERT INTO items VALUES (1)";
+const PARTIAL_ROLLBACK: &str =
+    "BEGIN; INSERT INTO items VALUES (1); SAVEPOINT a; ROLLBACK TO a; COMMIT";
+
+async fn connect_with_statements(cell: &SimulatedCell, statement_count: usize) -> Client {
+    let mut client = connect_with_table(cell).await;
+    for index in 0..statement_count {
+        client.send(Messages::new().parse(&format!("_pg3_{index}"), "SELECT 1").sync()).await;
+    }
+    client
+}
+
+fn isolate_gateway(cell: &SimulatedCell) {
+    for peer in [GATEWAYS[1], COMPUTE_NODES[0]] {
+        cell.network.set_cut(GATEWAYS[0], peer, true);
+    }
+}
+
+#[test]
+fn a_held_deallocation_gets_no_retryable_error() {
+    let close_statement = || Messages::new().add_message(b'C', &[b"Sname\0"]);
+    for (messages, expected) in [
+        (Messages::new().query("DEALLOCATE ALL"), "FATAL 08007"),
+        (Messages::new().query("deallocate name;"), "FATAL 08007"),
+        (Messages::new().run("DEALLOCATE name").sync(), "FATAL 08007"),
+        (close_statement().sync(), "FATAL 08007"),
+        (close_statement().run(INSERT).sync(), "FATAL 57P03"),
+        (Messages::new().query(&format!("DEALLOCATE ALL; {INSERT}")), "FATAL 57P03"),
+        (Messages::new().sync(), "FATAL 57P03"),
+    ] {
+        run_scenario(async |cell| {
+            let mut client = connect_with_table(&cell).await;
+            for gateway in GATEWAYS {
+                cell.network.set_cut(COMPUTE_NODES[0], gateway, true);
+            }
+            sleep_millis(1000).await;
+            assert_eq!(client.send(messages).await, expected);
+        });
+    }
+}
+
+#[test]
+fn an_idle_session_gets_a_retryable_error_unless_a_deallocation_may_be_in_transit() {
+    let chained_commit = format!("{PARTIAL_ROLLBACK}; BEGIN; SELECT 1");
+    let cases: [(usize, &[&str], &str); 12] = [
+        (1, &["", PARTIAL_ROLLBACK], "FATAL 08007"),
+        (1, &["", &chained_commit], "FATAL 08007"),
+        (1, &["", "DROP TABLE items"], "FATAL 08007"),
+        (1, &["", "INSERT INTO items VALUES (1); DEALLOCATE ALL"], "FATAL 08007"),
+        // An error postpones the deallocation until the end of the next call.
+        (1, &["ALTER TABLE items ADD total int; SELECT 1 / 0", INSERT], "FATAL 08007"),
+        (2, &[INSERT], "FATAL 08007"),
+        (101, &["", INSERT], "FATAL 08007"),
+        (100, &["", INSERT], "FATAL 57P03"),
+        (0, &[PARTIAL_ROLLBACK], "FATAL 57P03"),
+        (1, &[PARTIAL_ROLLBACK, "DEALLOCATE ALL"], "FATAL 57P03"),
+        (1, &["DISCARD ALL", INSERT], "FATAL 57P03"),
+        (1, &["BEGIN; COMMIT", "BEGIN; DROP TABLE items"], "FATAL 57P03"),
+    ];
+    for (statement_count, queries, expected) in cases {
+        run_scenario(async |cell| {
+            let mut client = connect_with_statements(&cell, statement_count).await;
+            for query in queries {
+                client.query(query).await;
+            }
+            isolate_gateway(&cell);
+            assert_eq!(client.receive().await, expected, "{statement_count}, {queries:?}");
+        });
+    }
+}
+
+#[test]
+fn an_owner_that_ends_the_session_before_a_deallocation_does_not_hide_the_commit() {
+    for (query, expected) in [(PARTIAL_ROLLBACK, "FATAL 08007"), (INSERT, "FATAL 57P01")] {
+        run_scenario(async |cell| {
+            let mut client = connect_with_statements(&cell, 1).await;
+            client.query("SET application_name = 'payer'").await;
+            client.query(query).await;
+            let terminate = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+                WHERE application_name = 'payer'";
+            Client::connect(&cell, 1).await.query(terminate).await;
+            assert_eq!(client.receive().await, expected);
+        });
+    }
+}
+
+#[test]
+fn a_deallocation_needs_no_quorum() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_statements(&cell, 1).await;
+        client.query(PARTIAL_ROLLBACK).await;
+        cell.get_log().set_stalled(true);
+        assert_eq!(client.query("DEALLOCATE ALL").await, "DEALLOCATE ALL; idle");
+    });
+}
