@@ -18,7 +18,7 @@ use tokio::sync::watch;
 use crate::advisory_locks::create_advisory_lock;
 use crate::database::DatabaseState;
 use crate::interrupt::Interrupt;
-use crate::locks::{Acquisition, LockTarget, Mode};
+use crate::locks::{Acquisition, Lock, LockTarget, Mode};
 use crate::{Database, LogError, Session};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -160,13 +160,7 @@ impl Session {
     pub fn save_session_locks(&self) -> Vec<SavedLock> {
         let locks = self.0.advisory_locks.borrow();
         let saved_locks = locks.list_session_locks().map(|lock| SavedLock {
-            key: match lock.target {
-                LockTarget::Advisory(AdvisoryKey::Single(key)) => SavedLockKey::Single(key),
-                LockTarget::Advisory(AdvisoryKey::Pair(first, second)) => {
-                    SavedLockKey::Pair(first, second)
-                }
-                _ => unreachable!("session-level locks are advisory"),
-            },
+            key: save_lock_key(lock),
             is_shared: lock.mode == Mode::SHARED,
             acquisition_count: locks.count_earlier_acquisitions(lock),
         });
@@ -194,5 +188,13 @@ impl Session {
             session.advisory_locks.borrow_mut().restore_session_lock(lock, acquisition_count);
         }
         Ok(true)
+    }
+}
+
+pub(crate) fn save_lock_key(lock: Lock) -> SavedLockKey {
+    match lock.target {
+        LockTarget::Advisory(AdvisoryKey::Single(key)) => SavedLockKey::Single(key),
+        LockTarget::Advisory(AdvisoryKey::Pair(first, second)) => SavedLockKey::Pair(first, second),
+        target => unreachable!("{target:?} is not an advisory lock"),
     }
 }

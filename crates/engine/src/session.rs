@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use celldb_protocol::Lsn;
 use celldb_protocol::sequence_values::SequenceValues;
-use celldb_protocol::session::RequestPoint;
+use celldb_protocol::session::{RequestPoint, SavedLockKey};
 use celldb_sql::{KeySearch, Plan, RaiseLevel, SessionActivity, SessionSignal, SettingDescription};
 use celldb_sql_types::{SqlError, SqlResult, StoredValue, TimeZone, Value};
 
@@ -14,6 +14,7 @@ use crate::advisory_locks::{AdvisoryLocks, LockScope};
 use crate::database::DatabaseState;
 use crate::interrupt::Interrupt;
 use crate::locks::{Acquisition, Lock, LockOwner};
+use crate::migration::save_lock_key;
 use crate::preemption::run_preemptible;
 use crate::session_changes::SessionChanges;
 use crate::transaction::LockSet;
@@ -31,6 +32,10 @@ pub trait SessionContext {
     /// Returns a number that, unlike the process id, no other session has or has had.
     fn get_session_key(&self) -> u128;
     fn get_lock_timeout(&self) -> Option<Duration>;
+    /// Precedes each wait for an advisory lock. Returns how long it has lasted on earlier owners.
+    fn begin_advisory_wait(&self, _key: SavedLockKey) -> Duration {
+        Duration::ZERO
+    }
     /// Implements `current_setting`; `None` means that no setting is called `name`.
     fn get_setting(&self, name: &str) -> Option<String>;
     /// Returns the rows of `pg_settings`.
@@ -286,6 +291,16 @@ impl SessionState {
 
     /// Returns [`Acquisition::Blocked`] only if `should_wait` is false.
     pub fn acquire_lock(&self, lock: Lock, should_wait: bool) -> SqlResult<Acquisition> {
+        self.continue_acquisition(lock, should_wait, Duration::ZERO)
+    }
+
+    /// Like [`acquire_lock`](Self::acquire_lock), with a timeout that is shorter by `elapsed`.
+    fn continue_acquisition(
+        &self,
+        lock: Lock,
+        should_wait: bool,
+        elapsed: Duration,
+    ) -> SqlResult<Acquisition> {
         let locks = &self.database.locks;
         let acquisition = locks.try_acquire(&self.lock_owner, lock);
         if acquisition != Acquisition::Blocked || !should_wait {
@@ -295,6 +310,7 @@ impl SessionState {
         let default_timeout = self.database.engine.options.table_lock_timeout;
         let default_timeout = lock.target.is_coarse().then_some(default_timeout);
         let timeout = self.context.get_lock_timeout().or(default_timeout);
+        let timeout = timeout.map(|timeout| timeout.saturating_sub(elapsed));
         locks.wait_for_lock(&self.lock_owner, lock, timeout, &self.interrupt)?;
         Ok(Acquisition::Granted)
     }
@@ -366,7 +382,8 @@ impl SessionState {
 
     fn wait_for_advisory_lock(&self, lock: Lock) -> SqlResult<Acquisition> {
         self.is_waiting_for_advisory_lock.set(true);
-        let result = self.acquire_lock(lock, true);
+        let elapsed = self.context.begin_advisory_wait(save_lock_key(lock));
+        let result = self.continue_acquisition(lock, true, elapsed);
         self.is_waiting_for_advisory_lock.set(false);
         let acquisition = result?;
         let awaited_locks = &mut *self.awaited_locks.borrow_mut();

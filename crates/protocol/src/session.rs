@@ -158,8 +158,9 @@ pub enum GatewayCall {
     RecordSignal(AttachmentId),
     ListDetachedSessions(DatabaseId),
     /// Raises [`Retry::sent_after`] to this committed LSN of the group, up to which the request has
-    /// no receipt or `setval` mark that a retry needs. It is refused like `RecordSignal`.
-    AdvanceRetry(AttachmentId, Lsn),
+    /// no receipt or `setval` mark that a retry needs. It also sets [`Retry::elapsed_wait`], and is
+    /// refused like `RecordSignal`.
+    AdvanceRetry(AttachmentId, Lsn, Option<ElapsedWait>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -283,6 +284,17 @@ pub struct Retry {
     pub has_signal: bool,
     /// The client has asked for a cancellation, and no reply has reported it yet.
     pub is_cancelled: bool,
+    pub elapsed_wait: Option<ElapsedWait>,
+}
+
+/// How much of its timeouts a statement that waits for an advisory lock has used, in all attempts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ElapsedWait {
+    /// The statement's [`RequestPoint::position`].
+    pub position: u64,
+    pub key: SavedLockKey,
+    pub statement_duration: Duration,
+    pub lock_duration: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

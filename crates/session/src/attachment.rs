@@ -20,6 +20,7 @@ use tokio::task::JoinHandle;
 use crate::gate::GateCondition;
 use crate::link::Link;
 use crate::session::RetainedState;
+use crate::wait_clock::WaitClock;
 
 /// A larger reply waits for room on the link.
 const SMALL_REPLY_BYTES: usize = 4 << 10;
@@ -35,6 +36,7 @@ pub struct Attachment {
     pub has_stopped_excluding: Cell<bool>,
     /// As of the end of the last request, or as a migration has restored it.
     pub retained_state: RefCell<RetainedState>,
+    pub wait_clock: WaitClock,
     signals: Signals,
     think_timer: ThinkTimer,
 }
@@ -81,6 +83,7 @@ impl Attachment {
             engine,
             has_stopped_excluding: Cell::new(false),
             retained_state: RefCell::default(),
+            wait_clock: WaitClock::default(),
             signals: Signals::default(),
             think_timer: ThinkTimer::default(),
         }
@@ -201,6 +204,7 @@ impl Attachment {
 
     pub fn stop_statement_timer(&self) {
         self.signals.is_timer_stopped.set(true);
+        self.wait_clock.finish_statement();
     }
 
     /// `reply_count` replies to earlier attempts of the request have reached the gateway.

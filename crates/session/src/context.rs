@@ -8,7 +8,7 @@ use celldb_engine::{MAX_RECEIPT_RESULT_SIZE, Receipt, SessionContext, SettingsRe
 use celldb_postgres_wire::backend::{self, Severity};
 use celldb_protocol::credentials::Access;
 use celldb_protocol::sequence_values::SequenceValues;
-use celldb_protocol::session::{RequestPoint, SessionKey, SessionState, StateChange};
+use celldb_protocol::session::{RequestPoint, SavedLockKey, SessionKey, SessionState, StateChange};
 use celldb_sql::{RaiseLevel, SearchPath, SessionActivity, SessionSignal, SettingDescription};
 use celldb_sql_types::{SqlError, SqlResult, SqlState, TimeZone};
 
@@ -257,6 +257,10 @@ impl SessionContext for Context {
 
     fn stop_statement_timer(&self) {
         self.get_attachment().stop_statement_timer();
+    }
+
+    fn begin_advisory_wait(&self, key: SavedLockKey) -> Duration {
+        self.get_attachment().wait_clock.begin_wait(self.setval_guard.get_position(), key)
     }
 
     fn get_lock_timeout(&self) -> Option<Duration> {

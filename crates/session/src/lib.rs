@@ -28,6 +28,7 @@ mod settings;
 mod setval;
 mod signal_guard;
 mod spool;
+mod wait_clock;
 
 pub use allocation::{CountingAllocator, take_largest_allocation};
 pub use link::MessageSender;

@@ -53,6 +53,11 @@ impl SetvalGuard {
         self.point.update(|point| RequestPoint { position, ..point });
     }
 
+    /// Returns the [`RequestPoint::position`] of the running statement.
+    pub fn get_position(&self) -> u64 {
+        self.point.get().position
+    }
+
     /// Returns the point that the engine logs with the call.
     pub fn admit_call(&self) -> SqlResult<RequestPoint> {
         let point = self.point.get();

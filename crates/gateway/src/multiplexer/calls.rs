@@ -19,9 +19,9 @@ impl Multiplexer {
                     CallAnswer::Done
                 })
             }
-            GatewayCall::AdvanceRetry(id, lsn) => {
+            GatewayCall::AdvanceRetry(id, lsn, elapsed_wait) => {
                 self.find_attached(id).map_or(CallAnswer::Refused, |session| {
-                    session.advance_retry(lsn);
+                    session.advance_retry(lsn, elapsed_wait);
                     CallAnswer::Done
                 })
             }

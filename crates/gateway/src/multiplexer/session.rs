@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use celldb_protocol::session::{
-    Attachment, AttachmentId, DetachedSession, FRAGMENT_BYTES, HOLD_TIMEOUT, LinkId,
+    Attachment, AttachmentId, DetachedSession, ElapsedWait, FRAGMENT_BYTES, HOLD_TIMEOUT, LinkId,
     MIGRATION_TIMEOUT, Phase, Reply, Request, Retry, SavedStatement, ServedGroup, SessionId,
     SessionMigration, SessionState, StateChange, ToCompute, TransactionState, join_fragments,
 };
@@ -317,9 +317,10 @@ impl Session {
     }
 
     /// Handles [`AdvanceRetry`](celldb_protocol::session::GatewayCall::AdvanceRetry).
-    pub fn advance_retry(&mut self, lsn: Lsn) {
+    pub fn advance_retry(&mut self, lsn: Lsn, elapsed_wait: Option<ElapsedWait>) {
         if let Some(retry) = self.request.as_mut().and_then(|request| request.retry.as_mut()) {
             retry.sent_after = retry.sent_after.max(Lsn(lsn.0 + self.state.lsn_offset));
+            retry.elapsed_wait = elapsed_wait;
         }
     }
 

@@ -82,7 +82,8 @@ impl SessionServer {
             slots.values().filter(|slot| slot.is_in(scope) && slot.can_wait_on_next_owner());
         let call_gateway = |Slot { attachment, .. }: &Slot| {
             let lsn = attachment.database.get_log().get_committed_lsn();
-            attachment.link.call_gateway(GatewayCall::AdvanceRetry(attachment.id, lsn))
+            let wait = attachment.wait_clock.describe_wait();
+            attachment.link.call_gateway(GatewayCall::AdvanceRetry(attachment.id, lsn, wait))
         };
         waiters.map(Rc::as_ref).map(call_gateway).collect()
     }

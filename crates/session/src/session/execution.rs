@@ -36,7 +36,12 @@ impl Session {
         }
         self.block.has_utility_snapshot |= command.needs_unused_snapshot();
         self.record_progress();
-        Ok(self.start_statement_timer())
+        let timeout = self.context.settings.borrow().get_values().statement_timeout;
+        Ok(timeout.map(|timeout| {
+            let position = self.context.setval_guard.get_position();
+            let elapsed = self.attachment.wait_clock.begin_statement(position);
+            self.attachment.start_statement_timer(timeout.saturating_sub(elapsed))
+        }))
     }
 
     pub(super) fn start_statement_timer(&self) -> Option<StatementTimer> {

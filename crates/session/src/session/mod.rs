@@ -279,6 +279,7 @@ impl Session {
         self.output.begin_request(job.arrival_round, retry);
         self.context.setval_guard.begin_request(job.sequence);
         self.context.signal_guard.begin_request(retry);
+        self.attachment.wait_clock.begin_request(retry.and_then(|retry| retry.elapsed_wait));
         if let Some(restoration) = job.restoration {
             self.restore_state(*restoration, &job.data)?;
         }

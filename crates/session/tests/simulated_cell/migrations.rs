@@ -310,3 +310,56 @@ fn repeated_migrations_keep_mutual_exclusion_and_every_notification() {
         });
     }
 }
+
+#[test]
+fn a_waiter_keeps_the_elapsed_time_of_its_timeouts() {
+    const LOCK: &str = "SELECT pg_advisory_lock(1)";
+    for (setting, state) in [("lock_timeout", "55P03"), ("statement_timeout", "57014")] {
+        for is_extended in [false, true] {
+            run_scenario(async |cell| {
+                let (_holder, mut waiter) = connect_holder(&cell).await;
+                waiter.query(&format!("SET {setting} = '10s'")).await;
+                // The second request has the whole timeout again.
+                for migration_count in [3, 0] {
+                    let start_time = Instant::now();
+                    waiter.submit(match is_extended {
+                        true => Messages::new().run(LOCK).sync(),
+                        false => Messages::new().query(LOCK),
+                    });
+                    for _ in 0..migration_count {
+                        sleep_millis(2500).await;
+                        assert!(cell.migrate_sessions().await);
+                        cell.fail_over_to_new_process(false);
+                    }
+                    assert!(waiter.receive().await.ends_with(&format!("ERROR {state}; idle")));
+                    assert_eq!(start_time.elapsed().as_secs(), 10, "{setting}, in virtual time");
+                }
+            });
+        }
+    }
+}
+
+#[test]
+fn elapsed_time_applies_only_to_the_statement_and_the_lock_that_have_waited() {
+    // The retry waits 7 s for lock 2, and then the remaining 4.5 s for lock 1.
+    for (setting, separator, state) in
+        [("lock_timeout", ",", "55P03"), ("statement_timeout", "; SELECT", "57014")]
+    {
+        run_scenario(async |cell| {
+            let (mut holder, mut waiter) = connect_holder(&cell).await;
+            waiter.query(&format!("SET {setting} = '10s'")).await;
+            waiter.submit(Messages::new().query(&format!(
+                "SELECT pg_advisory_lock(2), pg_advisory_unlock(2){separator} pg_advisory_lock(1)"
+            )));
+            sleep_millis(5500).await;
+            holder.query("SELECT pg_advisory_lock(2)").await;
+            assert!(cell.migrate_sessions().await);
+            cell.fail_over_to_new_process(false);
+            sleep_millis(7000).await;
+            holder.query("SELECT pg_advisory_unlock(2)").await;
+            let start_time = Instant::now();
+            assert!(waiter.receive().await.ends_with(&format!("ERROR {state}; idle")));
+            assert_eq!(start_time.elapsed().as_secs(), 4, "{setting}, in virtual time");
+        });
+    }
+}
