@@ -250,8 +250,12 @@ impl Session {
             }
             let mut reply = receipt::encode_reply(&self.output);
             // The pending progress gets this change only after the commit, which may still fail.
-            if self.has_dropped_temporary_objects && !self.has_locks_or_listener() {
-                let change = StateChange::SessionLocks(false);
+            if (self.has_dropped_temporary_objects || self.has_only_uncommitted_temporary_objects)
+                && !self.has_locks_or_listener()
+            {
+                let change = StateChange::SessionLocks(
+                    self.has_temporary_objects && !self.has_dropped_temporary_objects,
+                );
                 reply = reply.and_then(|reply| receipt::append_change(&reply, change));
             }
             if reply.is_some() || !has_earlier_output {

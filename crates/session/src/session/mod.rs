@@ -436,7 +436,8 @@ impl Session {
         if !self.output.progress.transaction.has_statements() {
             self.output.record_sequence_values(false);
         }
-        let has_locks = self.has_locks_or_listener() || self.has_temporary_objects;
+        let has_locks = self.has_locks_or_listener()
+            || (self.has_temporary_objects && !self.has_only_uncommitted_temporary_objects);
         if std::mem::replace(&mut self.has_session_locks, has_locks) != has_locks {
             self.output.progress.changes.push(StateChange::SessionLocks(has_locks));
         }

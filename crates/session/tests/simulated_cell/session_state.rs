@@ -277,3 +277,42 @@ fn a_notification_does_not_overtake_the_reply_that_ends_the_listeners_transactio
         assert_eq!(receive_payloads(&mut listener).await, ["a"]);
     });
 }
+
+#[test]
+fn a_takeover_fails_only_the_block_that_has_created_the_first_temporary_table() {
+    let (create, other) = ("CREATE TEMP TABLE drafts ()", "CREATE TEMP TABLE notes ()");
+    for (request, has_state) in [
+        (format!("BEGIN; {create}"), false),
+        (format!("BEGIN; {create}; SELECT 1 / 0"), false),
+        (format!("BEGIN; {create}; SAVEPOINT a; SELECT 1 / 0"), false),
+        (format!("BEGIN; {create}; COMMIT AND CHAIN"), true),
+        (format!("BEGIN; {other}; COMMIT; BEGIN; {create}"), true),
+        (format!("BEGIN; {other}; COMMIT; BEGIN; DISCARD TEMP; {create}"), true),
+    ] {
+        run_scenario(async |cell| {
+            let mut client = connect_with_table(&cell).await;
+            client.query(&request).await;
+            cell.fail_over(true);
+            let expected = if has_state { "FATAL 08006" } else { "ERROR 40001; idle" };
+            assert_eq!(client.query("COMMIT").await, expected, "{request}");
+            if !has_state {
+                assert_eq!(client.query(create).await, "CREATE TABLE; idle");
+            }
+        });
+    }
+}
+
+#[test]
+fn the_receipt_of_a_commit_records_the_first_temporary_table() {
+    for (is_committed, expected) in [(true, "FATAL 08007"), (false, "ERROR 40001; idle")] {
+        run_scenario(async |cell| {
+            let mut client = connect_with_table(&cell).await;
+            client.query("BEGIN; CREATE TEMP TABLE drafts ()").await;
+            cell.get_log().set_stalled(true);
+            client.submit(Messages::new().query("COMMIT"));
+            sleep_millis(100).await;
+            cell.fail_over(is_committed);
+            assert_eq!(client.receive().await, expected);
+        });
+    }
+}
