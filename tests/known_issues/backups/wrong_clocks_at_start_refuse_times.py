@@ -3,38 +3,22 @@
 With --control, the clocks jump ahead only after the start.
 """
 
-import os
-import subprocess
 import tempfile
 import time
 from datetime import UTC, datetime
-from pathlib import Path
 
+from clocks import build_library, set_offset
 from harness import IS_CONTROL, Region, execute_statements, run_test
-
-WORKSPACE = Path(__file__).resolve().parents[3]
-LIBRARY_SOURCE = WORKSPACE / "crates/celldb/tests/operations/restore/clock_offset.c"
-
-
-def set_offset(region, directory, seconds):
-    for name in region.list_nodes("-log-"):
-        descriptor = os.open(f"{directory}/{name}", os.O_WRONLY | os.O_CREAT)
-        os.write(descriptor, seconds.to_bytes(8, "little"))
-        os.close(descriptor)
 
 
 def test_clocks():
     settings = {"group_count": 2, "archive_interval_ms": 1000}
     with tempfile.TemporaryDirectory() as directory, Region(settings) as region:
-        library = f"{directory}/clock_offset.so"
-        subprocess.run(
-            ["cc", "-shared", "-fPIC", LIBRARY_SOURCE, "-ldl", "-o", library], check=True
-        )
         url = region.create_database("shop")
         execute_statements(url, "CREATE TABLE payments AS SELECT 1 AS id")
         region.wait_until_archived()
         region.kill_cell("cell1")
-        region.environment.update(LD_PRELOAD=library, CLOCK_OFFSET_DIRECTORY=directory)
+        region.environment.update(build_library(directory))
         set_offset(region, directory, 0 if IS_CONTROL else 600)
         region.start_cell("cell1")
         region.wait_until_archived()
