@@ -18,6 +18,22 @@ Where the debit is in a trigger or reads a `WITH` query, the rows are still buff
 
 **Cost.** The refusal in the last row is by table, so it also applies to different payers.
 
-**Open.** If the check is in an operand of a join with a table, below `DISTINCT`, or below an ordered window, PostgreSQL's plan decides whether it sees earlier rows. Both directions showed: with `FROM due, other_table` PostgreSQL made 1 debit and celldb 6, and with the check in the `WHERE` of a join PostgreSQL made 3 and celldb 1. Below `DISTINCT`, 4ea0cca made 6 like PostgreSQL's hash aggregate, and celldb now makes 1. So no fixed order gives PostgreSQL's answer, and the refusal by table would include joins with different payers, which are right. Neither was implemented. `answer_differs_from_postgres.py` shows the join.
-
 **Tests.** `check_sees_the_debits_of_earlier_rows`, `refuses_buffered_check_that_would_miss_a_debit` and `numbers_rows_before_outer_conditions_branches_and_offsets`.
+
+## Joins and sorts
+
+If the check is in an operand of a join, or below `DISTINCT`, `ORDER BY`, `GROUP BY` or an ordered window, PostgreSQL's plan decides whether it sees earlier rows. With `FROM due, other_table` PostgreSQL made 1 debit and celldb 6. With the check in the `WHERE` of a join PostgreSQL made 3 and celldb 1. So no fixed order gives PostgreSQL's answer, and a refusal by table or row would include batches that are right.
+
+**Fix.** The calls of such a check are recorded, and matched with the later writes in their order. After each write, the unmatched calls that have read the written row run again. If a result has changed, the next result row's write to that row gets 0A000. Different payers are accepted, and so is one payer whose balance covers all requests.
+
+**Failed attempt.** Comparing only the function's result refused `get_balance(payer) >= amount` for every repeated payer. The inequality around the call is now repeated too.
+
+**Cost.** Of 1,280 generated statements, none with different payers or enough funds is newly refused. 36 are refused that overdraw in PostgreSQL too. A batch of 20,000 checked debits takes two to three times as long. A repeated payer is refused despite enough funds if the balance is an output of the subquery, or if the check cannot run again because it may write or send a notice.
+
+**Open.** Not detected:
+
+- A check that writes a row in the same call, or that the statement also calls between its writes. `answer_differs_from_postgres.py` shows the latter.
+- Debits through a different function for each row, or in another order than the checks.
+- Calls beyond 64 MiB of records. After 10,000 repeated calls, a write repeats only the next four.
+
+**Tests.** `refuses_buffered_check_only_if_a_debit_changes_its_result` and `matches_a_joining_check_with_the_rows_that_have_changed_its_result`.

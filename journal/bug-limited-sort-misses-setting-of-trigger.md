@@ -10,6 +10,6 @@
 
 **Cost.** Of 80 statements of the independent tester of late fixes (a model), 19 wrong ones and 3 right ones now get 0A000.
 
-**Not covered.** SQL functions that PostgreSQL does not inline, sorts with `DISTINCT ON`, `WITH TIES` or a set-returning output, and `WITH ORDINALITY` behind a join or subquery.
+**Not covered.** SQL functions that PostgreSQL does not inline, sorts with `DISTINCT ON`, and `WITH ORDINALITY` behind a join or subquery.
 
 **Tests.** `refuses_setting_reads_that_follow_the_sort` and `accepts_sorted_setting_reads_that_miss_no_change` in `crates/sql/tests/compiler/call_order.rs`.

@@ -11,7 +11,6 @@ PostgreSQL locks a row only when a reader needs it, and skips it if a trigger ha
 
 **Failed attempt.** Testing only whether the rows were stored gave 15 wrong answers in 1,056 generated statements, whose locking query ran before a write that did not start with it.
 
-**Open.** If only the write reads the locking query, a row that a trigger changes before PostgreSQL would lock it is not skipped, as in `INSERT INTO entry SELECT 1 UNION ALL SELECT id FROM payer`. That is older than this fix. `answer_differs_from_postgres.py` shows it.
-Logging every lock of a buffered source as a read refused the form with a subquery, but left both tested forms with `WITH` wrong, because the check ignores a `WITH` query that is not streamed. It also added a look-up to each locked row, and was reverted.
+A locking query that only the write reads had [an older bug](bug-write-reads-locked-row-that-trigger-changed.md).
 
 **Test.** `main_query_reads_the_common_table_that_preceded_a_trigger`.

@@ -28,17 +28,15 @@ SCHEMA = """
     CREATE FUNCTION post_payment() RETURNS trigger LANGUAGE plpgsql
         AS 'BEGIN PERFORM debit_account(NEW.payer); RETURN NEW; END';
     CREATE TRIGGER post BEFORE INSERT ON payments FOR EACH ROW EXECUTE FUNCTION post_payment();
-    CREATE TABLE notes (id int);
-    CREATE FUNCTION log_request() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-        INSERT INTO audit (event) VALUES (current_setting('app.request')); RETURN NEW; END $$;
-    CREATE TRIGGER log BEFORE INSERT ON notes FOR EACH ROW EXECUTE FUNCTION log_request();
     CREATE VIEW tokens AS SELECT id, gen_random_uuid() AS value FROM generate_series(1, 2) id"""
 DISTINCT_TOKENS = """INSERT INTO audit (event)
     SELECT count(DISTINCT (SELECT value FROM {} WHERE id = 1 + step % 2))
     FROM generate_series(1, 6) step"""
-LOCKED_PAYMENT = """WITH locked AS (SELECT id FROM accounts WHERE id = 1 FOR UPDATE)
-    INSERT INTO payments SELECT {} UNION ALL SELECT id FROM locked"""
-SET_REQUEST = "set_config('app.request', id::text, true)"
+LOCKED_PAYMENT = """WITH locked AS (
+        SELECT payer FROM requests JOIN accounts ON accounts.id = payer
+        WHERE requests.id <= {} FOR UPDATE OF accounts)
+    INSERT INTO payments SELECT payer FROM locked
+    UNION ALL SELECT payer FROM locked WHERE payer = 2"""
 RESET = "DELETE FROM audit; DELETE FROM accounts; INSERT INTO accounts VALUES (1, 100)"
 EVENTS = "SELECT string_agg(event, ' ' ORDER BY id) FROM audit"
 
@@ -55,26 +53,20 @@ CASES = {
         DISTINCT_TOKENS.format("tokens"),
         "6",
     ),
-    "joined_check_misses_debit": (
-        "SELECT debit_account(payer) FROM due, fees WHERE amount = 60",
-        "SELECT debit_account(payer) FROM due",
+    "check_that_is_also_an_output_misses_debit": (
+        "SELECT debit_account(payer), is_covered(payer) FROM due, fees WHERE amount = 60",
+        "SELECT debit_account(payer), is_covered(payer) FROM due",
         "debit",
     ),
-    "locking_query_returns_row_that_trigger_changed": (
-        LOCKED_PAYMENT.format("1"),
-        LOCKED_PAYMENT.format("1 WHERE false"),
+    "shared_locking_query_returns_row_that_trigger_changed": (
+        LOCKED_PAYMENT.format(2),
+        LOCKED_PAYMENT.format(1),
         "debit",
     ),
     "call_runs_beside_computed_null": (
         "SELECT log_amount(1), debit_account(1) * nullif(1, 1)",
         "SELECT log_amount(1), debit_account(1) * NULL",
         "call",
-    ),
-    "joined_with_query_changes_setting_early": (
-        f"""WITH changed AS (SELECT id, {SET_REQUEST} FROM requests)
-            INSERT INTO notes SELECT id FROM changed JOIN requests USING (id)""",
-        f"INSERT INTO notes SELECT {SET_REQUEST}::int FROM requests",
-        "1 2",
     ),
 }
 

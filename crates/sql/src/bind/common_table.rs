@@ -280,6 +280,7 @@ matches!(item, FromItem::CommonTable { common_table_id, .. } if *common_table_id
                 (select.is_barrier, table.is_materialized) = (true, Some(false));
             } else if is_unrepeatable
                 || (is_shared && properties.has_effects)
+                || (self.subquery_depth == 0 && self.has_lock_before_trigger(table))
                 || (has_several_readers && (has_volatile_call || is_shared))
             {
                 match self.store_common_table(table, properties.is_recursive) {
@@ -339,6 +340,12 @@ matches!(item, FromItem::CommonTable { common_table_id, .. } if *common_table_id
             // As for calls, the position of a reader decides which locks precede a trigger.
             Rc::make_mut(callee).options.push(subplan::HAS_USER_CALL);
         }
+        if let FromItem::Computed { callee, .. } = &mut item
+            && callee.options.len() == 1
+            && self.has_lock_before_trigger(table)
+        {
+            Rc::make_mut(callee).options.push(subplan::HAS_ROW_LOCK);
+        }
         let index = item.get_callee().and_then(subplan::find_index);
         self.findings.tables.subplan_indexes.extend(index.map(|index| (table.id, index)));
         // At a second reference, SQLite would fill a materialized table before it tests a guard.
@@ -347,6 +354,14 @@ matches!(item, FromItem::CommonTable { common_table_id, .. } if *common_table_id
         (table.query, table.is_materialized) =
             (table.query.create_reader(id, item), is_materialized);
         index
+    }
+
+    /// Returns whether `table` locks rows for one reader, in a statement whose trigger may change them.
+    fn has_lock_before_trigger(&self, table: &CommonTable) -> bool {
+        self.findings.locks_rows
+            && self.find_defined_table(table.id).is_some_and(|table| table.reference_count == 1)
+            && table.query.has_callee(&|callee| callee.get_name() == internal::LOCK_ROW.name)
+            && (self.is_trigger_source || self.has_writing_trigger())
     }
 
     /// Returns whether the main query reads locked rows through the common table `id`, in a statement

@@ -106,6 +106,8 @@ impl Binder<'_> {
         let query = self.bind_query(source, None);
         self.is_trigger_source = was_trigger_source;
         let query = query?;
+        let reader_ids = std::mem::take(&mut self.late_reader_ids);
+        self.record_late_readers(table.id, &query, reader_ids);
         builder.check_value_count(query.columns.len(), insert)?;
         if let QueryBody::Select(select) = &query.body {
             for (output, &index) in select.outputs.iter().zip(&builder.column_indexes) {

@@ -139,6 +139,7 @@ impl Binder<'_> {
         };
         let select =
             Select { outputs, from: vec![FromItem::Join(Box::new(join))], ..Select::default() };
+        self.record_input_checks(&select);
         self.stored_tables.push(StoredTable {
             step: Step::Query(Query::from_select(select)),
             is_referenced: true,

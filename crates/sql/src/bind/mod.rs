@@ -3,6 +3,7 @@
 mod aggregate;
 mod call;
 mod call_count;
+mod check_comparisons;
 mod coercion;
 mod collation;
 mod common_table;
@@ -25,6 +26,7 @@ mod name_use;
 mod naming;
 mod object_name;
 mod parameters;
+mod pipelining;
 mod query;
 mod range_frame;
 mod record;
@@ -50,6 +52,7 @@ use std::rc::Rc;
 use celldb_sql_parser::ast::{self, Position};
 use celldb_sql_types::{SqlResult, Type};
 
+pub(crate) use self::pipelining::{BufferedCheck, CURRENT_SETTING_ID, SharedSource};
 pub(crate) use self::volatility::check_join_filter;
 pub(crate) use call::{find_built_in_signature, find_declared_signature};
 pub(crate) use call_count::create_position_error;
@@ -108,6 +111,8 @@ pub(crate) struct Binder<'a> {
     sorted_table_ids: Vec<SourceId>,
     /// Whether the query being bound is the source of an `INSERT` into a table with a `BEFORE` trigger.
     is_trigger_source: bool,
+    /// See [`Binder::list_late_readers`], for the query that was bound last.
+    late_reader_ids: BTreeSet<Oid>,
     /// Each common table with each of its [`Binder::list_volatile_function_ids`].
     table_function_ids: BTreeSet<(SourceId, Oid)>,
 
@@ -166,6 +171,19 @@ pub(crate) struct TableUse {
     pub locked: BTreeSet<Oid>,
     /// The volatile functions below a window that PostgreSQL streams and SQLite buffers.
     pub window_input_function_ids: BTreeSet<Oid>,
+    /// By function id. Empty if no function or `BEFORE` trigger of the statement writes.
+    pub buffered_checks: BTreeMap<Oid, BufferedCheck>,
+    /// Comparisons of the result of a buffered check, which is parameter 0, with the other parameters.
+    pub check_comparisons: Vec<Expr>,
+    /// The targets of `INSERT`s that read a subquery whose outputs change a setting or a sequence, and
+    /// whose rows PostgreSQL may alternate with the inserts.
+    pub late_writer_targets: BTreeSet<Oid>,
+    /// The target of each `INSERT` with the [late readers](Binder::list_late_readers) of its source.
+    pub late_readers: BTreeSet<(Oid, Oid)>,
+    /// Each written table with the `WITH` queries whose rows PostgreSQL may alternate with that write.
+    pub pipelined_sources: BTreeSet<(Oid, SharedSource)>,
+    /// In PostgreSQL, the statement's row locks may alternate with a `BEFORE` row trigger that writes.
+    pub has_late_locks: bool,
 }
 
 /// A scanned table, and the common tables through which a query reaches it.
@@ -255,6 +273,7 @@ impl<'a> Binder<'a> {
             joined_table_ids: Vec::new(),
             sorted_table_ids: Vec::new(),
             is_trigger_source: false,
+            late_reader_ids: BTreeSet::new(),
             table_function_ids: BTreeSet::new(),
 
             record_outputs: Vec::new(),
@@ -304,7 +323,7 @@ impl<'a> Binder<'a> {
         }
         let call_restrictions = self.check_call_counts(&main, &common_tables)?;
         let stored_tables = std::mem::take(&mut self.stored_tables);
-        let statement = Statement {
+        let mut statement = Statement {
             common_tables,
             stored_tables,
             main,
@@ -318,6 +337,8 @@ impl<'a> Binder<'a> {
             calls_user_function: self.findings.calls_user_function,
         };
         self.findings.tables.query_columns = statement.find_query_columns();
+        self.record_pipelining(&statement);
+        self.findings.tables.wrap_check_comparisons(&mut statement);
         Ok(statement)
     }
 

@@ -114,6 +114,7 @@ impl<'a> Binder<'a> {
         };
         self.restrict_inner_locks(&mut scan)?;
         self.control_scan_effects(&mut scan, true)?;
+        self.record_input_checks(&scan);
         Ok(Search { joined: scan.from, filter: scan.filter })
     }
 

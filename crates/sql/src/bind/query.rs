@@ -63,6 +63,11 @@ impl Binder<'_> {
                 if recursion.is_some() { combined } else { self.keep_first_duplicates(combined) }
             }
         };
+        if !query.order_by.is_empty()
+            || !matches!(body.body, QueryBody::SetOperation { is_all: true, .. })
+        {
+            self.late_reader_ids.clear();
+        }
         if query.order_by.is_empty() && query.limit.is_none() && query.offset.is_none() {
             return Ok(body);
         }
@@ -112,10 +117,13 @@ impl Binder<'_> {
             return Err(SqlError::unsupported("FOR UPDATE with a set operation"));
         }
         let left = self.bind_query(left, None)?;
+        let left_reader_ids = std::mem::take(&mut self.late_reader_ids);
         if let Some(recursion) = recursion {
             self.start_recursive_term(recursion, &left)?;
         }
         let right = self.bind_query(right, None)?;
+        // A reader counts as called for the last row, which only one in all operands is.
+        self.late_reader_ids.retain(|id| left_reader_ids.contains(id));
         self.combine_queries(operator, is_all, left, right)
     }
 

@@ -25,7 +25,9 @@ impl Binder<'_> {
         syntax: &ast::Select,
         query: &ast::Query,
     ) -> SqlResult<Query> {
+        self.late_reader_ids.clear();
         let mut select = Select { from: self.bind_from(&syntax.from)?, ..Select::default() };
+        let input_reader_ids = std::mem::take(&mut self.late_reader_ids);
         self.define_windows(&syntax.windows)?;
         let mut columns;
         (select.outputs, columns) = self.bind_outputs(&syntax.items, Clause::Projection)?;
@@ -85,6 +87,8 @@ impl Binder<'_> {
         if !distinct_keys.is_empty() {
             self.check_no_output_effects(&select, "DISTINCT ON")?;
         }
+        self.record_buffered_checks(&select, &distinct_keys);
+        self.late_reader_ids = self.list_late_readers(&select, &distinct_keys, input_reader_ids);
         let merges_rows =
             has_grouping_clause || select.grouping.is_some() || syntax.distinct != Distinct::All;
         let locks = self.bind_locking(&query.locking, &mut select, merges_rows)?;

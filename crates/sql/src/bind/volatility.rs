@@ -40,7 +40,7 @@ impl Binder<'_> {
         }
     }
 
-    fn is_join(&self, items: &[FromItem]) -> bool {
+    pub(super) fn is_join(&self, items: &[FromItem]) -> bool {
         match items {
             [FromItem::Subquery { query, .. }] => self.has_join(query),
             [FromItem::CommonTable { common_table_id, .. }] => {

@@ -14,6 +14,7 @@ use super::subplan::{Subplan, SubplanRuns};
 use super::table_access::{ScanPlan, TableAccess};
 use super::trigger::TriggerSet;
 use super::write::{StatementState, WritePlan};
+use crate::bind::SharedSource;
 use crate::catalog::Catalog;
 use crate::lower::{Lowering, SqliteQuery};
 use crate::plan::Observation;
@@ -306,6 +307,7 @@ impl Program {
                     runs.map_or(Ok(()), |runs| runs.run_before_table(index, environment))?;
                     let (rows, schedule) =
                         environment.buffer_source(|sink| step.run(state, sink))?;
+                    environment.register_source(&schedule, SharedSource::StoredTable(index));
                     if step.is_write() {
                         schedule.ignore_until_streamed();
                     }

@@ -10,6 +10,7 @@ use super::Executor;
 use super::evaluate::Inputs;
 use super::procedural::{Schedule, StoredRows};
 use crate::RowSink;
+use crate::bind::SharedSource;
 use crate::catalog::Catalog;
 use crate::environment::Environment;
 use crate::lower::{Lowering, SqliteQuery};
@@ -162,7 +163,9 @@ impl SubplanRuns {
             |sink: &mut dyn RowSink| executor.stream_query(&subplan.query, &inputs, sink);
         // PostgreSQL computes each row of a `WITH` query when a reader needs it.
         if !subplan.is_subquery {
-            return environment.buffer_source(stream_rows);
+            let (rows, schedule) = environment.buffer_source(stream_rows)?;
+            environment.register_source(&schedule, SharedSource::Subplan(index));
+            return Ok((rows, schedule));
         }
         let mut buffer = RowBuffer::default();
         stream_rows(&mut buffer)?;

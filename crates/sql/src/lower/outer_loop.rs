@@ -69,7 +69,6 @@ impl Writer<'_> {
             {
                 return Some(OuterLoop { id, source: Source::Subquery(query) });
             }
-            _ if role != Role::Result && !is_sorted => return None,
             FromItem::CommonTable { common_table_id, .. } => {
                 self.reader_tables.get(common_table_id)?
             }
@@ -79,6 +78,13 @@ impl Writer<'_> {
         let has_option = |option| {
             callee.get_name() == subplan::ROWS.name && callee.options.get(1) == Some(&option)
         };
+        // The position of the reader decides which locks precede a trigger.
+        if has_option(subplan::HAS_ROW_LOCK) {
+            return Some(OuterLoop { id, source: Source::Rows(callee.clone()) });
+        }
+        if role != Role::Result && !is_sorted {
+            return None;
+        }
         let has_user_call = has_option(subplan::HAS_USER_CALL);
         // SQLite buffers the input of a window function.
         let is_streamed = is_outermost

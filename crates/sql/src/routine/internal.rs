@@ -164,6 +164,16 @@ pub static LIKE_END: Builtin = define_strict("like_end", Immutable, get_like_end
 /// Argument: a rowid. Options: see [`get_lock_options`]. Returns false for a row to skip.
 pub static LOCK_ROW: Builtin =
     Builtin { is_strict: true, ..define_hosted("lock_row", Volatile, lock_row) };
+/// Arguments: the result of a comparison, which it returns, and its inputs. Options: the id of the
+/// compared function, and an index in [`check_comparisons`](crate::bind::TableUse::check_comparisons).
+pub static RECORD_COMPARISON: Builtin =
+    define_hosted("record_comparison", Volatile, |callee, arguments, environment| {
+        let (&[function_id, index], [result, ..]) = (&callee.options[..], arguments) else {
+            return Err(callee.create_misuse_error());
+        };
+        environment.record_comparison(function_id as u32, index as usize, arguments)?;
+        Ok(result.clone())
+    });
 /// The only row of a sequence. Options: its id.
 pub static SEQUENCE_STATE: Builtin =
     Builtin { volatility: Stable, ..define_set("sequence_state", get_sequence_state) };
@@ -225,6 +235,7 @@ pub(super) static ALL: &[&Builtin] = &[
     &LIKE_START,
     &LIKE_END,
     &LOCK_ROW,
+    &RECORD_COMPARISON,
     &SEQUENCE_STATE,
     &enumeration::FIRST,
     &enumeration::LAST,

@@ -58,6 +58,8 @@ pub const HAS_USER_CALL: i64 = 1;
 pub const IS_STREAMED: i64 = 2;
 /// The second option of [`ROWS`] if the subplan has no such call, but changes a sequence or a setting.
 pub const HAS_SESSION_WRITE: i64 = 3;
+/// The second option of [`ROWS`] if the subplan has neither, and locks rows for a write with a trigger.
+pub const HAS_ROW_LOCK: i64 = 4;
 
 pub(super) fn is_streamed(callee: &Callee) -> bool {
     callee.options.get(1) == Some(&IS_STREAMED)

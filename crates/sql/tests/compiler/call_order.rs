@@ -523,11 +523,186 @@ fn accepts_stable_sequence_reads_that_miss_no_change() {
     }
 }
 
-/// A known issue: PostgreSQL calls the function after the sort, and celldb before it.
+/// PostgreSQL calls the function after the sort, and celldb before it.
 #[test]
-#[should_panic(expected = "1 1 1")]
 fn limited_sort_reads_the_sequence_value_of_each_trigger() {
     let query = "SELECT id, get_counter(1) FROM request ORDER BY id LIMIT 3";
     let actual = get_inserted_sequence_values("event", query);
     assert!(["1 2 3", "0A000"].contains(&actual.as_str()), "{actual}");
+}
+
+/// In PostgreSQL each row reads another value.
+#[test]
+fn refuses_stable_reads_above_sorts_groups_windows_and_locks() {
+    for query in [
+        "SELECT id, $read FROM request ORDER BY priority LIMIT 3",
+        "SELECT id, $read FROM request ORDER BY priority FETCH FIRST 3 ROWS WITH TIES",
+        "SELECT id, $read FROM request GROUP BY id",
+        "SELECT id, $read FROM request FOR UPDATE",
+        "SELECT row_number() OVER (ORDER BY priority), $read FROM request",
+        "SELECT generate_series(1, 1), $read FROM request",
+        "SELECT id, $read FROM (SELECT * FROM request ORDER BY priority) AS sorted",
+        "SELECT id, $read FROM request WHERE id = 1 UNION ALL SELECT id, $read FROM request WHERE id > 1",
+    ] {
+        for table in ["event", "entry"] {
+            for (read, expected) in [
+                ("get_counter(id)", "0A000"),
+                ("get_counter(1)", "0A000"),
+                ("get_other()", "1 1 1"),
+            ] {
+                let query = query.replace("$read", read);
+                assert_eq!(
+                    get_inserted_sequence_values(table, &query),
+                    expected,
+                    "{table}: {query}"
+                );
+            }
+        }
+        assert_eq!(
+            get_inserted_contexts(&query.replace("$read", "get_context(1)")),
+            "0A000",
+            "{query}"
+        );
+    }
+}
+
+const BUFFERED_CHECK_STATEMENTS: [&str; 10] = [
+    "SELECT debit_account(payer) FROM $due ORDER BY id",
+    "SELECT debit_account(due.payer) FROM $due, request AS other WHERE other.id = 1",
+    "SELECT debit_account(due.payer) FROM request JOIN $due USING (id)",
+    "SELECT debit_account(payer) FROM request WHERE id IN (SELECT id FROM $due)",
+    "SELECT debit_account(payer) FROM (SELECT DISTINCT ON (id) payer FROM $due) AS chosen",
+    "SELECT debit_account(payer), rank() OVER (ORDER BY id) FROM $due",
+    "SELECT 1 FROM $due JOIN request USING (id), debit_account(due.payer)",
+    "INSERT INTO entry SELECT due.payer FROM $due JOIN request USING (id)",
+    "UPDATE job SET payer = due.payer FROM $due WHERE job.id = due.id",
+    "MERGE INTO job USING $due ON job.id = due.id WHEN MATCHED THEN UPDATE SET payer = due.payer",
+];
+
+/// Runs `statement`, whose `$due` has `condition`, on accounts that start with `balance`.
+fn get_checked_balances(
+    statement: &str,
+    condition: &str,
+    second_payer: u32,
+    balance: u32,
+) -> String {
+    let mut database = create_bank(second_payer);
+    for setup in [
+        &format!("UPDATE account SET balance = {balance}"),
+        "CREATE TABLE job (id int PRIMARY KEY, payer int)",
+        "INSERT INTO job VALUES (1), (2)",
+        "CREATE TRIGGER post BEFORE UPDATE ON job FOR EACH ROW EXECUTE FUNCTION post_entry()",
+        "CREATE FUNCTION get_balance(int) RETURNS int LANGUAGE sql
+             AS 'SELECT balance FROM account WHERE id = $1'",
+        "CREATE FUNCTION require_cover(int) RETURNS bool LANGUAGE plpgsql
+             AS $$ BEGIN IF is_covered($1) THEN RETURN true; END IF; RAISE 'insufficient funds'; END $$",
+    ] {
+        database.run(setup).unwrap();
+    }
+    let statement =
+        statement.replace("$due", &format!("(SELECT * FROM request WHERE {condition}) AS due"));
+    get_outcome(database, &statement, "SELECT balance FROM account ORDER BY id")
+}
+
+#[test]
+fn refuses_buffered_check_only_if_a_debit_changes_its_result() {
+    for statement in BUFFERED_CHECK_STATEMENTS {
+        for condition in
+            ["is_covered(payer)", "get_balance(payer) - 50 >= id", "require_cover(payer)"]
+        {
+            for (second_payer, balance, expected) in
+                [(1, 100, "0A000"), (2, 100, "40 40"), (1, 120, "0 120")]
+            {
+                let actual = get_checked_balances(statement, condition, second_payer, balance);
+                assert_eq!(actual, expected, "{statement} with {condition}");
+            }
+        }
+    }
+}
+
+#[test]
+fn matches_a_joining_check_with_the_rows_that_have_changed_its_result() {
+    let schema = "CREATE TABLE account (id int PRIMARY KEY, balance int DEFAULT 100);
+        INSERT INTO account VALUES (1), (2), (3);
+        CREATE TABLE request (id int PRIMARY KEY, payer int);
+        INSERT INTO request VALUES (1, 1), (2, 2), (3, 3), (4, 2);
+        CREATE FUNCTION is_covered(int) RETURNS bool LANGUAGE sql
+            AS 'SELECT balance >= 60 FROM request JOIN account ON account.id = payer WHERE request.id = $1';
+        CREATE FUNCTION debit_account(int) RETURNS int LANGUAGE sql
+            AS 'UPDATE account SET balance = balance - 60 WHERE id = $1 RETURNING balance';
+        CREATE VIEW due AS SELECT * FROM request WHERE is_covered(id)";
+    for (ids, expected) in [("(2), (3)", "100 40 40"), ("(2), (4)", "0A000")] {
+        let statement = format!(
+            "SELECT debit_account(payer) FROM due JOIN (VALUES {ids}) AS batch (id) USING (id)"
+        );
+        let actual = get_outcome(Database::new(schema), &statement, "SELECT balance FROM account");
+        assert_eq!(actual, expected, "{statement}");
+    }
+}
+
+/// PostgreSQL skips the second lock of an account, because the first row's trigger has changed it.
+#[test]
+fn refuses_locked_row_that_a_trigger_has_changed_before_its_lock() {
+    let query =
+        "SELECT payer FROM request JOIN account ON account.id = payer FOR UPDATE OF account";
+    for statement in [
+        format!("INSERT INTO entry {query}"),
+        format!("INSERT INTO entry SELECT * FROM ({query}) AS locked"),
+        format!("INSERT INTO entry WITH locked AS ({query}) TABLE locked"),
+        format!("WITH locked AS ({query}) INSERT INTO entry TABLE locked"),
+        format!(
+            "WITH locked AS ({query}) INSERT INTO entry SELECT * FROM (TABLE locked) AS nested"
+        ),
+        "WITH locked AS (SELECT id FROM account WHERE id = $payer FOR UPDATE)
+         INSERT INTO entry SELECT 1 UNION ALL TABLE locked"
+            .to_owned(),
+    ] {
+        assert_eq!(get_balances(1, &statement), "0A000", "{statement}");
+        assert_eq!(get_balances(2, &statement), "40 40", "{statement}");
+    }
+    for (source, expected) in [
+        ("SELECT min(payer) FROM locked", "40 100"),
+        ("SELECT DISTINCT payer FROM locked", "40 100"),
+        ("SELECT payer FROM locked ORDER BY -payer", "-20 100"),
+        ("SELECT payer FROM locked WHERE (SELECT count(*) FROM locked) = 2", "-20 100"),
+    ] {
+        let statement = format!("WITH locked AS ({query}) INSERT INTO entry {source}");
+        assert_eq!(get_balances(1, &statement), expected, "{statement}");
+    }
+}
+
+#[test]
+fn refuses_session_value_of_a_later_row_of_a_joined_query() {
+    let schema = "CREATE TABLE request (id int PRIMARY KEY);
+        INSERT INTO request VALUES (1), (2), (3);
+        CREATE SEQUENCE counter;
+        CREATE TABLE entry (id int, context text DEFAULT currval('counter'));
+        CREATE TABLE event (id int, context text);
+        CREATE FUNCTION copy_context() RETURNS trigger LANGUAGE plpgsql
+            AS $$ BEGIN NEW.context = current_setting('app.request'); RETURN NEW; END $$;
+        CREATE TRIGGER context BEFORE INSERT ON event FOR EACH ROW EXECUTE FUNCTION copy_context()";
+    for (table, call, expected_if_streamed) in [
+        ("event", "set_config('app.request', id::text, true)", "0A000"),
+        ("event", "set_config('app.request', '3', true)", "3 3 3"),
+        ("entry", "nextval('counter')", "0A000"),
+    ] {
+        let query = format!("(SELECT id, {call} FROM request)");
+        for (source, expected) in [
+            ("changed JOIN request USING (id)", expected_if_streamed),
+            ("request LEFT JOIN changed USING (id)", expected_if_streamed),
+            ("(SELECT * FROM changed) AS nested JOIN request USING (id)", expected_if_streamed),
+            ("changed JOIN request USING (id) ORDER BY -id", "3 3 3"),
+        ] {
+            let insert = format!("INSERT INTO {table} SELECT id FROM {source}");
+            let inlined = insert.replace("changed", &format!("{query} AS changed"));
+            for statement in [inlined, format!("WITH changed AS {query} {insert}")] {
+                let actual = get_outcome(
+                    Database::new(schema),
+                    &statement,
+                    &format!("SELECT context FROM {table}"),
+                );
+                assert_eq!(actual, expected, "{statement}");
+            }
+        }
+    }
 }

@@ -9,12 +9,13 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use celldb_sql_types::{RowIterator, SqlError, SqlResult, Value, Volatility};
+use rustc_hash::FxHashMap;
 
 use super::conflict::{create_conflict_error, get_query_columns};
 use super::row_access::{RowIndex, RowLog};
-use super::session_access::{SessionAccess, SessionIndex, SessionKey};
-use crate::bind::TableUse;
-use crate::catalog::Function;
+use super::session_access::{ChangeCounts, SessionAccess, SessionIndex, SessionKey, SessionLog};
+use crate::bind::{CURRENT_SETTING_ID, SharedSource, TableUse};
+use crate::catalog::{Function, Oid};
 use crate::environment::Environment;
 use crate::execute::Executor;
 use crate::row_buffer::RowBuffer;
@@ -40,12 +41,33 @@ pub(super) struct CallOrder {
     slots: RefCell<Vec<Slot>>,
     /// Present once there is a slot.
     progress: OnceCell<Rc<Progress>>,
+    /// The table whose rows the statement is computing or writing.
+    target_id: Cell<Option<Oid>>,
 }
 
 #[derive(Default)]
 struct Slot {
     rows: RowIndex,
     session: SessionIndex,
+    shared_source: Option<SharedSource>,
+    /// For each locked row, the indexes of the source rows that it has produced.
+    locks: FxHashMap<RowId, Vec<u32>>,
+    /// The source rows that PostgreSQL would skip, because a trigger has changed a row before its
+    /// lock. The values are the tables of those rows.
+    skipped_rows: FxHashMap<u32, Oid>,
+    /// The greatest position of a call. A second scan of a `WITH` query locks no row again.
+    max_position: u32,
+}
+
+impl Slot {
+    fn skip_later_locks(&mut self, written_rows: &[RowId], position: u32) {
+        self.max_position = self.max_position.max(position);
+        for row in written_rows {
+            let indexes = self.locks.remove(row).into_iter().flatten();
+            let later_indexes = indexes.filter(|&index| index >= self.max_position);
+            self.skipped_rows.extend(later_indexes.map(|index| (index, row.table_id)));
+        }
+    }
 }
 
 #[derive(Default)]
@@ -61,6 +83,13 @@ struct RunningSource {
     slot_index: Option<usize>,
     /// See [`Environment::track_stable_calls`].
     tracks_stable_calls: bool,
+    /// The rows that have been locked for the next source row.
+    locked_rows: Vec<RowId>,
+    /// See [`Environment::track_late_accesses`].
+    tracks_late_reads: bool,
+    late_reads: SessionLog,
+    /// The changes before the first row, if the source is that of [`TableUse::late_writer_targets`].
+    early_changes: Option<ChangeCounts>,
 }
 
 impl CallOrder {
@@ -69,8 +98,31 @@ impl CallOrder {
         self.running_sources.borrow().iter().any(|source| source.row_count > 0)
     }
 
+    fn is_counting_changes(&self) -> bool {
+        self.running_sources.borrow().last().is_some_and(|source| source.early_changes.is_some())
+    }
+
     fn is_tracking_stable_calls(&self) -> bool {
         self.running_sources.borrow().last().is_some_and(|source| source.tracks_stable_calls)
+    }
+
+    /// Returns the index of the slot of `source`, which it adds to `slots` if necessary.
+    fn allocate_slot(&self, source: &mut RunningSource, slots: &mut Vec<Slot>) -> usize {
+        self.progress.get_or_init(Rc::default);
+        let index = *source.slot_index.get_or_insert(slots.len().min(SLOT_COUNT - 1));
+        if index == slots.len() {
+            slots.push(Slot::default());
+        }
+        index
+    }
+
+    /// Calls `update` with the slot of `source`, unless it would have to share one.
+    fn update_slot(&self, source: &mut RunningSource, update: impl FnOnce(&mut Slot)) {
+        let slots = &mut *self.slots.borrow_mut();
+        if source.slot_index.unwrap_or(slots.len()) < SLOT_COUNT - 1 {
+            let index = self.allocate_slot(source, slots);
+            update(&mut slots[index]);
+        }
     }
 
     fn get_positions(&self) -> Positions {
@@ -137,6 +189,12 @@ pub(in crate::execute) struct BufferedSource<'e> {
 impl BufferedSource<'_> {
     pub fn finish_row(&mut self) {
         if let Some(source) = self.order.running_sources.borrow_mut().last_mut() {
+            if !source.locked_rows.is_empty() {
+                let (rows, index) = (std::mem::take(&mut source.locked_rows), source.row_count);
+                self.order.update_slot(source, |slot| {
+                    rows.into_iter().for_each(|row| slot.locks.entry(row).or_default().push(index));
+                });
+            }
             source.row_count = source.row_count.saturating_add(1);
         }
         if self.order.progress.get().is_none() {
@@ -151,6 +209,21 @@ impl BufferedSource<'_> {
     }
 
     pub fn into_schedule(mut self) -> Schedule {
+        // SQLite has materialized a subquery, whose later rows PostgreSQL may compute after an insert.
+        if let Some(source) = self.order.running_sources.borrow_mut().last_mut()
+            && let Some(index @ 1..) = source.row_count.checked_sub(1)
+            && let Some(log) = source.early_changes.take().map(ChangeCounts::into_repeated_changes)
+            && !log.is_empty()
+        {
+            self.order.update_slot(source, |slot| slot.session.add_log(&log, index));
+        }
+        if let Some(source) = self.order.running_sources.borrow_mut().last_mut()
+            && source.row_count > 1
+            && !source.late_reads.is_empty()
+        {
+            let (reads, index) = (std::mem::take(&mut source.late_reads), source.row_count - 1);
+            self.order.update_slot(source, |slot| slot.session.add_late_reads(&reads, index));
+        }
         Schedule {
             progress: self.order.progress.get().cloned(),
             slot_index: self.order.running_sources.borrow().last().and_then(|own| own.slot_index),
@@ -261,6 +334,67 @@ impl Environment<'_> {
         }
     }
 
+    /// Runs `write_rows`, which computes and writes the rows of the table `target_id`.
+    pub(in crate::execute) fn track_write<T>(
+        &self,
+        target_id: Oid,
+        write_rows: impl FnOnce() -> T,
+    ) -> T {
+        let outer_id = self.call_history.order.target_id.replace(Some(target_id));
+        let result = write_rows();
+        self.call_history.order.target_id.set(outer_id);
+        result
+    }
+
+    /// Records that `schedule` belongs to `source`. See [`TableUse::pipelined_sources`].
+    pub(in crate::execute) fn register_source(&self, schedule: &Schedule, source: SharedSource) {
+        if let Some(index) = schedule.slot_index {
+            self.call_history.order.slots.borrow_mut()[index].shared_source = Some(source);
+        }
+    }
+
+    fn is_pipelined(&self, source: SharedSource) -> bool {
+        (self.tables.zip(self.call_history.order.target_id.get()))
+            .is_some_and(|(tables, id)| tables.pipelined_sources.contains(&(id, source)))
+    }
+
+    /// Makes the innermost running source record the accesses of [`TableUse::late_readers`], and
+    /// those for [`TableUse::late_writer_targets`]. It is the source of an `INSERT` into `target_id`.
+    pub(in crate::execute) fn track_late_accesses(&self, target_id: Oid) {
+        if let Some(source) = self.call_history.order.running_sources.borrow_mut().last_mut() {
+            source.tracks_late_reads = true;
+            source.early_changes = (self.tables)
+                .filter(|tables| tables.late_writer_targets.contains(&target_id))
+                .map(|_| ChangeCounts::default());
+        }
+    }
+
+    fn is_late_reader(&self, function_id: Oid) -> bool {
+        let order = &self.call_history.order;
+        (self.tables.zip(order.target_id.get()))
+            .is_some_and(|(tables, id)| tables.late_readers.contains(&(id, function_id)))
+            && order.running_sources.borrow().last().is_some_and(|source| source.tracks_late_reads)
+    }
+
+    fn record_late_reads(&self, log: &SessionLog) {
+        if let Some(source) = self.call_history.order.running_sources.borrow_mut().last_mut() {
+            source.late_reads.extend(log);
+        }
+    }
+
+    /// Fails if PostgreSQL would skip the source row that is about to be written. See [`Slot::skipped_rows`].
+    pub(in crate::execute) fn check_skipped_row(&self) -> SqlResult<()> {
+        let order = &self.call_history.order;
+        let Some(progress) = order.progress.get() else { return Ok(()) };
+        for (slot, position) in order.slots.borrow().iter().zip(&progress.positions) {
+            let row_index = position.get().checked_sub(1);
+            if let Some(&table_id) = row_index.and_then(|index| slot.skipped_rows.get(&index)) {
+                return Err(create_conflict_error("a trigger", table_id, self.catalog));
+            }
+        }
+        Ok(())
+    }
+
     /// Runs `call` of `function`. Fails if it shares a row, a setting or a sequence with an earlier
     /// call that PostgreSQL would make later, and one of them writes what the other reads.
     pub(super) fn check_call_order<T>(
@@ -269,6 +403,14 @@ impl Environment<'_> {
         call: impl FnOnce() -> SqlResult<T>,
     ) -> SqlResult<T> {
         let order = &self.call_history.order;
+        let call = || {
+            if !self.is_late_reader(function.id) {
+                return call();
+            }
+            let (result, log) = self.connection.procedural.log_rows(call);
+            self.record_late_reads(&log.session);
+            result
+        };
         let is_ahead = function.volatility == Volatility::Volatile && order.has_buffered_row();
         // A function that is not volatile sees no later change of a row, but does see that of a setting.
         if !is_ahead
@@ -281,7 +423,7 @@ impl Environment<'_> {
             self.check_log(&log, false, &function.name)?;
             return self.check_log(&session_log, true, &function.name).map(|()| result);
         }
-        if !is_ahead && order.progress.get().is_none() {
+        if !is_ahead && order.progress.get().is_none() && !order.is_counting_changes() {
             return call();
         }
         let (result, log) = self.connection.procedural.log_rows(call);
@@ -289,9 +431,20 @@ impl Environment<'_> {
         self.check_log(&log, is_ahead, &function.name).map(|()| result)
     }
 
-    /// Records the lock of `row` by a `WITH` query that the main query reads after a write. PostgreSQL
-    /// locks a row when a reader needs it, and skips it if a trigger has changed it by then.
+    /// Records the lock of `row` by the source of a write, or by a `WITH` query that the main query reads
+    /// after one. PostgreSQL locks a row when a reader needs it, and skips it if a trigger has changed
+    /// it by then.
     pub(crate) fn record_locked_row(&self, row: RowId) -> SqlResult<()> {
+        if self.tables.is_some_and(|tables| tables.has_late_locks) {
+            let mut sources = self.call_history.order.running_sources.borrow_mut();
+            // A condition above the lock has rejected the earlier row of that table.
+            if let Some(source) = sources.last_mut() {
+                source.locked_rows.retain(|other| other.table_id != row.table_id);
+            }
+            for source in sources.iter_mut().filter(|source| source.row_count > 0) {
+                source.locked_rows.push(row);
+            }
+        }
         let is_ahead = |tables: &&TableUse| self.has_buffered_row() && !tables.written.is_empty();
         if let Some(tables) = self.tables.filter(is_ahead)
             && tables.scanned_after_write.iter().any(|path| path.table_id == row.table_id)
@@ -310,6 +463,8 @@ impl Environment<'_> {
         let order = &self.call_history.order;
         order.has_buffered_row()
             || order.progress.get().is_some()
+            || order.is_counting_changes()
+            || self.is_late_reader(CURRENT_SETTING_ID)
             || self.connection.procedural.row_log.borrow().is_some()
     }
 
@@ -322,6 +477,9 @@ impl Environment<'_> {
     ) -> SqlResult<()> {
         let mut log = RowLog::default();
         log.session.add_access(key, access);
+        if function_name == "current_setting" && self.is_late_reader(CURRENT_SETTING_ID) {
+            self.record_late_reads(&log.session);
+        }
         if let Some(outer_log) = &mut *self.connection.procedural.row_log.borrow_mut() {
             outer_log.session.extend(&log.session);
         }
@@ -339,12 +497,23 @@ impl Environment<'_> {
             (order.running_sources.borrow_mut(), order.slots.borrow_mut());
         for (index, slot) in slots.iter_mut().enumerate() {
             let Some(progress) = order.progress.get() else { break };
-            if progress.is_ignored[index].get()
-                || sources.iter().any(|source| source.slot_index == Some(index))
-            {
+            if sources.iter().any(|source| source.slot_index == Some(index)) {
                 continue;
             }
             let position = progress.positions[index].get();
+            // SQLite has materialized the source, of which PostgreSQL may have read only one row.
+            if position == 0
+                && slot.shared_source.is_some_and(|source| self.is_pipelined(source))
+                && let Some(key) = slot.session.check_log(&log.session, 1)
+            {
+                return Err(self.create_session_error(function_name, key));
+            }
+            if progress.is_ignored[index].get() {
+                continue;
+            }
+            if position > 0 {
+                slot.skip_later_locks(&log.written_rows, position);
+            }
             if let Some(table_id) = slot.rows.find_conflict(log, position) {
                 let callee = format!("function {function_name}");
                 return Err(create_conflict_error(&callee, table_id, self.catalog));
@@ -356,6 +525,11 @@ impl Environment<'_> {
                 return Err(self.create_session_error(function_name, key));
             }
         }
+        if let Some(RunningSource { row_count: 0, early_changes: Some(counts), .. }) =
+            sources.last_mut()
+        {
+            counts.add_log(&log.session);
+        }
         for source in sources.iter_mut().filter(|source| may_be_ahead && source.row_count > 0) {
             if source.slot_index.is_none()
                 && !log.has_rows()
@@ -363,11 +537,7 @@ impl Environment<'_> {
             {
                 continue;
             }
-            order.progress.get_or_init(Rc::default);
-            let index = *source.slot_index.get_or_insert(slots.len().min(SLOT_COUNT - 1));
-            if index == slots.len() {
-                slots.push(Slot::default());
-            }
+            let index = order.allocate_slot(source, &mut slots);
             if index == SLOT_COUNT - 1 {
                 slots[index].rows.add_log(log, SHARED_POSITION);
             } else {

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use celldb_sql_types::{SqlError, SqlResult, Volatility};
 
 use super::ProceduralState;
+use super::buffered_checks::PendingChecks;
 use super::call_order::CallOrder;
 use crate::bind::TableUse;
 use crate::catalog::{Catalog, Function, Oid};
@@ -75,6 +76,8 @@ pub(crate) struct CallHistory {
     /// Whether the statement itself has written a row.
     has_written_row: Cell<bool>,
     pub(super) order: CallOrder,
+    /// For each of [`TableUse::buffered_checks`] that has been called.
+    pub(super) pending_checks: RefCell<BTreeMap<Oid, PendingChecks>>,
     /// The row that `ON CONFLICT DO UPDATE` has read, and has not written yet.
     pub(in crate::execute) upserted_row: Cell<Option<RowId>>,
 }

@@ -4,6 +4,7 @@
 //! is compiled when it is first reached, with the variables as its parameters. To the engine the
 //! whole call is part of one statement, so it is locked, rebased and replayed like any other.
 
+mod buffered_checks;
 mod call_order;
 mod check;
 mod conflict;
@@ -390,7 +391,9 @@ fn call_function<'a>(
         || Interpreter::for_function(environment, function, arguments)?.run_function(function);
     let (rows, access) = state.enforce_read_only(function.id, || {
         environment.protect_upserted_row(function, || {
-            environment.check_call_order(function, || state.enter_call(run))
+            environment.track_buffered_check(function, arguments, || {
+                environment.check_call_order(function, || state.enter_call(run))
+            })
         })
     })?;
     environment.check_call(function, &access)?;

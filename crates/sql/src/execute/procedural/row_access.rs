@@ -1,6 +1,6 @@
 //! Describes the rows that a call reads and writes by the values of their columns.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hasher;
 
 use celldb_sql_types::{SqlResult, Type, Value, hash_value};
@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use super::ProceduralState;
 use super::conflict::get_query_columns;
 use super::session_access::SessionLog;
+use crate::RowId;
 use crate::bind::TableUse;
 use crate::catalog::{Column, ColumnId, Oid, Table};
 use crate::execute::evaluate::Inputs;
@@ -54,6 +55,8 @@ pub(super) struct RowLog {
     reads: Vec<RowUse>,
     /// Each written row before and after the write, with the hashes of all its comparable columns.
     writes: Vec<RowUse>,
+    /// The first [`MAX_INDEXED_SET_COUNT`] written rows.
+    pub written_rows: Vec<RowId>,
     pub session: SessionLog,
 }
 
@@ -70,6 +73,87 @@ fn add_use(uses: &mut Vec<RowUse>, mut row_use: RowUse) {
 impl RowLog {
     pub fn has_rows(&self) -> bool {
         !self.reads.is_empty() || !self.writes.is_empty()
+    }
+
+    pub fn has_writes(&self) -> bool {
+        !self.writes.is_empty()
+    }
+
+    /// Returns the bytes that the reads take here and in a [`ReaderIndex`].
+    pub fn get_read_size(&self) -> usize {
+        self.reads
+            .iter()
+            .map(|read| 2 * (size_of_val(read) + size_of_val(&read.0.hashes[..])))
+            .sum()
+    }
+
+    /// Returns whether a read of `table_id` is not restricted by an equality.
+    pub fn reads_whole_table(&self, table_id: Oid) -> bool {
+        self.reads.iter().any(|(set, _)| set.table_id == table_id && set.hashes.is_empty())
+    }
+
+    /// Returns the rows of `table_id` that are logged both before and after a write.
+    pub fn list_updated_rows(&self, table_id: Oid) -> impl Iterator<Item = RowId> {
+        let pairs = self.written_rows.windows(2);
+        pairs
+            .filter(move |pair| pair[0] == pair[1] && pair[0].table_id == table_id)
+            .map(|pair| pair[0])
+    }
+
+    fn add_written_rows(&mut self, rows: &[RowId]) {
+        self.written_rows.extend(rows.iter().take(MAX_INDEXED_SET_COUNT - self.written_rows.len()));
+    }
+}
+
+/// The numbers of the calls that have read each row set.
+#[derive(Default)]
+pub(super) struct ReaderIndex {
+    readers: FxHashMap<RowSet, Vec<(ColumnMask, BTreeSet<usize>)>>,
+    /// Each table with the distinct lists of hashed columns in `readers`.
+    column_lists: BTreeSet<(Oid, Vec<ColumnId>)>,
+}
+
+impl ReaderIndex {
+    pub fn add_reader(&mut self, log: &RowLog, number: usize) {
+        for (set, columns) in &log.reads {
+            self.column_lists
+                .insert((set.table_id, set.hashes.iter().map(|&(id, _)| id).collect()));
+            let entries = self.readers.entry(set.clone()).or_default();
+            match entries.iter_mut().find(|(other, _)| other == columns) {
+                Some((_, numbers)) => numbers.extend([number]),
+                None => entries.push((*columns, BTreeSet::from([number]))),
+            }
+        }
+    }
+
+    pub fn remove_reader(&mut self, log: &RowLog, number: usize) {
+        for (set, _) in &log.reads {
+            for (_, numbers) in self.readers.get_mut(set).into_iter().flatten() {
+                numbers.remove(&number);
+            }
+        }
+    }
+
+    /// Returns the first `limit` calls that have read a value that `log` writes, each with its table.
+    pub fn list_readers(&self, log: &RowLog, limit: usize) -> Vec<(usize, Oid)> {
+        let mut readers = BTreeMap::new();
+        for (set, columns) in &log.writes {
+            let entries: Vec<_> = if set.hashes.is_empty() {
+                let sets = self.readers.iter().filter(|(other, _)| other.table_id == set.table_id);
+                sets.flat_map(|(_, entries)| entries).collect()
+            } else {
+                let lists = self.column_lists.iter().filter(|(id, _)| *id == set.table_id);
+                lists
+                    .filter_map(|(_, ids)| self.readers.get(&set.select_columns(ids)))
+                    .flatten()
+                    .collect()
+            };
+            for (_, numbers) in entries.into_iter().filter(|(other, _)| other.intersects(*columns))
+            {
+                readers.extend(numbers.iter().take(limit).map(|&number| (number, set.table_id)));
+            }
+        }
+        readers.into_iter().take(limit).collect()
     }
 }
 
@@ -158,6 +242,7 @@ impl ProceduralState {
         if let Some(outer_log) = &mut outer_log {
             log.reads.iter().for_each(|read| add_use(&mut outer_log.reads, read.clone()));
             log.writes.iter().for_each(|write| add_use(&mut outer_log.writes, write.clone()));
+            outer_log.add_written_rows(&log.written_rows);
             outer_log.session.extend(&log.session);
         }
         self.row_log.replace(outer_log);
@@ -240,6 +325,9 @@ impl Executor<'_> {
         rowid: i64,
         columns: ColumnMask,
     ) -> SqlResult<()> {
+        if let Some(log) = &mut *self.connection.procedural.row_log.borrow_mut() {
+            log.add_written_rows(&[RowId { table_id: table.id, rowid }]);
+        }
         self.log_row(table, rowid, columns, |log| &mut log.writes)
     }
 

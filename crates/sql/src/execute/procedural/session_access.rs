@@ -61,6 +61,24 @@ impl SessionLog {
     }
 }
 
+/// For each key, the number of calls that have changed it.
+#[derive(Default)]
+pub(super) struct ChangeCounts(FxHashMap<SessionKey, usize>);
+
+impl ChangeCounts {
+    pub fn add_log(&mut self, log: &SessionLog) {
+        for (key, _) in log.0.iter().filter(|(_, access)| access.is_changed()) {
+            *self.0.entry(key.clone()).or_default() += 1;
+        }
+    }
+
+    /// Returns a log that changes the keys that several calls have changed.
+    pub fn into_repeated_changes(self) -> SessionLog {
+        let keys = self.0.into_iter().filter(|&(_, count)| count > 1);
+        SessionLog(keys.map(|(key, _)| (key, SessionAccess::from_sequence_write())).collect())
+    }
+}
+
 /// The last positions at which the calls of a source used one key.
 #[derive(Default)]
 struct KeyPositions {
@@ -89,6 +107,16 @@ impl SessionIndex {
             }
             if access.is_changed() {
                 positions.change = Some(position);
+            }
+        }
+    }
+
+    /// Counts the reads of `log` as made at `position`, unless the source writes their keys itself.
+    pub fn add_late_reads(&mut self, log: &SessionLog, position: u32) {
+        for (key, _) in log.0.iter().filter(|(_, access)| access.is_read) {
+            let positions = self.0.entry(key.clone()).or_default();
+            if positions.write.is_none() {
+                positions.read = positions.read.or(Some(position));
             }
         }
     }

@@ -115,12 +115,18 @@ pub(in crate::execute) fn fire_trigger(
     let interpreter = prepare_trigger_call(trigger, event, environment)?;
     let state = &environment.connection.procedural;
     let run = || interpreter.run_function(function).map(RowBuffer::into_rows);
-    let (rows, access) = state.enter_trigger(|| {
-        state.enter_call(|| match trigger.is_before {
-            true => Ok(environment.check_call_order(function, run)),
-            false => Ok(run()),
+    let call = || {
+        state.enter_trigger(|| {
+            state.enter_call(|| match trigger.is_before {
+                true => Ok(environment.check_call_order(function, run)),
+                false => Ok(run()),
+            })
         })
-    })?;
+    };
+    let (rows, access) = match trigger.is_before {
+        true => environment.validate_buffered_checks(function, call)?,
+        false => call()?,
+    };
     // An `AFTER` trigger may have failed only because the later rows of a `COPY` are missing.
     let checked = rows
         .as_ref()

@@ -19,8 +19,9 @@ use crate::execute::table_writer::{Change, TableWriter};
 use crate::execute::trigger::TriggerSet;
 use crate::lower::repeat_reads_for_triggers;
 use crate::lower::{Lowering, SqliteQuery};
+use crate::routine::Callee;
 use crate::tree::{
-    self, Arbiter, ColumnRef, Expr, ExprKind, Field, InsertSource, SourceId, TableRules,
+    self, Arbiter, ColumnRef, Expr, ExprKind, Field, FromItem, InsertSource, SourceId, TableRules,
 };
 use crate::{KeyId, LockMode, RowSink};
 
@@ -34,6 +35,8 @@ pub(super) struct InsertPlan {
     late_outputs: Option<Box<LateOutputs>>,
     /// See [`reads_source_sequence`].
     reads_source_sequence: bool,
+    /// See [`reads_joined_session_write`].
+    reads_joined_session_write: bool,
     /// See [`is_blocking_source`].
     has_blocking_source: bool,
     /// See [`repeat_sequence_reads`].
@@ -169,6 +172,20 @@ fn reads_source_sequence(query: &tree::Query, row: &[Expr], returning: &[Expr]) 
             .any(|sequence| sequences.contains(&sequence))
 }
 
+/// Returns whether `row` or `returning` reads a setting or a sequence, and a joined subquery of `query`
+/// changes one. SQLite materializes that subquery, so streaming `query` would not alternate them.
+fn reads_joined_session_write(query: &tree::Query, row: &[Expr], returning: &[Expr]) -> bool {
+    let is_read =
+        |callee: &Callee| ["current_setting", "currval", "lastval"].contains(&callee.get_name());
+    let has_write = |item: &FromItem| {
+        matches!(item, FromItem::Subquery { query, .. }
+            if query.may_return_many_rows() && query.has_callee(&Callee::is_session_write))
+    };
+    row.iter().chain(returning).any(|expr| expr.has_callee(&is_read))
+        && (query.list_queries().into_iter())
+            .any(|block| block.get_leaves().nth(1).is_some() && block.get_leaves().any(has_write))
+}
+
 impl InsertPlan {
     pub fn has_conflict_clause(&self) -> bool {
         !self.arbiters.is_empty()
@@ -185,6 +202,7 @@ impl InsertPlan {
     ) -> SqlResult<(Self, Vec<ColumnRef>)> {
         let (mut late_outputs, mut has_sequence_conflict) = (None, false);
         let (mut has_blocking_source, mut has_sequence_reads) = (false, false);
+        let mut has_joined_write = false;
         let (query, source_columns, rows) = match source {
             InsertSource::Values(rows) => (None, Vec::new(), rows),
             InsertSource::Query { id, mut query, row } => {
@@ -207,6 +225,7 @@ impl InsertPlan {
                     late_outputs = LateOutputs::extract(&mut query, lowering)?.map(Box::new);
                 }
                 has_sequence_conflict = reads_source_sequence(&query, &row, returning);
+                has_joined_write = reads_joined_session_write(&query, &row, returning);
                 has_sequence_reads =
                     repeat_sequence_reads(&mut query, table, &row, lowering.catalog);
                 repeat_reads_for_triggers(&mut query, table, lowering.catalog);
@@ -258,6 +277,7 @@ impl InsertPlan {
                 is_streaming: false,
                 late_outputs,
                 reads_source_sequence: has_sequence_conflict,
+                reads_joined_session_write: has_joined_write,
                 has_blocking_source,
                 has_sequence_reads,
                 rows,
@@ -355,6 +375,7 @@ impl<'p> WriteRun<'_, 'p, '_> {
                 .zip(rows)
                 .try_for_each(|row| self.insert_row(insert, row, inputs, own_rows));
         };
+        let table_id = self.table.id;
         let mut insert_row = |joined: &[Value]| {
             let completed = (insert.late_outputs.as_ref())
                 .map(|outputs| outputs.complete_row(executor, joined, inputs))
@@ -362,16 +383,17 @@ impl<'p> WriteRun<'_, 'p, '_> {
             let inputs = &Inputs { joined: completed.as_deref().unwrap_or(joined), ..*inputs };
             self.insert_row(insert, (first_template, first_row.clone()), inputs, own_rows)
         };
-        if insert.is_streaming {
+        if insert.is_streaming && !insert.reads_joined_session_write {
             return executor.stream_query(query, inputs, &mut FunctionSink(insert_row)).map(drop);
         }
         let (source_rows, schedule) = executor.environment.buffer_source(|sink| {
+            executor.environment.track_late_accesses(table_id);
             if insert.has_sequence_reads {
                 executor.environment.track_stable_calls();
             }
             executor.stream_query(query, inputs, sink)
         })?;
-        if insert.reads_source_sequence && source_rows.len() > 1 {
+        if insert.reads_source_sequence && !insert.is_streaming && source_rows.len() > 1 {
             return Err(SqlError::unsupported(
                 "currval in a default or in RETURNING, after nextval in the query of this INSERT,",
             )

@@ -199,14 +199,14 @@ impl WritePlan {
             visited_count: 0,
             changed_count: 0,
         };
-        match &self.action {
-            WriteAction::Insert(insert) => run.insert_rows(insert, inputs)?,
+        executor.environment.track_write(self.table_id, || match &self.action {
+            WriteAction::Insert(insert) => run.insert_rows(insert, inputs),
             WriteAction::Modify { search, has_join, operation, .. } => {
                 search.visit_rows(executor, inputs, |row| {
                     run.modify_row(operation, *has_join, row, inputs)
-                })?
+                })
             }
-        }
+        })?;
         for triggers in trigger_sets.rev() {
             triggers
                 .queue_statement_events(executor.environment, &mut run.state.events.triggers)?;
@@ -369,6 +369,7 @@ pub(super) fn check_interrupt(executor: Executor, row_count: u64) -> SqlResult<(
 
 impl<'p> WriteRun<'_, 'p, '_> {
     fn visit_row(&mut self) -> SqlResult<()> {
+        self.executor.environment.check_skipped_row()?;
         self.visited_count += 1;
         check_interrupt(self.executor, self.visited_count)
     }
