@@ -41,6 +41,8 @@ pub struct CopyDecoder {
     /// The terminator of the first line, which all lines must have.
     terminator: Option<&'static str>,
     line_number: u64,
+    /// The current line starts with U+FEFF, which is data, as in PostgreSQL.
+    has_byte_order_mark: bool,
     content: Vec<u8>,
 }
 
@@ -62,6 +64,7 @@ impl CopyDecoder {
             scan: LineScan::default(),
             terminator: None,
             line_number: 0,
+            has_byte_order_mark: false,
             content: Vec::new(),
         }
     }
@@ -99,7 +102,12 @@ impl CopyDecoder {
     /// Adds the number of the current line to `error`.
     pub fn locate_error(&self, mut error: SqlError) -> SqlError {
         error.hint.get_or_insert_with(|| {
-            format!("The error is in line {} of the COPY data.", self.line_number)
+            let cause = if self.has_byte_order_mark {
+                " Remove the byte order mark at its start."
+            } else {
+                ""
+            };
+            format!("The error is in line {} of the COPY data.{cause}", self.line_number)
         });
         error
     }
@@ -113,6 +121,7 @@ impl CopyDecoder {
                 return Ok(false);
             };
             self.line_number += 1;
+            self.has_byte_order_mark = self.input[line.clone()].starts_with("\u{feff}".as_bytes());
             self.check_terminator(terminator)?;
             let is_csv_value = self.options.format == CopyFormat::Csv && terminator.is_empty();
             if self.input[line.clone()] == *END_MARKER && !is_csv_value {
@@ -335,5 +344,26 @@ fn skip_binary_field(reader: &mut Reader<'_>) -> SqlResult<bool> {
         Ok(length @ ..-1) => Err(sql_error!(BAD_COPY_FILE_FORMAT, "invalid field size {length}")),
         Ok(length) => Ok(reader.read_bytes(length.max(0) as usize).is_ok()),
         Err(_) => Ok(false),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use celldb_postgres_wire::backend::CopyResponse;
+    use celldb_sql_types::{FixedTimeContext, TimeZone, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn names_a_byte_order_mark_in_the_hint() {
+        for (data, expected) in [("\u{feff}1\n", true), ("1\n", false)] {
+            let options = CopyOptions::parse(&[], &[], CopyResponse::In).unwrap();
+            let context =
+                FixedTimeContext { time_zone: TimeZone::default(), transaction_time: Timestamp(0) };
+            let mut decoder = CopyDecoder::new(options, Vec::new(), context);
+            decoder.add_input(data.as_bytes()).unwrap();
+            let hint = decoder.read_row(&mut Vec::new()).unwrap_err().hint.clone().unwrap();
+            assert_eq!(hint.contains("byte order mark"), expected, "{hint}");
+        }
     }
 }
