@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use celldb_config::{Process, RegionConfig, TlsFiles, write_private_file};
 use celldb_protocol::map::Role;
-use celldb_transport::{get_certificate_name, read_expiry_time};
+use celldb_transport::{get_certificate_name, read_expiry_time, read_pem_file};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
@@ -102,7 +102,7 @@ fn create_key(path: &Path) -> anyhow::Result<()> {
 }
 
 fn read_key(path: &Path) -> anyhow::Result<KeyPair> {
-    let read = || anyhow::Ok(KeyPair::from_pem(&fs::read_to_string(path)?)?);
+    let read = || anyhow::Ok(KeyPair::from_pem(&read_pem_file(path)?)?);
     read().with_context(|| format!("cannot read the key {}", path.display()))
 }
 
@@ -116,7 +116,7 @@ fn load_issuer(ca_path: &Path) -> anyhow::Result<Issuer<'static, KeyPair>> {
             && actual.subject_public_key_info == expected.subject_public_key_info
     };
     ensure!(
-        Certificate::from_pem(fs::read(ca_path)?).is_ok_and(is_own),
+        Certificate::from_pem(read_pem_file(ca_path)?).is_ok_and(is_own),
         "{} is not the certificate that `celldb certs create` made for ca.key",
         ca_path.display()
     );

@@ -2,11 +2,11 @@
 
 use std::path::Path;
 use std::sync::{Arc, PoisonError, RwLock, Weak};
-use std::thread;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::{fs, io, thread};
 
 use celldb_config::TlsFiles;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
@@ -27,7 +27,9 @@ impl Credentials {
     fn read(files: &TlsFiles) -> Result<Self, TlsError> {
         Ok(Self {
             authorities: read_certificates(&files.ca_certificate)?,
-            key: PrivateKeyDer::from_pem_file(&files.key)
+            key: read_pem_file(&files.key)
+                .map_err(pem::Error::Io)
+                .and_then(|text| PrivateKeyDer::from_pem_slice(text.as_bytes()))
                 .map_err(|error| TlsError::Read { path: files.key.clone(), error })?,
             chain: read_certificates(&files.certificate)?,
         })
@@ -106,8 +108,40 @@ fn find_expiry_time(certificates: &[CertificateDer]) -> Option<SystemTime> {
     parsed.map(|certificate| certificate.tbs_certificate.validity.not_after.to_system_time()).min()
 }
 
+/// Returns the text of a PEM file without byte order marks, blank lines and whitespace around lines.
+/// The PEM parsers reject a section that has those, or skip it silently.
+pub fn read_pem_file(path: &Path) -> io::Result<String> {
+    let text = String::from_utf8_lossy(&fs::read(path)?).replace('\u{feff}', "");
+    let lines = text.lines().map(str::trim).filter(|line| !line.is_empty());
+    Ok(lines.flat_map(|line| [line, "\n"]).collect())
+}
+
 pub(crate) fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {
-    CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
+    read_pem_file(path)
+        .map_err(pem::Error::Io)
+        .and_then(|text| CertificateDer::pem_slice_iter(text.as_bytes()).collect())
         .map_err(|error| TlsError::Read { path: path.to_owned(), error })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_every_certificate_of_an_edited_bundle() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("ca.crt");
+        let text = "-----BEGIN CERTIFICATE-----\nAQID\n-----END CERTIFICATE-----\n";
+        for variant in [
+            format!("\u{feff}{text}"),
+            format!("{text}\n \n"),
+            text.replace('\n', "\r\n"),
+            text.replace('\n', " \t\n"),
+        ] {
+            fs::write(&path, variant.repeat(2)).unwrap();
+            let expected = vec![CertificateDer::from(vec![1, 2, 3]); 2];
+            assert_eq!(read_certificates(&path).unwrap(), expected, "{variant:?}");
+            assert_eq!(read_pem_file(&path).unwrap(), text.repeat(2));
+        }
+    }
 }

@@ -52,7 +52,7 @@ pub use client_socket::{configure_client_socket, limit_unsent_bytes, run_while_c
 pub use client_tls::{ClientTls, TlsIdentity, supports_channel_binding};
 pub use config_file::{follow_config_file, get_latest_config};
 pub use connection::MAX_MESSAGE_BYTES;
-pub use credentials::read_expiry_time;
+pub use credentials::{read_expiry_time, read_pem_file};
 pub use endpoint::SOLE_NODE_ID;
 pub use gateway_monitor::{GatewayMonitor, MonitoredGateway};
 pub use handshake::Stream;
