@@ -8,10 +8,10 @@
 
 **Fix.** The binder records the references to relations without an alias, and whether each needs its schema. If one does and the printer adds any alias, that relation gets an unused alias (`relation_1`) in all its references. Siblings: a `schema.table.*` that needs its schema is no longer expanded into names that the other item captures, and removing the schemas no longer erases an expanded list.
 
-**Regression.** The independent tester of SQL (a model) found that `FOR UPDATE OF invoice` kept the old name, so the printed view was invalid and the export exited with 1. So did whole rows, as in `to_json(invoice)` and `(invoice).note`. All now get the alias, which is no column's name. A whole row that gives an output its name is printed as `(SELECT relation_1 AS invoice)`.
+**Regression.** The independent tester of SQL (a model) found that `FOR UPDATE OF invoice` kept the old name, so the printed view was invalid and the export exited with 1. So did whole rows, as in `to_json(invoice)` and `(invoice).note`. All now get the alias, which is no column's name. A whole row that gives an output its name was printed as `(SELECT relation_1 AS invoice)`.
 
-**Open.** The independent tester of recent fixes (a model) found that this subquery no longer matches the same expression in `GROUP BY`, `DISTINCT ON` or the `ORDER BY` of a `DISTINCT`. Of 580 cases, 60 fail instead of 359, and 12 of those are new. The export names each. A fix could print the plain alias and append `AS invoice` to the output. It was not tried; `prints_a_whole_row_output_that_is_also_a_group_key` is expected to fail.
+**Second regression.** The independent tester of recent fixes (a model) found that this subquery no longer matched the same expression in `GROUP BY`, `DISTINCT ON` or the `ORDER BY` of a `DISTINCT`. Of 580 cases, 60 failed instead of 359, and 12 of those were new. The parser now records the last token of each output, and the printer writes the plain alias and appends `AS invoice` there.
 
 **Limit.** A system relation gets no alias. If a view needs `pg_catalog.` to tell one from another `FROM` item, `pg_get_viewdef` may be wrong after a rename, and the export fails with the name of the view.
 
-**Tests.** In `crates/sql/tests/compiler/schema.rs`: `prints_an_equivalent_view_over_two_relations_of_one_name`, `prints_the_fresh_alias_in_a_locking_clause`, `prints_the_fresh_alias_in_a_whole_row_reference`, `keeps_the_output_name_of_a_whole_row_with_a_fresh_alias` and `reports_a_view_whose_system_relation_reference_cannot_be_printed`.
+**Tests.** In `crates/sql/tests/compiler/schema.rs`: `prints_an_equivalent_view_over_two_relations_of_one_name`, `prints_the_fresh_alias_in_a_locking_clause`, `prints_the_fresh_alias_in_a_whole_row_reference`, `keeps_the_output_name_of_a_whole_row_with_a_fresh_alias`, `prints_a_whole_row_output_that_is_also_a_group_key`, `prints_a_whole_row_output_that_another_clause_repeats` and `reports_a_view_whose_system_relation_reference_cannot_be_printed`.

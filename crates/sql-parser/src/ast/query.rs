@@ -87,13 +87,12 @@ pub enum Distinct {
 #[derive(Clone, Debug, PartialEq)]
 pub enum SelectItem {
     /// `*` or `table.*`.
-    Star {
-        table: Option<QualifiedName>,
-        position: Position,
-    },
+    Star { table: Option<QualifiedName>, position: Position },
     Expr {
         expr: Expr,
         alias: Option<String>,
+        /// The last token of `expr`.
+        end: Position,
     },
 }
 

@@ -45,6 +45,7 @@ impl Parser<'_> {
         let create_item = |ColumnName { name, position }| SelectItem::Expr {
             expr: Expr { kind: ExprKind::Column { table: None, name }, position },
             alias: None,
+            end: position,
         };
         let mut select = create_table_scan(table, columns.into_iter().map(create_item).collect());
         select.is_table_copy = true;

@@ -5,7 +5,8 @@ use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use super::Parser;
 use crate::ast::{
     CommonTable, Distinct, Expr, ExprKind, FromItem, Literal, LockStrength, Locking, OrderKey,
-    QualifiedName, Query, QueryBody, Select, SelectItem, SetOperator, WaitPolicy, Window, With,
+    Position, QualifiedName, Query, QueryBody, Select, SelectItem, SetOperator, WaitPolicy, Window,
+    With,
 };
 use crate::keyword::is_bare_label;
 use crate::lexer::TokenKind;
@@ -173,6 +174,7 @@ impl Parser<'_> {
             return Ok(SelectItem::Star { table: None, position });
         }
         let expr = self.parse_expression()?;
+        let end = Position(self.tokens[self.index - 1].position);
         let has_alias = match self.peek(0) {
             Some(TokenKind::Word(word)) => is_bare_label(word) || self.accept("as"),
             token => matches!(token, Some(TokenKind::QuotedIdentifier(_))),
@@ -180,7 +182,7 @@ impl Parser<'_> {
         let alias = has_alias.then(|| self.parse_label()).transpose()?;
         Ok(match expr.kind {
             ExprKind::WholeRow(table) => SelectItem::Star { table: Some(table), position },
-            _ => SelectItem::Expr { expr, alias },
+            _ => SelectItem::Expr { expr, alias, end },
         })
     }
 

@@ -46,7 +46,10 @@ pub(crate) enum ReferenceKind {
     Columns,
     WholeRow,
     /// A whole row in an output whose implicit name is the name of the `FROM` item.
-    WholeRowOutput,
+    WholeRowOutput {
+        /// The last token of the output.
+        end: Position,
+    },
     LockTarget,
 }
 
@@ -70,10 +73,10 @@ impl Binder<'_> {
     }
 
     /// Records that the references from `start_index` on are in an output with the implicit `name`.
-    pub(super) fn record_implicit_name(&mut self, name: &str, start_index: usize) {
+    pub(super) fn record_implicit_name(&mut self, name: &str, start_index: usize, end: Position) {
         for reference in self.findings.usage.relation_references.iter_mut().skip(start_index) {
             if reference.kind == ReferenceKind::WholeRow && reference.range_name == name {
-                reference.kind = ReferenceKind::WholeRowOutput;
+                reference.kind = ReferenceKind::WholeRowOutput { end };
             }
         }
     }

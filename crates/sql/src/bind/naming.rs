@@ -51,7 +51,7 @@ fn get_first_column_name(query: &Query) -> &str {
         QueryBody::Values(_) => "column1",
         QueryBody::SetOperation { left, .. } => get_first_column_name(left),
         QueryBody::Select(select) => match select.items.first() {
-            Some(SelectItem::Expr { expr, alias }) => {
+            Some(SelectItem::Expr { expr, alias, .. }) => {
                 alias.as_deref().unwrap_or_else(|| get_column_name(expr))
             }
             _ => UNNAMED,

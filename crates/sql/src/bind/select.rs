@@ -154,9 +154,9 @@ impl Binder<'_> {
                 SelectItem::Star { table, position } => {
                     outputs.extend(self.expand_star(table.as_ref(), *position).locate(*position)?);
                 }
-                SelectItem::Expr { expr, alias } => match self.expand_fields(expr)? {
+                SelectItem::Expr { expr, alias, end } => match self.expand_fields(expr)? {
                     Some(columns) => outputs.extend(columns),
-                    None => outputs.push(self.bind_output(expr, alias.as_deref())?),
+                    None => outputs.push(self.bind_output(expr, alias.as_deref(), *end)?),
                 },
             }
             check_list_length(outputs.len(), "a target list")?;
@@ -175,7 +175,12 @@ impl Binder<'_> {
         self.scopes.len() == 1
     }
 
-    fn bind_output(&mut self, syntax: &ast::Expr, alias: Option<&str>) -> SqlResult<NamedColumn> {
+    fn bind_output(
+        &mut self,
+        syntax: &ast::Expr,
+        alias: Option<&str>,
+        end: ast::Position,
+    ) -> SqlResult<NamedColumn> {
         let reference_count = self.findings.usage.relation_references.len();
         let (expr, origin) = match &syntax.kind {
             Syntax::Column { table, name } => {
@@ -196,7 +201,7 @@ impl Binder<'_> {
         };
         let name = name.to_owned();
         if alias.is_none() {
-            self.record_implicit_name(&name, reference_count);
+            self.record_implicit_name(&name, reference_count, end);
         }
         let expr = if self.is_result_level() { self.name_fields(expr)? } else { expr };
         Ok(NamedColumn { name, expr, origin })

@@ -18,6 +18,7 @@ struct Edit {
     prefix: String,
     replacement: Option<String>,
     suffix: String,
+    alias: String,
 }
 
 impl<'a> TokenEditor<'a> {
@@ -123,12 +124,17 @@ impl<'a> TokenEditor<'a> {
         self.edits.entry(index).or_default().suffix += text;
     }
 
+    /// Puts `text` after the token `index` and after all other insertions there.
+    pub fn insert_alias(&mut self, index: usize, text: String) {
+        self.edits.entry(index).or_default().alias = text;
+    }
+
     pub fn apply_edits(self) -> String {
         let (mut output, mut copied_length) = (String::new(), 0);
-        for (&index, Edit { prefix, replacement, suffix }) in &self.edits {
+        for (&index, Edit { prefix, replacement, suffix, alias }) in &self.edits {
             let Token { start, end, .. } = self.tokens[index];
             let token_text = replacement.as_deref().unwrap_or(&self.text[start..end]);
-            for part in [&self.text[copied_length..start], prefix, token_text, suffix] {
+            for part in [&self.text[copied_length..start], prefix, token_text, suffix, alias] {
                 append_separated(&mut output, part);
             }
             copied_length = end;

@@ -174,6 +174,7 @@ impl<'a> ViewPrinter<'a> {
             }
         }
         let editor = &mut self.text.editor;
+        let mut named_output_ends = BTreeSet::new();
         for reference in &names.references {
             let Some(alias) = self.fresh_aliases.get(&reference.relation_id) else { continue };
             let Ok(start) = editor.find_token(reference.position.0) else {
@@ -184,13 +185,15 @@ impl<'a> ViewPrinter<'a> {
                 end if end == start || reference.kind == ReferenceKind::LockTarget => end,
                 end => end - 2,
             };
-            match reference.kind {
-                // The output takes its name from the subquery.
-                ReferenceKind::WholeRowOutput => editor.replace_tokens(
-                    start..=editor.find_name_end(start),
-                    format!("(SELECT {alias} AS {})", quote_identifier(&reference.range_name)),
-                ),
-                _ => editor.replace_tokens(start..=end, alias.clone()),
+            editor.replace_tokens(start..=end, alias.clone());
+            if let ReferenceKind::WholeRowOutput { end } = reference.kind
+                && named_output_ends.insert(end.0)
+            {
+                let suffix = format!(" AS {}", quote_identifier(&reference.range_name));
+                match editor.find_token(end.0) {
+                    Ok(index) => editor.insert_alias(index, suffix),
+                    Err(_) => self.has_stale_reference = true,
+                }
             }
         }
     }

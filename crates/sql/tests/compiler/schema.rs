@@ -223,9 +223,23 @@ fn prints_the_fresh_alias_in_a_whole_row_reference() {
     }
 }
 
-/// A known issue: the output is printed as a subquery, which differs from the group key.
 #[test]
-#[should_panic(expected = "42803")]
+fn prints_a_whole_row_output_that_another_clause_repeats() {
+    let outputs = [
+        "invoice::text",
+        "(invoice.*)::text",
+        "CAST(invoice AS text)",
+        "CASE WHEN invoice IS NULL THEN 'none' ELSE invoice::text END",
+    ];
+    for output in outputs {
+        let source = format!("FROM public.invoice WHERE {SHADOWING_CONDITION}");
+        check_printed_view(&format!("SELECT DISTINCT {output} {source} ORDER BY {output}"));
+        check_printed_view(&format!("SELECT DISTINCT ON ({output}) {output} {source} ORDER BY 1"));
+        check_printed_view(&format!("SELECT {output} {source} GROUP BY {output} ORDER BY invoice"));
+    }
+}
+
+#[test]
 fn prints_a_whole_row_output_that_is_also_a_group_key() {
     check_printed_view(&format!(
         "SELECT invoice::text FROM public.invoice WHERE {SHADOWING_CONDITION} GROUP BY invoice::text"
