@@ -20,6 +20,7 @@ mod outer_loop;
 mod query;
 mod selectivity;
 mod settings;
+mod source_order;
 mod stored_join;
 mod subquery;
 mod view_outputs;
@@ -126,6 +127,10 @@ struct Writer<'a> {
     added_source_count: u32,
     /// The common tables that have `ORDER BY`.
     sorted_tables: Vec<SourceId>,
+    /// The common tables for which [`Writer::is_sorted_query`] holds.
+    transitively_sorted_tables: Vec<SourceId>,
+    /// Those of them that a reader may copy in order to add conditions. See [`source_order`].
+    sorted_views: FxHashMap<SourceId, Query>,
     /// The common tables for which [`Writer::has_sort`] holds.
     tables_with_sort: Vec<SourceId>,
     /// The common tables that only read a subplan, and of which each reference is a copy. SQLite
@@ -173,6 +178,8 @@ impl<'a> Writer<'a> {
             open_common_tables: Vec::new(),
             added_source_count: 0,
             sorted_tables: Vec::new(),
+            transitively_sorted_tables: Vec::new(),
+            sorted_views: FxHashMap::default(),
             tables_with_sort: Vec::new(),
             volatile_tables: Vec::new(),
             subplan_tables: FxHashMap::default(),

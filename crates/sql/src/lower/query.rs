@@ -6,6 +6,7 @@ use celldb_sql_types::SqlResult;
 use super::Writer;
 use super::flattening::as_view;
 use super::index_layout::format_short_value;
+use super::source_order::MAX_SORTED_VIEW_COUNT;
 use crate::routine::subplan;
 use crate::tree::{
     CommonTable, Expr, ExprKind, FromItem, Grouping, Query, QueryBody, Select, SortKey,
@@ -49,6 +50,8 @@ impl Writer<'_> {
             writer.subplan_tables.remove(id);
             writer.reader_tables.remove(id);
             writer.views.remove(id);
+            writer.sorted_views.remove(id);
+            writer.transitively_sorted_tables.retain(|other| other != id);
             let flags = writer.find_unindexed_outputs(query);
             writer.unindexed_outputs.insert(*id, flags);
             write!(writer, "w{} AS {hint}", id.0)?;
@@ -62,6 +65,15 @@ impl Writer<'_> {
             writer.sorted_tables.extend(
                 query.as_select().filter(|select| !select.order_by.is_empty()).map(|_| *id),
             );
+            if writer.is_sorted_query(query, &[]) {
+                writer.transitively_sorted_tables.push(*id);
+                if *is_materialized != Some(true)
+                    && writer.sorted_views.len() < MAX_SORTED_VIEW_COUNT
+                    && writer.accepts_conditions(query)
+                {
+                    writer.sorted_views.insert(*id, query.clone());
+                }
+            }
             writer.write_between("(", |writer| writer.write_query_as(query, Role::Joined), ") ")?;
             writer.open_common_tables.pop();
             if let Some(item @ FromItem::Computed { id: item_id, callee }) =
@@ -154,7 +166,9 @@ impl Writer<'_> {
         self.register_tables(select)?;
         let rewritten = (self.separate_extremes(select))
             .or_else(|| self.flatten_correlated_views(select))
-            .or_else(|| self.store_sources(select));
+            .or_else(|| self.store_sources(select))
+            .or_else(|| self.move_equalities_into_source(select))
+            .or_else(|| self.prevent_temporary_index(select));
         if let Some(rewritten) = rewritten {
             return self.write_select(&rewritten, role);
         }

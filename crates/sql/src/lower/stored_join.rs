@@ -164,12 +164,20 @@ impl Writer<'_> {
         // SQLite would store these rows itself, but pass them to the aggregate in another order.
         let is_order_visible = is_sorted(item)
             && select.outputs.iter().any(|output| output.contains(&is_custom_aggregate));
-        if keys.is_empty()
-            || !(is_order_visible || self.lacks_index(item, &keys, filter))
-            || !is_movable(item)
-        {
+        // A correlated source gets no temporary index.
+        let needs_row_number = !keys.is_empty()
+            && self.find_sorted_source(select).is_some()
+            && self.move_equalities_into_source(select).is_none();
+        let needs_keys =
+            !keys.is_empty() && (is_order_visible || self.lacks_index(item, &keys, filter));
+        if !(needs_keys || needs_row_number) || !is_movable(item) {
             return None;
         }
+        // A computed key may fail for the rows that an equality on a column rejects.
+        let has_column_key = keys.iter().any(|key| is_column(key));
+        let pairs = pairs
+            .into_iter()
+            .map(|pair| pair.filter(|(key, _)| needs_keys || !has_column_key || is_column(key)));
         let mut source = self.create_stored_operand(item);
         source.copy_filters(&select.filter);
         let mut conditions = Vec::from_iter(self.may_be_sorted(item).then(|| source.keep_order()));
@@ -207,9 +215,9 @@ impl Writer<'_> {
     fn may_be_sorted(&self, item: &FromItem) -> bool {
         match item {
             FromItem::CommonTable { common_table_id, .. } => {
-                !self.views.contains_key(common_table_id)
+                !self.views.contains_key(common_table_id) || self.is_sorted_item(item, &[])
             }
-            _ => is_sorted(item),
+            _ => self.is_sorted_item(item, &[]),
         }
     }
 

@@ -104,6 +104,92 @@ fn aggregate_receives_the_order_of_a_correlated_view() {
     }
 }
 
+/// Each returns the rows of `a` by descending `id`.
+const SORTED_VIEWS: [&str; 5] = [
+    "SELECT id, i FROM a ORDER BY id DESC",
+    "SELECT id, i FROM a ORDER BY id DESC LIMIT 9",
+    "SELECT DISTINCT ON (id) id, i FROM a ORDER BY id DESC",
+    "SELECT id, max(i) AS i FROM a GROUP BY id ORDER BY id DESC",
+    "SELECT a.id, i FROM a JOIN c ON c.id = a.id % 3 ORDER BY a.id DESC",
+];
+
+#[test]
+fn subquery_receives_the_order_of_a_nested_view() {
+    let nestings = [
+        "SELECT * FROM v",
+        "SELECT * FROM (SELECT id, i + 0 AS i FROM v) s WHERE id > 0",
+        "SELECT * FROM v LIMIT 8",
+        "WITH s AS MATERIALIZED (SELECT * FROM v) SELECT * FROM s",
+    ];
+    let cases = [
+        ("(SELECT id FROM w WHERE i = c.id LIMIT 1)", ["1", "3", "5"]),
+        ("(SELECT -id FROM w WHERE i = c.id LIMIT 1 OFFSET 1)", ["NULL", "-2", "-4"]),
+        ("(SELECT id FROM w WHERE i = 2 AND id > c.id LIMIT 1)", ["5", "5", "5"]),
+        ("(SELECT id FROM w WHERE i = (SELECT 2) LIMIT 1)", ["5", "5", "5"]),
+        ("ARRAY(SELECT id FROM w WHERE i IS NOT DISTINCT FROM c.id)", ["{1}", "{3,2}", "{5,4}"]),
+        ("ARRAY(SELECT id FROM w WHERE i = c.id)", ["{1}", "{3,2}", "{5,4}"]),
+        ("(SELECT array_agg(id) FROM w WHERE i = 1)", ["{3,2}", "{3,2}", "{3,2}"]),
+        ("(SELECT string_agg(id::text, '') FROM w WHERE i = c.id)", ["1", "32", "54"]),
+        ("(SELECT json_agg(id) FROM w WHERE i = c.id)", ["[1]", "[3, 2]", "[5, 4]"]),
+    ];
+    for view in SORTED_VIEWS {
+        for nesting in nestings {
+            let mut database = create_database(5, &format!("{view}; CREATE VIEW w AS {nesting}"));
+            for change in ["SELECT 1", "CREATE INDEX ON a (i)"] {
+                database.run(change).unwrap();
+                for prefix in [String::new(), format!("WITH w AS ({nesting})")] {
+                    for (output, expected) in cases {
+                        let query = format!("{prefix} SELECT {output} FROM c ORDER BY c.id");
+                        let actual = database.run(&query).unwrap();
+                        assert_eq!(actual, expected, "{query}; {nesting}; {view}; {change}");
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn work_for_a_nested_sorted_view_is_proportional_to_the_tables() {
+    for view in SORTED_VIEWS {
+        for change in ["SELECT 1", "CREATE INDEX ON a (i)"] {
+            let view = format!("SELECT * FROM ({view}) s; {change}");
+            let mut databases = [200, 800].map(|row_count| create_database(row_count, &view));
+            for query in [
+                "SELECT (SELECT id FROM v WHERE i = b.i LIMIT 1) FROM b",
+                "SELECT ARRAY(SELECT id FROM v WHERE i = b.i) FROM b",
+                "WITH w AS (SELECT * FROM v) SELECT (SELECT sum(id) FROM w WHERE i = b.i) FROM b",
+            ] {
+                let [small, large] =
+                    databases.each_mut().map(|database| count_instructions(database, query));
+                assert!(large < small * 6, "{small} and {large}: {query}; {view}");
+            }
+        }
+    }
+}
+
+#[test]
+fn correlated_sorted_view_computes_no_unused_output() {
+    let view = "SELECT * FROM (SELECT id, i, 1 / i AS inverse FROM a ORDER BY id DESC) s";
+    let mut database = create_database(5, &format!("{view}; CREATE INDEX ON a (i)"));
+    let query = "SELECT ARRAY(SELECT id FROM v WHERE i = c.id) FROM c ORDER BY id";
+    assert_eq!(database.run(query).unwrap(), ["{1}", "{3,2}", "{5,4}"]);
+}
+
+#[test]
+fn condition_on_a_nested_sorted_view_guards_a_later_division() {
+    let view = "SELECT * FROM (SELECT id, i, 2 / i AS quotient FROM a ORDER BY id DESC) s";
+    let mut database = create_database(5, &format!("{view}; CREATE INDEX ON a (i)"));
+    for source in [
+        "v WHERE i <> 0 AND quotient = 2 / c.id",
+        "(SELECT * FROM a ORDER BY id DESC LIMIT 9) s WHERE i = c.id AND 2 / i = 2 / c.id",
+    ] {
+        let query =
+            format!("SELECT ARRAY(SELECT id FROM {source}) FROM c WHERE id > 0 ORDER BY id");
+        assert_eq!(database.run(&query).unwrap(), ["{3,2}", "{5,4}"], "{source}");
+    }
+}
+
 /// Both subqueries have the same source ids, for a table in one and for a view in the other.
 #[test]
 fn sibling_subqueries_are_planned_separately() {
