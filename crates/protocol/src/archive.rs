@@ -57,7 +57,8 @@ pub struct ArchiverStatus {
 pub struct CommitSample {
     /// The time from the sample to the reply. Unlike a time of day, it needs no common clock.
     pub age: Duration,
-    /// How long the sample took. It has read `log_end` up to this much earlier than `age` says.
+    /// The sample covers only the commits until this much earlier than `age` says: until its
+    /// request, or until its replica set was last known to be current if that is earlier.
     pub duration: Duration,
     pub log_end: LogEnd,
 }

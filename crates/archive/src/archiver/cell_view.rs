@@ -1,11 +1,13 @@
 //! Polls the log nodes for the cell map and the state of every replica, once for all writers.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use celldb_event_loop::compute_delay;
 use celldb_protocol::history::EpochSpan;
 use celldb_protocol::map::{GroupPlacement, Role};
 use celldb_protocol::map_service::{MapMessage, ReplicaStatus};
@@ -15,7 +17,8 @@ use jiff::Timestamp;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout_at};
 
-use super::clock::{CellClock, ClockReading};
+use super::clock::{CellClock, ClockReading, read_local_clock};
+use super::membership::MembershipTracker;
 use super::peer_client::{compute_majority, list_voters};
 use super::timeline::{Observation, find_log_end, merge_log_ends};
 
@@ -25,6 +28,8 @@ const REPLY_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_POLL_DURATION: Duration = Duration::from_secs(2);
 /// Replicas learn a commit LSN with the next append, or within 100 ms.
 const TAIL_POLL_INTERVAL: Duration = Duration::from_millis(60);
+/// How long before each sample a poll confirms the replica sets.
+const CONFIRMATION_LEAD_TIME: Duration = Duration::from_secs(1);
 
 /// The replicas of one group that have answered.
 pub(super) type Replicas = [(NodeId, ReplicaStatus)];
@@ -46,6 +51,7 @@ type ReplicasByGroup = BTreeMap<GroupId, Vec<(NodeId, ReplicaStatus)>>;
 
 pub(super) struct CellObserver {
     pub clock: CellClock,
+    pub membership: RefCell<MembershipTracker>,
     views: watch::Sender<Option<Rc<CellView>>>,
     poll_request: Notify,
 }
@@ -99,9 +105,10 @@ impl CellView {
 }
 
 impl CellObserver {
-    pub fn new(network: &Network) -> Self {
+    pub fn new(network: &Network, node: NodeId) -> Self {
+        let membership = MembershipTracker::new(node).into();
         let (views, poll_request) = Default::default();
-        Self { clock: CellClock::new(network), views, poll_request }
+        Self { clock: CellClock::new(network), membership, views, poll_request }
     }
 
     pub fn get_view(&self) -> Option<Rc<CellView>> {
@@ -144,14 +151,32 @@ impl CellObserver {
         }
     }
 
-    async fn poll_nodes(
+    /// Polls the nodes shortly before each sample, so that the last sample of a replica set dates
+    /// the commits up to `CONFIRMATION_LEAD_TIME` before it, whatever the phase of the other polls.
+    pub async fn confirm_replica_sets(&self, network: &Network, sample_interval: Duration) {
+        if sample_interval <= CONFIRMATION_LEAD_TIME {
+            return;
+        }
+        let (sender, receiver) = network.open_client_channel(Channel::Map);
+        let mut channel = MapChannel(sender, receiver);
+        loop {
+            let sample_time = read_local_clock() + CONFIRMATION_LEAD_TIME;
+            // The replies that a pause of the process has delayed must arrive before the next poll.
+            sleep(compute_delay(sample_time, sample_interval, REPLY_TIMEOUT)).await;
+            let (start_time, nodes) = (Instant::now(), network.list_peers(Role::Log));
+            let (map_versions, _) = channel.fetch_statuses(nodes.into_iter().collect()).await;
+            self.confirm_map(&mut channel, &map_versions, start_time).await;
+        }
+    }
+
+    /// Returns the newest map, if `map_versions` are those of a majority of its members. They must
+    /// have been requested at `start_time` or later.
+    async fn confirm_map(
         &self,
         channel: &mut MapChannel,
-        nodes: BTreeSet<NodeId>,
-    ) -> Option<CellView> {
-        let start_time = Instant::now();
-        let (map_versions, replicas) = channel.fetch_statuses(nodes).await;
-        let end_time = Some(Instant::now()).filter(|&now| now <= start_time + MAX_POLL_DURATION)?;
+        map_versions: &BTreeMap<NodeId, u64>,
+        start_time: Instant,
+    ) -> Option<Arc<CellMap>> {
         let (&node, &version) = map_versions.iter().max_by_key(|(_, version)| **version)?;
         let map = match self.get_view().filter(|view| view.map.version >= version) {
             Some(view) => Arc::clone(&view.map),
@@ -162,10 +187,33 @@ impl CellObserver {
         if voters.count() < compute_majority(&map) {
             return None;
         }
+        let mut membership = self.membership.borrow_mut();
+        for (&group, placement) in &map.groups {
+            membership.confirm_placement(group, placement, start_time.into_std());
+        }
+        Some(map)
+    }
+
+    async fn poll_nodes(
+        &self,
+        channel: &mut MapChannel,
+        nodes: BTreeSet<NodeId>,
+    ) -> Option<CellView> {
+        let start_time = Instant::now();
+        let (map_versions, replicas) = channel.fetch_statuses(nodes).await;
+        let end_time = Some(Instant::now()).filter(|&now| now <= start_time + MAX_POLL_DURATION)?;
+        let map = self.confirm_map(channel, &map_versions, start_time).await?;
         let clock = self.clock.read_time(&map).await.ok()?;
+        let previous_view = self.get_view();
+        // The status of a new member may precede the repair that has copied the log to it.
+        let was_member = |node: NodeId, status: &ReplicaStatus| {
+            map_versions[&node] >= map.version
+                || (previous_view.as_ref())
+                    .is_some_and(|view| find_log_end(&view.map, node, status).is_some())
+        };
         let observe_group = |replicas: &Replicas| {
-            let ends =
-                replicas.iter().filter_map(|(node, status)| find_log_end(&map, *node, status));
+            let ends = (replicas.iter().filter(|(node, status)| was_member(*node, status)))
+                .filter_map(|(node, status)| find_log_end(&map, *node, status));
             Some(Observation {
                 start_time: clock.convert_instant(start_time),
                 end_time: clock.convert_instant(end_time),

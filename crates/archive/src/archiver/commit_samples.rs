@@ -19,9 +19,10 @@ use tracing::info;
 
 use super::cell_view::CellObserver;
 use super::clock::read_local_clock;
-use super::timeline::find_log_end;
+use super::membership::ConfirmationTime;
+use super::timeline::get_log_end;
 
-/// 8 MiB. With the default settings, these are the samples of about eight hours.
+/// 10 MiB. With the default settings, these are the samples of about eight hours.
 const MAX_LSN_COUNT: usize = 1 << 18;
 /// A sample that has taken longer dates little, so the next one starts at once.
 const MAX_STATUS_DELAY: Duration = Duration::from_millis(500);
@@ -29,7 +30,7 @@ const MAX_STATUS_DELAY: Duration = Duration::from_millis(500);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The instants of the request and of the reply, and the ends in that reply.
-type Entry = (Range<Instant>, Vec<(GroupId, LogEnd)>);
+type Entry = (Range<Instant>, Vec<(GroupId, LogEnd, ConfirmationTime)>);
 
 #[derive(Default)]
 pub(super) struct CommitSampler {
@@ -58,9 +59,9 @@ impl CommitSampler {
                 channel = network.open_client_channel(Channel::Map);
                 continue;
             };
-            let Some(view) = observer.get_view() else { continue };
             let log_ends = Vec::from_iter(replicas.iter().filter_map(|replica| {
-                Some((replica.group, find_log_end(&view.map, node, replica)?))
+                let time = observer.membership.borrow().find_confirmation_time(replica)?;
+                Some((replica.group, get_log_end(replica), time))
             }));
             if log_ends.is_empty() {
                 continue;
@@ -85,11 +86,12 @@ impl CommitSampler {
     pub fn list_samples(&self, group: GroupId, max_age: Duration) -> Vec<CommitSample> {
         let entries = self.entries.borrow();
         let samples = entries.iter().rev().filter_map(|(times, log_ends)| {
-            let &(_, log_end) = log_ends.iter().find(|(other, _)| *other == group)?;
+            let (_, log_end, confirmation_time) =
+                log_ends.iter().find(|(other, ..)| *other == group)?;
             Some(CommitSample {
                 age: times.end.elapsed(),
-                duration: times.end - times.start,
-                log_end,
+                duration: times.end - times.start.min(confirmation_time.get()),
+                log_end: *log_end,
             })
         });
         samples.take_while(|sample| sample.age <= max_age).collect()

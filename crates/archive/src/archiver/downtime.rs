@@ -41,6 +41,8 @@ pub(super) struct DowntimeTracker {
 pub(super) struct Downtime {
     pub first_time: Timestamp,
     pub last_time: Timestamp,
+    /// Both times may be this much later than the true ones.
+    pub reply_delay: Duration,
     pub log_end: LogEnd,
 }
 
@@ -119,8 +121,10 @@ pub(super) fn merge_downtimes(
         let covering = downtimes
             .iter()
             .filter(|downtime| (downtime.first_time..=downtime.last_time).contains(&time));
+        let proven_time =
+            covering.clone().map(|downtime| downtime.last_time - downtime.reply_delay).min()?;
         let log_end = select_log_end(covering.map(|downtime| downtime.log_end), members.len())?;
-        Some(Observation { start_time: time, end_time: time, log_end })
+        Some(Observation { start_time: proven_time.min(time), end_time: time, log_end })
     };
     times.filter_map(observe_time).collect()
 }
@@ -178,11 +182,26 @@ mod tests {
             let [first_time, last_time] =
                 [first, last].map(|second| Timestamp::from_second(second).unwrap());
             let log_end = build_log_end(1, if node.0 < 2 { 20 } else { 8 });
-            (node, Downtime { first_time, last_time, log_end })
+            (node, Downtime { first_time, last_time, reply_delay: Duration::ZERO, log_end })
         });
         let observations = merge_downtimes(&downtimes.collect(), &members);
         let observations =
             observations.iter().map(|item| (item.end_time.as_second(), item.log_end.tail_lsn.0));
         assert_eq!(Vec::from_iter(observations), [(50, 8), (13, 8)]);
+    }
+
+    #[test]
+    fn excludes_reply_delay_from_covered_time() {
+        let build_member = |id| Member { node: NodeId(id), zone: ZoneId(0), keeps_pages: true };
+        let members = Vec::from_iter((0..6).map(build_member));
+        let [first_time, last_time] =
+            [10, 50].map(|second| Timestamp::from_second(second).unwrap());
+        let (reply_delay, log_end) = (Duration::from_secs(1), build_log_end(1, 8));
+        let downtime = Downtime { first_time, last_time, reply_delay, log_end };
+        let downtimes = members.iter().map(|member| (member.node, downtime)).collect();
+        let observations = merge_downtimes(&downtimes, &members).into_iter();
+        let seconds =
+            observations.map(|item| (item.start_time.as_second(), item.end_time.as_second()));
+        assert_eq!(seconds.max(), Some((49, 50)));
     }
 }

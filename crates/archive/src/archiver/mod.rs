@@ -15,6 +15,7 @@ mod election;
 mod expiry;
 mod fork;
 mod location;
+mod membership;
 mod missed_rounds;
 mod pauses;
 mod peer_client;
@@ -121,7 +122,7 @@ pub fn start_archiver(
         let archiver = Rc::new(Archiver {
             cell,
             reader: CellReader::new(network.clone()),
-            observer: CellObserver::new(&network),
+            observer: CellObserver::new(&network, node),
             sampler: CommitSampler::default(),
             downtime_tracker,
             pauses,
@@ -139,6 +140,7 @@ pub fn start_archiver(
         });
         tokio::join!(
             archiver.observer.observe_cell(&network, interval),
+            archiver.observer.confirm_replica_sets(&network, interval),
             archiver.sampler.take_samples(&network, node, &archiver.observer, interval),
             archiver.downtime_tracker.extend_downtimes(&network, node),
             archiver.watch_location(),

@@ -147,6 +147,7 @@ impl SampleQuery<'_> {
                     convert_age(flush_age)
                 },
                 last_time: convert_age(min_age),
+                reply_delay: delay,
                 log_end,
             },
         );

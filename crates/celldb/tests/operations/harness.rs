@@ -46,10 +46,24 @@ impl TestRegion {
         environment: Vec<(String, String)>,
         edit_config: impl FnOnce(&mut RegionConfig, &Path),
     ) -> Self {
+        Self::start_with_options(
+            cell_count,
+            |options| options.environment = environment,
+            edit_config,
+        )
+        .await
+    }
+
+    pub async fn start_with_options(
+        cell_count: u16,
+        edit_options: impl FnOnce(&mut LaunchOptions),
+        edit_config: impl FnOnce(&mut RegionConfig, &Path),
+    ) -> Self {
         let cores = acquire_cores().unwrap();
         let directory = tempfile::tempdir().unwrap();
         let mut options = build_launch_options(directory.path(), cell_count);
-        options.environment = environment.clone();
+        edit_options(&mut options);
+        let environment = options.environment.clone();
         let region = LocalRegion::spawn(options, |config| {
             edit_config(config, directory.path());
             Ok(())

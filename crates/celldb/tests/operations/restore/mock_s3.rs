@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use celldb_archive::Timestamp;
 use celldb_config::{ArchiveLocation, CellSettings, PortReservation};
 use celldb_event_loop::spawn_event_loop;
+use celldb_launcher::{LaunchOptions, LocalLayout};
 use http_body_util::{BodyExt, Full};
 use hyper::body::{Bytes, Incoming};
 use hyper::server::conn::http1;
@@ -61,6 +62,14 @@ impl MockS3 {
         cell_count: u16,
         edit_settings: impl Fn(&mut CellSettings),
     ) -> (TestRegion, Arc<Self>) {
+        Self::start_with_layout(cell_count, |_| {}, edit_settings).await
+    }
+
+    pub async fn start_with_layout(
+        cell_count: u16,
+        edit_layout: impl FnOnce(&mut LocalLayout),
+        edit_settings: impl Fn(&mut CellSettings),
+    ) -> (TestRegion, Arc<Self>) {
         // The closed connections of concurrent tests can occupy every ephemeral port.
         let port = PortReservation::reserve(1).unwrap();
         let listener = std::net::TcpListener::bind(("127.0.0.1", port.get_base_port())).unwrap();
@@ -84,7 +93,11 @@ impl MockS3 {
             ("NO_PROXY", "127.0.0.1"),
         ];
         let environment = environment.map(|(name, value)| (name.into(), value.into())).into();
-        let region = TestRegion::start_with_environment(cell_count, environment, |config, _| {
+        let edit_options = |options: &mut LaunchOptions| {
+            options.environment = environment;
+            edit_layout(&mut options.layout);
+        };
+        let region = TestRegion::start_with_options(cell_count, edit_options, |config, _| {
             for cell in &mut config.cells {
                 cell.archive = Some(ArchiveLocation::S3(format!("s3://bucket/{}", cell.name)));
                 cell.settings.archive_interval_ms = 100;

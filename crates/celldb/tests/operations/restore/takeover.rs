@@ -1,8 +1,11 @@
 //! Backups continue without control and without a zone.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use celldb_archive::Timestamp;
+use celldb_bench::faults::PacketFilter;
+use celldb_config::NodeConfig;
 
 use super::mock_s3::{MockS3, Verdict};
 use super::{
@@ -101,4 +104,89 @@ async fn restores_time_at_which_cell_was_paused() {
     add_entries(&connect(url.trim_end()).await.unwrap(), 1).await;
     wait_until_archived(&region, 2).await;
     assert_eq!(restore(&region, &paused_option).await, Ok(1));
+}
+
+/// Returns `None` if the machine cannot create a network namespace, except in CI.
+async fn start_with_packet_filter() -> Option<(TestRegion, Arc<MockS3>, PacketFilter)> {
+    let filter = match PacketFilter::create_namespace() {
+        Err(error) if std::env::var_os("CI").is_none() => {
+            eprintln!("skipped: {error:#}");
+            return None;
+        }
+        filter => filter.unwrap(),
+    };
+    let (region, store) =
+        MockS3::start_with_layout(1, |layout| layout.has_distinct_addresses = true, |_| {}).await;
+    create_source(&region).await;
+    wait_until_archived(&region, 0).await;
+    region.wait_until_healthy().await;
+    Some((region, store, filter))
+}
+
+/// Cuts off a zone and one more replica of `shop`, and adds an entry once its group is repaired.
+/// Returns the log nodes of the majority.
+async fn add_entry_in_partition<'a>(
+    region: &'a TestRegion,
+    filter: &PacketFilter,
+) -> Vec<&'a NodeConfig> {
+    let (config, url) = (region.get_config(), region.run("db url shop").await.unwrap());
+    let map = region.read_map("cell1").await;
+    let members = &map.groups[&map.databases.values().next().unwrap().group].members;
+    let replaced_node = list_log_nodes(region).find(|node| {
+        node.zone == config.zones[1] && members.iter().any(|member| member.node == node.id)
+    });
+    let is_cut_off =
+        |node: &NodeConfig| node.zone == config.zones[2] || node.id == replaced_node.unwrap().id;
+    let [minority_hosts, majority_hosts] = [true, false].map(|expected| {
+        let nodes = config.cells[0].nodes.iter().filter(|node| is_cut_off(node) == expected);
+        Vec::from_iter(nodes.map(|node| node.address.as_tuple().0))
+    });
+    filter.drop_both_ways(&minority_hosts, &majority_hosts, 100).unwrap();
+    let mut nodes = config.cells[0].nodes.iter().filter(|node| !is_cut_off(node));
+    let gateway = nodes.find_map(|node| node.client_address.as_ref()).unwrap();
+    let url = replace_hosts(url.trim_end(), gateway);
+    wait_until("the repaired group has committed the entry", async || {
+        let Ok(client) = connect(&url).await else { return false };
+        let sql = "INSERT INTO entries VALUES (1, 0.01, repeat('x', 1000)) ON CONFLICT DO NOTHING;
+                   UPDATE totals SET entry_count = 1";
+        client.batch_execute(sql).await.is_ok()
+    })
+    .await;
+    list_log_nodes(region).filter(|node| !is_cut_off(node)).collect()
+}
+
+#[tokio::test]
+async fn restores_time_after_repair_during_outage() {
+    let Some((region, store, filter)) = start_with_packet_filter().await else { return };
+    store.set_rule(|_| Verdict::Deny);
+    add_entry_in_partition(&region, &filter).await;
+    let time_option = wait_past_tolerance().await;
+    wait_past_tolerance().await;
+    filter.remove_rules().unwrap();
+    region.wait_until_healthy().await;
+    store.set_rule(|_| Verdict::Serve);
+    wait_until_archived(&region, 1).await;
+    assert_eq!(restore(&region, &time_option).await, Ok(1));
+}
+
+#[tokio::test]
+async fn ignores_samples_of_replicas_that_missed_repair() {
+    let Some((region, store, filter)) = start_with_packet_filter().await else { return };
+    store.set_rule(|_| Verdict::Deny);
+    let majority = add_entry_in_partition(&region, &filter).await;
+    let time_option = wait_past_tolerance().await;
+    wait_past_tolerance().await;
+    filter.remove_rules().unwrap();
+    region.wait_until_healthy().await;
+    // Only the replicas that lacked the entry keep their samples.
+    for node in majority {
+        region.restart_node(&node.name);
+        region.wait_until_healthy().await;
+    }
+    store.set_rule(|_| Verdict::Serve);
+    wait_until_archived(&region, 1).await;
+    match restore(&region, &time_option).await {
+        Ok(entry_count) => assert_eq!(entry_count, 1),
+        Err(error) => assert!(error.contains("the archive has no state between"), "{error}"),
+    }
 }
