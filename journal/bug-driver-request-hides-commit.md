@@ -19,6 +19,7 @@ client again takes every 57P03 for a transaction that has not committed.
 every idle session with prepared statements would take 57P03 from most clients.
 
 **Cost.** An idle psycopg connection that has just prepared a statement, or has over 100, gets 08007 without need.
+57P01 and 25P03 are replaced only if psycopg would be deallocating with its default `prepared_max`.
 
 **Open.** With `prepared_max` below 100, the gateway does not predict an eviction that a pipeline has postponed, or the
 first one after the limit was lowered. It recognizes that request only once it arrives.

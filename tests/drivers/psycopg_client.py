@@ -2,6 +2,8 @@
 
 import sys
 import threading
+import time
+from collections.abc import Iterator
 from datetime import UTC, datetime
 from decimal import Decimal
 from typing import Any
@@ -43,6 +45,19 @@ def check_features(connection: Connection) -> None:
     raise AssertionError("pg_sleep was not cancelled")
 
 
+def check_slow_pipeline(connection: Connection) -> None:
+    """A client that keeps sending is not idle, although the gateway buffers its input."""
+    with connection.transaction():
+        connection.execute("SET LOCAL idle_in_transaction_session_timeout = '5s'")
+        connection.cursor().executemany("SELECT length(%s)", generate_delayed_rows())
+
+
+def generate_delayed_rows() -> Iterator[list[str]]:
+    for _ in range(60):
+        time.sleep(0.1)
+        yield [70_000 * "x"]
+
+
 def make_payment(connection: Connection, number: int) -> None:
     parameters = (number, Decimal("9.99"))
     if number % 3 == 0:
@@ -58,6 +73,7 @@ def make_payment(connection: Connection, number: int) -> None:
 def main() -> None:
     with psycopg.connect(sys.argv[1], autocommit=True) as connection:
         check_features(connection)
+        check_slow_pipeline(connection)
         number = 1
         while connection.execute("SELECT * FROM control").fetchone():
             try:

@@ -6,9 +6,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use celldb_postgres_wire::frontend::SYNC_MESSAGE;
 use celldb_postgres_wire::{RequestScanner, backend};
+use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_protocol::session::MIGRATION_TIMEOUT;
 use celldb_quota::WorkingMemory;
 use celldb_sql_types::{SqlState, sql_error};
+use tokio::time::Instant;
 
 use crate::databases::create_deletion_error;
 use crate::gateway::{Gateway, Registration};
@@ -127,10 +129,16 @@ impl Connection<'_> {
         let mut state_memory = WorkingMemory::new(&self.registration.accounts.session_state);
         // The next owner waits only briefly for a migrating session, whose client may be reading slowly.
         let must_follow = || mailbox.has_move() && self.gateway.is_migrating(id);
+        let mut next_report_time = Instant::now();
         loop {
             // Errors about the input are raised only between requests, when no commit is in doubt.
             if !is_busy {
                 is_busy = self.submit_next_request(stream, &mut scanner).await?;
+            }
+            if !is_busy && !stream.get_input().is_empty() && Instant::now() >= next_report_time {
+                next_report_time = Instant::now() + HEARTBEAT_INTERVAL;
+                self.gateway
+                    .update_multiplexer(|multiplexer| multiplexer.report_partial_request(id));
             }
             // Reading during a request notices a client that has gone away.
             let should_read = !is_busy || stream.get_input().len() < SMALL_INPUT_BYTES;

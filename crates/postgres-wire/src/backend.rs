@@ -290,6 +290,29 @@ pub fn mark_outcome_unknown(message: &[u8]) -> Vec<u8> {
     output
 }
 
+/// Returns the SQLSTATE of `frame`, if it is an ErrorResponse.
+pub fn find_error_state(frame: crate::Frame<'_>) -> Option<&[u8]> {
+    let body = (frame.tag == b'E').then_some(frame.body)?;
+    body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(b"C"))
+}
+
+/// Returns the ErrorResponse `frame` with the severity FATAL.
+pub fn mark_fatal(frame: crate::Frame<'_>) -> Vec<u8> {
+    let mut output = Vec::new();
+    write_message(&mut output, frame.tag, |output| {
+        for field in frame.body.split_inclusive(|&byte| byte == 0) {
+            match field[0] {
+                tag @ (b'S' | b'V') => {
+                    output.push(tag);
+                    write_string(output, "FATAL");
+                }
+                _ => output.extend_from_slice(field),
+            }
+        }
+    });
+    output
+}
+
 /// Appends `text` and a terminator. A NUL inside `text` would end the field, so it is omitted.
 fn write_string(output: &mut Vec<u8>, text: &str) {
     output.extend(text.bytes().filter(|&byte| byte != 0));

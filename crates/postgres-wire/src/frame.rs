@@ -47,6 +47,15 @@ pub fn split_frame(input: &[u8]) -> SqlResult<Option<Frame<'_>>> {
     Ok(rest.get(..body_length).map(|body| Frame { tag, body }))
 }
 
+/// Iterates over the whole messages at the start of `data`.
+pub fn list_frames(mut data: &[u8]) -> impl Iterator<Item = Frame<'_>> {
+    std::iter::from_fn(move || {
+        let frame = split_frame(data).ok()??;
+        data = &data[frame.get_encoded_length()..];
+        Some(frame)
+    })
+}
+
 /// Finds requests in a growing buffer and visits each message once.
 ///
 /// A request is as many whole messages as possible, ending with one after which a client may wait

@@ -4,12 +4,14 @@
 //! allocates per message. The crate performs no I/O.
 
 pub mod backend;
+mod cleanup;
 mod frame;
 pub mod frontend;
 mod reader;
 pub mod startup;
 
-pub use frame::{Frame, MAX_MESSAGE_BYTES, RequestScanner, split_frame};
+pub use cleanup::{is_session_cleanup, is_transient_state, starts_with_cursor_close};
+pub use frame::{Frame, MAX_MESSAGE_BYTES, RequestScanner, list_frames, split_frame};
 pub use reader::Reader;
 
 /// The format of a parameter or a result column.

@@ -148,6 +148,8 @@ pub enum ToCompute {
     Close(AttachmentId),
     /// Answers the oldest unanswered [`ToGateway::Call`] of the link.
     Answer(CallAnswer),
+    /// The gateway has received another part of the session's next request.
+    RestartIdleTimer(AttachmentId),
 }
 
 /// A question of an owner. Its answer also shows that the gateway has every earlier message.
@@ -304,6 +306,10 @@ pub struct Reply {
     pub progress: Progress,
     /// The session has a cursor `WITH HOLD`, which ends with its attachment.
     pub has_held_cursor: bool,
+    /// Sets [`SessionState::begin_time`]. It is not in `progress`, which receipts store.
+    pub begin_time: Option<i64>,
+    /// Sets [`SessionState::has_only_reads`].
+    pub has_only_reads: bool,
     pub is_last: bool,
 }
 
@@ -445,6 +451,10 @@ pub struct SessionState {
     pub migration: Option<Box<SessionMigration>>,
     pub phase: Phase,
     pub transaction: TransactionState,
+    /// The `timestamptz` of the `BEGIN` of a block that is [`Begun`](TransactionState::Begun).
+    pub begin_time: Option<i64>,
+    /// The open transaction is implicit, and its commit would have no effect and confirm no lock.
+    pub has_only_reads: bool,
     /// The key of the session's receipts, if a gateway of another cell has handed it over.
     pub original_key: Option<SessionKey>,
     /// The database's [`MovedTo::lsn_offset`](crate::moves::MovedTo::lsn_offset), or 0.
@@ -455,7 +465,8 @@ impl SessionState {
     /// Applies the `progress` of a reply to `request`.
     pub fn apply_progress(&mut self, progress: Progress, request: &[u8]) {
         self.phase = progress.phase;
-        self.transaction = progress.transaction;
+        (self.transaction, self.begin_time) = (progress.transaction, None);
+        self.has_only_reads = false;
         for change in progress.changes {
             match change {
                 StateChange::Parse { name, text, parameter_oids, description_hash } => {

@@ -58,6 +58,8 @@ struct Signals {
     acknowledged_count: Cell<u32>,
     /// The reason for which the session ends after this many more ticks.
     deadline: Cell<Option<(Expiry, u32)>>,
+    /// The initial count of the last [`Expiry::IdleInTransaction`].
+    idle_tick_count: Cell<u32>,
     changed: Notify,
 }
 
@@ -225,7 +227,16 @@ impl Attachment {
         self.signals.deferred_error.take().inspect(|error| self.terminate(error));
         let tick_count = idle_timeout.map(|timeout| count_ticks(timeout).saturating_add(1));
         self.signals.deadline.set(tick_count.map(|count| (Expiry::IdleInTransaction, count)));
+        self.signals.idle_tick_count.set(tick_count.unwrap_or_default());
         self.signals.changed.notify_waiters();
+    }
+
+    pub fn restart_idle_timer(&self) {
+        if let Some((expiry @ Expiry::IdleInTransaction, _)) = self.signals.deadline.get() {
+            // The gateway does not report the input of the next tick.
+            let tick_count = self.signals.idle_tick_count.get().saturating_add(1);
+            self.signals.deadline.set(Some((expiry, tick_count)));
+        }
     }
 
     pub fn handle_acknowledgement(&self, reply_count: u32) {

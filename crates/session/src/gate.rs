@@ -62,6 +62,10 @@ impl OutputGate {
         (self.needs_round, self.has_live_read) = (true, true);
     }
 
+    pub fn has_live_read(&self) -> bool {
+        self.has_live_read
+    }
+
     /// Call this before `plan` runs. It may lock rows or tables without writing any.
     pub fn record_plan(&mut self, plan: &Plan) {
         let is_plain_query = plan.is_read_only() && plan.is_data_statement();

@@ -8,7 +8,7 @@ use celldb_protocol::Round;
 use celldb_protocol::sequence_values::SequenceValues;
 use celldb_protocol::session::{Progress, Reply, Retry, StateChange};
 use celldb_quota::{Account, Charge};
-use celldb_sql_types::SqlResult;
+use celldb_sql_types::{SqlResult, Timestamp};
 
 use crate::attachment::Attachment;
 use crate::gate::OutputGate;
@@ -39,6 +39,10 @@ pub struct Output {
     /// The length of `buffer` at the start of the last transaction that can be restarted.
     pub earlier_bytes: usize,
     pub has_held_cursor: bool,
+    /// See [`Reply::begin_time`].
+    pub begin_time: Option<Timestamp>,
+    /// See [`Reply::has_only_reads`], which also depends on `gate`.
+    pub has_only_reads: bool,
     /// The sizes of the latest replies of the request, which the gateway may still hold.
     unread_sizes: VecDeque<usize>,
     unread_charge: Charge,
@@ -69,6 +73,8 @@ impl Output {
             sequence_values: SequenceValues::default(),
             earlier_bytes: 0,
             has_held_cursor: false,
+            begin_time: None,
+            has_only_reads: false,
             unread_sizes: VecDeque::new(),
             unread_charge: account.create_charge(),
             attachment,
@@ -223,6 +229,17 @@ impl Output {
             self.unread_charge.shrink_to(0);
         }
         let has_held_cursor = self.has_held_cursor;
-        self.attachment.send_reply(Reply { data, progress, has_held_cursor, is_last }).await
+        let begin_time = self.begin_time.map(|time| time.0);
+        let has_only_reads = is_last && self.has_only_reads && !self.gate.has_live_read();
+        self.attachment
+            .send_reply(Reply {
+                data,
+                progress,
+                has_held_cursor,
+                begin_time,
+                has_only_reads,
+                is_last,
+            })
+            .await
     }
 }

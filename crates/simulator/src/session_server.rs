@@ -84,7 +84,14 @@ impl SessionServer {
                     Some(Outcome::Fenced) => ToGateway::Detached(attachment),
                     Some(Outcome::Completed { .. }) => {
                         let (data, progress, has_held_cursor) = Default::default();
-                        let reply = Reply { data, progress, has_held_cursor, is_last: true };
+                        let reply = Reply {
+                            data,
+                            progress,
+                            has_held_cursor,
+                            begin_time: None,
+                            has_only_reads: false,
+                            is_last: true,
+                        };
                         ToGateway::Reply(attachment, reply)
                     }
                 };

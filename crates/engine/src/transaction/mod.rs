@@ -213,6 +213,16 @@ impl Transaction {
         InputContext { time_zone, values: self.context.ordered_values.clone() }
     }
 
+    pub fn get_begin_time(&self) -> Timestamp {
+        self.context.ordered_values.borrow().begin_time
+    }
+
+    /// Makes an unused transaction continue a block that began at `time`, perhaps by another clock.
+    pub fn set_begin_time(&mut self, time: Timestamp) {
+        let begin_time = &mut self.context.ordered_values.borrow_mut().begin_time;
+        begin_time.0 = begin_time.0.min(time.0);
+    }
+
     pub fn get_options(&self) -> TransactionOptions {
         self.context.options
     }

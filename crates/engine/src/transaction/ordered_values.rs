@@ -84,6 +84,8 @@ pub(super) struct OrderedValues {
     is_registered: bool,
     /// When `snapshot_lsn` last changed.
     snapshot_time: Timestamp,
+    /// The value of `now()` at READ COMMITTED. It is at most `snapshot_time`.
+    pub begin_time: Timestamp,
     /// In the order of the calls, without those of discarded runs.
     first_calls: SmallVec<[FirstCall; 2]>,
     last_calls: CallPositions,
@@ -110,12 +112,14 @@ pub(super) struct OrderedValues {
 
 impl OrderedValues {
     pub fn new(database: &Rc<DatabaseState>, is_serializable: bool) -> Rc<RefCell<Self>> {
+        let begin_time = read_clock();
         Rc::new(RefCell::new(Self {
             database: database.clone(),
             is_serializable,
             snapshot_lsn: database.store.get_head().lsn,
             is_registered: false,
-            snapshot_time: read_clock(),
+            snapshot_time: begin_time,
+            begin_time,
             first_calls: SmallVec::new(),
             last_calls: CallPositions::new(),
             is_time_fixed: false,
@@ -196,7 +200,11 @@ impl OrderedValues {
     /// Returns the value that `now()` has, or would get at its first call.
     pub fn get_transaction_time(&self) -> Timestamp {
         let call = self.first_calls.iter().find(|call| call.source == ValueSource::Clock);
-        call.map_or(self.snapshot_time, |call| Timestamp(call.position))
+        call.map_or(self.get_initial_time(), |call| Timestamp(call.position))
+    }
+
+    fn get_initial_time(&self) -> Timestamp {
+        if self.is_serializable { self.snapshot_time } else { self.begin_time }
     }
 
     /// Returns `time`, unless the snapshot has got other commits since then.
@@ -213,7 +221,7 @@ impl OrderedValues {
     /// Follows a call of `now()` in a statement that each replay runs again.
     pub fn add_movable_time(&mut self, time: Timestamp) {
         self.has_ordered_input = true;
-        self.add_call(ValueSource::Clock, self.snapshot_time.0, time.0);
+        self.add_call(ValueSource::Clock, self.get_initial_time().0, time.0);
     }
 
     pub fn fix_time(&mut self) {

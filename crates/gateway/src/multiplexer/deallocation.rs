@@ -4,8 +4,7 @@
 //! raises that request's error from the call. An error that the gateway sends to an idle session can
 //! cross that request, so the request must also be predicted.
 
-use celldb_postgres_wire::frontend::{FrontendMessage, Target};
-use celldb_postgres_wire::{Frame, split_frame};
+use celldb_postgres_wire::{Frame, is_session_cleanup, list_frames};
 use celldb_protocol::session::SessionState;
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +26,7 @@ pub(super) struct DeallocationTracker {
     /// An eviction is expected until this many more requests have begun.
     remaining_request_count: u8,
     is_cache_invalid: bool,
-    /// Whether the last request other than a deallocation has been answered with the tag `COMMIT`.
+    /// Whether the last request other than a cleanup has been answered with the tag `COMMIT`.
     has_commit_tag: bool,
 }
 
@@ -35,7 +34,7 @@ impl DeallocationTracker {
     pub fn record_request(&mut self, request: &[u8]) {
         self.remaining_request_count = self.remaining_request_count.saturating_sub(1);
         self.is_cache_invalid &= self.cached_count > 0;
-        self.has_commit_tag = self.has_commit_tag && is_deallocation(request);
+        self.has_commit_tag = self.has_commit_tag && is_session_cleanup(request);
     }
 
     /// Must precede [`record_statements`](Self::record_statements) for the changes of `reply`.
@@ -46,7 +45,8 @@ impl DeallocationTracker {
         for Frame { body, .. } in list_frames(reply).filter(|frame| frame.tag == b'C') {
             self.has_commit_tag |= body.starts_with(b"COMMIT");
             if INVALIDATING_TAGS.iter().any(|tag| body.starts_with(tag)) {
-                self.is_cache_invalid = !is_deallocation(request);
+                self.is_cache_invalid =
+                    !(body.starts_with(b"DEALLOCATE") && is_session_cleanup(request));
             }
         }
     }
@@ -59,51 +59,26 @@ impl DeallocationTracker {
         }
     }
 
-    /// `request` is the client's unanswered request, if it has one.
-    pub fn may_follow_commit(&self, request: Option<&[u8]>, has_open_transaction: bool) -> bool {
-        let is_expected = self.is_cache_invalid
-            || self.remaining_request_count > 0
-            || self.cached_count > DEFAULT_CACHE_CAPACITY;
+    pub fn has_cached_statements(&self) -> bool {
+        self.cached_count > 0
+    }
+
+    /// `request` is the client's unanswered request, if it has one. With `is_default_capacity`, no
+    /// eviction is predicted that needs a `prepared_max` other than the default.
+    pub fn may_follow_commit(
+        &self,
+        request: Option<&[u8]>,
+        has_open_transaction: bool,
+        is_default_capacity: bool,
+    ) -> bool {
+        let has_recent_change = self.remaining_request_count > 0;
+        let may_evict = if is_default_capacity {
+            self.cached_count == DEFAULT_CACHE_CAPACITY + 1
+                || (has_recent_change && self.cached_count > DEFAULT_CACHE_CAPACITY)
+        } else {
+            has_recent_change || self.cached_count > DEFAULT_CACHE_CAPACITY
+        };
         (self.has_commit_tag || !has_open_transaction)
-            && request.map_or(is_expected, is_deallocation)
+            && request.map_or(self.is_cache_invalid || may_evict, is_session_cleanup)
     }
-}
-
-/// Returns whether `request` deallocates prepared statements, and does nothing else.
-fn is_deallocation(request: &[u8]) -> bool {
-    /// A driver's deallocation is far shorter. The limit bounds the work per command tag.
-    const MAX_REQUEST_BYTES: usize = 1 << 10;
-    if request.len() > MAX_REQUEST_BYTES {
-        return false;
-    }
-    let (mut has_deallocation, mut has_parse) = (false, false);
-    for frame in list_frames(request) {
-        match FrontendMessage::decode(frame) {
-            Ok(FrontendMessage::Close(Target::Statement(_))) => has_deallocation = true,
-            Ok(FrontendMessage::Query(text)) if is_deallocate_statement(text) => {
-                has_deallocation = true;
-            }
-            Ok(FrontendMessage::Parse(parse)) if is_deallocate_statement(parse.text) => {
-                has_parse = true;
-            }
-            Ok(FrontendMessage::Bind(bind)) if has_parse && bind.statement.is_empty() => {}
-            Ok(FrontendMessage::Describe(_) | FrontendMessage::Execute { .. }) if has_parse => {}
-            Ok(FrontendMessage::Sync | FrontendMessage::Flush) => {}
-            _ => return false,
-        }
-    }
-    has_deallocation || has_parse
-}
-
-fn is_deallocate_statement(text: &str) -> bool {
-    let keyword = text.split_ascii_whitespace().next().unwrap_or_default();
-    keyword.eq_ignore_ascii_case("DEALLOCATE") && !text.trim_end_matches(';').contains(';')
-}
-
-fn list_frames(mut data: &[u8]) -> impl Iterator<Item = Frame<'_>> {
-    std::iter::from_fn(move || {
-        let frame = split_frame(data).ok()??;
-        data = &data[frame.get_encoded_length()..];
-        Some(frame)
-    })
 }

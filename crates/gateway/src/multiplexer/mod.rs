@@ -22,8 +22,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use celldb_postgres_wire::backend::{
-    create_termination_error, encode_session_error, mark_outcome_unknown,
+    create_termination_error, encode_session_error, find_error_state, mark_fatal,
+    mark_outcome_unknown,
 };
+use celldb_postgres_wire::{is_transient_state, list_frames};
 use celldb_protocol::session::{
     AttachmentId, Envelope, LinkId, Reply, ServedGroup, SessionId, SessionMessage, SessionState,
     ToCompute, ToGateway,
@@ -197,6 +199,13 @@ impl Multiplexer {
             self.send_to_owner(id, |attachment| {
                 ToCompute::Acknowledge(attachment, retry.reply_count)
             });
+        }
+    }
+
+    /// Tells the owner that the client is sending a request, which is not complete yet.
+    pub fn report_partial_request(&mut self, id: SessionId) {
+        if self.sessions.get(&id).is_some_and(|session| !session.is_idle()) {
+            self.send_to_owner(id, ToCompute::RestartIdleTimer);
         }
     }
 
@@ -402,7 +411,23 @@ impl Multiplexer {
         let is_last = reply.is_last;
         let Some(session) = self.find_attached(id) else { return };
         let is_reattachment = session.request.as_ref().is_some_and(PendingRequest::is_reattachment);
+        let has_unchecked_sync = session.has_unchecked_sync();
+        // Statements that follow the Sync in its request may have committed.
+        let has_statements = has_unchecked_sync
+            && session.request.as_ref().is_some_and(|request| {
+                list_frames(&request.data).any(|frame| !matches!(frame.tag, b'C' | b'H' | b'S'))
+            });
         let Some(data) = session.accept_reply(reply) else { return };
+        // After an error at a Sync, psycopg attributes each later result to the wrong call, and
+        // pg-cursor reports success.
+        if has_unchecked_sync
+            && let Some(frame) = list_frames(&data).find(|frame| matches!(frame.tag, b'E' | b'Z'))
+            && find_error_state(frame).is_some_and(is_transient_state)
+        {
+            let error = mark_fatal(frame);
+            let error = if has_statements { mark_outcome_unknown(&error) } else { error };
+            return self.terminate_session(id.session, error.into());
+        }
         if is_last {
             if self.sessions[&id.session].request.is_some() {
                 self.dispatch_request(id.session);
@@ -442,8 +467,14 @@ impl Multiplexer {
     }
 
     fn terminate_session(&mut self, id: SessionId, error: Bytes) {
-        let error =
-            if self.may_hide_commit(id) { mark_outcome_unknown(&error).into() } else { error };
+        // Applications expect PostgreSQL's states for `pg_terminate_backend` and the idle timeout.
+        let state = list_frames(&error).find_map(find_error_state);
+        let is_postgres_state = matches!(state, Some(b"57P01" | b"25P03"));
+        let may_hide_commit = self
+            .sessions
+            .get(&id)
+            .is_some_and(|session| session.may_hide_commit(is_postgres_state));
+        let error = if may_hide_commit { mark_outcome_unknown(&error).into() } else { error };
         self.close_session(id);
         self.actions.push_back(Action::Deliver(id, Delivery::Fatal(error)));
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use celldb_postgres_wire::{list_frames, starts_with_cursor_close};
 use celldb_protocol::session::{
     Attachment, AttachmentId, DetachedSession, ElapsedWait, FRAGMENT_BYTES, HOLD_TIMEOUT, LinkId,
     MIGRATION_TIMEOUT, Phase, Reply, Request, Retry, SavedStatement, ServedGroup, SessionId,
@@ -201,11 +202,30 @@ impl Session {
         request.or(self.deferred_request.as_mut())
     }
 
-    /// See [`Multiplexer::may_hide_commit`].
-    fn may_hide_commit(&self) -> bool {
+    /// See [`Multiplexer::may_hide_commit`] and [`DeallocationTracker::may_follow_commit`].
+    pub fn may_hide_commit(&self, is_default_capacity: bool) -> bool {
         let request = self.request.as_ref().filter(|request| !request.is_reattachment());
         let data = request.or(self.deferred_request.as_ref()).map(|request| &request.data[..]);
-        self.deallocations.may_follow_commit(data, self.state.transaction != TransactionState::Idle)
+        self.deallocations.may_follow_commit(data, !self.is_idle(), is_default_capacity)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.state.transaction == TransactionState::Idle
+    }
+
+    /// Returns whether the next reply first answers a Sync with which psycopg or pg-cursor commits
+    /// statements whose results it has read. Neither driver handles an error there.
+    pub fn has_unchecked_sync(&self) -> bool {
+        let Some(PendingRequest { data, retry: Some(retry), .. }) = &self.request else {
+            return false;
+        };
+        let is_psycopg_sync = || {
+            self.deallocations.has_cached_statements()
+                && list_frames(data).map(|frame| frame.tag).find(|&tag| tag != b'H') == Some(b'S')
+        };
+        self.state.transaction == TransactionState::Implicit
+            && retry.reply_count == 0
+            && (is_psycopg_sync() || starts_with_cursor_close(data))
     }
 
     pub fn record_cancellation(&mut self) {
@@ -386,6 +406,8 @@ impl Session {
         (self.has_held_cursor, self.state.migration) = (reply.has_held_cursor, None);
         let has_named_change = reply.progress.changes.iter().any(changes_named_state);
         self.state.apply_progress(reply.progress, &request.data);
+        self.state.begin_time = reply.begin_time;
+        self.state.has_only_reads = reply.has_only_reads;
         let data = join_fragments(std::mem::take(&mut request.reply_prefix), reply.data);
         self.deallocations.record_reply(&request.data, &data);
         if has_named_change {
@@ -408,7 +430,7 @@ impl Multiplexer {
     /// Returns whether a driver could raise an error that ends the session now from a call that has
     /// committed. That error must have the state 08007.
     pub fn may_hide_commit(&self, id: SessionId) -> bool {
-        self.sessions.get(&id).is_some_and(Session::may_hide_commit)
+        self.sessions.get(&id).is_some_and(|session| session.may_hide_commit(false))
     }
 }
 

@@ -339,6 +339,11 @@ impl SessionServer {
                     slot.attachment.cancel_on_request();
                 }
             }
+            ToCompute::RestartIdleTimer(id) => {
+                if let Some(slot) = self.find_slot(&link, id) {
+                    slot.attachment.restart_idle_timer();
+                }
+            }
             ToCompute::Answer(answer) => link.handle_answer(answer),
             ToCompute::Close(id) => {
                 if let Some(closed_attachments) = self.closed_attachments.borrow().upgrade() {

@@ -35,6 +35,7 @@ impl Session {
             self.block.record_statement();
         }
         self.block.has_utility_snapshot |= command.needs_unused_snapshot();
+        self.block.has_utility_statement |= matches!(command, Command::Utility(_));
         self.record_progress();
         let timeout = self.context.settings.borrow().get_values().statement_timeout;
         Ok(timeout.map(|timeout| {

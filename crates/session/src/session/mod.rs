@@ -30,7 +30,9 @@ use celldb_config::CellSettings;
 use celldb_engine::run_coroutine;
 use celldb_postgres_wire::backend::{self, Severity};
 use celldb_postgres_wire::frontend::FrontendMessage;
-use celldb_postgres_wire::{Frame, split_frame};
+use celldb_postgres_wire::{
+    Frame, is_session_cleanup, is_transient_state, split_frame, starts_with_cursor_close,
+};
 use celldb_protocol::sequence_values::SequenceValues;
 use celldb_protocol::session::{
     Phase, Retry, SessionKey, SessionMigration, SessionState, StateChange, TransactionState,
@@ -38,7 +40,7 @@ use celldb_protocol::session::{
 use celldb_protocol::{DatabaseId, Round};
 use celldb_quota::{Account, Pool, WorkingMemory};
 use celldb_sql::{ActivityState, PlanCache};
-use celldb_sql_types::{SqlError, SqlResult, SqlState, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, SqlState, Timestamp, sql_error};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::copy::CopyIn;
@@ -284,8 +286,11 @@ impl Session {
             self.restore_state(*restoration, &job.data)?;
         }
         let mut request_memory = WorkingMemory::new(&self.accounts.memory);
-        self.block.refusal = find_refusal(job.is_refused, retry)
-            .or_else(|| request_memory.resize(job.data.len()).err());
+        // Drivers raise the error of a cleanup from the call that has committed before it (I4).
+        let was_idle = self.is_idle();
+        let is_cleanup = || was_idle && is_session_cleanup(&job.data);
+        self.block.refusal = find_refusal(job.is_refused && !is_cleanup(), retry)
+            .or_else(|| request_memory.resize(job.data.len()).err().filter(|_| !is_cleanup()));
         let (mut follows_parse, mut prefetched_offset) = (false, 0);
         loop {
             let offset = self.output.progress.message_offset as usize;
@@ -316,7 +321,7 @@ impl Session {
             }
             match result {
                 Ok(()) => self.output.progress.message_offset = next_offset,
-                Err(error) => self.handle_error(&error, frame.tag, next_offset)?,
+                Err(error) => self.handle_error(&error, frame.tag, next_offset, is_cleanup())?,
             }
             self.finish_step()?;
         }
@@ -344,6 +349,8 @@ impl Session {
         self.context.detached_sessions.clear_answers();
         self.block.release_unused_snapshot();
         self.record_progress();
+        self.output.has_only_reads = self.block.has_only_reads()
+            && Rc::ptr_eq(self.context.settings.borrow().get_values(), &self.output.settings);
     }
 
     fn handle_frame(&mut self, frame: Frame<'_>, span: MessageSpan) -> SqlResult<()> {
@@ -376,10 +383,20 @@ impl Session {
     }
 
     /// Recovers from an error in the message with `tag`, which ends at `next_offset`.
-    fn handle_error(&mut self, error: &SqlError, tag: u8, next_offset: u32) -> SqlResult<()> {
+    fn handle_error(
+        &mut self,
+        error: &SqlError,
+        tag: u8,
+        next_offset: u32,
+        is_cleanup: bool,
+    ) -> SqlResult<()> {
         self.attachment.check_open()?;
         self.copy = None;
         if !self.is_conflict(error) || !self.restart_transaction()? {
+            if is_cleanup && is_transient_state(error.state.as_str().as_bytes()) {
+                let detail = format!("The session cannot be reset: {}.", error.message);
+                return Err(create_unknown_outcome_error(&detail));
+            }
             let phase = self.output.progress.phase;
             let is_simple = matches!(phase, Phase::Query { .. } | Phase::CopyQuery { .. });
             self.report_error(error, is_simple || matches!(tag, b'Q' | b'S' | b'F'));
@@ -431,6 +448,7 @@ impl Session {
         }
         self.output.progress.transaction = self.block.get_state(self.portals.has_bound_portal());
         self.output.settings = Rc::clone(self.context.settings.borrow().get_committed_values());
+        self.output.begin_time = self.block.begin_time;
         self.output.has_held_cursor = self.portals.has_held_cursor();
         self.context.setval_guard.record_progress(&self.output.progress);
         if !self.output.progress.transaction.has_statements() {
@@ -506,8 +524,13 @@ impl Session {
         self.has_session_locks = point.has_session_locks;
         self.context.settings.borrow_mut().restore_values(point.settings);
         self.statements.roll_back(point.statement_version);
+        let begin_time = self.block.begin_time;
         self.roll_back_for_restart()?;
-        self.block.restore_state(self.output.progress.transaction, &mut self.output.gate);
+        self.block.restore_state(
+            self.output.progress.transaction,
+            begin_time,
+            &mut self.output.gate,
+        );
         Ok(true)
     }
 
@@ -558,6 +581,10 @@ impl Session {
                 (self.output.buffer, self.output.progress) = (data, progress);
             }
         }
+        // The gate has confirmed all that the client has read, so such a commit needs no owner.
+        if state.has_only_reads && starts_with_cursor_close(request) {
+            state.transaction = TransactionState::Idle;
+        }
         if state.database_settings.is_none() {
             state.database_settings = Some(self.load_database_settings()?);
         }
@@ -568,7 +595,8 @@ impl Session {
             )),
             None => error,
         })?;
-        self.block.restore_state(state.transaction, &mut self.output.gate);
+        let begin_time = state.begin_time.map(Timestamp);
+        self.block.restore_state(state.transaction, begin_time, &mut self.output.gate);
         self.output.progress.phase = state.phase;
         match state.phase {
             Phase::CopyExecute => self.report_error(&create_takeover_error(), false),

@@ -10,7 +10,7 @@ use celldb_protocol::session::{IsolationLevel, TransactionModes, TransactionStat
 use celldb_quota::{Account, Charge};
 use celldb_sql::CursorPosition;
 use celldb_sql_parser::ast::ChannelCommand;
-use celldb_sql_types::{SqlError, SqlResult, SqlState, TimeContext, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, SqlState, TimeContext, Timestamp, sql_error};
 
 use crate::context::Context;
 use crate::gate::OutputGate;
@@ -63,8 +63,11 @@ pub struct TransactionBlock {
     has_snapshot: bool,
     /// The block has run a utility statement for which PostgreSQL takes a snapshot.
     pub has_utility_snapshot: bool,
+    pub has_utility_statement: bool,
     /// The default, chained or restored modes, to which an error outside savepoints returns.
     initial_modes: Option<TransactionModes>,
+    /// Present from a `BEGIN` that no statement of the block precedes. It outlives `transaction`.
+    pub begin_time: Option<Timestamp>,
     savepoints: Vec<Savepoint>,
     engine: celldb_engine::Session,
     context: Rc<Context>,
@@ -84,7 +87,9 @@ impl TransactionBlock {
             transaction: None,
             has_snapshot: false,
             has_utility_snapshot: false,
+            has_utility_statement: false,
             initial_modes: None,
+            begin_time: None,
             savepoints: Vec::new(),
             engine,
             context,
@@ -103,6 +108,14 @@ impl TransactionBlock {
 
     pub fn has_writes(&self) -> bool {
         self.transaction.as_ref().is_some_and(Transaction::has_writes)
+    }
+
+    /// Returns whether the block is implicit, and has run only queries that wrote and notified nothing.
+    pub fn has_only_reads(&self) -> bool {
+        self.status == Status::Implicit
+            && !(self.is_lost || self.has_utility_statement || self.has_writes())
+            && !self.context.setval_guard.has_call.get()
+            && self.list_channel_commands().is_empty()
     }
 
     pub fn get_modes(&self) -> TransactionModes {
@@ -136,10 +149,18 @@ impl TransactionBlock {
     }
 
     /// Continues from `state` in an idle session.
-    pub fn restore_state(&mut self, state: TransactionState, gate: &mut OutputGate) {
+    pub fn restore_state(
+        &mut self,
+        state: TransactionState,
+        begin_time: Option<Timestamp>,
+        gate: &mut OutputGate,
+    ) {
         (self.status, self.initial_modes) = match state {
             TransactionState::Idle => return,
-            TransactionState::Begun(modes) => return self.begin_explicit(modes, gate),
+            TransactionState::Begun(modes) => {
+                self.begin_time = begin_time;
+                return self.begin_explicit(modes, gate);
+            }
             TransactionState::Implicit => (Status::Implicit, None),
             TransactionState::Explicit(modes) => (Status::Explicit, Some(modes)),
             TransactionState::Failed(modes) => (Status::Failed, Some(modes)),
@@ -186,7 +207,8 @@ impl TransactionBlock {
         self.status = Status::Explicit;
         self.context.settings.borrow_mut().transaction_modes = Some(modes);
         self.take_transaction();
-        self.get_transaction(gate);
+        let time = self.get_transaction(gate).get_begin_time();
+        self.begin_time = Some(time);
     }
 
     /// Implements `SET TRANSACTION`, and the modes of a `BEGIN` inside a block.
@@ -292,8 +314,8 @@ impl TransactionBlock {
     /// Ends the block, and rolls back its transaction unless that has been taken.
     pub fn finish(&mut self) {
         self.take_transaction();
-        self.savepoints = Vec::new();
-        (self.has_utility_snapshot, self.initial_modes) = (false, None);
+        (self.savepoints, self.has_utility_statement) = (Vec::new(), false);
+        (self.has_utility_snapshot, self.initial_modes, self.begin_time) = (false, None, None);
         self.context.setval_guard.has_call.set(false);
         self.status = Status::Idle;
         (self.is_lost, self.has_statements, self.is_exclusive) = (false, false, false);
@@ -377,7 +399,11 @@ impl TransactionBlock {
         let options = self.create_options(self.get_modes());
         self.transaction.get_or_insert_with(|| {
             gate.begin_snapshot();
-            self.engine.begin(options)
+            let mut transaction = self.engine.begin(options);
+            if let Some(time) = self.begin_time {
+                transaction.set_begin_time(time);
+            }
+            transaction
         })
     }
 

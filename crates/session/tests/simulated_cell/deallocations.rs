@@ -99,3 +99,34 @@ fn a_deallocation_needs_no_quorum() {
         assert_eq!(client.query("DEALLOCATE ALL").await, "DEALLOCATE ALL; idle");
     });
 }
+
+#[test]
+fn an_idle_session_keeps_the_state_of_a_termination_or_a_timeout() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_statements(&cell, 1).await;
+        let terminate = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+            WHERE pid <> pg_backend_pid()";
+        Client::connect(&cell, 1).await.query(terminate).await;
+        assert_eq!(client.receive().await, "FATAL 57P01");
+    });
+    run_scenario(async |cell| {
+        let mut client = connect_with_statements(&cell, 1).await;
+        client.query("BEGIN; COMMIT AND CHAIN").await;
+        assert_eq!(client.receive().await, "FATAL 25P03");
+    });
+}
+
+#[test]
+fn a_transient_error_at_a_sync_ends_only_a_session_of_psycopg() {
+    for (statement_count, has_flush, expected) in
+        [(1, true, "FATAL 40001"), (0, true, "ERROR 40001; idle"), (1, false, "idle")]
+    {
+        run_scenario(async |cell| {
+            let mut client = connect_with_statements(&cell, statement_count).await;
+            let insert = Messages::new().run(INSERT);
+            client.send(if has_flush { insert.flush() } else { insert.sync() }).await;
+            cell.fail_over(true);
+            assert_eq!(client.send(Messages::new().sync().flush()).await, expected);
+        });
+    }
+}

@@ -347,3 +347,36 @@ fn a_handoff_does_not_count_as_a_failure_of_the_owner() {
         });
     }
 }
+
+#[test]
+fn now_is_the_time_of_begin_only_at_read_committed() {
+    let (committed, serializable) = ("READ COMMITTED", "SERIALIZABLE");
+    for (initial_level, final_level, has_failover, expected) in [
+        (committed, committed, true, "(t,t)"),
+        (committed, committed, false, "(t,t)"),
+        (serializable, committed, true, "(t,t)"),
+        (committed, serializable, true, "(t,f)"),
+        (serializable, serializable, true, "(t,f)"),
+    ] {
+        run_scenario(async |cell| {
+            let (mut client, mut other) =
+                (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
+            client.query(&format!("BEGIN ISOLATION LEVEL {initial_level}")).await;
+            other.query("CREATE TABLE events AS SELECT clock_timestamp() AS time").await;
+            client.query("COMMIT AND CHAIN").await;
+            other.query("INSERT INTO events VALUES (clock_timestamp())").await;
+            let text = "SELECT now() > min(time), now() <= max(time) FROM events";
+            for _ in 0..2 {
+                if has_failover {
+                    cell.fail_over(true);
+                }
+                client.send(Messages::new().parse("", text).sync()).await;
+            }
+            client.query(&format!("SET TRANSACTION ISOLATION LEVEL {final_level}")).await;
+            for _ in 0..2 {
+                let reply = client.query(text).await;
+                assert!(reply.contains(expected), "{initial_level}, {final_level}: {reply}");
+            }
+        });
+    }
+}

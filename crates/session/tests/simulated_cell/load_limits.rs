@@ -124,3 +124,17 @@ fn sessions_with_much_state_attach_in_turn_and_do_not_fill_their_link() {
         }
     });
 }
+
+#[test]
+fn a_partial_request_restarts_the_idle_timer() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        client.query("SET idle_in_transaction_session_timeout = '1s'; BEGIN; TABLE items").await;
+        for _ in 0..5 {
+            cell.gateways[0].update(|multiplexer| multiplexer.report_partial_request(client.id));
+            sleep_millis(900).await;
+            assert_eq!(client.count_unread_replies(), 0);
+        }
+        assert_eq!(client.receive().await, "FATAL 25P03");
+    });
+}

@@ -20,6 +20,7 @@ mod log;
 mod migrations;
 mod network;
 mod outcomes;
+mod pool_resets;
 mod portals;
 mod prefetch;
 mod protocol;

@@ -228,3 +228,33 @@ fn a_later_error_in_a_pipeline_keeps_a_concurrent_index() {
         }
     });
 }
+
+/// pg-cursor ignores an error at the Sync that follows its Close.
+#[test]
+fn closing_a_lost_cursor_of_pg_cursor_succeeds_or_ends_the_session() {
+    for (portal, text, expected) in [
+        ("C_1", "TABLE payments", "closed; idle"),
+        ("C_1", "INSERT INTO payments VALUES (2) RETURNING id", "FATAL 40001"),
+        ("C_1", "TABLE payments FOR UPDATE", "FATAL 40001"),
+        ("C_1", "SELECT add_payment()", "FATAL 40001"),
+        ("C_1", "SELECT pg_notify('paid', '')", "FATAL 40001"),
+        ("C_1", "SELECT pg_advisory_xact_lock(1)", "FATAL 40001"),
+        ("C_1", "SELECT nextval('payments_id_seq')", "FATAL 40001"),
+        ("C_1", "SELECT set_config('app.tenant', 'a', false)", "FATAL 40001"),
+        ("other", "TABLE payments", "closed; ERROR 40001; idle"),
+    ] {
+        run_scenario(async |cell| {
+            let mut client = Client::connect(&cell, 0).await;
+            let setup = "CREATE TABLE payments (id serial); INSERT INTO payments VALUES (1);
+                CREATE FUNCTION add_payment() RETURNS int LANGUAGE sql
+                AS 'INSERT INTO payments VALUES (2) RETURNING id'";
+            client.query(setup).await;
+            let bind = Messages::new().parse("", text).bind(portal, "", 0, &[]);
+            client.send(bind.flush()).await;
+            client.send(Messages::new().execute(portal, 10).flush()).await;
+            cell.fail_over(true);
+            let close = Messages::new().add_message(b'C', &[b"P", portal.as_bytes(), b"\0"]);
+            assert_eq!(client.send(close.sync()).await, expected, "{text}");
+        });
+    }
+}
