@@ -142,8 +142,8 @@ impl<'a> Membership<'a> {
             }
             report_progress(count_groups(&map));
             for step in steps {
-                if let MapChange::BeginRepair { group, .. } = step {
-                    self.wait_for_idle_group(group).await?;
+                if let MapChange::BeginRepair { group, generation, .. } = step {
+                    self.wait_for_idle_group(group, generation).await?;
                 }
                 match self.client.change_map(step, MAP_TIMEOUT).await {
                     // The cell has changed the group by itself, and the next round plans anew.
@@ -161,8 +161,13 @@ impl<'a> Membership<'a> {
     }
 
     /// Waits until a change of the members of `group` aborts nothing, or its grace period has ended.
-    async fn wait_for_idle_group(&mut self, group: GroupId) -> Result<(), MapClientError> {
-        loop {
+    /// It also returns once `generation` has ended, so that the group holds for no rejected change.
+    async fn wait_for_idle_group(
+        &mut self,
+        group: GroupId,
+        generation: u32,
+    ) -> Result<(), MapClientError> {
+        while self.maps.get_map().is_none_or(|map| map.groups[&group].generation <= generation) {
             match self.client.change_map(MapChange::PrepareRepair(group), MAP_TIMEOUT).await {
                 Err(MapClientError::Rejected(MapChangeError::GroupBusy(_))) => {
                     sleep(IDLE_POLL_INTERVAL).await
@@ -170,6 +175,7 @@ impl<'a> Membership<'a> {
                 result => return result.map(drop),
             }
         }
+        Ok(())
     }
 
     /// A healthy cell looks degraded for a moment during each handoff.

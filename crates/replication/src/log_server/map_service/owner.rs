@@ -178,10 +178,12 @@ impl MapOwner {
         if now.is_multiple_of(HEARTBEAT_TICKS) {
             let connectivity = Connectivity::collect(map, &self.owner, witness);
             let misses_compute_nodes = connectivity.misses_compute_nodes(map);
-            self.planner.announcements.send_announcements(map, *now, outbox);
+            self.planner.announcements.observe_cell(map, connectivity.health, *now);
             self.planner.observe_cell(map, &connectivity, *now);
             self.membership.observe_cell(map, connectivity.health, *now);
             if let Some(editor) = &mut self.editor {
+                // A former owner of the map would make a group hold for a change that it cannot commit.
+                self.planner.send_announcements(outbox);
                 if let Some(change) = plan_group_starts(map, connectivity.health) {
                     editor.apply_change(&change);
                 }

@@ -13,6 +13,7 @@ use super::demands::{Connectivity, LinkQuality};
 use super::editor::MapEditor;
 use super::page_copies::{has_space_for_pages, plan_demotion, plan_promotion};
 use super::rebalancer::{REBALANCE_INTERVAL_TICKS, plan_rebalance_change};
+use crate::Outbox;
 use crate::backoff::Backoff;
 use crate::owner::HealthView;
 use crate::quorum::has_write_quorum;
@@ -128,6 +129,10 @@ impl RepairPlanner {
 
     pub fn record_preemption(&mut self, now: Tick) {
         self.preempted_at = Some(now);
+    }
+
+    pub fn send_announcements(&self, outbox: &mut Outbox) {
+        self.announcements.send_announcements(self.rebalanced_group, outbox);
     }
 
     pub fn apply_due_changes(
