@@ -11,18 +11,14 @@ SCHEMA = """
     CREATE TABLE payments (id bigserial PRIMARY KEY, created_at timestamptz DEFAULT now());
     CREATE TABLE accounts (id int PRIMARY KEY, balance int, last_id bigint, paid_at timestamptz);
     INSERT INTO accounts VALUES (1, 0, 0, '2020-01-01')"""
-CREDIT = "UPDATE accounts SET balance = balance + 1, {} WHERE id = 1 AND {}"
-# Each case is (assignment, guard). `@` is the payment's id.
+CREDIT = "UPDATE accounts SET balance = balance + "
+# Each case is the rest of that statement. `@` is the payment's id.
 CASES = {
-    "time_difference": ("paid_at = now()", "now() - paid_at > interval '0'"),
-    "id_difference": ("last_id = @", "@ - last_id > 0"),
-    "truncated_time": ("paid_at = now()", "date_trunc('milliseconds', paid_at) < now()"),
-    "other_bound": ("paid_at = now()", "paid_at < now() - interval '1 microsecond'"),
-    "equality": ("last_id = @", "greatest(last_id, @) = @"),
-    "array": ("last_id = @", "last_id < ALL (ARRAY[@])"),
-    "second_row_field": ("last_id = @", "(id, last_id) < (1, @)"),
-    "subquery": ("last_id = @", "@ > (SELECT last_id FROM accounts WHERE id = 1 FOR UPDATE)"),
-    "derived_number": ("last_id = @ * 7", "last_id < @ * 7"),
+    "derived_number": "1, last_id = @ * 7 WHERE id = 1 AND last_id < @ * 7",
+    "case": "CASE WHEN @ - last_id > 0 THEN 1 ELSE 0 END, last_id = greatest(last_id, @) WHERE id = 1",
+    "join": "1, last_id = v.payment_id FROM (VALUES (1, @)) v (account_id, payment_id)"
+    " WHERE id = v.account_id AND v.payment_id - last_id > 0",
+    "separate_assignment": "1 WHERE id = 1 AND @ - last_id > 0; UPDATE accounts SET last_id = @ WHERE id = 1",
 }
 
 
@@ -31,7 +27,7 @@ def begin_payment(client, case):
     time.sleep(0.01)
     client.execute("BEGIN")
     payment_id = client.execute("INSERT INTO payments DEFAULT VALUES RETURNING *")[0][0]
-    return CREDIT.format(*case).replace("@", payment_id)
+    return CREDIT + case.replace("@", payment_id)
 
 
 def main():

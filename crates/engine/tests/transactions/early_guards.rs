@@ -252,3 +252,95 @@ fn compares_column_with_the_value_of_a_transaction_time_bound() {
         }
     }
 }
+
+/// None of them has the column as one operand of an inequality and the early value as the other.
+const INTEGER_GUARDS: [&str; 7] = [
+    "$own - wallets.version > 0",
+    "greatest(wallets.version, $own) = $own",
+    "wallets.version < ALL (ARRAY[$own::bigint])",
+    "(wallets.id, wallets.version) < (1, $own)",
+    "(wallets.balance < 0 OR sign($own - wallets.version) = 1)",
+    "$own > (SELECT version FROM wallets WHERE id = 1)",
+    "$own > (SELECT wallets.version)",
+];
+const TIME_GUARDS: [&str; 4] = [
+    "$own - wallets.version > interval '0'",
+    "wallets.version <= $own::timestamptz - interval '1 microsecond'",
+    "extract(epoch FROM $own - wallets.version) > 0",
+    "date_trunc('microseconds', wallets.version) < $own",
+];
+
+/// Returns an `UPDATE` and an upsert that credit the wallet 1 if it passes `guard`.
+fn list_guarded_credits(guard: &str) -> [String; 2] {
+    let credit = "SET balance = wallets.balance + 10, version =";
+    [
+        format!("UPDATE wallets {credit} $own WHERE id = 1 AND {guard}"),
+        format!(
+            "INSERT INTO wallets VALUES (1, 10, $own)
+             ON CONFLICT (id) DO UPDATE {credit} excluded.version WHERE {guard}"
+        ),
+    ]
+}
+
+#[test]
+fn rejects_guard_of_any_form_only_if_its_row_has_a_later_value() {
+    for source in SOURCES {
+        let guards = if source.1 == "now()" { &TIME_GUARDS[..] } else { &INTEGER_GUARDS[..] };
+        for write in guards.iter().flat_map(|guard| list_guarded_credits(guard)) {
+            for (later_id, expected) in [(1, "40001"), (2, "COMMIT")] {
+                let later_statements = format!(
+                    "UPDATE wallets SET version = $own WHERE id = {later_id};
+                     UPDATE wallets SET balance = 50 WHERE id = 1"
+                );
+                let statements = format!("{LOCK_WALLET}; {write}; INSERT INTO payments VALUES (1)");
+                for uses_literal in [false, true] {
+                    let result = commit_with_early_value(
+                        source,
+                        uses_literal,
+                        &later_statements,
+                        &statements,
+                    );
+                    assert_eq!(result, expected, "{source:?}, {uses_literal}, {write}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn accepts_guard_whose_result_is_independent_of_the_order_of_the_values() {
+    let later_write = "UPDATE wallets SET version = $own WHERE id = 1";
+    let (id_source, time_source) = (SOURCES[1], SOURCES[3]);
+    for (source, uses_literal, guard) in [
+        (time_source, false, "wallets.version < now() - interval '1 day'"),
+        (time_source, false, "now() - wallets.version > interval '1 day'"),
+        (time_source, false, "now() - wallets.version < interval '1 day'"),
+        (time_source, false, "now() - wallets.version < (SELECT interval '1 day')"),
+        (time_source, false, "now() - wallets.version > interval '0' AND wallets.balance >= 900"),
+        (time_source, false, "wallets.version = $old"),
+        (time_source, false, "wallets.balance >= 900"),
+        (id_source, true, "wallets.version = $old"),
+        (id_source, true, "wallets.version = $own::int - 1"),
+        (id_source, true, "coalesce(wallets.version, 0) = 2"),
+        (id_source, true, "$own - wallets.version > 100"),
+        (id_source, true, "wallets.version - $own > 100"),
+        (id_source, false, "$own - wallets.version < 100"),
+    ] {
+        for write in list_guarded_credits(guard) {
+            let statements = format!("{LOCK_WALLET}; {write}; INSERT INTO payments VALUES (1)");
+            let result = commit_with_early_value(source, uses_literal, later_write, &statements);
+            assert_eq!(result, "COMMIT", "{write}");
+        }
+    }
+}
+
+#[test]
+fn rejects_guard_whose_subquery_locks_the_row() {
+    let write = "UPDATE wallets SET balance = balance + 10, version = $own
+        WHERE id = 1 AND $own > (SELECT version FROM wallets WHERE id = 1 FOR UPDATE)";
+    for (source, uses_literal) in SOURCES.into_iter().flat_map(|s| [(s, false), (s, true)]) {
+        let statements = format!("{LOCK_WALLET}; {write}; INSERT INTO payments VALUES (1)");
+        let result = commit_with_early_value(source, uses_literal, write, &statements);
+        assert_eq!(result, "40001", "{source:?}, {uses_literal}");
+    }
+}

@@ -15,6 +15,7 @@ use super::column_uses::{
     ColumnUses, Equalities, Usage, get_column_number, list_identifying_columns,
 };
 use super::key_lookup::KeyAnalysis;
+use super::rejected_rows::{GuardedLookup, UpdateGuard};
 use super::stored_columns::TableWrite;
 use super::table_access::{
     ColumnMask, Condition, Restriction, ScanKind, ScanPlan, TableAccess, TableScan, is_repeatable,
@@ -23,7 +24,8 @@ use crate::catalog::{Catalog, Oid, Table};
 use crate::routine::internal;
 use crate::tree::{
     Action, AggregateFunction, Assignment, Comparison, Expr, ExprKind, Field, FromItem,
-    InsertSource, Modification, Query, QueryBody, Select, SourceId, Statement, Step, push_down,
+    InsertSource, Modification, Query, QueryBody, Select, SourceId, Statement, Step, Subplan,
+    push_down,
 };
 
 /// Each subquery gets a copy of the conditions around it. Beyond this total, it gets none, so that the
@@ -43,6 +45,7 @@ enum Consumer {
 
 struct Analysis<'a> {
     catalog: &'a Catalog,
+    subplans: &'a [Subplan],
     keys: KeyAnalysis<'a>,
     access: TableAccess,
     column_uses: ColumnUses,
@@ -84,6 +87,7 @@ impl<'a> Analysis<'a> {
     fn run_pass(statement: &'a Statement, catalog: &'a Catalog, implied_uses: &ColumnUses) -> Self {
         let mut analysis = Analysis {
             catalog,
+            subplans: &statement.subplans,
             keys: KeyAnalysis::new(statement, catalog),
             access: TableAccess::default(),
             column_uses: implied_uses.clone(),
@@ -150,6 +154,7 @@ impl<'a> Analysis<'a> {
             search.into_iter().flat_map(|search| [&target].into_iter().chain(&search.joined)),
         );
         let filter = search.and_then(|search| search.filter.as_ref());
+        self.add_guarded_lookup(*table_id, filter, assignments);
         self.column_uses.insert((SourceId::TARGET, Usage::Locking, 0));
         let has_trigger = self.catalog.get_triggers().any(|trigger| trigger.table_id == *table_id);
         let returning =
@@ -165,6 +170,23 @@ impl<'a> Analysis<'a> {
         self.collect_missing_uses();
         self.equalities.remove_source(SourceId::TARGET);
         self.column_uses.retain(|(source, ..)| *source != SourceId::TARGET);
+    }
+
+    fn add_guarded_lookup(
+        &mut self,
+        table_id: Oid,
+        filter: Option<&Expr>,
+        assignments: &[Assignment],
+    ) {
+        let Ok(table) = self.catalog.get_table(table_id) else { return };
+        let Some(guard) = UpdateGuard::new(table, filter, assignments, self.subplans) else {
+            return;
+        };
+        let conditions = guard.list_target_conditions().map(create_condition).collect();
+        let restriction = Restriction { conditions, ..Restriction::default() };
+        if self.keys.has_listed_keys(table, SourceId::TARGET, &restriction) {
+            self.access.guarded_lookups.push(GuardedLookup::new(table, guard));
+        }
     }
 
     fn add_conflict_lookup(&mut self, table_id: Oid) {

@@ -210,16 +210,25 @@ impl ColumnTest {
                 .zip(value)
                 .and_then(|(bound, value)| KnownBound::new(bound, value)),
         };
-        let host = executor.environment.host;
-        host.record_tested_row(&tested_row);
-        // A time without a zone may be in UTC, as above, or in the zone of the session.
-        if let (Some(operands), Some(Value::Timestamp(local_time))) = (operands, value) {
-            for offset in host.get_time_zone().list_nearby_offsets(*local_time) {
-                let convert = |time: Option<i64>| time.map(|time| time.saturating_sub(offset));
-                let (value, bound) = (convert(operands.value), convert(operands.bound));
-                let operands = Some(TestOperands { value, bound, ..operands });
-                host.record_tested_row(&TestedRow { operands, ..tested_row });
-            }
+        report_in_time_zones(executor, tested_row, value);
+    }
+}
+
+/// Reports `tested_row`, whose column has `value`.
+pub(super) fn report_in_time_zones(
+    executor: Executor,
+    tested_row: TestedRow,
+    value: Option<&Value>,
+) {
+    let host = executor.environment.host;
+    host.record_tested_row(&tested_row);
+    // A time without a zone may be in UTC, as above, or in the zone of the session.
+    if let (Some(operands), Some(Value::Timestamp(local_time))) = (tested_row.operands, value) {
+        for offset in host.get_time_zone().list_nearby_offsets(*local_time) {
+            let convert = |time: Option<i64>| time.map(|time| time.saturating_sub(offset));
+            let (value, bound) = (convert(operands.value), convert(operands.bound));
+            let operands = Some(TestOperands { value, bound, ..operands });
+            host.record_tested_row(&TestedRow { operands, ..tested_row });
         }
     }
 }
@@ -392,7 +401,7 @@ fn get_millionths(value: &Value) -> Option<i128> {
     Some(format!("{whole}{fraction:0<6.6}").parse().unwrap_or(i128::MAX))
 }
 
-fn get_integer(value: &Value) -> Option<i64> {
+pub(super) fn get_integer(value: &Value) -> Option<i64> {
     match value {
         Value::Timestamp(time) | Value::Timestamptz(time) => Some(time.0),
         _ => value.as_int(),

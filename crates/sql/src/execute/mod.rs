@@ -15,6 +15,7 @@ mod merge;
 mod notification;
 mod procedural;
 mod program;
+mod rejected_rows;
 mod search;
 mod stored_columns;
 mod subplan;

@@ -41,7 +41,7 @@ pub(crate) struct Program {
     /// checked with the deferred ones.
     pub is_copy: bool,
     pub table_locks: Vec<TableLock>,
-    table_access: TableAccess,
+    table_access: Box<TableAccess>,
     /// It calls a function of the user's, or writes a table that has a trigger.
     pub may_run_functions: bool,
 }
@@ -65,7 +65,7 @@ impl Program {
         eager_calls: Vec<Expr>,
         catalog: &Catalog,
     ) -> SqlResult<Self> {
-        let table_access = TableAccess::new(&statement, catalog);
+        let table_access = Box::new(TableAccess::new(&statement, catalog));
         let tree::Statement {
             common_tables,
             mut stored_tables,

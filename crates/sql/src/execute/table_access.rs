@@ -12,6 +12,7 @@ use celldb_sql_types::{SqlResult, Type, Value, Volatility};
 use super::Executor;
 use super::column_tests::LookupTest;
 use super::evaluate::Inputs;
+use super::rejected_rows::GuardedLookup;
 use super::stored_columns::TableWrite;
 use crate::catalog::{Catalog, ColumnId, Oid};
 use crate::host_boundary::run_with_host_flag;
@@ -143,6 +144,7 @@ pub(super) struct TableAccess {
     pub scans: Vec<ScanPlan>,
     pub writes: Vec<TableWrite>,
     pub lookup_tests: Vec<LookupTest>,
+    pub guarded_lookups: Vec<GuardedLookup>,
     /// The number of lock calls with `SKIP LOCKED`.
     pub skipping_lock_count: usize,
     /// The `LIMIT` above such a call, if its query runs only once.
@@ -185,6 +187,16 @@ impl TableAccess {
                 test.report_rows(executor, inputs)?;
             }
         }
+        let old_rows = (self.guarded_lookups.iter())
+            .map(|lookup| lookup.read_rows(executor, inputs))
+            .collect::<SqlResult<Vec<_>>>()?;
+        let execute = || {
+            let result = execute()?;
+            for (lookup, rows) in self.guarded_lookups.iter().zip(&old_rows) {
+                lookup.report_unchanged_rows(executor, inputs, rows)?;
+            }
+            Ok(result)
+        };
         if self.skipping_lock_count == 0 {
             return execute();
         }
@@ -235,6 +247,11 @@ pub(super) fn read_probe_rows(
         }
         Ok(rows)
     });
+    ignore_data_error(result)
+}
+
+/// Returns `None` if the `result` of a probe is a data error.
+pub(super) fn ignore_data_error<T>(result: SqlResult<T>) -> SqlResult<Option<T>> {
     match result {
         // A condition that the probe lacks may keep the statement from this error.
         Err(error) if ["21", "22"].contains(&&error.state.as_str()[..2]) => Ok(None),

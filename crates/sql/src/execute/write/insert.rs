@@ -14,6 +14,7 @@ use crate::execute::Executor;
 use crate::execute::column_tests::ColumnTest;
 use crate::execute::evaluate::{Inputs, RowExpr};
 use crate::execute::foreign_key::KeyWatcher;
+use crate::execute::rejected_rows::UpdateGuard;
 use crate::execute::search::{ColumnSet, FoundRow, find_target_columns};
 use crate::execute::table_writer::{Change, TableWriter};
 use crate::execute::trigger::TriggerSet;
@@ -87,6 +88,7 @@ struct ConflictUpdate {
     /// The columns of the existing row that decide more than their own new values.
     observed_columns: ColumnSet,
     column_tests: Vec<ColumnTest>,
+    guard: Option<UpdateGuard>,
 }
 
 /// The rows that one `ON CONFLICT` statement has inserted or updated so far.
@@ -252,14 +254,17 @@ impl InsertPlan {
                 observed_columns.extend(columns.filter(|index| index != column_index));
             }
             let column_tests = ColumnTest::from_conflict_update(filter.as_ref(), &assignments);
+            let guard = UpdateGuard::new(table, filter.as_ref(), &assignments, &[]);
             let update = RowUpdate::new(table, rules, assignments, None, &[], lowering)?;
             conflict_columns =
                 &find_target_columns(filter.iter().chain(returning)) | &update.required_columns;
+            conflict_columns.extend(guard.iter().flat_map(UpdateGuard::list_column_indexes));
             SqlResult::Ok(Box::new(ConflictUpdate {
                 update,
                 filter: filter.map(create_expr).transpose()?,
                 observed_columns,
                 column_tests,
+                guard,
             }))
         };
         let conflict_update = update.map(plan_update).transpose()?;
@@ -535,6 +540,9 @@ impl<'p> WriteRun<'_, 'p, '_> {
             && self.executor.compute(filter, inputs)? != Value::Bool(true)
         {
             self.executor.environment.call_history.upserted_row.set(None);
+            if let Some(guard) = &conflict.guard {
+                guard.report_rejected_row(self.executor, inputs, self.get_row_id(rowid));
+            }
             return Ok(None);
         }
         let earlier_count = self.changed_count;
