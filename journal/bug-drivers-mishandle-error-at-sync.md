@@ -8,13 +8,17 @@ errors although they committed. pg-cursor reported success for a lost `INSERT`, 
 **Cause.** The commit at the Sync failed. psycopg is then off by one result, and pg-cursor ignores the error. In PostgreSQL
 only a deferred constraint or `SERIALIZABLE` causes that.
 
-**Fix.** The gateway makes a transient error at that Sync FATAL if the session has statements named `_pg3_*`, or if the
-Sync follows the Close of a portal named `C_*`. The latter Sync succeeds if the lost transaction had only read.
+**Fix.** The gateway makes a transient error FATAL if it answers a Sync that ends an implicit transaction after a
+Flush, and only Close and Flush messages precede that Sync. The Sync succeeds if the lost transaction had only read.
 
-**Cost.** These clients lose their connection at such a conflict.
+**A failed attempt.** The first version recognized the two drivers by the names `_pg3_*` and `C_*`. It missed psycopg without
+prepared statements, and postgres.js, whose cursor reported success for a lost `INSERT` and whose next query got no rows.
+The second version required no Flush, which `random_message_sequences_leave_the_session_usable` rejected.
 
-**Open.** psycopg without prepared statements is not recognized. pg-cursor never settles the promise of a failed commit;
-only the client's `error` event reports it. No reply avoids that.
+**Cost.** Every client loses its connection at such a conflict.
 
-**Tests.** `a_transient_error_at_a_sync_ends_only_a_session_of_psycopg` and
+**Open.** pg-cursor never settles the promise of a failed commit; only the client's `error` event reports it. No reply
+avoids that.
+
+**Tests.** `bare_syncs`, `a_transient_error_at_a_sync_ends_the_session` and
 `closing_a_lost_cursor_of_pg_cursor_succeeds_or_ends_the_session` in `celldb-session`.

@@ -64,10 +64,9 @@ fn is_cleanup_text(text: &str) -> bool {
     })
 }
 
-/// Returns whether `request` starts with the Close and the Sync with which node-postgres's pg-cursor
-/// ends a cursor. It ignores an error of that Sync.
-pub fn starts_with_cursor_close(request: &[u8]) -> bool {
-    let mut messages = list_frames(request).map(FrontendMessage::decode);
-    matches!(messages.next(), Some(Ok(FrontendMessage::Close(Target::Portal(name)))) if name.starts_with("C_"))
-        && matches!(messages.next(), Some(Ok(FrontendMessage::Sync)))
+/// Returns whether only Close and Flush messages precede a Sync in `request`. A driver has no
+/// statement to which it could attribute an error of that Sync.
+pub fn starts_with_bare_sync(request: &[u8]) -> bool {
+    list_frames(request).map(|frame| frame.tag).find(|tag| !matches!(tag, b'C' | b'H'))
+        == Some(b'S')
 }

@@ -10,7 +10,7 @@ pub mod frontend;
 mod reader;
 pub mod startup;
 
-pub use cleanup::{is_session_cleanup, is_transient_state, starts_with_cursor_close};
+pub use cleanup::{is_session_cleanup, is_transient_state, starts_with_bare_sync};
 pub use frame::{Frame, MAX_MESSAGE_BYTES, RequestScanner, list_frames, split_frame};
 pub use reader::Reader;
 

@@ -59,10 +59,6 @@ impl DeallocationTracker {
         }
     }
 
-    pub fn has_cached_statements(&self) -> bool {
-        self.cached_count > 0
-    }
-
     /// `request` is the client's unanswered request, if it has one. With `is_default_capacity`, no
     /// eviction is predicted that needs a `prepared_max` other than the default.
     pub fn may_follow_commit(

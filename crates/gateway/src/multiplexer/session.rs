@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use celldb_postgres_wire::{list_frames, starts_with_cursor_close};
+use celldb_postgres_wire::starts_with_bare_sync;
 use celldb_protocol::session::{
     Attachment, AttachmentId, DetachedSession, ElapsedWait, FRAGMENT_BYTES, HOLD_TIMEOUT, LinkId,
     MIGRATION_TIMEOUT, Phase, Reply, Request, Retry, SavedStatement, ServedGroup, SessionId,
@@ -39,6 +39,8 @@ pub(super) struct Session {
     /// The size of the settings and the named statements in `state`.
     named_state_bytes: usize,
     has_held_cursor: bool,
+    /// Whether the client's last answered request ended with a Flush. An import assumes so.
+    follows_flush: bool,
     deallocations: DeallocationTracker,
     sequence: u64,
     /// Where the current attachment is. It is void once the route or the link has changed.
@@ -139,6 +141,7 @@ impl Session {
             state,
             named_state_bytes,
             has_held_cursor: false,
+            follows_flush: true,
             deallocations: DeallocationTracker::default(),
             sequence: 0,
             binding: None,
@@ -213,19 +216,16 @@ impl Session {
         self.state.transaction == TransactionState::Idle
     }
 
-    /// Returns whether the next reply first answers a Sync with which psycopg or pg-cursor commits
-    /// statements whose results it has read. Neither driver handles an error there.
+    /// Returns whether the next reply first answers a Sync that commits statements that precede a
+    /// Flush. psycopg, pg-cursor and postgres.js mishandle an error there.
     pub fn has_unchecked_sync(&self) -> bool {
         let Some(PendingRequest { data, retry: Some(retry), .. }) = &self.request else {
             return false;
         };
-        let is_psycopg_sync = || {
-            self.deallocations.has_cached_statements()
-                && list_frames(data).map(|frame| frame.tag).find(|&tag| tag != b'H') == Some(b'S')
-        };
         self.state.transaction == TransactionState::Implicit
+            && self.follows_flush
             && retry.reply_count == 0
-            && (is_psycopg_sync() || starts_with_cursor_close(data))
+            && starts_with_bare_sync(data)
     }
 
     pub fn record_cancellation(&mut self) {
@@ -410,6 +410,9 @@ impl Session {
         self.state.has_only_reads = reply.has_only_reads;
         let data = join_fragments(std::mem::take(&mut request.reply_prefix), reply.data);
         self.deallocations.record_reply(&request.data, &data);
+        if reply.is_last && !request.is_reattachment() {
+            self.follows_flush = request.data.ends_with(FLUSH_MESSAGE);
+        }
         if has_named_change {
             self.named_state_bytes = measure_named_state(&self.state);
             self.deallocations.record_statements(&self.state);

@@ -31,7 +31,7 @@ use celldb_engine::run_coroutine;
 use celldb_postgres_wire::backend::{self, Severity};
 use celldb_postgres_wire::frontend::FrontendMessage;
 use celldb_postgres_wire::{
-    Frame, is_session_cleanup, is_transient_state, split_frame, starts_with_cursor_close,
+    Frame, is_session_cleanup, is_transient_state, split_frame, starts_with_bare_sync,
 };
 use celldb_protocol::sequence_values::SequenceValues;
 use celldb_protocol::session::{
@@ -582,7 +582,7 @@ impl Session {
             }
         }
         // The gate has confirmed all that the client has read, so such a commit needs no owner.
-        if state.has_only_reads && starts_with_cursor_close(request) {
+        if state.has_only_reads && starts_with_bare_sync(request) {
             state.transaction = TransactionState::Idle;
         }
         if state.database_settings.is_none() {

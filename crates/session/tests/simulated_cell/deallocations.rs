@@ -117,9 +117,9 @@ fn an_idle_session_keeps_the_state_of_a_termination_or_a_timeout() {
 }
 
 #[test]
-fn a_transient_error_at_a_sync_ends_only_a_session_of_psycopg() {
+fn a_transient_error_at_a_sync_ends_the_session() {
     for (statement_count, has_flush, expected) in
-        [(1, true, "FATAL 40001"), (0, true, "ERROR 40001; idle"), (1, false, "idle")]
+        [(1, true, "FATAL 40001"), (0, true, "FATAL 40001"), (1, false, "idle")]
     {
         run_scenario(async |cell| {
             let mut client = connect_with_statements(&cell, statement_count).await;

@@ -206,7 +206,7 @@ fn a_lost_implicit_transaction_fails_at_its_sync() {
             "parsed; bound; INSERT 0 1"
         );
         cell.fail_over(true);
-        assert_eq!(client.send(Messages::new().sync()).await, "ERROR 40001; idle");
+        assert_eq!(client.send(Messages::new().sync()).await, "FATAL 40001");
     });
 }
 

@@ -1,6 +1,7 @@
 //! Tests on a simulated cell: the real multiplexer, session server and engine, on virtual time,
 //! with a simulated network. The log is a model, except in the tests that use `replicated_log`.
 
+mod bare_syncs;
 mod cell;
 mod client;
 mod concurrency;

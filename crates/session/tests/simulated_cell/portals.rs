@@ -241,7 +241,7 @@ fn closing_a_lost_cursor_of_pg_cursor_succeeds_or_ends_the_session() {
         ("C_1", "SELECT pg_advisory_xact_lock(1)", "FATAL 40001"),
         ("C_1", "SELECT nextval('payments_id_seq')", "FATAL 40001"),
         ("C_1", "SELECT set_config('app.tenant', 'a', false)", "FATAL 40001"),
-        ("other", "TABLE payments", "closed; ERROR 40001; idle"),
+        ("other", "TABLE payments", "closed; idle"),
     ] {
         run_scenario(async |cell| {
             let mut client = Client::connect(&cell, 0).await;
