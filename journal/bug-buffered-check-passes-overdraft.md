@@ -28,11 +28,12 @@ If the check is in an operand of a join, or below `DISTINCT`, `ORDER BY`, `GROUP
 
 **Failed attempt.** Comparing only the function's result refused `get_balance(payer) >= amount` for every repeated payer. The inequality around the call is now repeated too.
 
-**Cost.** Of 1,280 generated statements, none with different payers or enough funds is newly refused. 36 are refused that overdraw in PostgreSQL too. A batch of 20,000 checked debits takes two to three times as long. A repeated payer is refused despite enough funds if the balance is an output of the subquery, or if the check cannot run again because it may write or send a notice.
+**Cost.** Of 1,280 generated statements, none with different payers or enough funds is newly refused. 36 are refused that overdraw in PostgreSQL too. A batch of 20,000 checked debits takes two to three times as long. Some [covered batches](bug-covered-batch-is-refused.md) are refused.
 
 **Open.** Not detected:
 
 - A check that writes a row in the same call, or that the statement also calls between its writes. `answer_differs_from_postgres.py` shows the latter.
+- A threshold on a balance that a subquery outputs, if the balance keeps its sign. `answer_differs_from_postgres.py` shows it.
 - Debits through a different function for each row, or in another order than the checks.
 - Calls beyond 64 MiB of records. After 10,000 repeated calls, a write repeats only the next four.
 

@@ -10,7 +10,7 @@
 
 **Failed attempt.** Moving only the equalities put them before their guards, so `n <> 0 AND quotient = 1` failed with 22012. All conditions now move, in their order.
 
-**Limit.** A join does not keep the order of an operand. In PostgreSQL that depends on the plan.
+**Limit.** A join does not keep the order of an operand. In PostgreSQL that depends on the plan. `answer_differs_from_postgres.py` shows it.
 
 **Rejected.** `NOT INDEXED` at every level would sort the source again for each outer row.
 

@@ -28,6 +28,17 @@ SCHEMA = """
     CREATE FUNCTION post_payment() RETURNS trigger LANGUAGE plpgsql
         AS 'BEGIN PERFORM debit_account(NEW.payer); RETURN NEW; END';
     CREATE TRIGGER post BEFORE INSERT ON payments FOR EACH ROW EXECUTE FUNCTION post_payment();
+    CREATE FUNCTION get_balance(int) RETURNS int LANGUAGE sql
+        AS 'SELECT balance FROM accounts WHERE id = $1';
+    CREATE SEQUENCE counter;
+    CREATE TABLE numbers (id int, value text DEFAULT currval('counter'));
+    CREATE TABLE steps (id int, value text);
+    CREATE FUNCTION get_step() RETURNS text STABLE LANGUAGE plpgsql
+        AS $$ BEGIN RETURN current_setting('app.step'); END $$;
+    CREATE FUNCTION set_step() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN PERFORM set_config('app.step', NEW.id::text, true); RETURN NEW; END $$;
+    CREATE TRIGGER step BEFORE INSERT ON steps FOR EACH ROW EXECUTE FUNCTION set_step();
+    CREATE VIEW latest AS SELECT * FROM requests ORDER BY id DESC;
     CREATE VIEW tokens AS SELECT id, gen_random_uuid() AS value FROM generate_series(1, 2) id"""
 DISTINCT_TOKENS = """INSERT INTO audit (event)
     SELECT count(DISTINCT (SELECT value FROM {} WHERE id = 1 + step % 2))
@@ -37,6 +48,17 @@ LOCKED_PAYMENT = """WITH locked AS (
         WHERE requests.id <= {} FOR UPDATE OF accounts)
     INSERT INTO payments SELECT payer FROM locked
     UNION ALL SELECT payer FROM locked WHERE payer = 2"""
+NUMBERED_ROWS = """SELECT setval('counter', 1, false);
+    INSERT INTO numbers SELECT {} FROM (SELECT id, nextval('counter') FROM requests {}) source;
+    INSERT INTO audit (event) SELECT min(value) FROM numbers"""
+STEP_VALUES = """DELETE FROM steps; SET app.step = '0'; INSERT INTO steps {};
+    INSERT INTO audit (event) SELECT value FROM steps ORDER BY id"""
+SEPARATE_STEPS = STEP_VALUES.format("SELECT 1, get_step(); INSERT INTO steps SELECT 2, get_step()")
+SORTED_SETTING = "SELECT {}, current_setting('app.step') FROM requests ORDER BY id + 0"
+LOOP_BALANCES = """DO $$ DECLARE funds int; BEGIN
+    FOR funds IN SELECT get_balance(payer) FROM requests LOOP
+        INSERT INTO audit (event) VALUES ({}); UPDATE accounts SET balance = 40;
+    END LOOP; END $$"""
 RESET = "DELETE FROM audit; DELETE FROM accounts; INSERT INTO accounts VALUES (1, 100)"
 EVENTS = "SELECT string_agg(event, ' ' ORDER BY id) FROM audit"
 
@@ -62,6 +84,53 @@ CASES = {
         LOCKED_PAYMENT.format(2),
         LOCKED_PAYMENT.format(1),
         "debit",
+    ),
+    "balance_column_misses_debit_below_minimum": (
+        """UPDATE accounts SET balance = 130; SELECT debit_account(payer)
+            FROM (SELECT *, get_balance(payer) AS funds FROM requests) funded, fees
+            WHERE amount = 60 AND funds >= 100""",
+        """UPDATE accounts SET balance = 130;
+            SELECT debit_account(payer) FROM requests WHERE get_balance(payer) >= 100""",
+        "debit",
+    ),
+    "cursor_function_misses_write_between_fetches": (
+        LOOP_BALANCES.format("funds"),
+        LOOP_BALANCES.format("get_balance(1)"),
+        "100 40",
+    ),
+    "window_reads_nextval_ahead_of_default": (
+        NUMBERED_ROWS.format("row_number() OVER ()", ""),
+        NUMBERED_ROWS.format("id", "WHERE id = 1"),
+        "1",
+    ),
+    "group_key_misses_setting_of_trigger": (
+        STEP_VALUES.format(
+            "SELECT id, get_step() FROM (TABLE requests ORDER BY id) source GROUP BY 1, 2 ORDER BY 1"
+        ),
+        SEPARATE_STEPS,
+        "0 1",
+    ),
+    "condition_misses_setting_of_trigger": (
+        STEP_VALUES.format("SELECT id, id - 1 FROM requests WHERE get_step()::int = id - 1"),
+        SEPARATE_STEPS,
+        "0 1",
+    ),
+    "case_branch_misses_setting_of_trigger": (
+        STEP_VALUES.format(
+            "SELECT id, CASE WHEN id > 0 THEN get_step() END FROM requests ORDER BY id"
+        ),
+        SEPARATE_STEPS,
+        "0 1",
+    ),
+    "setting_beside_nextval_is_read_after_sort": (
+        STEP_VALUES.format(SORTED_SETTING.format("id + 0 * nextval('counter')")),
+        STEP_VALUES.format(SORTED_SETTING.format("id")),
+        "0 0",
+    ),
+    "left_join_loses_order_of_view": (
+        "INSERT INTO audit (event) SELECT id FROM latest LEFT JOIN fees ON amount = id LIMIT 1",
+        "INSERT INTO audit (event) SELECT id FROM latest LIMIT 1",
+        "2",
     ),
     "call_runs_beside_computed_null": (
         "SELECT log_amount(1), debit_account(1) * nullif(1, 1)",

@@ -48,6 +48,10 @@ CASES = {
         CHECKED_DEBIT.format("LIMIT 2"),
         CHECKED_DEBIT.format("ORDER BY id LIMIT 2"),
     ),
+    "function_updates_table_of_limited_subquery": (
+        "SELECT debit(id) FROM (SELECT id FROM accounts LIMIT 2) due",
+        "SELECT debit(id) FROM (SELECT id FROM shares LIMIT 2) due",
+    ),
     "domain_parameter_in_group_key": (
         GROUPED_PRODUCT.format(""),
         GROUPED_PRODUCT.format("(numeric)"),

@@ -22,29 +22,53 @@ struct TemplateBuilder {
     inputs: Vec<Expr>,
 }
 
+/// Returns whether `expr` is a column, a parameter, or a repeatable `CASE`, `COALESCE` or subquery.
+fn is_input(expr: &Expr) -> bool {
+    let reads_only_tables = |query: &Query| {
+        let mut items = query.list_queries().into_iter().flat_map(Query::get_leaves);
+        items.all(|item| matches!(item, FromItem::Table { .. } | FromItem::Subquery { .. }))
+    };
+    matches!(expr.kind, ExprKind::Column(_) | ExprKind::Parameter(_))
+        || ((matches!(expr.kind, ExprKind::Case { .. } | ExprKind::Coalesce(_))
+            || expr.get_query().is_some())
+            && !expr.has_callee(&|callee| {
+                callee.volatility == Volatility::Volatile || callee.get_user_function_id().is_some()
+            })
+            && !expr.contains(&|node| {
+                matches!(node.kind, ExprKind::Aggregate(_))
+                    || !node.get_query().is_none_or(reads_only_tables)
+            }))
+}
+
 impl TemplateBuilder {
-    /// Replaces the only call of a user's function in `expr` with parameter 0, and the columns and
-    /// parameters with the following ones. Returns false if the rest of `expr` cannot be repeated.
+    /// Replaces the only call of a user's function in `expr` with parameter 0, and its
+    /// inputs with the following ones. Returns false if the rest of `expr` cannot be repeated.
     fn replace_inputs(&mut self, expr: &mut Expr) -> bool {
         match &expr.kind {
             ExprKind::Call { callee, .. } if let Some(id) = callee.get_user_function_id() => {
                 expr.kind = ExprKind::Parameter(0);
                 self.function_id.replace(id).is_none()
             }
-            ExprKind::Column(_) | ExprKind::Parameter(_) => {
+            _ if is_input(expr) => {
                 self.inputs.push(expr.clone());
                 expr.kind = ExprKind::Parameter(self.inputs.len());
                 self.inputs.len() <= MAX_INPUT_COUNT
             }
             ExprKind::Call { callee, .. } if callee.volatility != Volatility::Immutable => false,
             // As an input, a skipped column of a view would be computed, and could fail.
-            ExprKind::Coalesce(operands) if operands.iter().skip(1).any(Expr::is_row_dependent) => {
+            ExprKind::Coalesce(operands)
+                if operands
+                    .iter()
+                    .skip(1)
+                    .any(|operand| operand.is_row_dependent() || operand.has_subquery()) =>
+            {
                 false
             }
             ExprKind::Call { .. }
             | ExprKind::Cast { .. }
             | ExprKind::Coalesce(_)
             | ExprKind::Compare { .. }
+            | ExprKind::IsNull(_)
             | ExprKind::Constant(_) => {
                 expr.get_operands_mut().into_iter().all(|operand| self.replace_inputs(operand))
             }
@@ -59,6 +83,7 @@ impl TableUse {
         if self.buffered_checks.is_empty() {
             return;
         }
+        self.mark_intermediate_columns(statement);
         statement.common_tables.iter_mut().for_each(|table| self.wrap_query(&mut table.query));
         statement.subplans.iter_mut().for_each(|subplan| self.wrap_query(&mut subplan.query));
         let stored_steps = statement.stored_tables.iter_mut().map(|table| &mut table.step);
@@ -121,6 +146,7 @@ impl TableUse {
     fn create_recording_call(&mut self, comparison: &Expr) -> Option<Expr> {
         // An equality may be the key of a join or of an index search.
         if !matches!(comparison.kind, ExprKind::Compare { operator, .. } if operator != Comparison::Equal)
+            && !matches!(comparison.kind, ExprKind::IsNull(_))
         {
             return None;
         }

@@ -3,6 +3,7 @@
 mod aggregate;
 mod call;
 mod call_count;
+mod check_columns;
 mod check_comparisons;
 mod coercion;
 mod collation;

@@ -18,30 +18,18 @@ use crate::tree::{
 /// Stands for the built-in `current_setting` among the ids of functions.
 pub(crate) const CURRENT_SETTING_ID: Oid = 0;
 
-/// With one of these words, a function may write, send a message, or return another result each time.
-const UNREPEATABLE_WORDS: &[&str] = &[
-    "alter",
-    "clock_timestamp",
-    "create",
-    "delete",
-    "drop",
-    "execute",
-    "info",
-    "insert",
-    "merge",
-    "notice",
-    "notify",
-    "pg_sleep",
-    "set",
-    "truncate",
-    "warning",
-];
+/// With one of these words, a function may have an effect that a repeated call cannot suppress.
+const UNREPEATABLE_WORDS: &[&str] =
+    &["alter", "create", "drop", "execute", "notify", "pg_sleep", "truncate"];
 
 /// A volatile function below a join or a sort, which SQLite may buffer and PostgreSQL may stream.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct BufferedCheck {
     /// Whether an additional call has no effect, apart from locking the same rows.
     pub is_repeatable: bool,
+    /// Its result is in a numeric output of a subquery, but is neither returned nor stored. A condition
+    /// on that output cannot be repeated, so only a change of the sign counts.
+    pub is_intermediate_column: bool,
 }
 
 /// The stored rows of a `WITH` query, by their index in the statement.
@@ -166,9 +154,12 @@ impl Binder<'_> {
         for id in function_ids {
             let Ok(function) = self.catalog.get_function(id) else { continue };
             let is_repeatable = !self.catalog.may_reach_word(function, |word| {
-                UNREPEATABLE_WORDS.contains(&word) || has_side_effect(word) || is_random_name(word)
+                UNREPEATABLE_WORDS.contains(&word)
+                    || (has_side_effect(word) && word != "nextval")
+                    || is_random_name(word)
             });
-            self.findings.tables.buffered_checks.insert(id, BufferedCheck { is_repeatable });
+            let check = BufferedCheck { is_repeatable, is_intermediate_column: false };
+            self.findings.tables.buffered_checks.insert(id, check);
         }
     }
 

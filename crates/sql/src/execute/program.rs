@@ -226,6 +226,9 @@ impl Program {
         sink: &mut dyn RowSink,
         events: &mut KeyEvents,
     ) -> SqlResult<u64> {
+        if self.writes_rows() {
+            executor.connection.procedural.abort_repeated_check()?;
+        }
         let is_nested = executor.connection.procedural.is_running();
         let is_self_contained = !is_nested && !self.may_run_functions;
         executor.environment.host.open_tables(&self.table_locks, is_self_contained)?;

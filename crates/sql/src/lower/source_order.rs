@@ -6,7 +6,8 @@
 
 use std::collections::BTreeSet;
 
-use celldb_sql_types::Value;
+use celldb_sql_parser::ast::JoinKind;
+use celldb_sql_types::{Type, Value};
 
 use super::Writer;
 use super::index_use::{get_equal_operands, is_column, may_fail};
@@ -58,7 +59,8 @@ impl Writer<'_> {
     pub(super) fn find_sorted_source<'q>(&self, select: &'q Select) -> Option<&'q FromItem> {
         // A subquery may read a common table.
         let may_repeat = self.subquery_depth > 0 || !self.open_common_tables.is_empty();
-        let shows_order = select.order_by.is_empty() || select.grouping.is_some();
+        let shows_order = (select.order_by.is_empty() || select.grouping.is_some())
+            && !ignores_input_order(select);
         let item = select.find_only_item()?;
         (may_repeat && shows_order && select.filter.is_some() && self.is_sorted_item(item, &[]))
             .then_some(item)
@@ -75,6 +77,10 @@ impl Writer<'_> {
             _ => return None,
         };
         let view = source.as_select()?;
+        // SQLite would scan the whole join for each outer row.
+        if view.from.iter().any(has_outer_join) {
+            return None;
+        }
         let (mut moved, mut remaining, mut has_equality) = (Vec::new(), Vec::new(), false);
         for conjunct in select.filter.as_ref()?.get_conjuncts() {
             let operands =
@@ -161,6 +167,36 @@ impl Writer<'_> {
         }
         is_changed.then(|| Select { filter: Some(filter), ..select.clone() })
     }
+}
+
+/// Returns whether `select` has one group, and only aggregates that no order of their input changes.
+fn ignores_input_order(select: &Select) -> bool {
+    let is_order_sensitive = |node: &Expr| {
+        let ExprKind::Aggregate(call) = &node.kind else { return node.get_query().is_some() };
+        match call.function.get_name() {
+            "count" | "bool_and" | "bool_or" | "every" => false,
+            "sum" | "avg" => !(node.data_type.is_integer() || node.data_type == Type::Numeric),
+            // Equal values of other types may differ, such as 1.0 and 1.00.
+            "min" | "max" => {
+                !(node.data_type.is_integer()
+                    || matches!(
+                        node.data_type,
+                        Type::Text | Type::Date | Type::Timestamp | Type::Timestamptz
+                    ))
+            }
+            _ => true,
+        }
+    };
+    select.grouping.as_ref().is_some_and(|grouping| {
+        let mut expressions = select.get_projection().chain(&grouping.having);
+        grouping.keys.is_empty() && !expressions.any(|expr| expr.contains(&is_order_sensitive))
+    })
+}
+
+fn has_outer_join(item: &FromItem) -> bool {
+    matches!(item, FromItem::Join(join)
+        if matches!(join.kind, JoinKind::Left | JoinKind::Right | JoinKind::Full)
+            || has_outer_join(&join.left) || has_outer_join(&join.right))
 }
 
 fn get_not_distinct_operands(condition: &Expr) -> Option<(&Expr, &Expr)> {

@@ -74,6 +74,7 @@ fn signal_session(
     environment: &Environment,
 ) -> SqlResult<Value> {
     let &[Value::Int(process_id), ..] = arguments else { return Err(callee.create_misuse_error()) };
+    environment.connection.procedural.abort_repeated_check()?;
     let signal = match callee.get_name() {
         "pg_cancel_backend" => SessionSignal::Cancel,
         _ => SessionSignal::Terminate,

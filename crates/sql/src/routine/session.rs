@@ -97,6 +97,7 @@ static SESSION_FUNCTIONS: &[SessionFunction] = &[
     define_advisory("pg_advisory_unlock", Bool),
     define_advisory("pg_advisory_unlock_shared", Bool),
     define("pg_advisory_unlock_all", NO_ARGUMENTS, Void, Volatile, |_, _, environment| {
+        environment.connection.procedural.abort_repeated_check()?;
         environment.host.handle_advisory_request(AdvisoryRequest::UnlockAll)?;
         Ok(VOID)
     }),
@@ -136,6 +137,12 @@ fn advance_sequence(
     environment: &Environment,
 ) -> SqlResult<Value> {
     let sequence = find_sequence(callee, arguments, environment)?;
+    if environment.connection.procedural.is_repeating_check()
+        && let Some(value) = environment.host.get_session_sequence_value(sequence)
+    {
+        return Ok(Value::Int(value));
+    }
+    environment.connection.procedural.abort_repeated_check()?;
     environment.connection.check_sequence_use(sequence, false)?;
     record_sequence_access(callee, sequence, true, environment)?;
     environment.host.advance_sequence(sequence).map(Value::Int)
@@ -209,6 +216,7 @@ fn set_sequence(
             "setval: value {value} is out of bounds for sequence \"{name}\" ({minimum}..{maximum})"
         ));
     }
+    environment.connection.procedural.abort_repeated_check()?;
     environment.connection.check_sequence_use(sequence, true)?;
     record_sequence_access(callee, sequence, true, environment)?;
     environment.host.set_sequence(sequence, value, is_called)?;
@@ -263,6 +271,7 @@ fn set_setting(
         return Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "SET requires parameter name"));
     };
     let value = if let Value::Text(value) = value { Some(value.as_str()) } else { None };
+    environment.connection.procedural.abort_repeated_check()?;
     let is_local = *is_local == Value::Bool(true);
     let Environment { connection, catalog, host, .. } = *environment;
     let old_value = environment.needs_session_accesses().then(|| host.get_setting(name));
@@ -287,6 +296,9 @@ fn send_notification(
     arguments: &[Value],
     environment: &Environment,
 ) -> SqlResult<Value> {
+    if environment.connection.procedural.is_repeating_check() {
+        return Ok(VOID);
+    }
     let [channel, payload] =
         [0, 1].map(|index| arguments[index].as_str().unwrap_or_default().to_owned());
     environment
@@ -349,6 +361,9 @@ fn handle_advisory_call(
             should_wait: !has_word("try"),
         }
     };
+    if !is_transaction_scoped {
+        environment.connection.procedural.abort_repeated_check()?;
+    }
     let is_successful = environment.host.handle_advisory_request(request)?;
     Ok(if callee.get_result_type() == Void { VOID } else { Value::Bool(is_successful) })
 }

@@ -607,9 +607,13 @@ fn get_checked_balances(
 #[test]
 fn refuses_buffered_check_only_if_a_debit_changes_its_result() {
     for statement in BUFFERED_CHECK_STATEMENTS {
-        for condition in
-            ["is_covered(payer)", "get_balance(payer) - 50 >= id", "require_cover(payer)"]
-        {
+        for condition in [
+            "is_covered(payer)",
+            "get_balance(payer) - 50 >= id",
+            "require_cover(payer)",
+            "get_balance(payer) >= (SELECT 58 + count(*) FROM request)",
+            "get_balance(payer) >= CASE WHEN id > 1 THEN 60 ELSE 61 END",
+        ] {
             for (second_payer, balance, expected) in
                 [(1, 100, "0A000"), (2, 100, "40 40"), (1, 120, "0 120")]
             {
@@ -617,6 +621,71 @@ fn refuses_buffered_check_only_if_a_debit_changes_its_result() {
                 assert_eq!(actual, expected, "{statement} with {condition}");
             }
         }
+    }
+}
+
+#[test]
+fn accepts_covered_batch_whose_subquery_outputs_the_balance() {
+    let query = "SELECT *, get_balance(payer) AS funds FROM request";
+    for source in [
+        format!("(SELECT * FROM ({query}) AS funded WHERE funds >= 60) AS due"),
+        format!("(SELECT * FROM ({query}) AS funded WHERE funds - id > 50) AS due"),
+    ] {
+        for statement in BUFFERED_CHECK_STATEMENTS {
+            let statement = statement.replace("$due", &source);
+            assert_eq!(get_checked_balances(&statement, "", 1, 120), "0 120", "{statement}");
+            assert_eq!(get_checked_balances(&statement, "", 2, 100), "40 40", "{statement}");
+        }
+        let join = format!("FROM {source} JOIN request USING (id)");
+        for (outputs, balance) in [("", 100), (", funds", 120)] {
+            let statement = format!("SELECT debit_account(due.payer) {outputs} {join}");
+            assert_eq!(get_checked_balances(&statement, "", 1, balance), "0A000", "{statement}");
+        }
+    }
+}
+
+#[test]
+fn accepts_null_test_of_a_changed_balance() {
+    for statement in BUFFERED_CHECK_STATEMENTS {
+        let actual = get_checked_balances(statement, "get_balance(payer) IS NOT NULL", 1, 120);
+        assert_eq!(actual, "0 120", "{statement}");
+    }
+}
+
+#[test]
+fn repeats_a_check_without_side_effects() {
+    let mut database = create_bank(1);
+    for setup in [
+        "UPDATE account SET balance = 120",
+        "CREATE SEQUENCE counter",
+        "CREATE TABLE rejection (payer int)",
+        "CREATE VIEW trace AS SELECT nextval('counter') AS info",
+        "CREATE FUNCTION is_traced(int) RETURNS bool LANGUAGE plpgsql
+             AS 'BEGIN PERFORM info, clock_timestamp() FROM trace;
+                 IF is_covered($1) THEN RETURN true; END IF;
+                 INSERT INTO rejection VALUES ($1); RETURN false; END'",
+    ] {
+        database.run(setup).unwrap();
+    }
+    let statement = "SELECT debit_account(payer)
+        FROM (SELECT * FROM request WHERE is_traced(payer)) AS due ORDER BY id";
+    assert_eq!(database.run(statement).unwrap(), ["60", "0"]);
+    assert_eq!(database.run("SELECT currval('counter')").unwrap(), ["2"]);
+    database.run("UPDATE account SET balance = 100").unwrap();
+    assert_eq!(get_outcome(database, statement, "TABLE rejection"), "0A000");
+}
+
+#[test]
+fn idempotent_payment_under_a_limit_debits_once() {
+    let mut database = create_bank(1);
+    database.run("CREATE TABLE used_key (id int PRIMARY KEY)").unwrap();
+    let statement =
+        "WITH added AS (INSERT INTO used_key VALUES (7) ON CONFLICT DO NOTHING RETURNING id),
+        paid AS (SELECT debit_account(1) AS balance FROM added)
+        SELECT balance FROM paid UNION ALL SELECT -1 WHERE NOT EXISTS (SELECT FROM added) LIMIT 1";
+    for expected in ["40", "-1"] {
+        assert_eq!(database.run(statement).unwrap(), [expected]);
+        assert_eq!(database.run("SELECT min(balance) FROM account").unwrap(), ["40"]);
     }
 }
 

@@ -105,8 +105,9 @@ fn aggregate_receives_the_order_of_a_correlated_view() {
 }
 
 /// Each returns the rows of `a` by descending `id`.
-const SORTED_VIEWS: [&str; 5] = [
+const SORTED_VIEWS: [&str; 6] = [
     "SELECT id, i FROM a ORDER BY id DESC",
+    "SELECT a.id, other.i FROM a LEFT JOIN a other ON other.id = a.id ORDER BY a.id DESC",
     "SELECT id, i FROM a ORDER BY id DESC LIMIT 9",
     "SELECT DISTINCT ON (id) id, i FROM a ORDER BY id DESC",
     "SELECT id, max(i) AS i FROM a GROUP BY id ORDER BY id DESC",
@@ -165,6 +166,20 @@ fn work_for_a_nested_sorted_view_is_proportional_to_the_tables() {
                 assert!(large < small * 6, "{small} and {large}: {query}; {view}");
             }
         }
+    }
+}
+
+#[test]
+fn work_for_a_sum_over_a_sorted_view_is_proportional_to_the_tables() {
+    let view = "SELECT * FROM (SELECT id, i FROM a ORDER BY id DESC) s";
+    let mut databases = [200, 800].map(|row_count| create_database(row_count, view));
+    for condition in
+        ["i IS NOT DISTINCT FROM b.i", "i = b.i AND id IN (SELECT id FROM a WHERE i > 0)"]
+    {
+        let query = format!("SELECT (SELECT sum(id) FROM v WHERE {condition}) FROM b");
+        let [small, large] =
+            databases.each_mut().map(|database| count_instructions(database, &query));
+        assert!(large < small * 6, "{small} and {large}: {query}");
     }
 }
 

@@ -8,7 +8,8 @@ use super::{Checker, OuterCondition};
 use crate::catalog::{Index, Table};
 use crate::routine::{Callee, internal, subplan};
 use crate::tree::{
-    ColumnRef, Comparison, Expr, ExprKind, Field, FromItem, Query, QueryBody, Select, SourceId,
+    Action, ColumnRef, Comparison, Expr, ExprKind, Field, FromItem, InsertSource, Query, QueryBody,
+    Select, SourceId, Step,
 };
 
 /// The `FROM` items of one query, and the conditions on their rows.
@@ -443,6 +444,12 @@ impl<'q, 'a> Checker<'q, 'a> {
     fn may_return_many_values(&self, callee: &Callee) -> bool {
         match subplan::find_index(callee) {
             Some(index) => self.may_return_many_rows(self.get_subplan_query(index)),
+            None if callee.get_name() == internal::STORED_ROWS.name => {
+                let table = self.binder.stored_tables.get(callee.options[0] as usize);
+                !matches!(table.map(|table| &table.step), Some(Step::Modification(modification))
+                    if matches!(&modification.action,
+                        Action::Insert { source: InsertSource::Values(rows), .. } if rows.len() == 1))
+            }
             None => {
                 self.binder.find_user_function(callee).is_none_or(|function| function.returns_set)
             }

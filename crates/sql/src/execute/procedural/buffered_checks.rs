@@ -5,12 +5,12 @@
 //! each write, the unmatched calls that have read a written row run again. If a result has changed, a
 //! write to that row for a later result row gets 0A000.
 
-use celldb_sql_types::{SqlError, SqlResult, Value};
+use celldb_sql_types::{SqlError, SqlResult, Value, sql_error};
 use rustc_hash::FxHashMap;
 
 use super::conflict::create_conflict_error;
 use super::row_access::{ReaderIndex, RowLog};
-use super::{Access, Interpreter};
+use super::{Access, Interpreter, ProceduralState};
 use crate::RowId;
 use crate::bind::BufferedCheck;
 use crate::catalog::{Function, Oid};
@@ -54,6 +54,10 @@ struct CheckCall {
     log: RowLog,
     /// The index and the values of [`Environment::record_comparison`], if that consumes the result.
     comparison: Option<(usize, Vec<Value>)>,
+    /// See [`BufferedCheck::is_intermediate_column`].
+    is_intermediate_column: bool,
+    /// An earlier result row has written a value that the call has read.
+    has_earlier_write: bool,
     /// The result row whose write has changed what the call returns.
     outdated_row_number: Option<usize>,
     /// The rows which that write has updated, if `log` does not say which rows the call has read.
@@ -61,6 +65,12 @@ struct CheckCall {
 }
 
 impl CheckCall {
+    fn compares_only_sign(&self) -> bool {
+        self.is_intermediate_column
+            && self.comparison.is_none()
+            && find_sign(&self.result).is_some()
+    }
+
     /// Returns whether `log`, of a write for the result row `row_number`, may rely on an outdated result.
     fn conflicts_with(&self, log: &RowLog, row_number: usize) -> bool {
         self.outdated_row_number.is_some_and(|number| number < row_number)
@@ -76,9 +86,35 @@ fn is_data_error(error: &SqlError) -> bool {
     !system_classes.iter().any(|class| error.state.as_str().starts_with(class))
 }
 
+/// Returns whether the only value of `rows` is negative, if it is a number.
+fn find_sign(rows: &[Vec<Value>]) -> Option<bool> {
+    match rows.last()?.last()? {
+        Value::Int(value) => Some(*value < 0),
+        Value::Numeric(value) => Some(value.to_string().starts_with('-')),
+        Value::Float4(value) => Some(*value < 0.0),
+        Value::Float8(value) => Some(*value < 0.0),
+        _ => None,
+    }
+}
+
+impl ProceduralState {
+    pub(crate) fn is_repeating_check(&self) -> bool {
+        self.is_repeating_check.get()
+    }
+
+    /// Precedes a side effect. Ends a repeated check with a data error, so that it counts as changed.
+    pub(crate) fn abort_repeated_check(&self) -> SqlResult<()> {
+        match self.is_repeating_check() {
+            true => Err(sql_error!(RAISE_EXCEPTION, "a repeated check must have no side effect")),
+            false => Ok(()),
+        }
+    }
+}
+
 impl PendingChecks {
     fn add_call(
         &mut self,
+        check: BufferedCheck,
         arguments: &[Value],
         result: &[Vec<Value>],
         log: RowLog,
@@ -103,6 +139,8 @@ impl PendingChecks {
             result,
             log,
             comparison: None,
+            is_intermediate_column: check.is_intermediate_column,
+            has_earlier_write: false,
             outdated_row_number: None,
             outdated_rows: Vec::new(),
         };
@@ -124,7 +162,7 @@ impl PendingChecks {
         let limit = MAX_REPEAT_COUNT.saturating_sub(self.repeat_count).max(MIN_MATCH_COUNT);
         let mut matches = self.accepting_readers.list_readers(log, limit);
         matches.extend(self.rejecting_readers.list_readers(log, limit));
-        let Some(&(first_number, _)) = matches.first() else { return Ok(None) };
+        let Some(&(first_number, first_table_id)) = matches.first() else { return Ok(None) };
         let is_next_row = self.writer_ids.is_empty() || self.writer_ids.contains(&writer_id);
         if is_next_row {
             self.writer_ids.clear();
@@ -140,9 +178,14 @@ impl PendingChecks {
         if is_next_row && let Some(call) = self.calls.remove(&first_number) {
             self.accepting_readers.remove_reader(&call.log, first_number);
             self.rejecting_readers.remove_reader(&call.log, first_number);
+            // With an unknown threshold, only the row's own write shows that the funds were insufficient.
+            if call.compares_only_sign() && call.has_earlier_write && is_outdated(&call)? {
+                return Ok(Some(first_table_id));
+            }
         }
         for (number, table_id) in &matches {
             let Some(call) = self.calls.get_mut(number) else { continue };
+            call.has_earlier_write = true;
             if !is_outdated(call)? {
                 call.outdated_row_number = None;
             } else if call.outdated_row_number.is_none() {
@@ -171,9 +214,9 @@ impl Environment<'_> {
         arguments: &[Value],
         call: impl FnOnce() -> SqlResult<(RowBuffer, Access)>,
     ) -> SqlResult<(RowBuffer, Access)> {
-        if self.find_buffered_check(function.id).is_none() {
+        let Some(check) = self.find_buffered_check(function.id) else {
             return self.validate_buffered_checks(function, call);
-        }
+        };
         let (result, log) = self.connection.procedural.log_rows(call);
         let (rows, access) = result?;
         if log.has_writes() {
@@ -185,7 +228,7 @@ impl Environment<'_> {
             if pending.has_later_write {
                 *pending = PendingChecks::default();
             }
-            pending.add_call(arguments, rows.get_rows(), log)?;
+            pending.add_call(check, arguments, rows.get_rows(), log)?;
         }
         Ok((rows, access))
     }
@@ -216,6 +259,9 @@ impl Environment<'_> {
 
     /// Returns whether the statement would have seen another value, if `call` had returned `rows`.
     fn is_result_changed(&self, call: &CheckCall, rows: &[Vec<Value>]) -> SqlResult<bool> {
+        if call.compares_only_sign() {
+            return Ok(find_sign(rows) != find_sign(&call.result));
+        }
         let (Some((index, values)), Some(tables)) = (&call.comparison, self.tables) else {
             return Ok(rows != call.result);
         };
@@ -267,7 +313,11 @@ impl Environment<'_> {
         }
         let run =
             || Interpreter::for_function(self, function, &call.arguments)?.run_function(function);
-        (self.connection.procedural.enter_call(run))
+        let state = &self.connection.procedural;
+        let was_repeating = state.is_repeating_check.replace(true);
+        let result = state.enter_call(run);
+        state.is_repeating_check.set(was_repeating);
+        result
             .and_then(|(rows, _)| self.is_result_changed(call, rows.get_rows()))
             .or_else(|error| if is_data_error(&error) { Ok(true) } else { Err(error) })
     }

@@ -100,6 +100,7 @@ impl Interpreter<'_> {
         match level {
             RaiseLevel::Exception => return Err(self.prepare_raised_error(error)),
             RaiseLevel::Log => {}
+            _ if self.get_state().is_repeating_check() => {}
             level => self.caller.host.send_raised(*level, error),
         }
         Ok(())

@@ -64,6 +64,8 @@ pub(crate) struct ProceduralState {
     /// The same by rows, if a running statement needs that.
     row_log: RefCell<Option<RowLog>>,
     undo_log: UndoLog,
+    /// A [buffered check](buffered_checks) is running again, and must have no side effect.
+    is_repeating_check: Cell<bool>,
     /// The tables whose writes the running statements have deferred.
     unwritten_ids: RefCell<Vec<Oid>>,
     /// The last error from `RAISE` with an SQLSTATE that would be uncatchable if the server raised it.
