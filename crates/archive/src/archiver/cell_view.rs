@@ -183,8 +183,9 @@ impl CellObserver {
             None => channel.fetch_map(node).await?,
         };
         // A minority may have an old map, whose members know nothing of the present.
-        let voters = list_voters(&map).into_iter().filter(|node| map_versions.contains_key(node));
-        if voters.count() < compute_majority(&map) {
+        // A restarted node reports version 0 until it has read the map by quorum, whatever it had.
+        let has_map = |node: &NodeId| map_versions.get(node).is_some_and(|&version| version > 0);
+        if list_voters(&map).into_iter().filter(has_map).count() < compute_majority(&map) {
             return None;
         }
         let mut membership = self.membership.borrow_mut();

@@ -1,7 +1,7 @@
 //! Makes up for the rounds that no writer ran, so that their times can be restored.
 //!
 //! A head fixes the times of its records permanently, so a writer that cannot date some of them
-//! waits for the members that have not replied yet.
+//! waits for the members that have not replied yet, or have not confirmed their samples yet.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -42,7 +42,8 @@ impl GroupWriter {
             BTreeSet::from_iter(view.get_replicas(group).iter().map(|&(node, _)| node));
         // A view lacks the members that were slower than most nodes.
         let members = view.map.groups[&group].members.iter().map(|member| member.node);
-        let all_nodes = &polled_nodes | &members.collect();
+        let members = BTreeSet::from_iter(members);
+        let all_nodes = &polled_nodes | &members;
         let mut client = self.archiver.sample_client.lock().await;
         let (mut query, mut attempt_count) = (client.start_query(group, last_time, view.clock), 0);
         loop {
@@ -65,7 +66,10 @@ impl GroupWriter {
                 || (polled_nodes.len() > MIN_REPLICA_COUNT
                     && query.has_prompt_replies(&polled_nodes));
             let has_timed_out = view.clock.get_current_time() >= view.time + MEMBER_TIMEOUT;
-            if query.has_prompt_replies(&all_nodes) || (has_timed_out && is_turn_complete) {
+            let unconfirmed_nodes = &query.list_unconfirmed_nodes() & &members;
+            if !unconfirmed_nodes.is_empty() && !has_timed_out {
+                query.refresh_samples(&unconfirmed_nodes).await;
+            } else if query.has_prompt_replies(&all_nodes) || (has_timed_out && is_turn_complete) {
                 warn!(%group, "some times since {last_time} lack samples and cannot be restored");
                 return observations;
             }

@@ -20,6 +20,8 @@ use super::timeline::{Observation, Samples};
 const MAX_PROMPT_DELAY: Duration = Duration::from_millis(200);
 /// A reply's delay extends its downtime by up to that much, so a later reply contributes only samples.
 const MAX_DOWNTIME_DELAY: Duration = Duration::from_millis(1600);
+/// A node that reaches a majority has confirmed its replica sets within this time before a sample.
+const MAX_CONFIRMATION_AGE: Duration = Duration::from_secs(2);
 
 pub(super) struct SampleClient {
     sender: Sender<ArchiveMessage>,
@@ -44,6 +46,8 @@ struct Reply {
     delay: Duration,
     samples: Samples,
     downtime: Option<Downtime>,
+    /// Whether the node's next successful poll may extend the time that `samples` cover.
+    is_unconfirmed: bool,
 }
 
 impl SampleClient {
@@ -73,11 +77,30 @@ impl SampleQuery<'_> {
             while let Some(event) = self.client.receiver.try_recv() {
                 self.handle_event(event);
             }
-            nodes.iter().for_each(|&node| self.send_request(node));
+            for &node in nodes {
+                if !self.has_prompt_replies([&node]) {
+                    self.send_request(node);
+                }
+            }
             if let Ok(event) = timeout_at(deadline, self.client.receiver.recv()).await {
                 self.handle_event(event);
             }
         }
+    }
+
+    /// Requests the samples of `nodes` again, and receives replies for `MAX_PROMPT_DELAY`.
+    pub async fn refresh_samples(&mut self, nodes: &BTreeSet<NodeId>) {
+        let deadline = Instant::now() + MAX_PROMPT_DELAY;
+        nodes.iter().for_each(|&node| self.send_request(node));
+        while let Ok(event) = timeout_at(deadline, self.client.receiver.recv()).await {
+            self.handle_event(event);
+        }
+    }
+
+    /// Returns the nodes that have replied before they have confirmed their newest sample.
+    pub fn list_unconfirmed_nodes(&self) -> BTreeSet<NodeId> {
+        let replies = self.fastest_replies.iter().filter(|(_, reply)| reply.is_unconfirmed);
+        replies.map(|(&node, _)| node).collect()
     }
 
     pub fn has_prompt_replies<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> bool {
@@ -95,7 +118,7 @@ impl SampleQuery<'_> {
     }
 
     fn send_request(&mut self, node: NodeId) {
-        if self.client.send_times.contains_key(&node) || self.has_prompt_replies([&node]) {
+        if self.client.send_times.contains_key(&node) {
             return;
         }
         let max_age = self.clock.get_current_time().duration_since(self.start_time);
@@ -114,7 +137,7 @@ impl SampleQuery<'_> {
             && group == self.group
         {
             let reply = self.convert_reply(node, send_time, max_age, samples, downtime);
-            if self.fastest_replies.get(&node).is_none_or(|fastest| reply.delay < fastest.delay) {
+            if self.fastest_replies.get(&node).is_none_or(|fastest| reply.should_replace(fastest)) {
                 self.fastest_replies.insert(node, reply);
             }
         }
@@ -136,6 +159,9 @@ impl SampleQuery<'_> {
             let end_time = convert_age(age);
             (node, Observation { start_time: end_time - delay - duration, end_time, log_end })
         };
+        let newest_sample = samples.iter().min_by_key(|sample| sample.age);
+        let is_unconfirmed =
+            newest_sample.is_some_and(|sample| sample.duration > MAX_CONFIRMATION_AGE);
         let samples = samples.into_iter().map(convert_sample).collect();
         let downtime = downtime.filter(|_| delay <= MAX_DOWNTIME_DELAY);
         let downtime = downtime.filter(|downtime| downtime.min_age < max_age).map(
@@ -151,6 +177,17 @@ impl SampleQuery<'_> {
                 log_end,
             },
         );
-        Reply { delay, samples, downtime }
+        Reply { delay, samples, downtime, is_unconfirmed }
+    }
+}
+
+impl Reply {
+    /// A node that has restarted since `previous` has fewer samples.
+    fn should_replace(&self, previous: &Self) -> bool {
+        if previous.is_unconfirmed && previous.delay <= MAX_PROMPT_DELAY {
+            self.delay <= MAX_PROMPT_DELAY && self.samples.len() >= previous.samples.len()
+        } else {
+            self.delay < previous.delay
+        }
     }
 }

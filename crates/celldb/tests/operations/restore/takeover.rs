@@ -190,3 +190,62 @@ async fn ignores_samples_of_replicas_that_missed_repair() {
         Err(error) => assert!(error.contains("the archive has no state between"), "{error}"),
     }
 }
+
+#[tokio::test]
+async fn ignores_stale_map_that_restarted_node_cannot_contradict() {
+    let Some((region, store, filter)) = start_with_packet_filter().await else { return };
+    store.set_rule(|_| Verdict::Deny);
+    let majority = add_entry_in_partition(&region, &filter).await;
+    let time_option = wait_past_tolerance().await;
+    wait_past_tolerance().await;
+    majority.iter().for_each(|node| region.region.kill_node(&node.name).unwrap());
+    filter.remove_rules().unwrap();
+    // The first node replies to the polls of the four stale nodes before it can read the map.
+    region.region.start_node(&majority[0].name).unwrap();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    majority[1..].iter().for_each(|node| region.region.start_node(&node.name).unwrap());
+    region.wait_until_healthy().await;
+    store.set_rule(|_| Verdict::Serve);
+    wait_until_archived(&region, 1).await;
+    match restore(&region, &time_option).await {
+        Ok(entry_count) => assert_eq!(entry_count, 1),
+        Err(error) => assert!(error.contains("the archive has no state between"), "{error}"),
+    }
+}
+
+#[tokio::test]
+async fn waits_for_confirmation_of_samples_after_partition() {
+    let Some((region, _store, filter)) = start_with_packet_filter().await else { return };
+    let (url, map) = (region.run("db url shop").await.unwrap(), region.read_map("cell1").await);
+    let add_entry = async || add_entries(&connect(url.trim_end()).await.unwrap(), 1).await;
+    // The compute nodes still reach every replica, so commits continue.
+    let partition_log_nodes = |connected_node| {
+        let list_hosts = |zone_index: usize| {
+            let zone = &region.get_config().zones[zone_index];
+            let nodes = list_log_nodes(&region)
+                .filter(|node| node.zone == *zone && Some(node.id) != connected_node);
+            Vec::from_iter(nodes.map(|node| node.address.as_tuple().0))
+        };
+        for (first_zone, second_zone) in [(0, 1), (0, 2), (1, 2)] {
+            filter.drop_both_ways(&list_hosts(first_zone), &list_hosts(second_zone), 100).unwrap();
+        }
+    };
+    partition_log_nodes(None);
+    wait_past_tolerance().await;
+    add_entry().await;
+    let time_option = wait_past_tolerance().await;
+    wait_past_tolerance().await;
+    add_entry().await;
+
+    // One member reaches a majority and becomes the writer. The pause makes the change atomic.
+    let member = map.groups[&map.databases.values().next().unwrap().group].members[0];
+    list_log_nodes(&region).for_each(|node| region.region.freeze_node(&node.name).unwrap());
+    filter.remove_rules().unwrap();
+    partition_log_nodes(Some(member.node));
+    list_log_nodes(&region).for_each(|node| region.region.resume_node(&node.name).unwrap());
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    filter.remove_rules().unwrap();
+    region.wait_until_healthy().await;
+    wait_until_archived(&region, 2).await;
+    assert_eq!(restore(&region, &time_option).await, Ok(1));
+}
