@@ -208,11 +208,23 @@ impl Output {
         self.unread_sizes.iter().sum()
     }
 
-    /// Sends the pending output once the gate allows it. It fails only if the attachment closes.
-    pub async fn send_reply(&mut self, is_last: bool) -> SqlResult<()> {
+    /// Moves the engine's record of a live read to the gate.
+    fn collect_live_read(&mut self) {
         if self.attachment.engine.take_live_read() {
             self.gate.record_live_read();
         }
+    }
+
+    /// The live reads of the transaction still gate the pending output, but do not count as reads of
+    /// the next transaction.
+    pub fn finish_transaction(&mut self, is_committed: bool) {
+        self.collect_live_read();
+        self.gate.finish_transaction(is_committed);
+    }
+
+    /// Sends the pending output once the gate allows it. It fails only if the attachment closes.
+    pub async fn send_reply(&mut self, is_last: bool) -> SqlResult<()> {
+        self.collect_live_read();
         if let Some(condition) = self.gate.get_condition(self.attachment.engine.get_visible_lsn()) {
             self.attachment.wait_for_quorum(condition).await?;
             self.gate.confirm(condition);

@@ -204,7 +204,7 @@ impl Session {
         self.context.settings.borrow_mut().commit();
         self.portals.commit();
         self.attachment.engine.finish_sequence_creations(true);
-        self.output.gate.finish_transaction(true);
+        self.output.finish_transaction(true);
         self.finish_temporary_changes(true);
         self.block.finish();
         self.restart_point = None;
@@ -312,7 +312,7 @@ impl Session {
         self.context.settings.borrow_mut().roll_back();
         self.portals.roll_back();
         self.attachment.engine.finish_sequence_creations(false);
-        self.output.gate.finish_transaction(false);
+        self.output.finish_transaction(false);
         self.finish_temporary_changes(false);
         self.block.finish();
         self.restart_point = None;

@@ -62,3 +62,38 @@ fn a_failover_after_a_description_keeps_the_session() {
         });
     }
 }
+
+#[test]
+fn a_lost_query_succeeds_after_a_live_read_of_an_earlier_transaction() {
+    for earlier_text in [
+        "SELECT nextval('ids')",
+        "SELECT nextval('ids') / 0",
+        "SELECT pg_advisory_xact_lock(1)",
+        "SELECT pg_advisory_lock(1), pg_advisory_unlock(1)",
+    ] {
+        for (text, expected) in [("TABLE items", "idle"), ("SELECT nextval('ids')", "FATAL 40001")]
+        {
+            run_scenario(async |cell| {
+                let mut client = connect_with_table(&cell).await;
+                client.query("CREATE SEQUENCE ids").await;
+                client.query(earlier_text).await;
+                client.send(Messages::new().run(text).flush()).await;
+                cell.fail_over(true);
+                let actual = client.send(Messages::new().sync()).await;
+                assert_eq!(actual, expected, "{text} after {earlier_text}");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_statement_before_the_sync_gets_the_error_and_keeps_the_session() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        client.send(Messages::new().run(INSERT).flush()).await;
+        cell.fail_over(true);
+        let actual = client.send(Messages::new().run(INSERT).sync()).await;
+        assert!(actual.ends_with("ERROR 40001; idle"), "{actual}");
+        assert_eq!(client.query("TABLE items").await, "<id,name>; SELECT 0; idle");
+    });
+}
