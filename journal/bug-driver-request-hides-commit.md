@@ -23,5 +23,6 @@ every idle session with prepared statements would take 57P03 from most clients.
 
 **Open.** With `prepared_max` below 100, the gateway does not predict an eviction that a pipeline has postponed, or the
 first one after the limit was lowered. It recognizes that request only once it arrives.
+`small_statement_cache_hides_commit.py` shows it. Nothing that the driver sends earlier reveals the limit.
 
 **Tests.** `deallocations.rs` in `celldb-session`.

@@ -15,7 +15,7 @@ Flush, and only Close and Flush messages precede that Sync. The Sync succeeds if
 prepared statements, and postgres.js, whose cursor reported success for a lost `INSERT` and whose next query got no rows.
 The second version required no Flush, which `random_message_sequences_leave_the_session_usable` rejected.
 
-**Cost.** Every client loses its connection at such a conflict.
+**Cost.** Every client loses its connection at such a conflict, as `conflict_at_sync_ends_connection.py` shows.
 
 **Open.** pg-cursor never settles the promise of a failed commit; only the client's `error` event reports it. No reply
 avoids that.
