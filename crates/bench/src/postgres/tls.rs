@@ -19,7 +19,8 @@ use super::QueryError;
 /// Returns a connector that trusts the certificates in the PEM file at `root_path`.
 pub fn create_connector(root_path: &Path) -> anyhow::Result<TlsConnector> {
     let mut roots = RootCertStore::empty();
-    for certificate in CertificateDer::pem_file_iter(root_path)? {
+    let text = celldb_transport::read_pem_file(root_path)?;
+    for certificate in CertificateDer::pem_slice_iter(text.as_bytes()) {
         roots.add(certificate?)?;
     }
     anyhow::ensure!(!roots.is_empty(), "the file contains no certificate");
