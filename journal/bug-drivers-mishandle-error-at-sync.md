@@ -14,11 +14,14 @@ Flush, and only Close and Flush messages precede that Sync. The Sync succeeds if
 **A failed attempt.** The first version recognized the two drivers by the names `_pg3_*` and `C_*`. It missed psycopg without
 prepared statements, and postgres.js, whose cursor reported success for a lost `INSERT` and whose next query got no rows.
 The second version required no Flush, which `random_message_sequences_leave_the_session_usable` rejected.
+The third ended the connections of node-postgres's `rows` option too, which handles the error, and its programs exited with an
+unhandled `error` event. The independent tester of this fix (a model) found that. Its messages differ from those of the other
+three drivers, so it is exempt.
 
-**Cost.** Every client loses its connection at such a conflict, as `conflict_at_sync_ends_connection.py` shows.
+**Cost.** Every other client loses its connection at such a conflict, as `conflict_at_sync_ends_connection.py` shows.
 
-**Open.** pg-cursor never settles the promise of a failed commit; only the client's `error` event reports it. No reply
-avoids that.
+**Open.** pg-cursor never settles the promise of a failed commit; only the client's `error` event reports it. A
+`break` out of a postgres.js cursor does not wait for the Sync, so it hides a failed commit. No reply avoids either.
 
 **Tests.** `bare_syncs`, `a_transient_error_at_a_sync_ends_the_session` and
 `closing_a_lost_cursor_of_pg_cursor_succeeds_or_ends_the_session` in `celldb-session`.

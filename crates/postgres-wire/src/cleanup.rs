@@ -70,3 +70,19 @@ pub fn starts_with_bare_sync(request: &[u8]) -> bool {
     list_frames(request).map(|frame| frame.tag).find(|tag| !matches!(tag, b'C' | b'H'))
         == Some(b'S')
 }
+
+/// Returns whether the last Bind in `request` is followed by a Describe and a row-limited Execute of
+/// the unnamed portal, or `None` without a Bind. node-postgres sends that for its `rows` option, and
+/// handles an error at the later Sync.
+pub fn binds_paged_query(request: &[u8]) -> Option<bool> {
+    let (bind_index, _) =
+        list_frames(request).enumerate().filter(|(_, frame)| frame.tag == b'B').last()?;
+    let mut messages = list_frames(request).skip(bind_index + 1).flat_map(FrontendMessage::decode);
+    Some(matches!(
+        (messages.next(), messages.next()),
+        (
+            Some(FrontendMessage::Describe(Target::Portal(""))),
+            Some(FrontendMessage::Execute { portal: "", row_limit: Some(_) })
+        )
+    ))
+}

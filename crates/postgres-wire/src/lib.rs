@@ -10,7 +10,9 @@ pub mod frontend;
 mod reader;
 pub mod startup;
 
-pub use cleanup::{is_session_cleanup, is_transient_state, starts_with_bare_sync};
+pub use cleanup::{
+    binds_paged_query, is_session_cleanup, is_transient_state, starts_with_bare_sync,
+};
 pub use frame::{Frame, MAX_MESSAGE_BYTES, RequestScanner, list_frames, split_frame};
 pub use reader::Reader;
 

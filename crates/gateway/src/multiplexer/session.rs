@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use celldb_postgres_wire::starts_with_bare_sync;
+use celldb_postgres_wire::{binds_paged_query, starts_with_bare_sync};
 use celldb_protocol::session::{
     Attachment, AttachmentId, DetachedSession, ElapsedWait, FRAGMENT_BYTES, HOLD_TIMEOUT, LinkId,
     MIGRATION_TIMEOUT, Phase, Reply, Request, Retry, SavedStatement, ServedGroup, SessionId,
@@ -41,6 +41,8 @@ pub(super) struct Session {
     has_held_cursor: bool,
     /// Whether the client's last answered request ended with a Flush. An import assumes so.
     follows_flush: bool,
+    /// The last result of [`binds_paged_query`].
+    has_paged_query: bool,
     deallocations: DeallocationTracker,
     sequence: u64,
     /// Where the current attachment is. It is void once the route or the link has changed.
@@ -142,6 +144,7 @@ impl Session {
             named_state_bytes,
             has_held_cursor: false,
             follows_flush: true,
+            has_paged_query: false,
             deallocations: DeallocationTracker::default(),
             sequence: 0,
             binding: None,
@@ -224,6 +227,7 @@ impl Session {
         };
         self.state.transaction == TransactionState::Implicit
             && self.follows_flush
+            && !self.has_paged_query
             && retry.reply_count == 0
             && starts_with_bare_sync(data)
     }
@@ -412,6 +416,8 @@ impl Session {
         self.deallocations.record_reply(&request.data, &data);
         if reply.is_last && !request.is_reattachment() {
             self.follows_flush = request.data.ends_with(FLUSH_MESSAGE);
+            self.has_paged_query = self.follows_flush
+                && binds_paged_query(&request.data).unwrap_or(self.has_paged_query);
         }
         if has_named_change {
             self.named_state_bytes = measure_named_state(&self.state);

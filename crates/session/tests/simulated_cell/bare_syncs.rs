@@ -36,6 +36,28 @@ fn a_conflict_ends_the_session() {
     });
 }
 
+/// The cases are node-postgres's `rows`, psycopg, postgres.js's cursor and pg-cursor.
+#[test]
+fn a_conflict_keeps_only_the_session_of_a_paged_query() {
+    for (portal, target, row_limit, expected) in [
+        ("", b'P', 1, "ERROR 40001; idle"),
+        ("", b'P', 0, "FATAL 40001"),
+        ("", b'S', 1, "FATAL 40001"),
+        ("C_1", b'P', 1, "FATAL 40001"),
+    ] {
+        run_scenario(async |cell| {
+            let mut client = connect_with_table(&cell).await;
+            let query = Messages::new().parse("", INSERT).bind(portal, "", 0, &[]);
+            client.send(query.describe(target, portal).execute(portal, row_limit).flush()).await;
+            if row_limit > 0 {
+                client.send(Messages::new().execute(portal, row_limit).flush()).await;
+            }
+            Client::connect(&cell, 1).await.query("INSERT INTO items VALUES (7)").await;
+            assert_eq!(client.send(Messages::new().sync()).await, expected);
+        });
+    }
+}
+
 #[test]
 fn a_deferred_constraint_keeps_the_session() {
     run_scenario(async |cell| {
