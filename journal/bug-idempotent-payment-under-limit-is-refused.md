@@ -8,4 +8,6 @@
 
 **Fix.** An insert of one `VALUES` row returns at most one row.
 
+**Open.** If such a one-row subquery is joined with a table that has no matching row, its function may not run, although PostgreSQL's plan runs it. That is the same without `LIMIT`.
+
 **Test.** `idempotent_payment_under_a_limit_debits_once`.

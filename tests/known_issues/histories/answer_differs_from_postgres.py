@@ -59,6 +59,11 @@ LOOP_BALANCES = """DO $$ DECLARE funds int; BEGIN
     FOR funds IN SELECT get_balance(payer) FROM requests LOOP
         INSERT INTO audit (event) VALUES ({}); UPDATE accounts SET balance = 40;
     END LOOP; END $$"""
+BALANCE_SUM = """DO $$ DECLARE total int; BEGIN
+    SELECT sum(funds) + 0 * count(debit_account(payer)) INTO total
+    FROM (SELECT *, get_balance(payer) AS funds FROM requests) funded {};
+    INSERT INTO audit (event) VALUES (total); END $$"""
+EMPTY_JOIN = "SELECT * FROM (SELECT log_amount(1)) logged, fees WHERE amount = {}"
 RESET = "DELETE FROM audit; DELETE FROM accounts; INSERT INTO accounts VALUES (1, 100)"
 EVENTS = "SELECT string_agg(event, ' ' ORDER BY id) FROM audit"
 
@@ -92,6 +97,16 @@ CASES = {
         """UPDATE accounts SET balance = 130;
             SELECT debit_account(payer) FROM requests WHERE get_balance(payer) >= 100""",
         "debit",
+    ),
+    "sum_of_balance_column_misses_debit": (
+        BALANCE_SUM.format(", fees WHERE amount = 60"),
+        BALANCE_SUM.format(""),
+        "debit debit 140",
+    ),
+    "empty_join_skips_call_of_one_row_subquery": (
+        EMPTY_JOIN.format(7),
+        EMPTY_JOIN.format(60),
+        "call",
     ),
     "cursor_function_misses_write_between_fetches": (
         LOOP_BALANCES.format("funds"),

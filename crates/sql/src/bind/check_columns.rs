@@ -27,15 +27,32 @@ fn list_all_outputs(query: &Query) -> impl Iterator<Item = &Expr> {
     (0..query.columns.len()).flat_map(|index| list_outputs(query, index))
 }
 
+/// Returns the arguments of the user's volatile functions in `expr`, which may store them.
+fn list_volatile_arguments(expr: &Expr) -> Vec<&Expr> {
+    let mut arguments = Vec::new();
+    expr.visit(&mut |node| {
+        if node.get_callee().is_some_and(|callee| callee.is_volatile_user_function()) {
+            arguments.extend(node.get_operands());
+        }
+    });
+    arguments
+}
+
 /// Returns the user's functions whose results reach `pending` other than through a comparison.
-/// `sources` has the query behind each `FROM` item to follow.
+/// `sources` has the query behind each `FROM` item to follow, and `items` has the table functions.
 fn list_reaching_functions<'q>(
     mut pending: Vec<&'q Expr>,
     sources: &[(SourceId, &'q Query)],
+    items: &[&'q FromItem],
 ) -> BTreeSet<Oid> {
     let (mut function_ids, mut visited_columns) = (BTreeSet::new(), BTreeSet::new());
+    let mut visited_nodes = BTreeSet::new();
     while let Some(expr) = pending.pop() {
+        if !visited_nodes.insert(std::ptr::from_ref(expr)) {
+            continue;
+        }
         if matches!(expr.kind, ExprKind::Compare { .. }) {
+            pending.extend(list_volatile_arguments(expr));
             continue;
         }
         if let Some(column) = expr.as_column()
@@ -44,6 +61,14 @@ fn list_reaching_functions<'q>(
         {
             let queries = sources.iter().filter(|(id, _)| *id == column.source);
             pending.extend(queries.flat_map(|(_, query)| list_outputs(query, index)));
+            pending.extend(items.iter().filter_map(|item| match item {
+                FromItem::Function { id, call }
+                    if *id == column.source && subplan::find_index(&call.callee).is_none() =>
+                {
+                    Some(&call.arguments)
+                }
+                _ => None,
+            }));
         }
         function_ids.extend(expr.get_callee().and_then(|callee| callee.get_user_function_id()));
         pending.extend(expr.get_query().into_iter().flat_map(list_all_outputs));
@@ -85,7 +110,7 @@ impl TableUse {
         items.extend(queries.iter().flat_map(|query| query.get_leaves()));
         let nested_tables = queries.iter().flat_map(|query| &query.common_tables);
         let tables = Vec::from_iter(statement.common_tables.iter().chain(nested_tables));
-        let sources = Vec::from_iter(items.into_iter().filter_map(|item| {
+        let sources = Vec::from_iter(items.iter().filter_map(|&item| {
             let query = match item {
                 FromItem::Subquery { query, .. } => &**query,
                 FromItem::CommonTable { common_table_id, .. } => {
@@ -108,8 +133,15 @@ impl TableUse {
             output.data_type.is_integer()
                 || matches!(output.data_type, Type::Numeric | Type::Float4 | Type::Float8)
         });
-        let output_ids = list_reaching_functions(numbers.collect(), &[]);
-        let result_ids = list_reaching_functions(results, &sources);
+        let output_ids = list_reaching_functions(numbers.collect(), &[], &[]);
+        let outputs = queries.iter().copied().flat_map(list_all_outputs);
+        results.extend(outputs.flat_map(list_volatile_arguments));
+        for item in &items {
+            let FromItem::Function { call, .. } = item else { continue };
+            results.extend(list_volatile_arguments(&call.arguments));
+            results.extend(call.callee.is_volatile_user_function().then_some(&call.arguments));
+        }
+        let result_ids = list_reaching_functions(results, &sources, &items);
         for (id, check) in &mut self.buffered_checks {
             check.is_intermediate_column = output_ids.contains(id) && !result_ids.contains(id);
         }

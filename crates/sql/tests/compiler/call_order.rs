@@ -676,6 +676,44 @@ fn repeats_a_check_without_side_effects() {
 }
 
 #[test]
+fn exception_handler_does_not_hide_the_write_of_a_repeated_check() {
+    for (balance, expected) in [(120, "0"), (100, "0A000")] {
+        let mut database = create_bank(1);
+        for setup in [
+            &format!("UPDATE account SET balance = {balance}"),
+            "CREATE TABLE rejection (payer int)",
+            "CREATE FUNCTION is_approved(int) RETURNS bool LANGUAGE plpgsql
+                 AS 'BEGIN IF is_covered($1) THEN RETURN true; END IF;
+                     INSERT INTO rejection VALUES ($1); RETURN false;
+                     EXCEPTION WHEN OTHERS THEN RETURN true; END'",
+        ] {
+            database.run(setup).unwrap();
+        }
+        let statement = "SELECT debit_account(payer)
+            FROM (SELECT * FROM request WHERE is_approved(payer)) AS due ORDER BY id";
+        assert_eq!(get_outcome(database, statement, "SELECT min(balance) FROM account"), expected);
+    }
+}
+
+#[test]
+fn refuses_outdated_balance_that_is_an_argument_or_a_lateral_output() {
+    for (output, item) in [
+        ("copy", ", LATERAL (SELECT funds AS copy) AS copied"),
+        ("copy", ", unnest(ARRAY[funds]) AS copy"),
+        ("covered", ", is_covered(funds) AS covered"),
+        ("is_covered(funds)::int > 0", ""),
+    ] {
+        let statement = format!(
+            "SELECT debit_account(due.payer), {output}
+             FROM (SELECT *, get_balance(payer) AS funds FROM request) AS due
+             JOIN request USING (id) {item}"
+        );
+        assert_eq!(get_checked_balances(&statement, "", 1, 120), "0A000", "{statement}");
+        assert_eq!(get_checked_balances(&statement, "", 2, 100), "40 40", "{statement}");
+    }
+}
+
+#[test]
 fn idempotent_payment_under_a_limit_debits_once() {
     let mut database = create_bank(1);
     database.run("CREATE TABLE used_key (id int PRIMARY KEY)").unwrap();

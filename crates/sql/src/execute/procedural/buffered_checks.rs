@@ -97,7 +97,14 @@ fn find_sign(rows: &[Vec<Value>]) -> Option<bool> {
     }
 }
 
+const ABORT_MESSAGE: &str = "a repeated check must have no side effect";
+
 impl ProceduralState {
+    /// Returns whether `error` is from [`Self::abort_repeated_check`], which no handler may catch.
+    pub(super) fn is_check_aborted(&self, error: &SqlError) -> bool {
+        self.is_repeating_check() && error.message == ABORT_MESSAGE
+    }
+
     pub(crate) fn is_repeating_check(&self) -> bool {
         self.is_repeating_check.get()
     }
@@ -105,7 +112,7 @@ impl ProceduralState {
     /// Precedes a side effect. Ends a repeated check with a data error, so that it counts as changed.
     pub(crate) fn abort_repeated_check(&self) -> SqlResult<()> {
         match self.is_repeating_check() {
-            true => Err(sql_error!(RAISE_EXCEPTION, "a repeated check must have no side effect")),
+            true => Err(sql_error!(RAISE_EXCEPTION, "{ABORT_MESSAGE}")),
             false => Ok(()),
         }
     }

@@ -38,7 +38,7 @@ impl Interpreter<'_> {
         let handler = result
             .as_ref()
             .err()
-            .filter(|error| self.is_catchable(error))
+            .filter(|error| self.is_catchable(error) && !self.get_state().is_check_aborted(error))
             .and_then(|error| block.handlers.iter().find(|handler| is_caught(error, handler)));
         let (Some(handler), Err(error)) = (handler, &result) else {
             undo_log.release(mark);
