@@ -6,6 +6,8 @@
 
 **Cause.** A cursor computes all its rows at once.
 
-**Open.** No fix was implemented. A refusal by table would include loops that change only the rows already fetched, which are right. It needs the rows that each call has read, as `unfetched_rows.rs` has for locks.
+**Failed attempt.** A prototype for `FOR` logged the rows that each volatile call read, and gave 0A000 at a fetch whose call had read a row written since. It stopped an overdraft and accepted distinct payers. It also refused a loop over `is_covered(payer)` with a repeated payer and enough funds, which is right without it, so it was dropped.
+
+**Open.** The call has to run again at the fetch, together with the expression around it. The session serves explicit cursors and portals from stored rows, without an executor, so nothing was tried for them. Calling the function in the loop body or in its own statement gives PostgreSQL's answer.
 
 **Test.** `answer_differs_from_postgres.py` shows it for `FOR`, and is expected to fail.
