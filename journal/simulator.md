@@ -83,7 +83,7 @@ Runs that did not finish: a disk loss on six members (stopped after 15 minutes),
 | Repair: a former member keeps its pages current |  |  | `former_member_keeps_its_pages_current` |
 | Map: a change is published after it commits | yes |  | `new_map_owner_publishes_change_that_its_predecessor_committed` |
 | Map: a new owner publishes the map | yes |  | `new_map_owner_publishes_change_that_its_predecessor_committed` |
-| Truncation: it needs checkpoints in three zones | yes |  | `log_is_not_truncated_while_new_full_replica_lacks_pages` and 1 more |
+| Truncation: it needs checkpoints in three zones | yes |  | `log_is_not_truncated_while_new_page_replica_lacks_pages` and 1 more |
 | Fetch: a replica refuses a fenced epoch |  |  | `replica_refuses_fetch_of_fenced_epoch` |
 | Fetch: the epoch is checked again after the wait |  |  | `replica_refuses_fetch_of_fenced_epoch` |
 | Fetch: min_lsn is at least the marker | yes |  | `acknowledged_write_survives_power_loss_everywhere_and_one_truncated_replica` and 7 more |
