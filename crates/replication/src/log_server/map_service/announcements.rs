@@ -58,7 +58,7 @@ impl Announcements {
         if announcement.generation != generation {
             *announcement = new;
         }
-        let epoch = find_serving_epoch(group, placement, health);
+        let epoch = find_timely_epoch(group, placement, health);
         if epoch.is_some() && std::mem::replace(&mut announcement.epoch, epoch) != epoch {
             announcement.ready_at = None;
         }
@@ -93,7 +93,7 @@ impl Announcements {
         for (&group, placement) in &map.groups {
             let generation = placement.generation;
             if self.claim_times.get(&group).is_none_or(|(observed, _)| *observed != generation)
-                || find_serving_epoch(group, placement, health).is_some()
+                || find_timely_epoch(group, placement, health).is_some()
             {
                 self.claim_times.insert(group, (generation, now));
             }
@@ -127,15 +127,16 @@ impl Announcements {
     }
 }
 
-/// Returns the epoch of the owner of `group`, if it has one that commits, however slowly.
-fn find_serving_epoch(
+/// Returns the epoch of the owner of `group`, if it has one that commits in time. A slow owner does not
+/// reply to announcements.
+fn find_timely_epoch(
     group: GroupId,
     placement: &GroupPlacement,
     health: &HealthView,
 ) -> Option<Epoch> {
     let reports = health.list_reports(group, placement);
-    let serving_reports = reports.filter(|report| report.owner_progress >= Some(Progress::Slow));
-    let epoch = serving_reports.map(|report| report.promised).max();
+    let timely_reports = reports.filter(|report| report.owner_progress == Some(Progress::Timely));
+    let epoch = timely_reports.map(|report| report.promised).max();
     epoch.filter(|epoch| epoch.generation == placement.generation && placement.target.is_none())
 }
 
@@ -208,16 +209,6 @@ mod tests {
     }
 
     #[test]
-    fn change_waits_for_slow_owner() {
-        let (announcements, epoch) = (&mut Announcements::default(), create_epoch(0, NodeId(10)));
-        for _ in 0..2 * CLAIM_TIMEOUT_TICKS / HEARTBEAT_TICKS {
-            assert!(!request_after_heartbeat(announcements, 0, epoch, Some(Progress::Slow)));
-        }
-        announcements.record_readiness(GROUP, epoch);
-        assert!(request_after_heartbeat(announcements, 0, epoch, Some(Progress::Slow)));
-    }
-
-    #[test]
     fn change_that_is_no_longer_requested_is_not_announced() {
         let (announcements, epoch) = (&mut Announcements::default(), create_epoch(0, NodeId(10)));
         assert!(!request_after_heartbeat(announcements, 0, epoch, TIMELY));
@@ -233,6 +224,7 @@ mod tests {
         let reply_ticks = count_ticks(CHANGE_GRACE_PERIOD) + REPLY_TIMEOUT_TICKS;
         for (claims, expected_ticks) in [
             ([None, Some(Progress::Stalled)], CLAIM_TIMEOUT_TICKS),
+            ([Some(Progress::Slow); 2], CLAIM_TIMEOUT_TICKS),
             ([TIMELY, TIMELY], reply_ticks),
             ([None, TIMELY], reply_ticks),
         ] {
