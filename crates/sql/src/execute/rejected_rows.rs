@@ -215,7 +215,7 @@ pub(super) struct GuardedLookup {
 type ProbedRow = (i64, Vec<Value>);
 
 impl GuardedLookup {
-    pub fn new(table: &Table, guard: UpdateGuard) -> Self {
+    pub fn new(table: &Table, mut guard: UpdateGuard) -> Self {
         let source = SourceId::TARGET;
         let mut column_indexes =
             find_target_columns(guard.tests.iter().chain(&guard.other_conditions));
@@ -229,6 +229,8 @@ impl GuardedLookup {
             filter: Expr::from_conjuncts(guard.list_target_conditions().collect()),
             ..Select::default()
         });
+        // `query` applies these. Evaluating a list of keys for each row would take quadratic time.
+        guard.other_conditions.retain(|condition| list_sources(condition) != [source]);
         let (table_id, column_count) = (table.id, table.columns.len());
         Self { guard, table_id, column_count, column_indexes, query, probe: OnceCell::new() }
     }
