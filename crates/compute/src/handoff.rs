@@ -19,6 +19,8 @@ use crate::member_change::prepare_member_change;
 const HANDOFF_INTERVAL: Duration = Duration::from_millis(250);
 /// The pause after a failed attempt doubles from twice [`HANDOFF_INTERVAL`] up to this.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// It doubles after this many attempts, because each one fails by chance on a saturated node.
+const ATTEMPTS_PER_DELAY: u32 = 3;
 /// A drained node aborts open transactions once its attempts have failed for this long. A slow node
 /// does so at once, since its transactions outlast the hold. Other handoffs never abort any.
 const DRAIN_GRACE_PERIOD: Duration = Duration::from_secs(24);
@@ -76,8 +78,9 @@ impl Schedule {
         now: Instant,
     ) -> u32 {
         let count = previous.map_or(1, |failures| failures.count + 1);
-        let delay =
-            HANDOFF_INTERVAL.saturating_mul(2_u32.saturating_pow(count)).min(MAX_RETRY_DELAY);
+        let delay = HANDOFF_INTERVAL
+            .saturating_mul(2_u32.saturating_pow(count.div_ceil(ATTEMPTS_PER_DELAY)))
+            .min(MAX_RETRY_DELAY);
         let drained_since =
             is_drained.then(|| previous.and_then(|failures| failures.drained_since).unwrap_or(now));
         self.0.insert(group, Failures { count, retry_time: now + delay, drained_since });
@@ -216,6 +219,18 @@ fn is_drained(map: &CellMap, node: NodeId) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn retries_postponed_handoff_nine_times_in_ten_seconds() {
+        let (mut schedule, start_time) = (Schedule::default(), Instant::now());
+        let (handoffs, mut attempt_count) = ([(GroupId(1), NodeId(1))], 0);
+        for now in (0..40).map(|index| start_time + HANDOFF_INTERVAL * index) {
+            if let Some((group, _, previous)) = schedule.select_handoff(&handoffs, false, now) {
+                attempt_count = schedule.record_failure(group, previous, false, now);
+            }
+        }
+        assert_eq!(attempt_count, 9);
+    }
 
     #[test]
     fn forces_every_handoff_of_drained_node_whose_groups_are_never_idle() {
