@@ -30,3 +30,5 @@ issued value, and an unrecognized comparison in `CASE`, in a join, or without an
 **Tests.** `rejects_guard_whose_operands_have_casts_or_calls`, `rejects_guard_whose_equal_constants_are_separate_parameters`,
 `rejects_guard_of_any_form_only_if_its_row_has_a_later_value` and
 `accepts_guard_whose_result_is_independent_of_the_order_of_the_values`.
+
+**Regressions.** The independent tester of this fix (a model) found that an `IN` list of 15,000 keys took 11 to 13 s instead of under 0.5 s, because it was evaluated again for each rejected row. The conditions that the look-up has applied are now skipped. Guards that cannot be evaluated in the reverse order still get a needless 40001, as `lease_guard_gets_40001.py` shows.
