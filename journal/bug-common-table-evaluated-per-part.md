@@ -10,3 +10,5 @@
 **Fix.** A `WITH` query with several references is a [subplan](subplans.md), or materialized if the statement is one SQLite statement. Row subqueries and the input of grouping sets are materialized if they choose among ties.
 
 **Tests.** `gives_all_parts_of_statement_one_evaluation_of_common_table`, and the batches of `tests/differential/side_effects.py`.
+
+**A gap.** Both tests still pass with the fix disabled. A `LIMIT` over tied sort keys would show the bug.
