@@ -1,0 +1,1 @@
+//! B-trees in the stored page format: pages, records, cursors and the writer.

@@ -1,0 +1,1 @@
+//! Schema objects, physical layouts, statistics and their stored format.

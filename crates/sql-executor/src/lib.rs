@@ -1,0 +1,1 @@
+//! Executes physical plans: operators, writes, PL/pgSQL and DDL.

@@ -1,0 +1,1 @@
+//! Turns logical plans into physical plans by rewrite rules and costs.

@@ -1,0 +1,1 @@
+//! Write sets, read sets, locks and validation, without I/O.
