@@ -1,0 +1,46 @@
+//! The schemas in which a session looks for a name without one.
+
+use std::sync::Arc;
+
+use crate::{PUBLIC_SCHEMA, TEMPORARY_SCHEMA, format_temporary_schema, parse_temporary_schema};
+
+/// Names of schemas, which need not exist.
+#[derive(Clone, Debug)]
+pub struct SearchPath(pub Arc<[String]>);
+
+impl Default for SearchPath {
+    fn default() -> Self {
+        Self([PUBLIC_SCHEMA.to_owned()].into())
+    }
+}
+
+impl SearchPath {
+    /// `setting` is the value of `search_path` in the session of `user` with `session_key`.
+    pub fn new(setting: &str, user: &str, session_key: u128) -> Self {
+        let mut names = split_schemas(setting);
+        names.retain(|name| parse_temporary_schema(name).is_none());
+        if !names.iter().any(|name| name == TEMPORARY_SCHEMA) {
+            names.insert(0, TEMPORARY_SCHEMA.to_owned());
+        }
+        let expand_alias = |name: String| match name.as_str() {
+            "$user" => user.to_owned(),
+            TEMPORARY_SCHEMA => format_temporary_schema(session_key),
+            _ => name,
+        };
+        Self(names.into_iter().map(expand_alias).collect())
+    }
+}
+
+fn split_schemas(setting: &str) -> Vec<String> {
+    let mut is_quoted = false;
+    let names = setting.split(|character| {
+        is_quoted ^= character == '"';
+        character == ',' && !is_quoted
+    });
+    let unquote = |name: &str| match name.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'))
+    {
+        Some(content) => content.replace("\"\"", "\""),
+        None => name.to_ascii_lowercase(),
+    };
+    names.map(str::trim).map(unquote).collect()
+}

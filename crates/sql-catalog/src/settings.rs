@@ -1,0 +1,63 @@
+//! The settings that `ALTER DATABASE` stores.
+
+use std::collections::BTreeMap;
+
+use celldb_sql_types::CaseMapping;
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, Object, Oid};
+
+/// Below the id of every object that a user creates.
+pub(crate) const SETTINGS_ID: Oid = 1;
+
+/// The initial settings of new sessions. Keys are lowercase names, and values are normalized.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DatabaseSettings {
+    pub values: BTreeMap<String, String>,
+}
+
+/// Unlike the other settings, it applies to open sessions too, and none can override it. It is
+/// covered by the catalog's hash, so databases that differ in it share no plan.
+pub const CASE_MAPPING_SETTING: &str = "celldb.case_mapping";
+
+/// Added to the result of `txid_current`, so that a copy continues after the ids of its source.
+const TRANSACTION_ID_SETTING: &str = "celldb.transaction_id_offset";
+
+impl DatabaseSettings {
+    /// Returns `None` unless the offset leaves half of the ids free.
+    pub fn get_transaction_id_offset(&self) -> Option<i64> {
+        let offset = self.values.get(TRANSACTION_ID_SETTING).map_or(Ok(0), |text| text.parse());
+        offset.ok().filter(|offset| (0..i64::MAX / 2).contains(offset))
+    }
+
+    /// As in PostgreSQL, this leaves the locale as it is.
+    pub fn reset_all(&mut self) {
+        let kept_names = [CASE_MAPPING_SETTING, TRANSACTION_ID_SETTING];
+        self.values.retain(|name, _| kept_names.contains(&name.as_str()));
+    }
+
+    pub fn get_case_mapping(&self) -> CaseMapping {
+        match self.values.get(CASE_MAPPING_SETTING).map(String::as_str) {
+            Some("unicode") => CaseMapping::Unicode,
+            _ => CaseMapping::Ascii,
+        }
+    }
+
+    /// Returns the value of `lc_ctype` that has the same case mapping in PostgreSQL.
+    pub fn get_character_type(&self) -> &'static str {
+        match self.get_case_mapping() {
+            CaseMapping::Ascii => "C",
+            CaseMapping::Unicode => "C.UTF-8",
+        }
+    }
+}
+
+impl Catalog {
+    pub fn get_settings(&self) -> &DatabaseSettings {
+        static EMPTY: DatabaseSettings = DatabaseSettings { values: BTreeMap::new() };
+        match self.get_object(SETTINGS_ID) {
+            Some(Object::Settings(settings)) => settings,
+            _ => &EMPTY,
+        }
+    }
+}
