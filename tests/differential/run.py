@@ -3,17 +3,19 @@
 
 An answer is the rows in the text format, the column names and types, the inferred parameter types,
 the command tag or the SQLSTATE with its constraint, and the transaction status. A refusal (0A000)
-is counted, and PostgreSQL then skips the statement.
+is a difference, unless refused_statements.txt lists the statement. That file covers the default seeds.
 
 Both URLs must name databases with the C locale that hold no tables of value: the test drops and
 creates tables.
 """
 
 import argparse
+import hashlib
 import sys
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from pathlib import Path
 from random import Random
 
 import call_positions
@@ -26,13 +28,11 @@ from statements import SCHEMA, TABLES, Statement, StatementGenerator
 
 FIRST_USER_OID = 16384
 REFUSAL_STATE = "0A000"
-MAX_REFUSAL_RATIO = 0.02
+REFUSED_DIGESTS = set(Path(__file__).with_name("refused_statements.txt").read_text().splitlines())
 STATEMENTS_PER_DATA_SET = 500
 NESTED_STATEMENTS_PER_DATA_SET = 100
 INDEPENDENT_STATEMENTS_PER_DATA_SET = 150
 CALL_STATEMENTS_PER_DATA_SET = 100
-# Many of the composed positions have no known call count.
-MAX_CALL_REFUSAL_RATIO = 0.5
 # Each entry lists the planner methods to disable.
 PLAN_VARIANTS = (
     "",
@@ -106,12 +106,19 @@ class Comparison:
     postgres: PGconn
     counts: Counter[str] = field(default_factory=Counter)
 
+    def count_refusal(self, sql: str, message: str = "") -> None:
+        digest = hashlib.sha256(sql.encode()).hexdigest()[:16]
+        if digest in REFUSED_DIGESTS:
+            self.counts["refused"] += 1
+        else:
+            self.counts["different"] += 1
+            print(f"new refusal {digest}: {message}\n  {sql}")
+
     def compare(self, statement: Statement, *, may_refuse: bool = False) -> bool:
         """Returns whether the answers are the same."""
         actual, message = execute_statement(self.celldb, statement)
         if may_refuse and actual.get("error") == REFUSAL_STATE:
-            self.counts["refused"] += 1
-            print(f"refused: {message}")
+            self.count_refusal(statement.sql, message)
             # An error aborts an open transaction.
             self.postgres.exec_(b"SELECT 1 / 0")
             return True
@@ -170,12 +177,12 @@ class Comparison:
                 print(f"  with --seed {seed}")
 
     def run_call_statements(self, seed: int) -> None:
-        """Expects a refusal, or the call counts of one of PostgreSQL's plans."""
+        """Expects a listed refusal, or the call counts of one of PostgreSQL's plans."""
         self.compare(Statement(call_positions.SCHEMA))
         for sql in call_positions.generate_call_statements(seed, CALL_STATEMENTS_PER_DATA_SET):
             actual = count_calls(self.celldb, sql)
             if actual.get("error") == REFUSAL_STATE:
-                self.counts["refused"] += 1
+                self.count_refusal(sql)
             elif any(count_calls(self.postgres, sql, plan) == actual for plan in PLAN_VARIANTS):
                 self.counts["same"] += 1
             else:
@@ -184,11 +191,11 @@ class Comparison:
                 print(f"  actual: {actual}\n  with --seed {seed}")
         self.compare(Statement(call_positions.CLEANUP))
 
-    def report_counts(self, max_refusal_ratio: float = MAX_REFUSAL_RATIO) -> bool:
-        """Returns whether no answer differed, and few statements were refused."""
+    def report_counts(self) -> bool:
+        """Returns whether no answer differed."""
         same, refused, different = (self.counts[key] for key in ("same", "refused", "different"))
         print(f"same={same} refused={refused} different={different}")
-        return different == 0 and refused <= max_refusal_ratio * same
+        return different == 0
 
     def compare_tables(self) -> bool:
         return all(self.compare(Statement(f"TABLE {table}")) for table in TABLES)
@@ -213,18 +220,14 @@ def main() -> int:
     comparison = Comparison(
         open_connection(arguments.celldb_url), open_connection(arguments.postgres_url)
     )
-    # These have their own counts, so that they do not raise the refusals allowed for the others.
-    independent = Comparison(comparison.celldb, comparison.postgres)
-    calls = Comparison(comparison.celldb, comparison.postgres)
     for seed in range(arguments.seed, arguments.seed + arguments.data_sets):
         comparison.run_data_set(seed)
         comparison.run_nested_statements(seed)
         for generate in (generate_namesake_statements, generate_effect_statements):
             statements = generate(seed, INDEPENDENT_STATEMENTS_PER_DATA_SET)
-            independent.run_independent_statements(statements, seed)
-        calls.run_call_statements(seed)
-    results = [comparison.report_counts(), independent.report_counts()]
-    return int(not all([*results, calls.report_counts(MAX_CALL_REFUSAL_RATIO)]))
+            comparison.run_independent_statements(statements, seed)
+        comparison.run_call_statements(seed)
+    return int(not comparison.report_counts())
 
 
 if __name__ == "__main__":
