@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Runs the reproduction of each open bug, which is expected to fail.
+"""Runs the reproduction of each bug in scripts.toml. It must fail until the bug is fixed.
 
 A reproduction starts its own region, and exits with 1 if its bug shows, 0 if it does not, and 2
 if its harness has failed. Its last line states what it expected and what it got. Each runs in
 network and mount namespaces of its own, so this needs root.
 
-Exits with 1 if a harness has failed, or if a deterministic bug no longer shows.
+Exits with 1 if a harness has failed, a deterministic bug no longer shows, or a fixed one does.
 """
 
 import argparse
@@ -34,18 +34,25 @@ class Verdict(enum.Enum):
     RACE_NOT_HIT = "did not hit its race"
     UNEXPECTED_PASS = "PASSES UNEXPECTEDLY"
     HARNESS_FAILURE = "HARNESS FAILED"
+    EXPECTED_PASS = "passes"
+    REGRESSION = "REGRESSED"
 
 
-def get_verdict(status: int, last_line: str, is_deterministic: bool) -> Verdict:
+FAILURES = {Verdict.UNEXPECTED_PASS, Verdict.HARNESS_FAILURE, Verdict.REGRESSION}
+
+
+def get_verdict(status: int, last_line: str, category: str) -> Verdict:
     # An uncaught exception also exits with 1.
     if status == BUG_STATUS and "expected" in last_line:
-        return Verdict.EXPECTED_FAILURE
+        return Verdict.REGRESSION if category == "fixed" else Verdict.EXPECTED_FAILURE
     if status != 0:
         return Verdict.HARNESS_FAILURE
-    return Verdict.UNEXPECTED_PASS if is_deterministic else Verdict.RACE_NOT_HIT
+    if category == "fixed":
+        return Verdict.EXPECTED_PASS
+    return Verdict.UNEXPECTED_PASS if category == "deterministic" else Verdict.RACE_NOT_HIT
 
 
-def run_script(script: str, is_deterministic: bool, binary: Path, cores: list[int]) -> Verdict:
+def run_script(script: str, category: str, binary: Path, cores: list[int]) -> Verdict:
     start_time = time.monotonic()
     argv = ["timeout", "--signal=KILL", str(TIMEOUT_SECONDS), *NAMESPACE_ARGV, *SETUP_ARGV]
     argv += ["taskset", "--cpu-list", ",".join(map(str, cores)), sys.executable, "-B", script]
@@ -64,8 +71,8 @@ def run_script(script: str, is_deterministic: bool, binary: Path, cores: list[in
             check=False,
         )
     last_line = (result.stdout.strip().splitlines() or [""])[-1]
-    verdict = get_verdict(result.returncode, last_line, is_deterministic)
-    output = result.stdout if verdict is Verdict.HARNESS_FAILURE else last_line[:200]
+    verdict = get_verdict(result.returncode, last_line, category)
+    output = result.stdout if verdict in FAILURES else last_line[:200]
     seconds = time.monotonic() - start_time
     print(f"{script} {verdict.value} after {seconds:.0f} s: {output}", flush=True)
     return verdict
@@ -77,9 +84,8 @@ def main() -> int:
     parser.add_argument("pattern", nargs="?", default="", help="a substring of the scripts' paths")
     options = parser.parse_args()
     lists = tomllib.loads((DIRECTORY / "scripts.toml").read_text())
-    scripts = [
-        script for script in lists["timed"] + lists["deterministic"] if options.pattern in script
-    ]
+    categories = {script: category for category, scripts in lists.items() for script in scripts}
+    scripts = [script for script in categories if options.pattern in script]
     if not scripts:
         parser.error(f"no script matches {options.pattern!r}")
     cores = sorted(os.sched_getaffinity(0))
@@ -91,15 +97,14 @@ def main() -> int:
     def check_script(script: str) -> Verdict:
         core_set = free_core_sets.get()
         try:
-            is_deterministic = script in lists["deterministic"]
-            return run_script(script, is_deterministic, options.binary.resolve(), core_set)
+            return run_script(script, categories[script], options.binary.resolve(), core_set)
         finally:
             free_core_sets.put(core_set)
 
     with ThreadPoolExecutor(job_count) as executor:
         verdicts = list(executor.map(check_script, scripts))
     print(", ".join(f"{verdicts.count(verdict)} {verdict.value}" for verdict in Verdict))
-    return int(Verdict.UNEXPECTED_PASS in verdicts or Verdict.HARNESS_FAILURE in verdicts)
+    return int(not FAILURES.isdisjoint(verdicts))
 
 
 if __name__ == "__main__":
