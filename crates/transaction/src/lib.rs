@@ -1,1 +1,52 @@
 //! Write sets, read sets, locks and validation, without I/O.
+//!
+//! A [`Transaction`] implements [`RowStore`] for the executor, on top of a [`Storage`]. It follows the
+//! rules of `docs/transactions.md`, and `journal/row-transactions.md` explains the design.
+//!
+//! - TXN-1: a command sees one snapshot and the writes that precede it, whatever happens later.
+//! - TXN-2: a row in the write set is locked or in a pinned table, so its old image is the newest
+//!   committed one.
+//! - TXN-3: whatever a serializable transaction learns about stored rows is in its read set, or is
+//!   protected by a lock. Before a rollback releases such a lock, the fact moves to the read set.
+//! - TXN-4: the snapshot advances only over commits that conflict with no read, and not once frozen.
+//! - TXN-5: a writer commits directly after the version up to which it has validated its reads.
+
+mod command;
+mod cursor;
+mod history;
+mod key;
+mod lock_set;
+pub mod locks;
+pub mod memory;
+mod read_set;
+mod rescan;
+mod row_store;
+mod schema;
+mod storage;
+mod transaction;
+mod validation;
+mod write_set;
+
+pub use celldb_btree::Direction;
+pub use celldb_sql_parser::ast::{LockMode as TableLockMode, WaitPolicy};
+pub use command::Command;
+pub use cursor::Cursor;
+pub use key::{Key, KeyOrder, KeyRange};
+pub use locks::LockMode;
+pub use row_store::{
+    AccessPath, CommandKind, Increment, KeyConflict, LockOutcome, LockedRow, RowFilter,
+    RowLockRequest, RowStore, ScanColumn, ScanSpec, TableLock, WriteOutcome, create_restart_error,
+    is_restart,
+};
+pub use schema::{
+    ColumnSchema, ColumnSet, IndexSchema, KeySchema, KeySource, Row, RowExpression, RowId, TableId,
+    TableSchema, Uniqueness,
+};
+pub use storage::{
+    CarriedColumn, Committer, Draft, RangeEstimate, RowChange, RowWriter, SchemaChange, Snapshot,
+    Storage, StoredCursor, TableChanges, Version,
+};
+pub use transaction::{
+    Isolation, Limits, Savepoint, Transaction, TransactionHost, TransactionManager,
+    TransactionOptions,
+};

@@ -1,0 +1,154 @@
+//! The recent commits of one database, against which reads are validated.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+
+use crate::read_set::TableReads;
+use crate::write_set::get_row_size;
+use crate::{ColumnSet, RowChange, TableId, TableSchema, Version};
+
+/// The capacity that a queue keeps when it becomes empty.
+const IDLE_CAPACITY: usize = 16;
+/// The approximate memory of a change and of its share of `writer_reads`, without the values.
+const CHANGE_OVERHEAD_BYTES: usize = 512;
+
+pub(crate) struct CommittedChange {
+    pub version: Version,
+    pub table: Arc<TableSchema>,
+    pub row: RowChange,
+    /// `None` for an insert or a delete.
+    pub updated_columns: Option<ColumnSet>,
+    /// The value of [`History::claim_clock`] when the row was written.
+    pub claim_time: u64,
+    /// What the writer has read.
+    pub writer_reads: Rc<Vec<TableReads>>,
+}
+
+impl CommittedChange {
+    /// Returns whether a reader of `columns` can notice the change.
+    pub fn affects_columns(&self, columns: ColumnSet) -> bool {
+        self.updated_columns.is_none_or(|updated| updated.intersects(columns))
+    }
+}
+
+/// The last commits that have changed a table in each way.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct TableVersions {
+    pub any_row: Version,
+    /// A change of rows whose images the history lacks.
+    pub unknown_rows: Version,
+    /// A change that may have removed a unique key.
+    pub key_removal: Version,
+    pub definition: Version,
+}
+
+#[derive(Default)]
+struct TableHistory {
+    versions: TableVersions,
+    changes: VecDeque<Rc<CommittedChange>>,
+}
+
+#[derive(Default)]
+pub(crate) struct History {
+    tables: FxHashMap<TableId, TableHistory>,
+    /// The version, the table and the size of each change, oldest first.
+    change_order: VecDeque<(Version, TableId, usize)>,
+    byte_count: usize,
+    /// The number of transactions that need the changes after each version.
+    reader_counts: BTreeMap<Version, usize>,
+    /// The last commit with DDL.
+    pub definition_version: Version,
+    /// The last commit that has changed an object which any statement may use.
+    pub global_definition_version: Version,
+    /// Increases with each `SKIP LOCKED` scan, and so orders these scans and uncommitted writes.
+    pub claim_clock: u64,
+}
+
+impl History {
+    pub fn add_reader(&mut self, version: Version) {
+        *self.reader_counts.entry(version).or_default() += 1;
+    }
+
+    pub fn remove_reader(&mut self, version: Version) {
+        let count = self.reader_counts.get_mut(&version).expect("the reader was added");
+        *count -= 1;
+        if *count == 0 {
+            self.reader_counts.remove(&version);
+            self.trim_changes(usize::MAX);
+        }
+    }
+
+    pub fn has_readers(&self) -> bool {
+        !self.reader_counts.is_empty()
+    }
+
+    pub fn get_versions(&self, table_id: TableId) -> TableVersions {
+        self.tables.get(&table_id).map(|table| table.versions).unwrap_or_default()
+    }
+
+    pub fn list_redefined_tables(&self, version: Version) -> Vec<TableId> {
+        let tables = self.tables.iter().filter(|(_, table)| table.versions.definition > version);
+        tables.map(|(&table_id, _)| table_id).collect()
+    }
+
+    /// Returns the known changes of `table_id` after `version`, oldest first.
+    pub fn list_changes(
+        &self,
+        table_id: TableId,
+        version: Version,
+    ) -> impl Iterator<Item = &Rc<CommittedChange>> {
+        self.tables.get(&table_id).into_iter().flat_map(move |TableHistory { changes, .. }| {
+            changes.range(changes.partition_point(|change| change.version <= version)..)
+        })
+    }
+
+    pub fn add_change(&mut self, change: CommittedChange) {
+        let CommittedChange { version, table, row, .. } = &change;
+        let history = self.tables.entry(table.id).or_default();
+        history.versions.any_row = *version;
+        let changes_key = |path| change.affects_columns(table.get_key_columns(path));
+        if row.old_row.is_some() && table.list_unique_paths().any(changes_key) {
+            history.versions.key_removal = *version;
+        }
+        let byte_count =
+            CHANGE_OVERHEAD_BYTES + get_row_size(&row.old_row) + get_row_size(&row.new_row);
+        self.byte_count += byte_count;
+        self.change_order.push_back((*version, table.id, byte_count));
+        history.changes.push_back(Rc::new(change));
+    }
+
+    /// Records that the commit `version` may have changed any row of `table_id`.
+    pub fn add_unknown_changes(&mut self, table_id: TableId, version: Version) {
+        let versions = &mut self.tables.entry(table_id).or_default().versions;
+        (versions.any_row, versions.unknown_rows, versions.key_removal) =
+            (version, version, version);
+    }
+
+    pub fn add_definition(&mut self, table_id: TableId, version: Version) {
+        self.tables.entry(table_id).or_default().versions.definition = version;
+    }
+
+    /// Drops the changes that no reader needs, and then the oldest ones above `max_bytes`.
+    pub fn trim_changes(&mut self, max_bytes: usize) {
+        let oldest_version = self.reader_counts.keys().next().copied().unwrap_or(Version::MAX);
+        while let Some(&(version, table_id, byte_count)) = self.change_order.front()
+            && (version <= oldest_version || self.byte_count > max_bytes)
+        {
+            remove_first(&mut self.change_order);
+            self.byte_count -= byte_count;
+            let table = self.tables.entry(table_id).or_default();
+            remove_first(&mut table.changes);
+            table.versions.unknown_rows = table.versions.unknown_rows.max(version);
+        }
+    }
+}
+
+fn remove_first<T>(queue: &mut VecDeque<T>) {
+    queue.pop_front();
+    if queue.is_empty() {
+        queue.shrink_to(IDLE_CAPACITY);
+    }
+}

@@ -1,0 +1,109 @@
+//! Waits for a lock, with a timeout and deadlock detection.
+
+use std::rc::Rc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use celldb_sql_types::{SqlResult, sql_error};
+
+use super::deadlock::{Cycle, CycleSearch};
+use super::{Acquisition, Lock, LockOwner, LockTable};
+
+/// Most waits end sooner than this, and never pay for a search of the wait-for graph. The interval
+/// doubles up to the maximum, which bounds the cost of long queues.
+const FIRST_DEADLOCK_CHECK: Duration = Duration::from_millis(20);
+const MAX_DEADLOCK_CHECK_INTERVAL: Duration = Duration::from_millis(640);
+
+/// Suspends one session.
+pub trait LockWaiter {
+    /// Returns the time since any fixed instant.
+    fn get_monotonic_time(&self) -> Duration;
+
+    /// Blocks until [`LockOwner::poll_grant`] is ready or `timeout` has passed. It fails if the
+    /// statement is cancelled.
+    fn suspend_session(&self, owner: &LockOwner, timeout: Duration) -> SqlResult<()>;
+}
+
+impl LockOwner {
+    pub fn is_waiting(&self) -> bool {
+        self.get_awaited_request().is_some()
+    }
+
+    /// Is ready once the owner no longer waits for a lock.
+    pub fn poll_grant(&self, context: &mut Context<'_>) -> Poll<()> {
+        if !self.is_waiting() {
+            return Poll::Ready(());
+        }
+        self.waker.set(Some(context.waker().clone()));
+        Poll::Pending
+    }
+}
+
+impl LockTable {
+    /// Blocks until `owner` holds `lock`. On failure, the request is withdrawn.
+    pub fn wait_for_lock(
+        &self,
+        owner: &Rc<LockOwner>,
+        lock: Lock,
+        timeout: Option<Duration>,
+        waiter: &dyn LockWaiter,
+    ) -> SqlResult<()> {
+        let deadline = waiter.get_monotonic_time().saturating_add(timeout.unwrap_or(Duration::MAX));
+        // An increment lock can be revoked between its grant and the owner's wake-up.
+        while self.begin_wait(owner, lock) == Acquisition::Blocked {
+            let result = self.wait_for_grant(owner, deadline, waiter);
+            result.inspect_err(|_| self.release(owner, lock))?;
+        }
+        Ok(())
+    }
+
+    fn wait_for_grant(
+        &self,
+        owner: &Rc<LockOwner>,
+        deadline: Duration,
+        waiter: &dyn LockWaiter,
+    ) -> SqlResult<()> {
+        let (mut check_interval, mut checked_version) = (FIRST_DEADLOCK_CHECK, None);
+        while owner.is_waiting() {
+            let remaining_time = deadline.saturating_sub(waiter.get_monotonic_time());
+            if remaining_time.is_zero() {
+                return Err(sql_error!(
+                    LOCK_NOT_AVAILABLE,
+                    "canceling statement due to lock timeout"
+                ));
+            }
+            waiter.suspend_session(owner, check_interval.min(remaining_time))?;
+            let version = self.graph_version.get();
+            if owner.is_waiting() && checked_version.replace(version) != Some(version) {
+                self.resolve_deadlock(owner)?;
+            }
+            check_interval = (check_interval * 2).min(MAX_DEADLOCK_CHECK_INTERVAL);
+        }
+        Ok(())
+    }
+
+    /// Fails if `owner` is in a cycle of holders. A cycle that exists only because of the order of a
+    /// queue is broken by granting one request out of order.
+    pub(super) fn resolve_deadlock(&self, owner: &Rc<LockOwner>) -> SqlResult<()> {
+        let cycle = CycleSearch::new(&self.queues.borrow()).find_cycle(owner);
+        match cycle {
+            None => {}
+            Some(Cycle::Deadlock)
+                if self.revoke_optional_locks() || self.revoke_from_blocked_writers() =>
+            {
+                // Those locks may not have been in this cycle.
+                self.graph_version.update(|version| version + 1);
+            }
+            Some(Cycle::Deadlock) => {
+                return Err(sql_error!(DEADLOCK_DETECTED, "deadlock detected"));
+            }
+            Some(Cycle::QueueOrder(request)) => {
+                let mut queues = self.queues.borrow_mut();
+                let entry = queues.entry(request.lock.target);
+                entry.and_modify(|queue| queue.grant_out_of_order(&request));
+                self.graph_version.update(|version| version + 1);
+            }
+        }
+        Ok(())
+    }
+}

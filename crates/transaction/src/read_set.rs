@@ -1,0 +1,271 @@
+//! What a serializable transaction has read.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Bound;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::command::CommandId;
+use crate::key::create_row_key;
+use crate::{
+    AccessPath, ColumnSet, Direction, Key, KeyRange, Row, RowFilter, RowId, TableId, TableSchema,
+    Version,
+};
+
+/// The history keeps more reads of one table as a read of all its rows.
+const MAX_SUMMARY_READ_COUNT: usize = 16;
+
+/// The commits against which a read must still be validated.
+#[derive(Clone, Copy)]
+pub(crate) struct ReadVersions {
+    /// No commit up to this version conflicts. It starts as the transaction's snapshot.
+    pub validated: Version,
+    /// The newest commit whose rows the read may have returned.
+    pub observed: Version,
+}
+
+impl ReadVersions {
+    fn merge(self, other: Self) -> Self {
+        Self {
+            validated: self.validated.min(other.validated),
+            observed: self.observed.max(other.observed),
+        }
+    }
+}
+
+pub(crate) struct Read {
+    pub path: AccessPath,
+    pub range: KeyRange<Key>,
+    /// Whether `range` is that of one seek, whose cursor may still shorten it.
+    pub is_open: bool,
+    /// If the scan has stopped among the entries that equal its last bound: the last one's row.
+    pub last_row: Option<(Direction, RowId)>,
+    pub filter: Option<Rc<dyn RowFilter>>,
+    pub columns: ColumnSet,
+    pub claim: Option<Rc<Claim>>,
+    pub versions: ReadVersions,
+}
+
+impl Read {
+    pub fn new(
+        path: AccessPath,
+        range: KeyRange<Key>,
+        columns: ColumnSet,
+        versions: ReadVersions,
+    ) -> Self {
+        Self {
+            path,
+            range,
+            is_open: false,
+            last_row: None,
+            filter: None,
+            columns,
+            claim: None,
+            versions,
+        }
+    }
+
+    pub fn from_row(row_id: RowId, columns: ColumnSet, versions: ReadVersions) -> Self {
+        let range = KeyRange::from_prefix(create_row_key(row_id));
+        Self::new(AccessPath::Table, range, columns, versions)
+    }
+}
+
+/// The `SKIP LOCKED` scans of one command on one table.
+pub(crate) struct Claim {
+    /// Writes with a lower [`claim_time`](crate::write_set::Write::claim_time) precede the scan.
+    pub time: u64,
+    pub has_reached_limit: Cell<bool>,
+    pub skipped_rows: RefCell<FxHashSet<RowId>>,
+}
+
+/// A locked row whose newest version differs from the snapshot's. A write to it carries values of a
+/// later commit, although no committed image need match the range and the filter of a read of it.
+#[derive(Clone, Copy)]
+pub(crate) struct NewerRow {
+    /// A commit that has the newest version.
+    pub version: Version,
+    /// The columns that differ.
+    pub columns: ColumnSet,
+}
+
+/// Numbers the reads of a transaction.
+pub(crate) type ReadNumber = u64;
+
+/// The reads that have used one schema of a table.
+pub(crate) struct TableReads {
+    pub table: Arc<TableSchema>,
+    /// In ascending order of their numbers.
+    pub reads: Vec<(ReadNumber, Read)>,
+    /// Rows whose unique keys count as read. Validation computes the keys.
+    pub probed_rows: Vec<(ReadNumber, Row, ReadVersions)>,
+    /// These cover all of `reads` and `probed_rows`.
+    pub columns: ColumnSet,
+    pub versions: ReadVersions,
+}
+
+#[derive(Default)]
+pub(crate) struct NewerRows {
+    pub rows: FxHashMap<RowId, NewerRow>,
+    /// The columns that differ in any of `rows`.
+    pub columns: ColumnSet,
+}
+
+pub(crate) struct ReadSet {
+    pub tables: Vec<TableReads>,
+    pub newer_rows: FxHashMap<TableId, NewerRows>,
+    next_number: ReadNumber,
+    max_read_count: usize,
+    claims: FxHashMap<(CommandId, TableId), Rc<Claim>>,
+    /// The reads of the transactions whose new rows a claim has ignored.
+    pub ignored_writers: Vec<Rc<Vec<TableReads>>>,
+}
+
+impl ReadSet {
+    pub fn new(max_read_count: usize) -> Self {
+        Self {
+            tables: Vec::new(),
+            newer_rows: FxHashMap::default(),
+            next_number: 0,
+            max_read_count,
+            claims: FxHashMap::default(),
+            ignored_writers: Vec::new(),
+        }
+    }
+
+    pub fn get_next_number(&self) -> ReadNumber {
+        self.next_number
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.tables.iter().map(|table| size_of_val(&table.reads[..])).sum()
+    }
+
+    pub fn add_read(&mut self, table: &Arc<TableSchema>, mut read: Read) -> ReadNumber {
+        read.columns = read.columns.union(table.get_key_columns(read.path));
+        let (number, table_reads) = self.prepare_read(table, read.columns, read.versions);
+        table_reads.reads.push((number, read));
+        number
+    }
+
+    /// Records that the transaction knows which unique keys of `row` are taken.
+    pub fn add_probed_row(&mut self, table: &Arc<TableSchema>, row: &Row, versions: ReadVersions) {
+        let key_columns = table.list_unique_paths().map(|path| table.get_key_columns(path));
+        if let Some(columns) = key_columns.reduce(ColumnSet::union) {
+            let (number, table_reads) = self.prepare_read(table, columns, versions);
+            table_reads.probed_rows.push((number, row.clone(), versions));
+        }
+    }
+
+    fn prepare_read(
+        &mut self,
+        table: &Arc<TableSchema>,
+        columns: ColumnSet,
+        versions: ReadVersions,
+    ) -> (ReadNumber, &mut TableReads) {
+        let index = self.find_table(table).unwrap_or_else(|| {
+            let (table, reads, probed_rows) = (table.clone(), Vec::new(), Vec::new());
+            self.tables.push(TableReads { table, reads, probed_rows, columns, versions });
+            self.tables.len() - 1
+        });
+        let table_reads = &mut self.tables[index];
+        if table_reads.reads.len() + table_reads.probed_rows.len() >= self.max_read_count {
+            table_reads.merge_reads();
+        }
+        table_reads.columns = table_reads.columns.union(columns);
+        table_reads.versions = table_reads.versions.merge(versions);
+        self.next_number += 1;
+        (self.next_number - 1, table_reads)
+    }
+
+    fn find_table(&self, table: &Arc<TableSchema>) -> Option<usize> {
+        self.tables.iter().rposition(|reads| Arc::ptr_eq(&reads.table, table))
+    }
+
+    /// Ends the range of the read `number` at `last_key`, where its scan has stopped.
+    pub fn shorten_read(
+        &mut self,
+        table: &Arc<TableSchema>,
+        number: ReadNumber,
+        direction: Direction,
+        last_key: Key,
+        last_row_id: Option<RowId>,
+    ) {
+        let Some(table_index) = self.find_table(table) else { return };
+        let table_reads = &mut self.tables[table_index];
+        let Ok(index) = table_reads.reads.binary_search_by_key(&number, |(number, _)| *number)
+        else {
+            return;
+        };
+        let read = &mut table_reads.reads[index].1;
+        if !read.is_open {
+            return;
+        }
+        read.last_row = last_row_id.map(|row_id| (direction, row_id));
+        match direction {
+            Direction::Forward => read.range.end = Bound::Included(last_key),
+            Direction::Backward => read.range.start = Bound::Included(last_key),
+        }
+    }
+
+    /// Removes the reads from `first_number` on, which a restarted statement has made.
+    pub fn discard_reads(&mut self, first_number: ReadNumber) {
+        self.tables.retain_mut(|TableReads { reads, probed_rows, .. }| {
+            while reads.pop_if(|(number, _)| *number >= first_number).is_some() {}
+            while probed_rows.pop_if(|(number, ..)| *number >= first_number).is_some() {}
+            !reads.is_empty() || !probed_rows.is_empty()
+        });
+    }
+
+    pub fn add_newer_row(&mut self, table_id: TableId, row_id: RowId, change: NewerRow) {
+        let NewerRows { rows, columns } = self.newer_rows.entry(table_id).or_default();
+        let row = rows.entry(row_id).or_insert(change);
+        *row = NewerRow { columns: row.columns.union(change.columns), ..change };
+        *columns = columns.union(change.columns);
+    }
+
+    pub fn find_newer_row(&self, table_id: TableId, row_id: RowId) -> Option<NewerRow> {
+        self.newer_rows.get(&table_id)?.rows.get(&row_id).copied()
+    }
+
+    /// Returns the rows of `table_id` that differ in one of `columns`.
+    pub fn list_newer_rows(&self, table_id: TableId, columns: ColumnSet) -> Vec<RowId> {
+        let table =
+            self.newer_rows.get(&table_id).filter(|table| table.columns.intersects(columns));
+        let rows = table.into_iter().flat_map(|table| &table.rows);
+        rows.filter(|(_, row)| row.columns.intersects(columns)).map(|(&row_id, _)| row_id).collect()
+    }
+
+    /// Removes the reads, and returns a bounded summary of them for the history.
+    pub fn take_summary(&mut self) -> Vec<TableReads> {
+        let is_large = |table: &&mut TableReads| {
+            table.reads.len() > MAX_SUMMARY_READ_COUNT || !table.probed_rows.is_empty()
+        };
+        self.tables.iter_mut().filter(is_large).for_each(TableReads::merge_reads);
+        std::mem::take(&mut self.tables)
+    }
+
+    pub fn find_claim(&self, command_id: CommandId, table_id: TableId) -> Option<&Rc<Claim>> {
+        self.claims.get(&(command_id, table_id))
+    }
+
+    pub fn open_claim(&mut self, command_id: CommandId, table_id: TableId, time: u64) -> Rc<Claim> {
+        let create_claim = || {
+            let skipped_rows = RefCell::default();
+            Rc::new(Claim { time, has_reached_limit: Cell::new(false), skipped_rows })
+        };
+        self.claims.entry((command_id, table_id)).or_insert_with(create_claim).clone()
+    }
+}
+
+impl TableReads {
+    /// Replaces all reads with one of the whole table, which has the lowest of their numbers.
+    fn merge_reads(&mut self) {
+        let numbers = self.reads.drain(..).map(|(number, _)| number);
+        let number = numbers.chain(self.probed_rows.drain(..).map(|(number, ..)| number)).min();
+        let read = Read::new(AccessPath::Table, KeyRange::ALL, self.columns, self.versions);
+        self.reads = Vec::from_iter(number.map(|number| (number, read)));
+    }
+}

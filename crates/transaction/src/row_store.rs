@@ -1,0 +1,278 @@
+//! The interface through which statements read and write rows.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use celldb_sql_types::{Context, SqlError, SqlResult, SqlState, Value};
+
+use crate::{
+    ColumnSet, Command, Cursor, KeyRange, LockMode, RangeEstimate, Row, RowId, Savepoint,
+    SchemaChange, TableId, TableLockMode, TableSchema, WaitPolicy,
+};
+
+/// One transaction, as its statements see it.
+///
+/// Any method may block, and functions and triggers may call any of them between two calls of their
+/// statement. An error for which [`is_restart`] holds must pass all exception handlers.
+/// `context` supplies the ranks of enum labels, and is passed on to the callbacks.
+pub trait RowStore {
+    /// Starts a query or a modification, after it has locked `tables`. The command sees the writes
+    /// that precede this call, and no later one. A stable function shares the command of its caller.
+    fn begin_command(
+        &self,
+        kind: CommandKind,
+        tables: &[TableLock],
+        context: &dyn Context,
+    ) -> SqlResult<Command>;
+
+    /// Returns whether reads are validated. If not, [`open_cursor`](Self::open_cursor) needs no filter.
+    fn records_reads(&self) -> bool;
+
+    /// Returns a cursor that sees what `command` sees, for as long as it exists.
+    ///
+    /// The cursor does not apply `filter`. The caller promises that a row which fails it has no effect
+    /// on the statement, so that a concurrent change of such a row is no conflict.
+    fn open_cursor(
+        &self,
+        command: &Command,
+        scan: &Arc<ScanSpec>,
+        filter: Option<Rc<dyn RowFilter>>,
+    ) -> SqlResult<Cursor>;
+
+    /// Estimates the entries in `range`. This is not a read, and needs no command.
+    fn estimate_range(
+        &self,
+        table: &TableSchema,
+        path: AccessPath,
+        range: KeyRange<&[Value]>,
+        context: &dyn Context,
+    ) -> SqlResult<RangeEstimate>;
+
+    /// Returns up to `row_count` evenly spaced rows, for statistics. This is not a read either.
+    fn sample_rows(
+        &self,
+        table: &TableSchema,
+        row_count: usize,
+        context: &dyn Context,
+    ) -> SqlResult<Vec<Row>>;
+
+    /// Locks a row that a cursor of `command` has returned, and fetches its newest version.
+    fn lock_row(
+        &self,
+        command: &Command,
+        table: &Arc<TableSchema>,
+        row_id: RowId,
+        request: RowLockRequest,
+        context: &dyn Context,
+    ) -> SqlResult<LockOutcome>;
+
+    /// Reports that a `SKIP LOCKED` query of `command` on `table_id` has stopped at its `LIMIT`. See
+    /// [`Cursor::set_skips_locked_rows`].
+    fn record_limit_reached(&self, command: &Command, table_id: TableId);
+
+    /// Locks and checks the unique keys of `row`, and inserts it unless one is taken.
+    fn insert_row(
+        &self,
+        command: &Command,
+        table: &Arc<TableSchema>,
+        row: &Row,
+        context: &dyn Context,
+    ) -> SqlResult<WriteOutcome>;
+
+    /// Replaces a row, unless a changed unique key is taken. `old_row` must be its newest version, so
+    /// the caller locks it again after a `BEFORE` trigger. The lock is strengthened as needed.
+    fn update_row(
+        &self,
+        command: &Command,
+        table: &Arc<TableSchema>,
+        old_row: &LockedRow,
+        new_row: &Row,
+        context: &dyn Context,
+    ) -> SqlResult<WriteOutcome>;
+
+    /// Deletes a row. `old_row` is as for [`update_row`](Self::update_row).
+    fn delete_row(
+        &self,
+        command: &Command,
+        table: &Arc<TableSchema>,
+        old_row: &LockedRow,
+        context: &dyn Context,
+    ) -> SqlResult<()>;
+
+    /// Implements the test of `ON CONFLICT`: locks the key that `row` has in the unique index
+    /// `arbiter`, and looks it up in the newest state. `DO UPDATE` passes a `request` for that row.
+    fn find_conflict(
+        &self,
+        command: &Command,
+        table: &Arc<TableSchema>,
+        arbiter: AccessPath,
+        row: &[Value],
+        request: Option<RowLockRequest>,
+        context: &dyn Context,
+    ) -> SqlResult<Option<KeyConflict>>;
+
+    /// Applies `increment` to a row without reading the assigned columns. A cursor of `command` that
+    /// uses only the key columns has returned `row_id`. Returns whether the row still has that key.
+    ///
+    /// With [`CommandKind::SharedIncrement`], it may be applied as late as the commit.
+    fn increment_row(
+        &self,
+        command: &Command,
+        table: &Arc<TableSchema>,
+        row_id: RowId,
+        increment: Rc<dyn Increment>,
+        context: &dyn Context,
+    ) -> SqlResult<bool>;
+
+    /// Marks the current writes and locks. Dropping the result releases the savepoint.
+    fn create_savepoint(&self) -> SqlResult<Savepoint>;
+
+    /// Undoes the writes and schema changes since `savepoint`, and releases the locks. The commands,
+    /// cursors and savepoints that were created since then must not be used again.
+    fn roll_back_to(&self, savepoint: &Savepoint) -> SqlResult<()>;
+
+    /// Takes a lock for DDL or `LOCK TABLE`. Returns whether it is held, which it is if `should_wait`.
+    fn lock_table(&self, lock: TableLock, should_wait: bool) -> SqlResult<bool>;
+
+    /// Precedes each statement that changes the catalog, and takes its first `table_locks`. With
+    /// `is_temporary`, it changes only temporary objects, and stops no writer of another table.
+    fn begin_definition(&self, table_locks: &[TableLock], is_temporary: bool) -> SqlResult<()>;
+
+    /// Excludes all other writers, before DDL changes an object that any of them may use.
+    fn lock_database(&self) -> SqlResult<()>;
+
+    /// Changes the stored trees. Earlier commands keep seeing the previous ones, so a table is
+    /// rewritten by opening a cursor, dropping and creating the table, and inserting the rows.
+    fn change_schema(&self, change: SchemaChange<'_>, context: &dyn Context) -> SqlResult<()>;
+
+    /// Adds the entry of an existing row to an index that [`SchemaChange::CreateIndex`] has created.
+    /// It is fastest in the order of the keys. Returns `false` if a unique key is taken.
+    fn load_index_entry(
+        &self,
+        table: &TableSchema,
+        index_number: usize,
+        row_id: RowId,
+        row: &[Value],
+        context: &dyn Context,
+    ) -> SqlResult<bool>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CommandKind {
+    /// A query or an `INSERT` that locks no existing row.
+    Plain,
+    /// A command that may lock, update or delete existing rows.
+    Locking,
+    /// An increment for which no `CHECK` can fail.
+    SharedIncrement,
+    /// The check or the action of a foreign key. It sees the newest commit at every isolation level.
+    Constraint,
+    /// A scan by DDL of a table that it has locked. It sees the newest commit, and is not validated.
+    Definition,
+}
+
+/// A command needs `AccessShare` to read a table, `RowShare` to lock rows, and `RowExclusive` to write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TableLock {
+    pub table_id: TableId,
+    pub mode: TableLockMode,
+}
+
+/// A tree of a table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum AccessPath {
+    /// The table itself. Its key is one `Value::Int`, the [`RowId`].
+    Table,
+    /// An index number.
+    Index(usize),
+}
+
+/// The part of a scan that is the same for all executions of a plan.
+#[derive(Clone, Debug)]
+pub struct ScanSpec {
+    pub table: Arc<TableSchema>,
+    pub path: AccessPath,
+    /// The columns to decode, in ascending order of `column_index`. They count as read.
+    pub columns: Vec<ScanColumn>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ScanColumn {
+    pub column_index: usize,
+    /// The index of the value in the output of [`Cursor::fetch_row`].
+    pub output_index: usize,
+}
+
+/// An immutable condition on one table, with the parameter values of one execution.
+pub trait RowFilter {
+    /// `row` is a whole row. An error counts as a match.
+    fn matches_row(&self, row: &[Value], context: &dyn Context) -> SqlResult<bool>;
+}
+
+/// The assignments of an increment, with their operands already evaluated.
+pub trait Increment {
+    /// Returns the columns of the unique key that identifies the row.
+    fn get_key_columns(&self) -> ColumnSet;
+
+    /// Changes `row` and checks its constraints. It may be called several times, on different versions.
+    fn apply_to_row(&self, row: &mut [Value], context: &dyn Context) -> SqlResult<()>;
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct RowLockRequest {
+    /// `NoKeyUpdate` for an `UPDATE`, `Delete` for a `DELETE`, and otherwise that of the `FOR` clause.
+    pub mode: LockMode,
+    pub wait_policy: WaitPolicy,
+    /// All columns of the row that the command tests, returns or assigns, or that its constraints and
+    /// triggers can read.
+    pub used_columns: ColumnSet,
+}
+
+/// The newest version of a row on which the transaction holds a lock.
+#[derive(Clone, Debug, PartialEq)]
+pub struct LockedRow {
+    pub row_id: RowId,
+    pub values: Row,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum LockOutcome {
+    /// The used columns are as the command has seen them.
+    Locked(LockedRow),
+    /// Another transaction has changed a used column, and the caller must test its conditions again.
+    /// This occurs only at `READ COMMITTED`, in a statement that cannot restart.
+    Changed(LockedRow),
+    /// `SKIP LOCKED` skips the row, or it has been deleted under the conditions of `Changed`.
+    Skipped,
+    /// This transaction has updated or deleted the row since the command began: the command itself, or
+    /// else a function or a trigger. This is PostgreSQL's `TM_SelfModified`.
+    AlreadyModified { is_same_command: bool },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum WriteOutcome {
+    Written(RowId),
+    /// Nothing was written, because another row has the key of this tree.
+    Duplicate(AccessPath),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct KeyConflict {
+    /// The row that has the key, if a lock was requested.
+    pub locked_row: Option<LockedRow>,
+    /// Whether the command itself has written that row.
+    pub is_same_command: bool,
+}
+
+const RESTART_MESSAGE: &str = "the statement must restart on a newer snapshot";
+
+/// Returns the error that ends the current attempt of a top-level statement.
+pub fn create_restart_error() -> SqlError {
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, RESTART_MESSAGE)
+}
+
+/// Returns whether `error` is that of [`create_restart_error`].
+pub fn is_restart(error: &SqlError) -> bool {
+    error.state == SqlState::SERIALIZATION_FAILURE && error.message == RESTART_MESSAGE
+}

@@ -1,0 +1,212 @@
+//! What a transaction knows about a table. It is logical, so databases with equal schemas share it.
+
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use celldb_sql_types::{Context, SqlResult, StoredValue, Type, Value};
+
+use crate::AccessPath;
+use crate::key::{Key, create_row_key, encode_field};
+
+/// The catalog's id of a table. For a table lock, also that of a view or a sequence.
+pub type TableId = u32;
+
+/// The key of a row in its table. It is the value of [`TableSchema::row_id_column`] if there is one.
+/// Otherwise an insert obtains it from a counter, and it is final before the commit.
+pub type RowId = i64;
+
+/// One value for each of [`TableSchema::columns`].
+pub type Row = Arc<[Value]>;
+
+/// A "column index" or an "index number" is an offset into `columns` or `indexes`.
+#[derive(Clone, Debug)]
+pub struct TableSchema {
+    pub id: TableId,
+    pub columns: Vec<ColumnSchema>,
+    /// The index of the integer primary key column that is the [`RowId`]. That key has no entry in
+    /// `indexes`.
+    pub row_id_column: Option<usize>,
+    pub indexes: Vec<IndexSchema>,
+    /// Whether only one session can see the table, so that its writes need no serial order.
+    pub is_temporary: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ColumnSchema {
+    /// The catalog's id, which does not change when another column is dropped.
+    pub id: u32,
+    pub data_type: Type,
+}
+
+#[derive(Clone, Debug)]
+pub struct IndexSchema {
+    pub id: u32,
+    pub keys: Vec<KeySchema>,
+    pub uniqueness: Uniqueness,
+    /// The `WHERE` of a partial index.
+    pub predicate: Option<Arc<dyn RowExpression>>,
+    /// The columns that `keys` and `predicate` use.
+    pub used_columns: ColumnSet,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Uniqueness {
+    NotUnique,
+    NullsDistinct,
+    NullsNotDistinct,
+}
+
+/// Null is the lowest value of a key, so it comes last if `is_descending`.
+#[derive(Clone, Debug)]
+pub struct KeySchema {
+    pub source: KeySource,
+    pub data_type: Type,
+    pub is_descending: bool,
+}
+
+#[derive(Clone, Debug)]
+pub enum KeySource {
+    Column(usize),
+    Expression(Arc<dyn RowExpression>),
+}
+
+/// An immutable expression over a whole row. It is also evaluated outside statements, at commit.
+pub trait RowExpression: Debug + Send + Sync {
+    fn evaluate(&self, row: &[Value], context: &dyn Context) -> SqlResult<Value>;
+}
+
+impl TableSchema {
+    /// Returns the trees in which no two rows have the same key.
+    pub(crate) fn list_unique_paths(&self) -> impl Iterator<Item = AccessPath> {
+        let is_unique = |&number: &usize| self.indexes[number].uniqueness != Uniqueness::NotUnique;
+        let indexes = (0..self.indexes.len()).filter(is_unique).map(AccessPath::Index);
+        self.row_id_column.map(|_| AccessPath::Table).into_iter().chain(indexes)
+    }
+
+    /// Returns the columns that determine whether and where `path` has an entry for a row.
+    pub(crate) fn get_key_columns(&self, path: AccessPath) -> ColumnSet {
+        match path {
+            AccessPath::Table => self.row_id_column.into_iter().collect(),
+            AccessPath::Index(number) => self.indexes[number].used_columns,
+        }
+    }
+
+    pub(crate) fn get_index_id(&self, path: AccessPath) -> Option<u32> {
+        match path {
+            AccessPath::Table => None,
+            AccessPath::Index(number) => Some(self.indexes[number].id),
+        }
+    }
+
+    /// Returns the key of a row in `path`, or `None` if a partial index excludes the row.
+    pub(crate) fn compute_key(
+        &self,
+        path: AccessPath,
+        row_id: RowId,
+        row: &[Value],
+        context: &dyn Context,
+    ) -> SqlResult<Option<Key>> {
+        match path {
+            AccessPath::Table => Ok(Some(create_row_key(row_id))),
+            AccessPath::Index(number) => self.indexes[number].compute_key(row, context),
+        }
+    }
+
+    /// Returns the value of `row_id_column`, if the table has one.
+    pub(crate) fn find_row_id(&self, row: &[Value]) -> Option<RowId> {
+        row[self.row_id_column?].as_int()
+    }
+
+    /// Returns the key of `row` in the unique tree `path`, or `None` if it cannot be a duplicate.
+    pub(crate) fn compute_unique_key(
+        &self,
+        path: AccessPath,
+        row: &[Value],
+        context: &dyn Context,
+    ) -> SqlResult<Option<Key>> {
+        let AccessPath::Index(number) = path else {
+            return Ok(self.find_row_id(row).map(create_row_key));
+        };
+        let index = &self.indexes[number];
+        Ok(index.compute_key(row, context)?.filter(|key| index.requires_uniqueness(key)))
+    }
+}
+
+impl IndexSchema {
+    /// Returns whether at most one row may have `key`.
+    pub fn requires_uniqueness(&self, key: &Key) -> bool {
+        match self.uniqueness {
+            Uniqueness::NotUnique => false,
+            Uniqueness::NullsDistinct => !key.contains(&StoredValue::Null),
+            Uniqueness::NullsNotDistinct => true,
+        }
+    }
+
+    /// Returns the key of `row`, or `None` if the predicate excludes the row.
+    pub fn compute_key(&self, row: &[Value], context: &dyn Context) -> SqlResult<Option<Key>> {
+        if let Some(predicate) = &self.predicate
+            && !matches!(predicate.evaluate(row, context)?, Value::Bool(true))
+        {
+            return Ok(None);
+        }
+        let mut fields = Key::with_capacity(self.keys.len());
+        for key in &self.keys {
+            fields.push(match &key.source {
+                KeySource::Column(index) => encode_field(&row[*index], key.data_type, context)?,
+                KeySource::Expression(expression) => {
+                    encode_field(&expression.evaluate(row, context)?, key.data_type, context)?
+                }
+            });
+        }
+        Ok(Some(fields))
+    }
+
+    /// Returns whether a foreign key can refer to the index.
+    pub fn is_referenceable(&self) -> bool {
+        self.uniqueness != Uniqueness::NotUnique && !self.has_expression()
+    }
+
+    pub(crate) fn has_expression(&self) -> bool {
+        self.predicate.is_some()
+            || self.keys.iter().any(|key| matches!(key.source, KeySource::Expression(_)))
+    }
+}
+
+/// A set of column indexes. All indexes from 127 on are one member, which can only add conflicts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ColumnSet(u128);
+
+impl ColumnSet {
+    pub const EMPTY: Self = Self(0);
+    pub const ALL: Self = Self(u128::MAX);
+
+    /// Returns the columns in which two versions of a row differ.
+    pub fn from_difference(old_row: &[Value], new_row: &[Value]) -> Self {
+        let pairs = old_row.iter().zip(new_row).enumerate();
+        pairs.filter(|(_, (old, new))| old != new).map(|(index, _)| index).collect()
+    }
+
+    pub fn insert(&mut self, column_index: usize) {
+        self.0 |= 1 << column_index.min(u128::BITS as usize - 1);
+    }
+
+    pub fn union(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    pub fn intersects(self, other: Self) -> bool {
+        self.0 & other.0 != 0
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+}
+
+impl FromIterator<usize> for ColumnSet {
+    fn from_iter<I: IntoIterator<Item = usize>>(column_indexes: I) -> Self {
+        let mut columns = Self::EMPTY;
+        column_indexes.into_iter().for_each(|index| columns.insert(index));
+        columns
+    }
+}

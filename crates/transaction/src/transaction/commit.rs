@@ -1,0 +1,172 @@
+//! Validates a transaction, commits it and adds it to the history (TXN-5).
+
+use std::rc::Rc;
+
+use celldb_sql_types::{Context, SqlResult};
+
+use super::Transaction;
+use crate::history::CommittedChange;
+use crate::read_set::TableReads;
+use crate::write_set::{TableWrites, Write};
+use crate::{ColumnSet, Committer, Draft, LockMode, TableChanges, Version};
+
+impl Transaction {
+    /// Returns the new version, or `None` if the transaction has written nothing. Deferred checks and
+    /// triggers must have run. Whatever the result, the caller must then drop the transaction.
+    pub fn commit(
+        &self,
+        committer: &mut dyn Committer,
+        context: &dyn Context,
+    ) -> SqlResult<Option<Version>> {
+        self.publish_draft(None)?;
+        if !self.has_writes() {
+            return self.validate_at_snapshot(context).map(|()| None);
+        }
+        let is_serialized_at_commit = self.has_permanent_writes();
+        if !is_serialized_at_commit {
+            self.validate_at_snapshot(context)?;
+        }
+        let savepoint = self.mark_savepoint();
+        let (total_count, applied_count) = self.increments.get_counts();
+        loop {
+            self.lock_incremented_rows(LockMode::Increment)?;
+            while let Some(lock) = self.locks.find_revoked_commit_lock() {
+                self.locks.request_lock(lock, true)?;
+            }
+            committer.begin_attempt()?;
+            let head = self.open_head()?;
+            let head_version = head.get_version();
+            if is_serialized_at_commit
+                && !self.validate_reads(head_version, Some(&head), context)?
+            {
+                return Err(self.create_conflict_error());
+            }
+            self.write_pending_increments(context)?;
+            self.check_ignored_writers(context)?;
+            let changes = self.list_changes(committer, context)?;
+            let is_valid = || {
+                self.storage.get_head_version() == head_version
+                    && self.holds_increment_locks(total_count - applied_count)
+                    && self.locks.find_revoked_commit_lock().is_none()
+            };
+            let mut draft = self.draft.borrow_mut();
+            let draft_reference = draft.as_mut().map(|draft| &mut **draft as &mut dyn Draft);
+            if is_valid()
+                && let Some(version) =
+                    committer.try_commit(draft_reference, &changes, &is_valid, context)?
+            {
+                self.publish_commit(version);
+                return Ok(Some(version));
+            }
+            drop(draft);
+            self.undo_writes(&savepoint)?;
+        }
+    }
+
+    /// Returns whether a commit would change the database.
+    pub fn has_writes(&self) -> bool {
+        let writes = self.writes.borrow();
+        writes.draft_snapshot.is_some()
+            || self.pinning.has_unpublished_change.get()
+            || !writes.list_tables().is_empty()
+            || self.increments.has_pending()
+    }
+
+    fn has_permanent_writes(&self) -> bool {
+        let mut tables = self.writes.borrow().list_tables().into_iter();
+        tables.any(|writes| !writes.borrow().table.is_temporary)
+            || self.increments.has_pending()
+            || self.definition.has_changed_permanent_object.get()
+            || self.pinning.flushed_tables.borrow().values().any(|(table, _)| !table.is_temporary)
+    }
+
+    /// Fails if the reads of a transaction that nobody can observe have seen different states.
+    fn validate_at_snapshot(&self, context: &dyn Context) -> SqlResult<()> {
+        if self.reads.borrow().tables.is_empty() {
+            return Ok(());
+        }
+        let version = self.get_committed_state()?.snapshot.get_version();
+        match self.validate_reads(version, None, context)? {
+            true => Ok(()),
+            false => Err(self.create_conflict_error()),
+        }
+    }
+
+    /// Returns the final images, under the schemas of the newest commit.
+    fn list_changes(
+        &self,
+        committer: &mut dyn Committer,
+        context: &dyn Context,
+    ) -> SqlResult<Vec<TableChanges>> {
+        let tables = self.writes.borrow().list_tables();
+        let mut changes = Vec::with_capacity(tables.len());
+        for writes in tables {
+            let table_id = writes.borrow().table.id;
+            if self.get_table_versions(table_id).definition > self.first_write_version.get()
+                && !self.has_redefined_table(table_id)
+            {
+                self.adopt_schema(&committer.get_newest_schema(table_id)?, context)?;
+            }
+            let writes = writes.borrow();
+            let rows = writes.list_final_writes().into_iter().filter_map(Write::create_change);
+            changes.push(TableChanges { table: writes.table.clone(), rows: rows.collect() });
+        }
+        Ok(changes)
+    }
+
+    /// Fails if a transaction whose rows `SKIP LOCKED` has ignored has read what this one writes. It
+    /// would have to come both before and after this one.
+    fn check_ignored_writers(&self, context: &dyn Context) -> SqlResult<()> {
+        let (reads, write_set) = (self.reads.borrow(), self.writes.borrow());
+        for table_reads in reads.ignored_writers.iter().flat_map(|reads| reads.iter()) {
+            let mut is_affected = write_set.find_draft_snapshot(table_reads.table.id).is_some();
+            if let Some(writes) = write_set.find_table(table_reads.table.id) {
+                let writes = writes.borrow();
+                let changes = create_history_changes(&writes, 0, Rc::default()).map(Rc::new);
+                is_affected |= table_reads.is_affected_by(&Vec::from_iter(changes), context)?;
+            }
+            if is_affected {
+                return Err(self.create_conflict_error());
+            }
+        }
+        Ok(())
+    }
+
+    fn publish_commit(&self, version: Version) {
+        self.stop_retaining_history();
+        let history = &mut *self.manager.history.borrow_mut();
+        let writer_reads = history.has_readers().then(|| self.reads.borrow_mut().take_summary());
+        let writer_reads = writer_reads.map(Rc::new);
+        for writes in self.writes.borrow().list_tables() {
+            let writes = writes.borrow();
+            match writer_reads.clone() {
+                Some(reads) => create_history_changes(&writes, version, reads)
+                    .for_each(|change| history.add_change(change)),
+                None => history.add_unknown_changes(writes.table.id, version),
+            }
+        }
+        for &table_id in self.pinning.flushed_tables.borrow().keys() {
+            history.add_unknown_changes(table_id, version);
+        }
+        self.publish_definitions(history, version);
+        history.trim_changes(self.manager.limits.history_bytes);
+    }
+}
+
+fn create_history_changes(
+    writes: &TableWrites,
+    version: Version,
+    writer_reads: Rc<Vec<TableReads>>,
+) -> impl Iterator<Item = CommittedChange> {
+    writes.list_final_writes().into_iter().filter_map(move |write| {
+        let images = write.stored_row.as_ref().zip(write.new_row.as_ref());
+        Some(CommittedChange {
+            version,
+            table: writes.table.clone(),
+            row: write.create_change()?,
+            updated_columns: images.map(|(old, new)| ColumnSet::from_difference(old, new)),
+            claim_time: write.claim_time,
+            writer_reads: writer_reads.clone(),
+        })
+    })
+}

@@ -1,0 +1,213 @@
+//! Updates that change a row without reading it.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use celldb_sql_types::{Context, SqlResult};
+
+use super::Transaction;
+use super::row_locks::create_row_lock;
+use crate::command::CommandId;
+use crate::locks::{Acquisition, Lock};
+use crate::read_set::{NewerRow, Read, ReadVersions};
+use crate::{
+    ColumnSet, Command, CommandKind, Increment, LockMode, Row, RowChange, RowId, RowStore,
+    TableSchema,
+};
+
+/// Bounds the work that each attempt to commit repeats.
+const MAX_PENDING_COUNT: usize = 256;
+
+#[derive(Default)]
+pub(super) struct SharedIncrements {
+    /// In the order of their commands.
+    list: RefCell<Vec<SharedIncrement>>,
+    /// The number of leading ones that have become ordinary writes.
+    applied_count: Cell<usize>,
+}
+
+struct SharedIncrement {
+    command_id: CommandId,
+    table: Arc<TableSchema>,
+    row_id: RowId,
+    /// The version in which the command has found the key.
+    found_row: Row,
+    increment: Rc<dyn Increment>,
+}
+
+impl SharedIncrement {
+    fn create_lock(&self, mode: LockMode) -> Lock {
+        create_row_lock(self.table.id, self.row_id, mode)
+    }
+}
+
+impl SharedIncrements {
+    /// Returns the numbers of all increments and of the applied ones.
+    pub fn get_counts(&self) -> (usize, usize) {
+        (self.list.borrow().len(), self.applied_count.get())
+    }
+
+    pub fn restore_counts(&self, (total_count, applied_count): (usize, usize)) {
+        self.list.borrow_mut().truncate(total_count);
+        self.applied_count.set(applied_count);
+    }
+
+    pub fn has_pending(&self) -> bool {
+        self.applied_count.get() < self.list.borrow().len()
+    }
+}
+
+fn compute_row(increment: &dyn Increment, row: &Row, context: &dyn Context) -> SqlResult<Row> {
+    let mut new_row = row.clone();
+    increment.apply_to_row(Arc::make_mut(&mut new_row), context)?;
+    Ok(new_row)
+}
+
+impl Transaction {
+    pub(super) fn add_increment(
+        &self,
+        command: &Command,
+        table: &Arc<TableSchema>,
+        row_id: RowId,
+        increment: Rc<dyn Increment>,
+        context: &dyn Context,
+    ) -> SqlResult<bool> {
+        let (total_count, applied_count) = self.increments.get_counts();
+        let may_share = command.0.kind == CommandKind::SharedIncrement;
+        let is_written = self.visit_last_write(table.id, row_id, |_| ()).is_some();
+        let is_shared = may_share
+            && !is_written
+            && !table.is_temporary
+            && !self.is_pinned(table.id)
+            && total_count - applied_count < MAX_PENDING_COUNT;
+        // A written row has no pending increment, and needs no further lock.
+        if !(is_shared || (may_share && is_written)) {
+            self.apply_shared_increments(context)?;
+        }
+        let mode = if is_shared { LockMode::Increment } else { LockMode::NoKeyUpdate };
+        self.hold_row_lock(table.id, create_row_lock(table.id, row_id, mode), true)?;
+        let newest = self.read_newest_row(command, table, row_id, context)?;
+        let has_lost_key = newest.has_changed(increment.get_key_columns());
+        let Some(row) = newest.values.filter(|_| !has_lost_key) else {
+            return self.handle_conflict().map(|()| false);
+        };
+        let new_row = compute_row(&*increment, &row, context).or_else(|error| {
+            if newest.change.is_some() && self.is_serializable() {
+                self.restart_on_newer_snapshot()?;
+            }
+            self.record_row_read(command, table, row_id, ColumnSet::ALL, newest.version);
+            Err(error)
+        })?;
+        let command_id = command.0.id;
+        if is_shared {
+            let table = table.clone();
+            let shared = SharedIncrement { command_id, table, row_id, found_row: row, increment };
+            self.increments.list.borrow_mut().push(shared);
+            return Ok(true);
+        }
+        self.adopt_schema(table, context)?;
+        let change = RowChange { row_id, old_row: Some(row), new_row: Some(new_row) };
+        self.add_write(command_id, table, change, context)?;
+        self.limit_table_size(table, context).map(|()| true)
+    }
+
+    /// Locks the rows of the pending increments exclusively, and makes the increments ordinary writes.
+    #[inline]
+    pub(super) fn apply_shared_increments(&self, context: &dyn Context) -> SqlResult<()> {
+        if !self.increments.has_pending() {
+            return Ok(());
+        }
+        self.lock_incremented_rows(LockMode::NoKeyUpdate)?;
+        let first_index = self.increments.applied_count.get();
+        self.write_pending_increments(context)?;
+        if self.records_reads() {
+            let list = self.increments.list.borrow();
+            for shared in &list[first_index..] {
+                self.record_later_change(shared);
+            }
+        }
+        Ok(())
+    }
+
+    /// Records how other transactions have changed a row while its increment was pending.
+    fn record_later_change(&self, shared: &SharedIncrement) {
+        let SharedIncrement { table, row_id, found_row, .. } = shared;
+        let stored_row = self.visit_last_write(table.id, *row_id, |write| write.stored_row.clone());
+        if let Some(stored_row) = stored_row.flatten() {
+            let columns = ColumnSet::from_difference(found_row, &stored_row);
+            if !columns.is_empty() {
+                let change = NewerRow { version: self.storage.get_head_version(), columns };
+                self.reads.borrow_mut().add_newer_row(table.id, *row_id, change);
+            }
+        }
+    }
+
+    /// Requests `mode` for each pending increment, in order. Before a wait it releases the shared locks
+    /// of the later ones, so that it does not wait against the order of its statements.
+    pub(super) fn lock_incremented_rows(&self, mode: LockMode) -> SqlResult<()> {
+        let list = self.increments.list.borrow();
+        let pending = &list[self.increments.applied_count.get()..];
+        let request_lock = |lock, should_wait| match mode {
+            // The transaction has listed this lock since its first grant.
+            LockMode::Increment => {
+                Ok(self.locks.request_lock(lock, should_wait)? != Acquisition::Blocked)
+            }
+            _ => self.locks.hold_lock(lock, should_wait),
+        };
+        for (index, shared) in pending.iter().enumerate() {
+            if request_lock(shared.create_lock(mode), false)? {
+                continue;
+            }
+            let mut locks = pending.iter().map(|shared| shared.create_lock(LockMode::Increment));
+            let earlier_locks = Vec::from_iter(locks.by_ref().take(index + 1));
+            let later_locks = locks.filter(|lock| !earlier_locks.contains(lock));
+            later_locks.for_each(|lock| self.locks.release_lock(lock));
+            request_lock(shared.create_lock(mode), true)?;
+        }
+        Ok(())
+    }
+
+    /// Returns `false` if another transaction has revoked the lock of one of the last `count` increments.
+    pub(super) fn holds_increment_locks(&self, count: usize) -> bool {
+        let list = self.increments.list.borrow();
+        let is_held =
+            |shared: &SharedIncrement| self.locks.is_held(shared.create_lock(LockMode::Increment));
+        list.iter().rev().take(count).all(is_held)
+    }
+
+    /// Applies the pending increments to the newest versions of their rows.
+    pub(super) fn write_pending_increments(&self, context: &dyn Context) -> SqlResult<()> {
+        let list = self.increments.list.borrow();
+        for shared in &list[self.increments.applied_count.get()..] {
+            let SharedIncrement { command_id, ref table, row_id, .. } = *shared;
+            let row = match self.visit_last_write(table.id, row_id, |write| write.new_row.clone()) {
+                Some(row) => row,
+                None => self.open_newest_state(table.id)?.read_row(table, row_id, context)?,
+            };
+            // A transaction that has revoked the lock may have deleted the row or changed its key.
+            let key_columns = shared.increment.get_key_columns();
+            let has_key = |row: &Row| {
+                !ColumnSet::from_difference(&shared.found_row, row).intersects(key_columns)
+            };
+            let row = row.filter(has_key).ok_or_else(|| self.create_conflict_error())?;
+            let new_row = compute_row(&*shared.increment, &row, context).or_else(|error| {
+                if self.records_reads() {
+                    let validated = self.get_committed_state()?.snapshot.get_version();
+                    let observed = self.storage.get_head_version();
+                    let read = Read::from_row(
+                        row_id,
+                        ColumnSet::ALL,
+                        ReadVersions { validated, observed },
+                    );
+                    self.reads.borrow_mut().add_read(table, read);
+                }
+                Err(error)
+            })?;
+            let change = RowChange { row_id, old_row: Some(row), new_row: Some(new_row) };
+            self.add_write(command_id, table, change, context)?;
+            self.increments.applied_count.update(|count| count + 1);
+        }
+        Ok(())
+    }
+}

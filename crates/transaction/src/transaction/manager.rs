@@ -1,0 +1,91 @@
+//! The state that the transactions of one database share.
+
+use std::cell::RefCell;
+
+use celldb_sql_types::{SqlResult, sql_error};
+use rustc_hash::FxHashMap;
+
+use crate::history::History;
+use crate::locks::LockTable;
+use crate::{RowId, TableId};
+
+/// The sizes at which a transaction changes its strategy. None of them changes an answer.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// With this many row and key locks on one table, a transaction tries to pin the table.
+    pub pinning_lock_count: usize,
+    /// With this many bytes of writes to one table, it tries to pin the table, and moves them to the draft.
+    pub buffered_bytes: usize,
+    /// At this multiple of either limit, it waits for the table instead of continuing with row locks.
+    pub waiting_factor: usize,
+    /// More reads of one table count as a read of all its rows.
+    pub read_count: usize,
+    /// The row images that the database keeps for validation. Older reads are repeated instead.
+    pub history_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            pinning_lock_count: 20_000,
+            buffered_bytes: 16 << 20,
+            waiting_factor: 50,
+            read_count: 65_536,
+            history_bytes: 8 << 20,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct TransactionManager {
+    pub locks: LockTable,
+    pub(crate) history: RefCell<History>,
+    pub(crate) limits: Limits,
+    row_id_counters: RefCell<FxHashMap<TableId, RowIdCounter>>,
+}
+
+/// Gives open inserts different row ids, and none that an open snapshot has for a deleted row.
+#[derive(Default)]
+struct RowIdCounter {
+    last_row_id: RowId,
+    covers_stored_rows: bool,
+}
+
+impl TransactionManager {
+    pub fn new(limits: Limits) -> Self {
+        Self { limits, ..Self::default() }
+    }
+
+    /// `find_max_row_id` returns the highest stored row id, and may block.
+    pub(super) fn allocate_row_id(
+        &self,
+        table_id: TableId,
+        find_max_row_id: impl FnOnce() -> SqlResult<Option<RowId>>,
+    ) -> SqlResult<RowId> {
+        let is_ready = |counter: &RowIdCounter| counter.covers_stored_rows;
+        let is_ready = self.row_id_counters.borrow().get(&table_id).is_some_and(is_ready);
+        let max_row_id = if is_ready { None } else { find_max_row_id()? };
+        let counters = &mut *self.row_id_counters.borrow_mut();
+        let counter = counters.entry(table_id).or_default();
+        let last_row_id = (counter.last_row_id.max(max_row_id.unwrap_or(0)).checked_add(1))
+            .ok_or_else(|| {
+                sql_error!(PROGRAM_LIMIT_EXCEEDED, "table {table_id} has no row id left")
+            })?;
+        *counter = RowIdCounter { last_row_id, covers_stored_rows: true };
+        Ok(last_row_id)
+    }
+
+    /// Precedes the deletion of `row_id`.
+    pub(super) fn reserve_row_id(&self, table_id: TableId, row_id: RowId) {
+        let counters = &mut *self.row_id_counters.borrow_mut();
+        let counter = counters.entry(table_id).or_default();
+        counter.last_row_id = counter.last_row_id.max(row_id);
+    }
+
+    /// Follows the appearance of a row whose id has not come from the counter.
+    pub(super) fn invalidate_row_id_counter(&self, table_id: TableId) {
+        if let Some(counter) = self.row_id_counters.borrow_mut().get_mut(&table_id) {
+            counter.covers_stored_rows = false;
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! One transaction. Each submodule implements one part of it.
+
+mod commit;
+mod definition;
+mod increments;
+mod manager;
+mod pinning;
+mod row_locks;
+mod savepoint;
+mod snapshot;
+mod statement;
+mod statistics;
+mod store;
+mod unique_keys;
+mod writes;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use celldb_sql_types::{SqlError, SqlResult, sql_error};
+
+use crate::command::CommandId;
+use crate::lock_set::LockSet;
+use crate::locks::{Lock, LockOwner, LockTarget, LockWaiter};
+use crate::read_set::ReadSet;
+use crate::write_set::{WriteNumber, WriteSet};
+use crate::{Draft, Storage, Version};
+use definition::DefinitionState;
+use increments::SharedIncrements;
+pub use manager::{Limits, TransactionManager};
+use pinning::PinningState;
+pub use savepoint::Savepoint;
+use snapshot::SnapshotState;
+use statement::StatementState;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Isolation {
+    /// Also `REPEATABLE READ`.
+    #[default]
+    Serializable,
+    ReadCommitted,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TransactionOptions {
+    pub isolation: Isolation,
+    /// A promise that the transaction writes only temporary tables, so that it needs no read set.
+    pub is_read_only: bool,
+}
+
+/// The session of a transaction.
+pub trait TransactionHost: LockWaiter {
+    fn get_lock_owner(&self) -> Rc<LockOwner>;
+
+    /// Precedes each wait for a lock on `target`, and returns its timeout.
+    fn begin_lock_wait(&self, target: LockTarget) -> Option<Duration>;
+
+    /// Ends the transaction's hold of a lock from [`Transaction::add_advisory_lock`]. Returns `false`
+    /// if the session still holds it.
+    fn end_advisory_lock(&self, _lock: Lock) -> bool {
+        true
+    }
+
+    /// Reports the total memory of the write set, the read set and the locks.
+    fn set_memory_usage(&self, _byte_count: usize) -> SqlResult<()> {
+        Ok(())
+    }
+}
+
+/// Dropping it is a rollback.
+pub struct Transaction {
+    manager: Rc<TransactionManager>,
+    storage: Rc<dyn Storage>,
+    host: Rc<dyn TransactionHost>,
+    options: TransactionOptions,
+    snapshot: SnapshotState,
+    statement: StatementState,
+    next_command_id: Cell<CommandId>,
+    /// Each open command has a clone: of the first if it is `Plain`, and otherwise of the second.
+    command_counters: [Rc<()>; 2],
+    reads: Rc<RefCell<ReadSet>>,
+    writes: RefCell<Rc<WriteSet>>,
+    next_write_number: Cell<WriteNumber>,
+    increments: SharedIncrements,
+    pinning: PinningState,
+    definition: DefinitionState,
+    draft: RefCell<Option<Box<dyn Draft>>>,
+    /// Whether it holds the database lock, as every transaction that writes or locks rows does.
+    is_writer: Cell<bool>,
+    /// The newest commit at the time when it took that lock.
+    first_write_version: Cell<Version>,
+    /// The last field, so that the draft is dropped under its locks.
+    locks: LockSet,
+}
+
+impl Transaction {
+    /// Begins a transaction without blocking. Its first statement takes the snapshot.
+    pub fn new(
+        manager: Rc<TransactionManager>,
+        storage: Rc<dyn Storage>,
+        host: Rc<dyn TransactionHost>,
+        options: TransactionOptions,
+    ) -> Self {
+        Self {
+            locks: LockSet::new(manager.clone(), host.clone()),
+            reads: Rc::new(RefCell::new(ReadSet::new(manager.limits.read_count))),
+            manager,
+            storage,
+            host,
+            options,
+            snapshot: SnapshotState::default(),
+            statement: StatementState::default(),
+            next_command_id: Cell::new(0),
+            command_counters: Default::default(),
+            writes: RefCell::default(),
+            next_write_number: Cell::new(0),
+            increments: SharedIncrements::default(),
+            pinning: PinningState::default(),
+            definition: DefinitionState::default(),
+            draft: RefCell::default(),
+            is_writer: Cell::new(false),
+            first_write_version: Cell::new(0),
+        }
+    }
+
+    pub fn get_options(&self) -> TransactionOptions {
+        self.options
+    }
+
+    /// Makes a rollback or the end of the transaction release `lock`, which the session has acquired.
+    pub fn add_advisory_lock(&self, lock: Lock) {
+        self.locks.add_lock(lock);
+        self.allow_snapshot_advance();
+    }
+
+    fn is_serializable(&self) -> bool {
+        self.options.isolation == Isolation::Serializable
+    }
+
+    #[cold]
+    fn create_conflict_error(&self) -> SqlError {
+        let error = sql_error!(
+            SERIALIZATION_FAILURE,
+            "could not serialize access due to concurrent update"
+        );
+        if !self.is_snapshot_frozen() {
+            return error.with_hint("The transaction might succeed if retried.");
+        }
+        error.with_hint(
+            "Retry the transaction. To avoid this error, lock the rows before the first sequence \
+             value, time or transaction id, send the transaction in one round trip, or use READ \
+             COMMITTED.",
+        )
+    }
+}
+
+impl Drop for Transaction {
+    fn drop(&mut self) {
+        self.stop_retaining_history();
+        self.invalidate_row_id_counters();
+    }
+}

@@ -1,0 +1,245 @@
+//! Large transactions, which lock whole tables and move their writes to the draft.
+//!
+//! Each table is pinned by itself, so a bulk load leaves the other tables of its transaction open to
+//! other writers.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use celldb_sql_types::{Context, SqlError, SqlResult, count_steps};
+use rangemap::RangeInclusiveMap;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::Transaction;
+use crate::command::CommandId;
+use crate::locks::Lock;
+use crate::write_set::WriteNumber;
+use crate::{Draft, RowId, RowStore, Snapshot, TableId, TableLock, TableLockMode, TableSchema};
+
+/// The approximate memory of a lock in the lock table and in the transaction.
+const LOCK_BYTES: usize = 160;
+/// The cost of writing one row to the draft, in the steps of [`count_steps`].
+const STEPS_PER_WRITE: usize = 16;
+
+/// The command that has last written each row that is now in the draft.
+pub(super) type FlushedWriters = FxHashMap<TableId, RangeInclusiveMap<RowId, CommandId>>;
+
+#[derive(Default)]
+pub(super) struct PinningState {
+    /// The row and key locks that have been granted for each table.
+    lock_counts: RefCell<SmallVec<[(TableId, usize); 4]>>,
+    /// Whether the tables that the transaction only reads are kept unchanged, so that it does not fail
+    /// validation after a long time.
+    pub protects_reads: Cell<bool>,
+    /// Kept only for the commands that were open at a flush, and can meet such a row again.
+    pub flushed_writers: RefCell<Option<Rc<FlushedWriters>>>,
+    /// For each table, the schema and the next write number at its last flush.
+    pub flushed_tables: RefCell<FxHashMap<TableId, (Arc<TableSchema>, WriteNumber)>>,
+    /// Whether the draft differs from the last snapshot of it.
+    pub has_unpublished_change: Cell<bool>,
+    /// Whether a change of the draft has failed, and has not been undone.
+    has_partial_change: Cell<bool>,
+}
+
+fn create_page_lock(table_id: TableId, mode: TableLockMode) -> Lock {
+    Lock::on_pages(TableLock { table_id, mode })
+}
+
+impl Transaction {
+    /// Returns whether no other transaction can lock or write a row of `table_id`.
+    pub(super) fn is_pinned(&self, table_id: TableId) -> bool {
+        self.locks.has_lasting_lock(create_page_lock(table_id, TableLockMode::Exclusive))
+    }
+
+    /// Takes a row or key lock that belongs to `table_id`. Returns whether the row is protected.
+    pub(super) fn hold_row_lock(
+        &self,
+        table_id: TableId,
+        lock: Lock,
+        should_wait: bool,
+    ) -> SqlResult<bool> {
+        if self.is_pinned(table_id) {
+            return Ok(true);
+        }
+        let lock_count = self.locks.get_lock_count();
+        let is_held = self.locks.hold_lock(lock, should_wait)?;
+        let added_count = self.locks.get_lock_count() - lock_count;
+        let lock_counts = &mut *self.pinning.lock_counts.borrow_mut();
+        match lock_counts.iter_mut().find(|(id, _)| *id == table_id) {
+            Some((_, count)) => *count += added_count,
+            None => lock_counts.push((table_id, added_count)),
+        }
+        Ok(is_held)
+    }
+
+    /// Follows each write and row lock. Pins `table` and flushes its writes, once they are many.
+    pub(super) fn limit_table_size(
+        &self,
+        table: &TableSchema,
+        context: &dyn Context,
+    ) -> SqlResult<()> {
+        let limits = &self.manager.limits;
+        let writes = self.writes.borrow().find_table(table.id);
+        let byte_count = writes.map_or(0, |writes| writes.borrow().byte_count);
+        let find_count = |&(id, count): &(TableId, usize)| (id == table.id).then_some(count);
+        let granted_count = self.pinning.lock_counts.borrow().iter().find_map(find_count);
+        let lock_count = granted_count.unwrap_or(0).min(self.locks.get_lock_count());
+        if byte_count >= limits.buffered_bytes || lock_count >= limits.pinning_lock_count {
+            let factor =
+                (byte_count / limits.buffered_bytes).max(lock_count / limits.pinning_lock_count);
+            if self.pin_table(table, factor >= limits.waiting_factor, context)?
+                && byte_count >= limits.buffered_bytes
+            {
+                self.change_table(table.id, context, |_| Ok(()))?;
+            }
+        }
+        self.report_memory_usage()
+    }
+
+    pub(super) fn report_memory_usage(&self) -> SqlResult<()> {
+        let lock_bytes =
+            (self.locks.get_lock_count() + self.increments.get_counts().0) * LOCK_BYTES;
+        let read_bytes = self.reads.borrow().get_byte_count();
+        self.host.set_memory_usage(lock_bytes + read_bytes + self.writes.borrow().get_byte_count())
+    }
+
+    /// Returns whether `table` is pinned. A wait could deadlock two large transactions that PostgreSQL
+    /// runs side by side, so it is the last resort.
+    fn pin_table(
+        &self,
+        table: &TableSchema,
+        should_wait: bool,
+        context: &dyn Context,
+    ) -> SqlResult<bool> {
+        if self.is_pinned(table.id) {
+            return Ok(true);
+        }
+        let protects_reads = self.records_reads() && !table.is_temporary;
+        let mut locks = vec![create_page_lock(table.id, TableLockMode::Exclusive)];
+        if protects_reads {
+            let reads = self.reads.borrow();
+            let table_ids = reads.tables.iter().map(|reads| reads.table.id);
+            let table_ids = table_ids.filter(|&table_id| !self.locks.locks_rows_of(table_id));
+            locks.extend(table_ids.map(|id| create_page_lock(id, TableLockMode::Share)));
+        }
+        if should_wait {
+            self.locks.hold_lasting_lock(Lock::MAINTENANCE)?;
+            locks.into_iter().try_for_each(|lock| self.locks.hold_lasting_lock(lock))?;
+        } else if !self.locks.try_hold_together(locks.into_iter()) {
+            return Ok(false);
+        }
+        if protects_reads {
+            self.pinning.protects_reads.set(true);
+            let head = self.open_head()?;
+            if !self.validate_reads(head.get_version(), Some(&head), context)? {
+                self.restart_on_newer_snapshot()?;
+            }
+        }
+        Ok(true)
+    }
+
+    /// Stops the writers of the `tables` that a large transaction or one with DDL only reads.
+    pub(super) fn protect_read_tables(&self, tables: &[TableLock]) -> SqlResult<()> {
+        if !self.pinning.protects_reads.get() {
+            return Ok(());
+        }
+        for table in tables.iter().filter(|table| !self.locks.locks_rows_of(table.table_id)) {
+            self.locks.hold_lasting_lock(create_page_lock(table.table_id, TableLockMode::Share))?;
+        }
+        Ok(())
+    }
+
+    /// Moves the writes to `table_id` to the draft, and calls `change`. No other transaction must be
+    /// able to commit to that table.
+    pub(super) fn change_table<T>(
+        &self,
+        table_id: TableId,
+        context: &dyn Context,
+        change: impl FnOnce(&mut dyn Draft) -> SqlResult<T>,
+    ) -> SqlResult<T> {
+        let is_in_draft = self.writes.borrow().find_draft_snapshot(table_id).is_some();
+        let output = self.modify_draft(|draft| {
+            if !is_in_draft {
+                draft.advance_to_head()?;
+            }
+            self.flush_writes(table_id, draft, context)?;
+            change(draft)
+        })?;
+        self.publish_draft(Some(table_id)).map(|()| output)
+    }
+
+    fn flush_writes(
+        &self,
+        table_id: TableId,
+        draft: &mut dyn Draft,
+        context: &dyn Context,
+    ) -> SqlResult<()> {
+        let Some(writes) = self.writes.borrow().find_table(table_id) else { return Ok(()) };
+        let writes = writes.borrow();
+        let flushed_writers = &mut *self.pinning.flushed_writers.borrow_mut();
+        let mut writers = None;
+        if self.has_open_locking_command() {
+            let tables = Rc::make_mut(flushed_writers.get_or_insert_default());
+            writers = Some(tables.entry(table_id).or_default());
+        } else {
+            *flushed_writers = None;
+        }
+        for write in writes.list_final_writes() {
+            count_steps(STEPS_PER_WRITE)?;
+            if let Some(change) = write.create_change() {
+                draft.write_row(&writes.table, &change, context)?;
+            }
+            if let Some(writers) = &mut writers {
+                writers.insert(write.row_id..=write.row_id, write.command_id);
+            }
+        }
+        let flush = (writes.table.clone(), self.next_write_number.get());
+        self.pinning.flushed_tables.borrow_mut().insert(table_id, flush);
+        Ok(())
+    }
+
+    /// Calls `modify`. No command sees its changes before [`publish_draft`](Self::publish_draft).
+    pub(super) fn modify_draft<T>(
+        &self,
+        modify: impl FnOnce(&mut dyn Draft) -> SqlResult<T>,
+    ) -> SqlResult<T> {
+        self.check_draft()?;
+        let draft = &mut *self.draft.borrow_mut();
+        let draft = match draft {
+            Some(draft) => draft,
+            None => {
+                self.begin_writing()?;
+                self.locks.hold_lasting_lock(Lock::MAINTENANCE)?;
+                draft.insert(self.storage.create_draft()?)
+            }
+        };
+        self.pinning.has_unpublished_change.set(true);
+        modify(&mut **draft).inspect_err(|_| self.pinning.has_partial_change.set(true))
+    }
+
+    /// Lets later commands see the draft, which has all writes to `table_id`.
+    pub(super) fn publish_draft(&self, table_id: Option<TableId>) -> SqlResult<()> {
+        if self.pinning.has_unpublished_change.get() {
+            let snapshot = self.modify_draft(|draft| draft.create_snapshot())?;
+            self.writes.replace_with(|writes| Rc::new(writes.create_successor(snapshot, table_id)));
+            self.pinning.has_unpublished_change.set(false);
+        }
+        Ok(())
+    }
+
+    pub(super) fn restore_draft(&self, snapshot: Option<&Rc<dyn Snapshot>>) -> SqlResult<()> {
+        self.pinning.has_partial_change.set(false);
+        self.modify_draft(|draft| draft.restore_snapshot(snapshot))?;
+        self.pinning.has_unpublished_change.set(false);
+        Ok(())
+    }
+
+    pub(super) fn check_draft(&self) -> SqlResult<()> {
+        match self.pinning.has_partial_change.get() {
+            true => Err(SqlError::internal("a failed write of this transaction was not undone")),
+            false => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Locks a row, and compares its newest version with the one that the command has seen.
+
+use std::sync::Arc;
+
+use celldb_sql_types::{Context, SqlResult, sql_error};
+
+use super::Transaction;
+use crate::command::CommandId;
+use crate::locks::{Lock, LockTarget, Mode};
+use crate::read_set::{NewerRow, Read, ReadVersions};
+use crate::write_set::{SharedTableWrites, Write, WriteNumber};
+use crate::{
+    ColumnSet, Command, LockMode, LockOutcome, LockedRow, Row, RowId, RowLockRequest, RowStore,
+    TableId, TableSchema, Version, WaitPolicy,
+};
+
+pub(super) struct NewestRow {
+    /// `None` if the row has been deleted.
+    pub values: Option<Row>,
+    /// How other transactions have changed the row since the command's snapshot.
+    pub change: Option<NewerRow>,
+    /// The newest commit that `values` can reflect.
+    pub version: Version,
+}
+
+pub(super) fn create_row_lock(table_id: TableId, row_id: RowId, mode: LockMode) -> Lock {
+    Lock { target: LockTarget::Row(table_id, row_id), mode: Mode::Row(mode) }
+}
+
+impl Transaction {
+    /// Passes the last write to a row that is still in the write set to `visit`.
+    pub(super) fn visit_last_write<T>(
+        &self,
+        table_id: TableId,
+        row_id: RowId,
+        visit: impl FnOnce(&Write) -> T,
+    ) -> Option<T> {
+        let writes = self.writes.borrow().find_table(table_id)?;
+        writes.borrow().find_write(row_id, WriteNumber::MAX).map(visit)
+    }
+
+    /// Returns the command that has written a row since `command` began.
+    pub(super) fn find_later_writer(
+        &self,
+        command: &Command,
+        table_id: TableId,
+        row_id: RowId,
+    ) -> Option<CommandId> {
+        let get_writer =
+            |write: &Write| (write.number >= command.0.end_number).then_some(write.command_id);
+        self.visit_last_write(table_id, row_id, get_writer).unwrap_or_else(|| {
+            let flushed_writers = self.pinning.flushed_writers.borrow();
+            let writer_id = *flushed_writers.as_ref()?.get(&table_id)?.get(&row_id)?;
+            (writer_id >= command.0.id).then_some(writer_id)
+        })
+    }
+
+    pub(super) fn lock_existing_row(
+        &self,
+        command: &Command,
+        table: &Arc<TableSchema>,
+        row_id: RowId,
+        request: RowLockRequest,
+        context: &dyn Context,
+    ) -> SqlResult<LockOutcome> {
+        self.apply_shared_increments(context)?;
+        if let Some(writer_id) = self.find_later_writer(command, table.id, row_id) {
+            return Ok(LockOutcome::AlreadyModified { is_same_command: writer_id == command.0.id });
+        }
+        let lock = create_row_lock(table.id, row_id, request.mode);
+        if !self.hold_row_lock(table.id, lock, request.wait_policy == WaitPolicy::Wait)? {
+            if request.wait_policy == WaitPolicy::NoWait {
+                return Err(sql_error!(LOCK_NOT_AVAILABLE, "could not obtain lock on row"));
+            }
+            if let Some(claim) = self.reads.borrow().find_claim(command.0.id, table.id) {
+                claim.skipped_rows.borrow_mut().insert(row_id);
+            }
+            return Ok(LockOutcome::Skipped);
+        }
+        let newest = self.read_newest_row(command, table, row_id, context)?;
+        let has_conflict = newest.has_changed(request.used_columns);
+        // `FOR KEY SHARE` does not keep the other columns from changing again.
+        if newest.change.is_some() && request.mode != LockMode::KeyShare {
+            self.restart_on_newer_snapshot()?;
+        }
+        if has_conflict {
+            self.handle_conflict()?;
+        }
+        self.record_row_read(command, table, row_id, request.used_columns, newest.version);
+        self.limit_table_size(table, context)?;
+        Ok(match newest.values.map(|values| LockedRow { row_id, values }) {
+            Some(row) if has_conflict => LockOutcome::Changed(row),
+            Some(row) => LockOutcome::Locked(row),
+            None => LockOutcome::Skipped,
+        })
+    }
+
+    /// Reads the newest version of a locked row.
+    pub(super) fn read_newest_row(
+        &self,
+        command: &Command,
+        table: &TableSchema,
+        row_id: RowId,
+        context: &dyn Context,
+    ) -> SqlResult<NewestRow> {
+        let snapshot = command.0.select_snapshot(table.id);
+        let known_change = self.reads.borrow().find_newer_row(table.id, row_id);
+        let known_change =
+            known_change.filter(|change| change.version > command.0.snapshot_version);
+        let own_row = self.visit_last_write(table.id, row_id, |write| write.new_row.clone());
+        if let Some(values) = own_row {
+            let version =
+                known_change.map_or(0, |change| change.version).max(snapshot.get_version());
+            return Ok(NewestRow { values, change: known_change, version });
+        }
+        let newest_state = self.open_newest_state(table.id)?;
+        let (values, version) =
+            (newest_state.read_row(table, row_id, context)?, newest_state.get_version());
+        // A row that the command has seen in the write set is now in the draft.
+        let is_flushed = |writes: SharedTableWrites| {
+            writes.borrow().find_write(row_id, command.0.end_number).is_some()
+        };
+        if self.get_table_versions(table.id).any_row <= snapshot.get_version()
+            || command.0.writes.find_table(table.id).is_some_and(is_flushed)
+        {
+            return Ok(NewestRow { values, change: known_change, version });
+        }
+        let columns = match (snapshot.read_row(table, row_id, context)?, &values) {
+            (Some(old_row), Some(new_row)) => ColumnSet::from_difference(&old_row, new_row),
+            _ => ColumnSet::ALL,
+        };
+        let change = (!columns.is_empty()).then_some(NewerRow { version, columns });
+        if let Some(change) = change.filter(|_| self.records_reads()) {
+            self.reads.borrow_mut().add_newer_row(table.id, row_id, change);
+        }
+        Ok(NewestRow { values, change, version })
+    }
+
+    pub(super) fn record_row_read(
+        &self,
+        command: &Command,
+        table: &Arc<TableSchema>,
+        row_id: RowId,
+        columns: ColumnSet,
+        observed: Version,
+    ) {
+        if self.records_reads() {
+            let versions = ReadVersions { validated: command.0.snapshot_version, observed };
+            self.reads.borrow_mut().add_read(table, Read::from_row(row_id, columns, versions));
+        }
+    }
+}
+
+impl NewestRow {
+    /// Returns whether another transaction has deleted the row, or changed one of `columns`.
+    pub fn has_changed(&self, columns: ColumnSet) -> bool {
+        self.change.is_some_and(|change| {
+            change.columns == ColumnSet::ALL || change.columns.intersects(columns)
+        })
+    }
+}

@@ -1,0 +1,75 @@
+//! Savepoints, for `SAVEPOINT`, exception handlers and failed statements.
+
+use std::rc::Rc;
+
+use celldb_sql_types::SqlResult;
+
+use super::Transaction;
+use super::pinning::FlushedWriters;
+use crate::read_set::{Read, ReadVersions};
+use crate::write_set::{WriteNumber, WriteSet};
+use crate::{AccessPath, ColumnSet, KeyRange, RowStore};
+
+/// It keeps the state of the draft alive, if the transaction has one.
+#[derive(Clone)]
+pub struct Savepoint {
+    writes: Rc<WriteSet>,
+    next_write_number: WriteNumber,
+    flushed_writers: Option<Rc<FlushedWriters>>,
+    increment_counts: (usize, usize),
+    pub(super) lock_count: usize,
+}
+
+impl Transaction {
+    pub(super) fn mark_savepoint(&self) -> Savepoint {
+        Savepoint {
+            writes: self.writes.borrow().clone(),
+            next_write_number: self.next_write_number.get(),
+            flushed_writers: self.pinning.flushed_writers.borrow().clone(),
+            increment_counts: self.increments.get_counts(),
+            lock_count: self.locks.get_lock_count(),
+        }
+    }
+
+    pub(super) fn undo_writes(&self, savepoint: &Savepoint) -> SqlResult<()> {
+        let current = self.writes.replace(savepoint.writes.clone());
+        savepoint.writes.undo_writes(savepoint.next_write_number);
+        self.pinning.flushed_writers.replace(savepoint.flushed_writers.clone());
+        self.increments.restore_counts(savepoint.increment_counts);
+        if Rc::ptr_eq(&current, &savepoint.writes) && !self.pinning.has_unpublished_change.get() {
+            return Ok(());
+        }
+        drop(current);
+        self.invalidate_row_id_counters();
+        self.restore_draft(savepoint.writes.draft_snapshot.as_ref())
+    }
+
+    /// Records what the success of the writes since `savepoint` has revealed (TXN-3).
+    pub(super) fn convert_writes_to_reads(&self, savepoint: &Savepoint) -> SqlResult<()> {
+        let first_number = savepoint.next_write_number;
+        if !self.records_reads() || first_number == self.next_write_number.get() {
+            return Ok(());
+        }
+        let validated = self.get_committed_state()?.snapshot.get_version();
+        let versions = ReadVersions { validated, observed: self.storage.get_head_version() };
+        let reads = &mut *self.reads.borrow_mut();
+        for writes in self.writes.borrow().list_tables() {
+            let writes = writes.borrow();
+            for write in writes.list_writes_from(first_number) {
+                let Some(new_row) = &write.new_row else { continue };
+                reads.add_probed_row(&writes.table, new_row, versions);
+                if let Some(stored_row) = &write.stored_row {
+                    let columns = ColumnSet::from_difference(stored_row, new_row);
+                    reads.add_read(&writes.table, Read::from_row(write.row_id, columns, versions));
+                }
+            }
+        }
+        for (table, end_number) in self.pinning.flushed_tables.borrow().values() {
+            if *end_number > first_number {
+                let read = Read::new(AccessPath::Table, KeyRange::ALL, ColumnSet::ALL, versions);
+                reads.add_read(table, read);
+            }
+        }
+        Ok(())
+    }
+}

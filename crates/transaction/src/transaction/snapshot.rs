@@ -1,0 +1,170 @@
+//! Takes, advances and freezes the snapshot (TXN-4).
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use celldb_sql_types::{Context, SqlResult};
+
+use super::Transaction;
+use crate::command::{CommittedState, RedefinedTables};
+use crate::history::TableVersions;
+use crate::validation::Validation;
+use crate::{RowStore, Snapshot, TableId, Version};
+
+#[derive(Default)]
+pub(super) struct SnapshotState {
+    committed: RefCell<Option<CommittedState>>,
+    /// The last result of [`Transaction::open_head`] in this statement.
+    head: RefCell<Option<Rc<dyn Snapshot>>>,
+    /// The version after which the history keeps its changes for this transaction.
+    retained_version: Cell<Option<Version>>,
+    pub is_frozen: Cell<bool>,
+    /// Whether a read conflicts with a later commit, so that no attempt to advance can succeed.
+    pub has_conflict: Cell<bool>,
+    pub has_opened_cursor: Cell<bool>,
+    /// Whether the transaction has taken a lock. One that only reads keeps its first snapshot.
+    may_advance: Cell<bool>,
+}
+
+impl Transaction {
+    /// Must precede the first sequence value, time or transaction id. Only a restart of the running
+    /// statement undoes it.
+    pub fn freeze_snapshot(&self) -> SqlResult<()> {
+        if self.is_serializable() && !self.is_snapshot_frozen() {
+            self.get_committed_state()?;
+            self.snapshot.is_frozen.set(true);
+        }
+        Ok(())
+    }
+
+    pub fn is_snapshot_frozen(&self) -> bool {
+        self.snapshot.is_frozen.get()
+    }
+
+    /// Follows a lock, so that later commands can see what its previous holder has committed.
+    pub fn allow_snapshot_advance(&self) {
+        self.snapshot.may_advance.set(true);
+    }
+
+    /// Returns the state whose catalog the running statement must use.
+    pub fn get_catalog_snapshot(&self) -> SqlResult<Rc<dyn Snapshot>> {
+        self.publish_draft(None)?;
+        match &self.writes.borrow().draft_snapshot {
+            Some(snapshot) => Ok(snapshot.clone()),
+            None => Ok(self.get_committed_state()?.get_catalog_snapshot().clone()),
+        }
+    }
+
+    pub(super) fn get_committed_state(&self) -> SqlResult<CommittedState> {
+        if let Some(committed) = &*self.snapshot.committed.borrow() {
+            return Ok(committed.clone());
+        }
+        if self.records_reads() && self.snapshot.retained_version.get().is_none() {
+            let version = self.storage.get_head_version();
+            self.manager.history.borrow_mut().add_reader(version);
+            self.snapshot.retained_version.set(Some(version));
+        }
+        let committed = CommittedState::new(self.open_head()?);
+        Ok(self.snapshot.committed.borrow_mut().insert(committed).clone())
+    }
+
+    pub(super) fn stop_retaining_history(&self) {
+        if let Some(version) = self.snapshot.retained_version.take() {
+            self.manager.history.borrow_mut().remove_reader(version);
+        }
+    }
+
+    /// Returns the state after the newest commit.
+    pub(super) fn open_head(&self) -> SqlResult<Rc<dyn Snapshot>> {
+        if let Some(head) = &*self.snapshot.head.borrow()
+            && head.get_version() == self.storage.get_head_version()
+        {
+            return Ok(head.clone());
+        }
+        let head = self.storage.open_snapshot()?;
+        self.snapshot.head.replace(Some(head.clone()));
+        Ok(head)
+    }
+
+    /// Returns the state that has the newest stored rows of `table_id`.
+    pub(super) fn open_newest_state(&self, table_id: TableId) -> SqlResult<Rc<dyn Snapshot>> {
+        let draft_snapshot = self.writes.borrow().find_draft_snapshot(table_id).cloned();
+        draft_snapshot.map_or_else(|| self.open_head(), Ok)
+    }
+
+    /// Follows a statement, so that an idle transaction keeps no page version that it cannot need.
+    pub(super) fn close_unneeded_snapshots(&self) {
+        self.snapshot.head.take();
+        if !self.is_serializable() {
+            self.snapshot.committed.take();
+        }
+    }
+
+    pub(super) fn get_table_versions(&self, table_id: TableId) -> TableVersions {
+        self.manager.history.borrow().get_versions(table_id)
+    }
+
+    /// Moves the snapshot to the newest commit, if the isolation level permits it.
+    pub(super) fn advance_snapshot(&self, context: &dyn Context) -> SqlResult<()> {
+        let SnapshotState { committed, is_frozen, has_conflict, .. } = &self.snapshot;
+        // An open command may still read the old snapshot, which only validation can reconcile.
+        let is_fixed = self.is_serializable()
+            && (self.snapshot.has_opened_cursor.get() || self.has_open_command())
+            && !(self.records_reads() && self.snapshot.may_advance.get());
+        if is_fixed
+            || is_frozen.get()
+            || has_conflict.get()
+            || self.get_committed_state()?.snapshot.get_version() == self.storage.get_head_version()
+        {
+            return Ok(());
+        }
+        let head = self.open_head()?;
+        if self.validate_reads(head.get_version(), Some(&head), context)? {
+            committed.replace(Some(CommittedState::new(head)));
+            if !self.has_open_command() {
+                self.reads.borrow_mut().newer_rows.clear();
+            }
+        } else {
+            // An open cursor may yet stop before the changed row.
+            has_conflict.set(!self.has_open_command());
+        }
+        Ok(())
+    }
+
+    /// Moves a writer whose snapshot precedes a schema change to the newest catalog.
+    pub(super) fn advance_catalog(&self) -> SqlResult<()> {
+        let committed = self.get_committed_state()?;
+        let definition_version = self.manager.history.borrow().definition_version;
+        if !self.is_writer.get()
+            || definition_version <= committed.get_catalog_snapshot().get_version()
+        {
+            return Ok(());
+        }
+        let snapshot = self.open_head()?;
+        let table_ids =
+            self.manager.history.borrow().list_redefined_tables(committed.snapshot.get_version());
+        let redefined = Some(Rc::new(RedefinedTables { snapshot, table_ids }));
+        self.snapshot.committed.replace(Some(CommittedState { redefined, ..committed }));
+        Ok(())
+    }
+
+    /// Returns whether no commit up to `version` conflicts with a read. `state` is the state at
+    /// `version`, unless that is the snapshot.
+    pub(super) fn validate_reads(
+        &self,
+        version: Version,
+        state: Option<&Rc<dyn Snapshot>>,
+        context: &dyn Context,
+    ) -> SqlResult<bool> {
+        let open_states = |table_id| {
+            let snapshot = self.get_committed_state()?.snapshot;
+            let state = state.cloned().map_or_else(|| self.open_head(), Ok)?;
+            let is_redefined = self.has_redefined_table(table_id)
+                || self.get_table_versions(table_id).definition > snapshot.get_version();
+            Ok((!is_redefined).then_some([snapshot, state]))
+        };
+        let history = &self.manager.history;
+        let validation = Validation { history, version, open_states: &open_states, context };
+        self.reads.borrow_mut().validate_reads(&validation)
+    }
+}

@@ -1,0 +1,218 @@
+//! Top-level statements, their restarts and their commands.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use celldb_sql_types::{Context, SqlError, SqlResult};
+
+use super::Transaction;
+use crate::command::CommandState;
+use crate::locks::{Lock, LockTarget, Mode};
+use crate::{
+    Command, CommandKind, RowStore, TableId, TableLock, TableLockMode, Version,
+    create_restart_error,
+};
+
+/// After this many restarts, a `READ COMMITTED` statement checks each changed row again instead.
+const MAX_READ_COMMITTED_RESTART_COUNT: u32 = 8;
+/// Each restart keeps its locks, so only a statement that locks many busy rows gets this far.
+const MAX_SERIALIZABLE_RESTART_COUNT: u32 = 256;
+
+#[derive(Default)]
+pub(super) struct StatementState {
+    is_restartable: Cell<bool>,
+    /// Whether the next attempt would have a newer snapshot.
+    is_refreshable: Cell<bool>,
+    needs_restart: Cell<bool>,
+    /// The commit whose catalog the statement uses, while it runs.
+    catalog_version: Cell<Option<Version>>,
+}
+
+impl Transaction {
+    /// Calls `attempt`, which compiles and executes a top-level statement, until it needs no restart.
+    /// An error undoes the statement's writes, and releases its locks.
+    pub fn run_statement<T>(
+        &self,
+        context: &dyn Context,
+        mut attempt: impl FnMut() -> SqlResult<T>,
+    ) -> SqlResult<T> {
+        let mut output = None;
+        let result =
+            self.run_attempts(context, &mut || attempt().map(|value| output = Some(value)));
+        self.statement.is_restartable.set(false);
+        self.statement.catalog_version.set(None);
+        self.finish_definition();
+        self.close_unneeded_snapshots();
+        result.map(|()| output.expect("the last attempt has succeeded"))
+    }
+
+    fn run_attempts(
+        &self,
+        context: &dyn Context,
+        attempt: &mut dyn FnMut() -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        let StatementState { is_restartable, is_refreshable, needs_restart, .. } = &self.statement;
+        let (savepoint, was_frozen) = (self.create_savepoint()?, self.is_snapshot_frozen());
+        let first_read_number = self.reads.borrow().get_next_number();
+        let max_restart_count = match self.is_serializable() {
+            true => MAX_SERIALIZABLE_RESTART_COUNT,
+            false => MAX_READ_COMMITTED_RESTART_COUNT,
+        };
+        let mut restart_count = 0;
+        let result = loop {
+            let head_version = self.storage.get_head_version();
+            let result = self.begin_attempt(context).and_then(|snapshot_version| {
+                let has_advanced = restart_count == 0 || snapshot_version >= head_version;
+                is_restartable.set(true);
+                is_refreshable
+                    .set(!was_frozen && has_advanced && restart_count < max_restart_count);
+                attempt()
+            });
+            if !needs_restart.take() {
+                break result.and_then(|()| self.report_memory_usage());
+            }
+            if !is_restartable.get() {
+                break Err(self.create_conflict_error());
+            }
+            restart_count += 1;
+            if let Err(error) = self.undo_writes(&savepoint) {
+                break Err(error);
+            }
+            self.locks.retain_later_locks(savepoint.lock_count);
+            self.reads.borrow_mut().discard_reads(first_read_number);
+            self.snapshot.is_frozen.set(was_frozen);
+            self.snapshot.has_conflict.set(false);
+        };
+        if restart_count > 0 {
+            self.locks.release_optional_locks();
+        }
+        if result.is_err() {
+            self.roll_back_to(&savepoint)?;
+        }
+        result
+    }
+
+    /// Returns the version of the snapshot.
+    fn begin_attempt(&self, context: &dyn Context) -> SqlResult<Version> {
+        self.check_draft()?;
+        self.advance_snapshot(context)?;
+        self.advance_catalog()?;
+        let committed = self.get_committed_state()?;
+        self.statement.catalog_version.set(Some(committed.get_catalog_snapshot().get_version()));
+        Ok(committed.snapshot.get_version())
+    }
+
+    /// Must precede the first effect of the running statement that cannot be undone, such as a row
+    /// that leaves the server.
+    pub fn forbid_restart(&self) {
+        self.statement.is_restartable.set(false);
+    }
+
+    /// Fails with a restart if the statement's next attempt can see a newer snapshot.
+    pub(super) fn restart_on_newer_snapshot(&self) -> SqlResult<()> {
+        let StatementState { is_restartable, is_refreshable, .. } = &self.statement;
+        match is_restartable.get() && is_refreshable.get() {
+            true => Err(self.request_restart()),
+            false => Ok(()),
+        }
+    }
+
+    /// Follows the discovery that the statement depends on a commit after its snapshot.
+    pub(super) fn handle_conflict(&self) -> SqlResult<()> {
+        self.restart_on_newer_snapshot()?;
+        if self.is_serializable() { Err(self.create_conflict_error()) } else { Ok(()) }
+    }
+
+    fn request_restart(&self) -> SqlError {
+        self.statement.needs_restart.set(true);
+        create_restart_error()
+    }
+
+    /// Restarts the statement if its catalog precedes the commit `definition_version`.
+    pub(super) fn check_catalog(&self, definition_version: Version) -> SqlResult<()> {
+        match self.statement.catalog_version.get() {
+            Some(version) if version < definition_version => Err(self.request_restart()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Restarts the statement if it would use a newer definition of `table_id` than its catalog has.
+    pub(super) fn check_definition(
+        &self,
+        table_id: TableId,
+        snapshot_version: Version,
+    ) -> SqlResult<()> {
+        let history = self.manager.history.borrow();
+        let catalog_version = self.statement.catalog_version.get().unwrap_or(Version::MAX);
+        if history.definition_version <= catalog_version
+            || (!self.is_writer.get() && snapshot_version <= catalog_version)
+        {
+            return Ok(());
+        }
+        let table_version = history.get_versions(table_id).definition;
+        self.check_catalog(table_version.max(history.global_definition_version))
+    }
+
+    /// Must precede any write or row lock.
+    pub(super) fn begin_writing(&self) -> SqlResult<()> {
+        if !self.is_writer.get() {
+            self.locks
+                .hold_lasting_lock(Lock { target: LockTarget::Database, mode: Mode::SHARED })?;
+            self.is_writer.set(true);
+            self.first_write_version.set(self.storage.get_head_version());
+            self.allow_snapshot_advance();
+        }
+        Ok(())
+    }
+
+    pub(super) fn start_command(
+        &self,
+        kind: CommandKind,
+        tables: &[TableLock],
+        context: &dyn Context,
+    ) -> SqlResult<Command> {
+        self.publish_draft(None)?;
+        if kind != CommandKind::SharedIncrement {
+            self.apply_shared_increments(context)?;
+        }
+        if tables.iter().any(|table| table.mode != TableLockMode::AccessShare) {
+            self.begin_writing()?;
+        }
+        let sees_head = matches!(kind, CommandKind::Constraint | CommandKind::Definition);
+        for &table in tables {
+            match self.is_writer.get() {
+                true => self.locks.open_table(table)?,
+                false => self.locks.wait_until_readable(table.table_id)?,
+            }
+        }
+        if !sees_head {
+            self.protect_read_tables(tables)?;
+        }
+        self.advance_snapshot(context)?;
+        let mut committed = self.get_committed_state()?;
+        let snapshot_version = committed.snapshot.get_version();
+        if sees_head {
+            (committed.snapshot, committed.redefined) = (self.open_head()?, None);
+        }
+        for table in tables {
+            self.check_definition(table.table_id, snapshot_version)?;
+        }
+        Ok(Command(Rc::new(CommandState {
+            id: self.next_command_id.replace(self.next_command_id.get() + 1),
+            kind,
+            committed,
+            snapshot_version,
+            writes: self.writes.borrow().clone(),
+            end_number: self.next_write_number.get(),
+            _counter: self.command_counters[usize::from(kind != CommandKind::Plain)].clone(),
+        })))
+    }
+
+    pub(super) fn has_open_command(&self) -> bool {
+        self.command_counters.iter().any(|counter| Rc::strong_count(counter) > 1)
+    }
+
+    pub(super) fn has_open_locking_command(&self) -> bool {
+        Rc::strong_count(&self.command_counters[1]) > 1
+    }
+}

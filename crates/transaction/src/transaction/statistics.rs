@@ -1,0 +1,47 @@
+//! Estimates for the planner, which include the transaction's own inserts.
+
+use celldb_sql_types::{Context, SqlResult};
+
+use super::Transaction;
+use crate::{AccessPath, Key, KeyOrder, KeyRange, RangeEstimate, Row, TableSchema};
+
+/// An estimate tests this many of the inserts.
+const SAMPLED_INSERT_COUNT: usize = 64;
+
+impl Transaction {
+    pub(super) fn estimate_entries(
+        &self,
+        table: &TableSchema,
+        path: AccessPath,
+        range: &KeyRange<Key>,
+        context: &dyn Context,
+    ) -> SqlResult<RangeEstimate> {
+        let mut estimate = self.get_catalog_snapshot()?.estimate_range(table, path, range)?;
+        let Some(writes) = self.writes.borrow().find_table(table.id) else { return Ok(estimate) };
+        let (writes, order) = (writes.borrow(), KeyOrder::new(table, path));
+        let (inserts, weight) = writes.sample_inserts(SAMPLED_INSERT_COUNT);
+        for (row_id, row) in inserts {
+            let key = table.compute_key(path, row_id, row, context)?;
+            if key.is_some_and(|key| order.locate_key(&key, range).is_eq()) {
+                estimate.entry_count += weight as f64;
+            }
+        }
+        Ok(estimate)
+    }
+
+    pub(super) fn sample_table(
+        &self,
+        table: &TableSchema,
+        row_count: usize,
+        context: &dyn Context,
+    ) -> SqlResult<Vec<Row>> {
+        let mut rows = self.get_catalog_snapshot()?.sample_rows(table, row_count, context)?;
+        if let Some(writes) = self.writes.borrow().find_table(table.id) {
+            let missing_count = row_count.saturating_sub(rows.len());
+            rows.extend(
+                writes.borrow().sample_inserts(missing_count).0.map(|(_, row)| row.clone()),
+            );
+        }
+        Ok(rows)
+    }
+}

@@ -1,0 +1,171 @@
+//! The entry points of [`RowStore`].
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use celldb_sql_types::{Context, SqlResult, Value};
+
+use super::Transaction;
+use crate::{
+    AccessPath, Command, CommandKind, Cursor, Increment, KeyConflict, KeyRange, LockOutcome,
+    LockedRow, RangeEstimate, Row, RowFilter, RowId, RowLockRequest, RowStore, Savepoint, ScanSpec,
+    SchemaChange, TableId, TableLock, TableSchema, WriteOutcome,
+};
+
+impl RowStore for Transaction {
+    fn begin_command(
+        &self,
+        kind: CommandKind,
+        tables: &[TableLock],
+        context: &dyn Context,
+    ) -> SqlResult<Command> {
+        self.start_command(kind, tables, context)
+    }
+
+    fn records_reads(&self) -> bool {
+        self.is_serializable() && !self.options.is_read_only
+    }
+
+    fn open_cursor(
+        &self,
+        command: &Command,
+        scan: &Arc<ScanSpec>,
+        filter: Option<Rc<dyn RowFilter>>,
+    ) -> SqlResult<Cursor> {
+        self.check_definition(scan.table.id, command.0.snapshot_version)?;
+        self.snapshot.has_opened_cursor.set(true);
+        let mut cursor = Cursor::new(command, scan)?;
+        if self.records_reads() && command.0.kind != CommandKind::Definition {
+            cursor.record_reads(&self.manager, &self.reads, filter);
+        }
+        Ok(cursor)
+    }
+
+    fn estimate_range(
+        &self,
+        table: &TableSchema,
+        path: AccessPath,
+        range: KeyRange<&[Value]>,
+        context: &dyn Context,
+    ) -> SqlResult<RangeEstimate> {
+        self.estimate_entries(table, path, &range.encode(table, path, context)?, context)
+    }
+
+    fn sample_rows(
+        &self,
+        table: &TableSchema,
+        row_count: usize,
+        context: &dyn Context,
+    ) -> SqlResult<Vec<Row>> {
+        self.sample_table(table, row_count, context)
+    }
+
+    fn lock_row(
+        &self,
+        command: &Command,
+        table: &Arc<TableSchema>,
+        row_id: RowId,
+        request: RowLockRequest,
+        context: &dyn Context,
+    ) -> SqlResult<LockOutcome> {
+        self.lock_existing_row(command, table, row_id, request, context)
+    }
+
+    fn record_limit_reached(&self, command: &Command, table_id: TableId) {
+        if let Some(claim) = self.reads.borrow().find_claim(command.0.id, table_id) {
+            claim.has_reached_limit.set(true);
+        }
+    }
+
+    fn insert_row(
+        &self,
+        command: &Command,
+        table: &Arc<TableSchema>,
+        row: &Row,
+        context: &dyn Context,
+    ) -> SqlResult<WriteOutcome> {
+        self.write_row(command, table, None, row, context)
+    }
+
+    fn update_row(
+        &self,
+        command: &Command,
+        table: &Arc<TableSchema>,
+        old_row: &LockedRow,
+        new_row: &Row,
+        context: &dyn Context,
+    ) -> SqlResult<WriteOutcome> {
+        self.write_row(command, table, Some(old_row), new_row, context)
+    }
+
+    fn delete_row(
+        &self,
+        command: &Command,
+        table: &Arc<TableSchema>,
+        old_row: &LockedRow,
+        context: &dyn Context,
+    ) -> SqlResult<()> {
+        self.remove_row(command, table, old_row, context)
+    }
+
+    fn find_conflict(
+        &self,
+        command: &Command,
+        table: &Arc<TableSchema>,
+        arbiter: AccessPath,
+        row: &[Value],
+        request: Option<RowLockRequest>,
+        context: &dyn Context,
+    ) -> SqlResult<Option<KeyConflict>> {
+        self.find_key_conflict(command, table, arbiter, row, request, context)
+    }
+
+    fn increment_row(
+        &self,
+        command: &Command,
+        table: &Arc<TableSchema>,
+        row_id: RowId,
+        increment: Rc<dyn Increment>,
+        context: &dyn Context,
+    ) -> SqlResult<bool> {
+        self.add_increment(command, table, row_id, increment, context)
+    }
+
+    fn create_savepoint(&self) -> SqlResult<Savepoint> {
+        self.publish_draft(None).map(|()| self.mark_savepoint())
+    }
+
+    fn roll_back_to(&self, savepoint: &Savepoint) -> SqlResult<()> {
+        self.convert_writes_to_reads(savepoint)?;
+        self.undo_writes(savepoint)?;
+        self.locks.release_later_locks(savepoint.lock_count);
+        self.report_memory_usage()
+    }
+
+    fn lock_table(&self, lock: TableLock, should_wait: bool) -> SqlResult<bool> {
+        self.lock_relation(lock, should_wait)
+    }
+
+    fn begin_definition(&self, table_locks: &[TableLock], is_temporary: bool) -> SqlResult<()> {
+        self.start_definition(table_locks, is_temporary)
+    }
+
+    fn lock_database(&self) -> SqlResult<()> {
+        self.lock_global_objects()
+    }
+
+    fn change_schema(&self, change: SchemaChange<'_>, context: &dyn Context) -> SqlResult<()> {
+        self.change_trees(change, context)
+    }
+
+    fn load_index_entry(
+        &self,
+        table: &TableSchema,
+        index_number: usize,
+        row_id: RowId,
+        row: &[Value],
+        context: &dyn Context,
+    ) -> SqlResult<bool> {
+        self.modify_draft(|draft| draft.load_index_entry(table, index_number, row_id, row, context))
+    }
+}

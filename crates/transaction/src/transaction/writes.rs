@@ -1,0 +1,199 @@
+//! Inserts, updates and deletes.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use celldb_sql_types::{Context, SqlError, SqlResult};
+
+use super::Transaction;
+use super::row_locks::create_row_lock;
+use super::unique_keys::{UniqueKey, create_key_lock};
+use crate::command::CommandId;
+use crate::key::IndexEntry;
+use crate::write_set::{Write, WriteNumber};
+use crate::{
+    AccessPath, ColumnSet, Command, KeyOrder, LockMode, LockedRow, Row, RowChange, RowStore,
+    TableSchema, WriteOutcome,
+};
+
+impl Transaction {
+    /// Inserts `new_row`, or replaces `old_row` with it.
+    pub(super) fn write_row(
+        &self,
+        command: &Command,
+        table: &Arc<TableSchema>,
+        old_row: Option<&LockedRow>,
+        new_row: &Row,
+        context: &dyn Context,
+    ) -> SqlResult<WriteOutcome> {
+        self.apply_shared_increments(context)?;
+        self.adopt_schema(table, context)?;
+        if let Some(path) = self.claim_new_keys(command, table, old_row, new_row, context)? {
+            if self.records_reads() {
+                let versions = self.get_probe_versions(command);
+                self.reads.borrow_mut().add_probed_row(table, new_row, versions);
+            }
+            return Ok(WriteOutcome::Duplicate(path));
+        }
+        let row_id = match (table.row_id_column, old_row) {
+            (Some(_), _) => {
+                self.manager.invalidate_row_id_counter(table.id);
+                let create_error = || SqlError::internal("the row id of a new row is null");
+                table.find_row_id(new_row).ok_or_else(create_error)?
+            }
+            (None, Some(old_row)) => old_row.row_id,
+            (None, None) => self.manager.allocate_row_id(table.id, || {
+                self.open_newest_state(table.id)?.find_max_row_id(table)
+            })?,
+        };
+        let mut change = RowChange { row_id, old_row: None, new_row: Some(new_row.clone()) };
+        match old_row {
+            Some(old_row) if old_row.row_id == row_id => {
+                change.old_row = Some(old_row.values.clone())
+            }
+            Some(old_row) => {
+                self.add_write(command.0.id, table, create_deletion(old_row), context)?
+            }
+            None => {}
+        }
+        self.add_write(command.0.id, table, change, context)?;
+        self.limit_table_size(table, context)?;
+        Ok(WriteOutcome::Written(row_id))
+    }
+
+    /// Locks `old_row` for the change, and the unique keys that `new_row` adds. Returns the tree of a
+    /// key that is taken.
+    fn claim_new_keys(
+        &self,
+        command: &Command,
+        table: &Arc<TableSchema>,
+        old_row: Option<&LockedRow>,
+        new_row: &Row,
+        context: &dyn Context,
+    ) -> SqlResult<Option<AccessPath>> {
+        let mut changed_columns = ColumnSet::ALL;
+        if let Some(old_row) = old_row {
+            self.strengthen_lock(table, old_row, LockMode::NoKeyUpdate)?;
+            changed_columns = ColumnSet::from_difference(&old_row.values, new_row);
+        }
+        for path in table.list_unique_paths() {
+            if old_row.is_some() && !changed_columns.intersects(table.get_key_columns(path)) {
+                continue;
+            }
+            let key = table.compute_unique_key(path, new_row, context)?;
+            if let Some(old_row) = old_row {
+                let is_referenceable = match path {
+                    AccessPath::Table => true,
+                    AccessPath::Index(number) => table.indexes[number].is_referenceable(),
+                };
+                if is_referenceable {
+                    self.strengthen_lock(table, old_row, LockMode::Delete)?;
+                }
+                let old_key = table.compute_unique_key(path, &old_row.values, context)?;
+                if let (Some(old_key), Some(key)) = (&old_key, &key)
+                    && KeyOrder::new(table, path).compare_keys(old_key, key).is_eq()
+                {
+                    continue;
+                }
+            }
+            if let Some(key) = key
+                && !self.claim_key(&UniqueKey { command, table, path, key, context })?
+            {
+                return Ok(Some(path));
+            }
+        }
+        Ok(None)
+    }
+
+    pub(super) fn remove_row(
+        &self,
+        command: &Command,
+        table: &Arc<TableSchema>,
+        old_row: &LockedRow,
+        context: &dyn Context,
+    ) -> SqlResult<()> {
+        self.apply_shared_increments(context)?;
+        self.adopt_schema(table, context)?;
+        self.strengthen_lock(table, old_row, LockMode::Delete)?;
+        if table.row_id_column.is_none() {
+            self.manager.reserve_row_id(table.id, old_row.row_id);
+        }
+        self.add_write(command.0.id, table, create_deletion(old_row), context)?;
+        self.limit_table_size(table, context)
+    }
+
+    fn strengthen_lock(
+        &self,
+        table: &TableSchema,
+        row: &LockedRow,
+        mode: LockMode,
+    ) -> SqlResult<()> {
+        self.hold_row_lock(table.id, create_row_lock(table.id, row.row_id, mode), true).map(drop)
+    }
+
+    pub(super) fn add_write(
+        &self,
+        command_id: CommandId,
+        table: &Arc<TableSchema>,
+        change: RowChange,
+        context: &dyn Context,
+    ) -> SqlResult<()> {
+        if let Some(row) = &change.new_row {
+            // The error of an expression belongs to this statement, and not to the commit.
+            for index in table.indexes.iter().filter(|index| index.has_expression()) {
+                index.compute_key(row, context)?;
+            }
+        }
+        self.open_newest_state(table.id)?.prefetch_write(table, &change, context);
+        let write = Write {
+            number: self.next_write_number.replace(self.next_write_number.get() + 1),
+            command_id,
+            claim_time: self.manager.history.borrow().claim_clock,
+            row_id: change.row_id,
+            stored_row: change.old_row,
+            new_row: change.new_row,
+        };
+        self.writes.borrow().open_table(table).borrow_mut().add_write(write);
+        Ok(())
+    }
+
+    /// Makes `table` the schema of the earlier writes to it. If a concurrent build has added a unique
+    /// index since, their keys are locked and checked now.
+    pub(super) fn adopt_schema(
+        &self,
+        table: &Arc<TableSchema>,
+        context: &dyn Context,
+    ) -> SqlResult<()> {
+        let writes = self.writes.borrow().find_table(table.id);
+        let Some(writes) = writes.filter(|writes| !Arc::ptr_eq(&writes.borrow().table, table))
+        else {
+            return Ok(());
+        };
+        for path in table.list_unique_paths() {
+            let AccessPath::Index(number) = path else { continue };
+            let writes = writes.borrow();
+            if writes.table.indexes.iter().any(|index| index.id == table.indexes[number].id) {
+                continue;
+            }
+            let (order, mut keys) = (KeyOrder::new(table, path), BTreeSet::new());
+            for row in writes.list_final_writes().iter().filter_map(|write| write.new_row.as_ref())
+            {
+                let Some(key) = table.compute_unique_key(path, row, context)? else { continue };
+                self.hold_row_lock(table.id, create_key_lock(table, path, &key, context)?, true)?;
+                let row_id = self.open_newest_state(table.id)?.find_key(table, path, &key)?;
+                if row_id
+                    .is_some_and(|row_id| writes.find_write(row_id, WriteNumber::MAX).is_none())
+                    || !keys.insert(IndexEntry::new(&order, key, 0))
+                {
+                    return Err(self.create_conflict_error());
+                }
+            }
+        }
+        writes.borrow_mut().table = table.clone();
+        Ok(())
+    }
+}
+
+fn create_deletion(row: &LockedRow) -> RowChange {
+    RowChange { row_id: row.row_id, old_row: Some(row.values.clone()), new_row: None }
+}

@@ -1,0 +1,260 @@
+//! Finds the commits that conflict with a read set.
+//!
+//! A commit conflicts with a read if its old or new row matches the range and the filter, and it
+//! inserts, deletes or changes a used column.
+
+use std::cell::RefCell;
+use std::ops::{Bound, RangeInclusive};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use celldb_sql_types::{Context, SqlResult, count_steps};
+use smallvec::SmallVec;
+
+use crate::history::{CommittedChange, History};
+use crate::key::create_row_key;
+use crate::read_set::{Claim, Read, ReadSet, ReadVersions, TableReads};
+use crate::rescan::{StatePair, has_equal_results};
+use crate::{AccessPath, Direction, Key, KeyOrder, KeyRange, Row, TableId, TableSchema, Version};
+
+/// With more reads of a table, the changes are sorted and searched instead of scanned.
+const MAX_SCANNING_READ_COUNT: usize = 8;
+
+/// The old or the new image of a changed row.
+struct Image<'a> {
+    change: &'a CommittedChange,
+    is_new: bool,
+    /// `None` if the reader's schema has other columns. The image then matches every filter.
+    row: Option<&'a Row>,
+    key: Key,
+}
+
+/// The images that have an entry in one tree.
+struct TreeImages<'a> {
+    path: AccessPath,
+    order: KeyOrder,
+    images: Vec<Image<'a>>,
+    is_sorted: bool,
+    /// The last change whose key cannot be computed.
+    unknown_key_version: Version,
+}
+
+/// The inputs of one validation. It may yield, and `history` may grow meanwhile.
+pub(crate) struct Validation<'a> {
+    pub history: &'a RefCell<History>,
+    pub version: Version,
+    /// Returns the transaction's snapshot and the state at `version`, if a table has the same
+    /// definition in both. They are compared where `history` lacks the changed rows.
+    pub open_states: &'a dyn Fn(TableId) -> SqlResult<Option<StatePair>>,
+    pub context: &'a dyn Context,
+}
+
+impl ReadSet {
+    /// Returns whether each read has the same result in the snapshot, in the state that it has
+    /// observed, and at `validation.version`.
+    pub fn validate_reads(&mut self, validation: &Validation) -> SqlResult<bool> {
+        for table_reads in &mut self.tables {
+            if !table_reads.validate_reads(validation, &mut self.ignored_writers)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+impl TableReads {
+    fn validate_reads(
+        &mut self,
+        &Validation { history, version, open_states, context }: &Validation,
+        ignored_writers: &mut Vec<Rc<Vec<TableReads>>>,
+    ) -> SqlResult<bool> {
+        let ReadVersions { validated, observed } = self.versions;
+        let last_version = version.max(observed);
+        if validated >= last_version.min(history.borrow().get_versions(self.table.id).any_row) {
+            return Ok(true);
+        }
+        self.convert_probed_rows(context)?;
+        let table = &self.table;
+        let is_relevant = |change: &&Rc<CommittedChange>| {
+            change.version <= last_version
+                && (change.affects_columns(self.columns) || !has_columns_of(change, table))
+        };
+        let unknown_rows_version = history.borrow().get_versions(table.id).unknown_rows;
+        let changes: Vec<_> = history
+            .borrow()
+            .list_changes(table.id, validated)
+            .filter(is_relevant)
+            .cloned()
+            .collect();
+
+        let should_sort = self.reads.len() > MAX_SCANNING_READ_COUNT;
+        let mut trees = SmallVec::<[TreeImages; 2]>::new();
+        for (_, read) in &self.reads {
+            count_steps(1)?;
+            let versions = read.versions.validated + 1..=version.max(read.versions.observed);
+            if versions.is_empty() {
+                continue;
+            }
+            let index = trees.iter().position(|tree| tree.path == read.path).unwrap_or(trees.len());
+            if index == trees.len() {
+                trees.push(TreeImages::new(table, read.path, &changes, should_sort, context)?);
+            }
+            let unknown_version = unknown_rows_version.max(trees[index].unknown_key_version);
+            let mut images = trees[index].find_matches(read, versions, context);
+            let is_valid = match &read.claim {
+                _ if unknown_version > read.versions.validated => match open_states(table.id)? {
+                    Some(states) => has_equal_results(table, read, states, context)?,
+                    None => false,
+                },
+                Some(claim) => claim.ignore_images(images.collect(), ignored_writers),
+                None => images.next().is_none(),
+            };
+            if !is_valid {
+                return Ok(false);
+            }
+        }
+        for (_, Read { versions, .. }) in &mut self.reads {
+            versions.validated = versions.validated.max(versions.observed).max(version);
+        }
+        self.versions.validated = validated.max(version);
+        Ok(true)
+    }
+
+    /// Returns whether one of `changes`, which are those of this table, conflicts with a read.
+    pub fn is_affected_by(
+        &self,
+        changes: &[Rc<CommittedChange>],
+        context: &dyn Context,
+    ) -> SqlResult<bool> {
+        for (_, read) in &self.reads {
+            let tree = TreeImages::new(&self.table, read.path, changes, false, context)?;
+            if tree.find_matches(read, 0..=Version::MAX, context).next().is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn convert_probed_rows(&mut self, context: &dyn Context) -> SqlResult<()> {
+        if self.probed_rows.is_empty() {
+            return Ok(());
+        }
+        let mut key_reads = Vec::new();
+        for (number, row, versions) in &self.probed_rows {
+            for path in self.table.list_unique_paths() {
+                if let Some(key) = self.table.compute_unique_key(path, row, context)? {
+                    let columns = self.table.get_key_columns(path);
+                    let read = Read::new(path, KeyRange::from_prefix(key), columns, *versions);
+                    key_reads.push((*number, read));
+                }
+            }
+        }
+        self.probed_rows.clear();
+        self.reads.append(&mut key_reads);
+        self.reads.sort_by_key(|(number, _)| *number);
+        Ok(())
+    }
+}
+
+impl<'a> TreeImages<'a> {
+    fn new(
+        table: &Arc<TableSchema>,
+        path: AccessPath,
+        changes: &'a [Rc<CommittedChange>],
+        is_sorted: bool,
+        context: &dyn Context,
+    ) -> SqlResult<Self> {
+        let (mut images, mut unknown_key_version) = (Vec::with_capacity(2 * changes.len()), 0);
+        for change in changes {
+            count_steps(1)?;
+            for (row, is_new) in [(&change.row.old_row, false), (&change.row.new_row, true)] {
+                let Some(row) = row else { continue };
+                let row = has_columns_of(change, table).then_some(row);
+                let key = match path {
+                    AccessPath::Table => Some(Some(create_row_key(change.row.row_id))),
+                    AccessPath::Index(number) => {
+                        row.and_then(|row| table.indexes[number].compute_key(row, context).ok())
+                    }
+                };
+                match key {
+                    Some(key) => images.extend(key.map(|key| Image { change, is_new, row, key })),
+                    None => unknown_key_version = change.version,
+                }
+            }
+        }
+        let order = KeyOrder::new(table, path);
+        if is_sorted {
+            images.sort_by(|left, right| order.compare_keys(&left.key, &right.key));
+        }
+        Ok(Self { path, order, images, is_sorted, unknown_key_version })
+    }
+
+    /// Returns the images of `versions` that can change the result of `read`.
+    fn find_matches(
+        &self,
+        read: &Read,
+        versions: RangeInclusive<Version>,
+        context: &dyn Context,
+    ) -> impl Iterator<Item = &Image<'a>> {
+        let locate_image = |image: &Image| self.order.locate_key(&image.key, &read.range);
+        let mut images = &self.images[..];
+        if self.is_sorted {
+            images = &images[images.partition_point(|image| locate_image(image).is_lt())..];
+            images = &images[..images.partition_point(|image| locate_image(image).is_eq())];
+        }
+        images.iter().filter(move |image| {
+            let matches_row = |row: &Row| {
+                let filter = read.filter.as_ref();
+                image.change.affects_columns(read.columns)
+                    && filter.is_none_or(|filter| filter.matches_row(row, context).unwrap_or(true))
+            };
+            versions.contains(&image.change.version)
+                && locate_image(image).is_eq()
+                && !self.is_past_last_row(image, read)
+                && image.row.is_none_or(matches_row)
+        })
+    }
+
+    fn is_past_last_row(&self, image: &Image, read: &Read) -> bool {
+        let row_id = image.change.row.row_id;
+        let bound = match read.last_row {
+            Some((Direction::Forward, last_row_id)) if row_id > last_row_id => &read.range.end,
+            Some((Direction::Backward, last_row_id)) if row_id < last_row_id => &read.range.start,
+            _ => return false,
+        };
+        matches!(bound, Bound::Included(key) if self.order.compare_keys(&image.key, key).is_eq())
+    }
+}
+
+impl Claim {
+    /// Returns whether the scan may ignore all of `images`, which match its range and its filter.
+    fn ignore_images(
+        &self,
+        mut images: Vec<&Image>,
+        ignored_writers: &mut Vec<Rc<Vec<TableReads>>>,
+    ) -> bool {
+        images.sort_by_key(|image| image.change.version);
+        let skipped_rows = &mut *self.skipped_rows.borrow_mut();
+        images.into_iter().all(|&Image { change, is_new, .. }| {
+            if skipped_rows.contains(&change.row.row_id) {
+                return true;
+            }
+            if !self.has_reached_limit.get() || (is_new && change.claim_time >= self.time) {
+                return false;
+            }
+            // The query has enough rows without an old image, since those that it has locked are
+            // separate reads.
+            if is_new {
+                skipped_rows.insert(change.row.row_id);
+                ignored_writers.push(change.writer_reads.clone());
+                ignored_writers.dedup_by(|left, right| Rc::ptr_eq(left, right));
+            }
+            true
+        })
+    }
+}
+
+/// Returns whether the images of `change` have each column of `table` at the same index.
+fn has_columns_of(change: &CommittedChange, table: &Arc<TableSchema>) -> bool {
+    Arc::ptr_eq(&change.table, table) || change.table.columns.starts_with(&table.columns)
+}
