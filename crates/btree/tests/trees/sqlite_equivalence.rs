@@ -159,9 +159,10 @@ fn the_tree_in_the_first_page_grows_and_shrinks() {
 
 #[test]
 fn a_sorted_build_is_nearly_as_compact_as_a_vacuum() {
-    // The last entry of a full index page moves to the parent, which matters if only four fit.
+    // The last entry of a full index page moves to the parent. If only four fit, the index
+    // therefore grows by a third, and the file by a sixth.
     for (row_count, text_size, max_percent) in
-        [(60_000, 20, 101), (3000, 900, 113), (500, 9000, 103)]
+        [(60_000, 20, 101), (3000, 900, 117), (500, 9000, 103)]
     {
         let mut pages = build_sorted_database(row_count, text_size);
         let copy = tempfile::NamedTempFile::new().unwrap();
