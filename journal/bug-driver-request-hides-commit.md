@@ -11,18 +11,16 @@ transit or held, so the gateway ended the session with 57P03, and the call raise
 session, such as 08006 or 57P01, had the same race. Overload and quarantine do not refuse a deallocation, and it needs no
 quorum.
 
-**Fix.** The gateway gives such an error the state 08007 if the unanswered request only deallocates, or if the session is
-idle and `DeallocationTracker` predicts that request from the command tags and the statements named `_pg3_*`. The check's
-client again takes every 57P03 for a transaction that has not committed.
+**First fix, replaced.** The gateway predicted that request from command tags and from the statements named `_pg3_*`, and
+sent 08007 instead. With `prepared_max` below 100 it missed evictions, because nothing that the driver sends reveals the limit.
 
-**Rejected.** Answering the deallocation in the gateway misses the first case, in which it never arrives. Sending 08007 to
-every idle session with prepared statements would take 57P03 from most clients.
+**Fix.** The promise is per protocol request. A retryable state only answers a login or a received request that is no cleanup.
+On an idle connection it becomes 08007, and the prediction is deleted.
 
-**Cost.** An idle psycopg connection that has just prepared a statement, or has over 100, gets 08007 without need.
-57P01 and 25P03 are replaced only if psycopg would be deallocating with its default `prepared_max`.
+**Rejected.** Answering the deallocation in the gateway misses the case in which it never arrives. Replacing every state on an idle
+connection would take 57P01 and 25P03 from programs written for PostgreSQL, and 08006 from listeners. PostgreSQL has the same
+race with 57P01, so the manual lists these as unknown outcomes.
 
-**Open.** With `prepared_max` below 100, the gateway does not predict an eviction that a pipeline has postponed, or the
-first one after the limit was lowered. It recognizes that request only once it arrives.
-`small_statement_cache_hides_commit.py` shows it. Nothing that the driver sends earlier reveals the limit.
+**Cost.** An idle client of a gateway that is cut off gets 08007, although its next request has not run.
 
-**Tests.** `deallocations.rs` in `celldb-session`.
+**Tests.** `deallocations.rs` in `celldb-session`, and `small_statement_cache_hides_commit.py`.

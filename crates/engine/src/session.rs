@@ -261,6 +261,11 @@ impl Session {
     /// Releases the session's advisory locks and forgets its `currval` results.
     pub fn reset(&self) {
         self.0.release_session_locks();
+        self.discard_sequence_values();
+    }
+
+    /// Forgets the session's `currval` results.
+    pub fn discard_sequence_values(&self) {
         self.0.sequence_values.take();
         self.set_restart_point();
     }

@@ -9,13 +9,13 @@ use celldb_postgres_wire::{RequestScanner, backend};
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_protocol::session::MIGRATION_TIMEOUT;
 use celldb_quota::WorkingMemory;
-use celldb_sql_types::{SqlState, sql_error};
+use celldb_sql_types::{SqlError, sql_error};
 use tokio::time::Instant;
 
 use crate::databases::create_deletion_error;
 use crate::gateway::{Gateway, Registration};
 use crate::handshake::authenticate_client;
-use crate::multiplexer::Delivery;
+use crate::multiplexer::{Delivery, UnansweredRequest};
 use crate::stream::{ClientStream, ConnectionEnd, SMALL_INPUT_BYTES};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -34,16 +34,18 @@ async fn close_connection(stream: ClientStream, outcome: Result<Bytes, Connectio
     let last_output = match outcome {
         Ok(fatal_error) => fatal_error,
         Err(ConnectionEnd::Closed) => return,
-        Err(ConnectionEnd::Error(error)) => {
-            tracing::debug!(%error, "closing a client connection");
-            let state = error.state.to_string();
-            metrics::counter!("celldb_gateway_connection_errors_total", "sqlstate" => state)
-                .increment(1);
-            backend::encode_fatal_error(&error).into()
-        }
+        Err(ConnectionEnd::Error(error)) => report_connection_error(&error),
     };
     // Rarely used futures are boxed, so that they do not enlarge the task of an idle connection.
     Box::pin(stream.close(&last_output)).await;
+}
+
+/// Logs and counts `error`, and returns its FATAL ErrorResponse.
+fn report_connection_error(error: &SqlError) -> Bytes {
+    tracing::debug!(%error, "closing a client connection");
+    let state = error.state.to_string();
+    metrics::counter!("celldb_gateway_connection_errors_total", "sqlstate" => state).increment(1);
+    backend::encode_fatal_error(error).into()
 }
 
 /// Returns the encoded error with which the multiplexer ended the session.
@@ -174,11 +176,9 @@ impl Connection<'_> {
                     stream.release_taken_input();
                     stream.write_with_read_ahead(&data, ticks, must_follow).await?;
                     is_busy = false;
-                    if let Err(mut error) = state_memory.resize(self.gateway.get_state_bytes(id)) {
-                        if self.may_hide_commit() {
-                            error.state = SqlState::TRANSACTION_RESOLUTION_UNKNOWN;
-                        }
-                        return Err(error.into());
+                    if let Err(error) = state_memory.resize(self.gateway.get_state_bytes(id)) {
+                        let error = report_connection_error(&error);
+                        return Ok(UnansweredRequest::None.adjust_fatal_error(error));
                     }
                 }
                 Delivery::Notification(data) => {
@@ -206,22 +206,18 @@ impl Connection<'_> {
             gateway.update_multiplexer(|multiplexer| multiplexer.abort_session(*id, error));
             return None;
         };
-        let may_hide_commit = self.may_hide_commit();
+        let request =
+            gateway.update_multiplexer(|multiplexer| multiplexer.get_unanswered_request(*id));
         let session = gateway.update_multiplexer(|multiplexer| multiplexer.export_session(*id))?;
         let outcome =
             gateway.forwarder.forward_session(forward, session, stream, registration).await;
         Some(match outcome {
-            Ok(error) if may_hide_commit => Ok(backend::mark_outcome_unknown(&error).into()),
-            Err(ConnectionEnd::Error(error)) if may_hide_commit => {
-                Ok(backend::mark_outcome_unknown(&backend::encode_fatal_error(&error)).into())
+            Ok(error) => Ok(request.adjust_fatal_error(error)),
+            Err(ConnectionEnd::Error(error)) => {
+                Ok(request.adjust_fatal_error(report_connection_error(&error)))
             }
             outcome => outcome,
         })
-    }
-
-    fn may_hide_commit(&self) -> bool {
-        self.gateway
-            .update_multiplexer(|multiplexer| multiplexer.may_hide_commit(self.registration.id))
     }
 
     /// Returns whether the input held a request.

@@ -46,8 +46,15 @@ pub fn is_transient_state(state: &[u8]) -> bool {
     ["40", "53", "55P03", "57", "58"].iter().any(|prefix| state.starts_with(prefix.as_bytes()))
 }
 
+/// Returns whether clients take the SQLSTATE `state` as permission to send the request again.
+pub fn is_retryable_state(state: &[u8]) -> bool {
+    ["40", "53000", "53300", "57P03"].iter().any(|prefix| state.starts_with(prefix.as_bytes()))
+}
+
+/// Returns whether the statements of `text` do nothing but discard session state.
+///
 /// A semicolon inside quotes or a comment only adds parts, so the start of each statement is checked.
-fn is_cleanup_text(text: &str) -> bool {
+pub fn is_cleanup_text(text: &str) -> bool {
     text.split(';').all(|statement| {
         let mut words = statement.split_ascii_whitespace();
         let is_one_of = |word: &str, candidates: &[&str]| {

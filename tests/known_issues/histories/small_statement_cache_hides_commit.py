@@ -1,8 +1,8 @@
-"""psycopg raises 57P03 from a committed call if `prepared_max` is lowered on a used connection.
+"""psycopg must raise no retryable error from a committed call, also with a lowered `prepared_max`.
 
 The call commits an INSERT, and then evicts a prepared statement in a second request. A proxy drops
 that request, and all nodes but the client's gateway are paused. With --control, `prepared_max` keeps
-its default, so the gateway predicts the eviction and reports 08007.
+its default.
 """
 
 import contextlib

@@ -10,13 +10,13 @@
 //!    receipt of a commit by an earlier attempt.
 
 mod calls;
-mod deallocation;
 mod eviction;
 mod link;
 mod migration;
 mod moves;
 mod reachability;
 mod session;
+mod termination;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -38,6 +38,7 @@ use self::link::Link;
 pub use self::reachability::Reachability;
 pub use self::session::ExportedSession;
 use self::session::{Binding, Hold, PendingRequest, Session};
+pub use self::termination::UnansweredRequest;
 
 /// A relay offer is valid for this many ticks.
 const OFFER_TICK_COUNT: u32 = 3;
@@ -426,7 +427,7 @@ impl Multiplexer {
         {
             let error = mark_fatal(frame);
             let error = if has_statements { mark_outcome_unknown(&error) } else { error };
-            return self.terminate_session(id.session, error.into());
+            return self.deliver_fatal_error(id.session, error.into());
         }
         if is_last {
             if self.sessions[&id.session].request.is_some() {
@@ -467,14 +468,11 @@ impl Multiplexer {
     }
 
     fn terminate_session(&mut self, id: SessionId, error: Bytes) {
-        // Applications expect PostgreSQL's states for `pg_terminate_backend` and the idle timeout.
-        let state = list_frames(&error).find_map(find_error_state);
-        let is_postgres_state = matches!(state, Some(b"57P01" | b"25P03"));
-        let may_hide_commit = self
-            .sessions
-            .get(&id)
-            .is_some_and(|session| session.may_hide_commit(is_postgres_state));
-        let error = if may_hide_commit { mark_outcome_unknown(&error).into() } else { error };
+        let error = self.get_unanswered_request(id).adjust_fatal_error(error);
+        self.deliver_fatal_error(id, error);
+    }
+
+    fn deliver_fatal_error(&mut self, id: SessionId, error: Bytes) {
         self.close_session(id);
         self.actions.push_back(Action::Deliver(id, Delivery::Fatal(error)));
     }

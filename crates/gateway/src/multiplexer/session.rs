@@ -14,7 +14,7 @@ use celldb_sql_types::{SqlError, sql_error};
 use serde::{Deserialize, Serialize};
 
 use super::Multiplexer;
-use super::deallocation::DeallocationTracker;
+use super::termination::UnansweredRequest;
 
 /// A request is quarantined once this many owner processes have failed while they had it. Without
 /// a limit, retries would carry a statement that crashes its owner to every compute node.
@@ -43,7 +43,6 @@ pub(super) struct Session {
     follows_flush: bool,
     /// The last result of [`binds_paged_query`].
     has_paged_query: bool,
-    deallocations: DeallocationTracker,
     sequence: u64,
     /// Where the current attachment is. It is void once the route or the link has changed.
     pub binding: Option<Binding>,
@@ -71,7 +70,6 @@ pub struct ExportedSession {
     pub request_length: usize,
     retry: Option<Retry>,
     is_cancelled: bool,
-    deallocations: DeallocationTracker,
 }
 
 impl ExportedSession {
@@ -145,7 +143,6 @@ impl Session {
             has_held_cursor: false,
             follows_flush: true,
             has_paged_query: false,
-            deallocations: DeallocationTracker::default(),
             sequence: 0,
             binding: None,
             request: None,
@@ -166,7 +163,6 @@ impl Session {
             retry: self.request.as_ref().and_then(|request| request.retry),
             is_cancelled: self.request.as_ref().is_some_and(|request| request.is_cancelled),
             request_length: data.len(),
-            deallocations: self.deallocations,
         };
         (exported, data)
     }
@@ -183,14 +179,12 @@ impl Session {
                 retry.sent_after = retry.sent_after.min(Lsn(self.state.lsn_offset));
             }
         }
-        self.deallocations = exported.deallocations;
         (self.sequence, self.hold) = (exported.sequence, Some(Hold::UnconfirmedImport));
     }
 
     pub fn begin_request(&mut self, data: Bytes) {
         let id = self.id.session;
         assert!(self.get_client_request().is_none(), "session {id:?} already has a request");
-        self.deallocations.record_request(&data);
         self.deferred_request = Some(PendingRequest { data, ..PendingRequest::default() });
         if self.request.is_none() {
             self.finish_request();
@@ -208,11 +202,10 @@ impl Session {
         request.or(self.deferred_request.as_mut())
     }
 
-    /// See [`Multiplexer::may_hide_commit`] and [`DeallocationTracker::may_follow_commit`].
-    pub fn may_hide_commit(&self, is_default_capacity: bool) -> bool {
+    fn get_unanswered_request(&self) -> UnansweredRequest {
         let request = self.request.as_ref().filter(|request| !request.is_reattachment());
-        let data = request.or(self.deferred_request.as_ref()).map(|request| &request.data[..]);
-        self.deallocations.may_follow_commit(data, !self.is_idle(), is_default_capacity)
+        let request = request.or(self.deferred_request.as_ref());
+        UnansweredRequest::from_data(request.map(|request| &request.data[..]))
     }
 
     pub fn is_idle(&self) -> bool {
@@ -413,7 +406,6 @@ impl Session {
         self.state.begin_time = reply.begin_time;
         self.state.has_only_reads = reply.has_only_reads;
         let data = join_fragments(std::mem::take(&mut request.reply_prefix), reply.data);
-        self.deallocations.record_reply(&request.data, &data);
         if reply.is_last && !request.is_reattachment() {
             self.follows_flush = request.data.ends_with(FLUSH_MESSAGE);
             self.has_paged_query = self.follows_flush
@@ -421,7 +413,6 @@ impl Session {
         }
         if has_named_change {
             self.named_state_bytes = measure_named_state(&self.state);
-            self.deallocations.record_statements(&self.state);
         }
         if reply.is_last {
             self.finish_request();
@@ -436,10 +427,8 @@ impl Multiplexer {
         self.sessions.get(&id).map_or(0, Session::get_state_bytes)
     }
 
-    /// Returns whether a driver could raise an error that ends the session now from a call that has
-    /// committed. That error must have the state 08007.
-    pub fn may_hide_commit(&self, id: SessionId) -> bool {
-        self.sessions.get(&id).is_some_and(|session| session.may_hide_commit(false))
+    pub fn get_unanswered_request(&self, id: SessionId) -> UnansweredRequest {
+        self.sessions.get(&id).map_or(UnansweredRequest::None, Session::get_unanswered_request)
     }
 }
 

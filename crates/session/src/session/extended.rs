@@ -33,6 +33,7 @@ impl Session {
 
     fn add_parsed_statement(&mut self, parse: Parse<'_>) -> SqlResult<()> {
         let command = self.attachment.engine.run_preemptible(|| Command::parse(parse.text))?;
+        self.detect_reset(&command);
         self.check_command(&command)?;
         let declared_types =
             parse.list_parameter_oids().map(find_parameter_type).collect::<SqlResult<_>>()?;
@@ -71,6 +72,7 @@ impl Session {
                 bind.statement
             ));
         }
+        self.detect_reset(&statement.command);
         if !self.is_allowed_in_lost_block(&statement.command) {
             self.block.check_usable()?;
         }
@@ -169,16 +171,14 @@ impl Session {
         let bound = self.portals.get_portal("portal", name)?.take_binding();
         if let Some(Binding { statement, .. }) = &bound {
             self.report_statement(&statement.text);
+            self.detect_reset(&statement.command);
         }
         let timer = self.begin_statement(
             bound.as_ref().map_or(&Command::Data, |binding| &binding.statement.command),
         )?;
         // As in PostgreSQL, such a statement commits without waiting for the Sync.
-        let should_commit = bound.as_ref().is_some_and(|binding| {
-            matches!(&binding.statement.command, Command::Utility(statement)
-                if matches!(&**statement, Statement::Definition(definition)
-                    if definition.get_non_transactional_command().is_some()))
-        });
+        let should_commit =
+            bound.as_ref().is_some_and(|binding| binding.statement.command.is_non_transactional());
         let completion = match bound {
             Some(binding) => {
                 let destination = match row_limit {

@@ -15,6 +15,7 @@ mod extended;
 mod login;
 mod portals;
 mod prefetch;
+mod reset;
 mod simple;
 mod statements;
 mod temporary;
@@ -30,9 +31,7 @@ use celldb_config::CellSettings;
 use celldb_engine::run_coroutine;
 use celldb_postgres_wire::backend::{self, Severity};
 use celldb_postgres_wire::frontend::FrontendMessage;
-use celldb_postgres_wire::{
-    Frame, is_session_cleanup, is_transient_state, split_frame, starts_with_bare_sync,
-};
+use celldb_postgres_wire::{Frame, is_session_cleanup, split_frame, starts_with_bare_sync};
 use celldb_protocol::sequence_values::SequenceValues;
 use celldb_protocol::session::{
     Phase, Retry, SessionKey, SessionMigration, SessionState, StateChange, TransactionState,
@@ -160,6 +159,9 @@ pub struct Session {
     restart_count: u32,
     /// Whether the running statement shares its implicit transaction with others.
     is_multi_statement: bool,
+    /// The current transaction is a session reset. Pools ignore its error, and would give the
+    /// remaining state to their next client, so an error ends the session.
+    is_resetting: bool,
     /// Whether a Sync or the end of the query follows the running statement.
     is_last_statement: bool,
     has_temporary_objects: bool,
@@ -203,6 +205,7 @@ impl Session {
             restart_point: None,
             restart_count: 0,
             is_multi_statement: false,
+            is_resetting: false,
             is_last_statement: false,
             has_temporary_objects: false,
             has_only_uncommitted_temporary_objects: false,
@@ -357,7 +360,9 @@ impl Session {
         if self.output.progress.phase == Phase::SkipToSync && frame.tag != b'S' {
             return Ok(());
         }
-        let message = FrontendMessage::decode(frame)?;
+        // A reset lasts until its Sync, unless another statement joins its transaction.
+        self.is_resetting &= matches!(frame.tag, b'C' | b'H' | b'S');
+        let message = FrontendMessage::decode(frame).inspect_err(|_| self.is_resetting = false)?;
         if let Some(copy) = self.copy.take() {
             return self.handle_copy_message(copy, message, span);
         }
@@ -393,10 +398,7 @@ impl Session {
         self.attachment.check_open()?;
         self.copy = None;
         if !self.is_conflict(error) || !self.restart_transaction()? {
-            if is_cleanup && is_transient_state(error.state.as_str().as_bytes()) {
-                let detail = format!("The session cannot be reset: {}.", error.message);
-                return Err(create_unknown_outcome_error(&detail));
-            }
+            self.check_failed_reset(error, tag, is_cleanup)?;
             let phase = self.output.progress.phase;
             let is_simple = matches!(phase, Phase::Query { .. } | Phase::CopyQuery { .. });
             self.report_error(error, is_simple || matches!(tag, b'Q' | b'S' | b'F'));
@@ -419,6 +421,7 @@ impl Session {
     }
 
     fn report_error(&mut self, error: &SqlError, is_ready: bool) {
+        self.is_resetting = false;
         self.attachment.clear_cancellation();
         if error.state == SqlState::QUERY_CANCELED {
             self.output.progress.changes.push(StateChange::CancellationReported);
@@ -435,6 +438,7 @@ impl Session {
     }
 
     fn write_ready_for_query(&mut self) {
+        self.is_resetting = false;
         self.context.settings.borrow_mut().write_changes(&mut self.output.buffer);
         backend::write_ready_for_query(&mut self.output.buffer, self.block.get_wire_status());
         self.output.progress.phase = Phase::Ready;

@@ -36,6 +36,7 @@ impl Session {
     pub(super) fn run_query(&mut self, text: &str, first_index: u32) -> SqlResult<()> {
         self.report_statement(text);
         let commands = self.attachment.engine.run_preemptible(|| split_commands(text))?;
+        self.detect_reset_query(&commands, first_index > 0);
         let count = commands.len() as u32;
         for (index, (command, command_text)) in (0..).zip(&commands).skip(first_index as usize) {
             if index > first_index {

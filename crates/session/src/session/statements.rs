@@ -10,7 +10,7 @@ use celldb_protocol::session::{SavedStatement, StateChange};
 use celldb_quota::{Account, WorkingMemory};
 use celldb_sql::{Plan, PlanCache, is_data_statement};
 use celldb_sql_parser::ast::{
-    Explain, ExplainTarget, SessionStatement, Statement, TransactionStatement,
+    DiscardTarget, Explain, ExplainTarget, SessionStatement, Statement, TransactionStatement,
 };
 use celldb_sql_parser::parse_statements;
 use celldb_sql_types::{SqlError, SqlResult, Type, decode_utf8, sql_error};
@@ -82,6 +82,31 @@ impl Command {
         use TransactionStatement::{Release, Savepoint};
         matches!(self, Self::Utility(statement) if matches!(**statement,
             Statement::Transaction(Savepoint(_) | Release(_)) | Statement::Session(Deallocate(_))))
+    }
+
+    /// Returns whether the command discards a whole kind of session state, as pools do between clients.
+    pub fn is_reset(&self) -> bool {
+        use SessionStatement::{Discard, Reset};
+        matches!(self, Self::Utility(statement) if matches!(**statement, Statement::Session(Discard(_) | Reset(None))))
+    }
+
+    /// Returns whether the command cannot run inside a transaction block.
+    pub fn is_non_transactional(&self) -> bool {
+        let Self::Utility(statement) = self else { return false };
+        match &**statement {
+            Statement::Definition(definition) => {
+                definition.get_non_transactional_command().is_some()
+            }
+            statement => matches!(
+                statement,
+                Statement::Session(SessionStatement::Discard(DiscardTarget::All))
+            ),
+        }
+    }
+
+    pub fn is_setting_change(&self) -> bool {
+        use SessionStatement::{Set, SetDefaultModes};
+        matches!(self, Self::Utility(statement) if matches!(**statement, Statement::Session(Set { .. } | SetDefaultModes(_))))
     }
 
     /// Returns `false` if the command changes no row that a portal of its transaction could show.

@@ -63,7 +63,7 @@ impl Session {
         }
         let plan = self.compile_statement(statement)?;
         let is_definition = matches!(statement, Statement::Definition(_));
-        if is_definition && plan.always_writes() {
+        if is_definition && plan.always_writes() && !self.block.get_modes().is_read_only {
             self.drop_orphaned_objects()?;
         }
         let tag = self.run_plan(&plan, &[], destination)?;
@@ -323,7 +323,12 @@ impl Session {
         match target {
             DiscardTarget::Plans => Ok("DISCARD PLANS"),
             DiscardTarget::Temporary => self.drop_temporary_objects().map(|()| "DISCARD TEMP"),
-            DiscardTarget::Sequences => Err(SqlError::unsupported("DISCARD SEQUENCES")),
+            DiscardTarget::Sequences => {
+                // A restart could not restore them.
+                self.restart_point = None;
+                self.attachment.engine.discard_sequence_values();
+                Ok("DISCARD SEQUENCES")
+            }
             DiscardTarget::All => {
                 self.forbid_block("DISCARD ALL")?;
                 self.close_cursors(None)?;

@@ -46,48 +46,33 @@ fn a_held_deallocation_gets_no_retryable_error() {
 }
 
 #[test]
-fn an_idle_session_gets_a_retryable_error_unless_a_deallocation_may_be_in_transit() {
+fn an_idle_session_gets_no_retryable_error() {
     let chained_commit = format!("{PARTIAL_ROLLBACK}; BEGIN; SELECT 1");
-    let cases: [(usize, &[&str], &str); 12] = [
-        (1, &["", PARTIAL_ROLLBACK], "FATAL 08007"),
-        (1, &["", &chained_commit], "FATAL 08007"),
-        (1, &["", "DROP TABLE items"], "FATAL 08007"),
-        (1, &["", "INSERT INTO items VALUES (1); DEALLOCATE ALL"], "FATAL 08007"),
-        // An error postpones the deallocation until the end of the next call.
-        (1, &["ALTER TABLE items ADD total int; SELECT 1 / 0", INSERT], "FATAL 08007"),
-        (2, &[INSERT], "FATAL 08007"),
-        (101, &["", INSERT], "FATAL 08007"),
-        (100, &["", INSERT], "FATAL 57P03"),
-        (0, &[PARTIAL_ROLLBACK], "FATAL 57P03"),
-        (1, &[PARTIAL_ROLLBACK, "DEALLOCATE ALL"], "FATAL 57P03"),
-        (1, &["DISCARD ALL", INSERT], "FATAL 57P03"),
-        (1, &["BEGIN; COMMIT", "BEGIN; DROP TABLE items"], "FATAL 57P03"),
-    ];
-    for (statement_count, queries, expected) in cases {
-        run_scenario(async |cell| {
-            let mut client = connect_with_statements(&cell, statement_count).await;
-            for query in queries {
+    for query in ["", INSERT, PARTIAL_ROLLBACK, &chained_commit, "DROP TABLE items", "DISCARD ALL"]
+    {
+        for statement_count in [0, 1, 100, 101] {
+            run_scenario(async |cell| {
+                let mut client = connect_with_statements(&cell, statement_count).await;
+                client.query("").await;
                 client.query(query).await;
-            }
-            isolate_gateway(&cell);
-            assert_eq!(client.receive().await, expected, "{statement_count}, {queries:?}");
-        });
+                isolate_gateway(&cell);
+                assert_eq!(client.receive().await, "FATAL 08007", "{statement_count}, {query:?}");
+            });
+        }
     }
 }
 
 #[test]
-fn an_owner_that_ends_the_session_before_a_deallocation_does_not_hide_the_commit() {
-    for (query, expected) in [(PARTIAL_ROLLBACK, "FATAL 08007"), (INSERT, "FATAL 57P01")] {
-        run_scenario(async |cell| {
-            let mut client = connect_with_statements(&cell, 1).await;
-            client.query("SET application_name = 'payer'").await;
-            client.query(query).await;
-            let terminate = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-                WHERE application_name = 'payer'";
-            Client::connect(&cell, 1).await.query(terminate).await;
-            assert_eq!(client.receive().await, expected);
-        });
-    }
+fn a_held_deallocation_after_a_chained_commit_gets_no_retryable_error() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        client.query(&format!("BEGIN; {INSERT}; COMMIT AND CHAIN")).await;
+        for gateway in GATEWAYS {
+            cell.network.set_cut(COMPUTE_NODES[0], gateway, true);
+        }
+        sleep_millis(1000).await;
+        assert_eq!(client.query("DEALLOCATE ALL").await, "FATAL 08007");
+    });
 }
 
 #[test]

@@ -460,7 +460,7 @@ fn an_isolated_gateway_ends_its_sessions_with_their_true_outcomes() {
         }
         let start_time = Instant::now();
         assert_eq!(sent.query("INSERT INTO items VALUES (1)").await, "FATAL 08007");
-        assert_eq!(idle.receive().await, "FATAL 57P03");
+        assert_eq!(idle.receive().await, "FATAL 08007");
         assert!(
             start_time.elapsed() < Duration::from_secs(2),
             "{:?} of virtual time",

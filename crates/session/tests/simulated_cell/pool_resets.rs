@@ -1,6 +1,6 @@
 //! asyncpg's pool resets a session after a commit, and raises any error from the call that has committed.
 
-use crate::cell::{COMPUTE_NODES, GATEWAYS, run_scenario, sleep_millis};
+use crate::cell::{COMPUTE_NODES, GATEWAYS, SimulatedCell, run_scenario, sleep_millis};
 use crate::client::{Client, Messages};
 use crate::failover::connect_with_table;
 
@@ -17,7 +17,7 @@ fn overload_refuses_a_request_unless_it_only_resets_the_session() {
         (Messages::new().run("UNLISTEN *").sync(), "UNLISTEN; idle"),
         (query(&format!("{POOL_RESET} {INSERT}")), "ERROR 53000; idle"),
         (query("SELECT pg_advisory_unlock_all() FROM items"), "ERROR 53000; idle"),
-        (query(&POOL_RESET.repeat(20)), "ERROR 53000; idle"),
+        (query(&POOL_RESET.repeat(20)), "FATAL 08007"),
         (parse_reset().run_prepared("", &[]).sync(), "ERROR 53000; idle"),
     ] {
         run_scenario(async |cell| {
@@ -85,5 +85,84 @@ fn an_invalid_reset_or_one_inside_a_block_keeps_its_error() {
         client.query(&format!("BEGIN; {INSERT}")).await;
         cell.fail_over(true);
         assert_eq!(client.query(POOL_RESET).await, "ERROR 40001; failed");
+    });
+}
+
+/// The reset of pools that keep prepared statements.
+const PIECEWISE_RESET: &str = "SET SESSION AUTHORIZATION DEFAULT; RESET ALL; CLOSE ALL; UNLISTEN *;
+    SELECT pg_advisory_unlock_all(); DISCARD PLANS; DISCARD SEQUENCES; DISCARD TEMP";
+
+fn list_resets() -> [Messages; 4] {
+    [
+        Messages::new().query("DISCARD ALL"),
+        Messages::new().query("/* pool */ DISCARD ALL"),
+        Messages::new().run("/* pool */ DISCARD ALL").sync(),
+        Messages::new().query(PIECEWISE_RESET),
+    ]
+}
+
+async fn connect_with_session_state(cell: &SimulatedCell) -> Client {
+    let mut client = connect_with_table(cell).await;
+    let statements = "CREATE SEQUENCE ids; SELECT nextval('ids'), pg_advisory_lock(1); LISTEN jobs;
+        CREATE TEMP TABLE report (id serial); DECLARE totals CURSOR WITH HOLD FOR SELECT 1;
+        SET app.merchant_id = '7'";
+    let reply = client.query(statements).await;
+    assert!(reply.ends_with("SET; idle"), "{reply}");
+    client
+}
+
+async fn assert_session_is_reset(client: &mut Client) {
+    for (query, expected) in [
+        ("TABLE report", "ERROR 42P01; idle"),
+        ("SELECT lastval()", "ERROR 55000; idle"),
+        ("FETCH totals", "ERROR 34000; idle"),
+        ("DELETE FROM items", "DELETE 0; idle"),
+        ("SELECT WHERE current_setting('app.merchant_id', true) = '7'", "SELECT 0; idle"),
+    ] {
+        let reply = client.query(query).await;
+        assert!(reply.ends_with(expected), "{query}: {reply}");
+    }
+}
+
+#[test]
+fn a_reset_discards_all_state_of_a_read_only_session() {
+    for reset in list_resets() {
+        run_scenario(async |cell| {
+            let mut client = connect_with_session_state(&cell).await;
+            client.query("SET default_transaction_read_only = on").await;
+            let reply = client.send(reset).await;
+            assert!(!reply.contains("ERROR") && reply.ends_with("idle"), "{reply}");
+            assert_session_is_reset(&mut client).await;
+            // A takeover ends a session that still has a lock, a channel or a temporary table.
+            cell.fail_over(true);
+            assert_session_is_reset(&mut client).await;
+        });
+    }
+}
+
+#[test]
+fn a_failed_reset_ends_the_session() {
+    let after_rollback = ("BEGIN", Messages::new().query(&format!("ROLLBACK; {PIECEWISE_RESET}")));
+    for (last_query, reset) in list_resets().map(|reset| ("", reset)).into_iter().chain([after_rollback]) {
+        run_scenario(async |cell| {
+            let mut client = connect_with_session_state(&cell).await;
+            client.query("SET lock_timeout = 100").await;
+            client.query(last_query).await;
+            let mut migration = Client::connect(&cell, 1).await;
+            migration.query("BEGIN; CREATE TABLE other (id int)").await;
+            let reply = client.send(reset).await;
+            assert!(reply.ends_with("FATAL 08007"), "{reply}");
+        });
+    }
+}
+
+#[test]
+fn a_later_error_in_the_pipeline_does_not_undo_discard_all() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_session_state(&cell).await;
+        let reply =
+            client.send(Messages::new().run("DISCARD ALL").run("TABLE missing").sync()).await;
+        assert!(reply.ends_with("ERROR 42P01; idle"), "{reply}");
+        assert_session_is_reset(&mut client).await;
     });
 }

@@ -335,8 +335,13 @@ impl Plan {
 
     /// Returns whether a read-only transaction may run the statement, although it writes or locks rows.
     pub fn changes_only_temporary_tables(&self) -> bool {
-        matches!(self.kind, PlanKind::Program(_))
-            && self.tables.changes_only_temporary_tables(&self.catalog)
+        match &self.kind {
+            PlanKind::Program(_) => self.tables.changes_only_temporary_tables(&self.catalog),
+            PlanKind::Definition(definition) => {
+                matches!(&**definition, Definition::Drop(objects) if objects.is_internal)
+            }
+            _ => false,
+        }
     }
 
     /// Returns whether the statement has `FOR UPDATE` or one of its weaker forms.
