@@ -8,7 +8,7 @@
 
 **Fix.** What can be carried over is: the schema, the order of keys, and the counter, as an offset in the database's settings that can only grow, which needs no new format. The rest is a named difference. `celldb_check_function` compiles every statement of a body without running it, before the rows are copied, inside a transaction that adds the keys and triggers and rolls back. Rows load under the source's settings, and are verified under those with which the source printed them.
 
-**Limits.** The text of `EXECUTE`, and a statement that uses a record whose fields come from `EXECUTE`, cannot be compiled in advance. They fail with 0A000 when they run.
+**Limits.** The text of `EXECUTE`, and a statement that uses a record whose fields come from `EXECUTE`, cannot be compiled in advance. The import [names both](import-differences.md).
 
 **Test.** `SAME_ANSWERS` and `DIFFERENCES` in `tests/migration/check_import.py`.
 

@@ -2,13 +2,14 @@
 """Tests that `celldb db import` keeps a PostgreSQL database's answers, or creates nothing."""
 
 import os
+import re
 import subprocess
 import sys
 import tempfile
 import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
@@ -62,6 +63,9 @@ DIFFERENCES = [
     (TRIGGER.format("to_tsvector"), "function_bodies"),
     ("CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT length(to_tsvector($$a$$))'", "function_bodies"),
     ("CREATE FUNCTION f() RETURNS void LANGUAGE plpgsql AS 'BEGIN CREATE TABLE t (); END'", "function_bodies"),
+    (TRIGGER.format("missing_function"), "function_bodies"),
+    ("CREATE FUNCTION f() RETURNS void LANGUAGE plpgsql AS 'BEGIN DELETE FROM missing; END'", "function_bodies"),
+    (f"{PAYMENTS} GRANT SELECT ON payments TO PUBLIC", "privileges"),
     ('ALTER DATABASE :"DBNAME" SET plpgsql.variable_conflict = use_column', "plpgsql.variable_conflict"),
     ('ALTER DATABASE :"DBNAME" SET plpgsql.check_asserts = off', "plpgsql.check_asserts"),
     (
@@ -71,6 +75,25 @@ DIFFERENCES = [
     ("DROP SCHEMA public; CREATE SCHEMA app; CREATE TABLE app.t (id int)", "public_schema"),
     ("CREATE TABLE t (id int); ALTER SCHEMA public RENAME TO app", "public_schema"),
 ]
+
+# Scripts that follow `PAYMENTS`, by the note that must list their object `noted`.
+NOTES = {
+    "gin_indexes": "CREATE TABLE t (data jsonb); CREATE INDEX noted ON t USING gin (data)",
+    "index_methods": "CREATE INDEX noted ON payments USING brin (id)",
+    "included_columns": "CREATE TABLE t (a int, b int); CREATE UNIQUE INDEX noted ON t (a) INCLUDE (b)",
+    "security_definer": "CREATE FUNCTION noted() RETURNS int SECURITY DEFINER RETURN 1",
+    "publications": "CREATE PUBLICATION noted FOR TABLE payments",
+    "dynamic_sql": "CREATE FUNCTION noted() RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE ''; END $$",
+}
+
+# Scripts that restrict the owner of a database, and what it then lacks.
+RESTRICTIONS = {
+    "REVOKE DELETE ON payments FROM {role}": "DELETE on public.payments",
+    "CREATE SCHEMA audit; GRANT USAGE ON SCHEMA audit TO {role}": "CREATE on schema audit",
+    "CREATE FUNCTION f() RETURNS int RETURN 1; REVOKE ALL ON FUNCTION f FROM PUBLIC": "EXECUTE on public.f()",
+    "CREATE SEQUENCE ids; GRANT SELECT ON ids TO {role}": "UPDATE on public.ids",
+    "CREATE TABLE t (); GRANT ALL ON t TO {role}": "ALTER and DROP on public.f(), public.ids, public.t",
+}
 
 
 @dataclass(frozen=True)
@@ -99,10 +122,14 @@ class Migration:
         )
 
     def run_import(self, *options: str, programs: Path | None = None) -> str:
+        return self.capture_import(*options, programs=programs)[0]
+
+    def capture_import(self, *options: str, programs: Path | None = None) -> tuple[str, str]:
+        """Returns the URL and the messages of an import that must succeed."""
         process = self.start_import(*options, programs=programs)
         url, errors = process.communicate(timeout=TIMEOUT_SECONDS)
         assert process.returncode == 0, errors
-        return url.strip()
+        return url.strip(), errors
 
     def check_refusal(self, expected: str, *options: str, programs: Path | None = None) -> str:
         process = self.start_import(*options, programs=programs)
@@ -255,6 +282,30 @@ def check_difference(servers: Servers, script: str, name: str) -> None:
         migration.run_import("--accept", name)
 
 
+def check_note(servers: Servers, script: str, name: str) -> None:
+    with create_migration(servers, PAYMENTS + script) as migration:
+        _, messages = migration.capture_import()
+        assert re.search(f"note {name}: .*\n  .*noted", messages), messages
+
+
+def check_missing_privileges_need_acceptance(servers: Servers) -> None:
+    role = f"role_{uuid.uuid4().hex}"
+    script = f"""{PAYMENTS} CREATE ROLE {role} LOGIN PASSWORD '{role}';
+        ALTER DATABASE :"DBNAME" OWNER TO {role}; ALTER TABLE payments OWNER TO {role};
+        CREATE EXTENSION pgcrypto"""
+    with create_migration(servers, script) as superuser_migration:
+        source_url = f"{superuser_migration.source_url}?user={role}&password={role}"
+        migration = replace(superuser_migration, source_url=source_url)
+        migration.run_import()
+        migration.run_db_command("delete", migration.name)
+        for restriction, expected in RESTRICTIONS.items():
+            superuser_migration.run_on_source(restriction.format(role=role))
+            for importer in (migration, superuser_migration):
+                importer.check_refusal(f"{role} lacks {expected}\n")
+        migration.run_import("--accept", "privileges")
+    servers.run_psql(servers.postgres_url, f"DROP ROLE {role}")
+
+
 def main() -> int:
     servers = Servers(**vars(create_argument_parser(__doc__).parse_args()))
     checks = {
@@ -262,7 +313,10 @@ def main() -> int:
     }
     for index, (script, name) in enumerate(DIFFERENCES):
         checks[f"difference {index}, {name}"] = partial(check_difference, servers, script, name)
+    for name, script in NOTES.items():
+        checks[f"note {name}"] = partial(check_note, servers, script, name)
     for check in (
+        check_missing_privileges_need_acceptance,
         check_password_leaves_the_arguments,
         check_each_difference_needs_acceptance,
         check_shadowed_builtin_is_a_difference,

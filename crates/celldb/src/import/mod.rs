@@ -9,6 +9,7 @@ mod schema;
 mod settings;
 mod source;
 mod source_url;
+mod versions;
 
 use std::io::{Write, stdout};
 use std::os::unix::process::CommandExt;
@@ -100,6 +101,8 @@ async fn copy_database(
     differences.extend(settings.compare_collations(collations));
     differences.extend(settings.compare_names(&[&before_data, &after_data]));
     differences.extend(objects::list_omitted_objects(source).await?);
+    differences.extend(objects::list_dynamic_functions(&before_data));
+    differences.extend(versions::compare_versions(source, &[&before_data, &after_data]).await?);
     check_acceptance(&differences, accepted_names)?;
 
     let load_settings = settings.format_load_settings(&differences);

@@ -6,8 +6,28 @@ use tokio_postgres::Client;
 use super::differences::{Difference, describe_list};
 use super::schema::Script;
 use super::source::Source;
+use crate::definition_text::has_any_word;
 
 const OMITTED_OBJECTS: &str = include_str!("omitted_objects.sql");
+const PRIVILEGES: &str = include_str!("privileges.sql");
+
+/// The summaries of the names that those two queries return.
+const DIFFERENCES: [(&str, &str); 6] = [
+    ("disabled_constraints", "the source has disabled the triggers of these, and celldb cannot"),
+    ("invalid_indexes", "these invalid indexes reject duplicates, and are not copied"),
+    ("public_schema", "the source has dropped or renamed this schema, and celldb cannot"),
+    ("large_objects", "large objects are not copied"),
+    ("subscriptions", "these are not copied, so their tables receive no more rows"),
+    ("privileges", "the copy's URL has every privilege, but in the source"),
+];
+const NOTES: [(&str, &str); 6] = [
+    ("publications", "these are not copied"),
+    ("security_definer", "these will run with the privileges of their caller"),
+    ("unfinished_indexes", "these invalid indexes are not copied"),
+    ("gin_indexes", "these are recorded but not built, so their queries will scan the table"),
+    ("index_methods", "these hash or BRIN indexes will be B-trees"),
+    ("included_columns", "these unique indexes will not store their INCLUDE columns"),
+];
 
 const FUNCTIONS: &str = "SELECT oid, oid::regprocedure::text FROM pg_proc WHERE pronamespace IN
     (SELECT oid FROM pg_namespace WHERE nspname !~ '^(pg_|information_schema$)') ORDER BY 2";
@@ -19,20 +39,23 @@ struct OmittedObject {
 }
 
 pub async fn list_omitted_objects(source: &mut Source) -> anyhow::Result<Vec<Difference>> {
-    let objects: Vec<OmittedObject> = source.query_rows(OMITTED_OBJECTS).await?;
-    let summaries = [
-        (
-            "disabled_constraints",
-            "the source has disabled the triggers of these, and celldb cannot",
-        ),
-        ("invalid_indexes", "these invalid indexes reject duplicates, and are not copied"),
-        ("public_schema", "the source has dropped or renamed this schema, and celldb cannot"),
-    ];
+    let mut objects: Vec<OmittedObject> = source.query_rows(OMITTED_OBJECTS).await?;
+    objects.extend(source.query_rows(PRIVILEGES).await?);
     let describe = |(name, summary)| {
         let objects = objects.iter().filter(|object| object.name == name);
         describe_list(name, summary, objects.map(|object| object.description.clone()).collect())
     };
-    Ok(summaries.into_iter().filter_map(describe).collect())
+    let notes = NOTES.into_iter().filter_map(describe).map(Difference::into_note);
+    Ok(DIFFERENCES.into_iter().filter_map(describe).chain(notes).collect())
+}
+
+/// Names the functions whose statements [`check_function_bodies`] cannot see.
+pub fn list_dynamic_functions(before_data: &Script) -> Option<Difference> {
+    let functions = before_data.find_statements(|statement| {
+        statement.starts_with("CREATE FUNCTION") && has_any_word(statement, &["execute"])
+    });
+    let summary = "the statements that these build for EXECUTE are not checked";
+    describe_list("dynamic_sql", summary, functions).map(Difference::into_note)
 }
 
 /// Compiles the functions of `target`, whose tables are still empty. That needs the keys and triggers
@@ -53,6 +76,6 @@ pub async fn check_function_bodies(
         problems.extend(row.try_get::<_, Option<&str>>(0)?.map(|text| format!("{name}: {text}")));
     }
     target.batch_execute("ROLLBACK").await?;
-    let summary = "these functions will fail when they reach a statement that celldb lacks";
+    let summary = "these functions have a statement that celldb cannot compile";
     Ok(describe_list("function_bodies", summary, problems))
 }

@@ -10,7 +10,7 @@ use serde::Deserialize;
 use tokio_postgres::Client;
 
 use super::source::Source;
-use crate::definition_text::{expand_user_in_function, has_any_word};
+use crate::definition_text::expand_user_in_function;
 use crate::progress::ProgressReporter;
 
 /// The start of the statement with which `pg_dump` adds each unique index and foreign key, oldest first.
@@ -85,9 +85,12 @@ impl Script {
         Ok(())
     }
 
-    /// Returns the first line of each statement that has one of `words`.
-    pub fn find_statements(&self, words: &[&str]) -> Vec<String> {
-        let statements = self.statements.iter().filter(|statement| has_any_word(statement, words));
+    /// Returns the first line of each statement that `is_match` accepts, apart from comments.
+    pub fn find_statements(&self, is_match: impl Fn(&str) -> bool) -> Vec<String> {
+        let statements = self
+            .statements
+            .iter()
+            .filter(|statement| !statement.starts_with("COMMENT") && is_match(statement));
         statements.map(|statement| get_line(statement, 0).to_owned()).collect()
     }
 

@@ -9,7 +9,7 @@ use tokio_postgres::error::SqlState;
 use super::differences::{Difference, describe_list};
 use super::schema::{CollateClause, Script};
 use super::source::Source;
-use crate::definition_text::{DATABASE_WORDS, ROLE_WORDS, expand_user_in_path};
+use crate::definition_text::{DATABASE_WORDS, ROLE_WORDS, expand_user_in_path, has_any_word};
 
 /// Later queries must not resolve names in a schema that the source's users can write to.
 const SECURE_SEARCH_PATH: &str = "SHOW search_path; SET search_path = pg_catalog";
@@ -121,7 +121,9 @@ impl SourceSettings {
     pub fn compare_names(&self, scripts: &[&Script]) -> Vec<Difference> {
         let Self { names: Names { role, database, .. }, target_name, .. } = self;
         let compare = |(name, old_value, words): (&str, &String, &[&str])| {
-            let statements = scripts.iter().flat_map(|script| script.find_statements(words));
+            let statements = scripts.iter().flat_map(|script| {
+                script.find_statements(|statement| has_any_word(statement, words))
+            });
             let summary = format!("these will read the name {target_name} instead of {old_value}");
             describe_list(name, &summary, statements.collect()).filter(|_| old_value != target_name)
         };

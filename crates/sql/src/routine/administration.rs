@@ -41,7 +41,7 @@ fn check_definitions(_: &Callee, _: &[Value], environment: &Environment) -> SqlR
     Ok(Value::Array(messages.into_iter().map(Value::Text).collect()))
 }
 
-/// Returns the message of the first 0A000 that a call of the function could cause, or null.
+/// Returns the message of the first error in compiling the function, or null.
 fn describe_unsupported_statement(
     callee: &Callee,
     arguments: &[Value],
@@ -49,12 +49,9 @@ fn describe_unsupported_statement(
 ) -> SqlResult<Value> {
     let &[Value::Int(oid)] = arguments else { return Err(callee.create_misuse_error()) };
     let function = environment.catalog.get_object(oid as u32).and_then(Object::as_function);
-    match function.map_or(Ok(()), |function| environment.check_function_support(function)) {
-        Err(error) if error.state == SqlState::FEATURE_NOT_SUPPORTED => {
-            Ok(Value::Text(error.message.clone()))
-        }
-        result => result.map(|()| Value::Null),
-    }
+    let error = function.and_then(|function| environment.check_function_support(function).err());
+    celldb_sql_types::check_interrupt()?;
+    Ok(error.map_or(Value::Null, |error| Value::Text(error.message.clone())))
 }
 
 fn list_blockers(

@@ -1,13 +1,13 @@
-//! Finds the unsupported statements of a function without running it.
+//! Compiles the statements of a function without running it.
 //!
-//! Other errors are ignored: a table may exist only when the function runs, and the fields of a
+//! A function with an error may still work: a table may exist only when it runs, and the fields of a
 //! record are those of the last assignment in the text, which need not be the last one at run time.
 
 use std::rc::Rc;
 
 use celldb_sql_parser::ast::TriggerOperation;
 use celldb_sql_parser::ast::procedural::{Block, Command, Embedded, Instruction, LoopKind, Target};
-use celldb_sql_types::{SqlResult, SqlState, Type, Value, check_interrupt};
+use celldb_sql_types::{SqlResult, Type, Value};
 
 use super::trigger_call::prepare_trigger_call;
 use super::{Interpreter, TriggerEvent};
@@ -17,13 +17,12 @@ use crate::catalog::{Function, FunctionResult};
 use crate::environment::Environment;
 
 impl Environment<'_> {
-    /// Fails with 0A000 if a statement of `function` would. A trigger function is checked for the
+    /// Fails if a statement of `function` does not compile. A trigger function is checked for the
     /// table of each of its triggers.
     pub(crate) fn check_function_support(&self, function: &Function) -> SqlResult<()> {
         let block = &function.body.tree.block;
         if function.result != FunctionResult::Trigger {
-            let interpreter = keep_unsupported(Interpreter::for_compilation(self, function))?;
-            return interpreter.map_or(Ok(()), |mut interpreter| interpreter.check_body(block));
+            return Interpreter::for_compilation(self, function)?.check_body(block);
         }
         let triggers = self.catalog.get_triggers();
         triggers.filter(|trigger| trigger.function_id == function.id).try_for_each(|trigger| {
@@ -31,14 +30,6 @@ impl Environment<'_> {
             let event = TriggerEvent { trigger_id, operation, old_row: None, new_row: None };
             prepare_trigger_call(trigger, &event, self)?.check_body(block)
         })
-    }
-}
-
-/// Returns `None` for an error other than 0A000.
-fn keep_unsupported<T>(result: SqlResult<T>) -> SqlResult<Option<T>> {
-    match result {
-        Err(error) if error.state == SqlState::FEATURE_NOT_SUPPORTED => Err(error),
-        result => check_interrupt().map(|()| result.ok()),
     }
 }
 
@@ -57,10 +48,8 @@ impl Interpreter<'_> {
                 let columns = interpreter.check_optional(declaration.default.as_ref())?;
                 let default_type =
                     columns.first().map_or(Type::Unknown.into(), ResultColumn::get_type);
-                let shape = interpreter.resolve_shape(&declaration.declared_type, default_type);
-                if let Some(shape) = keep_unsupported(shape)? {
-                    interpreter.frame.declare(&declaration.name, shape);
-                }
+                let shape = interpreter.resolve_shape(&declaration.declared_type, default_type)?;
+                interpreter.frame.declare(&declaration.name, shape);
             }
             interpreter.check_instructions(&block.instructions)?;
             for name in ["sqlstate", "sqlerrm"] {
@@ -159,9 +148,9 @@ impl Interpreter<'_> {
             .try_for_each(|embedded| self.check_optional(Some(embedded)).map(drop))
     }
 
-    /// Returns the columns of the statement, or none if they are unknown.
+    /// Returns the columns of the statement, if there is one.
     fn check_optional(&self, embedded: Option<&Embedded>) -> SqlResult<Rc<[ResultColumn]>> {
         let Some(embedded) = embedded else { return Ok(Rc::default()) };
-        Ok(keep_unsupported(self.describe_embedded(embedded))?.unwrap_or_default())
+        self.describe_embedded(embedded)
     }
 }

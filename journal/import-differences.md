@@ -1,0 +1,20 @@
+# An import must name what differs in other versions, privileges and indexes
+
+**Problem.** An independent tester (a model) imported from PostgreSQL 18 with no listed difference. A trigger then stored 0 for 2.5, and two functions failed. Another import dropped a role's restrictions and a GIN index without a word.
+
+**Finding the changes.** The differential test of `celldb-sql-types` ran at five times its scale against 13, 14, 16, 17 and 18. It found other values only for `power`, `width_bucket` and the quarter of an interval. 45 queries that were chosen from known changes, and a comparison of `pg_proc`, found the rest of `version_changes.toml`. The list is as complete as those searches.
+
+| Option | Result |
+|---|---|
+| One difference for any version but 15 | Every such import is refused, and the user learns nothing |
+| Implement each version's behaviour | Six variants of the functions, chosen per database |
+| Search bound expressions | Exact types, but misses the text of `EXECUTE`, and ties the import to the compiler |
+| Search the text of definitions, and print the other changes as notes | Chosen. A false match costs one `--accept`, and a missed one is still named |
+
+**Function bodies.** The check kept only 0A000, because a table may exist only at run time. That hid `uuidv7()` and `RETURNING old`. Every error now counts, which also lists functions that use a caller's temporary table.
+
+**Privileges.** Listing access control entries misses an owner's revoked privilege and memberships. The import asks `has_*_privilege` what each role of the database lacks.
+
+**Large objects.** From version 17, `pg_dump` puts them in the data section, which the import does not read, so they vanished silently.
+
+**Tests.** `check_versions.py` and `check_import.py` in `tests/migration`.
