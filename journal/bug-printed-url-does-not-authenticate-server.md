@@ -2,14 +2,16 @@
 
 **Found by** an audit of the journal and the promises (a model).
 
-**Cause.** `sslmode=require` accepts any certificate, and SCRAM had no channel binding, so a party on the path could relay a login.
+**Cause.** `sslmode=require` accepts any certificate, so a party on the path could relay a login.
 
-**Fix.** Gateways offer SCRAM-SHA-256-PLUS, and printed URLs have `channel_binding=require`. The password then authenticates the certificate. On a router's shared port the client sees the router's certificate, so the router presents that same version of it to the gateway, with an ALPN protocol that says so. Without that protocol the gateway offers no binding, because libpq refuses the offer on a connection without TLS.
+**First fix, replaced.** Printed URLs had `channel_binding=require`, which needs no file on the client. It failed open twice: asyncpg ignores the parameter, and the URL had to omit it for certificates that are signed with Ed25519 or RSA-PSS.
 
-**Rejected.** `sslmode=verify-full` needs a file on each client, and tokio-postgres cannot parse it, so the printed URL would no longer work as it is. Asking every client for an optional certificate would make libpq present any that it has for another server; only peers that dial an internal name are asked.
+Gateways still offer SCRAM-SHA-256-PLUS. On a router's shared port the client sees the router's certificate, so the router presents that same version of it to the gateway, with an ALPN protocol that says so. Without that protocol the gateway offers no binding, because libpq refuses the offer on a connection without TLS. Asking every client for an optional certificate would make libpq present any that it has for another server; only peers that dial an internal name are asked.
 
-**Not covered.** asyncpg ignores the parameter, and so does any other driver without channel binding. A certificate that is signed with Ed25519 or RSA-PSS gets no binding.
+**Fix.** Printed URLs have `sslmode=verify-full` and `sslrootcert`. Every driver either verifies the server or fails. The server cannot know the path on a client, so it is a setting, whose default works on control's machine.
 
-**Regression.** The independent tester of the operator's tools (a model) found that with such certificates the printed URL, `db export`, `db connections` and a restore under another name failed with `server did not use channel binding`. A URL now has `channel_binding=require` only if the certificate of every gateway and router permits binding. For one that is not on the machine, control's and the first of `ca.crt` decide, so a gateway that alone has such a certificate needs a copy of it there. The commands verify the certificate, and only prefer binding. Offering binding for these algorithms was rejected, because RFC 5929 defines no hash for Ed25519. `printed_url_and_commands_work_with_certificates_without_channel_binding` in the `operations` suite shows it.
+**Cost.** Each client needs `ca.crt`. tokio-postgres 0.7 parses neither parameter, so its programs must move them into a connector.
 
-**Test.** `requires_tls_and_secret` and `router_serves_clients_with_and_without_tls_if_plaintext_is_allowed` in `crates/celldb/tests/operations/security.rs`, and `rejects_other_certificate_and_removed_offer` in `celldb-gateway`.
+**Rejected.** `verify-full` without a path uses another default in each driver. Refusing a forwarded `channel_binding` would reveal asyncpg's unsafe URLs, but stops no impostor, and would end the service of those clients at an upgrade.
+
+**Tests.** `tests/drivers/check_tls.py` runs six drivers against a gateway, both ports of a router, and mock servers with another authority or host. `security.rs` in the `operations` suite and `rejects_other_certificate_and_removed_offer` in `celldb-gateway` test channel binding.

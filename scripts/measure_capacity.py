@@ -106,11 +106,8 @@ def run_full_scenario(arguments: argparse.Namespace) -> Iterator[str]:
             yield f"| {measure_zone_loss(region, urls, zone)} |"
 
 
-def measure_cost(region: Region, has_tls: bool) -> dict[str, float]:
+def measure_cost(region: Region) -> dict[str, float]:
     urls = region.create_databases(CELL, "tenant", TLS_DATABASE_COUNT)
-    if has_tls:
-        root_path = region.config_path.with_name("tls") / "ca.crt"
-        urls = [f"{url}&sslmode=verify-full&sslrootcert={root_path}" for url in urls]
     pids = ",".join(f"{node['role']}={node['pid']}" for node in region.list_nodes(cell=CELL))
     options = {"rate": TLS_RATE, "duration": TLS_SECONDS}
     with start_bench(region.executable, CLIENT_CPUS, urls, server_pid=pids, **options) as bench:
@@ -123,7 +120,7 @@ def run_tls_scenario(arguments: argparse.Namespace) -> Iterator[str]:
     results: dict[str, tuple[list[float], list[float]]] = defaultdict(lambda: ([], []))
     for has_tls in [False, True] * TLS_PAIR_COUNT:
         with start_cell(arguments, *(["--tls"] if has_tls else [])) as region:
-            for name, value in measure_cost(region, has_tls).items():
+            for name, value in measure_cost(region).items():
                 results[name][has_tls].append(value)
     yield "| Per request | Without TLS | With TLS |"
     for name, columns in results.items():

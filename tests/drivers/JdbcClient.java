@@ -16,7 +16,7 @@ import org.postgresql.PGConnection;
 /** The JDBC client of run.py. */
 public class JdbcClient {
   public static void main(String[] arguments) throws Exception {
-    Matcher url = Pattern.compile(".*://(.*):(.*)@([^?]*).*").matcher(arguments[0]);
+    Matcher url = Pattern.compile(".*://(.*):(.*)@(.*)").matcher(arguments[0]);
     checkEqual(url.matches(), true);
     try (Connection connection =
         DriverManager.getConnection("jdbc:postgresql://" + url.group(3), url.group(1), url.group(2))) {

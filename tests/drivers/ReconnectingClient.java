@@ -8,7 +8,7 @@ public class ReconnectingClient {
   private static final String TIMEOUTS = "&connectTimeout=1&socketTimeout=1&options=-ccelldb.keepalive_ms%3D200";
 
   public static void main(String[] arguments) {
-    String url = arguments[0].replaceFirst(".*://(.*):(.*)@([^?]*).*", "jdbc:postgresql://$3?user=$1&password=$2");
+    String url = arguments[0].replaceFirst(".*://(.*):(.*)@(.*)", "jdbc:postgresql://$3&user=$1&password=$2");
     Scanner input = new Scanner(System.in);
     String sql = input.nextLine();
     for (int connectionCount = 1; ; connectionCount++) {

@@ -228,27 +228,37 @@ def check_drivers(cell: Cell, url: str, clients: dict[str, Command]) -> None:
             )
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def parse_arguments(description: str) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--celldb", type=Path, required=True, help="the celldb executable")
     parser.add_argument("--postgres-bin", type=Path, required=True, help="holds psql and pgbench")
     parser.add_argument("--jdbc-jar", type=Path, default=Path("/usr/share/java/postgresql.jar"))
     parser.add_argument("--base-port", type=int, default=25400)
-    arguments = parser.parse_args()
-    clients = build_clients(arguments.jdbc_jar)
+    return parser.parse_args()
+
+
+@contextmanager
+def start_cell(arguments: argparse.Namespace, *options: str) -> Iterator[Cell]:
     with tempfile.TemporaryDirectory() as directory:
         cell = Cell(arguments.celldb, Path(directory, "region"), arguments.postgres_bin)
-        command: Command = [cell.executable, "dev", "--data-dir", cell.directory]
+        command: Command = [cell.executable, "dev", "--data-dir", cell.directory, *options]
         with start_process(
             [*command, f"--base-port={arguments.base_port}"], Path(directory, "dev")
         ):
             wait_until((cell.directory / "nodes.json").exists, "nodes.json from celldb dev")
-            psql_url, pgbench_url, drivers_url = cell.run_celldb(
-                "db", "create", "psql", "pgbench", "drivers"
-            ).split()
-            check_psql(cell, psql_url)
-            check_pgbench(cell, pgbench_url)
-            check_drivers(cell, drivers_url, clients)
+            yield cell
+
+
+def main() -> None:
+    arguments = parse_arguments(__doc__)
+    clients = build_clients(arguments.jdbc_jar)
+    with start_cell(arguments) as cell:
+        psql_url, pgbench_url, drivers_url = cell.run_celldb(
+            "db", "create", "psql", "pgbench", "drivers"
+        ).split()
+        check_psql(cell, psql_url)
+        check_pgbench(cell, pgbench_url)
+        check_drivers(cell, drivers_url, clients)
 
 
 if __name__ == "__main__":

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use celldb_config::RegionConfig;
+use celldb_config::{RegionConfig, extract_tls_parameters};
 use celldb_transport::{get_certificate_name, load_gateway_client_tls};
 use tokio::net::lookup_host;
-use tokio_postgres::config::{ChannelBinding, SslMode};
+use tokio_postgres::config::SslMode;
 use tokio_postgres::{Client, Config, NoTls};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
@@ -17,7 +17,7 @@ pub async fn connect_to_database(config: &RegionConfig, url: &str) -> anyhow::Re
 async fn open_connection(config: &RegionConfig, url: &str) -> anyhow::Result<Client> {
     let tls_files = config.security.get_tls_files(&config.control.name);
     let mut options: Config = match tls_files {
-        Some(_) => use_certificate_names(config, url).await?.parse()?,
+        Some(_) => use_certificate_names(config, &extract_tls_parameters(url).0).await?.parse()?,
         None => url.parse()?,
     };
     // An import or export cannot continue on another gateway, so it gains nothing by giving up early.
@@ -27,8 +27,6 @@ async fn open_connection(config: &RegionConfig, url: &str) -> anyhow::Result<Cli
         tokio::spawn(connection);
         return Ok(client);
     };
-    // The connector verifies the certificate, whose signature algorithm may permit no binding.
-    options.channel_binding(ChannelBinding::Prefer);
     let connector = MakeRustlsConnect::new(load_gateway_client_tls(&files)?);
     let (client, connection) = options.ssl_mode(SslMode::Require).connect(connector).await?;
     tokio::spawn(connection);

@@ -14,6 +14,7 @@ mod region;
 mod secret;
 mod security;
 mod settings;
+mod tls_url;
 mod validation;
 mod warnings;
 
@@ -29,4 +30,5 @@ pub use region::{
 pub use secret::Secret;
 pub use security::{SecurityConfig, TlsFiles};
 pub use settings::CellSettings;
+pub use tls_url::extract_tls_parameters;
 pub use validation::{FIRST_TEMPORARY_NODE_ID, ValidationError};

@@ -14,6 +14,9 @@ pub struct SecurityConfig {
     /// Without `tls_dir`: permits addresses other than loopback. With it: also accepts PostgreSQL
     /// clients that do not use TLS.
     pub allow_plaintext: bool,
+    /// The `sslrootcert` of printed URLs: where clients keep their copy of `ca.crt`. The default is
+    /// the file in `tls_dir`.
+    pub client_root_certificate: Option<PathBuf>,
 }
 
 /// The PEM files of one process.
@@ -27,11 +30,16 @@ pub struct TlsFiles {
 impl SecurityConfig {
     /// Returns the files of the process named `node_name`, or `None` if TLS is off.
     pub fn get_tls_files(&self, node_name: &str) -> Option<TlsFiles> {
-        self.tls_dir.as_ref().map(|directory| TlsFiles {
-            ca_certificate: directory.join("ca.crt"),
+        let directory = self.tls_dir.as_ref()?;
+        Some(TlsFiles {
+            ca_certificate: self.get_ca_certificate()?,
             certificate: directory.join(format!("{node_name}.crt")),
             key: directory.join(format!("{node_name}.key")),
         })
+    }
+
+    pub(crate) fn get_ca_certificate(&self) -> Option<PathBuf> {
+        Some(self.tls_dir.as_ref()?.join("ca.crt"))
     }
 
     /// Returns whether gateways and routers refuse PostgreSQL clients that do not use TLS.

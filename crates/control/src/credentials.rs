@@ -12,7 +12,6 @@ use celldb_config::{CellConfig, RegionConfig, Secret};
 use celldb_protocol::DatabaseId;
 use celldb_protocol::credentials::{Access, Password};
 use celldb_protocol::map::{DatabaseEntry, Role, ScramVerifier};
-use celldb_transport::supports_channel_binding;
 use ring::{digest, hmac, pbkdf2};
 
 /// A 128-bit password needs no stretching, but some drivers refuse fewer iterations.
@@ -22,9 +21,6 @@ const PASSWORD_BYTES: usize = 16;
 /// four lost keepalive probes in a row. See `journal/client-timeouts.md`.
 const URL_PARAMETERS: &str =
     "connect_timeout=2&tcp_user_timeout=5000&keepalives_idle=1&keepalives_interval=1";
-/// Authenticates the server by the password, which needs no file on the client.
-const BINDING_URL_PARAMETERS: &str = "&channel_binding=require&sslmode=require";
-const TLS_URL_PARAMETER: &str = "&sslmode=require";
 
 type Salt = [u8; 16];
 
@@ -81,37 +77,21 @@ pub(crate) fn require_derivable(
     Ok(())
 }
 
-/// Returns the end of every URL. It requires channel binding only if each gateway and router offers
-/// it. For a certificate that is not on this machine, control's and the authority's decide.
-pub(crate) fn select_tls_parameters(config: &RegionConfig) -> &'static str {
-    let Some(own_files) = config.security.get_tls_files(&config.control.name) else { return "" };
-    let is_issuer_supported = [own_files.certificate, own_files.ca_certificate]
-        .iter()
-        .all(|path| supports_channel_binding(path).unwrap_or(true));
-    let has_binding = (config.list_processes())
-        .filter(|process| process.client_address.is_some())
-        .filter_map(|process| config.security.get_tls_files(process.name))
-        .all(|files| supports_channel_binding(&files.certificate).unwrap_or(is_issuer_supported));
-    if has_binding { BINDING_URL_PARAMETERS } else { TLS_URL_PARAMETER }
-}
-
 /// Returns the URL of the owner of `database`.
 pub(crate) fn build_url(
     config: &RegionConfig,
-    tls_parameters: &str,
     cell: &CellConfig,
     database: DatabaseId,
     entry: &DatabaseEntry,
 ) -> String {
     let password = &entry.credentials.read_write.current;
-    build_user_url(config, tls_parameters, cell, database, entry, Access::ReadWrite, password)
+    build_user_url(config, cell, database, entry, Access::ReadWrite, password)
 }
 
 /// Returns a URL that lists one gateway per zone. The first zone, and the gateway within each zone,
 /// rotate with `database`, which spreads the connections of many databases evenly.
 pub(crate) fn build_user_url(
     config: &RegionConfig,
-    tls_parameters: &str,
     cell: &CellConfig,
     database: DatabaseId,
     entry: &DatabaseEntry,
@@ -128,6 +108,7 @@ pub(crate) fn build_user_url(
     hosts.rotate_left(rotation % zone_count);
     let password = derive_password(&config.control.secret, password.into());
     let (user, name) = (access.format_user_name(&entry.user), &entry.name);
+    let tls_parameters = config.security.format_url_parameters();
     format!(
         "postgresql://{user}:{password}@{}/{name}?{URL_PARAMETERS}{tls_parameters}",
         hosts.join(",")
@@ -192,7 +173,7 @@ mod tests {
         {
             let hosts = ports.map(|port| format!("127.0.0.1:{port}")).join(",");
             assert_eq!(
-                build_url(&config, "", &config.cells[0], DatabaseId(database), &entry),
+                build_url(&config, &config.cells[0], DatabaseId(database), &entry),
                 format!("postgresql://shop:{password}@{hosts}/shop?{URL_PARAMETERS}")
             );
         }

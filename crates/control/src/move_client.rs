@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::api::{Reply, Request};
 use crate::cell::MAP_TIMEOUT;
 use crate::client::send_request;
-use crate::credentials::{build_url, compute_verifiers, require_derivable, select_tls_parameters};
+use crate::credentials::{build_url, compute_verifiers, require_derivable};
 use crate::{Operation, apply_operation};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
@@ -50,13 +50,7 @@ pub async fn move_database(
     require_derivable(name, password, &derived).with_context(|| {
         format!("database {name:?} has moved to {cell}, but its URL is unknown")
     })?;
-    Ok(build_url(
-        config,
-        select_tls_parameters(config),
-        config.get_cell(&target.cell)?,
-        target.database,
-        &entry,
-    ))
+    Ok(build_url(config, config.get_cell(&target.cell)?, target.database, &entry))
 }
 
 async fn wait_for_forward(

@@ -3,14 +3,18 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
+use celldb_config::extract_tls_parameters;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Error, NoTls, Statement};
+use tokio_postgres_rustls::MakeRustlsConnect;
+use tokio_rustls::rustls::pki_types::CertificateDer;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> anyhow::Result<()> {
     let url = std::env::args().nth(1).context("usage: tokio_postgres_client URL")?;
-    let (mut client, connection) = tokio_postgres::connect(&url, NoTls).await?;
-    tokio::spawn(connection);
+    let mut client = open_connection(&url).await?;
     check_features(&mut client).await?;
 
     let insert = client.prepare("INSERT INTO payments VALUES ('tokio-postgres', $1, 9.99)").await?;
@@ -24,6 +28,28 @@ async fn main() -> anyhow::Result<()> {
         number += 1;
     }
     Ok(())
+}
+
+/// The driver parses neither `sslmode=verify-full` nor `sslrootcert`. Its connector does that check.
+async fn open_connection(url: &str) -> anyhow::Result<Client> {
+    let (url, root_path) = extract_tls_parameters(url);
+    let Some(root_path) = root_path else {
+        let (client, connection) = tokio_postgres::connect(&url, NoTls).await?;
+        tokio::spawn(connection);
+        return Ok(client);
+    };
+    let mut roots = RootCertStore::empty();
+    for certificate in CertificateDer::pem_file_iter(root_path)? {
+        roots.add(certificate?)?;
+    }
+    let config = ClientConfig::builder_with_provider(celldb_transport::create_provider())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    let (client, connection) =
+        tokio_postgres::connect(&url, MakeRustlsConnect::new(config)).await?;
+    tokio::spawn(connection);
+    Ok(client)
 }
 
 async fn check_features(client: &mut Client) -> Result<(), Error> {

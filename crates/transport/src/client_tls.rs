@@ -4,7 +4,6 @@
 //! therefore presents that same certificate to the gateway.
 
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 
 use celldb_config::SecurityConfig;
@@ -21,7 +20,7 @@ use x509_cert::der::oid::db::rfc5912;
 use x509_cert::ext::pkix::SubjectAltName;
 use x509_cert::ext::pkix::name::GeneralName;
 
-use crate::credentials::{Credentials, Reloadable, read_certificates};
+use crate::credentials::{Credentials, Reloadable};
 use crate::tls::{INTERNAL_DOMAIN, TlsError, build_roots, connect_to_node, create_provider};
 
 const POSTGRES_PROTOCOL: &[u8] = b"postgresql";
@@ -114,11 +113,6 @@ impl TlsIdentity {
     ) -> io::Result<client::TlsStream<TcpStream>> {
         connect_to_node(&self.relay_connector, node_name, socket).await
     }
-}
-
-/// Returns whether a server that presents the first certificate of `path` offers channel binding.
-pub fn supports_channel_binding(path: &Path) -> Result<bool, TlsError> {
-    Ok(read_certificates(path)?.first().and_then(|first| hash_certificate(first)).is_some())
 }
 
 fn is_internal_name(name: &str) -> bool {

@@ -49,7 +49,7 @@ pub use activity::{ActivityMeter, record_handoff, record_takeover};
 pub use cell_digests::can_dial_cell;
 pub use channel::{Message, Receiver, Sender};
 pub use client_socket::{configure_client_socket, limit_unsent_bytes, run_while_client_answers};
-pub use client_tls::{ClientTls, TlsIdentity, supports_channel_binding};
+pub use client_tls::{ClientTls, TlsIdentity};
 pub use config_file::{follow_config_file, get_latest_config};
 pub use connection::MAX_MESSAGE_BYTES;
 pub use credentials::{read_expiry_time, read_pem_file};

@@ -1,7 +1,6 @@
-"""A printed URL connects to a mock server that has neither the region's certificate nor the password.
+"""A printed URL must not connect to a mock server that lacks the region's certificate.
 
-asyncpg ignores `channel_binding`, and the URL omits it once a certificate is signed with Ed25519.
-With --control, the URL has `sslmode=verify-full`.
+That includes asyncpg, which has no channel binding, and a region with an Ed25519 certificate.
 """
 
 import asyncio
@@ -15,7 +14,7 @@ import threading
 
 import asyncpg
 import psycopg
-from harness import BASE_PORT, IS_CONTROL, Region, run_script
+from harness import BASE_PORT, Region, run_script
 
 MOCK_PORT = BASE_PORT + 99
 TIMEOUT_SECONDS = 120
@@ -50,9 +49,7 @@ def start_mock(certificate_path, key_path):
 
 def get_mock_url(region):
     url = region.run_command("db", "url", "shop").strip()
-    url = re.sub("@[^/]+", f"@127.0.0.1:{MOCK_PORT}", url)
-    verification = f"sslmode=verify-full&sslrootcert={region.directory}/tls/ca.crt"
-    return url.replace("sslmode=require", verification) if IS_CONTROL else url
+    return re.sub("@[^/]+", f"@127.0.0.1:{MOCK_PORT}", url)
 
 
 async def is_accepted_by_asyncpg(url):

@@ -5,6 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use celldb_config::extract_tls_parameters;
 use tokio_postgres::config::{Host, LoadBalanceHosts, SslMode};
 use tokio_rustls::TlsConnector;
 
@@ -58,20 +59,6 @@ impl FromStr for DatabaseUrl {
             tcp_user_timeout: config.get_tcp_user_timeout().copied(),
         })
     }
-}
-
-/// Returns `url` in a form that `tokio_postgres` parses, and the value of `sslrootcert`.
-fn extract_tls_parameters(url: &str) -> (String, Option<PathBuf>) {
-    let Some((base, query)) = url.split_once('?') else { return (url.to_owned(), None) };
-    let (mut parameters, mut root_path) = (Vec::new(), None);
-    for parameter in query.split('&') {
-        match parameter.split_once('=') {
-            Some(("sslrootcert", path)) => root_path = Some(path.into()),
-            Some(("sslmode", "verify-ca" | "verify-full")) => parameters.push("sslmode=require"),
-            _ => parameters.push(parameter),
-        }
-    }
-    (format!("{base}?{}", parameters.join("&")), root_path)
 }
 
 fn load_connector(root_path: Option<PathBuf>) -> anyhow::Result<TlsConnector> {

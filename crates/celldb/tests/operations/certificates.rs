@@ -11,7 +11,7 @@ use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 
 use crate::harness::{TestRegion, replace_hosts, wait_until};
 use crate::metrics::read_metric;
-use crate::security::{build_connector, enable_tls};
+use crate::security::{connect_with_tls, enable_tls};
 
 const DAY: Duration = Duration::from_secs(86_400);
 const GATEWAY: &str = "cell1-gateway-a1";
@@ -67,8 +67,7 @@ async fn reports_expiry_and_loads_renewed_certificates_without_restart() {
     let region = TestRegion::start_with(1, enable_tls).await;
     let (config, url) = (region.get_config(), region.create_database("shop").await);
     let urls = [replace_hosts(&url, &config.routers[0].client_address), url];
-    let can_connect =
-        async |url| tokio_postgres::connect(url, build_connector(config)).await.is_ok();
+    let can_connect = async |url: &str| connect_with_tls(config, url).await.is_ok();
 
     expire_certificates(config);
     wait_for_remaining_days(&region, [-1.0, 10.0]).await;
@@ -109,7 +108,7 @@ fn enable_ed25519_tls(config: &mut RegionConfig, directory: &Path) {
 async fn printed_url_and_commands_work_with_certificates_without_channel_binding() {
     let region = TestRegion::start_with(1, enable_ed25519_tls).await;
     let (config, url) = (region.get_config(), region.create_database("shop").await);
-    tokio_postgres::connect(&url, build_connector(config)).await.map(drop).unwrap();
+    connect_with_tls(config, &url).await.unwrap();
     for command in ["db export shop", "db connections shop"] {
         region.run(command).await.unwrap();
     }

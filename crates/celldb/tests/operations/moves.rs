@@ -22,7 +22,7 @@ use crate::harness::{
     run_with_config, wait_until, write_value,
 };
 use crate::move_workload::{Workload, create_tables};
-use crate::security::{build_connector, enable_tls};
+use crate::security::{connect_with_tls, enable_tls};
 
 /// What the owner of the source logs after each step.
 const STEPS: [&str; 5] = [
@@ -698,12 +698,7 @@ async fn resolves_commit_from_its_receipt_in_the_new_cell() {
 async fn forwards_with_tls() {
     let region = TestRegion::start_with(2, enable_tls).await;
     let (config, url) = (region.get_config(), region.create_database("--cell cell1 shop").await);
-    let open_client = async |url: &str| {
-        let (client, connection) =
-            tokio_postgres::connect(url, build_connector(config)).await.unwrap();
-        tokio::spawn(connection);
-        client
-    };
+    let open_client = async |url: &str| connect_with_tls(config, url).await.unwrap();
     let client = open_client(&url).await;
     client.batch_execute("CREATE TABLE item AS SELECT 42 AS value").await.unwrap();
     let new_url = region.move_database("shop", "cell2").await;

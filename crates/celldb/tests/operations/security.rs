@@ -24,9 +24,24 @@ pub fn enable_tls(config: &mut RegionConfig, directory: &Path) {
 }
 
 /// Verifies the certificate and the host name, like `sslmode=verify-full`.
-pub fn build_connector(config: &RegionConfig) -> MakeRustlsConnect {
+fn build_connector(config: &RegionConfig) -> MakeRustlsConnect {
     let files = config.security.get_tls_files("control").unwrap();
     MakeRustlsConnect::new(load_gateway_client_tls(&files).unwrap())
+}
+
+/// Connects with the printed `url`.
+pub async fn connect_with_tls(
+    config: &RegionConfig,
+    url: &str,
+) -> Result<tokio_postgres::Client, tokio_postgres::Error> {
+    let (url, root_path) = celldb_config::extract_tls_parameters(url);
+    assert_eq!(
+        root_path,
+        config.security.get_tls_files("control").map(|files| files.ca_certificate)
+    );
+    let (client, connection) = tokio_postgres::connect(&url, build_connector(config)).await?;
+    tokio::spawn(connection);
+    Ok(client)
 }
 
 async fn get_refusal(config: &RegionConfig) -> String {
@@ -43,11 +58,10 @@ async fn requires_tls_and_secret() {
         replace_hosts(&url, &router.cell_addresses["cell1"]),
         url,
     ] {
-        let plaintext_url = url.strip_suffix("&channel_binding=require&sslmode=require").unwrap();
+        let (plaintext_url, _) = url.split_once("&sslmode=verify-full&sslrootcert=").unwrap();
         assert_eq!(read_value(plaintext_url).await, Err("28000".to_owned()));
-        let (client, connection) =
-            tokio_postgres::connect(&url, build_connector(config)).await.unwrap();
-        tokio::spawn(connection);
+        let client =
+            connect_with_tls(config, &format!("{url}&channel_binding=require")).await.unwrap();
         assert_eq!(client.query_one("SELECT 6 * 7", &[]).await.unwrap().get::<_, i32>(0), 42);
     }
     assert!(region.run("db export shop").await.unwrap().ends_with("\nCOMMIT;\n"));
@@ -78,7 +92,7 @@ async fn router_serves_clients_with_and_without_tls_if_plaintext_is_allowed() {
     .await;
     let (config, url) = (region.get_config(), region.create_database("shop").await);
     let url = replace_hosts(&url, &config.routers[0].client_address);
-    drop(tokio_postgres::connect(&url, build_connector(config)).await.unwrap());
+    connect_with_tls(config, &format!("{url}&channel_binding=require")).await.unwrap();
 
     // libpq refuses an offer of channel binding on a connection without TLS.
     let mut socket = TcpStream::connect(config.routers[0].client_address.as_tuple()).await.unwrap();

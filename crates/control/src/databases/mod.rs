@@ -26,7 +26,7 @@ use tokio::time::{Instant, sleep};
 use self::creation::{CreationQueue, PendingNames, Visibility};
 use self::term::TermClaim;
 use crate::cell::{CellHandle, MAP_TIMEOUT};
-use crate::credentials::{build_url, select_tls_parameters};
+use crate::credentials::build_url;
 use crate::{DatabaseListing, DatabaseLocation, compute_database_limit};
 
 const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -229,14 +229,13 @@ impl Databases {
     }
 
     fn build_urls(&self, names: &[String]) -> anyhow::Result<Vec<String>> {
-        let (locations, tls_parameters) =
-            (self.locate_databases(names)?, select_tls_parameters(&self.config));
-        Ok(locations.iter().map(|location| self.build_url(location, tls_parameters)).collect())
+        let locations = self.locate_databases(names)?;
+        Ok(locations.iter().map(|location| self.build_url(location)).collect())
     }
 
-    fn build_url(&self, location: &Location, tls_parameters: &str) -> String {
+    fn build_url(&self, location: &Location) -> String {
         let cell = &self.cells[location.cell_index].config;
-        build_url(&self.config, tls_parameters, cell, location.id, &location.entry)
+        build_url(&self.config, cell, location.id, &location.entry)
     }
 
     fn describe_location(&self, location: &Location) -> DatabaseLocation {

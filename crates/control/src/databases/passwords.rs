@@ -13,9 +13,7 @@ use tokio::task::spawn_blocking;
 
 use super::refresh::LOOKUP_TIMEOUT;
 use super::{Databases, Location};
-use crate::credentials::{
-    PasswordSeed, build_user_url, compute_verifiers, require_derivable, select_tls_parameters,
-};
+use crate::credentials::{PasswordSeed, build_user_url, compute_verifiers, require_derivable};
 
 impl Location {
     fn get_password(&self, access: Access) -> anyhow::Result<&Password> {
@@ -44,13 +42,12 @@ impl Databases {
         let verifiers = self
             .compute_verifiers(passwords.iter().map(|&password| password.into()).collect())
             .await?;
-        let (mut urls, tls_parameters) = (Vec::new(), select_tls_parameters(&self.config));
+        let mut urls = Vec::new();
         for ((location, password), verifier) in locations.iter().zip(passwords).zip(verifiers) {
             require_derivable(&location.entry.name, password, &verifier)?;
             let cell = &self.cells[location.cell_index].config;
             urls.push(build_user_url(
                 &self.config,
-                tls_parameters,
                 cell,
                 location.id,
                 &location.entry,

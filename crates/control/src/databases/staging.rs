@@ -7,7 +7,6 @@ use celldb_protocol::map_service::MapChange;
 
 use super::Databases;
 use super::creation::Visibility;
-use crate::credentials::select_tls_parameters;
 use crate::{DatabaseLocation, StagedDatabase};
 
 impl Databases {
@@ -33,7 +32,7 @@ impl Databases {
             .with_context(|| format!("another command is creating database {name:?}"))?;
         Ok(StagedDatabase {
             location: self.describe_location(&location),
-            url: self.build_url(&location, select_tls_parameters(&self.config)),
+            url: self.build_url(&location),
         })
     }
 
