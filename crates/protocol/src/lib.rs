@@ -36,4 +36,4 @@ pub use page::{PAGE_SIZE, Page, PageNumber};
 pub use record::{Record, RecordKind};
 
 /// Version of every message between nodes. The transport handshake refuses any other version.
-pub const WIRE_VERSION: u16 = 4;
+pub const WIRE_VERSION: u16 = 5;

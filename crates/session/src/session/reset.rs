@@ -20,7 +20,8 @@ impl Session {
     /// Records whether the `commands` of a Query message reset the session, and change nothing but
     /// its state. With `is_resumed`, some of them have already run.
     pub(super) fn detect_reset_query(&mut self, commands: &[(Command, &str)], is_resumed: bool) {
-        let begins_transaction = (self.is_outside_block() && (is_resumed || !self.block.has_statements()))
+        let begins_transaction = (self.is_outside_block()
+            && (is_resumed || !self.block.has_statements()))
             || commands.first().is_some_and(|(command, _)| command.can_end_failure());
         self.is_resetting = commands.iter().any(|(command, _)| command.is_reset())
             && begins_transaction

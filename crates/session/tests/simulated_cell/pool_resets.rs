@@ -143,7 +143,9 @@ fn a_reset_discards_all_state_of_a_read_only_session() {
 #[test]
 fn a_failed_reset_ends_the_session() {
     let after_rollback = ("BEGIN", Messages::new().query(&format!("ROLLBACK; {PIECEWISE_RESET}")));
-    for (last_query, reset) in list_resets().map(|reset| ("", reset)).into_iter().chain([after_rollback]) {
+    for (last_query, reset) in
+        list_resets().map(|reset| ("", reset)).into_iter().chain([after_rollback])
+    {
         run_scenario(async |cell| {
             let mut client = connect_with_session_state(&cell).await;
             client.query("SET lock_timeout = 100").await;
