@@ -43,8 +43,10 @@ def check_change(servers: Servers, name: str, change: dict[str, Any], is_expecte
     query = change["example"]
     script = f"CREATE FUNCTION f() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN ({query}); END $$"
     with create_migration(servers, script) as migration, servers.create_celldb_database() as url:
-        outcomes = [get_outcome(server_url, query) for server_url in (migration.source_url, url)]
-        assert (outcomes[0] != outcomes[1]) == is_expected, outcomes
+        expected, actual = get_outcome(migration.source_url, query), get_outcome(url, query)
+        # celldb refuses some features that are errors in version 15.
+        is_same = actual == expected or (actual == "0A000" and isinstance(expected, str))
+        assert is_same != is_expected, f"got {actual}, and {expected} from the source"
         if is_expected and "pattern" in change:
             migration.check_refusal(f"\ndifference {name}: ")
 
