@@ -1,0 +1,69 @@
+//! The interface through which a statement sees the sessions and the locks of its database.
+
+use celldb_sql_catalog::Oid;
+use celldb_sql_types::{SqlResult, Timestamp};
+
+use crate::{AdvisoryKey, TableLockMode};
+
+/// A row of `pg_stat_activity`.
+#[derive(Clone, Debug)]
+pub struct SessionActivity {
+    pub process_id: i32,
+    pub user_name: String,
+    pub application_name: String,
+    pub start_time: Timestamp,
+    pub transaction_start_time: Option<Timestamp>,
+    pub query_start_time: Option<Timestamp>,
+    pub state_change_time: Timestamp,
+    pub state: ActivityState,
+    /// The start of the running statement, or of the last one.
+    pub query: String,
+    pub awaited_lock: Option<LockedObject>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ActivityState {
+    Active,
+    Idle,
+    IdleInTransaction,
+    IdleInFailedTransaction,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum LockedObject {
+    Database,
+    /// The right to run DDL or a bulk write.
+    Maintenance,
+    Relation(Oid),
+    /// Any number of rows of a table, or of keys of an index.
+    Rows(Oid),
+    Advisory(AdvisoryKey),
+    /// The end of the transactions that precede a concurrent index build.
+    EarlierWriters,
+}
+
+/// A row of `pg_locks`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct LockStatus {
+    pub process_id: i32,
+    pub object: LockedObject,
+    /// PostgreSQL shows the locks on all objects in the modes of tables.
+    pub mode: TableLockMode,
+    pub is_granted: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SessionSignal {
+    Cancel,
+    Terminate,
+}
+
+/// It covers only the statement's own database.
+pub trait ActivityHost {
+    fn list_sessions(&self) -> SqlResult<Vec<SessionActivity>>;
+    fn list_locks(&self) -> SqlResult<Vec<LockStatus>>;
+    /// Returns the sessions for whose locks or earlier requests the session `process_id` waits.
+    fn list_blocking_sessions(&self, process_id: i32) -> SqlResult<Vec<i32>>;
+    /// Returns whether the database has the session `process_id`.
+    fn signal_session(&self, process_id: i32, signal: SessionSignal) -> SqlResult<bool>;
+}

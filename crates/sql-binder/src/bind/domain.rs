@@ -1,0 +1,104 @@
+//! Binding of the constraints of a domain, as a call that returns the value or fails.
+
+use celldb_sql_catalog::{Domain, TypeDescriptor};
+use celldb_sql_types::{CastContext, NO_TYPMOD, SqlError, SqlResult, Type};
+
+use super::call::get_types;
+use super::scope::{NamedColumn, Namespace};
+use super::{Binder, Clause};
+use crate::routine::{Callee, internal};
+use crate::tree::Expr;
+
+impl Binder<'_> {
+    /// Casts `value` to the base type of `domain`, and checks it unless it has that domain already.
+    pub(super) fn cast_to_domain(
+        &mut self,
+        value: Expr,
+        domain: &Domain,
+        context: CastContext,
+    ) -> SqlResult<Expr> {
+        if value.nominal_oid == Some(domain.id) {
+            return Ok(value);
+        }
+        self.parameters.infer_domain(&value, domain.get_type())?;
+        let value = self.cast(value, domain.data_type, domain.type_modifier, context)?;
+        self.check_domain_value(value, domain)
+    }
+
+    /// Returns whether a value of the type `descriptor` may be an array of a domain or a row type.
+    pub fn may_be_nominal_array(&self, descriptor: TypeDescriptor) -> bool {
+        self.has_nominal_array
+            && descriptor.nominal_oid.is_none()
+            && matches!(descriptor.data_type, Type::Array(_))
+    }
+
+    /// Rounds or pads a statement's `parameter` of a domain, whose value was decoded as the base type.
+    pub(super) fn apply_domain_modifier(&mut self, parameter: Expr) -> SqlResult<Expr> {
+        match self.catalog.find_type_domain(parameter.get_type()) {
+            Some(domain)
+                if domain.type_modifier != NO_TYPMOD && self.get_variable_priority().is_none() =>
+            {
+                let Domain { data_type, type_modifier, .. } = *domain;
+                let value =
+                    self.cast(parameter, data_type, type_modifier, CastContext::Assignment)?;
+                Ok(value.with_type(domain.get_type()))
+            }
+            _ => Ok(parameter),
+        }
+    }
+
+    /// PostgreSQL checks the parameters of a domain before it runs the statement.
+    pub fn check_parameter_domains(&mut self) -> SqlResult<()> {
+        let catalog = self.catalog;
+        for parameter in self.parameters.list_domain_references() {
+            if let Some(domain) = catalog.find_type_domain(parameter.get_type()) {
+                let check = self.enter_scope(Clause::Values, |binder| {
+                    binder.cast_to_domain(
+                        Expr { nominal_oid: None, ..parameter },
+                        domain,
+                        CastContext::Assignment,
+                    )
+                })?;
+                self.findings.eager_calls.push(check);
+            }
+        }
+        Ok(())
+    }
+
+    /// `value` must have the base type. Each check computes it again.
+    pub(super) fn check_domain_value(&mut self, value: Expr, domain: &Domain) -> SqlResult<Expr> {
+        if !domain.checks.is_empty() && value.is_volatile() {
+            return Err(SqlError::unsupported("casting a volatile expression to a domain"));
+        }
+
+        let mut arguments = vec![value];
+        for check in &domain.checks {
+            let column = NamedColumn {
+                name: Domain::VALUE_NAME.to_owned(),
+                expr: self.copy_expr(&arguments[0])?,
+                origin: None,
+            };
+            let (condition, size) = self.measure(|binder| {
+                binder.bind_definition(&check.condition.bindings, |binder| {
+                    binder.enter_scope(Clause::Check, |binder| {
+                        binder.add_namespace(Namespace {
+                            ranges: Vec::new(),
+                            columns: vec![column],
+                        })?;
+                        binder.bind_condition(&check.condition.expr, "CHECK")
+                    })
+                })
+            })?;
+            // The condition holds a copy of the value for each mention of it.
+            self.count_subtree(size)?;
+            arguments.push(self.copy_expr(&condition)?);
+        }
+        let callee = Callee::from_builtin(
+            &internal::CHECK_DOMAIN,
+            get_types(&arguments),
+            vec![domain.data_type],
+        );
+        Ok(Expr::from_call(callee.with_options(vec![domain.id.into()]), arguments)
+            .with_type(domain.get_type()))
+    }
+}

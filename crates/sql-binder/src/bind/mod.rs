@@ -1,0 +1,262 @@
+//! The binder, which turns a syntax tree into a typed tree by PostgreSQL's rules.
+
+mod aggregate;
+mod call;
+mod coercion;
+mod collation;
+mod common_table;
+mod comparison;
+mod composite;
+mod definition;
+mod domain;
+mod expression;
+mod from;
+mod grouping;
+mod implication;
+mod insert;
+mod limits;
+mod locking;
+mod merge;
+mod modification;
+mod name_use;
+mod naming;
+mod object_name;
+mod parameters;
+mod query;
+mod range_frame;
+mod record;
+mod record_order;
+mod recording;
+mod row_identifier;
+mod scope;
+mod select;
+mod sort_keys;
+mod subscript_assignment;
+mod table;
+mod user_call;
+mod variable;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use celldb_sql_parser::ast::{self, Position};
+use celldb_sql_types::{SqlResult, Type};
+
+pub use call::{find_built_in_signature, find_declared_signature};
+use common_table::VisibleTable;
+use limits::TreeSize;
+pub use name_use::{NameUse, QualifiedColumn, ReferenceKind, RelationReference};
+pub use object_name::create_object_field_error;
+pub use parameters::{Parameters, UNTYPED_LITERAL};
+pub use recording::Recording;
+pub use row_identifier::check_not_row_identifier;
+pub use scope::Clause;
+use scope::Scope;
+pub use table::check_copied_column;
+pub use variable::{Shape, Variable};
+
+use crate::tree::{ColumnRef, Expr, ModifyingTable, SourceId, Statement, Step};
+use crate::{TableLock, TableLockMode};
+use celldb_sql_catalog::{Bindings, Catalog, ColumnId, Oid, TypeDescriptor};
+
+pub struct Binder<'a> {
+    catalog: &'a Catalog,
+    pub parameters: Parameters,
+    /// One for each enclosing query, innermost last.
+    scopes: Vec<Scope>,
+    /// The common tables that a name can refer to, innermost last.
+    visible_tables: Vec<VisibleTable>,
+    modifying_tables: Vec<ModifyingTable>,
+    next_source_id: SourceId,
+    size: TreeSize,
+    /// The bindings of the text that is being bound. Empty unless that is a stored definition.
+    pub bindings: Arc<Bindings>,
+    /// The text is bound only to be printed, so the refusals of its comparisons do not apply.
+    pub is_printing: bool,
+    /// Nonzero inside an operand that a preceding constant may leave unevaluated.
+    conditional_depth: usize,
+    /// The number of enclosing subqueries that are part of an expression.
+    subquery_depth: usize,
+    /// The outer-joined subqueries whose whole row is used, and which need an output that tells
+    /// whether it exists.
+    marked_sources: Vec<SourceId>,
+    /// The functions in `FROM` that return the rows of a table or a view, each with that relation.
+    row_type_sources: Vec<(SourceId, Oid)>,
+    /// The index of each row parameter of PL/pgSQL, and the variable that holds its current value.
+    row_parameters: Vec<(usize, SourceId)>,
+
+    /// The outputs of subqueries that are records with known fields.
+    record_outputs: Vec<(ColumnRef, Vec<(String, TypeDescriptor)>)>,
+    /// The statement refers to `ctid`.
+    has_row_identifier: bool,
+    /// The number of records that have a field such as a `regclass`, which they would print as an OID.
+    object_record_count: usize,
+    /// The statement collects values of a domain or a row type in an array, which has no such type.
+    has_nominal_array: bool,
+    /// The statement has a record with a field of an enum type.
+    has_enum_record: bool,
+    /// A `COLLATE` that has been bound has another case mapping than the database.
+    overrides_case_mapping: bool,
+    pub findings: Findings,
+}
+
+/// What a statement turned out to use and do.
+#[derive(Debug, Default)]
+pub struct Findings {
+    pub usage: Usage,
+    pub tables: TableUse,
+    pub locks_rows: bool,
+    pub calls_user_function: bool,
+    /// The statement calls a volatile function of the user, which may write or lock rows.
+    pub calls_writing_function: bool,
+    /// Parameters cannot replace the literals, because expressions must be recognized as equal: for
+    /// a partial or an expression index, or as sort or group keys.
+    pub needs_literals: bool,
+    /// Calls on constants and parameters that may fail. PostgreSQL computes them while planning,
+    /// so it raises their errors even if no row needs their values.
+    pub eager_calls: Vec<Expr>,
+}
+
+/// The tables that a statement reads and writes, those behind views included.
+#[derive(Clone, Debug, Default)]
+pub struct TableUse {
+    pub scanned: BTreeSet<Oid>,
+    pub written: BTreeSet<Oid>,
+    /// The tables to which `FOR UPDATE` or one of its weaker forms applies.
+    pub locked: BTreeSet<Oid>,
+}
+
+impl TableUse {
+    /// Returns whether the statement writes or locks rows, and only those of temporary tables.
+    pub fn changes_only_temporary_tables(&self, catalog: &Catalog) -> bool {
+        let mut table_ids = self.written.iter().chain(&self.locked).peekable();
+        table_ids.peek().is_some() && table_ids.all(|&id| catalog.is_temporary(id))
+    }
+
+    /// Returns one lock for each table, the strongest ones first.
+    fn list_locks(&self) -> Vec<TableLock> {
+        let groups = [
+            (&self.written, TableLockMode::RowExclusive),
+            (&self.locked, TableLockMode::RowShare),
+            (&self.scanned, TableLockMode::AccessShare),
+        ];
+        let mut listed_ids = BTreeSet::new();
+        (groups.into_iter())
+            .flat_map(|(ids, mode)| ids.iter().map(move |&table_id| TableLock { table_id, mode }))
+            .filter(|lock| listed_ids.insert(lock.table_id))
+            .collect()
+    }
+}
+
+/// The catalog objects that a statement names itself, without those behind views and defaults.
+#[derive(Debug, Default)]
+pub struct Usage {
+    /// Relations, types, functions and extensions.
+    pub object_ids: BTreeSet<Oid>,
+    pub table_columns: BTreeSet<(Oid, ColumnId)>,
+    /// The value of a literal depends on the time or the time zone.
+    pub has_time_literals: bool,
+    /// An argument does not have the type of its parameter, so a new overload could match better.
+    pub has_converted_arguments: bool,
+    /// By character position. Recorded only if it is not `None`.
+    pub names: Option<BTreeMap<u32, NameUse>>,
+    /// Recorded only if `names` is.
+    pub relation_references: Vec<RelationReference>,
+    /// Present while a definition is bound for the first time.
+    recording: Option<Box<Recording>>,
+}
+
+impl<'a> Binder<'a> {
+    pub fn new(catalog: &'a Catalog, parameters: Parameters) -> Self {
+        Self {
+            catalog,
+            parameters,
+            scopes: Vec::new(),
+            visible_tables: Vec::new(),
+            modifying_tables: Vec::new(),
+            next_source_id: SourceId::FIRST_ALLOCATED,
+            size: TreeSize::default(),
+            bindings: Arc::default(),
+            is_printing: false,
+            conditional_depth: 0,
+            subquery_depth: 0,
+            marked_sources: Vec::new(),
+            row_type_sources: Vec::new(),
+            row_parameters: Vec::new(),
+
+            record_outputs: Vec::new(),
+            has_row_identifier: false,
+            object_record_count: 0,
+            has_nominal_array: false,
+            has_enum_record: false,
+            overrides_case_mapping: false,
+            findings: Findings::default(),
+        }
+    }
+
+    /// Binds a query, `INSERT`, `UPDATE`, `DELETE` or `MERGE`.
+    pub fn bind_statement(&mut self, statement: &ast::Statement) -> SqlResult<Statement> {
+        let with = get_with_clause(statement).map(|with| self.bind_with(with, true)).transpose()?;
+        let main = match statement {
+            ast::Statement::Query(query) => {
+                let query = self.bind_query_body(query, None)?;
+                Step::Query(self.resolve_unknown_columns(query)?)
+            }
+            _ => Step::Modification(Box::new(self.bind_modification(statement)?)),
+        };
+        main.get_columns()
+            .iter()
+            .try_for_each(|column| check_not_row_identifier(column.data_type))?;
+        if self.scopes.is_empty() {
+            main.get_columns()
+                .iter()
+                .try_for_each(|column| self.check_printable(column.data_type))?;
+        }
+        Ok(Statement {
+            common_tables: with.map(|with| self.finish_with(with)).unwrap_or_default(),
+            modifying_tables: std::mem::take(&mut self.modifying_tables),
+            main,
+            table_locks: self.findings.tables.list_locks(),
+        })
+    }
+
+    fn allocate_source_id(&mut self) -> SourceId {
+        let id = self.next_source_id;
+        self.next_source_id = SourceId(id.0 + 1);
+        id
+    }
+
+    /// Returns the name of `data_type` for an error message.
+    fn format_type(&self, data_type: Type) -> String {
+        match data_type {
+            Type::Enum(id) => self.catalog.find_enum(id).map(|user_enum| user_enum.name.clone()),
+            _ => None,
+        }
+        .unwrap_or_else(|| data_type.to_string())
+    }
+}
+
+fn get_with_clause(statement: &ast::Statement) -> Option<&ast::With> {
+    match statement {
+        ast::Statement::Query(query) => query.with.as_ref(),
+        ast::Statement::Insert(insert) => insert.with.as_ref(),
+        ast::Statement::Update(update) => update.with.as_ref(),
+        ast::Statement::Delete(delete) => delete.with.as_ref(),
+        ast::Statement::Merge(merge) => merge.with.as_ref(),
+        _ => None,
+    }
+}
+
+trait Locate {
+    /// Gives an error `position`, unless it has a more precise one.
+    fn locate(self, position: Position) -> Self;
+}
+
+impl<T> Locate for SqlResult<T> {
+    fn locate(self, position: Position) -> Self {
+        self.map_err(|mut error| {
+            error.position = error.position.or(Some(position.0)).filter(|&index| index != 0);
+            error
+        })
+    }
+}

@@ -1,0 +1,166 @@
+//! Collects the [`Bindings`] of a definition while it is bound for the first time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use celldb_sql_catalog::{Bindings, BoundLiteral, Catalog, Item};
+use celldb_sql_types::{
+    Category, SqlError, SqlResult, TimeContext, TimeZone, Type, Value, format_text, parse_text,
+    split_record,
+};
+
+use super::{Binder, Parameters};
+
+#[derive(Clone, Debug, Default)]
+pub struct Recording {
+    /// Lacks the `time_literals`, because a binder has no session that could give them values.
+    pub bindings: Bindings,
+    /// The text of each literal that depends on the time or the time zone.
+    pub(super) time_literals: BTreeMap<u32, String>,
+    /// The same for the literals of row types.
+    pub(super) row_literals: BTreeMap<u32, RowLiteral>,
+    /// The distinct types of each string literal. The left operand of `BETWEEN` can have two.
+    pub(super) literal_types: BTreeMap<u32, Vec<Type>>,
+    /// A label or an object's name also has another type, so no binding can replace it.
+    has_ambiguous_literal: bool,
+    /// The text has `(value).*`, for which no binding lists the fields.
+    pub(super) expands_row_value: bool,
+}
+
+/// A string literal for a row type, or for an array of one.
+#[derive(Clone, Debug)]
+pub(super) struct RowLiteral {
+    pub text: String,
+    pub field_types: Vec<Type>,
+    pub is_array: bool,
+}
+
+impl RowLiteral {
+    /// Returns the text with the values that its times have in the session `context`.
+    pub fn evaluate_times(&self, context: &dyn TimeContext) -> SqlResult<String> {
+        let evaluate_field = |(field, &data_type): (Option<String>, &Type)| {
+            let value = match field {
+                Some(text) if is_time(&data_type.get_element_type().unwrap_or(data_type)) => {
+                    parse_text(&text, data_type, context)?
+                }
+                field => field.map_or(Value::Null, Value::Text),
+            };
+            Ok((String::new(), value))
+        };
+        let evaluate_row = |row: Value| {
+            // A malformed row fails when the statement runs.
+            let fields = row
+                .as_str()
+                .and_then(split_record)
+                .filter(|fields| fields.len() == self.field_types.len());
+            let Some(fields) = fields else { return Ok(row) };
+            fields
+                .into_iter()
+                .zip(&self.field_types)
+                .map(evaluate_field)
+                .collect::<SqlResult<_>>()
+                .map(Value::Record)
+        };
+        let value = match self
+            .is_array
+            .then(|| parse_text(&self.text, Type::TEXT_ARRAY, context))
+            .transpose()?
+        {
+            Some(Value::Array(rows)) => {
+                Value::Array(rows.into_iter().map(evaluate_row).collect::<SqlResult<_>>()?)
+            }
+            _ => evaluate_row(Value::Text(self.text.clone()))?,
+        };
+        Ok(format_text(&value, &TimeZone::default()))
+    }
+}
+
+impl Recording {
+    /// Runs `bind`, and returns what it has resolved.
+    pub fn create<T>(
+        catalog: &Catalog,
+        parameters: Parameters,
+        bind: impl FnOnce(&mut Binder) -> SqlResult<T>,
+    ) -> SqlResult<Self> {
+        let mut binder = Binder::new(catalog, parameters);
+        binder.findings.usage.recording = Some(Box::default());
+        bind(&mut binder)?;
+
+        let usage = binder.findings.usage;
+        let mut recording = *usage.recording.unwrap_or_default();
+        let objects = usage.object_ids.into_iter().filter_map(|id| catalog.find_item(id));
+        let columns = usage.table_columns.into_iter().map(|(id, column)| Item::Column(id, column));
+        recording.bindings.dependencies = objects.chain(columns).collect();
+        recording.remove_ambiguous_literals();
+        Ok(recording)
+    }
+
+    fn remove_ambiguous_literals(&mut self) {
+        let literals = &mut self.bindings.literals;
+        let literal_count = literals.len();
+        literals.retain(|position, _| self.literal_types[position].len() == 1);
+        self.has_ambiguous_literal = literals.len() < literal_count;
+    }
+
+    /// Returns the bindings of a definition that was created in an unknown session.
+    pub fn finish_legacy(mut self) -> Bindings {
+        for (position, text) in self.time_literals {
+            let data_type = match &self.literal_types[&position][..] {
+                &[data_type] => data_type,
+                types if types.iter().all(is_time) => Type::Unknown,
+                _ => continue,
+            };
+            self.bindings.literals.insert(position, BoundLiteral::LegacyTime(text, data_type));
+        }
+        self.bindings
+    }
+
+    /// Returns the bindings of a definition that is created in the session `context`.
+    pub fn finish(&self, context: &dyn TimeContext) -> SqlResult<Arc<Bindings>> {
+        if self.has_ambiguous_literal {
+            return Err(create_ambiguity_error());
+        }
+        if self.expands_row_value {
+            return Err(SqlError::unsupported(
+                "expanding a row value with .* in a stored definition",
+            ));
+        }
+        self.evaluate_time_literals(context).map(Arc::new)
+    }
+
+    /// Returns the bindings, with the values that the time literals have in the session `context`.
+    pub fn evaluate_time_literals(&self, context: &dyn TimeContext) -> SqlResult<Bindings> {
+        let mut bindings = self.bindings.clone();
+        for (&position, text) in &self.time_literals {
+            let (data_type, time_zone) = match &self.literal_types[&position][..] {
+                &[data_type] => (data_type, TimeZone::default()),
+                // The types without a time zone ignore the offset of a local time.
+                types if types.iter().all(is_time) => (Type::Timestamptz, context.get_time_zone()),
+                _ => return Err(create_ambiguity_error()),
+            };
+            let text = format_text(&parse_text(text, data_type, context)?, &time_zone);
+            bindings.literals.insert(position, BoundLiteral::Time(text));
+        }
+        for (&position, literal) in &self.row_literals {
+            bindings
+                .literals
+                .insert(position, BoundLiteral::Time(literal.evaluate_times(context)?));
+        }
+        Ok(bindings)
+    }
+}
+
+fn is_time(data_type: &Type) -> bool {
+    data_type.get_category() == Category::DateTime
+}
+
+fn create_ambiguity_error() -> SqlError {
+    SqlError::unsupported("storing or preparing a literal that has several types")
+        .with_hint("Cast the literal to one type.")
+}
+
+impl Binder<'_> {
+    pub(super) fn get_recording(&mut self) -> Option<&mut Recording> {
+        self.findings.usage.recording.as_deref_mut()
+    }
+}

@@ -1,0 +1,86 @@
+//! Binding of `SET column[subscript] = value`, as a call that returns the changed array or document.
+
+use celldb_sql_catalog::{Column, Table};
+use celldb_sql_parser::ast;
+use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
+
+use super::call::create_internal_call;
+use super::modification::resolve_target_column;
+use super::{Binder, Locate};
+use crate::routine::internal;
+use crate::tree::{Assignment, Expr, SourceId};
+
+/// Each assignment to the same column nests the expression one level deeper.
+const MAX_ASSIGNMENT_COUNT: usize = 100;
+
+impl Binder<'_> {
+    /// Returns one assignment for each column of which `syntax` assigns elements.
+    pub(super) fn bind_element_assignments(
+        &mut self,
+        table: &Table,
+        syntax: &[ast::Assignment],
+    ) -> SqlResult<Vec<Assignment>> {
+        let (mut assignments, mut assignment_count) = (Vec::<Assignment>::new(), 0);
+        for assignment in syntax {
+            let ast::Assignment::Element { column: name, subscripts, value } = assignment else {
+                continue;
+            };
+            assignment_count += 1;
+            if assignment_count > MAX_ASSIGNMENT_COUNT {
+                return Err(sql_error!(
+                    STATEMENT_TOO_COMPLEX,
+                    "a statement can assign at most {MAX_ASSIGNMENT_COUNT} elements"
+                ));
+            }
+            let column_index = resolve_target_column(table, name)?;
+            let container =
+                match assignments.iter().position(|earlier| earlier.column_index == column_index) {
+                    Some(index) => assignments.swap_remove(index).value,
+                    None => Expr::from_table_column(SourceId::TARGET, table, column_index),
+                };
+            let column = &table.columns[column_index];
+            let changed = self
+                .bind_changed_container(column, container, subscripts, value)
+                .locate(name.position)?;
+            assignments.push(Assignment {
+                column_index,
+                value: self.bind_new_value(column, Some(changed))?,
+            });
+        }
+        Ok(assignments)
+    }
+
+    fn bind_changed_container(
+        &mut self,
+        column: &Column,
+        container: Expr,
+        subscripts: &[ast::Expr],
+        value: &ast::Expr,
+    ) -> SqlResult<Expr> {
+        let data_type = column.data_type;
+        let (builtin, element_type, subscripts) = match (data_type.get_element_type(), subscripts) {
+            (Some(element_type), [index]) => {
+                (&internal::ASSIGN_ELEMENT, element_type, vec![self.bind_array_index(index)?])
+            }
+            (Some(_), _) => return Err(SqlError::unsupported("a multidimensional array")),
+            (None, keys) if data_type == Type::Jsonb => {
+                let keys =
+                    keys.iter().map(|key| self.bind_json_key(key)).collect::<SqlResult<_>>()?;
+                (&internal::ASSIGN_JSON_ELEMENT, data_type, keys)
+            }
+            (None, _) => {
+                return Err(sql_error!(
+                    DATATYPE_MISMATCH,
+                    "cannot subscript type {data_type} because it does not support subscripting"
+                ));
+            }
+        };
+        let value = self.bind_value_or_default(value)?;
+        let value = value.ok_or_else(|| SqlError::unsupported("setting an element to DEFAULT"))?;
+        let element = Column::new(column.id, &column.name, element_type, column.type_modifier);
+        let mut arguments = vec![container, self.coerce_to_column(value, &element)?];
+        arguments.extend(subscripts);
+        Ok(create_internal_call(builtin, arguments, data_type)
+            .with_type_modifier(column.type_modifier))
+    }
+}

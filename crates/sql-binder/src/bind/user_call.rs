@@ -1,0 +1,396 @@
+//! Resolution of calls of the user's functions and of those of extensions.
+
+use celldb_sql_catalog::{
+    ArgumentCasts, BoundCall, Catalog, Function, FunctionResult, Object, Oid, SYSTEM_SCHEMA,
+    TypeDescriptor, ValueType,
+};
+use celldb_sql_parser::ast;
+use celldb_sql_types::{
+    CastContext, SqlError, SqlResult, Type, Volatility, resolve_function, select_overload,
+    sql_error,
+};
+
+use super::call::{
+    check_plain_call, create_array, create_internal_call, create_undefined_error,
+    find_built_in_signature, find_declared_signature, get_types,
+};
+use super::expression::get_declared_columns;
+use super::object_name::has_records;
+use super::{Binder, Clause};
+use crate::routine::{Callee, extension, internal};
+use crate::tree::Expr;
+
+/// A function that accepts the arguments of a call.
+struct Candidate<'a> {
+    function: &'a Function,
+    /// For each argument, the index of its parameter among the inputs, and the type of that.
+    input_indexes: Vec<usize>,
+    types: Vec<Type>,
+    /// The index of the `VARIADIC` input, if the arguments from there on are its elements.
+    expanded_index: Option<usize>,
+}
+
+impl<'a> Candidate<'a> {
+    fn new(function: &'a Function, call: &ast::FunctionCall) -> Option<Self> {
+        let inputs: Vec<_> = function.get_inputs().collect();
+        let find_input =
+            |(name, _): &(String, _)| inputs.iter().position(|input| input.name == *name);
+        let variadic_index = inputs
+            .iter()
+            .position(|input| input.mode == ast::ParameterMode::Variadic)
+            .filter(|_| !call.is_variadic);
+        if variadic_index.is_some() && !call.named_arguments.is_empty() {
+            return None;
+        }
+        let expanded_index = variadic_index.filter(|&index| index < call.arguments.len());
+        let positional_indexes =
+            (0..call.arguments.len()).map(|index| Some(index.min(expanded_index.unwrap_or(index))));
+        let input_indexes: Vec<_> = positional_indexes
+            .chain(call.named_arguments.iter().map(find_input))
+            .collect::<Option<_>>()?;
+        let get_type = |&index: &usize| {
+            let data_type = inputs.get(index)?.value_type.get_type();
+            if Some(index) == expanded_index {
+                data_type.get_element_type()
+            } else {
+                Some(data_type)
+            }
+        };
+        let types = input_indexes.iter().map(get_type).collect::<Option<_>>()?;
+        let is_complete = inputs.iter().enumerate().all(|(index, input)| {
+            let argument_count = input_indexes.iter().filter(|&&other| other == index).count();
+            argument_count == 1
+                || Some(index) == expanded_index
+                || (argument_count == 0 && input.default.is_some())
+        });
+        is_complete.then_some(Self { function, input_indexes, types, expanded_index })
+    }
+
+    /// Returns false if one of `arguments` has another row type than its parameter.
+    fn accepts_row_types(&self, arguments: &[Expr], catalog: &Catalog) -> bool {
+        let inputs: Vec<_> = self.function.get_inputs().collect();
+        arguments.iter().zip(&self.input_indexes).all(|(argument, &index)| {
+            let expected = inputs[index].value_type.describe(catalog);
+            !has_records(argument.data_type)
+                || argument.data_type != expected.data_type
+                || argument.nominal_oid.is_none()
+                || argument.nominal_oid == expected.nominal_oid
+        })
+    }
+
+    fn describe_call(&self, argument_types: &[Type]) -> BoundCall {
+        let argument_casts = list_casts(argument_types, &self.types);
+        BoundCall::User { function_id: self.function.id, argument_casts }
+    }
+}
+
+fn list_casts(argument_types: &[Type], parameter_types: &[Type]) -> ArgumentCasts {
+    let casts = argument_types.iter().zip(parameter_types).map(|(&source, &target)| {
+        (source != target && ![Type::Record, Type::RECORD_ARRAY].contains(&target))
+            .then_some(ValueType::Scalar(target))
+    });
+    casts.collect()
+}
+
+impl<'a> Binder<'a> {
+    /// Returns `None` if neither the user nor an extension has a function with the name of `call`.
+    pub(super) fn bind_user_call(&mut self, call: &ast::FunctionCall) -> SqlResult<Option<Expr>> {
+        let name = &call.name.name;
+        if name == "count" && call.is_star {
+            return Ok(None);
+        }
+        // JDBC passes a parameter of type `void` for each output.
+        let is_void = |argument: &ast::Expr| matches!(argument.kind, ast::ExprKind::Parameter(number) if self.parameters.is_void(number));
+        if call.arguments.iter().any(is_void) {
+            let arguments =
+                call.arguments.iter().filter(|argument| !is_void(argument)).cloned().collect();
+            return self.bind_user_call(&ast::FunctionCall { arguments, ..call.clone() });
+        }
+        let (functions, is_bound): (Vec<_>, _) =
+            match self.bindings.calls.get(&call.name.position.0) {
+                Some(BoundCall::BuiltIn) => return Ok(None),
+                Some(BoundCall::Extension { .. }) => (Vec::new(), true),
+                Some(BoundCall::User { function_id, .. }) => {
+                    (vec![self.catalog.get_function(*function_id)?], true)
+                }
+                None => (self.catalog.find_functions(&call.name), false),
+            };
+        if functions.is_empty() {
+            let Some(extension) = self.find_extension_with(call) else { return Ok(None) };
+            let arguments = self.bind_arguments(call)?;
+            return self.bind_extension_call(call, extension, arguments).map(Some);
+        }
+        let mut arguments = self.bind_exprs(&call.arguments)?;
+        for (_, argument) in &call.named_arguments {
+            arguments.push(self.bind_expr(argument)?);
+        }
+        let mut types = get_types(&arguments);
+        let mut candidates: Vec<_> =
+            functions.into_iter().filter_map(|function| Candidate::new(function, call)).collect();
+        if candidates.iter().any(|candidate| candidate.accepts_row_types(&arguments, self.catalog))
+        {
+            candidates.retain(|candidate| candidate.accepts_row_types(&arguments, self.catalog));
+        }
+        // An untyped argument can be the text of a row. Such a parameter is described as `text`, and
+        // is declared with that type when its statement is compiled again.
+        for (index, data_type) in types.iter_mut().enumerate() {
+            if let [first, others @ ..] = &candidates[..]
+                && (*data_type == Type::Unknown
+                    || (self.get_variable_priority().is_none()
+                        && self.parameters.is_text_parameter(&arguments[index])))
+                && has_records(first.types[index])
+                && others.iter().all(|other| other.types[index] == first.types[index])
+                && find_declared_signature(name, &get_types(&arguments)).is_none()
+            {
+                *data_type = first.types[index];
+            }
+        }
+        // A function hides those of later schemas that take the same arguments in this call.
+        let get_path_index = |candidate: &Candidate| {
+            self.catalog.find_search_index(candidate.function.id, &call.name)
+        };
+        let visible: Vec<_> = candidates
+            .iter()
+            .map(|candidate| (get_path_index(candidate), candidate.types.clone()))
+            .collect();
+        candidates.retain(|candidate| {
+            // The types of rows are not told apart here.
+            candidate
+                .types
+                .iter()
+                .any(|data_type| [Type::Record, Type::RECORD_ARRAY].contains(data_type))
+                || !visible.iter().any(|(index, types)| {
+                    *index < get_path_index(candidate) && *types == candidate.types
+                })
+        });
+        // A function without `VARIADIC` hides one that has the same types after the expansion.
+        let fixed_signatures: Vec<_> = candidates
+            .iter()
+            .filter(|other| other.expanded_index.is_none())
+            .map(|other| other.types.clone())
+            .collect();
+        candidates.retain(|other| {
+            other.expanded_index.is_none() || !fixed_signatures.contains(&other.types)
+        });
+        let signatures: Vec<_> = candidates.iter().map(|candidate| &candidate.types[..]).collect();
+        let index = select_overload(&signatures, &types);
+        let may_be_built_in =
+            !is_bound && call.name.schema.is_none() && call.named_arguments.is_empty();
+        // In a catalog of version 2, no function of the user's is closer than a polymorphic one.
+        let find_signature = match self.catalog.is_upgrading() {
+            true => find_built_in_signature,
+            false => find_declared_signature,
+        };
+        let built_in = find_signature(name, &types).filter(|_| may_be_built_in);
+        if let Some(hidden) =
+            candidates.iter().find(|candidate| built_in.as_ref() == Some(&candidate.types))
+        {
+            let system_index =
+                self.catalog.get_search_path().iter().position(|name| name == SYSTEM_SCHEMA);
+            if self.catalog.find_search_index(hidden.function.id, &call.name) < system_index {
+                return Err(SqlError::unsupported(
+                    "overriding a built-in function with a schema before pg_catalog in search_path",
+                ));
+            }
+        }
+        let extension_signature = self
+            .find_extension_with(call)
+            .filter(|_| !is_bound && call.named_arguments.is_empty())
+            .and_then(|(_, extension)| {
+                let signatures = extension
+                    .functions
+                    .iter()
+                    .find(|function| function.builtin.name == name)?
+                    .signatures;
+                Some(signatures[select_overload(signatures, &types)?])
+            });
+        // A built-in function comes first in the search path, so only a closer match beats it.
+        let is_closer = |index: &usize| {
+            built_in.as_deref().into_iter().chain(extension_signature).all(|other| {
+                select_overload(&[other, signatures[*index]], &types) == Some(1)
+                    && other != signatures[*index]
+            })
+        };
+        match index.filter(is_closer) {
+            Some(index)
+                if signatures.iter().filter(|types| **types == signatures[index]).count() == 1 =>
+            {
+                check_plain_call(call)?;
+                self.findings.usage.has_converted_arguments |= candidates[index].types != types;
+                self.record_call(call.name.position, candidates[index].describe_call(&types));
+                self.create_user_call(candidates.swap_remove(index), arguments).map(Some)
+            }
+            None if built_in.is_some() => self.bind_built_in_call(call, arguments).map(Some),
+            _ if extension_signature.is_none()
+                && signatures
+                    .iter()
+                    .any(|signature| select_overload(&[signature], &types).is_some()) =>
+            {
+                Err(sql_error!(AMBIGUOUS_FUNCTION, "function {name} is not unique"))
+            }
+            _ if !call.named_arguments.is_empty() => Err(create_undefined_error(name, &types)),
+            _ if let Some(extension) = self.find_extension_with(call) => {
+                self.bind_extension_call(call, extension, arguments).map(Some)
+            }
+            _ => self.bind_built_in_call(call, arguments).map(Some),
+        }
+    }
+
+    fn create_user_call(
+        &mut self,
+        candidate: Candidate<'a>,
+        mut arguments: Vec<Expr>,
+    ) -> SqlResult<Expr> {
+        let Candidate { function, input_indexes, types, expanded_index } = candidate;
+        if function.result == FunctionResult::Trigger {
+            return Err(SqlError::unsupported(
+                "calling a trigger function other than as a trigger",
+            ));
+        }
+        if let Some((index, input)) = expanded_index.zip(function.get_inputs().last()) {
+            let (elements, array_type) = (arguments.split_off(index), input.value_type.get_type());
+            arguments.push(match input.value_type {
+                // The conversion to the input's type converts each element.
+                ValueType::CompositeArray(_) => {
+                    create_internal_call(&internal::ARRAY, elements, array_type)
+                }
+                _ => create_array(self.coerce_all(elements, &types[index..])?, array_type),
+            });
+        }
+        let mut values = vec![None; function.get_inputs().count()];
+        for (index, argument) in input_indexes.into_iter().zip(arguments) {
+            values[index] = Some(argument);
+        }
+        let mut arguments = Vec::new();
+        for (value, input) in values.into_iter().zip(function.get_inputs()) {
+            let bind_default = |binder: &mut Self, default| {
+                binder.descend(|binder| binder.bind_stored(default, None, Clause::Definition))
+            };
+            let value = match value {
+                Some(value) => Some(value),
+                None => {
+                    input.default.as_ref().map(|default| bind_default(self, default)).transpose()?
+                }
+            };
+            arguments.extend(
+                value.map(|value| self.coerce_to_input(value, input.value_type)).transpose()?,
+            );
+        }
+        self.findings.usage.object_ids.insert(function.id);
+        self.findings.calls_user_function = true;
+        self.findings.calls_writing_function |= function.volatility == Volatility::Volatile;
+        let callee = self.create_user_callee(function, get_types(&arguments), function.returns_set);
+        self.check_set_call_position(&callee)?;
+        let call = Expr::from_call(callee, arguments);
+        let call = match function.get_result_type().map(|result| result.describe(self.catalog)) {
+            Some(result_type @ TypeDescriptor { nominal_oid: Some(_), .. }) => {
+                call.with_type(result_type)
+            }
+            _ => call,
+        };
+        self.track_enum_fields(&call);
+        Ok(call)
+    }
+
+    fn coerce_to_input(&mut self, value: Expr, input_type: ValueType) -> SqlResult<Expr> {
+        let (catalog, target) = (self.catalog, input_type.describe(self.catalog));
+        if let Some(domain) = catalog.find_type_domain(target) {
+            return self.cast_to_domain(value, domain, CastContext::Assignment);
+        }
+        if let ValueType::Row(id) | ValueType::CompositeArray(id) = input_type {
+            return self.cast_to_rows(value, id, target, CastContext::Assignment);
+        }
+        self.coerce(value, target.data_type)
+    }
+
+    /// Returns a callee that gives one value, or rows if `is_table` is set.
+    pub(super) fn create_user_callee(
+        &self,
+        function: &Function,
+        argument_types: Vec<Type>,
+        is_table: bool,
+    ) -> Callee {
+        let column_types =
+            function.get_columns(self.catalog).into_iter().map(|column| column.data_type).collect();
+        let (builtin, result_types) = match is_table {
+            true => (&internal::USER_ROWS, column_types),
+            false if function.returns_row() => (&internal::USER_VALUE, vec![Type::Record]),
+            false => (&internal::USER_VALUE, column_types),
+        };
+        Callee {
+            volatility: function.volatility,
+            options: vec![function.id.into()],
+            ..Callee::from_builtin(builtin, argument_types, result_types)
+        }
+    }
+
+    pub(super) fn find_user_function(&self, callee: &Callee) -> Option<&'a Function> {
+        self.catalog.get_object(callee.get_user_function_id()?).and_then(Object::as_function)
+    }
+
+    /// Returns the names and types of the fields of the rows of `callee`, if it declares any.
+    pub(super) fn get_result_fields(&self, callee: &Callee) -> Vec<(String, TypeDescriptor)> {
+        if callee.get_name() == internal::NUMBER_ELEMENTS.name {
+            return ["x", "n"]
+                .map(str::to_owned)
+                .into_iter()
+                .zip(callee.result_types.iter().map(|&data_type| data_type.into()))
+                .collect();
+        }
+        let Some(function) = self.find_user_function(callee) else {
+            return get_declared_columns(callee)
+                .iter()
+                .map(|&(name, data_type)| (name.to_owned(), data_type.into()))
+                .collect();
+        };
+        let columns =
+            function.get_columns(self.catalog).into_iter().filter(|column| !column.name.is_empty());
+        columns.map(|column| (column.name.clone(), column.get_type())).collect()
+    }
+
+    /// Returns the id and the content of the installed extension that has the function of `call`.
+    fn find_extension_with(
+        &self,
+        call: &ast::FunctionCall,
+    ) -> Option<(Oid, &'static extension::ExtensionDefinition)> {
+        let name = &call.name.name;
+        let mut extensions = self.catalog.get_extensions().filter_map(|installed| {
+            Some((installed.id, extension::find_extension(&installed.name)?))
+        });
+        extensions
+            .find(|&(id, extension)| {
+                extension.has_function(name)
+                    && (self.bindings.calls.contains_key(&call.name.position.0)
+                        || self.catalog.find_search_index(id, &call.name).is_some())
+            })
+            .filter(|_| call.name.schema.is_some() || resolve_function(name, &[]).is_err())
+    }
+
+    fn bind_extension_call(
+        &mut self,
+        call: &ast::FunctionCall,
+        (id, extension): (Oid, &'static extension::ExtensionDefinition),
+        arguments: Vec<Expr>,
+    ) -> SqlResult<Expr> {
+        let name = &call.name.name;
+        check_plain_call(call)?;
+        let function = extension.functions.iter().find(|function| function.builtin.name == name);
+        let function = function.ok_or_else(|| {
+            SqlError::unsupported(format!("the function {name} of {}", extension.name))
+        })?;
+        let types = get_types(&arguments);
+        let index = select_overload(function.signatures, &types)
+            .ok_or_else(|| create_undefined_error(name, &types))?;
+        let argument_casts = list_casts(&types, function.signatures[index]);
+        self.record_call(call.name.position, BoundCall::Extension { argument_casts });
+        self.findings.usage.has_converted_arguments |= function.signatures[index] != types;
+        self.findings.usage.object_ids.insert(id);
+        let arguments = self.coerce_all(arguments, function.signatures[index])?;
+        let callee = Callee::from_builtin(
+            &function.builtin,
+            get_types(&arguments),
+            vec![function.result_type],
+        );
+        Ok(Expr::from_call(callee, arguments))
+    }
+}

@@ -1,0 +1,23 @@
+//! Turns expressions, constraints and other objects into the text that PostgreSQL prints for them.
+
+mod bound_text;
+mod canonical;
+mod definition;
+mod explicit;
+mod printer;
+mod routine;
+mod token_editor;
+mod view;
+
+pub use bound_text::{add_conversions, make_explicit};
+pub use canonical::{Canonicalizer, qualify_names};
+pub use definition::{
+    format_constraint, format_domain_check, format_index, format_index_key, get_key_name,
+};
+pub use explicit::PrintStoredExpr;
+pub use printer::{Style, format_expression};
+pub use routine::{
+    format_function, format_function_arguments, format_function_result, format_return_clause,
+    format_trigger, format_trigger_action, format_trigger_condition, format_value_type,
+};
+pub use view::{format_equivalent_view, format_view};

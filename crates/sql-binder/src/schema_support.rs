@@ -1,0 +1,145 @@
+//! What data definition statements need from the binder.
+
+use std::sync::Arc;
+
+use celldb_sql_catalog::ResultColumn;
+use celldb_sql_catalog::{Bindings, Catalog, Column, StoredBody, StoredExpr, Table, Trigger};
+use celldb_sql_parser::ast::{self, TriggerOperation};
+use celldb_sql_parser::{parse_expression, parse_query};
+use celldb_sql_types::{SqlError, SqlResult, TimeContext};
+
+use crate::bind::{Binder, Clause, Parameters, Recording};
+use crate::deparse::{Style, add_conversions, format_expression};
+use crate::tree::Expr;
+
+/// What the query of a view or of `CREATE TABLE AS` returns.
+pub struct QueryDescription {
+    pub columns: Vec<ResultColumn>,
+    /// A column may be an array of a domain, which is described as one of the base type.
+    pub has_nominal_array: bool,
+}
+
+/// An expression over the columns of a table, from a statement or from the catalog.
+pub trait TableExpr {
+    fn get_parts(&self) -> (&ast::Expr, Arc<Bindings>);
+
+    fn bind(&self, table: &Table, clause: Clause, catalog: &Catalog) -> SqlResult<Expr> {
+        let (expr, bindings) = self.get_parts();
+        let mut binder = create_binder(catalog);
+        binder.bindings = bindings;
+        binder.bind_table_expression(expr, Some(table), clause)
+    }
+}
+
+impl TableExpr for ast::Expr {
+    fn get_parts(&self) -> (&ast::Expr, Arc<Bindings>) {
+        (self, Arc::default())
+    }
+}
+
+impl TableExpr for StoredExpr {
+    fn get_parts(&self) -> (&ast::Expr, Arc<Bindings>) {
+        (&self.expr, Arc::clone(&self.bindings))
+    }
+}
+
+fn create_binder(catalog: &Catalog) -> Binder<'_> {
+    Binder::new(catalog, Parameters::default())
+}
+
+/// Binds an expression over the columns of `table`. A bare literal stays untyped.
+pub fn bind_table_expression(
+    expr: &impl TableExpr,
+    table: &Table,
+    catalog: &Catalog,
+) -> SqlResult<Expr> {
+    expr.bind(table, Clause::Definition, catalog)
+}
+
+/// Binds a check or an index predicate.
+pub fn bind_table_condition(
+    expr: &impl TableExpr,
+    table: &Table,
+    catalog: &Catalog,
+) -> SqlResult<Expr> {
+    expr.bind(table, Clause::Check, catalog)
+}
+
+/// Binds an expression over the columns of `table`, and casts it for storage in `column`.
+pub fn bind_column_value(
+    expr: &impl TableExpr,
+    table: &Table,
+    column: &Column,
+    catalog: &Catalog,
+) -> SqlResult<Expr> {
+    create_binder(catalog).coerce_to_column(bind_table_expression(expr, table, catalog)?, column)
+}
+
+fn record<T>(
+    catalog: &Catalog,
+    bind: impl FnOnce(&mut Binder) -> SqlResult<T>,
+) -> SqlResult<Recording> {
+    Recording::create(catalog, Parameters::default(), bind)
+}
+
+pub fn record_expression(
+    expr: &ast::Expr,
+    table: &Table,
+    catalog: &Catalog,
+) -> SqlResult<Recording> {
+    record(catalog, |binder| binder.bind_table_expression(expr, Some(table), Clause::Definition))
+}
+
+pub fn record_query(query: &ast::Query, catalog: &Catalog) -> SqlResult<Recording> {
+    record(catalog, |binder| binder.bind_typed_query(query))
+}
+
+/// Also checks that `condition` uses only the rows that the events of `trigger` have.
+pub fn record_trigger_condition(
+    trigger: &Trigger,
+    condition: &StoredBody,
+    catalog: &Catalog,
+) -> SqlResult<Recording> {
+    let has_row = |missing_in| trigger.is_per_row && !trigger.operations.contains(&missing_in);
+    let rows =
+        [("old", has_row(TriggerOperation::Insert)), ("new", has_row(TriggerOperation::Delete))];
+    let table = catalog.get_table(trigger.table_id)?;
+    if let ast::QueryBody::Select(select) = parse_query(&condition.text)?.body
+        && let [ast::SelectItem::Expr { expr, .. }] = &select.items[..]
+    {
+        return record(catalog, |binder| {
+            binder.check_trigger_condition(expr, table, rows, trigger.is_before)
+        });
+    }
+    Err(SqlError::unsupported("this condition of a trigger"))
+}
+
+/// Returns the stored form of `expr`, which is canonical but for its calls of the user's functions.
+/// Without a `context`, its time literals get no values.
+pub fn create_stored_expression(
+    expr: &ast::Expr,
+    table: &Table,
+    catalog: &Catalog,
+    context: Option<&dyn TimeContext>,
+) -> SqlResult<StoredExpr> {
+    let store = |expr: &ast::Expr| -> SqlResult<_> {
+        let stored = StoredExpr::try_from(format_expression(expr, Style::Full)?)?;
+        let recording = record_expression(&stored.expr, table, catalog)?;
+        let bindings = match context {
+            Some(context) => recording.finish(context)?,
+            None => Arc::new(recording.finish_legacy()),
+        };
+        Ok(StoredExpr { bindings, ..stored })
+    };
+    let stored = store(expr)?;
+    let text = add_conversions(&stored.text, &stored.bindings, catalog)?;
+    if text == stored.text { Ok(stored) } else { store(&parse_expression(&text)?) }
+}
+
+pub fn describe_query(query: &ast::Query, catalog: &Catalog) -> SqlResult<QueryDescription> {
+    let mut binder = create_binder(catalog);
+    let columns = binder.bind_typed_query(query)?.columns;
+    let has_nominal_array =
+        columns.iter().any(|column| binder.may_be_nominal_array(column.get_type()));
+    Ok(QueryDescription { columns, has_nominal_array })
+}

@@ -1,0 +1,122 @@
+//! The relations of unsupported features. They are empty, and exist because clients join them.
+//! PostgreSQL also lists its built-in objects in some, such as `pg_cast`.
+
+use super::SystemRelation;
+use super::definition::define_relation;
+
+pub(super) const RELATIONS: &[SystemRelation] = &[
+    define_relation!(System "pg_auth_members" 1261 {
+        roleid: Oid, member: Oid, grantor: Oid, admin_option: Bool,
+    }),
+    define_relation!(System "pg_foreign_table" 3118 {
+        ftrelid: Oid, ftserver: Oid, ftoptions: [Text],
+    }),
+    define_relation!(System "pg_inherits" 2611 {
+        inhrelid: Oid, inhparent: Oid, inhseqno: Int4, inhdetachpending: Bool,
+    }),
+    define_relation!(System "pg_matviews" 12038 {
+        schemaname: Name, matviewname: Name, matviewowner: Name, tablespace: Name, hasindexes: Bool,
+        ispopulated: Bool, definition: Text,
+    }),
+    define_relation!(System "pg_partitioned_table" 3350 {
+        partrelid: Oid, partstrat: Char, partnatts: Int2, partdefid: Oid, partattrs: Int2Vector,
+        partclass: OidVector, partcollation: OidVector, partexprs: Text,
+    }),
+    define_relation!(System "pg_policy" 3256 {
+        oid: Oid, polname: Name, polrelid: Oid, polcmd: Char, polpermissive: Bool, polroles: [Oid],
+        polqual: Text, polwithcheck: Text,
+    }),
+    define_relation!(System "pg_publication" 6104 {
+        oid: Oid, pubname: Name, pubowner: Oid, puballtables: Bool, pubinsert: Bool,
+        pubupdate: Bool, pubdelete: Bool, pubtruncate: Bool, pubviaroot: Bool,
+    }),
+    define_relation!(System "pg_publication_namespace" 6237 {
+        oid: Oid, pnpubid: Oid, pnnspid: Oid,
+    }),
+    define_relation!(System "pg_publication_rel" 6106 {
+        oid: Oid, prpubid: Oid, prrelid: Oid, prqual: Text, prattrs: Int2Vector,
+    }),
+    define_relation!(System "pg_range" 3541 {
+        rngtypid: Oid, rngsubtype: Oid, rngmultitypid: Oid, rngcollation: Oid, rngsubopc: Oid,
+        rngcanonical: Regproc, rngsubdiff: Regproc,
+    }),
+    define_relation!(System "pg_statistic_ext" 3381 {
+        oid: Oid, stxrelid: Oid, stxname: Name, stxnamespace: Oid, stxowner: Oid,
+        stxstattarget: Int4, stxkeys: Int2Vector, stxkind: [Char], stxexprs: Text,
+    }),
+    define_relation!(System "pg_amop" 2602 {
+        oid: Oid, amopfamily: Oid, amoplefttype: Oid, amoprighttype: Oid, amopstrategy: Int2,
+        amoppurpose: Char, amopopr: Oid, amopmethod: Oid, amopsortfamily: Oid,
+    }),
+    define_relation!(System "pg_amproc" 2603 {
+        oid: Oid, amprocfamily: Oid, amproclefttype: Oid, amprocrighttype: Oid, amprocnum: Int2,
+        amproc: Regproc,
+    }),
+    define_relation!(System "pg_cast" 2605 {
+        oid: Oid, castsource: Oid, casttarget: Oid, castfunc: Oid, castcontext: Char,
+        castmethod: Char,
+    }),
+    define_relation!(System "pg_conversion" 2607 {
+        oid: Oid, conname: Name, connamespace: Oid, conowner: Oid, conforencoding: Int4,
+        contoencoding: Int4, conproc: Regproc, condefault: Bool,
+    }),
+    define_relation!(System "pg_default_acl" 826 {
+        oid: Oid, defaclrole: Oid, defaclnamespace: Oid, defaclobjtype: Char, defaclacl: [Text],
+    }),
+    define_relation!(System "pg_event_trigger" 3466 {
+        oid: Oid, evtname: Name, evtevent: Name, evtowner: Oid, evtfoid: Oid, evtenabled: Char,
+        evttags: [Text],
+    }),
+    define_relation!(System "pg_foreign_data_wrapper" 2328 {
+        oid: Oid, fdwname: Name, fdwowner: Oid, fdwhandler: Oid, fdwvalidator: Oid, fdwacl: [Text],
+        fdwoptions: [Text],
+    }),
+    define_relation!(System "pg_foreign_server" 1417 {
+        oid: Oid, srvname: Name, srvowner: Oid, srvfdw: Oid, srvtype: Text, srvversion: Text,
+        srvacl: [Text], srvoptions: [Text],
+    }),
+    define_relation!(System "pg_init_privs" 3394 {
+        objoid: Oid, classoid: Oid, objsubid: Int4, privtype: Char, initprivs: [Text],
+    }),
+    define_relation!(System "pg_largeobject_metadata" 2995 {
+        oid: Oid, lomowner: Oid, lomacl: [Text],
+    }),
+    define_relation!(System "pg_operator" 2617 {
+        oid: Oid, oprname: Name, oprnamespace: Oid, oprowner: Oid, oprkind: Char, oprcanmerge: Bool,
+        oprcanhash: Bool, oprleft: Oid, oprright: Oid, oprresult: Oid, oprcom: Oid, oprnegate: Oid,
+        oprcode: Regproc, oprrest: Regproc, oprjoin: Regproc,
+    }),
+    define_relation!(System "pg_opfamily" 2753 {
+        oid: Oid, opfmethod: Oid, opfname: Name, opfnamespace: Oid, opfowner: Oid,
+    }),
+    define_relation!(System "pg_policies" 12018 {
+        schemaname: Name, tablename: Name, policyname: Name, permissive: Text, roles: [Name],
+        cmd: Text, qual: Text, with_check: Text,
+    }),
+    define_relation!(System "pg_seclabels" 12099 {
+        objoid: Oid, classoid: Oid, objsubid: Int4, objtype: Text, objnamespace: Oid, objname: Text,
+        provider: Text, label: Text,
+    }),
+    define_relation!(System "pg_subscription" 6100 {
+        oid: Oid, subdbid: Oid, subskiplsn: Text, subname: Name, subowner: Oid, subenabled: Bool,
+        subbinary: Bool, substream: Bool, subtwophasestate: Char, subdisableonerr: Bool,
+        subconninfo: Text, subslotname: Name, subsynccommit: Text, subpublications: [Text],
+    }),
+    define_relation!(System "pg_transform" 3576 {
+        oid: Oid, trftype: Oid, trflang: Oid, trffromsql: Regproc, trftosql: Regproc,
+    }),
+    define_relation!(System "pg_ts_config" 3602 {
+        oid: Oid, cfgname: Name, cfgnamespace: Oid, cfgowner: Oid, cfgparser: Oid,
+    }),
+    define_relation!(System "pg_ts_dict" 3600 {
+        oid: Oid, dictname: Name, dictnamespace: Oid, dictowner: Oid, dicttemplate: Oid,
+        dictinitoption: Text,
+    }),
+    define_relation!(System "pg_ts_parser" 3601 {
+        oid: Oid, prsname: Name, prsnamespace: Oid, prsstart: Regproc, prstoken: Regproc,
+        prsend: Regproc, prsheadline: Regproc, prslextype: Regproc,
+    }),
+    define_relation!(System "pg_ts_template" 3764 {
+        oid: Oid, tmplname: Name, tmplnamespace: Oid, tmplinit: Regproc, tmpllexize: Regproc,
+    }),
+];

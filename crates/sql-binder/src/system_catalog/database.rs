@@ -1,0 +1,142 @@
+//! The relations that are the same for every schema: the database, its role and so on.
+
+use celldb_sql_catalog::{Catalog, Oid};
+use celldb_sql_parser::ast::IndexMethod;
+
+use super::definition::define_relation;
+use super::relations::{HEAP_OID, get_method_oid};
+use super::{Namespace, OWNER_OID, SystemRelation};
+
+pub(super) const DEFAULT_COLLATION_OID: Oid = 100;
+pub(super) const C_COLLATION_OID: Oid = 950;
+pub(super) const UTF8_ENCODING: i64 = 6;
+pub const DATABASE_OID: Oid = 5;
+const DEFAULT_TABLESPACE_OID: Oid = 1663;
+
+const COLLATIONS: [(Oid, &str); 3] =
+    [(DEFAULT_COLLATION_OID, "default"), (C_COLLATION_OID, "C"), (951, "POSIX")];
+
+/// Returns the OID, the name and the kind of each.
+fn get_access_methods() -> impl Iterator<Item = (Oid, &'static str, &'static str)> {
+    [(HEAP_OID, "heap", "t")]
+        .into_iter()
+        .chain(IndexMethod::ALL.map(|method| (get_method_oid(method), method.get_name(), "i")))
+}
+
+/// Returns each setting of the database as `name=value`, or `None` if there is none.
+fn format_settings(catalog: &Catalog) -> Option<Vec<String>> {
+    let values = &catalog.get_settings().values;
+    let assignments = values.iter().map(|(name, value)| format!("{name}={value}"));
+    (!values.is_empty()).then(|| assignments.collect())
+}
+
+pub(super) const RELATIONS: &[SystemRelation] = &[
+    // A tenant sees only its own database.
+    define_relation!(System "pg_database" 1262 |catalog, host|
+    for name in [host.get_database_name()] => {
+        oid: Oid = DATABASE_OID,
+        datname: Name = name,
+        datdba: Oid = OWNER_OID,
+        encoding: Int4 = UTF8_ENCODING,
+        datlocprovider: Char = "c",
+        datistemplate: Bool = false,
+        datallowconn: Bool = true,
+        datconnlimit: Int4 = -1,
+        datfrozenxid: Oid = 0,
+        datminmxid: Oid = 0,
+        dattablespace: Oid = DEFAULT_TABLESPACE_OID,
+        datcollate: Text = "C",
+        datctype: Text = catalog.get_settings().get_character_type(),
+        daticulocale: Text,
+        datcollversion: Text,
+        datacl: [Text],
+    }),
+    define_relation!(System "pg_db_role_setting" 2964 |catalog, _|
+    for assignments in format_settings(catalog).into_iter() => {
+        setdatabase: Oid = DATABASE_OID,
+        setrole: Oid = 0,
+        setconfig: [Text] = assignments,
+    }),
+    define_relation!(System "pg_namespace" 2615 |catalog, host|
+    for schema in Namespace::get_all(catalog) => {
+        oid: Oid = schema.oid,
+        nspname: Name = schema.name,
+        nspowner: Oid = OWNER_OID,
+        nspacl: [Text] = (schema == Namespace::PUBLIC).then(|| {
+            let owner = host.get_user_name();
+            vec![format!("{owner}=UC/{owner}"), format!("=U/{owner}")]
+        }),
+    }),
+    define_relation!(System "pg_roles" 12000 |_, host| for name in [host.get_user_name()] => {
+        rolname: Name = name,
+        rolsuper: Bool = false,
+        rolinherit: Bool = true,
+        rolcreaterole: Bool = false,
+        rolcreatedb: Bool = false,
+        rolcanlogin: Bool = true,
+        rolreplication: Bool = false,
+        rolconnlimit: Int4 = -1,
+        rolpassword: Text = "********",
+        rolvaliduntil: Timestamptz,
+        rolbypassrls: Bool = false,
+        rolconfig: [Text],
+        oid: Oid = OWNER_OID,
+    }),
+    define_relation!(System "pg_user" 12014 |_, host| for name in [host.get_user_name()] => {
+        usename: Name = name,
+        usesysid: Oid = OWNER_OID,
+        usecreatedb: Bool = false,
+        usesuper: Bool = false,
+        userepl: Bool = false,
+        usebypassrls: Bool = false,
+        passwd: Text = "********",
+        valuntil: Timestamptz,
+        useconfig: [Text],
+    }),
+    define_relation!(System "pg_settings" 12104 |_, host| for setting in host.describe_settings() => {
+        name: Text = setting.name,
+        setting: Text = &setting.value,
+        unit: Text = setting.unit,
+        category: Text,
+        short_desc: Text,
+        extra_desc: Text,
+        context: Text = if setting.is_read_only { "internal" } else { "user" },
+        vartype: Text = setting.type_name,
+        source: Text = if setting.value == setting.default_value { "default" } else { "session" },
+        min_val: Text,
+        max_val: Text,
+        enumvals: [Text],
+        boot_val: Text = setting.default_value,
+        reset_val: Text,
+        sourcefile: Text,
+        sourceline: Int4,
+        pending_restart: Bool = false,
+    }),
+    define_relation!(System "pg_am" 2601 |_, _|
+    for (oid, name, kind) in get_access_methods() => {
+        oid: Oid = oid,
+        amname: Name = name,
+        amhandler: Regproc = 0,
+        amtype: Char = kind,
+    }),
+    define_relation!(System "pg_collation" 3456 |_, _| for (oid, name) in COLLATIONS => {
+        oid: Oid = oid,
+        collname: Name = name,
+        collnamespace: Oid = Namespace::SYSTEM.oid,
+        collowner: Oid = OWNER_OID,
+        collprovider: Char = if oid == DEFAULT_COLLATION_OID { "d" } else { "c" },
+        collisdeterministic: Bool = true,
+        collencoding: Int4 = -1,
+        collcollate: Text = (oid != DEFAULT_COLLATION_OID).then_some(name),
+        collctype: Text = (oid != DEFAULT_COLLATION_OID).then_some(name),
+        colliculocale: Text,
+        collversion: Text,
+    }),
+    define_relation!(System "pg_tablespace" 1213 |_, _| for oid in [DEFAULT_TABLESPACE_OID] => {
+        oid: Oid = oid,
+        spcname: Name = "pg_default",
+        spcowner: Oid = OWNER_OID,
+        spcacl: [Text],
+        spcoptions: [Text],
+    }),
+];
