@@ -1,7 +1,7 @@
 //! The functions that list an enum's labels. They read the type of their argument, which is
 //! usually a null.
 
-use celldb_sql_types::{Context, SqlResult, Type, Value, Volatility};
+use celldb_sql_types::{SqlResult, Type, Value, Volatility};
 
 use super::{Body, Builtin, Callee, ScalarBody};
 use crate::environment::Environment;
