@@ -170,7 +170,8 @@ def install_node_packages() -> None:
 
 def build_example(name: str) -> Command:
     """Returns the command that runs the example `name` of the gateway crate."""
-    manifest = DIRECTORY.parents[1] / "crates/gateway/Cargo.toml"
+    # With the workspace's manifest, Cargo reuses the artifacts of `cargo test --workspace`.
+    manifest = DIRECTORY.parents[1] / "Cargo.toml"
     options: Command = ["--quiet", "--manifest-path", manifest, "--example", name]
     run_command("cargo", "build", *options)
     return ["cargo", "run", *options, "--"]
