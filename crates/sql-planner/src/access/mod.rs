@@ -1,0 +1,348 @@
+//! Access paths: the ways to read the rows of one table that pass some conditions.
+
+mod implication;
+mod index_shape;
+mod key_ranges;
+mod scan_order;
+mod system_scan;
+
+use celldb_sql_catalog::Table;
+use celldb_sql_types::{SqlResult, count_steps};
+
+pub(crate) use index_shape::IndexShape;
+use key_ranges::{IndexMatch, match_index};
+
+use crate::estimate::Measure;
+use crate::estimate::cost::{self, get_penalty};
+use crate::logical::{CombineKind, Scan};
+use crate::optimize::{Goal, Path, PathSet, combine_paths};
+use crate::plan::{
+    Estimate, KeyValues, NodeKind, NullEntries, Scalar, ScalarKind, Slot, TableScan,
+};
+use crate::planner::Planner;
+
+/// Each alternative of an `OR` that indexes serve has its own scan.
+const MAX_ALTERNATIVE_COUNT: usize = 5000;
+/// Below this fraction of a table, the size of an index range is more exact than a sample.
+const MAX_RANGE_SELECTIVITY: f64 = 0.05;
+
+struct ScanPlanner<'a> {
+    planner: &'a Planner<'a>,
+    table: &'a Table,
+    scan: &'a Scan,
+    shapes: &'a [IndexShape],
+}
+
+/// A way to scan one tree.
+struct Candidate<'a> {
+    shape: &'a IndexShape,
+    matched: IndexMatch<'a>,
+    is_backward: bool,
+    sorted_key_count: usize,
+    entry_count: f64,
+}
+
+impl Planner<'_> {
+    /// `conditions` are in the order of evaluation.
+    pub(crate) fn plan_scan(
+        &self,
+        scan: &Scan,
+        conditions: &[Scalar],
+        goal: &Goal,
+    ) -> SqlResult<PathSet> {
+        let table = self.request.catalog.get_table(scan.table_id)?;
+        let shapes = self.get_index_shapes(table, scan)?;
+        let scan_planner = ScanPlanner { planner: self, table, scan, shapes: &shapes };
+        let conditions = Vec::from_iter(conditions);
+        let candidates = scan_planner.list_candidates(&conditions, goal)?;
+        let row_count = scan_planner.estimate_rows(&candidates, &conditions);
+        let mut paths = PathSet::default();
+        for candidate in candidates {
+            paths.add(scan_planner.create_path(candidate, row_count), goal);
+        }
+        for index in 0..conditions.len() {
+            if let Some(path) =
+                scan_planner.plan_alternatives(&conditions, index, paths.get_cheapest().estimate)?
+            {
+                paths.add(path, goal);
+            }
+        }
+        Ok(paths)
+    }
+}
+
+impl<'a> ScanPlanner<'a> {
+    /// The result is not empty. A look-up by a unique key excludes all others, and needs no statistics.
+    fn list_candidates(
+        &self,
+        conditions: &[&'a Scalar],
+        goal: &Goal,
+    ) -> SqlResult<Vec<Candidate<'a>>> {
+        let can_use_keys = self.planner.request.options.enable_index_scan;
+        let mut candidates = Vec::new();
+        for shape in &self.shapes[..if can_use_keys { self.shapes.len() } else { 1 }] {
+            count_steps(conditions.len() * shape.keys.len())?;
+            if !shape.predicate.iter().all(|term| self.planner.is_implied(term, conditions)) {
+                continue;
+            }
+            let create_candidate = |mut matched| {
+                let (sorted_key_count, is_backward) =
+                    scan_order::match_order(shape, conditions, &mut matched, goal);
+                Candidate { shape, matched, is_backward, sorted_key_count, entry_count: 1.0 }
+            };
+            if !can_use_keys {
+                candidates.push(Candidate {
+                    shape,
+                    matched: IndexMatch::from_filter(conditions),
+                    is_backward: false,
+                    sorted_key_count: 0,
+                    entry_count: 1.0,
+                });
+                break;
+            }
+            let plain = create_candidate(match_index(shape, conditions, None, self.planner));
+            if plain.matched.is_unique {
+                return Ok(vec![plain]);
+            }
+            let skipped_key =
+                shape.keys[..shape.keys.len() - 1].get(plain.matched.ranges.prefix.len());
+            if let Some(column_index) =
+                skipped_key.and_then(|key| self.scan.row.find_column_index(key.value.as_slot()?))
+                && plain.matched.ranges.prefix.iter().all(KeyValues::is_single_value)
+                && !plain.matched.has_bounds()
+            {
+                let skipping = create_candidate(match_index(
+                    shape,
+                    conditions,
+                    Some(column_index),
+                    self.planner,
+                ));
+                let restricts_later_key = skipping.matched.has_bounds()
+                    || skipping.matched.ranges.prefix.len() > plain.matched.ranges.prefix.len() + 1;
+                if restricts_later_key || skipping.sorted_key_count > plain.sorted_key_count {
+                    candidates.push(skipping);
+                }
+            }
+            let is_restricted = plain.matched.is_restricted() || !shape.predicate.is_empty();
+            if shape.index_id.is_none()
+                || is_restricted
+                || plain.sorted_key_count > 0
+                || self.list_used_columns().is_empty()
+            {
+                candidates.push(plain);
+            }
+        }
+        for candidate in &mut candidates {
+            candidate.entry_count = self.estimate_entries(candidate);
+        }
+        Ok(candidates)
+    }
+
+    fn list_used_columns(&self) -> Vec<usize> {
+        let is_used =
+            |&index: &usize| self.planner.used_slots.contains(&self.scan.row.get_slot(index));
+        (0..self.scan.row.column_count).filter(is_used).collect()
+    }
+
+    fn estimate_entries(&self, Candidate { shape, matched, .. }: &Candidate) -> f64 {
+        let table_row_count = self.planner.estimate_table_rows(self.scan);
+        if !matched.is_restricted() && shape.predicate.is_empty() {
+            return table_row_count;
+        }
+        let is_measurable =
+            !matched.ranges.prefix.iter().any(|values| matches!(values, KeyValues::Each { .. }))
+                && matched
+                    .ranges
+                    .list_scalars()
+                    .all(|value| !value.reads_slot(|_| true) && !value.may_read_tables());
+        let create_measure = || Measure::EntryCount {
+            index_id: shape.index_id,
+            ranges: matched.ranges.clone(),
+            is_descending: shape
+                .keys
+                .get(matched.ranges.prefix.len())
+                .is_some_and(|key| key.is_descending),
+        };
+        if matched.has_unique_ranges {
+            return self.count_ranges(shape, matched).min(table_row_count);
+        }
+        let measured_count =
+            is_measurable.then(|| self.planner.observe(self.table.id, create_measure)).flatten();
+        let estimate = || {
+            let conditions: Vec<_> =
+                matched.key_conditions.iter().copied().chain(&shape.predicate).collect();
+            table_row_count * self.planner.estimate_scan_selectivity(self.scan, &conditions)
+        };
+        measured_count.unwrap_or_else(estimate).max(1.0)
+    }
+
+    fn count_ranges(&self, shape: &IndexShape, matched: &IndexMatch) -> f64 {
+        let counts =
+            matched.ranges.prefix.iter().zip(&shape.keys).map(|(values, key)| match values {
+                KeyValues::Equal(_) | KeyValues::NotDistinct(_) => 1.0,
+                KeyValues::List(list) => list.len() as f64,
+                KeyValues::Array(array) => self.planner.estimate_array_length(array),
+                // A sample misses rare values, and each value takes a second seek.
+                KeyValues::Each { .. } => {
+                    4.0 * self.planner.estimate_distinct_count(&[&key.value], 1.0)
+                }
+            });
+        counts.product()
+    }
+
+    fn estimate_rows(&self, candidates: &[Candidate], conditions: &[&Scalar]) -> f64 {
+        let narrowest =
+            candidates.iter().min_by(|left, right| left.entry_count.total_cmp(&right.entry_count));
+        let Some(narrowest) = narrowest.filter(|candidate| !candidate.matched.is_unique) else {
+            return 1.0;
+        };
+        let table_row_count = self.planner.estimate_table_rows(self.scan);
+        if narrowest.entry_count < table_row_count * MAX_RANGE_SELECTIVITY
+            || narrowest.matched.filter.is_empty()
+        {
+            let IndexMatch { filter, key_conditions, .. } = &narrowest.matched;
+            let is_independent = |condition: &&Scalar| {
+                !key_conditions.iter().any(|other| std::ptr::eq(*other, *condition))
+            };
+            let others: Vec<_> = filter.iter().copied().filter(is_independent).collect();
+            return narrowest.entry_count
+                * self.planner.estimate_scan_selectivity(self.scan, &others);
+        }
+        (table_row_count * self.planner.estimate_scan_selectivity(self.scan, conditions))
+            .min(narrowest.entry_count)
+    }
+
+    fn estimate_entry_cost(
+        &self,
+        Candidate { shape, matched, .. }: &Candidate,
+        used_columns: &[usize],
+    ) -> f64 {
+        const MIN_CLUSTERING: f64 = 0.85;
+        let Some(index_id) = shape.index_id else { return 1.0 };
+        if used_columns.is_empty() {
+            return cost::INDEX_ENTRY / 2.0;
+        }
+        let has_column = |&index: &usize| {
+            let slot = Some(self.scan.row.get_slot(index));
+            shape.keys.iter().chain(&self.shapes[0].keys).any(|key| key.value.as_slot() == slot)
+        };
+        let observe = |measure| self.planner.observe(self.table.id, || measure).unwrap_or(0.0);
+        if used_columns.iter().all(has_column)
+            || (!shape.is_unique
+                && observe(Measure::Covering { index_id, column_indexes: used_columns.to_vec() })
+                    > 0.0)
+        {
+            return cost::INDEX_ENTRY;
+        }
+        let first_column =
+            shape.keys[0].value.as_slot().and_then(|slot| self.scan.row.find_column_index(slot));
+        let is_clustered = matched.ranges.prefix.is_empty()
+            && first_column.is_some_and(|column_index| {
+                observe(Measure::Clustering { column_index }) >= MIN_CLUSTERING
+            });
+        cost::INDEX_ENTRY + if is_clustered { cost::CLUSTERED_ROW_LOOKUP } else { cost::ROW_LOOKUP }
+    }
+
+    fn create_path(&self, candidate: Candidate, row_count: f64) -> Path {
+        let used_columns = self.list_used_columns();
+        let entry_cost = self.estimate_entry_cost(&candidate, &used_columns)
+            + self.estimate_filter_cost(&candidate, row_count);
+        let Candidate { shape, matched, is_backward, sorted_key_count, entry_count } = candidate;
+        let reads_nulls_separately =
+            matches!(matched.ranges.nulls, NullEntries::First | NullEntries::Last);
+        let seek_count =
+            self.count_ranges(shape, &matched) * if reads_nulls_separately { 2.0 } else { 1.0 };
+        let is_sequential = shape.index_id.is_none() && !matched.is_restricted();
+        let startup_cost = cost::SEEK
+            + get_penalty(!is_sequential || self.planner.request.options.enable_sequential_scan);
+        let estimate =
+            Estimate::new(entry_count, startup_cost, (seek_count - 1.0).max(0.0) * cost::SEEK)
+                .add_row_cost(entry_cost);
+        let scan = TableScan {
+            table_id: self.table.id,
+            index_id: shape.index_id,
+            columns: used_columns
+                .into_iter()
+                .map(|index| (index, self.scan.row.get_slot(index)))
+                .collect(),
+            row_id: Some(self.scan.row_id),
+            ranges: matched.ranges,
+            is_backward,
+            filter: matched.filter.into_iter().cloned().collect(),
+            is_unique: matched.is_unique,
+            expected_entry_count: entry_count,
+        };
+        Path::new(estimate.with_row_count(row_count), move || {
+            NodeKind::Scan(Box::new(scan.clone()))
+        })
+        .with_order(sorted_key_count)
+    }
+
+    /// Returns the cost for one entry. The conditions are assumed to be equally selective.
+    fn estimate_filter_cost(&self, candidate: &Candidate, row_count: f64) -> f64 {
+        let filter = &candidate.matched.filter;
+        let selectivity = (row_count.max(1.0) / candidate.entry_count)
+            .min(1.0)
+            .powf(1.0 / filter.len().max(1) as f64);
+        filter.iter().rev().fold(0.0, |later_cost, &condition| {
+            self.planner.estimate_cost([condition]) + selectivity * later_cost
+        })
+    }
+
+    /// If `conditions[index]` is an `OR`, returns the union of an index scan for each alternative, unless
+    /// that costs more than `best`.
+    fn plan_alternatives(
+        &self,
+        conditions: &[&'a Scalar],
+        index: usize,
+        best: Estimate,
+    ) -> SqlResult<Option<Path>> {
+        let ScalarKind::Or(alternatives) = &conditions[index].kind else { return Ok(None) };
+        if alternatives.len() * conditions.len() > MAX_ALTERNATIVE_COUNT
+            || conditions[index].is_volatile()
+        {
+            return Ok(None);
+        }
+        let others = [&conditions[..index], &conditions[index + 1..]].concat();
+        let (late_conditions, shared_conditions): (Vec<_>, Vec<_>) = others
+            .into_iter()
+            .partition(|condition| condition.is_volatile() || condition.count_nodes() > 100);
+        let used_slots =
+            self.list_used_columns().into_iter().map(|index| self.scan.row.get_slot(index));
+        let columns: Vec<Slot> = used_slots.chain([self.scan.row_id]).collect();
+        let (mut inputs, mut total_cost) = (Vec::new(), 0.0);
+        for alternative in alternatives {
+            let conditions: Vec<_> = alternative
+                .get_conjuncts()
+                .iter()
+                .chain(shared_conditions.iter().copied())
+                .collect();
+            let candidates = self.list_candidates(&conditions, &Goal::default())?.into_iter();
+            let paths = candidates.map(|candidate| {
+                self.create_path(candidate, best.row_count / alternatives.len() as f64)
+            });
+            let Some(path) = paths.min_by(|left, right| {
+                left.estimate.total_cost.total_cmp(&right.estimate.total_cost)
+            }) else {
+                return Ok(None);
+            };
+            total_cost += path.estimate.total_cost;
+            if total_cost >= best.total_cost {
+                return Ok(None);
+            }
+            inputs.push((path, columns.clone()));
+        }
+        let union = self.planner.add_distinct(
+            combine_paths(CombineKind::Append, inputs, columns),
+            &[self.scan.row_id],
+            false,
+        );
+        let mut path = self.planner.add_filter(
+            union,
+            &Vec::from_iter(late_conditions.into_iter().cloned()),
+            1.0,
+        );
+        path.estimate.row_count = best.row_count;
+        Ok(Some(path))
+    }
+}

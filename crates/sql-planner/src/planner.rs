@@ -1,0 +1,195 @@
+//! The state of planning one statement, and its phases.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use celldb_sql_binder::CompileContext;
+use celldb_sql_catalog::Oid;
+use celldb_sql_types::{SqlResult, Type, Value, Volatility, sql_error};
+use rustc_hash::FxHashMap;
+
+use crate::PlanRequest;
+use crate::access::IndexShape;
+use crate::assumptions::Assumptions;
+use crate::estimate::{Measure, Observation, Probe};
+use crate::evaluate::{EvaluationError, Evaluator};
+use crate::logical::{Logical, Scan, StoredQuery, Subquery};
+use crate::plan::{Definitions, Scalar, Slot};
+use crate::scalar_analysis::SlotSet;
+
+/// Bounds the stack of planning and of execution. It counts the operators of nested subplans too.
+const MAX_HEIGHT: usize = 2500;
+/// Bounds the optional work on one statement, in nodes of the trees that are planned again.
+const MAX_OPTIONAL_WORK: usize = 200_000;
+/// Bounds the time and the page fetches for estimates. Further ones use defaults.
+const MAX_OBSERVATION_COUNT: usize = 200;
+/// Each guard can double the number of plans for one statement.
+const MAX_GUARD_COUNT: usize = 24;
+
+pub(crate) struct Planner<'a> {
+    pub request: &'a PlanRequest<'a>,
+    slot_types: RefCell<Vec<Type>>,
+    /// In ascending order of their slots.
+    pub scans: Vec<Scan>,
+    /// For each group key, the slot that it copies.
+    copied_slots: FxHashMap<Slot, Slot>,
+    /// `None` once the tree has been merged into another or rewritten.
+    pub subqueries: Vec<Option<Subquery>>,
+    pub stored_queries: Vec<Option<StoredQuery>>,
+    /// The slots that the rewritten trees read.
+    pub used_slots: SlotSet,
+    /// The subplans and common tables that have been optimized.
+    pub definitions: Definitions,
+    /// By the row id of a scan.
+    pub index_shapes: RefCell<FxHashMap<Slot, Rc<[IndexShape]>>>,
+    pub assumptions: RefCell<Assumptions>,
+    pub uses_statistics: bool,
+    optional_work: Cell<usize>,
+}
+
+pub(crate) fn check_height(height: usize) -> SqlResult<()> {
+    if height > MAX_HEIGHT {
+        return Err(sql_error!(
+            STATEMENT_TOO_COMPLEX,
+            "the plan of the statement is more than {MAX_HEIGHT} operators deep"
+        ));
+    }
+    Ok(())
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(request: &'a PlanRequest<'a>) -> Self {
+        Self {
+            request,
+            slot_types: RefCell::default(),
+            scans: Vec::new(),
+            copied_slots: FxHashMap::default(),
+            subqueries: Vec::new(),
+            stored_queries: Vec::new(),
+            used_slots: SlotSet::default(),
+            definitions: Definitions::default(),
+            index_shapes: RefCell::default(),
+            assumptions: RefCell::default(),
+            uses_statistics: false,
+            optional_work: Cell::new(0),
+        }
+    }
+
+    pub fn into_results(self) -> (Definitions, Assumptions) {
+        (
+            Definitions { slot_types: self.slot_types.into_inner(), ..self.definitions },
+            self.assumptions.into_inner(),
+        )
+    }
+
+    pub fn get_next_slot(&self) -> Slot {
+        Slot(self.slot_types.borrow().len() as u32)
+    }
+
+    pub fn create_slot(&self, data_type: Type) -> Slot {
+        let slot = self.get_next_slot();
+        self.slot_types.borrow_mut().push(data_type);
+        slot
+    }
+
+    /// Returns a new slot, whose values come from `source`.
+    pub fn create_copy_slot(&mut self, source: Slot) -> Slot {
+        let slot = self.create_slot(self.read_slot(source).data_type);
+        self.copied_slots.insert(slot, self.copied_slots.get(&source).copied().unwrap_or(source));
+        slot
+    }
+
+    pub fn read_slot(&self, slot: Slot) -> Scalar {
+        Scalar::from_slot(slot, self.slot_types.borrow()[slot.get_index()])
+    }
+
+    /// Returns the scan, and the slot of that scan, from which `slot` has its values.
+    pub fn find_origin(&self, slot: Slot) -> Option<(&Scan, Slot)> {
+        let slot = self.copied_slots.get(&slot).copied().unwrap_or(slot);
+        let scan = self.scans.get(self.scans.partition_point(|scan| scan.row_id < slot))?;
+        (scan.row.first <= slot).then_some((scan, slot))
+    }
+
+    /// Returns whether the statement can afford `amount` more optional work.
+    pub fn reserve_work(&self, amount: usize) -> bool {
+        let total = self.optional_work.get() + amount;
+        if total <= MAX_OPTIONAL_WORK {
+            self.optional_work.set(total);
+        }
+        total <= MAX_OPTIONAL_WORK
+    }
+
+    /// Returns whether the statement can afford to plan `tree` once more.
+    pub fn reserve_replanning(&self, tree: &Logical) -> bool {
+        let mut operator_count: usize = 0;
+        tree.visit_operators(&mut |_| operator_count += 1);
+        // The work of a join is at least quadratic.
+        let mut amount = 4 * operator_count.saturating_pow(2);
+        tree.visit_scalars(&mut |scalar| amount += scalar.count_nodes());
+        self.reserve_work(amount)
+    }
+
+    /// Evaluates an expression whose value is the same for all sessions and parameters.
+    pub fn evaluate_constant(&self, scalar: &Scalar) -> Result<Value, EvaluationError> {
+        let context = CompileContext::new(self.request.catalog);
+        let result = Evaluator {
+            catalog: self.request.catalog,
+            context: &context,
+            parameters: &[],
+            row: &[],
+        }
+        .evaluate(scalar);
+        if context.is_session_dependent() { Err(EvaluationError::Unknown) } else { result }
+    }
+
+    /// Evaluates a condition on the parameters, and restricts the plan to those with the same result.
+    pub fn evaluate_with_guard(&self, condition: &Scalar) -> Option<Value> {
+        if condition.reads_slot(|_| true) || condition.get_volatility() != Volatility::Immutable {
+            return None;
+        }
+        if !condition.has_parameter() {
+            return self.evaluate_constant(condition).ok();
+        }
+        let value = self.request.create_evaluator().evaluate(condition).ok()?;
+        let guards = &mut self.assumptions.borrow_mut().guards;
+        if guards.iter().all(|(other, _)| other != condition) {
+            if guards.len() == MAX_GUARD_COUNT {
+                return None;
+            }
+            guards.push((condition.clone(), value.clone()));
+        }
+        Some(value)
+    }
+
+    pub fn observe(&self, table_id: Oid, create_measure: impl FnOnce() -> Measure) -> Option<f64> {
+        self.uses_statistics.then(|| self.run_probe(Probe::Table(table_id, create_measure())))?
+    }
+
+    /// See [`Probe::Size`].
+    pub fn observe_size(&self, value: &Scalar) -> Option<f64> {
+        if value.reads_slot(|_| true) {
+            return None;
+        }
+        let probe = Probe::Size(value.clone());
+        if value.has_parameter() {
+            self.uses_statistics.then(|| self.run_probe(probe))?
+        } else {
+            probe.run(self.request)
+        }
+    }
+
+    pub fn run_probe(&self, probe: Probe) -> Option<f64> {
+        let observations = &mut self.assumptions.borrow_mut().observations;
+        if let Some(observation) =
+            observations.iter().find(|observation| observation.probe == probe)
+        {
+            return observation.answer;
+        }
+        if observations.len() >= MAX_OBSERVATION_COUNT {
+            return None;
+        }
+        let answer = probe.run(self.request);
+        observations.push(Observation { probe, answer });
+        answer
+    }
+}
