@@ -11,6 +11,7 @@ mod access;
 mod assumptions;
 mod estimate;
 mod evaluate;
+mod explain;
 mod logical;
 mod optimize;
 mod options;
@@ -29,6 +30,7 @@ use celldb_sql_types::{Context, SqlResult, Value};
 
 pub use assumptions::Assumptions;
 use evaluate::Evaluator;
+pub use explain::{ExplainOptions, Explanation, NodeCounters, explain_plan};
 use logical::Logical;
 pub use options::PlanOptions;
 use phases::Dependencies;

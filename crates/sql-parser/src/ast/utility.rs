@@ -112,6 +112,16 @@ pub struct Explain {
     /// Whether the statement also runs.
     pub is_analyzed: bool,
     pub is_json: bool,
+    pub options: ExplainOptions,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ExplainOptions {
+    pub shows_costs: bool,
+    pub shows_timing: bool,
+    pub shows_buffers: bool,
+    /// Lists the output of each operator.
+    pub is_verbose: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

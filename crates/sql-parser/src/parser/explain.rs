@@ -3,16 +3,17 @@
 use celldb_sql_types::{SqlError, SqlResult};
 
 use super::Parser;
-use crate::ast::{Explain, ExplainTarget, SessionStatement};
+use crate::ast::{Explain, ExplainOptions, ExplainTarget, SessionStatement};
 
 /// These options select details that no plan has.
-const IGNORED_OPTIONS: &[&str] =
-    &["verbose", "costs", "settings", "buffers", "wal", "timing", "summary"];
+const IGNORED_OPTIONS: &[&str] = &["settings", "wal", "summary"];
 
 impl Parser<'_> {
     pub(super) fn parse_explain(&mut self) -> SqlResult<SessionStatement> {
         self.expect("explain")?;
         let (mut is_analyzed, mut is_json) = (false, false);
+        let mut options =
+            ExplainOptions { shows_costs: true, shows_timing: true, ..ExplainOptions::default() };
         let starts_query =
             ["select", "with", "values", "table", "("].contains(&self.peek_symbol(1));
         if self.is_at("(") && !starts_query {
@@ -24,6 +25,14 @@ impl Parser<'_> {
                     is_json = parser.expect_choice(&[(&["json"], true), (&["text"], false)])?;
                 } else if parser.accept_any(&["analyze", "analyse"]) {
                     is_analyzed = parser.parse_explain_switch()?;
+                } else if parser.accept("costs") {
+                    options.shows_costs = parser.parse_explain_switch()?;
+                } else if parser.accept("timing") {
+                    options.shows_timing = parser.parse_explain_switch()?;
+                } else if parser.accept("buffers") {
+                    options.shows_buffers = parser.parse_explain_switch()?;
+                } else if parser.accept("verbose") {
+                    options.is_verbose = parser.parse_explain_switch()?;
                 } else if parser.accept_any(IGNORED_OPTIONS) {
                     parser.parse_explain_switch()?;
                 } else {
@@ -33,7 +42,7 @@ impl Parser<'_> {
             })?;
         } else {
             is_analyzed = self.accept_any(&["analyze", "analyse"]);
-            self.accept("verbose");
+            options.is_verbose = self.accept("verbose");
         }
         self.refuse_keywords("EXPLAIN", &["declare", "create"])?;
         let target = match self.accept("execute") {
@@ -45,7 +54,7 @@ impl Parser<'_> {
                 ExplainTarget::Text(self.parse_with_text(Self::parse_data_statement)?.1.to_owned())
             }
         };
-        Ok(SessionStatement::Explain(Explain { target, is_analyzed, is_json }))
+        Ok(SessionStatement::Explain(Explain { target, is_analyzed, is_json, options }))
     }
 
     fn parse_explain_switch(&mut self) -> SqlResult<bool> {

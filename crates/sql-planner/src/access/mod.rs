@@ -2,6 +2,7 @@
 
 mod implication;
 mod index_shape;
+mod index_union;
 mod key_ranges;
 mod scan_order;
 mod system_scan;
@@ -14,15 +15,11 @@ use key_ranges::{IndexMatch, match_index};
 
 use crate::estimate::Measure;
 use crate::estimate::cost::{self, get_penalty};
-use crate::logical::{CombineKind, Scan};
-use crate::optimize::{Goal, Path, PathSet, combine_paths};
-use crate::plan::{
-    Estimate, KeyValues, NodeKind, NullEntries, Scalar, ScalarKind, Slot, TableScan,
-};
+use crate::logical::Scan;
+use crate::optimize::{Goal, Path, PathSet};
+use crate::plan::{Estimate, KeyValues, NodeKind, NullEntries, Scalar, TableScan};
 use crate::planner::Planner;
 
-/// Each alternative of an `OR` that indexes serve has its own scan.
-const MAX_ALTERNATIVE_COUNT: usize = 5000;
 /// Below this fraction of a table, the size of an index range is more exact than a sample.
 const MAX_RANGE_SELECTIVITY: f64 = 0.05;
 
@@ -54,16 +51,14 @@ impl Planner<'_> {
         let shapes = self.get_index_shapes(table, scan)?;
         let scan_planner = ScanPlanner { planner: self, table, scan, shapes: &shapes };
         let conditions = Vec::from_iter(conditions);
-        let candidates = scan_planner.list_candidates(&conditions, goal)?;
-        let row_count = scan_planner.estimate_rows(&candidates, &conditions);
-        let mut paths = PathSet::default();
-        for candidate in candidates {
-            paths.add(scan_planner.create_path(candidate, row_count), goal);
-        }
+        let mut paths = scan_planner.plan_single_scans(&conditions, goal)?;
         for index in 0..conditions.len() {
-            if let Some(path) =
-                scan_planner.plan_alternatives(&conditions, index, paths.get_cheapest().estimate)?
-            {
+            if let Some(path) = scan_planner.plan_alternatives(
+                &conditions,
+                index,
+                paths.get_cheapest().estimate,
+                goal,
+            )? {
                 paths.add(path, goal);
             }
         }
@@ -72,6 +67,16 @@ impl Planner<'_> {
 }
 
 impl<'a> ScanPlanner<'a> {
+    fn plan_single_scans(&self, conditions: &[&'a Scalar], goal: &Goal) -> SqlResult<PathSet> {
+        let candidates = self.list_candidates(conditions, goal)?;
+        let row_count = self.estimate_rows(&candidates, conditions);
+        let mut paths = PathSet::default();
+        for candidate in candidates {
+            paths.add(self.create_path(candidate, row_count), goal);
+        }
+        Ok(paths)
+    }
+
     /// The result is not empty. A look-up by a unique key excludes all others, and needs no statistics.
     fn list_candidates(
         &self,
@@ -287,62 +292,5 @@ impl<'a> ScanPlanner<'a> {
         filter.iter().rev().fold(0.0, |later_cost, &condition| {
             self.planner.estimate_cost([condition]) + selectivity * later_cost
         })
-    }
-
-    /// If `conditions[index]` is an `OR`, returns the union of an index scan for each alternative, unless
-    /// that costs more than `best`.
-    fn plan_alternatives(
-        &self,
-        conditions: &[&'a Scalar],
-        index: usize,
-        best: Estimate,
-    ) -> SqlResult<Option<Path>> {
-        let ScalarKind::Or(alternatives) = &conditions[index].kind else { return Ok(None) };
-        if alternatives.len() * conditions.len() > MAX_ALTERNATIVE_COUNT
-            || conditions[index].is_volatile()
-        {
-            return Ok(None);
-        }
-        let others = [&conditions[..index], &conditions[index + 1..]].concat();
-        let (late_conditions, shared_conditions): (Vec<_>, Vec<_>) = others
-            .into_iter()
-            .partition(|condition| condition.is_volatile() || condition.count_nodes() > 100);
-        let used_slots =
-            self.list_used_columns().into_iter().map(|index| self.scan.row.get_slot(index));
-        let columns: Vec<Slot> = used_slots.chain([self.scan.row_id]).collect();
-        let (mut inputs, mut total_cost) = (Vec::new(), 0.0);
-        for alternative in alternatives {
-            let conditions: Vec<_> = alternative
-                .get_conjuncts()
-                .iter()
-                .chain(shared_conditions.iter().copied())
-                .collect();
-            let candidates = self.list_candidates(&conditions, &Goal::default())?.into_iter();
-            let paths = candidates.map(|candidate| {
-                self.create_path(candidate, best.row_count / alternatives.len() as f64)
-            });
-            let Some(path) = paths.min_by(|left, right| {
-                left.estimate.total_cost.total_cmp(&right.estimate.total_cost)
-            }) else {
-                return Ok(None);
-            };
-            total_cost += path.estimate.total_cost;
-            if total_cost >= best.total_cost {
-                return Ok(None);
-            }
-            inputs.push((path, columns.clone()));
-        }
-        let union = self.planner.add_distinct(
-            combine_paths(CombineKind::Append, inputs, columns),
-            &[self.scan.row_id],
-            false,
-        );
-        let mut path = self.planner.add_filter(
-            union,
-            &Vec::from_iter(late_conditions.into_iter().cloned()),
-            1.0,
-        );
-        path.estimate.row_count = best.row_count;
-        Ok(Some(path))
     }
 }

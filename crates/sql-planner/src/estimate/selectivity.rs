@@ -51,6 +51,11 @@ impl Planner<'_> {
                 let upper_bound = sampled + 0.5 / SAMPLE_ROW_COUNT as f64;
                 self.combine_selectivities(&testable, &is_local).clamp(sampled / 4.0, upper_bound)
             }
+            // Some condition needs the session, as `current_setting` does.
+            None if testable.len() > 1 && self.uses_statistics => testable
+                .iter()
+                .map(|condition| self.estimate_scan_selectivity(scan, &[condition]))
+                .product(),
             None => self.combine_selectivities(&testable, &is_local),
         };
         selectivity * self.combine_selectivities(&others, &is_local)

@@ -123,7 +123,31 @@ impl JoinSearch<'_> {
             return PathSet::from_path(self.plan_distinct_input(index, keys));
         }
         let conditions = self.copy_conditions(&self.graph.list_predicates(0, 1 << index));
-        input.paths.clone().map(self.goal, |path| self.planner.add_filter(path, &conditions, 0.5))
+        let mut paths = input
+            .paths
+            .clone()
+            .map(self.goal, |path| self.planner.add_filter(path, &conditions, 0.5));
+        // Sorting before the joins lets a limit end them early.
+        let keys = self.goal.order.iter().map(|key| {
+            let slot = key
+                .value
+                .as_slot()
+                .filter(|_| self.graph.find_members(&key.value) == 1 << index)?;
+            Some(SortKey {
+                slot,
+                is_descending: key.is_descending,
+                is_nulls_first: key.is_nulls_first,
+            })
+        });
+        if let Some(keys) =
+            keys.collect::<Option<Vec<_>>>().filter(|_| self.goal.kept_count.is_some())
+        {
+            paths.add(
+                self.planner.sort_path(paths.get_cheapest().clone(), &keys, &Goal::default()),
+                self.goal,
+            );
+        }
+        paths
     }
 
     fn plan_distinct_input(&self, index: usize, keys: &[Scalar]) -> Path {

@@ -1,11 +1,13 @@
 //! Chooses physical operators by cost. Each logical operator is planned once for the [`Goal`] of its
 //! consumer, and returns the paths that could be best.
 
+mod combination;
 mod filter;
 mod grouping;
 mod join_graph;
 mod join_methods;
 mod join_search;
+mod limit;
 mod outputs;
 mod path;
 mod sort;
@@ -15,19 +17,14 @@ use std::rc::Rc;
 use celldb_sql_binder::routine::Routine;
 use celldb_sql_types::{SqlResult, count_steps};
 
+pub(crate) use combination::combine_paths;
 pub(crate) use join_graph::MAX_JOIN_MEMBER_COUNT;
 pub(crate) use path::{Goal, Path, PathSet};
 
 use crate::estimate::cost;
-use crate::logical::{CombineKind, Logical, Operator};
-use crate::plan::{
-    Estimate, Modification, NodeKind, PlanNode, Projection, RowSource, Scalar, ScalarKind, SetCall,
-    Slot,
-};
+use crate::logical::{Logical, Operator};
+use crate::plan::{Estimate, Modification, NodeKind, PlanNode, Projection, SetCall, Slot};
 use crate::planner::Planner;
-
-/// The assumed rows of one iteration of a recursive query, and the assumed number of iterations.
-const RECURSION_SIZE: f64 = 10.0;
 
 impl Planner<'_> {
     /// Returns the best plan for a consumer that reads `columns` of all rows, or only of the first.
@@ -98,7 +95,7 @@ impl Planner<'_> {
                 )
             }
             Operator::WorkTableScan { work_table_id, columns } => {
-                (RECURSION_SIZE, NodeKind::WorkTableScan { work_table_id, columns })
+                (combination::RECURSION_SIZE, NodeKind::WorkTableScan { work_table_id, columns })
             }
             operator => unreachable!("{operator:?} is not a leaf"),
         };
@@ -172,10 +169,11 @@ impl Planner<'_> {
     ) -> SqlResult<PathSet> {
         let find_value =
             |slot| projection.iter().find(|(output, _)| *output == slot).map(|(_, value)| value);
-        let mut input_goal = goal.translate_order(|key| match key.as_slot().and_then(find_value) {
-            Some(value) => (!value.is_volatile()).then(|| value.clone()),
-            None => (!key.reads_slot(|slot| find_value(slot).is_some())).then(|| key.clone()),
-        });
+        let mut input_goal =
+            goal.translate_ranking(|key| match key.as_slot().and_then(find_value) {
+                Some(value) => (!value.is_volatile()).then(|| value.clone()),
+                None => (!key.reads_slot(|slot| find_value(slot).is_some())).then(|| key.clone()),
+            });
         input_goal.limit_terms.clone_from(&goal.limit_terms);
         let projection = Rc::new(projection.clone());
         Ok(self
@@ -195,129 +193,4 @@ impl Planner<'_> {
             projection: (*projection).clone(),
         })
     }
-
-    fn plan_limit(
-        &self,
-        input: &Logical,
-        limit: &Option<Scalar>,
-        offset: &Option<Scalar>,
-        tie_keys: &[Slot],
-        goal: &Goal,
-    ) -> SqlResult<PathSet> {
-        let mut input_goal = goal.translate_order(|key| Some(key.clone()));
-        input_goal.is_partial |= limit.is_some();
-        let is_repeatable = |term: &Scalar| {
-            !term.is_volatile()
-                && !term.may_read_tables()
-                && !term.contains(&|node| matches!(node.kind, ScalarKind::Slot(_)))
-        };
-        if limit.is_some() && tie_keys.is_empty() && limit.iter().chain(offset).all(is_repeatable) {
-            input_goal.limit_terms = limit.iter().chain(offset).cloned().collect();
-        }
-        let paths = self.plan_tree(input, &input_goal)?;
-        let input_count = paths.get_cheapest().estimate.row_count;
-        let estimate_term = |term: &Scalar| self.observe_size(term).unwrap_or(input_count / 10.0);
-        let skipped_count =
-            offset.as_ref().map(estimate_term).filter(|count| count.is_finite()).unwrap_or(0.0);
-        let fetched_count =
-            skipped_count + limit.as_ref().map_or(f64::INFINITY, estimate_term).max(1.0);
-        let path = paths.select_path(fetched_count).clone();
-        let startup_cost = path.estimate.get_partial_cost(skipped_count);
-        let run_cost = path.estimate.get_partial_cost(fetched_count) - startup_cost;
-        let estimate =
-            Estimate::new(fetched_count.min(input_count) - skipped_count, startup_cost, run_cost);
-        let (limit, offset, tie_keys) = (limit.clone(), offset.clone(), tie_keys.to_vec());
-        Ok(PathSet::from_path(path.add_operator(estimate, move |input| NodeKind::Limit {
-            input,
-            limit: limit.clone(),
-            offset: offset.clone(),
-            tie_keys: tie_keys.clone(),
-        })))
-    }
-
-    fn plan_combination(
-        &self,
-        inputs: &[Logical],
-        kind: CombineKind,
-        sources: &[Vec<Slot>],
-        columns: &[Slot],
-        goal: &Goal,
-    ) -> SqlResult<PathSet> {
-        let mut input_paths = Vec::with_capacity(inputs.len());
-        for (index, input) in inputs.iter().enumerate() {
-            let mut input_goal = goal.for_streamed_input(Vec::new());
-            input_goal.is_repeated |=
-                index == 1 && matches!(kind, CombineKind::RecursiveUnion { .. });
-            input_paths.push(self.plan_tree(input, &input_goal)?);
-        }
-        let mut paths = PathSet::default();
-        for row_count in [f64::INFINITY].into_iter().chain(goal.is_partial.then_some(1.0)) {
-            let inputs = input_paths.iter().map(|paths| paths.select_path(row_count).clone());
-            paths.add(
-                combine_paths(
-                    kind,
-                    inputs.zip(sources.iter().cloned()).collect(),
-                    columns.to_vec(),
-                ),
-                goal,
-            );
-        }
-        Ok(paths)
-    }
-}
-
-/// `inputs` has the path and the columns of each input.
-pub(crate) fn combine_paths(
-    kind: CombineKind,
-    inputs: Vec<(Path, Vec<Slot>)>,
-    columns: Vec<Slot>,
-) -> Path {
-    let first = inputs[0].0.estimate;
-    let sum_others = |get: fn(Estimate) -> f64| {
-        inputs[1..].iter().map(|(path, _)| get(path.estimate)).sum::<f64>()
-    };
-    let (other_count, other_cost) =
-        (sum_others(|other| other.row_count), sum_others(|other| other.total_cost));
-    let append_others = |start_count: f64| {
-        let run_cost = first.get_run_cost() + start_count * other_cost;
-        Estimate::new(first.row_count + start_count * other_count, first.startup_cost, run_cost)
-    };
-    let estimate = match kind {
-        CombineKind::Append => append_others(1.0),
-        CombineKind::RecursiveUnion { .. } => {
-            append_others(RECURSION_SIZE).add_row_cost(cost::STORE_ROW)
-        }
-        CombineKind::SetOperation { .. } => Estimate::new(
-            first.row_count,
-            append_others(1.0).add_row_cost(cost::HASH_INSERT).total_cost,
-            0.0,
-        ),
-    };
-    Path::new(estimate, move || {
-        let build_source = |(path, columns): &(Path, Vec<Slot>)| RowSource {
-            node: path.build_node(),
-            columns: columns.clone(),
-        };
-        let build_input = |index: usize| Box::new(build_source(&inputs[index]));
-        let columns = columns.clone();
-        match kind {
-            CombineKind::Append => {
-                NodeKind::Append { inputs: inputs.iter().map(build_source).collect(), columns }
-            }
-            CombineKind::SetOperation { is_intersection, is_all } => NodeKind::SetOperation {
-                is_intersection,
-                is_all,
-                left: build_input(0),
-                right: build_input(1),
-                columns,
-            },
-            CombineKind::RecursiveUnion { work_table_id, is_all } => NodeKind::RecursiveUnion {
-                work_table_id,
-                is_all,
-                initial: build_input(0),
-                recursive: build_input(1),
-                columns,
-            },
-        }
-    })
 }

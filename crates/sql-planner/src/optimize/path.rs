@@ -48,6 +48,8 @@ pub(crate) struct Goal {
     pub is_partial: bool,
     /// See [`NodeKind::Sort`].
     pub limit_terms: Vec<Scalar>,
+    /// The consumer keeps only this many rows: the first in `order`.
+    pub kept_count: Option<Scalar>,
     /// The plan is started many times, with different outer slots.
     pub is_repeated: bool,
 }
@@ -72,6 +74,15 @@ impl Goal {
         Self {
             is_grouping: self.is_grouping,
             ..self.for_streamed_input(if is_useless { Vec::new() } else { order })
+        }
+    }
+
+    /// Like [`Goal::translate_order`], for an operator that passes on every row.
+    pub fn translate_ranking(&self, translate: impl Fn(&Scalar) -> Option<Scalar>) -> Self {
+        let goal = self.translate_order(translate);
+        Self {
+            kept_count: self.kept_count.clone().filter(|_| goal.order.len() == self.order.len()),
+            ..goal
         }
     }
 

@@ -32,7 +32,9 @@ impl Planner<'_> {
         keys: &[SortKey],
         goal: &Goal,
     ) -> SqlResult<PathSet> {
-        let input_goal = goal.for_streamed_input(self.create_order(keys));
+        let kept_count =
+            if let [limit] = &goal.limit_terms[..] { Some(limit.clone()) } else { None };
+        let input_goal = Goal { kept_count, ..goal.for_streamed_input(self.create_order(keys)) };
         let sorted_key_count = goal.count_sorted_keys(&input_goal.order);
         let paths = self.plan_tree(input, &input_goal)?;
         Ok(paths.map(goal, |path| self.sort_path(path, keys, goal).with_order(sorted_key_count)))

@@ -1,5 +1,6 @@
 //! Rewrites that need no costs. Each module is one rule.
 
+mod convert_keyset_conditions;
 mod decorrelate_subqueries;
 mod derive_equalities;
 mod derive_restrictions;
@@ -85,7 +86,10 @@ fn simplify_expressions(tree: &mut Logical, planner: &Planner) -> SqlResult<()> 
     };
     for conditions in lists {
         for mut condition in std::mem::take(conditions) {
-            specialize_parameters::specialize_parameters(&mut condition, planner)?;
+            if planner.request.options.enable_rewrites {
+                specialize_parameters::specialize_parameters(&mut condition, planner)?;
+                convert_keyset_conditions::convert_keyset_condition(&mut condition, planner);
+            }
             simplify_condition(condition).append_conjuncts(conditions);
         }
     }

@@ -9,10 +9,7 @@ use crate::planner::Planner;
 
 pub(super) fn specialize_parameters(condition: &mut Scalar, planner: &Planner) -> SqlResult<()> {
     let is_candidate = condition.has_parameter() && condition.reads_slot(|_| true);
-    if planner.request.options.enable_rewrites
-        && is_candidate
-        && resolve_switches(condition, false, planner)
-    {
+    if is_candidate && resolve_switches(condition, false, planner) {
         fold_scalar(condition, planner)?;
     }
     Ok(())
