@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use celldb_sql_types::SqlResult;
 
+use crate::node::Cell;
 use crate::overflow::read_payload;
 use crate::pages::{OrCorrupt, create_page_error};
 use crate::prefetch::ReadAhead;
@@ -156,9 +157,6 @@ impl Cursor {
     }
 
     /// Returns the payload of the current entry. Only the first call reads its overflow pages.
-    ///
-    /// # Panics
-    /// May panic if there is no current entry.
     #[inline]
     pub fn read_payload(&mut self, pages: &dyn PageSource) -> SqlResult<&[u8]> {
         if self.local_payload.is_none() && self.large_payload.is_empty() {
@@ -176,10 +174,17 @@ impl Cursor {
         }
     }
 
+    /// Returns the start of the current payload, if its rest is on overflow pages.
+    #[inline]
+    pub fn find_payload_prefix(&self) -> Option<&[u8]> {
+        if self.local_payload.is_some() {
+            return None;
+        }
+        get_current_cell(&self.path, self.direction).map(|cell| cell.local_payload)
+    }
+
     fn read_large_payload(&mut self, pages: &dyn PageSource) -> SqlResult<()> {
-        let frame = self.path.last().expect("the cursor has a current entry");
-        let cell_index = frame.index - usize::from(self.direction == Direction::Forward);
-        let cell = frame.get_node().get_cell(cell_index).or_corrupt(frame.page_id)?;
+        let cell = get_current_cell(&self.path, self.direction).or_corrupt(self.root)?;
         read_payload(pages, &cell, &mut self.large_payload)
             .inspect_err(|_| self.large_payload.clear())
     }
@@ -198,4 +203,9 @@ impl Cursor {
             cell.first_overflow_page.is_none().then_some(cell.local_payload)
         })
     }
+}
+
+fn get_current_cell(path: &Path, direction: Direction) -> Option<Cell<'_>> {
+    let frame = path.last()?;
+    frame.get_node().get_cell(frame.index.checked_sub((direction == Direction::Forward).into())?)
 }

@@ -67,7 +67,7 @@ pub(crate) fn advance_schema_version(pages: &mut dyn PageSink) -> SqlResult<()> 
 }
 
 /// Removes the most recently freed page from the free list.
-pub fn take_free_page(pages: &mut (impl PageSink + ?Sized)) -> SqlResult<Option<PageId>> {
+pub(crate) fn take_free_page(pages: &mut (impl PageSink + ?Sized)) -> SqlResult<Option<PageId>> {
     let Some((trunk_id, leaf_count)) = find_first_trunk(pages)? else { return Ok(None) };
     let (page_id, first_trunk_id) = match leaf_count.checked_sub(1) {
         Some(index) => {
@@ -100,7 +100,7 @@ pub fn add_free_page(pages: &mut (impl PageSink + ?Sized), page_id: PageId) -> S
 }
 
 /// Returns a new page at the end of the file.
-pub(crate) fn extend_file(pages: &mut (impl PageSink + ?Sized)) -> SqlResult<PageId> {
+pub fn extend_file(pages: &mut (impl PageSink + ?Sized)) -> SqlResult<PageId> {
     let stored_page_count = pages.get_page_count();
     let first_page = pages.modify_page(FIRST_PAGE)?;
     let page_count = read_word(first_page, PAGE_COUNT_WORD);

@@ -31,7 +31,7 @@ mod writer;
 pub use celldb_protocol::Page;
 pub use cursor::{Cursor, Direction};
 pub use estimate::{RangeEstimate, estimate_range};
-pub use file::{FIRST_PAGE, add_free_page, create_first_page, take_free_page};
+pub use file::{FIRST_PAGE, add_free_page, create_first_page, extend_file};
 pub use memory::MemoryPages;
 pub use node::TreeKind;
 pub use pages::{PageId, PageSink, PageSource};
@@ -40,5 +40,5 @@ pub use record::{
     Field, FieldOrder, RecordReader, compare_record, encode_record, read_last_integer,
 };
 pub use search::{Key, Position};
-pub use tree::{clear_tree, count_tree_pages, create_tree, drop_tree};
+pub use tree::{clear_tree, count_entries, count_tree_pages, create_tree, drop_tree};
 pub use writer::{Appender, delete_entry, put_entry};

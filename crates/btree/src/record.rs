@@ -96,6 +96,16 @@ impl<'a> Field<'a> {
         })
     }
 
+    pub fn to_owned_value(self) -> SqlResult<StoredValue<'static>> {
+        Ok(match self.to_stored_value()? {
+            StoredValue::Null => StoredValue::Null,
+            StoredValue::Integer(integer) => StoredValue::Integer(integer),
+            StoredValue::Real(real) => StoredValue::Real(real),
+            StoredValue::Text(text) => StoredValue::Text(text.into_owned().into()),
+            StoredValue::Blob(bytes) => StoredValue::Blob(bytes.into_owned().into()),
+        })
+    }
+
     #[inline]
     fn get_serial_type(self) -> u64 {
         match self {
@@ -158,14 +168,20 @@ pub struct RecordReader<'a> {
 impl<'a> RecordReader<'a> {
     #[inline(always)]
     pub fn new(record: &'a [u8]) -> SqlResult<Self> {
+        Self::parse_header(record).ok_or_else(create_record_error)
+    }
+
+    #[inline(always)]
+    fn parse_header(record: &'a [u8]) -> Option<Self> {
         let mut rest = record;
-        if let Some(header_size) = take_varint(&mut rest)
-            && let Some((header, body)) = record.split_at_checked(header_size as usize)
-            && let Some(serial_types) = header.get(record.len() - rest.len()..)
-        {
-            return Ok(Self { serial_types, body });
-        }
-        Err(create_record_error())
+        let (header, body) = record.split_at_checked(take_varint(&mut rest)? as usize)?;
+        Some(Self { serial_types: header.get(record.len() - rest.len()..)?, body })
+    }
+
+    /// Returns whether `prefix`, the start of a record, contains its first `field_count` fields.
+    pub fn has_whole_fields(prefix: &'a [u8], field_count: usize) -> bool {
+        Self::parse_header(prefix)
+            .is_some_and(|mut reader| (0..field_count).all(|_| reader.take_field().is_some()))
     }
 
     #[inline(always)]
@@ -216,13 +232,13 @@ impl<'a> RecordReader<'a> {
 
 /// Compares the leading fields of `record` with `prefix`. Fields past `orders` are binary ascending.
 #[inline]
-pub fn compare_record(
+pub fn compare_record<'a>(
     record: &[u8],
-    prefix: &[Field],
+    prefix: impl IntoIterator<Item = Field<'a>>,
     orders: &[FieldOrder],
 ) -> SqlResult<Ordering> {
     let mut reader = RecordReader::new(record)?;
-    for (index, &field) in prefix.iter().enumerate() {
+    for (index, field) in prefix.into_iter().enumerate() {
         let order = orders.get(index).unwrap_or(&FieldOrder::BINARY);
         let ordering = order.compare_fields(reader.read_field()?, field);
         if ordering.is_ne() {

@@ -100,6 +100,7 @@ impl Frame {
                 Ok(self.get_node().get_rowid(index).or_corrupt(self.page_id)?.cmp(&rowid))
             }
             Key::Prefix(prefix, orders) => {
+                let prefix = prefix.iter().copied();
                 let cell = self.get_node().get_cell(index).or_corrupt(self.page_id)?;
                 if cell.first_overflow_page.is_none() {
                     return compare_record(cell.local_payload, prefix, orders);

@@ -3,7 +3,7 @@
 use celldb_sql_types::{SqlResult, count_steps};
 
 use crate::file::advance_schema_version;
-use crate::node::NodeType;
+use crate::node::{MAX_DEPTH, NodeType};
 use crate::node_edit::NodeEditor;
 use crate::overflow::Chain;
 use crate::pages::{OrCorrupt, create_link_error, create_page_error};
@@ -23,8 +23,15 @@ pub fn create_tree(pages: &mut dyn PageSink, kind: TreeKind) -> SqlResult<PageId
 pub fn clear_tree(pages: &mut dyn PageSink, root: PageId) -> SqlResult<()> {
     let kind = Frame::read(pages, root)?.get_tree_kind();
     let mut overflow_pages = Vec::new();
-    let mut page_ids =
-        list_nodes(pages, root, |chain| chain.list_pages(pages, &mut overflow_pages))?;
+    let mut page_ids = visit_nodes(pages, root, |frame| {
+        count_steps(frame.get_cell_count())?;
+        visit_chains(frame, |chain| {
+            if overflow_pages.len() > pages.get_page_count() as usize {
+                return Err(create_page_error(frame.page_id));
+            }
+            chain.list_pages(pages, &mut overflow_pages)
+        })
+    })?;
     page_ids.swap_remove(0);
     page_ids.append(&mut overflow_pages);
     free_pages(pages, page_ids)?;
@@ -38,13 +45,46 @@ pub fn drop_tree(pages: &mut dyn PageSink, root: PageId) -> SqlResult<()> {
     pages.free_page(root)
 }
 
-/// Returns the number of pages of a tree. It counts the overflow pages without reading them.
+/// Returns the number of pages of a tree. It samples a level of more than 512 pages, which keeps the
+/// work independent of the size of the tree.
 pub fn count_tree_pages(pages: &dyn PageSource, root: PageId) -> SqlResult<usize> {
-    let mut overflow_page_count = 0;
-    let nodes = list_nodes(pages, root, |chain| {
-        chain.count_pages(pages).map(|page_count| overflow_page_count += page_count)
+    const SAMPLE_PAGE_COUNT: usize = 512;
+    // `sample` stands for the `level_size` pages of one level.
+    let (mut sample, mut level_size, mut page_count) = (vec![root], 1.0, 0.0);
+    for _ in 0..MAX_DEPTH {
+        let (mut children, mut overflow_count) = (Vec::new(), 0);
+        for batch in sample.chunks(pages.get_prefetch_limit().max(1)) {
+            pages.announce_pages(&batch[..batch.len().min(pages.get_prefetch_limit())]);
+            for &page_id in batch {
+                let frame = Frame::read(pages, page_id)?;
+                add_children(&frame, &mut children)?;
+                visit_chains(&frame, |chain| {
+                    chain.count_pages(pages).map(|count| overflow_count += count)
+                })?;
+            }
+        }
+        let weight = level_size / sample.len() as f64;
+        page_count += level_size + weight * overflow_count as f64;
+        if children.is_empty() {
+            return Ok(page_count.round() as usize);
+        }
+        level_size = weight * children.len() as f64;
+        let step = children.len().div_ceil(SAMPLE_PAGE_COUNT);
+        sample = children.into_iter().step_by(step).collect();
+    }
+    Err(create_page_error(root))
+}
+
+/// Returns the number of entries. It reads each page of the tree, and parses no entry.
+pub fn count_entries(pages: &dyn PageSource, root: PageId) -> SqlResult<usize> {
+    let mut entry_count = 0;
+    visit_nodes(pages, root, |frame| {
+        if frame.is_leaf() || frame.get_tree_kind() == TreeKind::Index {
+            entry_count += frame.get_cell_count();
+        }
+        Ok(())
     })?;
-    Ok(nodes.len() + overflow_page_count)
+    Ok(entry_count)
 }
 
 /// Frees `page_ids` so that they are allocated again in ascending order.
@@ -56,37 +96,37 @@ pub(crate) fn free_pages(pages: &mut dyn PageSink, mut page_ids: Vec<PageId>) ->
     page_ids.into_iter().rev().try_for_each(|page_id| pages.free_page(page_id))
 }
 
-/// Returns the pages with cells, level by level from `root`, and visits each overflow chain.
-fn list_nodes(
+/// Visits and returns the pages with cells, level by level from `root`.
+fn visit_nodes(
     pages: &dyn PageSource,
     root: PageId,
-    mut visit_chain: impl FnMut(Chain) -> SqlResult<()>,
+    mut visit: impl FnMut(&Frame) -> SqlResult<()>,
 ) -> SqlResult<Vec<PageId>> {
-    let (mut page_ids, mut overflow_page_count) = (vec![root], 0);
-    let (mut read_count, mut announced_count) = (0, 0);
+    let (mut page_ids, mut read_count, mut announced_count) = (vec![root], 0, 0);
     while let Some(&page_id) = page_ids.get(read_count) {
         if read_count >= announced_count && pages.get_prefetch_limit() > 0 {
             announced_count = page_ids.len().min(read_count + pages.get_prefetch_limit());
             pages.announce_pages(&page_ids[read_count..announced_count]);
         }
         let frame = Frame::read(pages, page_id)?;
-        count_steps(frame.get_cell_count())?;
-        for index in 0..=frame.get_cell_count() {
-            if !frame.is_leaf() {
-                page_ids.push(frame.get_child(index)?);
-            }
-            if index < frame.get_cell_count()
-                && let Some(chain) =
-                    Chain::from_cell(&frame.get_node().get_cell(index).or_corrupt(page_id)?)
-            {
-                overflow_page_count += chain.count_pages(pages)?;
-                visit_chain(chain)?;
-            }
-            if page_ids.len() + overflow_page_count > pages.get_page_count() as usize {
-                return Err(create_page_error(page_id));
-            }
+        visit(&frame)?;
+        add_children(&frame, &mut page_ids)?;
+        if page_ids.len() > pages.get_page_count() as usize {
+            return Err(create_page_error(page_id));
         }
         read_count += 1;
     }
     Ok(page_ids)
+}
+
+fn add_children(frame: &Frame, page_ids: &mut Vec<PageId>) -> SqlResult<()> {
+    let child_count = if frame.is_leaf() { 0 } else { frame.get_cell_count() + 1 };
+    (0..child_count).try_for_each(|index| frame.get_child(index).map(|child| page_ids.push(child)))
+}
+
+fn visit_chains(frame: &Frame, mut visit: impl FnMut(Chain) -> SqlResult<()>) -> SqlResult<()> {
+    (0..frame.get_cell_count()).try_for_each(|index| {
+        let cell = frame.get_node().get_cell(index).or_corrupt(frame.page_id)?;
+        Chain::from_cell(&cell).map_or(Ok(()), &mut visit)
+    })
 }

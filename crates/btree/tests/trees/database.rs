@@ -137,6 +137,7 @@ pub fn scan_tree(pages: &dyn PageSource, root: PageId) -> Vec<Vec<Value>> {
         [(Position::Start, Direction::Forward), (Position::End, Direction::Backward)]
             .map(|start| scan_entries(pages, root, start, usize::MAX).unwrap());
     assert!(forward.iter().eq(backward.iter().rev()), "the directions differ in tree {root}");
+    assert_eq!(count_entries(pages, root), Ok(forward.len()));
     forward
 }
 

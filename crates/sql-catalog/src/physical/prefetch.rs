@@ -1,0 +1,93 @@
+//! Predicts the pages that statements and writes need, so that those of all trees arrive together.
+
+use std::sync::Arc;
+
+use celldb_btree::{
+    Cursor, Direction, Field, Key as TreeKey, PageId, PageSource, Position, compare_record,
+    find_missing_page, read_last_integer,
+};
+use celldb_sql_types::{Context, SqlResult};
+use celldb_transaction::{AccessPath, Key, RowChange, TableSchema};
+
+use super::TreeSnapshot;
+use super::index_entry::{IndexCodec, RowImage, list_key_orders};
+use super::row_codec::{Fields, borrow_fields, encode_slots};
+
+/// A descent that a statement is likely to make. No answer depends on it.
+#[derive(Clone, Debug)]
+pub struct KeySearch {
+    pub table: Arc<TableSchema>,
+    pub path: AccessPath,
+    pub prefix: Key,
+    /// The search is for the first entry with `prefix` in this direction.
+    pub direction: Direction,
+    /// Whether the row of that index entry is read from the table.
+    pub needs_row: bool,
+}
+
+impl<P: PageSource> TreeSnapshot<P> {
+    /// Returns the first page for which `search` would block.
+    pub fn find_missing_page(&self, search: &KeySearch) -> Option<PageId> {
+        let KeySearch { table, path, prefix, direction, needs_row } = search;
+        let (prefix, orders) = (borrow_fields(prefix), list_key_orders(table, *path));
+        let key = match (path, &prefix[..]) {
+            (AccessPath::Table, [Field::Integer(row_id)]) => Some(TreeKey::Rowid(*row_id)),
+            (AccessPath::Table, _) => None,
+            (AccessPath::Index(_), prefix) => Some(TreeKey::Prefix(prefix, &orders)),
+        };
+        let position = match direction {
+            Direction::Forward => key.map_or(Position::Start, Position::Before),
+            Direction::Backward => key.map_or(Position::End, Position::After),
+        };
+        find_missing_page(&self.pages, |pages| {
+            let mut cursor = Cursor::new(self.get_root(table, *path)?);
+            cursor.seek(pages, position, *direction)?;
+            if *needs_row && *path != AccessPath::Table && cursor.advance(pages)? {
+                let entry = cursor.read_payload(pages)?;
+                if compare_record(entry, prefix.iter().copied(), &orders)?.is_eq() {
+                    let root = self.get_root(table, AccessPath::Table)?;
+                    Cursor::new(root).find_row(pages, read_last_integer(entry)?)?;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Returns the first missing page on the path to each entry that `change` writes.
+    pub fn list_missing_pages(
+        &self,
+        table: &TableSchema,
+        change: &RowChange,
+        context: &dyn Context,
+    ) -> SqlResult<Vec<PageId>> {
+        let (layout, row_id) = (self.directory.get_table(table.id)?, change.row_id);
+        let find_page = |root, key: TreeKey| {
+            find_missing_page(&self.pages, |pages| {
+                Cursor::new(root).seek(pages, Position::Before(key), Direction::Forward)
+            })
+        };
+        let mut page_ids = Vec::from_iter(find_page(layout.tree.root, TreeKey::Rowid(row_id)));
+        let rows = [change.old_row.as_deref(), change.new_row.as_deref()];
+        let [old_values, new_values] =
+            rows.map(|row| encode_slots(table, layout, row.unwrap_or_default(), context));
+        let values = [old_values?, new_values?];
+        let slots = values.each_ref().map(|values| borrow_fields(values));
+        for index_number in 0..table.indexes.len() {
+            let codec = IndexCodec::new(table, layout, index_number)?;
+            let mut keys = [Key::new(), Key::new()];
+            let mut entries = [Fields::new(), Fields::new()];
+            for (index, (key, entry)) in keys.iter_mut().zip(&mut entries).enumerate() {
+                let row =
+                    rows[index].map(|values| RowImage { row_id, values, slots: &slots[index] });
+                codec.compute_entry(row, key, entry, context)?;
+            }
+            for entry in
+                entries.iter().filter(|entry| !entry.is_empty() && entries[0] != entries[1])
+            {
+                let key = TreeKey::Prefix(entry, &codec.orders);
+                page_ids.extend(find_page(codec.layout.tree.root, key));
+            }
+        }
+        Ok(page_ids)
+    }
+}

@@ -1,0 +1,3 @@
+mod database;
+mod released_files;
+mod schema_changes;
