@@ -66,6 +66,11 @@ pub trait RowStore {
         context: &dyn Context,
     ) -> SqlResult<LockOutcome>;
 
+    /// Returns `None` unless the transaction has written the row since `command` began, and then
+    /// whether the first such write is that of the command itself.
+    fn find_later_write(&self, command: &Command, table_id: TableId, row_id: RowId)
+    -> Option<bool>;
+
     /// Reports that a `SKIP LOCKED` query of `command` on `table_id` has stopped at its `LIMIT`. See
     /// [`Cursor::set_skips_locked_rows`].
     fn record_limit_reached(&self, command: &Command, table_id: TableId);
@@ -261,8 +266,6 @@ pub enum WriteOutcome {
 pub struct KeyConflict {
     /// The row that has the key, if a lock was requested.
     pub locked_row: Option<LockedRow>,
-    /// Whether the command itself has written that row.
-    pub is_same_command: bool,
 }
 
 const RESTART_MESSAGE: &str = "the statement must restart on a newer snapshot";

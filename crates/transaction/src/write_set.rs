@@ -151,11 +151,14 @@ impl TableWrites {
 
     /// Returns the last write to `row_id` whose number is below `end_number`.
     pub fn find_write(&self, row_id: RowId, end_number: WriteNumber) -> Option<&Write> {
-        let mut entry = &self.log[*self.last_indexes.get(&row_id)?];
-        while entry.write.number >= end_number {
-            entry = &self.log[entry.previous_index?];
-        }
-        Some(&entry.write)
+        self.list_row_writes(row_id).find(|write| write.number < end_number)
+    }
+
+    /// Returns the writes to `row_id`, last first.
+    pub fn list_row_writes(&self, row_id: RowId) -> impl Iterator<Item = &Write> {
+        let last_index = self.last_indexes.get(&row_id).copied();
+        std::iter::successors(last_index, |&index| self.log[index].previous_index)
+            .map(|index| &self.log[index].write)
     }
 
     /// Returns up to `row_count` evenly spaced inserts, and how many writes each one stands for.

@@ -39,19 +39,25 @@ impl Transaction {
         writes.borrow().find_write(row_id, WriteNumber::MAX).map(visit)
     }
 
-    /// Returns the command that has written a row since `command` began.
+    /// Returns the first command that has written a row since `command` began.
     pub(super) fn find_later_writer(
         &self,
         command: &Command,
         table_id: TableId,
         row_id: RowId,
     ) -> Option<CommandId> {
-        let get_writer =
-            |write: &Write| (write.number >= command.0.end_number).then_some(write.command_id);
-        self.visit_last_write(table_id, row_id, get_writer).unwrap_or_else(|| {
+        let find_flushed_writer = || {
             let flushed_writers = self.pinning.flushed_writers.borrow();
             let writer_id = *flushed_writers.as_ref()?.get(&table_id)?.get(&row_id)?;
             (writer_id >= command.0.id).then_some(writer_id)
+        };
+        find_flushed_writer().or_else(|| {
+            let writes = self.writes.borrow().find_table(table_id)?;
+            let writes = writes.borrow();
+            let later_writes = writes
+                .list_row_writes(row_id)
+                .take_while(|write| write.number >= command.0.end_number);
+            later_writes.last().map(|write| write.command_id)
         })
     }
 

@@ -71,6 +71,15 @@ impl RowStore for Transaction {
         self.lock_existing_row(command, table, row_id, request, context)
     }
 
+    fn find_later_write(
+        &self,
+        command: &Command,
+        table_id: TableId,
+        row_id: RowId,
+    ) -> Option<bool> {
+        self.find_later_writer(command, table_id, row_id).map(|writer_id| writer_id == command.0.id)
+    }
+
     fn record_limit_reached(&self, command: &Command, table_id: TableId) {
         if let Some(claim) = self.reads.borrow().find_claim(command.0.id, table_id) {
             claim.has_reached_limit.set(true);

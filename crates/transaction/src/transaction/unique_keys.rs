@@ -66,8 +66,7 @@ impl Transaction {
         self.record_key_read(&key);
         let Some(row_id) = owner_id else { return Ok(None) };
         let writer_id = self.find_later_writer(command, table.id, row_id);
-        let mut conflict =
-            KeyConflict { locked_row: None, is_same_command: writer_id == Some(command.0.id) };
+        let mut conflict = KeyConflict { locked_row: None };
         if let Some(RowLockRequest { used_columns, .. }) = request {
             let newest = self.read_newest_row(command, table, row_id, context)?;
             if self.is_serializable() && writer_id.is_none() && newest.has_changed(used_columns) {
