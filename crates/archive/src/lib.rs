@@ -6,8 +6,8 @@
 //! the log over a base, and verifies every page before it loads any. `format` defines the objects,
 //! and `identity` decides whose they are.
 //!
-//! Log nodes keep records until they are archived, within a bound on size and time, and note when
-//! they were committed. The archiver thus catches up after an outage. If the records are gone, it
+//! Log nodes keep records until they are archived, within a bound on size and time, and records
+//! have times. The archiver thus catches up after an outage. If the records are gone, it
 //! stores a *gap* in their place and takes new bases. No restore crosses a gap.
 
 mod archiver;
@@ -16,10 +16,11 @@ mod identity;
 mod restore;
 mod store;
 
-pub use archiver::{LoadedLog, PauseDetector, get_time_tolerance, start_archiver};
+pub use archiver::{NodeClock, get_time_tolerance, start_archiver};
 pub use identity::{HistoryId, LiveHistories, adopt_histories};
 pub use jiff::Timestamp;
 pub use restore::{
-    ArchivedNames, DatabaseImage, HistorySummary, LiveDatabase, RestorePoint, RestoreRequest,
-    RestoreTarget, import_image, list_archived_names, rebuild_database, summarize_histories,
+    ArchiveLag, ArchivedNames, DatabaseImage, HistorySummary, LiveDatabase, RestorePoint,
+    RestoreRequest, RestoreTarget, import_image, list_archived_names, rebuild_database,
+    summarize_histories,
 };

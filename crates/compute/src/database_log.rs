@@ -7,13 +7,13 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use celldb_engine::{DatabaseLog, LogError};
+use celldb_event_loop::read_uptime;
 use celldb_protocol::page::FetchedPages;
 use celldb_protocol::{DatabaseId, Lsn, PageNumber, Round};
 use celldb_replication::Writer;
 
 use crate::fetch_backlog::FetchBacklog;
 use crate::group_log::GroupLog;
-use crate::lease_clock::read_lease_clock;
 use crate::moves::ChangeTracker;
 use crate::write_admission::{LogQuota, WriteAdmission};
 
@@ -116,7 +116,7 @@ impl DatabaseLog for DatabaseLogHandle {
     /// After the epoch has ended the value does not matter, because no wait succeeds.
     fn get_round(&self) -> Round {
         let get_round = |writer: &mut Writer| match self.group_log.client.uses_leases {
-            true => writer.get_leased_round(read_lease_clock()),
+            true => writer.get_leased_round(read_uptime()),
             false => writer.get_next_round(),
         };
         self.arrival_round.set(self.group_log.use_writer(get_round).unwrap_or_default());

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use anyhow::Context;
-use celldb_event_loop::{Phase, Schedule, adapt_to_load, record_fetch};
+use celldb_event_loop::{Phase, Schedule, adapt_to_load, read_uptime, record_fetch};
 use celldb_protocol::GroupId;
 use celldb_protocol::heartbeat::Heartbeat;
 use celldb_protocol::log::{LogBody, LogMessage};
@@ -16,7 +16,6 @@ use celldb_transport::{Channel, Event, MapSubscription, Network, Receiver, Sende
 
 use crate::directory::Directory;
 use crate::heartbeat::HeartbeatThread;
-use crate::lease_clock::read_lease_clock;
 use crate::log_client::LogClient;
 use crate::pacing::RoundKind;
 use crate::watchdog;
@@ -124,7 +123,10 @@ impl Driver {
         owner.set_starved(watchdog::is_starved());
         owner.tick(&mut outbox);
         if self.client.uses_leases {
-            owner.renew_leases(read_lease_clock(), &mut outbox);
+            owner.renew_leases(read_uptime(), &mut outbox);
+        }
+        if tick_count.is_multiple_of(HEARTBEAT_TICKS) {
+            self.client.record_clock.tick(&mut owner, &mut outbox);
         }
         self.heartbeats.publish(owner.build_heartbeat());
         Some(())
@@ -162,6 +164,9 @@ impl Driver {
         match wrap(message) {
             Message::Log(LogMessage { group, body: LogBody::AnnounceChange { epoch } }) => {
                 client.announced_changes.record_announcement(sender, group, epoch)
+            }
+            Message::Log(LogMessage { body: LogBody::ClockReply { sent_at, report }, .. }) => {
+                client.record_clock.record_reply(sender, report, sent_at)
             }
             message => {
                 client.borrow_owner().handle_message(sender, message, &mut client.borrow_outbox())

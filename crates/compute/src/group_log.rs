@@ -97,7 +97,7 @@ impl GroupLog {
 
     pub fn append(&self, payload: Bytes) -> Result<Lsn, LogError> {
         self.client.request_round();
-        self.use_writer(|writer| writer.append(payload))
+        self.use_writer(|writer| self.client.record_clock.append_commit(writer, payload))
     }
 
     pub async fn wait_for_quorum(&self, lsn: Lsn, round: Round) -> Result<(), LogError> {

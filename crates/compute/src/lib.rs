@@ -13,7 +13,6 @@ mod group_log;
 mod handoff;
 mod heartbeat;
 mod import;
-mod lease_clock;
 mod load;
 mod log_client;
 mod member_change;
@@ -21,6 +20,7 @@ mod moves;
 mod pacing;
 mod reader_thread;
 mod reclamation;
+mod record_clock;
 mod scratch_disk;
 mod watchdog;
 mod write_admission;
@@ -75,7 +75,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     tracing::info!(map_version = map.version, "joined the cell");
 
     let owner = Owner::new(node.id, boot, count_ticks(settings.get_failure_timeout()), map);
-    let client = Rc::new(LogClient::new(owner, settings));
+    let client = Rc::new(LogClient::new(owner, cell));
     let max_log_rate = settings.get_max_database_log_bytes_per_second();
     let directory = Rc::new(Directory::new(engine.clone(), client.clone(), max_log_rate));
     let sessions = SessionServer::new(directory.clone(), settings);

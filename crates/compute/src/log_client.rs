@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell, RefMut};
 use std::sync::Arc;
 use std::time::Instant;
 
-use celldb_config::CellSettings;
+use celldb_config::CellConfig;
 use celldb_engine::LogError;
 use celldb_protocol::page::FetchedPages;
 use celldb_protocol::transfer::FetchId;
@@ -15,12 +15,14 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::member_change::AnnouncedChanges;
 use crate::pacing::RoundPacer;
+use crate::record_clock::RecordClock;
 
 pub(crate) struct LogClient {
     /// When a commit was last refused for lack of disk space.
     pub space_refusal_time: Cell<Option<Instant>>,
     pub announced_changes: AnnouncedChanges,
     pub pacer: RoundPacer,
+    pub record_clock: RecordClock,
     pub uses_leases: bool,
     /// Whether the logs are provisioned for an outage, whose space bulk loads must leave.
     pub has_planned_outage: bool,
@@ -32,8 +34,10 @@ pub(crate) struct LogClient {
 }
 
 impl LogClient {
-    pub fn new(owner: Owner, settings: &CellSettings) -> Self {
+    pub fn new(owner: Owner, cell: &CellConfig) -> Self {
+        let settings = &cell.settings;
         Self {
+            record_clock: RecordClock::new(cell),
             uses_leases: settings.read_leases,
             has_planned_outage: settings.planned_outage_hours > 0.0,
             space_refusal_time: Cell::default(),

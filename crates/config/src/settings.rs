@@ -57,6 +57,8 @@ pub struct CellSettings {
     pub restore_window_days: f64,
     /// How often the archive is checked for damage, and its old objects are deleted.
     pub archive_check_interval_ms: u64,
+    /// How far the clock of the archive's store may be from a log node's, and still confirm it.
+    pub archive_clock_tolerance_ms: u64,
     /// Lets `celldb config check` accept a cell that has no backups.
     pub allow_no_archive: bool,
     /// For the capacity check: memory of each compute node for sessions, besides its page cache.
@@ -95,6 +97,7 @@ impl Default for CellSettings {
             archive_retention_ms: 86_400_000,
             restore_window_days: 35.0,
             archive_check_interval_ms: 3_600_000,
+            archive_clock_tolerance_ms: 1000,
             allow_no_archive: false,
             session_memory_mib: 1024,
             page_disk_mib: 128 * 1024,
@@ -122,6 +125,10 @@ impl CellSettings {
     /// A short restore window needs more frequent checks, because each also expires objects.
     pub fn get_archive_check_interval(&self) -> Duration {
         Duration::from_millis(self.archive_check_interval_ms).min(self.get_restore_window() / 4)
+    }
+
+    pub fn get_archive_clock_tolerance(&self) -> Duration {
+        Duration::from_millis(self.archive_clock_tolerance_ms)
     }
 
     pub fn get_archive_retention(&self) -> Duration {
@@ -203,6 +210,7 @@ impl CellSettings {
             ),
             ("archive_interval_ms", self.archive_interval_ms, 100..=3_600_000),
             ("archive_check_interval_ms", self.archive_check_interval_ms, 100..=86_400_000),
+            ("archive_clock_tolerance_ms", self.archive_clock_tolerance_ms, 1000..=86_400_000),
             ("archive_retention_ms", self.archive_retention_ms, 0..=7 * 86_400_000),
             ("session_memory_mib", self.session_memory_mib, 1..=1 << 24),
             ("page_disk_mib", self.page_disk_mib, 1..=1 << 42),

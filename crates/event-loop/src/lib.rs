@@ -1,5 +1,6 @@
 //! Single-threaded event loops, and when they wake up.
 
+mod clocks;
 mod idle_time;
 mod load_meter;
 mod policy;
@@ -8,6 +9,7 @@ mod threads;
 mod timer;
 mod waiting;
 
+pub use clocks::{read_unix_time, read_uptime};
 pub use idle_time::get_idle_time;
 pub use load_meter::{ThinkTimer, adapt_to_load, record_fetch, record_request};
 pub use policy::{Load, MAX_BATCH_PERIOD, POLLS_PER_BATCH};

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
-use celldb_archive::PauseDetector;
+use celldb_archive::NodeClock;
 use celldb_event_loop::{Phase, Schedule};
 use celldb_protocol::heartbeat::Heartbeat;
-use celldb_protocol::log::LogMessage;
+use celldb_protocol::log::{LogBody, LogMessage};
 use celldb_protocol::map_service::MapMessage;
 use celldb_protocol::transfer::TransferMessage;
 use celldb_replication::{
@@ -50,7 +50,7 @@ pub(crate) struct Driver {
     read_workers: Worker<LogRead>,
     job_results: mpsc::UnboundedReceiver<JobResult>,
     pacer: FlushPacer,
-    pause_detector: PauseDetector,
+    clock: NodeClock,
     problem_start_times: BTreeMap<&'static str, Instant>,
 }
 
@@ -61,7 +61,7 @@ impl Driver {
         proof_file: ProofFile,
         page_thread: PageThread,
         free_space: FreeSpaceMonitor,
-        pause_detector: PauseDetector,
+        clock: NodeClock,
     ) -> io::Result<Self> {
         let (flush_results, job_results) = mpsc::unbounded_channel();
         let (maintenance_results, read_results) = (flush_results.clone(), flush_results.clone());
@@ -95,7 +95,7 @@ impl Driver {
             )?,
             job_results,
             pacer: FlushPacer::default(),
-            pause_detector,
+            clock,
             problem_start_times: BTreeMap::new(),
         })
     }
@@ -143,8 +143,7 @@ impl Driver {
         tokio::task::yield_now().await;
         self.handle_queued_events();
         self.process_output(false);
-        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        if let Some(job) = self.server.start_dated_flush(Some(unix_time)) {
+        if let Some(job) = self.server.start_flush() {
             self.flush_worker.submit_job(job);
         }
     }
@@ -164,16 +163,20 @@ impl Driver {
 
     /// The protocol repairs lost messages by itself, so a disconnection needs no action.
     fn handle_event<M>(&mut self, event: Event<M>, wrap: fn(M) -> Message) {
-        if let Event::Message(sender, message) = event {
-            self.pause_detector.record_event(|| self.server.build_status().replicas);
-            let message = wrap(message);
-            self.pacer.record_message(sender, &message);
-            self.server.handle_message(sender, message);
+        let Event::Message(sender, message) = event else { return };
+        match wrap(message) {
+            Message::Log(LogMessage { group, body: LogBody::ClockRequest { sent_at } }) => {
+                let body = LogBody::ClockReply { sent_at, report: self.clock.read_report() };
+                self.log_channel.0.send(sender, &LogMessage { group, body });
+            }
+            message => {
+                self.pacer.record_message(sender, &message);
+                self.server.handle_message(sender, message);
+            }
         }
     }
 
     fn tick(&mut self, tick_count: u64) -> anyhow::Result<()> {
-        self.pause_detector.record_event(|| self.server.build_status().replicas);
         if tick_count.is_multiple_of(HEARTBEAT_TICKS) {
             self.pacer.update_period(self.server.has_silent_peer());
             self.free_space.report_space(&mut self.server, &mut self.page_thread)?;

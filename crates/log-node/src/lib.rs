@@ -17,10 +17,9 @@ mod worker;
 use std::sync::Arc;
 
 use anyhow::Context;
-use celldb_archive::LoadedLog;
 use celldb_config::{DiskPlan, RegionConfig, make_directory_private};
 use celldb_protocol::BootId;
-use celldb_replication::{LogServer, LogServerOptions, count_ticks, load_flush_time};
+use celldb_replication::{LogServer, LogServerOptions, count_ticks};
 use celldb_storage::{LogOptions, LogStore, PageOptions};
 
 use crate::driver::Driver;
@@ -73,15 +72,13 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         // One round may be late, and the next one may need another writer.
         min_archive_retention: count_ticks(2 * celldb_archive::get_time_tolerance(settings)),
     };
-    let flush_unix_time = load_flush_time(&store)?;
     let mut server = LogServer::open(options, store, &report, Arc::new(initial_map))?;
     let incarnation = network.get_cell_incarnation().context("the cell has no incarnation")?;
     let (proof_file, proof) = ProofFile::open(incarnation, node.id);
     proof.inspect(|proof| server.accept_flush_proof(proof));
-    let loaded_log = LoadedLog { flush_unix_time, replicas: server.build_status().replicas };
-    let pause_detector = celldb_archive::start_archiver(cell, node.id, &network, loaded_log)?;
+    let clock = celldb_archive::start_archiver(cell, node.id, &network)?;
     let free_space = FreeSpaceMonitor::open(&config, node, emergency_space)?;
     free_space.check_disk_size(required_disk_bytes)?;
     free_space.report_space(&mut server, &mut pages)?;
-    Driver::new(&network, server, proof_file, pages, free_space, pause_detector)?.run().await
+    Driver::new(&network, server, proof_file, pages, free_space, clock)?.run().await
 }

@@ -2,14 +2,12 @@
 //! cell map records for them.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DatabaseId, GroupId, Lsn};
+use crate::clock::ClockReport;
+use crate::{DatabaseId, GroupId};
 
-/// Two samples of one log node are at least about this far apart.
-pub const MIN_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the size of the map.
 const MAX_REMOVAL_COUNT: usize = 32;
 
@@ -32,11 +30,6 @@ pub struct Removals {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ArchiveMessage {
-    GetCommitSamples {
-        group: GroupId,
-        max_age: Duration,
-    },
-    CommitSamples(GroupId, Vec<CommitSample>, Option<DowntimeSample>),
     /// The sender is archiving these groups, each complete up to a Unix time in milliseconds.
     Progress(Vec<(GroupId, i64)>),
     /// Has a random number, which the reply repeats.
@@ -46,41 +39,9 @@ pub enum ArchiveMessage {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchiverStatus {
-    /// By the node's own clock.
-    pub unix_time: Duration,
+    pub clock: ClockReport,
     /// Identifies the store that the node last found at the archive's location.
     pub store_id: Option<u64>,
-}
-
-/// Where the log of a voting member ended at one moment.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CommitSample {
-    /// The time from the sample to the reply. Unlike a time of day, it needs no common clock.
-    pub age: Duration,
-    /// The sample covers only the commits until this much earlier than `age` says: until its
-    /// request, or until its replica set was last known to be current if that is earlier.
-    pub duration: Duration,
-    pub log_end: LogEnd,
-}
-
-/// Where the log of a replica ended while its node was last stopped.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DowntimeSample {
-    /// The time from the last flush before the stop to the reply.
-    pub max_age: Duration,
-    /// The time from the last moment at which the log was unchanged to the reply.
-    pub min_age: Duration,
-    pub log_end: LogEnd,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct LogEnd {
-    /// The first record of the epoch of `commit_lsn`.
-    pub marker_lsn: Lsn,
-    /// The last record that is known to be committed.
-    pub commit_lsn: Lsn,
-    /// The last record, whose commit may have been acknowledged too.
-    pub tail_lsn: Lsn,
 }
 
 impl Removals {

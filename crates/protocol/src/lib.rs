@@ -4,6 +4,7 @@
 
 pub mod admin;
 pub mod archive;
+pub mod clock;
 pub mod commit;
 pub mod credentials;
 pub mod disk_clock;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::clock::ClockReport;
 use crate::disk_clock::DiskClocks;
 use crate::history::EpochHistory;
 use crate::{BootId, Epoch, GroupId, Lsn, NodeId, Record, Round};
@@ -95,6 +96,14 @@ pub enum LogBody {
     ReadyForChange {
         epoch: Epoch,
     },
+    /// Asks for a log node's wall clock, whatever the group. `sent_at` is the sender's uptime.
+    ClockRequest {
+        sent_at: Duration,
+    },
+    ClockReply {
+        sent_at: Duration,
+        report: ClockReport,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -139,6 +148,8 @@ pub struct LogSummary {
     pub commit_lsn: Lsn,
     /// Every record after `commit_lsn`.
     pub tail: Vec<Record>,
+    /// The latest time of any record that the replica has had.
+    pub max_unix_micros: u64,
 }
 
 impl LogSummary {

@@ -17,16 +17,18 @@ mod outbox;
 mod owner;
 mod quorum;
 mod replica;
+mod replica_clocks;
 mod time;
 mod writer;
 
 pub use clock_witness::{CLOCK_REPORT_PERIOD, witness_disk_clock};
 pub use log_server::{
     FlushProof, FreeSpace, LogRead, LogReadResult, LogServer, LogServerError, LogServerOptions,
-    LogServerOutput, load_flush_time,
+    LogServerOutput,
 };
 pub use outbox::{Message, Outbox};
 pub use owner::{Owner, OwnerEvent};
 pub use replica::{Replica, ReplicaContext, ReplicaLog, ReplicaMetadata};
+pub use replica_clocks::ReplicaClocks;
 pub use time::{HEARTBEAT_TICKS, TICK_INTERVAL, Tick, count_ticks};
 pub use writer::{Capacity, PageSource, Writer};

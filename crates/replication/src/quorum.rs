@@ -58,6 +58,7 @@ pub(crate) fn select_log<'a>(logs: impl Iterator<Item = &'a LogSummary> + Clone)
     for log in logs {
         selected.commit_lsn = selected.commit_lsn.max(log.commit_lsn);
         selected.truncate_lsn = selected.truncate_lsn.max(log.truncate_lsn);
+        selected.max_unix_micros = selected.max_unix_micros.max(log.max_unix_micros);
     }
     selected.tail.retain(|record| record.lsn > selected.commit_lsn);
     selected

@@ -19,6 +19,8 @@ const PREFIX_SIZE: usize = 16;
 pub(crate) trait Header: Serialize + DeserializeOwned {
     const MAGIC: [u8; 8];
     const VERSION: u32 = 1;
+    /// The oldest version that this type decodes too.
+    const MIN_VERSION: u32 = Self::VERSION;
 
     fn encode(&self) -> Vec<u8> {
         let body = encode(self);
@@ -34,7 +36,9 @@ pub(crate) trait Header: Serialize + DeserializeOwned {
     fn decode(file_name: &str, bytes: &[u8]) -> Result<Option<Self>, StorageError> {
         match open_envelope(Self::MAGIC, bytes) {
             None => Ok(None),
-            Some((version, body)) if version == Self::VERSION => Ok(decode(body).ok()),
+            Some((version, body)) if (Self::MIN_VERSION..=Self::VERSION).contains(&version) => {
+                Ok(decode(body).ok())
+            }
             Some((actual, _)) => Err(StorageError::UnsupportedVersion {
                 file_name: file_name.to_owned(),
                 actual,

@@ -3,20 +3,25 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use celldb_protocol::history::EpochHistory;
+use celldb_protocol::log::ReplicaState;
 use celldb_protocol::map_service::{MapChange, MapMessage, ReplicaStatus};
 use celldb_protocol::page::{FetchedPages, verify_page};
 use celldb_protocol::transfer::{Fetch, FetchId, TransferMessage};
-use celldb_protocol::{BootId, DatabaseId, Epoch, GroupId, Lsn, NodeId, PageNumber, Record};
+use celldb_protocol::{
+    BootId, CellMap, DatabaseId, Epoch, GroupId, Lsn, NodeId, PageNumber, Record,
+};
 use celldb_transport::{Channel, Event, MapClient, MapSubscription, Network, Receiver, Sender};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
-use super::cell_view::Replicas;
-use super::timeline::MIN_REPLICA_COUNT;
+use super::cell_view::{MIN_REPLICA_COUNT, Replicas};
 use crate::HistoryId;
 
 /// A round waits this long for a replica that has just gone dark. If the next one is slow too, the
@@ -58,14 +63,38 @@ impl CellReader {
     /// Returns the name of the cell's history, and chooses one if the cell has none yet.
     pub async fn read_history_id(&self) -> anyhow::Result<HistoryId> {
         let version = self.change_map(MapChange::NameHistory(rand::random())).await?;
-        let mut maps = MapSubscription::start(&self.network)?;
-        loop {
-            let map = timeout(MAP_TIMEOUT, maps.wait_for_new_map()).await;
-            let map = map.context("cannot read the cell map")?;
-            if let Some(id) = map.history_id.filter(|_| map.version >= version) {
-                return Ok(HistoryId(id));
-            }
+        let history_id = self.fetch_map(version).await?.history_id;
+        history_id.map(HistoryId).context("the cell map names no history")
+    }
+
+    /// Returns an LSN that no commit of `group` exceeds if it was acknowledged before the call. Every
+    /// read quorum of the current members has each of those, if only in a tail.
+    pub async fn read_log_end(&self, history_id: HistoryId, group: GroupId) -> anyhow::Result<Lsn> {
+        let map = self.fetch_map(self.read_map_version().await?).await?;
+        ensure!(map.history_id == Some(history_id.0), "the cell has left history {history_id}");
+        let placement =
+            map.groups.get(&group).with_context(|| format!("group {group} is unknown"))?;
+        let mut replies = FuturesUnordered::from_iter(placement.members.iter().map(|member| {
+            let request = &MapMessage::GetStatus;
+            self.network.send_request(member.node, Channel::Map, request, TRANSFER_TIMEOUT)
+        }));
+        let mut last_lsns = Vec::new();
+        while last_lsns.len() < MIN_REPLICA_COUNT {
+            let reply = replies.next().await;
+            let reply =
+                reply.with_context(|| format!("too few replicas of group {group} answer"))?;
+            let Ok(MapMessage::Status(status)) = reply else { continue };
+            let replica = (status.replicas.iter())
+                .find(|replica| replica.group == group && replica.state == ReplicaState::Voting);
+            last_lsns.extend(replica.map(|replica| replica.last_lsn));
         }
+        Ok(last_lsns.into_iter().fold(Lsn::ZERO, Lsn::max))
+    }
+
+    async fn fetch_map(&self, min_version: u64) -> anyhow::Result<Arc<CellMap>> {
+        let maps = MapSubscription::start(&self.network)?;
+        let result = timeout(MAP_TIMEOUT, maps.wait_for_version(min_version)).await;
+        result.ok().and(maps.get_map()).context("cannot read the cell map")
     }
 
     /// Returns a version of the map that contains every earlier change.

@@ -1,13 +1,11 @@
 //! Polls the log nodes for the cell map and the state of every replica, once for all writers.
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use celldb_event_loop::compute_delay;
 use celldb_protocol::history::EpochSpan;
 use celldb_protocol::map::{GroupPlacement, Role};
 use celldb_protocol::map_service::{MapMessage, ReplicaStatus};
@@ -15,35 +13,29 @@ use celldb_protocol::{CellMap, GroupId, NodeId};
 use celldb_transport::{Channel, Event, Network, Receiver, Sender};
 use jiff::Timestamp;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout_at};
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout_at};
 
-use super::clock::{CellClock, ClockReading, read_local_clock};
-use super::membership::MembershipTracker;
+use super::NodeClock;
+use super::clock::{CellClock, ClockReading};
 use super::peer_client::{compute_majority, list_voters};
-use super::timeline::{Observation, find_log_end, merge_log_ends};
 
 /// How long a poll waits for the other nodes once most have replied, as they may be dark.
 const REPLY_TIMEOUT: Duration = Duration::from_millis(500);
 /// The replies of a poll that took longer, as through a pause of the process, are too old.
 const MAX_POLL_DURATION: Duration = Duration::from_secs(2);
-/// Replicas learn a commit LSN with the next append, or within 100 ms.
-const TAIL_POLL_INTERVAL: Duration = Duration::from_millis(60);
-/// How long before each sample a poll confirms the replica sets.
-const CONFIRMATION_LEAD_TIME: Duration = Duration::from_secs(1);
+/// A read quorum.
+pub(super) const MIN_REPLICA_COUNT: usize = 3;
 
 /// The replicas of one group that have answered.
 pub(super) type Replicas = [(NodeId, ReplicaStatus)];
 
 pub(super) struct CellView {
     start_time: Instant,
-    /// No earlier than `map` and the end of any observation.
+    /// No earlier than `map` and `replicas`.
     pub time: Timestamp,
-    pub clock: ClockReading,
+    clock: ClockReading,
     /// The newest map that any of the nodes had.
     pub map: Arc<CellMap>,
-    /// For the groups of which a read quorum has answered.
-    observations: BTreeMap<GroupId, Observation>,
-    /// May be from a later poll than `observations`.
     replicas: ReplicasByGroup,
 }
 
@@ -51,7 +43,6 @@ type ReplicasByGroup = BTreeMap<GroupId, Vec<(NodeId, ReplicaStatus)>>;
 
 pub(super) struct CellObserver {
     pub clock: CellClock,
-    pub membership: RefCell<MembershipTracker>,
     views: watch::Sender<Option<Rc<CellView>>>,
     poll_request: Notify,
 }
@@ -76,8 +67,9 @@ impl CellView {
         self.replicas.get(&group).map_or(&[], Vec::as_slice)
     }
 
-    pub fn get_observation(&self, group: GroupId) -> Option<Observation> {
-        self.observations.get(&group).copied()
+    /// Returns a time before which `map` has every change.
+    pub fn get_start_time(&self) -> Timestamp {
+        self.clock.convert_instant(self.start_time)
     }
 
     /// Returns the end of the records that any replica knows to be committed.
@@ -86,29 +78,21 @@ impl CellView {
         replicas.filter_map(|(_, replica)| replica.committed_span).max_by_key(|span| span.last_lsn)
     }
 
-    fn is_decided(&self, group: GroupId) -> bool {
-        (self.get_observation(group).zip(self.find_committed_span(group)))
-            .is_some_and(|(observation, span)| observation.is_decided(span))
-    }
-
     fn is_complete(&self) -> bool {
-        self.list_groups().all(|(group, _)| self.is_decided(group))
-    }
-
-    /// Returns whether an owner is about to commit an observed tail.
-    fn has_tail_in_flight(&self) -> bool {
-        self.observations.keys().any(|&group| {
-            let mut replicas = self.get_replicas(group).iter();
-            !self.is_decided(group) && replicas.any(|(_, replica)| replica.is_owner_live)
+        self.list_groups().all(|(group, _)| {
+            let replicas = self.get_replicas(group).iter();
+            replicas.filter(|(_, replica)| replica.is_owner_live).count() >= MIN_REPLICA_COUNT
+                && self
+                    .find_committed_span(group)
+                    .is_some_and(|span| span.last_lsn > span.marker_lsn)
         })
     }
 }
 
 impl CellObserver {
-    pub fn new(network: &Network, node: NodeId) -> Self {
-        let membership = MembershipTracker::new(node).into();
+    pub fn new(network: &Network, node_clock: NodeClock) -> Self {
         let (views, poll_request) = Default::default();
-        Self { clock: CellClock::new(network), membership, views, poll_request }
+        Self { clock: CellClock::new(network, node_clock), views, poll_request }
     }
 
     pub fn get_view(&self) -> Option<Rc<CellView>> {
@@ -151,31 +135,11 @@ impl CellObserver {
         }
     }
 
-    /// Polls the nodes shortly before each sample, so that the last sample of a replica set dates
-    /// the commits up to `CONFIRMATION_LEAD_TIME` before it, whatever the phase of the other polls.
-    pub async fn confirm_replica_sets(&self, network: &Network, sample_interval: Duration) {
-        if sample_interval <= CONFIRMATION_LEAD_TIME {
-            return;
-        }
-        let (sender, receiver) = network.open_client_channel(Channel::Map);
-        let mut channel = MapChannel(sender, receiver);
-        loop {
-            let sample_time = read_local_clock() + CONFIRMATION_LEAD_TIME;
-            // The replies that a pause of the process has delayed must arrive before the next poll.
-            sleep(compute_delay(sample_time, sample_interval, REPLY_TIMEOUT)).await;
-            let (start_time, nodes) = (Instant::now(), network.list_peers(Role::Log));
-            let (map_versions, _) = channel.fetch_statuses(nodes.into_iter().collect()).await;
-            self.confirm_map(&mut channel, &map_versions, start_time).await;
-        }
-    }
-
-    /// Returns the newest map, if `map_versions` are those of a majority of its members. They must
-    /// have been requested at `start_time` or later.
+    /// Returns the newest map, if `map_versions` are those of a majority of its members.
     async fn confirm_map(
         &self,
         channel: &mut MapChannel,
         map_versions: &BTreeMap<NodeId, u64>,
-        start_time: Instant,
     ) -> Option<Arc<CellMap>> {
         let (&node, &version) = map_versions.iter().max_by_key(|(_, version)| **version)?;
         let map = match self.get_view().filter(|view| view.map.version >= version) {
@@ -185,14 +149,8 @@ impl CellObserver {
         // A minority may have an old map, whose members know nothing of the present.
         // A restarted node reports version 0 until it has read the map by quorum, whatever it had.
         let has_map = |node: &NodeId| map_versions.get(node).is_some_and(|&version| version > 0);
-        if list_voters(&map).into_iter().filter(has_map).count() < compute_majority(&map) {
-            return None;
-        }
-        let mut membership = self.membership.borrow_mut();
-        for (&group, placement) in &map.groups {
-            membership.confirm_placement(group, placement, start_time.into_std());
-        }
-        Some(map)
+        let voter_count = list_voters(&map).into_iter().filter(has_map).count();
+        (voter_count >= compute_majority(&map)).then_some(map)
     }
 
     async fn poll_nodes(
@@ -202,37 +160,12 @@ impl CellObserver {
     ) -> Option<CellView> {
         let start_time = Instant::now();
         let (map_versions, replicas) = channel.fetch_statuses(nodes).await;
-        let end_time = Some(Instant::now()).filter(|&now| now <= start_time + MAX_POLL_DURATION)?;
-        let map = self.confirm_map(channel, &map_versions, start_time).await?;
-        let clock = self.clock.read_time(&map).await.ok()?;
-        let previous_view = self.get_view();
-        // The status of a new member may precede the repair that has copied the log to it.
-        let was_member = |node: NodeId, status: &ReplicaStatus| {
-            map_versions[&node] >= map.version
-                || (previous_view.as_ref())
-                    .is_some_and(|view| find_log_end(&view.map, node, status).is_some())
-        };
-        let observe_group = |replicas: &Replicas| {
-            let ends = (replicas.iter().filter(|(node, status)| was_member(*node, status)))
-                .filter_map(|(node, status)| find_log_end(&map, *node, status));
-            Some(Observation {
-                start_time: clock.convert_instant(start_time),
-                end_time: clock.convert_instant(end_time),
-                log_end: merge_log_ends(&Vec::from_iter(ends))?,
-            })
-        };
-        let groups = replicas.iter().filter(|(group, _)| **group != GroupId::MAP);
-        let observations = groups
-            .filter_map(|(&group, replicas)| Some((group, observe_group(replicas)?)))
-            .collect();
-        let time = clock.get_current_time();
-        let mut view = CellView { start_time, time, clock, map, observations, replicas };
-        let mut nodes = map_versions;
-        while view.has_tail_in_flight() && end_time.elapsed() < REPLY_TIMEOUT {
-            sleep(TAIL_POLL_INTERVAL).await;
-            (nodes, view.replicas) = channel.fetch_statuses(nodes.into_keys().collect()).await;
+        if start_time.elapsed() > MAX_POLL_DURATION {
+            return None;
         }
-        Some(view)
+        let map = self.confirm_map(channel, &map_versions).await?;
+        let clock = self.clock.read_time(&map).await.ok()?;
+        Some(CellView { start_time, time: clock.get_current_time(), clock, map, replicas })
     }
 }
 

@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout};
 use tracing::warn;
 
 use super::expiry::{
-    avoid_repeated_times, expire_database, expire_segments, find_cutoff, find_first_needed_base,
+    avoid_doubtful_times, expire_database, expire_segments, find_cutoff, find_first_needed_base,
 };
 use super::report_damage;
 use super::writer::{GroupWriter, StoredHead};
@@ -65,7 +65,7 @@ impl GroupWriter {
         let Self { history, group, .. } = self;
         let (state, window) = (&head.state, self.archiver.cell.settings.get_restore_window());
         let cutoff =
-            avoid_repeated_times(state, find_cutoff(head.cell_time, head.store_time, window));
+            avoid_doubtful_times(state, find_cutoff(head.cell_time, head.store_time, window));
         history.open_segments(*group).delete_interrupted_uploads(cutoff).await?;
         let segments = history.read_segments(*group, &state.segments).await?;
         let (mut outcome, mut unneeded_lsn) = (Ok(()), state.cursor.last_lsn);
@@ -127,7 +127,7 @@ impl GroupWriter {
         let Some(state) = history.load_head(*group).await?.state else { return Ok(()) };
         self.verify_store().await?;
         let cutoff = self.read_time().await? - settings.get_restore_window();
-        let cutoff = avoid_repeated_times(&state, cutoff);
+        let cutoff = avoid_doubtful_times(&state, cutoff);
         archiver.expiry_times.borrow_mut().insert(*group, Instant::now());
         for (&id, _) in state.databases.iter().filter(|(_, database)| !database.is_tombstone) {
             expire_database(history, &state, id, cutoff, async |_| {}).await?;

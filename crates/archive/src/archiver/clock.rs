@@ -1,32 +1,22 @@
-//! The time of the cell: the median clock of the map's members. Every time in the archive derives
-//! from it, so a minority of wrong clocks neither misdates a commit nor expires a backup.
+//! The archiver's time: the median clock of the map's members. It dates bases, changes of names and
+//! expiry, so a minority of wrong clocks affects none of them. Commits have times of their own.
 
-use std::cell::{Cell, RefCell};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::Context;
 use celldb_protocol::CellMap;
+use celldb_protocol::clock::{ClockTrust, MAX_CLOCK_ERROR};
 use celldb_transport::Network;
 use jiff::Timestamp;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
-use tracing::warn;
 
+use super::NodeClock;
 use super::peer_client::{PeerClient, PeerReply, compute_majority};
-use crate::format::History;
-
-/// Two readings of the cell's clock may disagree by this much.
-pub(super) const MAX_CLOCK_ERROR: Duration = Duration::from_secs(1);
-/// A larger step forward is compared with the store's clock.
-const MAX_UNCHECKED_STEP: Duration = Duration::from_mins(1);
-/// How close to a time the store's clock must be to confirm it.
-const MAX_STORE_CLOCK_ERROR: Duration = Duration::from_secs(20);
 
 pub(super) struct CellClock {
     client: PeerClient,
-    /// The last history that the node could use.
-    history: RefCell<Option<History>>,
-    accepted_reading: Cell<Option<ClockReading>>,
+    pub node_clock: NodeClock,
     /// When the last request began, and its result. The callers that wait meanwhile share the next.
     last_request: Mutex<Option<(Instant, Option<ClockReading>)>>,
 }
@@ -38,19 +28,9 @@ pub(super) struct ClockReading {
     instant: Instant,
 }
 
-/// Returns the time of this node's own clock.
-pub(super) fn read_local_clock() -> Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
-}
-
 impl CellClock {
-    pub fn new(network: &Network) -> Self {
-        let (history, accepted_reading, last_request) = Default::default();
-        Self { client: PeerClient::new(network), history, accepted_reading, last_request }
-    }
-
-    pub fn set_history(&self, history: History) {
-        self.history.replace(Some(history));
+    pub fn new(network: &Network, node_clock: NodeClock) -> Self {
+        Self { client: PeerClient::new(network), node_clock, last_request: Mutex::default() }
     }
 
     /// Returns a reading that has begun after the call.
@@ -61,36 +41,23 @@ impl CellClock {
             Some(request @ (start_time, _)) if start_time > call_time => request,
             _ => *last_request.insert((Instant::now(), self.request_time(map).await)),
         };
-        reading.context("no majority of the log nodes reports a plausible time")
+        reading.context("no majority of the log nodes agrees on the time")
     }
 
     async fn request_time(&self, map: &CellMap) -> Option<ClockReading> {
         let is_sufficient = |replies: &[_]| is_median_certain(replies, compute_majority(map));
         let replies = self.client.collect_replies(map, is_sufficient).await?;
-        let (local_time, instant) = (read_local_clock(), Instant::now());
-        let time = Timestamp::UNIX_EPOCH.checked_add(select_time(&replies, local_time, instant));
-        let reading = ClockReading { time: time.ok()?, instant };
-        if self.is_wrong_step(reading).await {
-            warn!(time = %reading.time, "most log nodes' clocks have jumped ahead");
-            return None;
+        let (local_time, instant) = (self.node_clock.read_report().unix_time, Instant::now());
+        let mut time = select_time(&replies, local_time, instant);
+        // Once a future time is in the archive, no time up to it can be restored.
+        if let Some(store_time) = self.node_clock.find_conflicting_store_time() {
+            let is_confirmed =
+                |reply: &&PeerReply| reply.status.clock.trust == ClockTrust::Confirmed;
+            if replies.iter().filter(is_confirmed).count() <= replies.len() / 2 {
+                time = time.min(store_time);
+            }
         }
-        self.accepted_reading.set(Some(reading));
-        Some(reading)
-    }
-
-    /// Returns whether the monotonic clock and the store's agree that `reading` is far ahead. Once it
-    /// is in the archive, no time up to it can be restored after the clocks have returned.
-    async fn is_wrong_step(&self, reading: ClockReading) -> bool {
-        let Some((previous, history)) =
-            self.accepted_reading.get().zip(self.history.borrow().clone())
-        else {
-            return false;
-        };
-        reading.time > previous.convert_instant(reading.instant) + MAX_UNCHECKED_STEP
-            && history.read_store_clock().await.is_ok_and(|time| {
-                time.duration_since(previous.get_current_time()).unsigned_abs()
-                    <= MAX_STORE_CLOCK_ERROR
-            })
+        Some(ClockReading { time: Timestamp::UNIX_EPOCH.checked_add(time).ok()?, instant })
     }
 }
 
@@ -117,7 +84,7 @@ fn is_median_certain(replies: &[PeerReply], majority: usize) -> bool {
 }
 
 /// Returns `local_time` if it is within the bounds of the median at `now`, and otherwise the upper
-/// one, so that no commit gets too early a time.
+/// one, so that no base gets too early a time.
 fn select_time(replies: &[PeerReply], local_time: Duration, now: Instant) -> Duration {
     let [lower, upper] = list_time_bounds(replies, now).map(|times| times[times.len() / 2]);
     if (lower..=upper).contains(&local_time) { local_time } else { upper }
@@ -126,7 +93,8 @@ fn select_time(replies: &[PeerReply], local_time: Duration, now: Instant) -> Dur
 /// Returns the lower and the upper bounds of the nodes' clocks at `now`, each sorted.
 fn list_time_bounds(replies: &[PeerReply], now: Instant) -> [Vec<Duration>; 2] {
     let list_times = |get_instant: fn(&PeerReply) -> Instant| {
-        let times = replies.iter().map(|reply| reply.status.unix_time + (now - get_instant(reply)));
+        let times =
+            replies.iter().map(|reply| reply.status.clock.unix_time + (now - get_instant(reply)));
         let mut times = Vec::from_iter(times);
         times.sort_unstable();
         times
@@ -137,8 +105,14 @@ fn list_time_bounds(replies: &[PeerReply], now: Instant) -> [Vec<Duration>; 2] {
 #[cfg(test)]
 mod tests {
     use celldb_protocol::archive::ArchiverStatus;
+    use celldb_protocol::clock::ClockReport;
 
     use super::*;
+
+    fn build_status(unix_time: Duration) -> ArchiverStatus {
+        let clock = ClockReport { unix_time, trust: ClockTrust::Confirmed };
+        ArchiverStatus { clock, store_id: None }
+    }
 
     #[test]
     fn outvotes_wrong_zone_that_replies_first() {
@@ -146,7 +120,7 @@ mod tests {
         for wrong_time in [5, 9000] {
             let replies = Vec::from_iter((0..9).map(|index| {
                 let unix_time = seconds(if index < 3 { wrong_time } else { 1000 });
-                let status = ArchiverStatus { unix_time, store_id: None };
+                let status = build_status(unix_time);
                 PeerReply { status, send_time: now, receive_time: now }
             }));
             let count = (0..=9).find(|&count| is_median_certain(&replies[..count], 5));
@@ -160,7 +134,7 @@ mod tests {
         let (send_time, seconds) = (Instant::now(), Duration::from_secs);
         let receive_time = send_time + seconds(2);
         let replies = [5, 1000, 1000, 1000, 9000].map(|time| PeerReply {
-            status: ArchiverStatus { unix_time: seconds(time), store_id: None },
+            status: build_status(seconds(time)),
             send_time,
             receive_time,
         });

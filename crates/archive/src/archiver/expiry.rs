@@ -23,9 +23,9 @@ pub(super) fn find_cutoff(now: Timestamp, store_time: Timestamp, window: Duratio
     now.min(store_time) - window
 }
 
-/// Returns a cutoff that precedes the times that `state` has used twice, unless `cutoff` follows them.
-pub(super) fn avoid_repeated_times(state: &GroupState, cutoff: Timestamp) -> Timestamp {
-    let ranges = state.repeated_times.iter().filter(|times| cutoff <= *times.end());
+/// Returns a cutoff that precedes the doubtful times of `state`, unless `cutoff` follows them.
+pub(super) fn avoid_doubtful_times(state: &GroupState, cutoff: Timestamp) -> Timestamp {
+    let ranges = state.doubtful_times.iter().filter(|times| cutoff <= *times.end());
     ranges.map(|times| *times.start()).fold(cutoff, Ord::min)
 }
 

@@ -13,8 +13,7 @@ use celldb_protocol::map_service::MapChange;
 use celldb_protocol::{CellMap, GroupId, RecordKind};
 use tokio::time::Instant;
 
-use super::cell_view::{CellView, Replicas};
-use super::timeline::MIN_REPLICA_COUNT;
+use super::cell_view::{CellView, MIN_REPLICA_COUNT, Replicas};
 use super::{Archiver, report_damage};
 use crate::HistoryId;
 use crate::format::History;

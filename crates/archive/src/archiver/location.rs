@@ -9,7 +9,7 @@ use celldb_protocol::map_service::MapChange;
 use jiff::Timestamp;
 use metrics::gauge;
 use tokio::time::sleep;
-use tracing::{info, warn};
+use tracing::{debug, info, warn};
 
 use super::peer_client::{PeerReply, compute_majority};
 use super::{Archiver, get_time_tolerance, report_damage};
@@ -62,9 +62,11 @@ impl Archiver {
         };
         let history = History::new(&location.store, location.history_id);
         let claim = self.claim_store(&history, &location.store).await;
+        if claim.is_ok() {
+            self.check_clock(&history).await;
+        }
         self.history.replace(claim.as_ref().ok().map(|&(id, _)| (history.clone(), id)));
         let (store_id, outcome) = claim?;
-        self.observer.clock.set_history(history.clone());
         if location.store_id.replace(store_id) != Some(store_id) {
             self.election.borrow_mut().forget_progress();
         }
@@ -83,6 +85,15 @@ impl Archiver {
             );
         }
         Ok(())
+    }
+
+    /// A store that refuses writes must still be expired, so a failure leaves the location usable.
+    async fn check_clock(&self, history: &History) {
+        let (clock, node) = (&self.observer.clock.node_clock, self.election.borrow().node);
+        let tolerance = self.cell.settings.get_archive_clock_tolerance();
+        if let Err(error) = clock.compare_with_store(history, node, tolerance).await {
+            debug!("cannot read the clock of the archive's store: {error}");
+        }
     }
 
     /// Returns the identifier of `store`, if the cell may write `history` to it.

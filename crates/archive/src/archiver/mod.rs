@@ -8,21 +8,15 @@ mod cell_reader;
 mod cell_view;
 mod check;
 mod clock;
-mod commit_samples;
 mod compaction;
-mod downtime;
 mod election;
 mod expiry;
 mod fork;
 mod location;
-mod membership;
-mod missed_rounds;
-mod pauses;
+mod node_clock;
 mod peer_client;
 mod round;
-mod sample_client;
 mod scan;
-mod timeline;
 mod upload;
 mod writer;
 
@@ -35,7 +29,7 @@ use std::time::Duration;
 
 use celldb_config::{CellConfig, CellSettings};
 use celldb_event_loop::spawn_event_loop;
-use celldb_protocol::archive::{ArchiveMessage, ArchiverStatus, DowntimeSample};
+use celldb_protocol::archive::{ArchiveMessage, ArchiverStatus};
 use celldb_protocol::map::Role;
 use celldb_protocol::{GroupId, NodeId};
 use celldb_transport::{Channel, Event, Network};
@@ -48,15 +42,9 @@ use tracing::{debug, error, warn};
 
 pub(crate) use self::cell_reader::CellReader;
 use self::cell_view::CellObserver;
-use self::clock::read_local_clock;
-use self::commit_samples::CommitSampler;
-use self::downtime::DowntimeTracker;
-pub use self::downtime::LoadedLog;
 use self::election::{ANNOUNCEMENT_INTERVAL, Election};
-pub use self::pauses::PauseDetector;
-use self::pauses::PauseHistory;
+pub use self::node_clock::NodeClock;
 use self::peer_client::PeerClient;
-use self::sample_client::SampleClient;
 use self::writer::GroupWriter;
 use crate::format::History;
 use crate::format::batch::Span;
@@ -76,10 +64,6 @@ struct Archiver {
     cell: CellConfig,
     reader: CellReader,
     observer: CellObserver,
-    sampler: CommitSampler,
-    downtime_tracker: DowntimeTracker,
-    pauses: PauseHistory,
-    sample_client: Mutex<SampleClient>,
     election: RefCell<Election>,
     /// With the identifier of its store. `None` while the location is unreachable, belongs to another
     /// cell, or is not the store that the cell map names.
@@ -101,32 +85,22 @@ struct Archiver {
 
 /// Starts the archiver of the log node `node` on a new thread, if `cell` has an archive. It takes the
 /// `Control` channel of `network`, and retries every failure forever.
-pub fn start_archiver(
-    cell: &CellConfig,
-    node: NodeId,
-    network: &Network,
-    loaded_log: LoadedLog,
-) -> io::Result<PauseDetector> {
-    let pauses = PauseHistory::default();
-    let pause_detector = PauseDetector::new(pauses.clone());
+pub fn start_archiver(cell: &CellConfig, node: NodeId, network: &Network) -> io::Result<NodeClock> {
+    let clock = NodeClock::new(cell.archive.is_some());
     if cell.archive.is_none() {
-        return Ok(pause_detector);
+        return Ok(clock);
     }
     for name in [GAP_COUNTER, DAMAGE_COUNTER] {
         counter!(name).increment(0);
     }
     let (cell, network) = (cell.clone(), network.clone());
-    let downtime_tracker = DowntimeTracker::new(loaded_log);
+    let node_clock = clock.clone();
     let run_archiver = async move || {
         let interval = cell.settings.get_archive_interval();
         let archiver = Rc::new(Archiver {
             cell,
             reader: CellReader::new(network.clone()),
-            observer: CellObserver::new(&network, node),
-            sampler: CommitSampler::default(),
-            downtime_tracker,
-            pauses,
-            sample_client: SampleClient::new(&network).into(),
+            observer: CellObserver::new(&network, node_clock),
             election: Election::new(node, Instant::now()).into(),
             history: RefCell::default(),
             peer_client: PeerClient::new(&network),
@@ -140,14 +114,11 @@ pub fn start_archiver(
         });
         tokio::join!(
             archiver.observer.observe_cell(&network, interval),
-            archiver.observer.confirm_replica_sets(&network, interval),
-            archiver.sampler.take_samples(&network, node, &archiver.observer, interval),
-            archiver.downtime_tracker.extend_downtimes(&network, node),
             archiver.watch_location(),
             archiver.serve_peers(&network),
         )
     };
-    spawn_event_loop("archiver", run_archiver).map(|_| pause_detector)
+    spawn_event_loop("archiver", run_archiver).map(|_| clock)
 }
 
 /// Returns how much earlier than a requested time a restored state may be.
@@ -179,14 +150,9 @@ impl Archiver {
                     Event::Message(_, ArchiveMessage::Progress(times)) => {
                         self.election.borrow_mut().record_progress(&times, Instant::now());
                     }
-                    Event::Message(peer, ArchiveMessage::GetCommitSamples { group, max_age }) => {
-                        let samples = self.sampler.list_samples(group, max_age);
-                        let downtime = self.find_downtime(group, max_age);
-                        sender.send(peer, &ArchiveMessage::CommitSamples(group, samples, downtime));
-                    }
                     Event::Message(peer, ArchiveMessage::GetStatus(request_id)) => {
-                        let (unix_time, store_id) = (read_local_clock(), self.store_id.get());
-                        let status = ArchiverStatus { unix_time, store_id };
+                        let clock = self.observer.clock.node_clock.read_report();
+                        let status = ArchiverStatus { clock, store_id: self.store_id.get() };
                         sender.send(peer, &ArchiveMessage::Status(request_id, status));
                     }
                     _ => {}
@@ -211,12 +177,6 @@ impl Archiver {
     /// Returns whether a writer has announced a head of `group` in the current store.
     fn was_archived(&self, group: GroupId) -> bool {
         self.election.borrow().get_complete_time(group).is_some()
-    }
-
-    /// Returns the node's last stop if that has ended within `max_age`, and otherwise a pause.
-    fn find_downtime(&self, group: GroupId, max_age: Duration) -> Option<DowntimeSample> {
-        (self.downtime_tracker.find_sample(group).filter(|stop| stop.min_age < max_age))
-            .or_else(|| self.pauses.find_sample(group, &self.observer.get_view()?.map, max_age))
     }
 
     fn list_progress(&self) -> Vec<(GroupId, i64)> {
@@ -266,6 +226,9 @@ impl Archiver {
         });
         gauge!("celldb_archive_time_seconds").set(complete_time.map_or(0.0, to_seconds));
         gauge!("celldb_archive_groups").set(writers.len() as f64);
+        let doubtful_writers =
+            writers.values().filter(|writer| writer.state.borrow().find_doubt_start().is_some());
+        gauge!("celldb_archive_doubtful_groups").set(doubtful_writers.count() as f64);
         let due_count: usize = writers.values().map(|writer| writer.count_missing_bases()).sum();
         gauge!("celldb_archive_due_bases").set(due_count as f64);
         let check_time = writers.values().map(|writer| writer.check_time.get()).min();

@@ -5,18 +5,17 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use celldb_protocol::Lsn;
-use celldb_protocol::history::EpochSpan;
+use celldb_protocol::clock::MAX_CLOCK_ERROR;
 use jiff::Timestamp;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
 use super::cell_view::{CellView, Replicas};
-use super::clock::MAX_CLOCK_ERROR;
 use super::fork::{Lineage, compare_lineage};
 use super::scan::LogScan;
-use super::timeline::Observation;
 use super::writer::GroupWriter;
 use super::{get_time_tolerance, report_gap};
+use crate::format::dating::RoundTimes;
 use crate::format::state::{SegmentEntry, SegmentName};
 
 /// Every database of the group waits for a segment, so a slow upload gets a second attempt.
@@ -25,8 +24,6 @@ const SEGMENT_HEDGE_DELAY: Duration = Duration::from_secs(2);
 /// What one round keeps for the next.
 #[derive(Default)]
 struct RoundContext {
-    /// The oldest observation whose tail was neither committed nor discarded.
-    undecided_observation: Option<Observation>,
     is_lineage_verified: bool,
 }
 
@@ -52,7 +49,7 @@ impl GroupWriter {
         }
     }
 
-    /// Archives the commits that `view` knows of. Returns false if it proves nothing about a time.
+    /// Archives the commits that `view` knows of. Returns false if it shows too little of the log.
     async fn run_round(&self, view: &CellView, context: &mut RoundContext) -> anyhow::Result<bool> {
         let history_id = self.history.id;
         ensure!(
@@ -71,110 +68,67 @@ impl GroupWriter {
             _ => return Ok(false),
         };
         context.is_lineage_verified = true;
-        if !self.accept_time(view.time, context).await? {
-            return Ok(false);
-        }
-        let observations = self.list_observations(view, span, context).await;
-        if observations.is_empty() {
-            return Ok(false);
-        }
         if self.state.borrow().time == Timestamp::default() {
             self.state.borrow_mut().record_start_time(view.time);
         }
         self.state.borrow_mut().committed_span = span;
         self.wait_for_compaction().await?;
         let (replicas, mut scan) = (view.get_replicas(self.group), LogScan::default());
-        self.state.borrow_mut().update_databases(self.group, &view.map, view.time);
-        for observation in observations {
-            while !self.scan_log(&mut scan, replicas, observation, span.last_lsn).await? {
-                self.record_gap(&mut scan, replicas, view.clock.get_current_time())?;
-            }
-        }
+        let end_time = view.time.max(self.state.borrow().get_min_event_time());
         let tolerance = get_time_tolerance(&self.archiver.cell.settings);
-        self.state.borrow_mut().tolerances.insert(tolerance, view.time);
-        self.state.borrow_mut().advance_arrivals(&view.map, view.time);
+        let times = RoundTimes { start_time: view.get_start_time(), end_time, tolerance };
+        let (previous_lsn, previous_doubt) = {
+            let mut state = self.state.borrow_mut();
+            state.update_databases(self.group, &view.map, end_time);
+            (state.cursor.last_lsn, state.find_doubt_start())
+        };
+        while !self.scan_log(&mut scan, replicas, times, span.last_lsn).await? {
+            self.record_gap(&mut scan, replicas, end_time)?;
+        }
+        {
+            let mut state = self.state.borrow_mut();
+            if let Some(start_time) = state.find_doubt_start() {
+                if previous_doubt != Some(start_time) {
+                    warn!(group = %self.group, %start_time, "the times of the log are doubtful");
+                }
+                // Backups still make progress. The times that this skips are doubtful, too.
+                if state.cursor.last_lsn > previous_lsn {
+                    state.time = state.time.max(times.start_time - MAX_CLOCK_ERROR);
+                }
+            }
+            state.tolerances.insert(tolerance, end_time);
+            state.advance_arrivals(&view.map, end_time);
+        }
         self.store_scan(&mut scan).await?;
         Ok(true)
     }
 
-    /// Returns false while the cell's clocks are behind both the archive's time and the store's.
-    /// Samples make up for those rounds. If instead the archive's time was wrong, no restore may
-    /// rely on the times that are about to repeat.
-    async fn accept_time(
-        &self,
-        now: Timestamp,
-        context: &mut RoundContext,
-    ) -> anyhow::Result<bool> {
-        let archive_time = self.state.borrow().time;
-        if now + MAX_CLOCK_ERROR >= archive_time {
-            return Ok(true);
-        }
-        warn!(group = %self.group, %now, %archive_time, "most log nodes' clocks have gone back");
-        context.undecided_observation = None;
-        self.store_head().await?;
-        let store_time = self.wait_for_head(|_| true).await.store_time;
-        if store_time.duration_since(now) > archive_time.duration_since(store_time) {
-            return Ok(false);
-        }
-        let mut state = self.state.borrow_mut();
-        let start_time = now - get_time_tolerance(&self.archiver.cell.settings);
-        state.repeated_times.push(start_time..=archive_time + MAX_CLOCK_ERROR);
-        state.time = start_time;
-        Ok(true)
-    }
-
-    /// Returns the observations since the last round that `span` decides, oldest first.
-    async fn list_observations(
-        &self,
-        view: &CellView,
-        span: EpochSpan,
-        context: &mut RoundContext,
-    ) -> Vec<Observation> {
-        let observations = context.undecided_observation.into_iter();
-        let (observations, undecided): (Vec<_>, Vec<_>) = observations
-            .chain(view.get_observation(self.group))
-            .partition(|observation| observation.is_decided(span));
-        context.undecided_observation = undecided.first().copied();
-        self.add_missed_observations(view, span, observations).await
-    }
-
-    /// Reads the log, which is committed up to `commit_lsn`, up to the end of `observation`. Returns
-    /// false if the next record has been truncated.
+    /// Reads the log up to `commit_lsn`. Returns false if the next record has been truncated.
     async fn scan_log(
         &self,
         scan: &mut LogScan,
         replicas: &Replicas,
-        observation: Observation,
+        times: RoundTimes,
         commit_lsn: Lsn,
     ) -> anyhow::Result<bool> {
-        // A later epoch has written other records at the LSNs of the observed tail.
-        if observation.log_end.marker_lsn < self.state.borrow().marker_lsn {
-            return Ok(true);
-        }
-        let last_lsn = observation.log_end.tail_lsn.min(commit_lsn);
-        'reads: loop {
+        loop {
             let first_lsn = self.state.borrow().cursor.last_lsn.next();
-            if first_lsn > last_lsn {
-                break;
+            if first_lsn > commit_lsn {
+                return Ok(true);
             }
             let reader = &self.archiver.reader;
-            let records = reader.read_records(self.group, replicas, first_lsn, last_lsn).await?;
+            let records = reader.read_records(self.group, replicas, first_lsn, commit_lsn).await?;
             if records.is_empty() {
                 return Ok(false);
             }
             for record in records {
-                if observation.is_ended_by(&record) {
-                    break 'reads;
-                }
-                scan.add_record(&mut self.state.borrow_mut(), record, observation.end_time)?;
+                scan.add_record(&mut self.state.borrow_mut(), record, times)?;
             }
             if scan.is_full() {
                 self.store_scan(scan).await?;
                 self.wait_for_compaction().await?;
             }
         }
-        scan.end_round(&mut self.state.borrow_mut(), observation.start_time);
-        Ok(true)
     }
 
     /// Skips to a position from which the archive can resume. That makes new bases due.

@@ -10,7 +10,8 @@ use celldb_protocol::moves::MovedTo;
 use celldb_protocol::{DatabaseId, Lsn, PAGE_SIZE, Record, RecordKind};
 use jiff::Timestamp;
 
-use crate::format::batch::{Batch, BatchHeader, Segment, Span};
+use crate::format::batch::{Batch, BatchHeader, BatchKind, Segment, Span};
+use crate::format::dating::RoundTimes;
 use crate::format::state::{GroupState, LogCursor, PendingBatch};
 
 const MAX_SMALL_BATCH_BYTES: usize = 512 << 10;
@@ -26,7 +27,7 @@ const MIN_BATCH_COST_BYTES: usize = PAGE_SIZE;
 #[derive(Default)]
 pub(super) struct LogScan {
     open_batches: BTreeMap<DatabaseId, OpenBatch>,
-    /// The databases that have had a large batch in the current round.
+    /// The databases that have had a large batch since the last head.
     large_writers: BTreeSet<DatabaseId>,
     read_bytes: usize,
     output: ScanOutput,
@@ -49,12 +50,12 @@ struct OpenBatch {
 }
 
 impl LogScan {
-    /// Adds the next record of the log, which was written before `end_time`.
+    /// Adds the next record of the log. A time marker only advances the time of `state`.
     pub fn add_record(
         &mut self,
         state: &mut GroupState,
         record: Record,
-        end_time: Timestamp,
+        round: RoundTimes,
     ) -> Result<(), CommitError> {
         let (cursor, size) = (state.cursor, record.payload.len());
         self.read_bytes += size;
@@ -62,6 +63,7 @@ impl LogScan {
             RecordKind::Marker => state.marker_lsn = record.lsn,
             _ => state.last_record = Some((record.lsn, record.checksum)),
         }
+        let (kind, end_time) = state.date_record(&record, round);
         let Some(commit) = state.cursor.pass_record(&record)? else { return Ok(()) };
         // The first base of a database that is not archived yet will have its earlier commits.
         let Some(database) = state.databases.get_mut(&commit.database) else { return Ok(()) };
@@ -75,14 +77,21 @@ impl LogScan {
             state.destinations.insert(commit.database, (target.cell, target.database));
         }
 
-        let (first_lsn, start_time, end_time) = (record.lsn, state.time, end_time.max(state.time));
+        if self.open_batches.get(&commit.database).is_some_and(|OpenBatch { header, .. }| {
+            header.kind != kind
+                || end_time < header.end_time
+                || (kind == BatchKind::Untimed && end_time > header.end_time)
+        }) {
+            self.close_batch(state, commit.database);
+        }
+        let (first_lsn, start_time) = (record.lsn, state.time);
         let batch = self.open_batches.entry(commit.database).or_insert_with(|| OpenBatch {
-            header: BatchHeader { span, first_lsn, start_time, end_time, is_gap: false },
+            header: BatchHeader { span, first_lsn, start_time, end_time, kind },
             cursor,
             byte_count: 0,
             records: (!self.large_writers.contains(&commit.database)).then(Vec::new),
         });
-        batch.header.span.last_lsn = record.lsn;
+        (batch.header.span.last_lsn, batch.header.end_time) = (record.lsn, end_time);
         batch.byte_count += size;
         if let Some(records) = &mut batch.records {
             records.push(record);
@@ -98,13 +107,6 @@ impl LogScan {
         Ok(())
     }
 
-    /// Records that no further commit was acknowledged before `time`.
-    pub fn end_round(&mut self, state: &mut GroupState, time: Timestamp) {
-        self.close_batches(state);
-        self.large_writers.clear();
-        state.time = state.time.max(time);
-    }
-
     /// Records that the records up to `last_lsn`, which is between two commits, are lost.
     pub fn add_gap(&mut self, state: &mut GroupState, last_lsn: Lsn, end_time: Timestamp) {
         self.close_batches(state);
@@ -112,7 +114,8 @@ impl LogScan {
         for (&id, database) in &mut state.databases {
             if database.deletion_time.is_none_or(|time| time > start_time) {
                 let span = Span { previous_lsn: database.last_lsn, last_lsn };
-                let header = BatchHeader { span, first_lsn, start_time, end_time, is_gap: true };
+                let header =
+                    BatchHeader { span, first_lsn, start_time, end_time, kind: BatchKind::Gap };
                 self.output.segment.push((id, Batch { header, records: Vec::new() }));
                 database.last_lsn = last_lsn;
                 database.invalidate_bases();
@@ -155,7 +158,10 @@ impl LogScan {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use celldb_protocol::GroupId;
+    use celldb_protocol::clock::{ClockReport, ClockTrust, RecordTime};
     use celldb_protocol::commit::CommitEncoder;
 
     use super::*;
@@ -168,7 +174,9 @@ mod tests {
     fn keeps_large_commit_out_of_segment_and_spans_contiguous() {
         let databases = [SMALL, LARGE].map(|id| (id, DatabaseState::default())).into();
         let mut state = GroupState { databases, ..GroupState::default() };
-        let (mut scan, time) = (LogScan::default(), Timestamp::from_second(5).unwrap());
+        let build_time = |second| Timestamp::from_second(second).unwrap();
+        let (mut scan, now) = (LogScan::default(), build_time(9));
+        let round = RoundTimes { start_time: now, end_time: now, tolerance: Duration::ZERO };
         let records = [
             (SMALL, RecordKind::Final, 100),
             (DatabaseId(3), RecordKind::Final, 100),
@@ -181,10 +189,12 @@ mod tests {
         for (lsn, (database, kind, size)) in (1..).map(Lsn).zip(records) {
             let mut payload = CommitEncoder::new(database, 1).finish().to_vec();
             payload.resize(size, 0);
-            let record = Record::new(GroupId(1), lsn, kind, payload.into());
-            scan.add_record(&mut state, record, time).unwrap();
+            let clock =
+                ClockReport { unix_time: Duration::from_secs(lsn.0), trust: ClockTrust::Confirmed };
+            let time = Some(RecordTime::new(0, clock));
+            let record = Record::with_time(GroupId(1), lsn, kind, time, payload.into());
+            scan.add_record(&mut state, record, round).unwrap();
         }
-        scan.end_round(&mut state, time);
         let output = scan.finish(&mut state);
 
         let [(SMALL, batch)] = &output.segment[..] else { panic!("{:?}", output.segment) };
@@ -195,8 +205,8 @@ mod tests {
         assert_eq!(Vec::from_iter(spans), [(0, 3), (3, 4)]);
 
         let get_watermark = |id| state.get_database_watermark(&state.databases[&id]);
-        assert_eq!(get_watermark(SMALL), Watermark { lsn: Lsn(6), time });
-        assert_eq!(get_watermark(LARGE), Watermark { lsn: Lsn(2), time: Timestamp::default() });
+        assert_eq!(get_watermark(SMALL), Watermark { lsn: Lsn(6), time: build_time(7) });
+        assert_eq!(get_watermark(LARGE), Watermark { lsn: Lsn(2), time: build_time(3) });
         assert_eq!(state.get_archived_lsn(), Lsn(2));
     }
 }

@@ -5,7 +5,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::report_gap;
 use super::writer::GroupWriter;
-use crate::format::batch::Batch;
+use crate::format::batch::{Batch, BatchKind};
 use crate::format::state::{DatabaseState, PendingBatch};
 
 /// One database's share of the node's uploads.
@@ -32,7 +32,7 @@ impl GroupWriter {
                 self.update_database(database, |state| {
                     state.pending_batches.retain(|pending| pending != batch);
                 });
-                if batch.header.is_gap {
+                if batch.header.is_gap() {
                     report_gap(self.group, batch.header.span);
                 }
             }
@@ -41,7 +41,9 @@ impl GroupWriter {
             None => {
                 self.update_database(database, |state| {
                     for pending in &mut state.pending_batches {
-                        pending.header.is_gap |= pending == batch;
+                        if pending == batch {
+                            pending.header.kind = BatchKind::Gap;
+                        }
                     }
                     state.invalidate_bases();
                 });
@@ -57,7 +59,7 @@ impl GroupWriter {
         &PendingBatch { header, mut cursor }: &PendingBatch,
     ) -> anyhow::Result<Option<Batch>> {
         let (mut batch, last_lsn) = (Batch { header, records: Vec::new() }, header.span.last_lsn);
-        while !header.is_gap && cursor.last_lsn < last_lsn {
+        while !header.is_gap() && cursor.last_lsn < last_lsn {
             let (reader, view) = (&self.archiver.reader, self.get_view()?);
             let (replicas, first_lsn) = (view.get_replicas(self.group), cursor.last_lsn.next());
             let records = reader.read_records(self.group, replicas, first_lsn, last_lsn).await?;

@@ -10,6 +10,7 @@ use std::convert::Infallible;
 use std::rc::Rc;
 
 use anyhow::{Context, ensure};
+use celldb_protocol::clock::MAX_CLOCK_ERROR;
 use celldb_protocol::{DatabaseId, GroupId};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -19,7 +20,6 @@ use tokio::time::{Instant, sleep};
 use tracing::warn;
 
 use super::cell_view::CellView;
-use super::clock::MAX_CLOCK_ERROR;
 use super::compaction::FailedSegments;
 use super::{Archiver, base, get_time_tolerance, report_damage, upload};
 use crate::format::History;
@@ -178,12 +178,15 @@ impl GroupWriter {
         self.archiver.observer.get_view().context("no log node has answered yet")
     }
 
-    /// Returns the cell's time. Fails while that is behind the archive's, which only a round resolves.
+    /// Returns the cell's time. Fails if that is behind the archive's, and no round has noticed yet.
     pub async fn read_time(&self) -> anyhow::Result<Timestamp> {
         let clock = self.archiver.observer.clock.read_time(&self.get_view()?.map).await?;
-        let (now, archive_time) = (clock.get_current_time(), self.state.borrow().time);
-        ensure!(now + MAX_CLOCK_ERROR >= archive_time, "most log nodes' clocks have gone back");
-        Ok(now.max(archive_time))
+        let (now, state) = (clock.get_current_time(), self.state.borrow());
+        ensure!(
+            now + MAX_CLOCK_ERROR >= state.time || state.find_doubt_start().is_some(),
+            "most log nodes' clocks have gone back"
+        );
+        Ok(now.max(state.get_min_event_time()))
     }
 
     /// Returns `None` if the database's tombstone has been dropped.

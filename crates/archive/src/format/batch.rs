@@ -4,6 +4,7 @@ use celldb_protocol::{DatabaseId, Lsn, Record};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
+use super::dating::find_record_time;
 use super::{History, parse_numbers};
 use crate::store::StoreResult;
 
@@ -25,8 +26,17 @@ pub(crate) struct BatchHeader {
     pub start_time: Timestamp,
     /// All the records were written before this time.
     pub end_time: Timestamp,
-    /// Whether the log nodes dropped the records before the archiver read them.
-    pub is_gap: bool,
+    pub kind: BatchKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum BatchKind {
+    /// Only the header dates the records. Their own times are doubtful, or precede format 4.
+    Untimed,
+    /// The log nodes dropped the records before the archiver read them.
+    Gap,
+    /// Each commit is dated by its records.
+    Timed,
 }
 
 /// A commit may continue in the next batch.
@@ -38,6 +48,31 @@ pub(crate) struct Batch {
 
 /// The batches that share one object, so that a round costs one request and not one per database.
 pub(crate) type Segment = Vec<(DatabaseId, Batch)>;
+
+impl BatchHeader {
+    pub fn is_gap(&self) -> bool {
+        self.kind == BatchKind::Gap
+    }
+}
+
+impl Batch {
+    /// Splits the batch so that each header dates its records as precisely as the archive can.
+    pub fn split_by_time(self) -> Vec<Self> {
+        if self.header.kind != BatchKind::Timed {
+            return vec![self];
+        }
+        let BatchHeader { span: Span { mut previous_lsn, .. }, start_time: mut time, kind, .. } =
+            self.header;
+        let build_batch = |record: Record| {
+            let (first_lsn, span) = (record.lsn, Span { previous_lsn, last_lsn: record.lsn });
+            (previous_lsn, time) =
+                (record.lsn, time.max(find_record_time(&record).unwrap_or(time)));
+            let header = BatchHeader { span, first_lsn, start_time: time, end_time: time, kind };
+            Self { header, records: vec![record] }
+        };
+        self.records.into_iter().map(build_batch).collect()
+    }
+}
 
 impl Span {
     /// Keys sort by `last_lsn`, so a listing can start at an LSN.

@@ -134,7 +134,7 @@ fn select_parts(
 ) -> (Vec<LogPart>, Option<Lsn>) {
     // In format 1, a second writer could store a gap beside the records that it lacked.
     let is_legacy_gap =
-        |part: &_| matches!(part, LogPart::Legacy(segment) if segment.header.is_gap);
+        |part: &_| matches!(part, LogPart::Legacy(segment) if segment.header.is_gap());
     let spans =
         Vec::from_iter(parts.iter().filter(|part| !is_legacy_gap(part)).map(LogPart::get_span));
     let is_covered =

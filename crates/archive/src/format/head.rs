@@ -9,7 +9,7 @@
 
 use std::collections::BTreeSet;
 
-use celldb_protocol::GroupId;
+use celldb_protocol::{GroupId, NodeId};
 use jiff::Timestamp;
 
 use super::History;
@@ -65,12 +65,19 @@ impl History {
         }
     }
 
-    /// Writes an object, and returns its time by the store's clock.
-    pub async fn read_store_clock(&self) -> StoreResult<Timestamp> {
-        let (store, key) = (self.store.open_directory("heads/clock"), "probe");
-        store.write_object(key, &()).await?;
-        let probe = store.list_objects().await?.pop();
-        Ok(probe.ok_or_else(|| StoreError::Missing(store.get_path(key)))?.time)
+    /// Writes an object that only `node` uses.
+    pub async fn write_clock_probe(&self, node: NodeId) -> StoreResult {
+        self.store.write_object(&format_probe_key(node), &()).await
+    }
+
+    /// Deletes that object, and returns when it was written by the store's clock.
+    pub async fn take_clock_probe(&self, node: NodeId) -> StoreResult<Timestamp> {
+        let key = format_probe_key(node);
+        let time = self.store.find_write_time(&key).await?;
+        if let Err(error) = self.store.delete_objects([key.clone()]).await {
+            tracing::debug!("cannot delete {key}: {error}");
+        }
+        time.ok_or_else(|| StoreError::Missing(self.store.get_path(&key)))
     }
 
     /// Returns the groups that have a head.
@@ -144,6 +151,10 @@ impl History {
         let objects = self.open_heads(group).list_objects().await?.into_iter();
         Ok(objects.filter_map(|object| Some((object.key.parse().ok()?, object.time))).collect())
     }
+}
+
+fn format_probe_key(node: NodeId) -> String {
+    format!("heads/clock-{node}")
 }
 
 fn format_key(sequence: u64) -> String {

@@ -14,7 +14,7 @@ use jiff::Timestamp;
 use serde::Deserialize;
 
 use super::base::{Base, BaseName};
-use super::batch::{Batch, BatchHeader, Span};
+use super::batch::{Batch, BatchHeader, BatchKind, Span};
 use super::state::{DatabaseState, GroupState, LogCursor};
 use super::{History, convert_milliseconds, parse_numbers};
 use crate::store::{Store, StoreError, StoreResult};
@@ -137,6 +137,6 @@ fn parse_segment_key(key: &str) -> Option<BatchHeader> {
         first_lsn: Lsn(first_lsn),
         start_time: convert_milliseconds(start_time)?,
         end_time: convert_milliseconds(end_time)?,
-        is_gap: extension == "gap",
+        kind: if extension == "gap" { BatchKind::Gap } else { BatchKind::Untimed },
     })
 }

@@ -4,7 +4,7 @@
 //! identity                             the cell, and the histories that it has adopted
 //! fork                                 the same, for a fork that has had no adoption
 //! superseded-removals-GROUP            how many of the group's removals precede an adoption or fork
-//! heads/clock/probe                    empty; its time is that of the store's clock
+//! heads/clock-NODE                     temporary; its time is that of the store's clock
 //! heads/identity                       the random number of the store
 //! heads/GROUP/SEQUENCE                 GroupState; the highest SEQUENCE is current
 //! segments/GROUP/SEQUENCE-NONCE        the small batches of one round, of all databases
@@ -20,6 +20,7 @@
 pub(crate) mod base;
 pub(crate) mod batch;
 pub(crate) mod database_log;
+pub(crate) mod dating;
 pub(crate) mod head;
 pub(crate) mod legacy;
 pub(crate) mod state;

@@ -40,8 +40,9 @@ pub(crate) struct GroupState {
     pub marker_lsn: Lsn,
     /// The LSN and checksum of the last other record, which identify the log without its epochs.
     pub last_record: Option<(Lsn, u64)>,
-    /// The times that the cell's clocks have shown twice.
-    pub repeated_times: Vec<RangeInclusive<Timestamp>>,
+    /// The times that no restore may select. The last range ends at `Timestamp::MAX` while the
+    /// cell's clocks are doubtful.
+    pub doubtful_times: Vec<RangeInclusive<Timestamp>>,
     /// How many of the group's removals in the cell map `databases` accounts for.
     pub removal_count: u64,
     /// A database whose name `databases` lacks may have existed before this time.
@@ -51,6 +52,8 @@ pub(crate) struct GroupState {
     /// Until when the rounds have had each tolerance, which follows `archive_interval_ms`. The
     /// entry of `Duration::ZERO` is the time of the first round, unless an earlier release ran that.
     pub tolerances: BTreeMap<Duration, Timestamp>,
+    /// The value of `time` before it began to follow clocks that the store has not confirmed yet.
+    pub unconfirmed_since: Option<Timestamp>,
 }
 
 /// A position in a group's log, which may be in the middle of a commit.
@@ -311,7 +314,7 @@ impl LogCursor {
     /// Moves past `record`, and returns the commit that it belongs to or voids.
     pub fn pass_record(&mut self, record: &Record) -> Result<Option<CommitHeader>, CommitError> {
         let mut commit = self.open_commit;
-        if commit.is_none() && record.kind != RecordKind::Marker {
+        if commit.is_none() && matches!(record.kind, RecordKind::Partial | RecordKind::Final) {
             let Commit { database, page_count, .. } = Commit::decode(&record.payload)?;
             commit = Some(CommitHeader { database, page_count, first_lsn: record.lsn });
         }

@@ -1,6 +1,7 @@
-//! Rebuilds a database as of a time or an LSN. It reads only the archive, not the cell.
+//! Rebuilds a database as of a time or an LSN. It reads no data from the cell.
 
 mod catalog;
+mod freshness;
 mod image;
 mod import;
 mod moves;
@@ -20,13 +21,15 @@ use celldb_protocol::{DatabaseId, GroupId, Lsn};
 use jiff::Timestamp;
 
 pub use self::catalog::{ArchivedNames, HistorySummary, list_archived_names, summarize_histories};
+pub use self::freshness::ArchiveLag;
+use self::freshness::{check_lag, find_current_source};
 pub use self::image::DatabaseImage;
 pub use self::import::import_image;
 use self::moves::{ReplayedDatabase, is_whole_from_base, replay_arrival, replay_destinations};
 use self::namesakes::ArchivedDatabase;
 use self::rebuild::{ProgressCallback, Rebuild};
 use self::replay::Replay;
-use self::source::{Source, find_source};
+use self::source::Source;
 use crate::LiveHistories;
 use crate::format::state::Watermark;
 
@@ -34,6 +37,8 @@ pub struct RestoreRequest {
     /// The name that the database had at `target`.
     pub name: String,
     pub target: RestoreTarget,
+    /// Whether [`RestoreTarget::Latest`] may lack acknowledged commits.
+    pub allows_stale_state: bool,
     /// Limits the search to the archive of one cell.
     pub source_cell: Option<String>,
     /// The database that has the name now.
@@ -51,7 +56,7 @@ pub struct LiveDatabase {
 
 #[derive(Clone, Copy, Debug)]
 pub enum RestoreTarget {
-    /// The newest archived state, which for a deleted database is its last.
+    /// The current state, which for a deleted database is its last.
     Latest,
     Time(Timestamp),
     /// An LSN of the database's group.
@@ -62,7 +67,7 @@ pub enum RestoreTarget {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RestorePoint {
     pub lsn: Lsn,
-    /// When the archiver saw that state as the newest. `None` for a restore to a chosen LSN.
+    /// The state has every commit before this time. `None` for a restore to a chosen LSN.
     pub time: Option<Timestamp>,
 }
 
@@ -72,12 +77,14 @@ pub async fn rebuild_database(
     config: &RegionConfig,
     request: &RestoreRequest,
     mut report_progress: impl FnMut(usize, usize),
-) -> anyhow::Result<(DatabaseImage, RestorePoint)> {
-    let source = find_source(config, request).await?;
+) -> anyhow::Result<(DatabaseImage, RestorePoint, Option<ArchiveLag>)> {
+    let (source, lag) = find_current_source(config, request).await?;
     let state = replay_source(config, request, &source, &mut report_progress).await?;
     let state = replay_destinations(config, request, state, &mut report_progress).await?;
     require_requested_database(&source, request, &state)?;
-    state.replay.finish(state.database.id)
+    let lag = check_lag(request, lag, &state)?;
+    let (image, point) = state.replay.finish(state.database.id)?;
+    Ok((image, point, lag))
 }
 
 async fn replay_source<'a>(

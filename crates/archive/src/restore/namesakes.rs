@@ -11,7 +11,7 @@ use jiff::Timestamp;
 
 use super::catalog::ArchivedGroup;
 use super::{RestoreRequest, RestoreTarget};
-use crate::format::state::DatabaseState;
+use crate::format::state::{DatabaseState, Watermark};
 
 /// One database of one history.
 #[derive(Clone)]
@@ -45,6 +45,10 @@ pub(super) fn select_newest<'a, 'b>(
 impl ArchivedDatabase<'_> {
     pub fn get_state(&self) -> &DatabaseState {
         &self.group.state.databases[&self.id]
+    }
+
+    pub fn get_watermark(&self) -> Watermark {
+        self.group.state.get_database_watermark(self.get_state())
     }
 
     pub fn find_destination(&self) -> Option<(&str, DatabaseId)> {

@@ -46,14 +46,18 @@ impl<'a> Rebuild<'a> {
         // Segments are deleted soon after their compaction, so they are read before the long part.
         let entries = group.state.segments.iter().filter(|entry| entry.databases.contains(id));
         let segments = group.history.read_segments(group.id, entries).await?;
-        let watermark = group.state.get_database_watermark(database.get_state());
-        let limit = request.target.resolve_limit(watermark)?;
-        let mut repeated_times = group.state.repeated_times.iter();
-        if let Some(times) =
-            repeated_times.find(|times| times.contains(&request.target.get_max_time()))
+        let limit = request.target.resolve_limit(database.get_watermark())?;
+        if let RestoreTarget::Time(time) = request.target
+            && let Some(times) =
+                group.state.doubtful_times.iter().find(|times| times.contains(&time))
         {
-            let (start_time, end_time) = (times.start(), times.end());
-            bail!("the cell's clocks have shown the times from {start_time} to {end_time} twice");
+            let is_open = *times.end() == Timestamp::MAX;
+            let end = if is_open { "on".to_owned() } else { format!("to {}", times.end()) };
+            bail!(
+                "the times from {} {end} are doubtful, because the cell's clocks have stepped or \
+                 disagreed with the store's; use another --time, or --lsn",
+                times.start()
+            );
         }
         Ok(Self { database, request, segments, limit, is_limited_to_copied_pages: false })
     }

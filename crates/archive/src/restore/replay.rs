@@ -90,7 +90,11 @@ impl Replay {
     }
 
     /// The span of `batch` must not start after those of all earlier batches have ended.
-    pub fn apply_batch(&mut self, Batch { header, records }: Batch) -> anyhow::Result<()> {
+    pub fn apply_batch(&mut self, batch: Batch) -> anyhow::Result<()> {
+        batch.split_by_time().into_iter().try_for_each(|part| self.apply_batch_part(part))
+    }
+
+    fn apply_batch_part(&mut self, Batch { header, records }: Batch) -> anyhow::Result<()> {
         if header.span.last_lsn <= self.position || self.is_complete() {
             return Ok(());
         }
@@ -98,14 +102,14 @@ impl Replay {
         let is_deletion = |record: &Record| {
             Commit::decode(&record.payload).is_ok_and(|commit| commit.page_count == 0)
         };
-        if !header.is_gap && !records.iter().any(is_deletion) {
+        if !header.is_gap() && !records.iter().any(is_deletion) {
             self.last_live_batch = Some(header);
         }
         // An earlier release let a wrong clock end a batch before its start.
         if header.end_time.max(header.start_time) > self.max_time {
             self.lower_limit(header)?;
         }
-        ensure!(!header.is_gap || self.is_complete(), self.describe_gap());
+        ensure!(!header.is_gap() || self.is_complete(), self.describe_gap());
         for record in records {
             self.position = self.position.max(record.lsn.previous());
             if record.lsn > self.position && !self.is_complete() {
@@ -137,6 +141,10 @@ impl Replay {
             batch.end_time <= self.max_time && batch.end_time <= batch.start_time + self.tolerance
         });
         batch.map_or(last_seen_time, |batch| batch.end_time.max(last_seen_time))
+    }
+
+    pub fn get_time(&self) -> Option<Timestamp> {
+        self.limit.time
     }
 
     pub fn get_last_lsn(&self) -> Lsn {
@@ -174,7 +182,7 @@ impl Replay {
         let (first_lsn, mut payload) = self.open_commit.take().unwrap_or((record.lsn, Vec::new()));
         payload.extend_from_slice(&record.payload);
         match record.kind {
-            RecordKind::Marker => {}
+            RecordKind::Marker | RecordKind::TimeMarker => {}
             RecordKind::Partial => self.open_commit = Some((first_lsn, payload)),
             RecordKind::Final => {
                 self.limit.lsn = self.limit.lsn.max(record.lsn);
@@ -211,7 +219,7 @@ mod tests {
     use celldb_protocol::page::stamp_page;
 
     use super::*;
-    use crate::format::batch::Span;
+    use crate::format::batch::{BatchKind, Span};
 
     const DATABASE: DatabaseId = DatabaseId(1);
 
@@ -248,7 +256,7 @@ mod tests {
                 first_lsn: Lsn(first),
                 start_time: build_time(start),
                 end_time: build_time(end),
-                is_gap: records.is_empty(),
+                kind: if records.is_empty() { BatchKind::Gap } else { BatchKind::Untimed },
             },
             records,
         })

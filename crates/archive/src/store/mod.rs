@@ -24,10 +24,10 @@ use tokio::time::sleep;
 use self::bucket::{Uploader, open_bucket};
 
 /// From version 2 on, an object holds its own path before its value, so it cannot pass for another.
-/// Version 3 appends fields to the state of a group.
-const FORMAT_VERSION: u8 = 3;
-/// Encodes the fields that version 3 has appended, each as zero or empty.
-const APPENDED_FIELDS: [u8; 7] = [0; 7];
+/// Versions 3 and 4 append fields to the state of a group, and version 4 has records with times.
+const FORMAT_VERSION: u8 = 4;
+/// Encodes the fields that have been appended since version 2, each as zero or empty.
+const APPENDED_FIELDS: [u8; 8] = [0; 8];
 /// The version and the checksum.
 const SEAL_BYTES: usize = 9;
 /// No single reply makes an object count as damaged or unreadable.
@@ -295,7 +295,7 @@ fn encode_object(path: &Path, value: &(impl Serialize + ?Sized)) -> PutPayload {
 fn decode_object<T: DeserializeOwned>(path: Path, bytes: &[u8]) -> StoreResult<T> {
     let result = match bytes.first() {
         Some(1) => decode_sealed(1, bytes).map(|value| (path.to_string(), value)),
-        Some(2) => decode_sealed::<()>(2, bytes)
+        Some(&version @ 2..FORMAT_VERSION) => decode_sealed::<()>(version, bytes)
             .and_then(|()| Ok(decode(&[&bytes[SEAL_BYTES..], &APPENDED_FIELDS].concat())?)),
         Some(&FORMAT_VERSION) => decode_sealed::<(String, T)>(FORMAT_VERSION, bytes),
         Some(&version) if decode_sealed::<()>(version, bytes).is_ok() => {

@@ -16,7 +16,7 @@ fn distinguishes_damage_from_later_format() {
     }
     assert!(decode(b"text that no release wrote").unwrap_err().is_damage());
     assert!(decode(b"").unwrap_err().is_damage());
-    assert!(matches!(decode(&encode_sealed(4, &7_u32)), Err(StoreError::UnknownVersion(_, 4))));
+    assert!(matches!(decode(&encode_sealed(5, &7_u32)), Err(StoreError::UnknownVersion(_, 5))));
 }
 
 async fn create_store() -> (tempfile::TempDir, Store) {

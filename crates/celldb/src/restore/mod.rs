@@ -21,12 +21,15 @@ pub struct RestoreArgs {
     source: String,
     /// The name of the new database
     name: String,
-    /// Restore the state at this time, such as 2030-01-31T12:00:00Z [default: the newest state]
+    /// Restore the state at this time, such as 2030-01-31T12:00:00Z [default: the current state]
     #[arg(long, value_parser = parse_time)]
     time: Option<Timestamp>,
     /// Restore the state at this LSN of the database's group
     #[arg(long, conflicts_with = "time")]
     lsn: Option<u64>,
+    /// Restore the newest archived state at once, even if it lacks acknowledged commits
+    #[arg(long, conflicts_with_all = ["time", "lsn"])]
+    allow_stale: bool,
     /// The cell of the new database [default: the one with the most room]
     #[arg(long)]
     cell: Option<String>,
@@ -36,7 +39,7 @@ pub struct RestoreArgs {
 }
 
 pub async fn run(config: &RegionConfig, arguments: RestoreArgs) -> anyhow::Result<()> {
-    let RestoreArgs { source, name, time, lsn, cell, source_cell } = arguments;
+    let RestoreArgs { source, name, time, lsn, allow_stale, cell, source_cell } = arguments;
     let target = time.map(RestoreTarget::Time).or(lsn.map(Lsn).map(RestoreTarget::Lsn));
     let listing = list_databases(config).await?;
     let find_database = |name| listing.databases.iter().find(|database| database.name == name);
@@ -45,12 +48,13 @@ pub async fn run(config: &RegionConfig, arguments: RestoreArgs) -> anyhow::Resul
     let request = RestoreRequest {
         name: source.clone(),
         target: target.unwrap_or(RestoreTarget::Latest),
+        allows_stale_state: allow_stale,
         source_cell,
         live_database: find_database(&source).map(convert_location),
         live_histories: listing.history_ids,
         removals: listing.removals,
     };
-    let (image, point) =
+    let (image, point, lag) =
         rebuild_database(config, &request, create_progress_reporter("objects read")).await?;
 
     let creation = create_database_atomically(config, cell.as_deref(), &name, async |staged| {
@@ -60,6 +64,9 @@ pub async fn run(config: &RegionConfig, arguments: RestoreArgs) -> anyhow::Resul
         replacement.await.context("cannot adapt the search paths to the new name")
     });
     let url = creation.await?;
+    if let Some(lag) = lag {
+        eprintln!("warning: {lag}");
+    }
     eprintln!("restored {source} as of {point}");
     Ok(writeln!(stdout(), "{url}")?)
 }

@@ -19,9 +19,7 @@ use crate::harness::{TestRegion, connect, get_sqlstate, list_files, replace_host
 /// The data directories of the log nodes of a `TestRegion`, with a database `shop`.
 const FIXTURE_NAME: &str = "format-1.tar.gz";
 
-/// All data directories and archives of a `TestRegion` with two cells, as `generator` describes.
-const REGION_FIXTURE_NAME: &str = "region-4ea0cca.tar.gz";
-/// The file of that fixture with the URLs that `db create` printed, one per line.
+/// The file of a region fixture with the URLs that `db create` printed, one per line.
 const URL_FILE_NAME: &str = "fixture-urls";
 
 const FIXTURE_SQL: &str = r#"
@@ -54,7 +52,7 @@ async fn query_text(client: &Client, sql: &str) -> String {
     client.query_one(sql, &[]).await.unwrap().get(0)
 }
 
-/// Gives a region the secrets and the archives of `REGION_FIXTURE_NAME`.
+/// Gives a region the secrets and the archives of a region fixture.
 fn configure_fixture_region(config: &mut RegionConfig, directory: &Path) {
     config.control.secret = Secret::new("control secret of the fixture");
     for cell in &mut config.cells {
@@ -108,9 +106,19 @@ async fn reads_and_changes_rows_of_fixture() {
 }
 
 #[tokio::test]
-async fn serves_and_restores_region_of_fixture() {
+async fn serves_and_restores_region_of_4ea0cca() {
+    check_region_fixture("region-4ea0cca.tar.gz").await;
+}
+
+#[tokio::test]
+async fn serves_and_restores_region_of_e20f9aff() {
+    check_region_fixture("region-e20f9aff.tar.gz").await;
+}
+
+/// The fixture has all data directories and archives of two cells, as `generator` describes.
+async fn check_region_fixture(fixture_name: &str) {
     let region = TestRegion::start_with(2, |config, directory| {
-        unpack_fixture(REGION_FIXTURE_NAME, directory);
+        unpack_fixture(fixture_name, directory);
         configure_fixture_region(config, directory);
     })
     .await;
@@ -162,7 +170,7 @@ async fn refuses_unknown_format_version_and_keeps_files() {
     let contents = read_files();
 
     let error = region.run(&format!("node --name {}", node.name)).await.unwrap_err();
-    assert!(error.contains("has format version 99; this build supports version 1"), "{error}");
+    assert!(error.contains("has format version 99; this build supports version 2"), "{error}");
     assert!(read_files() == contents, "the node changed its files");
 }
 

@@ -2,7 +2,9 @@
 
 mod clocks;
 mod damage;
+mod exact_times;
 mod export;
+mod freshness;
 mod identity;
 mod mock_s3;
 mod names;
@@ -174,25 +176,27 @@ async fn wait_until_archived(region: &TestRegion, count: i32) {
     .await;
 }
 
-/// Waits until no replica of group 1, which holds `shop`, needs any committed record for the cell.
+/// Waits until no replica of group 1, which holds `shop`, needs any record for the cell that has
+/// been committed so far.
 async fn wait_until_truncated(region: &TestRegion) {
     wait_until_truncated_on(region, &Vec::from_iter(list_log_nodes(region))).await;
 }
 
 async fn wait_until_truncated_on(region: &TestRegion, nodes: &[&NodeConfig]) {
     let network = Network::connect(region.get_config(), "cell1").unwrap();
-    let is_truncated = async |node| {
+    let list_replicas = async |node| {
         let reply =
             network.send_request(node, Channel::Map, &MapMessage::GetStatus, REPLY_TIMEOUT).await;
-        let Ok(MapMessage::Status(status)) = reply else { return false };
-        let mut replicas = status.replicas.iter().filter(|replica| replica.group == GroupId(1));
-        replicas.all(|replica| replica.truncate_lsn >= replica.commit_lsn)
+        let Ok(MapMessage::Status(status)) = reply else { return None };
+        Some(status.replicas.into_iter().filter(|replica| replica.group == GroupId(1)))
     };
+    let mut end_lsn = None;
     let condition = async || {
-        join_all(nodes.iter().map(|node| is_truncated(node.id)))
-            .await
-            .iter()
-            .all(|&is_done| is_done)
+        let replies = join_all(nodes.iter().map(|node| list_replicas(node.id))).await;
+        let Some(replies) = Option::<Vec<_>>::from_iter(replies) else { return false };
+        let replicas = Vec::from_iter(replies.into_iter().flatten());
+        end_lsn = end_lsn.or(replicas.iter().map(|replica| replica.last_lsn).max());
+        replicas.iter().all(|replica| Some(replica.truncate_lsn) >= end_lsn)
     };
     LocalSet::new().run_until(wait_until("the log is truncated", condition)).await;
 }
@@ -250,6 +254,9 @@ async fn restores_to_time_after_deletion_and_after_loss_of_cell() {
     assert_eq!(restore(&region, &time_option).await, Ok(3000));
 
     // The restored database is writable, and its sequence continues.
+    let error = region.run("db restore kept kept").await.unwrap_err();
+    assert!(error.contains("because the lost incarnation of cell1 has"), "{error}");
+    region.run("db restore kept kept --source-cell cell1").await.unwrap();
     let url = region.run("db restore shop shop").await.unwrap();
     add_entries(&connect(url.trim_end()).await.unwrap(), 1).await;
     assert_eq!(count_entries(&url).await, 3006);
@@ -502,9 +509,7 @@ async fn restores_times_at_which_cell_was_stopped() {
     for options in [&stopped_option, &starting_option] {
         assert_eq!(restore(&region, options).await, Ok(2), "{options}");
     }
-    // The samples from before the stop are lost, and nothing else tells the two commits apart.
-    let error = restore(&region, &running_option).await.unwrap_err();
-    assert!(error.contains("the archive has no state between"), "{error}");
+    assert_eq!(restore(&region, &running_option).await, Ok(1));
 }
 
 #[tokio::test]

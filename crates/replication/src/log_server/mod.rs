@@ -25,7 +25,6 @@ mod replica_host;
 mod reports;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use celldb_protocol::encoding::DecodeError;
 use celldb_protocol::heartbeat::{Heartbeat, Progress};
@@ -48,8 +47,8 @@ pub use self::log_reads::{LogRead, LogReadResult};
 use self::map_service::{MapService, load_map_placement, store_map_placement};
 use self::page_feed::{GroupFeed, PageFeed};
 use self::peer_health::PeerHealth;
+pub use self::replica_host::FlushProof;
 use self::replica_host::ReplicaHost;
-pub use self::replica_host::{FlushProof, load_flush_time};
 use crate::Message;
 use crate::time::{HEARTBEAT_TICKS, TICK_INTERVAL};
 
@@ -242,13 +241,7 @@ impl LogServer {
 
     /// Returns the next group commit, if [`Self::needs_flush`]. Call it after `poll`.
     pub fn start_flush(&mut self) -> Option<FlushJob> {
-        self.start_dated_flush(None)
-    }
-
-    /// Like [`Self::start_flush`], and stores `unix_time`, which is after the last handled message.
-    pub fn start_dated_flush(&mut self, unix_time: Option<Duration>) -> Option<FlushJob> {
-        self.needs_flush()
-            .then(|| self.replicas.disk.start_flush(self.environment.now, unix_time))?
+        self.needs_flush().then(|| self.replicas.disk.start_flush(self.environment.now))?
     }
 
     /// Before the next `poll`, the caller must replace or remove any proof that it has kept.

@@ -18,6 +18,16 @@ pub struct ReplicaMetadata {
     pub is_complete: bool,
     /// Whether the node has page files for the group.
     pub has_pages: bool,
+    /// The latest time of any record that the replica has had. The stored value covers at least the
+    /// records up to `truncate_lsn`.
+    pub max_unix_micros: u64,
+}
+
+impl ReplicaMetadata {
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        // Log format 1 lacks `max_unix_micros`, which the additional byte sets to 0.
+        decode_metadata(&[bytes, &[0]].concat())
+    }
 }
 
 /// The stored form. The variant index is the format version.

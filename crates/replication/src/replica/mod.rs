@@ -138,6 +138,11 @@ impl Replica {
         &self.metadata
     }
 
+    /// Takes note that the log has, or had, a record with the time `unix_micros`.
+    pub fn observe_time(&mut self, unix_micros: u64) {
+        self.metadata.max_unix_micros = self.metadata.max_unix_micros.max(unix_micros);
+    }
+
     pub fn get_commit_lsn(&self) -> Lsn {
         self.commit_lsn
     }
@@ -377,6 +382,7 @@ impl Replica {
         let new_records = &records[records.partition_point(|record| record.lsn <= last_lsn)..];
         let last_lsn = new_records.last().map_or(last_lsn, |record| record.lsn);
         self.commit_lsn = self.commit_lsn.max(commit_lsn.min(last_lsn));
+        self.observe_time(new_records.last().map_or(0, Record::get_unix_micros));
         self.tail.extend(new_records.iter().cloned());
         self.tail.drain(..self.tail.partition_point(|record| record.lsn <= self.commit_lsn));
         log.append_records(self.group, new_records, self.commit_lsn);
@@ -412,6 +418,7 @@ impl Replica {
             truncate_lsn: self.metadata.truncate_lsn,
             commit_lsn: self.commit_lsn,
             tail: self.tail.iter().cloned().collect(),
+            max_unix_micros: self.metadata.max_unix_micros,
         }
     }
 

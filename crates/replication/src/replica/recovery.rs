@@ -262,6 +262,7 @@ impl Replica {
         self.promise_epoch(promised, context.log);
         let local_log = self.summarize_log();
         let log = select_log(replies.values().map(|reply| &reply.log).chain([&local_log]));
+        self.observe_time(log.max_unix_micros);
         self.adopt_history(&log.history, context.log);
         self.extend_log(log.commit_lsn, &log.tail, log.commit_lsn, context.log);
         self.advance_truncation(log.truncate_lsn, context.log);

@@ -8,11 +8,13 @@
 mod election;
 mod follower;
 mod lease;
+mod record_times;
 mod tail;
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use celldb_protocol::clock::{ClockReport, RecordTime};
 use celldb_protocol::history::EpochHistory;
 use celldb_protocol::log::{Append, AppendReply, Incarnations, LogBody, LogSummary};
 use celldb_protocol::map::GroupPlacement;
@@ -67,6 +69,10 @@ pub struct Writer {
     idle_at: Tick,
     /// The end of the read lease of a write quorum. `None` if the writer has never asked for one.
     lease_expires_at: Option<Duration>,
+    /// The time of the next record. `None` while neither the log nor the caller has had one.
+    record_time: Option<RecordTime>,
+    /// The last argument of [`Self::set_clock`].
+    clock: Option<ClockReport>,
     now: Tick,
 }
 
@@ -116,6 +122,8 @@ impl Writer {
             broadcast_at: 0,
             idle_at: 0,
             lease_expires_at: None,
+            record_time: None,
+            clock: None,
             now: 0,
         };
         writer.broadcast(outbox);
@@ -343,6 +351,7 @@ impl Writer {
         self.truncate_lsn = log.truncate_lsn;
         self.tail = Tail::new(log.commit_lsn);
         log.tail.into_iter().for_each(|record| self.tail.push(record));
+        self.inherit_time(log.max_unix_micros);
         self.marker_lsn = self.push_record(RecordKind::Marker, Bytes::new());
         self.history = log.history;
         self.history.start_epoch(self.epoch, self.marker_lsn);
@@ -353,7 +362,7 @@ impl Writer {
 
     fn push_record(&mut self, kind: RecordKind, payload: Bytes) -> Lsn {
         let lsn = self.get_next_lsn();
-        self.tail.push(Record::new(self.group, lsn, kind, payload));
+        self.tail.push(Record::with_time(self.group, lsn, kind, self.record_time, payload));
         lsn
     }
 

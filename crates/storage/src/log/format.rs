@@ -40,6 +40,9 @@ pub struct SegmentHeader {
 
 impl Header for SegmentHeader {
     const MAGIC: [u8; 8] = *b"celldbLS";
+    /// Version 2 adds records with times.
+    const VERSION: u32 = 2;
+    const MIN_VERSION: u32 = 1;
 }
 
 #[derive(Debug, Serialize, Deserialize)]

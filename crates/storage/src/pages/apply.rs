@@ -62,6 +62,7 @@ impl GroupPages {
                 partial_payloads.clear();
                 Ok(())
             }
+            RecordKind::TimeMarker => Ok(()),
             RecordKind::Final if partial_payloads.is_empty() => {
                 self.apply_commit(record.lsn, &record.payload)
             }

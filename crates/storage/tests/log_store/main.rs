@@ -318,12 +318,12 @@ fn segments_grow_with_load_and_shrink_when_idle() {
 #[test]
 fn refuses_unknown_format_version() {
     let disk = SimulatedDisk::new();
-    let mut header = b"celldbLS\x02\0\0\0\0\0\0\0".to_vec();
+    let mut header = b"celldbLS\x03\0\0\0\0\0\0\0".to_vec();
     header.extend(xxhash_rust::xxh3::xxh3_64(&header).to_le_bytes());
     disk.create_file(FIRST_SEGMENT).unwrap().write_at(0, &header).unwrap();
     assert_eq!(
         Harness::open(&disk, 0).err().unwrap().to_string(),
-        "0000000001.segment has format version 2; this build supports version 1"
+        "0000000001.segment has format version 3; this build supports version 2"
     );
 }
 

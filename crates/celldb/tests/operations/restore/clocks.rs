@@ -7,16 +7,20 @@ use std::time::Duration;
 
 use celldb_archive::Timestamp;
 use celldb_config::{Address, NodeConfig, PortReservation, RegionConfig};
-use celldb_protocol::NodeId;
+use celldb_protocol::history::EpochHistory;
 use celldb_protocol::map::Role;
+use celldb_protocol::transfer::TransferMessage;
+use celldb_protocol::{GroupId, Lsn, NodeId, Record, RecordKind};
+use celldb_transport::{Channel, Network};
 use tempfile::TempDir;
+use tokio::task::LocalSet;
 use tokio::time::sleep;
 
 use super::{
-    add_entries, create_source, enable_archive, list_log_nodes, read_metric, restore,
-    wait_past_tolerance, wait_until_archived, wait_until_current,
+    REPLY_TIMEOUT, add_entries, create_source, enable_archive, get_archive_path, list_log_nodes,
+    read_metric, restore, sum_metric, wait_past_tolerance, wait_until_archived, wait_until_current,
 };
-use crate::harness::{TestRegion, wait_until};
+use crate::harness::{TestRegion, connect, wait_until};
 
 const LIBRARY_SOURCE: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/restore/clock_offset.c");
@@ -63,6 +67,35 @@ impl Clocks {
             let file = OpenOptions::new().write(true).open(self.0.path().join(&node.name));
             file.unwrap().write_all(&seconds.to_ne_bytes()).unwrap();
         }
+    }
+}
+
+async fn wait_until_doubtful(region: &TestRegion) {
+    let group_count = f64::from(region.get_config().cells[0].settings.group_count);
+    wait_until("the times of all groups are doubtful", async || {
+        sum_metric(region, "doubtful_groups").await >= group_count
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn refuses_times_between_small_step_and_return_of_all_clocks() {
+    let (region, clocks) = Clocks::start_region().await;
+    let (client, nodes) = (create_source(&region).await, Vec::from_iter(list_log_nodes(&region)));
+    wait_until_archived(&region, 0).await;
+    for (entry_count, seconds) in [(1, 5), (2, -5)] {
+        let mut doubtful_option = String::new();
+        let write_entry = async {
+            wait_until_doubtful(&region).await;
+            add_entries(&client, 1).await;
+            doubtful_option = wait_past_tolerance().await;
+        };
+        clocks.run_with_offset(&nodes, seconds, write_entry).await;
+        let later_option = wait_past_tolerance().await;
+        wait_until_current(&region).await;
+        let error = restore(&region, &doubtful_option).await.unwrap_err();
+        assert!(error.contains(" are doubtful, "), "{error}");
+        assert_eq!(restore(&region, &later_option).await, Ok(entry_count));
     }
 }
 
@@ -129,13 +162,9 @@ async fn restores_all_times_around_a_jump_ahead_of_all_clocks() {
     })
     .await;
     let mut time_options = vec![format!("--time {}", Timestamp::now())];
-    let has_seen_jump = |node: &&NodeConfig| {
-        let log = fs::read_to_string(region.region.get_log_path(&node.name)).unwrap();
-        log.contains("clocks have jumped ahead")
-    };
     let write_during_jump = async {
         add_entries(&client, 1).await;
-        wait_until("a log node rejects the jump", async || nodes.iter().any(has_seen_jump)).await;
+        wait_until_doubtful(&region).await;
     };
     clocks.run_with_offset(&nodes, 400 * DAY_SECONDS, write_during_jump).await;
     for _ in 0..2 {
@@ -150,7 +179,7 @@ async fn restores_all_times_around_a_jump_ahead_of_all_clocks() {
 }
 
 #[tokio::test]
-async fn waits_while_all_clocks_are_behind_and_refuses_times_that_they_repeat() {
+async fn restores_times_around_slow_clocks_and_start_with_fast_clocks() {
     let (region, clocks) = Clocks::start_region().await;
     let (client, nodes) = (create_source(&region).await, Vec::from_iter(list_log_nodes(&region)));
     wait_until_archived(&region, 0).await;
@@ -159,23 +188,18 @@ async fn waits_while_all_clocks_are_behind_and_refuses_times_that_they_repeat() 
     wait_until_archived(&region, 1).await;
     assert_eq!(restore(&region, &first_option).await, Ok(0));
 
-    let min_seconds = (Timestamp::now().as_second() + 600) as f64;
-    let archive_future_time = wait_until("the archive has the wrong time", async || {
-        read_metric(&region, "time_seconds").await.iter().any(|&time| time > min_seconds)
-    });
     // Nodes that start with a wrong clock see no step.
     let restart_nodes = async {
         nodes.iter().for_each(|node| region.restart_node(&node.name));
         region.region.wait_until_serving().await.unwrap();
-        archive_future_time.await;
+        wait_until_doubtful(&region).await;
     };
     clocks.run_with_offset(&nodes, 600, restart_nodes).await;
     add_entries(&client, 1).await;
     let second_option = wait_past_tolerance().await;
     add_entries(&client, 1).await;
     wait_until_archived(&region, 3).await;
-    let error = restore(&region, &second_option).await.unwrap_err();
-    assert!(error.ends_with(" twice\n"), "{error}");
+    assert_eq!(restore(&region, &second_option).await, Ok(2));
 }
 
 #[tokio::test]
@@ -195,7 +219,7 @@ async fn does_not_date_commits_by_a_flush_with_slow_clocks() {
     region.region.wait_until_serving().await.unwrap();
     wait_until_archived(&region, 1).await;
     let result = restore(&region, &time_option).await;
-    let is_refused = result.as_ref().is_err_and(|error| error.contains("has no state between"));
+    let is_refused = result.as_ref().is_err_and(|error| error.contains(" are doubtful, "));
     assert!(is_refused || result == Ok(0), "{result:?}");
 }
 
@@ -221,6 +245,65 @@ async fn does_not_date_commits_of_slow_zones_by_earlier_stop_of_third_zone() {
     region.region.wait_until_serving().await.unwrap();
     wait_until_archived(&region, 2).await;
     let result = restore(&region, &time_option).await;
-    let is_refused = result.as_ref().is_err_and(|error| error.contains("has no state between"));
+    let is_refused = result.as_ref().is_err_and(|error| error.contains(" are doubtful, "));
     assert!(is_refused || result == Ok(1), "{result:?}");
+}
+
+/// Returns the records of the group of `shop` that one replica has kept for the archiver.
+async fn read_unarchived_records(region: &TestRegion) -> Vec<Record> {
+    let (network, group) = (Network::connect(region.get_config(), "cell1").unwrap(), GroupId(1));
+    let node = region.read_map("cell1").await.groups[&group].members[0].node;
+    let (mut all_records, mut first_lsn) = (Vec::new(), Lsn(1));
+    loop {
+        let (last_lsn, history) = (Lsn(u64::MAX), EpochHistory::default());
+        let request = TransferMessage::ReadRecords { group, first_lsn, last_lsn, history };
+        let reply = network.send_request(node, Channel::Pages, &request, REPLY_TIMEOUT);
+        let reply = LocalSet::new().run_until(reply).await;
+        let Ok(TransferMessage::Records { records, .. }) = reply else { panic!("{reply:?}") };
+        if records.is_empty() && !all_records.is_empty() {
+            return all_records;
+        }
+        first_lsn.0 += records.len().max(1) as u64;
+        all_records.extend(records);
+    }
+}
+
+#[tokio::test]
+async fn keeps_record_times_ordered_across_cold_start_with_earlier_clocks() {
+    let (region, clocks) = Clocks::start_region().await;
+    create_source(&region).await;
+    wait_until_archived(&region, 0).await;
+    let (url, nodes) =
+        (region.run("db url shop").await.unwrap(), &region.get_config().cells[0].nodes);
+    let path = get_archive_path(&region);
+    for seconds in [600, 0] {
+        nodes.iter().for_each(|node| region.region.kill_node(&node.name).unwrap());
+        if seconds > 0 {
+            // Without the store, nothing contradicts the wrong clocks.
+            fs::rename(&path, path.with_extension("hidden")).unwrap();
+            fs::write(&path, "").unwrap();
+        }
+        clocks.set_offset(&Vec::from_iter(list_log_nodes(&region)), seconds);
+        nodes.iter().for_each(|node| region.region.start_node(&node.name).unwrap());
+        region.wait_until_healthy().await;
+        add_entries(&connect(url.trim_end()).await.unwrap(), 1).await;
+    }
+    let mut records = Vec::new();
+    wait_until("a replica has a commit whose clocks are behind the log", async || {
+        records = read_unarchived_records(&region).await;
+        let mut commits = records.iter().filter(|record| record.kind == RecordKind::Final);
+        commits.any(|record| record.time.unwrap().clock_lag_micros > 0)
+    })
+    .await;
+    assert!(records.is_sorted_by_key(Record::get_unix_micros));
+
+    fs::remove_file(&path).unwrap();
+    fs::rename(path.with_extension("hidden"), &path).unwrap();
+    wait_until_current(&region).await;
+    wait_until("no time is doubtful", async || sum_metric(&region, "doubtful_groups").await == 0.0)
+        .await;
+    let time_option = wait_past_tolerance().await;
+    add_entries(&connect(url.trim_end()).await.unwrap(), 1).await;
+    wait_until_current(&region).await;
+    assert_eq!(restore(&region, &time_option).await, Ok(2));
 }

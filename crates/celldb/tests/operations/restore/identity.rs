@@ -106,7 +106,7 @@ async fn restores_history_of_format_1_only_after_adoption_by_name() {
     region.run("db delete shop").await.unwrap();
 
     region.run(&format!("archive adopt --cell cell1 {OWN_HISTORY}")).await.unwrap();
-    assert_eq!(restore(&region, "").await, Ok(301));
+    assert_eq!(restore(&region, "--allow-stale").await, Ok(301));
     assert_eq!(restore(&region, FIRST_ENTRY_TIME).await, Ok(1));
     wait_until("every log node archives", async || {
         read_metric(&region, "usable").await == [1.0; 9]
@@ -174,7 +174,7 @@ async fn treats_cell_on_old_snapshots_as_new_incarnation() {
     assert_eq!(restore(&region, "").await, Ok(6));
     assert_eq!(restore(&region, &early_option).await, Ok(5));
     assert_eq!(restore_value("later").await, Ok(3));
-    assert_eq!(restore_value("lost").await, Ok(7));
+    assert_eq!(restore_value("--allow-stale lost").await, Ok(7));
 }
 
 #[tokio::test]

@@ -141,7 +141,7 @@ async fn refuses_name_of_adopted_history_whose_tombstone_was_dropped() {
     })
     .await;
     assert_eq!(region.run("db list --archived").await.unwrap(), "kept\n");
-    region.run("db restore kept kept").await.unwrap();
+    region.run("db restore kept kept --allow-stale").await.unwrap();
 }
 
 #[tokio::test]
@@ -242,7 +242,9 @@ async fn recovers_database_that_lost_cell_had_not_archived_since_its_move() {
     replace_cell2(&region, &store).await;
 
     assert_eq!(region.run("db list --archived --cell cell2").await.unwrap(), "other\nshop\n");
-    for options in ["", "--source-cell cell2"] {
+    let error = restore_value(&region, "").await.unwrap_err();
+    assert!(error.contains("moved to cell2, which has not archived it"), "{error}");
+    for options in ["--allow-stale", "--source-cell cell2"] {
         assert_eq!(restore_value(&region, options).await, Ok(1), "{options}");
     }
     // The archive of cell1 alone cannot tell that the destination has no later state.
@@ -284,7 +286,7 @@ async fn recovers_database_that_returned_to_lost_cell_without_base() {
         replace_cell2(&region, &store).await;
 
         assert_eq!(region.run("db list --archived --cell cell2").await.unwrap(), "shop\n");
-        for options in ["--source-cell cell2", ""] {
+        for options in ["--source-cell cell2", "--allow-stale"] {
             assert_eq!(restore_value(&region, options).await, Ok(2), "{options}");
         }
     }

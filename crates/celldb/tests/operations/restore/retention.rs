@@ -96,14 +96,6 @@ async fn writes_nothing_to_empty_mount_point_of_one_node() {
     region.region.wait_until_serving().await.unwrap();
     wait_until("the node has found its directory", async || !list_files(&mount_point).is_empty())
         .await;
-    // A log node serves before its archiver has reached the other nodes.
-    wait_until("the other nodes sample their logs", async || {
-        list_log_nodes(&region).skip(1).all(|node| {
-            let log = fs::read_to_string(region.region.get_log_path(&node.name)).unwrap();
-            log.rsplit(" starting ").next().unwrap().contains("took the first sample")
-        })
-    })
-    .await;
     add_entries(&connect(region.run("db url shop").await.unwrap().trim_end()).await.unwrap(), 1)
         .await;
     let time_option = wait_past_tolerance().await;

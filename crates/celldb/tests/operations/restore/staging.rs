@@ -20,7 +20,8 @@ async fn repeats_killed_restore_under_name_of_deleted_source() {
     for deletes_copy in [true, false] {
         // The restore then stops between the creation of the copy and its first page.
         compute_nodes().for_each(|node| region.region.freeze_node(&node.name).unwrap());
-        let mut command = build_command(["db", "restore", "shop", "shop", "--config"]);
+        let mut command =
+            build_command(["db", "restore", "shop", "shop", "--allow-stale", "--config"]);
         let mut restore = command.arg(region.region.get_config_path()).spawn().unwrap();
         wait_until("the copy exists", async || {
             !region.run("db url shop").await.is_err_and(|error| error.contains("does not exist"))

@@ -60,7 +60,7 @@ async fn archives_without_control_and_zone_and_fences_resumed_writers() {
 }
 
 #[tokio::test]
-async fn waits_for_samples_of_zone_that_stalls_when_outage_ends() {
+async fn restores_time_of_outage_that_ends_while_zone_stalls() {
     let (region, store) = MockS3::start_region(|_| {}).await;
     let client = create_source(&region).await;
     wait_until_archived(&region, 0).await;
@@ -73,7 +73,6 @@ async fn waits_for_samples_of_zone_that_stalls_when_outage_ends() {
         let zone = &region.get_config().zones[zone_index];
         list_log_nodes(&region).filter(move |node| node.zone == *zone).map(|node| &node.name)
     };
-    // Zone 0 loses its samples, so a read quorum needs those of zone 1.
     list_names(0).for_each(|name| region.restart_node(name));
     region.wait_until_healthy().await;
     list_names(1).for_each(|name| region.region.freeze_node(name).unwrap());
@@ -170,7 +169,7 @@ async fn restores_time_after_repair_during_outage() {
 }
 
 #[tokio::test]
-async fn ignores_samples_of_replicas_that_missed_repair() {
+async fn ignores_replicas_that_missed_repair() {
     let Some((region, store, filter)) = start_with_packet_filter().await else { return };
     store.set_rule(|_| Verdict::Deny);
     let majority = add_entry_in_partition(&region, &filter).await;
@@ -178,17 +177,13 @@ async fn ignores_samples_of_replicas_that_missed_repair() {
     wait_past_tolerance().await;
     filter.remove_rules().unwrap();
     region.wait_until_healthy().await;
-    // Only the replicas that lacked the entry keep their samples.
     for node in majority {
         region.restart_node(&node.name);
         region.wait_until_healthy().await;
     }
     store.set_rule(|_| Verdict::Serve);
     wait_until_archived(&region, 1).await;
-    match restore(&region, &time_option).await {
-        Ok(entry_count) => assert_eq!(entry_count, 1),
-        Err(error) => assert!(error.contains("the archive has no state between"), "{error}"),
-    }
+    assert_eq!(restore(&region, &time_option).await, Ok(1));
 }
 
 #[tokio::test]
@@ -207,14 +202,11 @@ async fn ignores_stale_map_that_restarted_node_cannot_contradict() {
     region.wait_until_healthy().await;
     store.set_rule(|_| Verdict::Serve);
     wait_until_archived(&region, 1).await;
-    match restore(&region, &time_option).await {
-        Ok(entry_count) => assert_eq!(entry_count, 1),
-        Err(error) => assert!(error.contains("the archive has no state between"), "{error}"),
-    }
+    assert_eq!(restore(&region, &time_option).await, Ok(1));
 }
 
 #[tokio::test]
-async fn waits_for_confirmation_of_samples_after_partition() {
+async fn restores_time_at_which_log_nodes_of_different_zones_were_partitioned() {
     let Some((region, _store, filter)) = start_with_packet_filter().await else { return };
     let (url, map) = (region.run("db url shop").await.unwrap(), region.read_map("cell1").await);
     let add_entry = async || add_entries(&connect(url.trim_end()).await.unwrap(), 1).await;

@@ -189,6 +189,7 @@ mod tests {
         let record = Record {
             lsn: Lsn(1),
             kind: RecordKind::Partial,
+            time: None,
             checksum: 0,
             payload: Default::default(),
         };

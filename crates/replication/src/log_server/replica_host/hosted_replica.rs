@@ -2,7 +2,7 @@
 
 use celldb_protocol::history::EpochHistory;
 use celldb_protocol::log::ReplicaState;
-use celldb_protocol::{Epoch, GroupId, Lsn};
+use celldb_protocol::{Epoch, GroupId, Lsn, Record};
 
 use super::archive_backlog::ArchiveBacklog;
 use super::log_disk::LogDisk;
@@ -59,6 +59,10 @@ impl HostedReplica {
         let options = &environment.options;
         let mut replica =
             Replica::open(options.node, options.boot, group, metadata, commit_lsn, tail);
+        if stored_lsn > Lsn::ZERO {
+            let last_records = disk.read_tail(group, stored_lsn);
+            replica.observe_time(last_records.last().map_or(0, Record::get_unix_micros));
+        }
         if is_store_damaged || last_lsn < stored_lsn {
             replica.mark_incomplete(&mut disk.store);
             disk.store.remove_suffix(group, last_lsn);

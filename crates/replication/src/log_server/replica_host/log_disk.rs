@@ -1,7 +1,6 @@
 //! The log store that all replicas of a node share, with the timing of its group commits.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use celldb_protocol::encoding::DecodeError;
 use celldb_protocol::{GroupId, Lsn, NodeId, Record};
@@ -12,7 +11,6 @@ use celldb_storage::{
 
 use super::disk_clock::DiskClockStore;
 use super::flush_proof::FlushCounter;
-use super::flush_time::store_flush_time;
 use super::flush_timer::FlushTimer;
 use crate::log_server::catch_up::LatencyMeter;
 use crate::log_server::environment::LogServerOptions;
@@ -127,11 +125,10 @@ impl LogDisk {
         !self.flush_timer.is_running() && (self.is_flush_due || has_pending_replies())
     }
 
-    pub fn start_flush(&mut self, now: Tick, unix_time: Option<Duration>) -> Option<FlushJob> {
+    pub fn start_flush(&mut self, now: Tick) -> Option<FlushJob> {
         self.is_flush_due = false;
         let position = self.store.get_write_position();
         if position > self.store.get_durable_position() {
-            unix_time.inspect(|&time| store_flush_time(time, &mut self.store));
             self.flush_counter.store_next_id(&mut self.store);
             self.clock.ignore_write(position, self.store.get_write_position());
         }

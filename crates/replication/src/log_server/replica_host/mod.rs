@@ -3,7 +3,6 @@
 mod archive_backlog;
 mod disk_clock;
 mod flush_proof;
-mod flush_time;
 mod flush_timer;
 mod hosted_replica;
 mod inventory;
@@ -23,8 +22,6 @@ use self::disk_clock::DISK_CLOCK_KEY;
 pub use self::disk_clock::DiskClockStore;
 pub use self::flush_proof::FlushProof;
 use self::flush_proof::{ACCEPTED_FLUSH_KEY, FLUSH_ID_KEY};
-use self::flush_time::FLUSH_TIME_KEY;
-pub use self::flush_time::load_flush_time;
 pub use self::hosted_replica::HostedReplica;
 use self::inventory::{INVENTORY_KEY, is_inventory_complete, set_inventory_complete};
 pub use self::log_disk::LogDisk;
@@ -33,8 +30,10 @@ use super::environment::{Environment, LogServerOptions};
 use super::map_service::MAP_PLACEMENT_KEY;
 use super::page_feed::PageFeed;
 use super::peer_health::{ABSENT_NODES_KEY, PeerHealth, SHORT_RUNS_KEY};
-use crate::replica::decode_metadata;
 use crate::{Outbox, Replica, ReplicaLog, ReplicaMetadata};
+
+/// Log format 1 has stored the time of the last flush as the metadata of this group.
+const FLUSH_TIME_KEY: GroupId = GroupId(u16::MAX - 7);
 
 pub struct ReplicaHost {
     pub disk: LogDisk,
@@ -71,7 +70,7 @@ impl ReplicaHost {
                 disk.store.remove_group(group);
                 continue;
             };
-            let metadata = decode_metadata(&bytes)?;
+            let metadata = ReplicaMetadata::decode(&bytes)?;
             let hosted =
                 HostedReplica::load(group, metadata, report.is_damaged, &mut disk, environment);
             replicas.insert(group, hosted);

@@ -1,0 +1,64 @@
+//! Dates the records of this node's groups by the clocks of their replicas.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use bytes::Bytes;
+use celldb_config::CellConfig;
+use celldb_event_loop::{read_unix_time, read_uptime};
+use celldb_protocol::clock::{ClockReport, ClockTrust};
+use celldb_protocol::log::LogBody;
+use celldb_protocol::map::Role;
+use celldb_protocol::{GroupId, Lsn, NodeId};
+use celldb_replication::{Outbox, Owner, ReplicaClocks, Writer};
+
+/// The archive of an idle group is behind by up to this much more than that of a busy one.
+const MAX_MARKER_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct RecordClock {
+    clocks: RefCell<ReplicaClocks>,
+    /// `None` without an archive, the only reader of time markers.
+    marker_interval: Option<Duration>,
+}
+
+impl RecordClock {
+    pub fn new(cell: &CellConfig) -> Self {
+        let interval = cell.settings.get_archive_interval().min(MAX_MARKER_INTERVAL);
+        Self {
+            clocks: RefCell::default(),
+            marker_interval: cell.archive.as_ref().map(|_| interval),
+        }
+    }
+
+    /// Asks the log nodes for their clocks, and appends the time markers that are due. Call it once
+    /// per heartbeat interval.
+    pub fn tick(&self, owner: &mut Owner, outbox: &mut Outbox) {
+        let sent_at = read_uptime();
+        for log_node in owner.get_map().list_nodes(Role::Log) {
+            outbox.send_log(log_node, GroupId::MAP, LogBody::ClockRequest { sent_at });
+        }
+        let Some(interval) = self.marker_interval else { return };
+        for group in Vec::from_iter(owner.list_writers().map(|(group, _)| group)) {
+            if let Some(writer) = owner.get_writer(group)
+                && let Some(clock) = self.find_median(writer)
+            {
+                writer.append_due_time_marker(clock, interval);
+            }
+        }
+    }
+
+    pub fn record_reply(&self, log_node: NodeId, report: ClockReport, sent_at: Duration) {
+        self.clocks.borrow_mut().record_reply(log_node, report, sent_at, read_uptime());
+    }
+
+    /// A commit never waits for a clock. Without a median, its time is doubtful.
+    pub fn append_commit(&self, writer: &mut Writer, payload: Bytes) -> Lsn {
+        let unknown_clock = ClockReport { unix_time: Duration::ZERO, trust: ClockTrust::Doubtful };
+        writer.set_clock(self.find_median(writer).unwrap_or(unknown_clock));
+        writer.append(payload)
+    }
+
+    fn find_median(&self, writer: &Writer) -> Option<ClockReport> {
+        self.clocks.borrow().find_median(writer.list_replicas(), read_uptime(), read_unix_time())
+    }
+}
