@@ -1,1 +1,39 @@
 //! Executes physical plans: operators, writes, PL/pgSQL and DDL.
+//!
+//! [`compile`] binds a parsed statement against a catalog. [`execute()`] plans it with the database's
+//! statistics, translates the physical plan to immutable nodes, and runs an operator for each node
+//! against the [`Host`]. See `journal/executor.md`.
+
+#![allow(dead_code, unused_imports, reason = "DDL and triggers are not connected yet")]
+
+mod aggregate;
+mod compiler;
+mod ddl;
+mod environment;
+mod execute;
+mod execution;
+mod expression;
+mod host;
+mod notification;
+mod operator;
+mod plan;
+mod procedural;
+mod registers;
+mod rows;
+mod state;
+mod statement;
+mod table_schema;
+pub mod testing;
+mod write;
+
+pub use celldb_sql_catalog::ResultColumn;
+pub use environment::create_context;
+pub use execute::{Portal, execute, explain, run_deferred_constraints};
+pub use host::{Host, PageReads, RaiseLevel, RowSink};
+pub use plan::{
+    CommandTag, Plan, PlanCache, compile, compile_row_insert, compile_row_insert_completion,
+    is_data_statement,
+};
+pub use rows::{WorkLimits, WorkSpace};
+pub use state::{ExecutorState, TransactionState};
+pub use table_schema::create_table_schema;

@@ -120,7 +120,7 @@ impl Scalar {
         visit_operands!(&self.kind, visit, iter)
     }
 
-    pub(crate) fn visit_operands_mut(&mut self, visit: &mut dyn FnMut(&mut Scalar)) {
+    pub fn visit_operands_mut(&mut self, visit: &mut dyn FnMut(&mut Scalar)) {
         visit_operands!(&mut self.kind, visit, iter_mut)
     }
 

@@ -21,6 +21,29 @@ pub fn compare_values(
     })
 }
 
+/// Returns whether [`compare_values`] would find the values equal. Null equals null.
+#[inline]
+pub fn are_equal(left: &Value, right: &Value, data_type: Type) -> bool {
+    match (left, right) {
+        (Value::Int(left), Value::Int(right)) => left == right,
+        (Value::Text(left), Value::Text(right)) if data_type != Type::Bpchar => left == right,
+        _ => are_equal_by_type(left, right, data_type),
+    }
+}
+
+fn are_equal_by_type(left: &Value, right: &Value, data_type: Type) -> bool {
+    match (data_type, left, right) {
+        (Type::Bpchar, Value::Text(left), Value::Text(right)) => {
+            left.trim_end_matches(' ') == right.trim_end_matches(' ')
+        }
+        (Type::Array(element), Value::Array(left), Value::Array(right)) => {
+            let is_equal = |(left, right)| are_equal(left, right, element.get_type());
+            left.len() == right.len() && left.iter().zip(right).all(is_equal)
+        }
+        _ => compare_untyped(left, right).is_eq(),
+    }
+}
+
 fn compare_by_type(
     left: &Value,
     right: &Value,

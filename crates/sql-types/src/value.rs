@@ -176,7 +176,7 @@ impl From<&str> for Value {
 
 /// Fails with 54000 if an array would have too many elements.
 #[inline]
-pub(crate) fn check_element_count(element_count: usize) -> SqlResult<()> {
+pub fn check_element_count(element_count: usize) -> SqlResult<()> {
     const MAX_ELEMENT_COUNT: usize = 1 << 21;
     if element_count > MAX_ELEMENT_COUNT {
         return Err(sql_error!(

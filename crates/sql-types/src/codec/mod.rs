@@ -3,5 +3,6 @@
 pub(crate) mod binary;
 pub(crate) mod collation;
 mod composite;
+pub(crate) mod spill;
 pub(crate) mod storage;
 pub(crate) mod text;

@@ -105,7 +105,7 @@ impl Numeric {
     }
 
     /// Returns the number of fractional digits of a finite value.
-    pub(crate) fn get_scale(&self) -> Option<i32> {
+    pub fn get_scale(&self) -> Option<i32> {
         self.as_decimal().map(|decimal| decimal.scale)
     }
 
@@ -127,6 +127,12 @@ impl Numeric {
     #[inline]
     pub(crate) fn is_large(&self) -> bool {
         matches!(self.0, Finite(Decimal { coefficient: Coefficient::Large(_), .. }))
+    }
+
+    /// Returns the arguments of [`from_scaled`](Self::from_scaled) for an ordinary number.
+    #[inline]
+    pub(crate) fn to_short(&self) -> Option<(i64, u8)> {
+        self.as_decimal()?.as_short()
     }
 
     pub(crate) fn is_finite(&self) -> bool {
@@ -227,7 +233,7 @@ impl Numeric {
     /// Adds `other` if that needs no rescaling and no allocation, as in the sum of a money column.
     /// Returns whether it did.
     #[inline]
-    pub(crate) fn try_add_in_place(&mut self, other: &Self) -> bool {
+    pub fn try_add_in_place(&mut self, other: &Self) -> bool {
         if let (Finite(left), Finite(right)) = (&mut self.0, &other.0)
             && left.scale == right.scale
             && let (Coefficient::Small(sum), Coefficient::Small(addend)) =

@@ -113,6 +113,31 @@ impl Value {
         run_with_cost(Cost::of_copies(std::slice::from_ref(self)), || self.clone())
     }
 
+    /// Replaces the value with a [`copy`](Self::copy) of `source`. A string reuses its buffer.
+    #[inline(always)]
+    pub fn assign(&mut self, source: &Self) {
+        match (&mut *self, source) {
+            (Value::Int(target), Value::Int(source)) => *target = *source,
+            _ => self.assign_by_type(source),
+        }
+    }
+
+    fn assign_by_type(&mut self, source: &Self) {
+        const MAX_REUSED_BYTES: usize = 4096;
+        match (&mut *self, source) {
+            (Value::Numeric(target), Value::Numeric(source)) => *target = source.clone(),
+            (Value::Timestamptz(target), Value::Timestamptz(source)) => *target = *source,
+            (Value::Text(target), Value::Text(source)) if source.len() <= MAX_REUSED_BYTES => {
+                target.clear();
+                target.push_str(source);
+            }
+            _ => {
+                self.discard_long_array();
+                *self = source.copy();
+            }
+        }
+    }
+
     /// Empties a long array, whose elements are then dropped on another thread.
     #[inline(always)]
     pub fn discard_long_array(&mut self) {

@@ -1,0 +1,101 @@
+//! Translates a physical plan to nodes, which hold the programs of its expressions.
+
+use std::sync::Arc;
+
+use celldb_sql_binder::CompileContext;
+use celldb_sql_binder::tree::Expr;
+use celldb_sql_catalog::{Catalog, Oid, Table};
+use celldb_sql_planner::plan::{Definitions, ExpressionPlan, Scalar, Slot};
+use celldb_sql_planner::{NoStatistics, PlanOptions, PlanRequest};
+use celldb_sql_types::{SqlResult, Type, Value};
+use celldb_transaction::TableSchema;
+
+use crate::expression::{Evaluation, Program, ProgramBuilder};
+use crate::operator::Profile;
+use crate::registers::{Register, RegisterLayout};
+use crate::table_schema::create_table_schema;
+
+pub(crate) struct Compiler<'a> {
+    pub catalog: &'a Arc<Catalog>,
+    pub definitions: &'a Definitions,
+    pub layout: RegisterLayout,
+    /// No call of the statement can change a setting.
+    pub has_fixed_settings: bool,
+    /// If present, it gets counters for each node.
+    pub profile: Option<&'a mut Profile>,
+    /// The table and the row id of each lock so far that has `SKIP LOCKED`.
+    pub skipping_locks: Vec<(Oid, Slot)>,
+    pub schemas: Vec<Arc<TableSchema>>,
+}
+
+impl<'a> Compiler<'a> {
+    pub fn new(definitions: &'a Definitions, catalog: &'a Arc<Catalog>) -> Self {
+        Self {
+            catalog,
+            definitions,
+            layout: RegisterLayout::new(definitions.slot_types.len()),
+            has_fixed_settings: false,
+            profile: None,
+            skipping_locks: Vec::new(),
+            schemas: Vec::new(),
+        }
+    }
+
+    pub fn get_type(&self, slot: Slot) -> Type {
+        self.definitions.slot_types[slot.get_index()]
+    }
+
+    pub fn get_types<'s>(&self, slots: impl IntoIterator<Item = &'s Slot>) -> Box<[Type]> {
+        slots.into_iter().map(|&slot| self.get_type(slot)).collect()
+    }
+
+    pub fn get_table_schema(&mut self, table_id: Oid) -> SqlResult<Arc<TableSchema>> {
+        if let Some(schema) = self.schemas.iter().find(|schema| schema.id == table_id) {
+            return Ok(Arc::clone(schema));
+        }
+        let schema = create_table_schema(self.catalog.get_table(table_id)?, self.catalog)?;
+        self.schemas.push(Arc::clone(&schema));
+        Ok(schema)
+    }
+
+    /// Returns a register that always has `value`.
+    pub fn add_constant(&mut self, value: Value) -> Register {
+        let register = self.layout.allocate(1);
+        self.layout.set_constant(register, value);
+        register
+    }
+
+    pub fn create_builder(&mut self) -> ProgramBuilder<'_> {
+        ProgramBuilder::new(&mut self.layout, &self.definitions.subplans, self.has_fixed_settings)
+    }
+
+    pub fn compile_value(&mut self, scalar: &Scalar) -> Evaluation {
+        self.create_builder().finish_with_result(scalar)
+    }
+
+    pub fn compile_conditions(&mut self, conditions: &[Scalar]) -> Program {
+        let mut builder = self.create_builder();
+        conditions.iter().for_each(|condition| builder.add_condition(condition));
+        builder.finish()
+    }
+
+    pub fn compile_projection(&mut self, projection: &[(Slot, Scalar)]) -> Program {
+        let mut builder = self.create_builder();
+        for (slot, scalar) in projection {
+            builder.add_assignment(scalar, slot.get_index());
+        }
+        builder.finish()
+    }
+}
+
+/// Plans expressions that read no table, but may read a row of `table`.
+pub(crate) fn plan_expressions(
+    expressions: &[Expr],
+    table: Option<&Table>,
+    catalog: &Catalog,
+) -> SqlResult<ExpressionPlan> {
+    let (context, options) = (&CompileContext::new(catalog), PlanOptions::default());
+    let request =
+        PlanRequest { catalog, context, statistics: &NoStatistics, parameters: &[], options };
+    celldb_sql_planner::plan_expressions(&Vec::from_iter(expressions), table, &request)
+}

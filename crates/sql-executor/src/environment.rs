@@ -1,0 +1,130 @@
+//! The surroundings of a running statement.
+
+use std::sync::Arc;
+
+use celldb_sql_binder::routine::Callee;
+use celldb_sql_binder::{SessionHost, create_context_snapshot};
+use celldb_sql_catalog::{Catalog, Function, Oid, Sequence};
+use celldb_sql_parser::ast::ChannelCommand;
+use celldb_sql_types::{
+    CaseMapping, Context, ContextSnapshot, EnumType, RowIterator, SqlError, SqlResult, TimeContext,
+    TimeZone, Timestamp, Value,
+};
+use celldb_transaction::{Command, RowStore};
+
+use crate::{ExecutorState, Host, ddl, procedural};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Environment<'a> {
+    pub catalog: &'a Arc<Catalog>,
+    pub host: &'a dyn Host,
+    pub store: &'a dyn RowStore,
+    pub state: &'a ExecutorState,
+    /// Absent outside a query or a modification, and in one that cannot reach a table.
+    pub command: Option<&'a Command>,
+}
+
+impl<'a> Environment<'a> {
+    pub fn new(catalog: &'a Arc<Catalog>, host: &'a dyn Host) -> Self {
+        let (store, state) = (host.get_row_store(), host.get_executor_state());
+        Self { catalog, host, store, state, command: None }
+    }
+
+    pub fn get_command(&self) -> SqlResult<&'a Command> {
+        self.command.ok_or_else(|| SqlError::internal("a table was accessed outside a command"))
+    }
+}
+
+/// Returns the context that the row store's own methods need, outside [`execute`](crate::execute).
+pub fn create_context<'a>(catalog: &'a Arc<Catalog>, host: &'a dyn Host) -> impl Context + 'a {
+    Environment::new(catalog, host)
+}
+
+impl celldb_sql_binder::Environment for Environment<'_> {
+    fn get_catalog(&self) -> &Catalog {
+        self.catalog
+    }
+
+    fn get_host(&self) -> &dyn SessionHost {
+        self.host
+    }
+
+    fn call_user_function(&self, callee: &Callee, arguments: &[Value]) -> SqlResult<Value> {
+        procedural::call_for_value(callee, arguments, self)
+    }
+
+    fn open_user_function(&self, callee: &Callee, arguments: Vec<Value>) -> SqlResult<RowIterator> {
+        procedural::call_for_rows(callee, arguments, self)
+    }
+
+    fn get_trigger_depth(&self) -> u32 {
+        self.state.procedural.get_trigger_depth()
+    }
+
+    fn get_setting(&self, name: &str) -> Option<String> {
+        let is_search_path = name.eq_ignore_ascii_case("search_path");
+        let own_value =
+            is_search_path.then(|| self.state.procedural.find_search_path(self.catalog));
+        own_value.flatten().or_else(|| self.host.get_setting(name))
+    }
+
+    fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String> {
+        self.state.procedural.settings.set_setting(self.host, name, value, is_local)
+    }
+
+    fn check_sequence_use(&self, sequence: &Sequence, is_assignment: bool) -> SqlResult<()> {
+        self.state.check_sequence_use(sequence, is_assignment)
+    }
+
+    fn check_function_support(&self, function: &Function) -> SqlResult<()> {
+        procedural::check_function_support(function, self)
+    }
+
+    fn list_reload_failures(&self) -> SqlResult<Vec<String>> {
+        ddl::list_reload_failures(self)
+    }
+
+    fn send_notification(&self, channel: String, payload: String) -> SqlResult<()> {
+        self.state.add_channel_command(ChannelCommand::Notify { channel, payload })
+    }
+
+    fn measure_size(&self, relation_id: Option<Oid>) -> SqlResult<i64> {
+        self.host.measure_size(relation_id)
+    }
+}
+
+impl TimeContext for Environment<'_> {
+    fn get_time_zone(&self) -> TimeZone {
+        self.host.get_time_zone()
+    }
+
+    fn get_transaction_time(&self) -> Timestamp {
+        self.host.get_transaction_time()
+    }
+}
+
+impl Context for Environment<'_> {
+    fn get_statement_time(&self) -> Timestamp {
+        self.host.get_statement_time()
+    }
+
+    fn get_clock_time(&self) -> Timestamp {
+        self.host.get_clock_time()
+    }
+
+    fn fill_random_bytes(&self, bytes: &mut [u8]) {
+        self.host.fill_random(bytes);
+    }
+
+    fn get_case_mapping(&self) -> CaseMapping {
+        self.catalog.get_settings().get_case_mapping()
+    }
+
+    fn find_enum(&self, oid: u32) -> Option<&EnumType> {
+        self.catalog.find_enum(oid)
+    }
+
+    fn create_snapshot(&self) -> ContextSnapshot {
+        create_context_snapshot(self)
+    }
+}

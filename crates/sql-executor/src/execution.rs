@@ -1,0 +1,121 @@
+//! What all operators and programs of one execution share.
+
+use std::cell::{Cell, RefCell, RefMut};
+use std::ops::Deref;
+use std::rc::Rc;
+
+use celldb_sql_planner::plan::Callee;
+use celldb_sql_types::{Context, SqlError, SqlResult, Value};
+
+use crate::compiler::Compiler;
+use crate::environment::Environment;
+use crate::expression::ProgramHost;
+use crate::operator::{CommonTableNode, CommonTableRows, SubplanCall, SubplanNode, WorkTables};
+use crate::registers::RegisterLayout;
+use crate::rows::WorkSpace;
+use crate::write::StatementEvents;
+
+/// The parts of a compiled plan to which its nodes and programs refer by index.
+pub(crate) struct SharedNodes {
+    pub layout: RegisterLayout,
+    subplans: Box<[Option<SubplanNode>]>,
+    pub common_tables: Box<[Option<CommonTableNode>]>,
+}
+
+pub(crate) struct SharedState<'p> {
+    subplans: Vec<Option<Box<dyn SubplanCall + 'p>>>,
+    common_tables: Vec<Option<Box<dyn CommonTableRows + 'p>>>,
+    work_tables: WorkTables,
+    pub events: StatementEvents,
+    /// The rows that all scans have read, before their filters.
+    pub read_row_count: Cell<u64>,
+}
+
+pub(crate) struct Execution<'e> {
+    pub environment: Environment<'e>,
+    pub shared: &'e SharedState<'e>,
+}
+
+impl Compiler<'_> {
+    pub fn finish(mut self) -> SqlResult<SharedNodes> {
+        let definitions = self.definitions;
+        Ok(SharedNodes {
+            subplans: (definitions.subplans.iter())
+                .map(|plan| plan.as_ref().map(|plan| self.compile_subplan(plan)).transpose())
+                .collect::<SqlResult<_>>()?,
+            common_tables: (definitions.common_tables.iter())
+                .map(|table| {
+                    table.as_ref().map(|table| self.compile_common_table(table)).transpose()
+                })
+                .collect::<SqlResult<_>>()?,
+            layout: self.layout,
+        })
+    }
+}
+
+impl SharedNodes {
+    pub fn create_state(&self) -> SharedState<'_> {
+        SharedState {
+            subplans: self
+                .subplans
+                .iter()
+                .map(|node| Some(node.as_ref()?.create_state()))
+                .collect(),
+            common_tables: self
+                .common_tables
+                .iter()
+                .map(|node| Some(node.as_ref()?.create_state()))
+                .collect(),
+            work_tables: WorkTables::default(),
+            events: StatementEvents::default(),
+            read_row_count: Cell::new(0),
+        }
+    }
+}
+
+impl<'e> Deref for Execution<'e> {
+    type Target = Environment<'e>;
+
+    fn deref(&self) -> &Environment<'e> {
+        &self.environment
+    }
+}
+
+impl Execution<'_> {
+    pub fn get_space(&self) -> &Rc<WorkSpace> {
+        &self.state.space
+    }
+
+    pub fn get_work_tables(&self) -> &WorkTables {
+        &self.shared.work_tables
+    }
+
+    pub fn get_common_table(&self, index: usize) -> SqlResult<&dyn CommonTableRows> {
+        let table = self.shared.common_tables[index].as_deref();
+        table.ok_or_else(|| SqlError::internal(format!("the plan has no common table {index}")))
+    }
+}
+
+impl ProgramHost for Execution<'_> {
+    fn get_context(&self) -> &dyn Context {
+        &self.environment
+    }
+
+    #[inline]
+    fn call_routine(&self, callee: &Callee, arguments: &[Value]) -> SqlResult<Value> {
+        callee.call(arguments, &self.environment)
+    }
+
+    fn call_subplan(&self, index: usize, registers: &mut [Value]) -> SqlResult<Value> {
+        match &self.shared.subplans[index] {
+            Some(subplan) => subplan.call(registers, self),
+            None => Err(SqlError::internal(format!("the plan has no subplan {index}"))),
+        }
+    }
+}
+
+pub(crate) fn borrow_state<T>(state: &RefCell<T>) -> SqlResult<RefMut<'_, T>> {
+    state
+        .try_borrow_mut()
+        .map_err(|_| SqlError::internal("a subplan or a common table depends on itself"))
+}

@@ -1,0 +1,277 @@
+//! Translates expressions to steps.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use celldb_sql_binder::routine::Routine;
+use celldb_sql_planner::plan::{Callee, Comparison, Scalar, ScalarKind, Subplan};
+use celldb_sql_types::{Type, Value, Volatility, count_steps};
+
+use super::program::{Arithmetic, ArithmeticOperator, REJECT, Step, Test};
+use super::{Evaluation, Program};
+use crate::registers::{Register, RegisterLayout};
+
+/// Builds one program. Until it is finished, each `jump` is an index into `labels`.
+pub(crate) struct ProgramBuilder<'a> {
+    pub(super) layout: &'a mut RegisterLayout,
+    subplans: &'a [Option<Subplan>],
+    /// No call of the statement can change a setting, so stable built-in functions are invariant.
+    has_fixed_settings: bool,
+    pub(super) steps: Vec<Step>,
+    labels: Vec<usize>,
+    /// The steps being added run once per execution.
+    is_in_invariant: bool,
+}
+
+impl<'a> ProgramBuilder<'a> {
+    pub(super) const REJECT_LABEL: usize = 0;
+
+    pub fn new(
+        layout: &'a mut RegisterLayout,
+        subplans: &'a [Option<Subplan>],
+        has_fixed_settings: bool,
+    ) -> Self {
+        let (steps, labels) = (Vec::new(), vec![REJECT]);
+        Self { layout, subplans, has_fixed_settings, steps, labels, is_in_invariant: false }
+    }
+
+    pub fn finish(mut self) -> Program {
+        for jump in self.steps.iter_mut().filter_map(Step::get_jump_mut) {
+            *jump = self.labels[*jump];
+        }
+        Program { steps: self.steps.into() }
+    }
+
+    pub fn finish_with_result(mut self, scalar: &Scalar) -> Evaluation {
+        let result = self.add_value(scalar);
+        Evaluation { program: self.finish(), result }
+    }
+
+    pub(super) fn create_label(&mut self) -> usize {
+        self.labels.push(REJECT);
+        self.labels.len() - 1
+    }
+
+    pub(super) fn define_label(&mut self, label: usize) {
+        self.labels[label] = self.steps.len();
+    }
+
+    /// Returns the register that has the value of `scalar`. The caller must not write it.
+    pub fn add_value(&mut self, scalar: &Scalar) -> Register {
+        match scalar.kind {
+            ScalarKind::Slot(slot) => slot.get_index(),
+            ScalarKind::Parameter(index)
+                if let Some(register) = self.layout.find_parameter(index) =>
+            {
+                register
+            }
+            _ => {
+                let register = self.layout.allocate(1);
+                self.fill_private_register(scalar, register);
+                register
+            }
+        }
+    }
+
+    /// Like [`add_value`](Self::add_value), for consecutive registers.
+    pub fn add_values<'s>(
+        &mut self,
+        scalars: impl IntoIterator<Item = &'s Scalar, IntoIter: ExactSizeIterator>,
+    ) -> Range<Register> {
+        let mut scalars = scalars.into_iter();
+        let count = scalars.len();
+        if count == 1
+            && let Some(scalar) = scalars.next()
+        {
+            let register = self.add_value(scalar);
+            return register..register + 1;
+        }
+        let first = self.layout.allocate(count);
+        scalars
+            .zip(first..)
+            .for_each(|(scalar, target)| self.fill_private_register(scalar, target));
+        first..first + count
+    }
+
+    /// Nothing else writes `target`, so a value that never changes is stored only once.
+    fn fill_private_register(&mut self, scalar: &Scalar, target: Register) {
+        match &scalar.kind {
+            ScalarKind::Constant(value) => self.layout.set_constant(target, value.copy()),
+            ScalarKind::Parameter(index) if self.layout.find_parameter(*index).is_none() => {
+                self.layout.set_parameter(target, *index);
+            }
+            _ if !self.is_in_invariant && self.is_invariant(scalar) => {
+                self.add_once(target, |builder| builder.add_assignment(scalar, target));
+            }
+            _ => self.add_assignment(scalar, target),
+        }
+    }
+
+    /// The steps that `add_steps` adds are skipped once they have stored a non-null value in `target`.
+    pub(super) fn add_once(&mut self, target: Register, add_steps: impl FnOnce(&mut Self)) {
+        let jump = self.create_label();
+        self.steps.push(Step::JumpIfNull { source: target, is_null: false, jump });
+        let was_in_invariant = std::mem::replace(&mut self.is_in_invariant, true);
+        add_steps(self);
+        self.is_in_invariant = was_in_invariant;
+        self.define_label(jump);
+    }
+
+    /// Returns whether `scalar` has no side effect, and the same value throughout an execution.
+    pub(super) fn is_invariant(&self, scalar: &Scalar) -> bool {
+        match &scalar.kind {
+            ScalarKind::Constant(_) | ScalarKind::Parameter(_) => true,
+            ScalarKind::Call { callee, arguments } => {
+                let limit = if self.has_fixed_settings {
+                    Volatility::Stable
+                } else {
+                    Volatility::Immutable
+                };
+                callee.volatility <= limit
+                    && callee.get_user_function_id().is_none()
+                    && arguments.iter().rev().all(|argument| self.is_invariant(argument))
+            }
+            _ => false,
+        }
+    }
+
+    pub(super) fn add_load(&mut self, value: Value, target: Register) {
+        self.steps.push(Step::Load { value: Box::new(value), target });
+    }
+
+    /// Computes `scalar`, which must not read `target`, into `target`.
+    pub fn add_assignment(&mut self, scalar: &Scalar, target: Register) {
+        // A cancellation also fails the next call, which can report it.
+        count_steps(1).ok();
+        let step = match &scalar.kind {
+            ScalarKind::Constant(value) => return self.add_load(value.copy(), target),
+            ScalarKind::Slot(slot) if slot.get_index() == target => return,
+            ScalarKind::Slot(_) | ScalarKind::Parameter(_) => {
+                Step::Copy { source: self.add_value(scalar), target }
+            }
+            ScalarKind::Call { callee, arguments } => {
+                return self.add_call(callee, arguments, target);
+            }
+            ScalarKind::Compare { operator, left, right } => {
+                Step::Compare { test: self.add_test(*operator, left, right), target }
+            }
+            ScalarKind::CompareRows { operator, left, right } => {
+                return self.add_row_comparison(*operator, left, right, target);
+            }
+            ScalarKind::IsDistinct { left, right } => {
+                let data_type = left.data_type;
+                let (left, right) = (self.add_value(left), self.add_value(right));
+                Step::IsDistinct { left, right, data_type, target }
+            }
+            ScalarKind::And(operands) => {
+                return self.add_combination(false, operands, target, Self::add_value);
+            }
+            ScalarKind::Or(operands) => {
+                return self.add_combination(true, operands, target, Self::add_value);
+            }
+            ScalarKind::Not(operand) => Step::Not { source: self.add_value(operand), target },
+            ScalarKind::IsNull(operand) => Step::IsNull { source: self.add_value(operand), target },
+            ScalarKind::IsBoolean { operand, value } => {
+                Step::IsBoolean { source: self.add_value(operand), value: *value, target }
+            }
+            ScalarKind::InList { operand, list } => return self.add_in_list(operand, list, target),
+            ScalarKind::InArray { operand, array } => {
+                return self.add_in_array(operand, array, target);
+            }
+            ScalarKind::Case { operand, branches, otherwise } => {
+                return self.add_case(operand.as_deref(), branches, otherwise, target);
+            }
+            ScalarKind::Coalesce(operands) => {
+                let jump = self.create_label();
+                for operand in operands {
+                    self.add_assignment(operand, target);
+                    self.steps.push(Step::JumpIfNull { source: target, is_null: false, jump });
+                }
+                return self.define_label(jump);
+            }
+            ScalarKind::Subplan { index, arguments, .. } => {
+                // An argument may call the same subplan, so none is stored before all are known.
+                let sources: Vec<_> = arguments.iter().map(|value| self.add_value(value)).collect();
+                let parameters = self.subplans[*index].iter().flat_map(|plan| &plan.parameters);
+                for (source, parameter) in sources.into_iter().zip(parameters) {
+                    self.steps.push(Step::Copy { source, target: parameter.get_index() });
+                }
+                Step::CallSubplan { index: *index, target }
+            }
+        };
+        self.steps.push(step);
+    }
+
+    fn add_call(&mut self, callee: &Arc<Callee>, arguments: &[Scalar], target: Register) {
+        if self.try_add_array_search(callee, arguments, target) {
+            return;
+        }
+        let callee = Arc::clone(callee);
+        let step = match arguments {
+            [left, right] if let Some((operator, unused_bit_count)) = find_arithmetic(&callee) => {
+                let (left, right) = (self.add_value(left), self.add_value(right));
+                let operation = Arithmetic { operator, left, right, unused_bit_count };
+                Step::Arithmetic { operation, callee, target }
+            }
+            [operand] if is_cast_of_integer_to_numeric(&callee) => {
+                Step::IntegerToNumeric { source: self.add_value(operand), target }
+            }
+            _ => Step::Call { callee, arguments: self.add_values(arguments), target },
+        };
+        self.steps.push(step);
+    }
+
+    fn add_case(
+        &mut self,
+        operand: Option<&Scalar>,
+        branches: &[(Scalar, Scalar)],
+        otherwise: &Scalar,
+        target: Register,
+    ) {
+        let operand = operand.map(|operand| (self.add_value(operand), operand.data_type));
+        let end = self.create_label();
+        for (condition, result) in branches {
+            let jump = self.create_label();
+            match operand {
+                Some((left, data_type)) => {
+                    let right = self.add_value(condition);
+                    let test = Test::new(Comparison::Equal, left, right, data_type);
+                    self.steps.push(Step::JumpUnless { test, jump });
+                }
+                None => self.add_branch(condition, jump),
+            }
+            self.add_assignment(result, target);
+            self.steps.push(Step::Jump { jump: end });
+            self.define_label(jump);
+        }
+        self.add_assignment(otherwise, target);
+        self.define_label(end);
+    }
+}
+
+/// Also returns [`Arithmetic::unused_bit_count`].
+fn find_arithmetic(callee: &Callee) -> Option<(ArithmeticOperator, u32)> {
+    let Routine::Operator(function) = callee.routine else { return None };
+    let unused_bit_count = match function.parameter_types {
+        [Type::Int2, Type::Int2] => 48,
+        [Type::Int4, Type::Int4] => 32,
+        [Type::Int8, Type::Int8] | [Type::Numeric, Type::Numeric] => 0,
+        _ => return None,
+    };
+    let operator = match function.name {
+        "+" => ArithmeticOperator::Add,
+        "-" => ArithmeticOperator::Subtract,
+        "*" => ArithmeticOperator::Multiply,
+        "/" => ArithmeticOperator::Divide,
+        "%" => ArithmeticOperator::Remainder,
+        _ => return None,
+    };
+    Some((operator, unused_bit_count))
+}
+
+fn is_cast_of_integer_to_numeric(callee: &Callee) -> bool {
+    callee.get_name() == celldb_sql_binder::routine::internal::CAST.name
+        && callee.options.is_empty()
+        && callee.result_types == [Type::Numeric]
+        && matches!(callee.argument_types[..], [source] if source.is_integer())
+}

@@ -1,0 +1,66 @@
+//! The interfaces through which a statement reaches its transaction, its session and its client.
+
+use celldb_sql_binder::SessionHost;
+use celldb_sql_catalog::{Catalog, CatalogWriter, Oid};
+pub use celldb_sql_parser::ast::procedural::RaiseLevel;
+use celldb_sql_planner::PlanOptions;
+use celldb_sql_types::{SqlError, SqlResult, Timestamp, Value};
+use celldb_transaction::RowStore;
+use std::sync::Arc;
+
+use crate::{ExecutorState, PlanCache};
+
+/// Any method may block. An error that a method returns ends the statement and reaches the caller
+/// of [`execute`](crate::execute) unchanged.
+pub trait Host: SessionHost {
+    fn get_row_store(&self) -> &dyn RowStore;
+    fn get_executor_state(&self) -> &ExecutorState;
+    /// Returns the cache that keeps the statements of functions.
+    fn get_plan_cache(&self) -> &PlanCache;
+
+    /// Returns the catalog with the transaction's changes, and the default search path.
+    fn load_catalog(&self) -> SqlResult<Arc<Catalog>>;
+    /// The writer's changes belong to the row store's transaction and savepoints.
+    fn get_catalog_writer(&self) -> &dyn CatalogWriter;
+
+    /// Sends the `message` of `RAISE` to the client with the severity `level`.
+    fn send_raised(&self, level: RaiseLevel, message: SqlError);
+    /// Returns the bytes of the table or index `relation_id`, or of the database if that is `None`.
+    fn measure_size(&self, relation_id: Option<Oid>) -> SqlResult<i64>;
+
+    /// Returns the approximate time, for the planner. Unlike the other times, it freezes no snapshot.
+    fn estimate_time(&self) -> Timestamp;
+
+    /// Returns counters that never decrease during a statement, for `EXPLAIN (BUFFERS)`.
+    fn count_page_reads(&self) -> PageReads {
+        PageReads::default()
+    }
+
+    fn get_plan_options(&self) -> PlanOptions {
+        PlanOptions::default()
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PageReads {
+    pub cached_count: u64,
+    pub fetched_count: u64,
+}
+
+/// Receives the result rows of a statement. It may block, and an error ends the statement.
+pub trait RowSink {
+    /// `row` has one value for each of [`Plan::get_columns`](crate::Plan::get_columns).
+    fn write_row(&mut self, row: &[Value]) -> SqlResult<()>;
+
+    /// Returns the number of rows after which a query stops. A modification runs to its end.
+    fn get_fetch_limit(&self) -> u64 {
+        u64::MAX
+    }
+}
+
+impl RowSink for Vec<Vec<Value>> {
+    fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
+        self.push(row.to_vec());
+        Ok(())
+    }
+}

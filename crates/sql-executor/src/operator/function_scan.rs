@@ -1,0 +1,119 @@
+//! Set-returning functions, in `FROM` and in the select list.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use celldb_sql_planner::plan::{Callee, PlanNode, SetCall, Slot};
+use celldb_sql_types::{RowIterator, SqlResult, Value, count_steps};
+
+use super::{BoxedNode, BoxedOperator, Node, Operator};
+use crate::compiler::Compiler;
+use crate::execution::Execution;
+use crate::expression::Program;
+use crate::registers::{Register, clear_registers, to_registers};
+
+/// For each input row, returns the rows of all calls side by side.
+struct SetCallsNode {
+    input: BoxedNode,
+    calls: Box<[Call]>,
+    ordinality: Option<Register>,
+}
+
+struct Call {
+    callee: Arc<Callee>,
+    program: Program,
+    arguments: Range<Register>,
+    columns: Box<[Register]>,
+}
+
+struct SetCalls<'p> {
+    node: &'p SetCallsNode,
+    input: BoxedOperator<'p>,
+    /// One for each call. It is absent after its last row.
+    iterators: Vec<Option<RowIterator>>,
+    /// The number of rows returned for the current input row.
+    row_count: i64,
+}
+
+impl Compiler<'_> {
+    pub(super) fn compile_set_calls(
+        &mut self,
+        input: Option<&PlanNode>,
+        calls: &[SetCall],
+        ordinality: Option<Slot>,
+    ) -> SqlResult<BoxedNode> {
+        let input = match input {
+            Some(input) => self.compile_node(input)?,
+            None => self.compile_values(&[], &[Vec::new()])?,
+        };
+        let compile_call = |call: &SetCall| {
+            let mut builder = self.create_builder();
+            Call {
+                callee: Arc::clone(&call.callee),
+                arguments: builder.add_values(&call.arguments),
+                program: builder.finish(),
+                columns: to_registers(&call.columns),
+            }
+        };
+        let calls = calls.iter().map(compile_call).collect();
+        Ok(Box::new(SetCallsNode { input, calls, ordinality: ordinality.map(Slot::get_index) }))
+    }
+}
+
+impl Node for SetCallsNode {
+    fn create_operator(&self) -> BoxedOperator<'_> {
+        let (input, iterators) = (self.input.create_operator(), Vec::new());
+        Box::new(SetCalls { node: self, input, iterators, row_count: 0 })
+    }
+}
+
+impl Call {
+    fn open_rows(&self, registers: &mut [Value], execution: &Execution) -> SqlResult<RowIterator> {
+        self.program.run(registers, execution)?;
+        let (arguments, environment) = (&registers[self.arguments.clone()], &execution.environment);
+        if self.callee.returns_set() {
+            return self.callee.open_rows(arguments.iter().map(Value::copy).collect(), environment);
+        }
+        Ok(Box::new(std::iter::once(Ok(vec![self.callee.call(arguments, environment)?]))))
+    }
+}
+
+impl Operator for SetCalls<'_> {
+    fn fetch_row(&mut self, registers: &mut [Value], execution: &Execution) -> SqlResult<bool> {
+        while self.row_count > 0 || self.input.fetch_row(registers, execution)? {
+            count_steps(1)?;
+            let mut has_row = false;
+            for (index, call) in self.node.calls.iter().enumerate() {
+                if self.row_count == 0 {
+                    self.iterators.push(Some(call.open_rows(registers, execution)?));
+                }
+                let iterator = &mut self.iterators[index];
+                let Some(row) = iterator.as_mut().and_then(Iterator::next) else {
+                    *iterator = None;
+                    clear_registers(registers, &call.columns);
+                    continue;
+                };
+                has_row = true;
+                for (&column, value) in call.columns.iter().zip(row?) {
+                    registers[column] = value;
+                }
+            }
+            if has_row {
+                self.row_count += 1;
+                if let Some(ordinality) = self.node.ordinality {
+                    registers[ordinality] = Value::Int(self.row_count);
+                }
+                return Ok(true);
+            }
+            self.iterators.clear();
+            self.row_count = 0;
+        }
+        Ok(false)
+    }
+
+    fn reset(&mut self) {
+        self.iterators.clear();
+        self.row_count = 0;
+        self.input.reset();
+    }
+}

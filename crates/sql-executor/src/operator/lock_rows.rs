@@ -1,0 +1,118 @@
+//! `FOR UPDATE` and its weaker forms.
+
+use std::sync::Arc;
+
+use celldb_sql_planner::plan::{LockStrength, PlanNode, RowLock, Scalar, WaitPolicy};
+use celldb_sql_types::{SqlResult, Value};
+use celldb_transaction::{LockMode, LockOutcome, RowLockRequest, TableSchema};
+
+use super::{BoxedNode, BoxedOperator, Node, Operator};
+use crate::compiler::Compiler;
+use crate::execution::Execution;
+use crate::expression::Program;
+use crate::registers::Register;
+
+struct LockRowsNode {
+    input: BoxedNode,
+    locks: Box<[Lock]>,
+    recheck: Program,
+}
+
+struct Lock {
+    table: Arc<TableSchema>,
+    row_id: Register,
+    request: RowLockRequest,
+    /// The index in the table and the register of each used column.
+    columns: Box<[(usize, Register)]>,
+}
+
+struct LockRows<'p> {
+    node: &'p LockRowsNode,
+    input: BoxedOperator<'p>,
+    /// The values of the input that newer versions have replaced.
+    replaced_values: Vec<(Register, Value)>,
+}
+
+impl Compiler<'_> {
+    pub(super) fn compile_lock_rows(
+        &mut self,
+        input: &PlanNode,
+        locks: &[RowLock],
+        recheck: &[Scalar],
+    ) -> SqlResult<BoxedNode> {
+        Ok(Box::new(LockRowsNode {
+            locks: locks.iter().map(|lock| self.compile_lock(lock)).collect::<SqlResult<_>>()?,
+            input: self.compile_node(input)?,
+            recheck: self.compile_conditions(recheck),
+        }))
+    }
+
+    fn compile_lock(&mut self, lock: &RowLock) -> SqlResult<Lock> {
+        let RowLock { table_id, row_id, strength, wait_policy, ref columns } = *lock;
+        let mode = match strength {
+            LockStrength::KeyShare => LockMode::KeyShare,
+            LockStrength::Share => LockMode::Share,
+            LockStrength::NoKeyUpdate => LockMode::NoKeyLock,
+            LockStrength::Update => LockMode::Update,
+        };
+        self.skipping_locks
+            .extend((wait_policy == WaitPolicy::SkipLocked).then_some((table_id, row_id)));
+        let used_columns = columns.iter().map(|&(index, _)| index).collect();
+        Ok(Lock {
+            table: self.get_table_schema(table_id)?,
+            row_id: row_id.get_index(),
+            request: RowLockRequest { mode, wait_policy, used_columns },
+            columns: columns.iter().map(|&(index, slot)| (index, slot.get_index())).collect(),
+        })
+    }
+}
+
+impl Node for LockRowsNode {
+    fn create_operator(&self) -> BoxedOperator<'_> {
+        let input = self.input.create_operator();
+        Box::new(LockRows { node: self, input, replaced_values: Vec::new() })
+    }
+}
+
+impl LockRows<'_> {
+    /// Returns whether the input's row is in the result.
+    fn lock_row(&mut self, registers: &mut [Value], execution: &Execution) -> SqlResult<bool> {
+        let (command, context) = (execution.get_command()?, &execution.environment);
+        for Lock { table, row_id, request, columns } in &self.node.locks {
+            let Some(row_id) = registers[*row_id].as_int() else { continue };
+            match execution.store.lock_row(command, table, row_id, *request, context)? {
+                LockOutcome::Locked(_) => {}
+                LockOutcome::Changed(row) => {
+                    for &(index, register) in columns {
+                        let old_value =
+                            std::mem::replace(&mut registers[register], row.values[index].copy());
+                        self.replaced_values.push((register, old_value));
+                    }
+                }
+                LockOutcome::Skipped | LockOutcome::AlreadyModified { .. } => return Ok(false),
+            }
+        }
+        Ok(self.replaced_values.is_empty() || self.node.recheck.test(registers, execution)?)
+    }
+}
+
+impl Operator for LockRows<'_> {
+    fn fetch_row(&mut self, registers: &mut [Value], execution: &Execution) -> SqlResult<bool> {
+        loop {
+            while let Some((register, value)) = self.replaced_values.pop() {
+                registers[register] = value;
+            }
+            if !self.input.fetch_row(registers, execution)? {
+                return Ok(false);
+            }
+            if self.lock_row(registers, execution)? {
+                return Ok(true);
+            }
+        }
+    }
+
+    fn reset(&mut self) {
+        self.replaced_values.clear();
+        self.input.reset();
+    }
+}

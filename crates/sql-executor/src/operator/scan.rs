@@ -1,0 +1,202 @@
+//! Scans of tables and indexes.
+
+use std::sync::Arc;
+
+use celldb_sql_planner::plan::{Slot, TableScan};
+use celldb_sql_types::{SqlResult, Value, count_steps};
+use celldb_transaction::{Cursor, KeyRange, ScanColumn, ScanSpec};
+
+use super::key_ranges::{RangeQueue, RangesNode};
+use super::read_filter::ReadFilter;
+use super::{BoxedNode, BoxedOperator, Node, Operator};
+use crate::compiler::Compiler;
+use crate::execution::Execution;
+use crate::expression::Program;
+use crate::registers::Register;
+use crate::table_schema::find_access_path;
+
+struct ScanNode {
+    spec: Arc<ScanSpec>,
+    row_id: Option<Register>,
+    ranges: RangesNode,
+    filter: Program,
+    read_filter: Option<ReadFilter>,
+    is_unique: bool,
+    skips_locked_rows: bool,
+}
+
+struct Scan<'p> {
+    node: &'p ScanNode,
+    cursor: Option<Cursor>,
+    /// Absent if there is only one range.
+    queue: Option<Box<RangeQueue>>,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Start,
+    InRange,
+    BetweenRanges,
+}
+
+impl Compiler<'_> {
+    pub(super) fn compile_scan(&mut self, scan: &TableScan) -> SqlResult<BoxedNode> {
+        let table = self.get_table_schema(scan.table_id)?;
+        let create_column = |&(column_index, slot): &(usize, Slot)| ScanColumn {
+            column_index,
+            output_index: slot.get_index(),
+        };
+        let columns = scan.columns.iter().map(create_column).collect();
+        let spec = ScanSpec { path: find_access_path(&table, scan.index_id)?, table, columns };
+        Ok(Box::new(ScanNode {
+            row_id: scan.row_id.map(Slot::get_index),
+            ranges: self.compile_ranges(scan, &spec),
+            spec: Arc::new(spec),
+            filter: self.compile_conditions(&scan.filter),
+            read_filter: ReadFilter::new(scan, self),
+            is_unique: scan.is_unique,
+            skips_locked_rows: self.skipping_locks.iter().any(|lock| Some(lock.1) == scan.row_id),
+        }))
+    }
+}
+
+impl Node for ScanNode {
+    fn create_operator(&self) -> BoxedOperator<'_> {
+        Box::new(Scan { node: self, cursor: None, queue: None, phase: Phase::Start })
+    }
+}
+
+impl ScanNode {
+    fn open_cursor<'c>(
+        &self,
+        cursor: &'c mut Option<Cursor>,
+        execution: &Execution,
+    ) -> SqlResult<&'c mut Cursor> {
+        if let Some(cursor) = cursor {
+            return Ok(cursor);
+        }
+        let cursor = cursor.insert(execution.store.open_cursor(
+            execution.get_command()?,
+            &self.spec,
+            None,
+        )?);
+        if self.skips_locked_rows {
+            cursor.set_skips_locked_rows();
+        }
+        Ok(cursor)
+    }
+}
+
+/// Returns `None` if no entry can equal `key`.
+fn create_equal_range(key: &[Value]) -> Option<KeyRange<&[Value]>> {
+    match key {
+        [] => Some(KeyRange::ALL),
+        _ => (!key.iter().any(Value::is_null)).then(|| KeyRange::from_prefix(key)),
+    }
+}
+
+impl Scan<'_> {
+    /// Returns whether there is another range.
+    fn seek_next_range(
+        &mut self,
+        registers: &mut [Value],
+        execution: &Execution,
+    ) -> SqlResult<bool> {
+        let (ScanNode { ranges, read_filter, .. }, context) = (self.node, &execution.environment);
+        let cursor = self.node.open_cursor(&mut self.cursor, execution)?;
+        if self.phase == Phase::Start {
+            ranges.program.run(registers, execution)?;
+            if let Some(filter) = read_filter
+                && execution.store.records_reads()
+            {
+                cursor.set_filter(Some(filter.bind_values(registers)));
+            }
+            if let Some(key) = ranges.equal_key.clone() {
+                let Some(range) = create_equal_range(&registers[key]) else { return Ok(false) };
+                return cursor.seek(range, ranges.direction, context).map(|()| true);
+            }
+            self.queue.get_or_insert_default().start(ranges, registers, context);
+        }
+        let Some(queue) = &mut self.queue else { return Ok(false) };
+        loop {
+            if let Some(range) = queue.take_range() {
+                return cursor.seek(range, ranges.direction, context).map(|()| true);
+            }
+            if !queue.fill_batch(ranges, registers, execution)? {
+                return Ok(false);
+            }
+            if queue.list_ranges().len() > 1 && cursor.may_block() {
+                cursor.prefetch_ranges(queue.list_ranges(), context)?;
+            }
+        }
+    }
+}
+
+impl Operator for Scan<'_> {
+    fn fetch_row(&mut self, registers: &mut [Value], execution: &Execution) -> SqlResult<bool> {
+        let node = self.node;
+        loop {
+            if let (Phase::InRange, Some(cursor)) = (self.phase, &mut self.cursor) {
+                while let Some(row_id) = cursor.fetch_row(registers, &execution.environment)? {
+                    count_steps(1)?;
+                    execution.shared.read_row_count.update(|count| count + 1);
+                    if let Some(register) = node.row_id {
+                        registers[register].assign(&Value::Int(row_id));
+                    }
+                    let is_match = node.filter.test(registers, execution)?;
+                    if node.is_unique {
+                        self.phase = Phase::BetweenRanges;
+                    }
+                    if is_match {
+                        return Ok(true);
+                    }
+                }
+                self.phase = Phase::BetweenRanges;
+            }
+            if !self.seek_next_range(registers, execution)? {
+                return Ok(false);
+            }
+            self.phase = Phase::InRange;
+        }
+    }
+
+    fn reset(&mut self) {
+        self.phase = Phase::Start;
+    }
+
+    fn may_block(&self) -> bool {
+        self.cursor.as_ref().is_some_and(Cursor::may_block)
+    }
+
+    fn prefetch_starts(
+        &mut self,
+        starts: &mut dyn FnMut(&mut [Value]) -> bool,
+        registers: &mut [Value],
+        execution: &Execution,
+    ) -> SqlResult<()> {
+        let (ranges, context) = (&self.node.ranges, &execution.environment);
+        let (mut queue, mut announced) = (RangeQueue::default(), Vec::new());
+        let copy_range = |range: KeyRange<&[Value]>| {
+            [range.start, range.end].map(|bound| bound.map(<[_]>::to_vec))
+        };
+        while ranges.find_skipped_key().is_none() && starts(registers) {
+            // The start itself reports the error, if it is ever reached.
+            if ranges.program.run(registers, execution).is_err() {
+                break;
+            }
+            if let Some(key) = ranges.equal_key.clone() {
+                announced.extend(create_equal_range(&registers[key]).map(copy_range));
+            } else {
+                queue.start(ranges, registers, context);
+                queue.fill_batch(ranges, registers, execution)?;
+                announced.extend(queue.list_ranges().map(copy_range));
+            }
+        }
+        let announced = announced.iter().map(|bounds| {
+            let [start, end] = bounds.each_ref().map(|bound| bound.as_ref().map(Vec::as_slice));
+            KeyRange { start, end }
+        });
+        self.node.open_cursor(&mut self.cursor, execution)?.prefetch_ranges(announced, context)
+    }
+}

@@ -1,0 +1,98 @@
+//! Fixes the meaning of a statement at the time when a session prepares it.
+
+use std::sync::Arc;
+
+use celldb_sql_parser::ast::Statement;
+use celldb_sql_types::{SqlResult, TimeContext, Type};
+
+use super::{Plan, PlanSource};
+use celldb_sql_binder::bind::{Parameters, Recording};
+use celldb_sql_binder::deparse::make_explicit;
+use celldb_sql_catalog::{Bindings, BoundLiteral, Catalog, Object};
+
+impl Plan {
+    /// Returns whether a literal gets its value from the time or the time zone of each execution.
+    pub fn has_time_literals(&self) -> bool {
+        self.has_time_literals
+    }
+
+    /// Returns whether another time, time zone or overload could give the statement's text another
+    /// meaning, by changing the value of a literal or the conversion of an argument.
+    pub fn has_implicit_conversions(&self) -> bool {
+        self.has_time_literals || self.has_converted_arguments
+    }
+
+    /// Returns `text`, from which the plan is compiled, with the conversions that it has in the
+    /// session `context` written out. Plans hold nothing of a session, and a prepared statement
+    /// outlives its plan and its node, so only its text can keep them.
+    pub fn write_conversions(&self, text: &str, context: &dyn TimeContext) -> SqlResult<String> {
+        let PlanSource::Statement(statement) = &self.source else { return Ok(text.to_owned()) };
+        make_explicit(
+            text,
+            &self.get_recording(statement)?.evaluate_time_literals(context)?,
+            &self.catalog,
+        )
+    }
+
+    /// Returns a plan for the newer `catalog` whose enum literals have the values that they have in
+    /// this one, or `None` if the statement's text gives its meaning. As in PostgreSQL, renaming a
+    /// label does not change a prepared statement until one of its relations changes.
+    pub fn keep_enum_values(&self, catalog: &Arc<Catalog>) -> SqlResult<Option<Arc<Plan>>> {
+        let is_changed = |id| self.catalog.get_object(id) != catalog.get_object(id);
+        let has_changed_enum = || {
+            let mut objects = self.catalog.get_objects();
+            objects.any(|object| matches!(object, Object::Enum(_)) && is_changed(object.get_id()))
+        };
+        let PlanSource::Statement(statement) = &self.source else { return Ok(None) };
+        if !self.is_data_statement()
+            || self.catalog.get_search_path() != catalog.get_search_path()
+            || (self.enum_literals.is_none() && !has_changed_enum())
+        {
+            return Ok(None);
+        }
+        let recorded = &self.get_recording(statement)?.bindings;
+        // An enum rewrites the text of the definitions that use its labels, so only columns count.
+        let is_replaced = |id| match catalog.get_object(id) {
+            Some(Object::Enum(_)) => false,
+            Some(_) => {
+                let list_columns = |catalog: &Catalog| -> Vec<_> {
+                    let columns = catalog.get_row_columns(id).into_iter();
+                    columns.map(|column| (column.name.clone(), column.get_type())).collect()
+                };
+                list_columns(&self.catalog) != list_columns(catalog)
+            }
+            None => self.catalog.get_object(id).is_some(),
+        };
+        let is_renamed = |literal: &BoundLiteral| {
+            let format = |catalog| literal.format(catalog, |oid, _| oid.to_string());
+            self.enum_literals.is_some() || format(&self.catalog) != format(catalog)
+        };
+        let mut literals = recorded.literals.clone();
+        literals.retain(|_, literal| {
+            matches!(literal, BoundLiteral::Names { data_type, .. }
+                if matches!(data_type.get_element_type().unwrap_or(*data_type), Type::Enum(_)))
+        });
+        if !literals.values().any(is_renamed) || recorded.list_object_ids().any(is_replaced) {
+            return Ok(None);
+        }
+        let bindings = Arc::new(Bindings { literals, ..Bindings::default() });
+        Self::with_bindings(Arc::clone(statement), &self.described_types, catalog, Some(bindings))
+            .map(|plan| Some(Arc::new(plan)))
+    }
+
+    fn get_recording(&self, statement: &Statement) -> SqlResult<&Recording> {
+        Ok(match self.recording.get() {
+            Some(recording) => recording,
+            None => {
+                let parameters =
+                    Parameters::new(&self.described_types).resolve_domains(&self.catalog);
+                // Binding may yield to another session that prepares the same statement.
+                let recording = Recording::create(&self.catalog, parameters, |binder| {
+                    binder.bindings = self.enum_literals.clone().unwrap_or_default();
+                    binder.bind_statement(statement)
+                })?;
+                self.recording.get_or_init(|| Box::new(recording))
+            }
+        })
+    }
+}

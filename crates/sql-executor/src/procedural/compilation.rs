@@ -1,0 +1,226 @@
+//! Compiles the SQL statements of a body.
+
+use std::sync::Arc;
+
+use celldb_sql_binder::bind::{Recording, Shape, Variable};
+use celldb_sql_binder::tree::{self, Expr, ExprKind, QueryBody, Select, Step};
+use celldb_sql_binder::{Binder, Parameters, TableUse};
+use celldb_sql_catalog::{Bindings, ResultColumn};
+use celldb_sql_parser::ast::Statement;
+use celldb_sql_parser::ast::procedural::{Body, Command, Embedded, Instruction};
+use celldb_sql_types::{CastContext, NO_TYPMOD, SqlError, SqlResult, Type, find_cast, sql_error};
+
+use super::cache::StatementKey;
+use super::{Interpreter, ResultKind};
+use crate::statement::{CompiledExpressions, DataStatement};
+
+pub(super) struct Compiled {
+    /// The statement is valid while the frame has these.
+    variables: Vec<Variable>,
+    search_path: Arc<[String]>,
+    pub statement: DataStatement,
+    /// The only output of a query that needs no operator and no command.
+    pub expression: Option<CompiledExpressions>,
+    pub columns: Arc<[ResultColumn]>,
+    pub tables: TableUse,
+    pub locks_rows: bool,
+    /// The fields of the only output, if that is a record and they are known.
+    pub fields: Arc<[ResultColumn]>,
+}
+
+pub(super) fn is_data_statement(statement: &Statement) -> bool {
+    matches!(
+        statement,
+        Statement::Query(_)
+            | Statement::Insert(_)
+            | Statement::Update(_)
+            | Statement::Delete(_)
+            | Statement::Merge(_)
+    )
+}
+
+fn find_expression(statement: &tree::Statement) -> Option<&[Expr]> {
+    let Step::Query(tree::Query { body: QueryBody::Select(select), .. }) = &statement.main else {
+        return None;
+    };
+    let [output] = &select.outputs[..] else { return None };
+    let is_bare = **select == Select { outputs: select.outputs.clone(), ..Select::default() };
+    let needs_operator = |part: &Expr| match &part.kind {
+        ExprKind::Call { callee, .. } => {
+            callee.returns_set() || callee.get_user_function_id().is_some()
+        }
+        kind => matches!(kind, ExprKind::Aggregate(_)) || part.is_window_call(),
+    };
+    let is_simple = !output.has_subquery() && !output.contains(&needs_operator);
+    (is_bare && is_simple && statement.table_locks.is_empty()).then_some(&select.outputs)
+}
+
+fn find_output_fields(binder: &Binder, statement: &tree::Statement) -> Arc<[ResultColumn]> {
+    let Step::Query(tree::Query { body: QueryBody::Select(select), .. }) = &statement.main else {
+        return Arc::default();
+    };
+    let [output @ Expr { data_type: Type::Record, .. }] = &select.outputs[..] else {
+        return Arc::default();
+    };
+    binder
+        .find_record_fields(output)
+        .iter()
+        .map(|(name, descriptor)| ResultColumn::from_type(name, *descriptor))
+        .collect()
+}
+
+pub(super) fn create_utility_error() -> SqlError {
+    SqlError::unsupported("a statement other than SELECT, INSERT, UPDATE or DELETE in a function")
+}
+
+/// Errors in a body have no position in the client's statement.
+pub(super) fn remove_position(mut error: SqlError) -> SqlError {
+    error.position = None;
+    error
+}
+
+impl Interpreter<'_> {
+    pub(super) fn compile(
+        &self,
+        statement: &Statement,
+        parameter_types: &[Type],
+        variables: &[Variable],
+        bindings: Option<&Arc<Bindings>>,
+    ) -> SqlResult<Compiled> {
+        let catalog = self.get_catalog();
+        let mut binder = Binder::new(catalog, Parameters::new(parameter_types));
+        binder.bindings = bindings.cloned().unwrap_or_default();
+        let bound = binder
+            .bind_with_variables(statement, variables, self.name_priority)
+            .map_err(remove_position)?;
+        binder.parameters.check_declared(parameter_types.len())?;
+        if !self.is_volatile
+            && (binder.findings.locks_rows || !binder.findings.tables.written.is_empty())
+        {
+            return Err(sql_error!(
+                FEATURE_NOT_SUPPORTED,
+                "writing or locking rows is not allowed in a non-volatile function"
+            ));
+        }
+        // A variable is no constant, so a call on it fails only when it is reached.
+        binder.findings.eager_calls.clear();
+        // If folding its constants fails, running the statement reports that.
+        let compile_expression = |outputs| CompiledExpressions::new(outputs, None, catalog).ok();
+        Ok(Compiled {
+            variables: variables.to_vec(),
+            expression: find_expression(&bound).and_then(compile_expression),
+            fields: find_output_fields(&binder, &bound),
+            locks_rows: binder.findings.locks_rows,
+            columns: bound.main.get_columns().into(),
+            statement: DataStatement::new(bound, &binder.findings, catalog)?,
+            tables: binder.findings.tables,
+            search_path: Arc::clone(catalog.get_search_path()),
+        })
+    }
+
+    pub(super) fn find_or_compile(&self, embedded: &Embedded) -> SqlResult<Arc<Compiled>> {
+        let variables = &self.frame.variables;
+        self.find_or_insert((self.cache_key, embedded.id), variables, || {
+            let bindings = self.bindings.as_ref();
+            self.compile(&embedded.statement, &self.list_input_types(), variables, bindings)
+        })
+    }
+
+    /// Returns the types of the variables that have a number.
+    fn list_input_types(&self) -> Vec<Type> {
+        let get_type = |input: &Variable| match input.shape {
+            Shape::Scalar(descriptor) => descriptor.data_type,
+            Shape::Row { .. } => Type::Record,
+        };
+        self.frame.variables[..self.frame.numbered_count].iter().map(get_type).collect()
+    }
+
+    pub(super) fn record_bindings(&self, query: &Embedded) -> SqlResult<Recording> {
+        let parameters = Parameters::new(&self.list_input_types());
+        Recording::create(self.get_catalog(), parameters, |binder| {
+            binder.bind_with_variables(&query.statement, &self.frame.variables, self.name_priority)
+        })
+    }
+
+    pub(super) fn find_or_insert(
+        &self,
+        key: StatementKey,
+        variables: &[Variable],
+        compile: impl FnOnce() -> SqlResult<Compiled>,
+    ) -> SqlResult<Arc<Compiled>> {
+        let catalog = self.get_catalog();
+        let cache = match self.cache_key.is_some() && !catalog.is_edited() {
+            true => &self.caller.host.get_plan_cache().function_statements,
+            false => &self.own_statements,
+        };
+        if let Some(compiled) = cache.find(catalog.get_hash(), key)
+            && compiled.variables == *variables
+            && compiled.search_path == *catalog.get_search_path()
+        {
+            return Ok(compiled);
+        }
+        let compiled = Arc::new(compile()?);
+        cache.insert(catalog.get_hash(), key, Arc::clone(&compiled));
+        Ok(compiled)
+    }
+
+    /// Checks that rows with `columns` can be the result. PL/pgSQL converts none of their values.
+    pub(super) fn check_result_columns(&self, columns: &[ResultColumn]) -> SqlResult<()> {
+        let is_accepted = |(actual, expected): (&ResultColumn, &ResultColumn)| match self.is_sql {
+            true => find_cast(actual.data_type, expected.data_type)
+                .is_some_and(|cast| cast.context <= CastContext::Assignment),
+            false => {
+                actual.get_type().get_oid() == expected.get_type().get_oid()
+                    && [NO_TYPMOD, actual.type_modifier].contains(&expected.type_modifier)
+            }
+        };
+        match (columns, self.is_sql) {
+            _ if columns.len() == self.result_columns.len()
+                && columns.iter().zip(&*self.result_columns).all(is_accepted) =>
+            {
+                Ok(())
+            }
+            ([ResultColumn { data_type: Type::Record, .. }], true) => {
+                Err(SqlError::unsupported("a row as the only output of a function's last query"))
+            }
+            (_, true) => Err(sql_error!(
+                INVALID_FUNCTION_DEFINITION,
+                "the function's last statement does not match its return type"
+            )),
+            (_, false) => Err(sql_error!(
+                DATATYPE_MISMATCH,
+                "structure of query does not match function result type"
+            )),
+        }
+    }
+
+    /// Returns the columns of a statement of a function, without running it.
+    pub(super) fn describe_embedded(&self, embedded: &Embedded) -> SqlResult<Arc<[ResultColumn]>> {
+        match &embedded.statement {
+            Statement::Channel(_) => Ok(Arc::default()),
+            statement if is_data_statement(statement) => {
+                Ok(Arc::clone(&self.find_or_compile(embedded)?.columns))
+            }
+            _ => Err(create_utility_error()),
+        }
+    }
+
+    pub(super) fn check_sql_body(&self, body: &Body) -> SqlResult<()> {
+        let mut columns = Arc::default();
+        for instruction in &body.block.instructions {
+            if let Instruction::Perform(embedded)
+            | Instruction::ReturnQuery(Command::Static(embedded)) = instruction
+            {
+                if !is_data_statement(&embedded.statement) {
+                    return Err(create_utility_error());
+                }
+                columns = Arc::clone(&self.find_or_compile(embedded)?.columns);
+            }
+        }
+        if self.result_kind == ResultKind::Nothing {
+            Ok(())
+        } else {
+            self.check_result_columns(&columns)
+        }
+    }
+}

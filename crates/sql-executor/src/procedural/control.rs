@@ -1,0 +1,414 @@
+//! Runs blocks and instructions.
+
+use celldb_sql_parser::ast::procedural::{Block, Command, Embedded, Instruction, LoopKind, Target};
+use celldb_sql_types::{SqlError, SqlResult, Type, Value, count_steps, sql_error};
+
+use super::statement::{Outcome, RowLimit};
+use super::{Interpreter, ResultKind};
+
+use celldb_sql_binder::routine::Callee;
+use celldb_sql_binder::routine::internal::{self, into_field_values};
+
+/// An instruction costs about as much as this many of the steps that `count_steps` counts.
+const STEPS_PER_INSTRUCTION: usize = 16;
+
+/// Where execution goes after an instruction.
+#[derive(Clone, Copy)]
+pub(super) enum Flow<'b> {
+    Next,
+    Exit { label: Option<&'b str>, is_continue: bool },
+    Return,
+}
+
+impl Interpreter<'_> {
+    pub(super) fn run_block<'b>(&mut self, block: &'b Block) -> SqlResult<Flow<'b>> {
+        let flow = self.run_in_scope(|interpreter| {
+            interpreter.frame.qualifier = block.label.as_deref().map(Into::into);
+            block
+                .declarations
+                .iter()
+                .try_for_each(|declaration| interpreter.declare_variable(declaration))?;
+            match block.handlers.is_empty() {
+                true => interpreter.run_instructions(&block.instructions),
+                false => interpreter.run_with_handlers(block),
+            }
+        })?;
+        Ok(match flow {
+            Flow::Exit { label: label @ Some(_), is_continue: false }
+                if label == block.label.as_deref() =>
+            {
+                Flow::Next
+            }
+            flow => flow,
+        })
+    }
+
+    /// Runs `run`, and then removes the variables that it has declared.
+    pub(super) fn run_in_scope<T>(&mut self, run: impl FnOnce(&mut Self) -> T) -> T {
+        let variable_count = self.frame.variables.len();
+        self.frame.qualifier = None;
+        let result = run(self);
+        self.frame.truncate(variable_count);
+        result
+    }
+
+    pub(super) fn run_instructions<'b>(
+        &mut self,
+        instructions: &'b [Instruction],
+    ) -> SqlResult<Flow<'b>> {
+        count_steps(STEPS_PER_INSTRUCTION)?;
+        for instruction in instructions {
+            count_steps(STEPS_PER_INSTRUCTION)?;
+            match self.run_instruction(instruction)? {
+                Flow::Next => {}
+                flow => return Ok(flow),
+            }
+        }
+        Ok(Flow::Next)
+    }
+
+    fn run_instruction<'b>(&mut self, instruction: &'b Instruction) -> SqlResult<Flow<'b>> {
+        let result = match instruction {
+            Instruction::Block(block) => return self.run_block(block),
+            Instruction::Branch { branches, otherwise } => {
+                return self.run_branch(branches, otherwise.as_deref());
+            }
+            Instruction::Loop { label, kind, instructions } => {
+                return self.run_in_scope(|interpreter| {
+                    interpreter.run_loop(label.as_deref(), kind, instructions)
+                });
+            }
+            Instruction::Exit { is_continue, label, condition } => {
+                let should_exit =
+                    condition.as_ref().map_or(Ok(true), |condition| self.test(condition))?;
+                return Ok(if should_exit {
+                    Flow::Exit { label: label.as_deref(), is_continue: *is_continue }
+                } else {
+                    Flow::Next
+                });
+            }
+            Instruction::Return(value) => {
+                return self.run_return(value.as_ref()).map(|()| Flow::Return);
+            }
+            Instruction::Assign { target, value } => self.run_assignment(target, value),
+            Instruction::AssignElement { target, subscripts, value } => {
+                self.run_element_assignment(target, subscripts, value)
+            }
+            Instruction::ReturnNext(value) => {
+                self.check_returns_set().and_then(|()| self.add_result(value.as_ref()))
+            }
+            Instruction::ReturnQuery(command) => self.run_return_query(command),
+            Instruction::Raise(raise) => self.run_raise(raise),
+            Instruction::Assert { condition, message } => {
+                self.run_assert(condition, message.as_ref())
+            }
+            Instruction::Run { command, targets, is_strict } => {
+                self.run_statement(command, targets, *is_strict)
+            }
+            Instruction::Perform(query) => self
+                .run_embedded(query, RowLimit::Keep(0))
+                .map(|outcome| self.record_row_count(outcome.row_count)),
+            Instruction::GetDiagnostics(items) => self.run_get_diagnostics(items),
+        };
+        result.map(|()| Flow::Next)
+    }
+
+    fn record_row_count(&mut self, row_count: u64) {
+        self.row_count = row_count;
+        self.frame.set_found(row_count > 0);
+    }
+
+    fn run_assignment(&mut self, target: &Target, value: &Embedded) -> SqlResult<()> {
+        let result = self.evaluate_with_fields(value)?;
+        self.assign_result(target, result)
+    }
+
+    fn run_element_assignment(
+        &mut self,
+        target: &Target,
+        subscripts: &[Embedded],
+        value: &Embedded,
+    ) -> SqlResult<()> {
+        let (container, descriptor) = self.read_target(target)?;
+        let data_type = descriptor.data_type;
+        let (builtin, element_type) = match (data_type.get_element_type(), subscripts) {
+            (Some(element_type), [_]) => (&internal::ASSIGN_ELEMENT, element_type),
+            (None, _) if data_type == Type::Jsonb => (&internal::ASSIGN_JSON_ELEMENT, data_type),
+            _ => return Err(SqlError::unsupported(format!("this subscript of type {data_type}"))),
+        };
+        let (mut arguments, mut types) =
+            (vec![container, Value::Null], vec![data_type, element_type]);
+        for subscript in subscripts {
+            let (key, source) = self.evaluate(subscript)?;
+            let is_name = data_type == Type::Jsonb && !source.data_type.is_integer();
+            let key_type = if is_name { Type::Text } else { Type::Int4 };
+            arguments.push(self.convert(key, source, key_type.into())?);
+            types.push(key_type);
+        }
+        arguments[1] = self.evaluate_as(value, element_type)?;
+        let changed = Callee::from_builtin(builtin, types, vec![data_type])
+            .call(&arguments, &self.create_environment())?;
+        self.assign_target(target, changed, data_type.into())
+    }
+
+    fn run_branch<'b>(
+        &mut self,
+        branches: &'b [(Embedded, Vec<Instruction>)],
+        otherwise: Option<&'b [Instruction]>,
+    ) -> SqlResult<Flow<'b>> {
+        for (condition, instructions) in branches {
+            if self.test(condition)? {
+                return self.run_instructions(instructions);
+            }
+        }
+        self.run_instructions(
+            otherwise.ok_or_else(|| sql_error!(CASE_NOT_FOUND, "case not found"))?,
+        )
+    }
+
+    fn run_statement(
+        &mut self,
+        command: &Command,
+        targets: &[Target],
+        is_strict: bool,
+    ) -> SqlResult<()> {
+        let is_static = matches!(command, Command::Static(_));
+        let row_limit = match is_static {
+            true => RowLimit::Fetch(1 + usize::from(is_strict)),
+            false => RowLimit::Keep(1),
+        };
+        let Outcome { columns, mut rows, mut row_count, is_query, .. } =
+            self.run_command(command, row_limit)?;
+        match (targets.is_empty(), columns.is_empty()) {
+            (true, false) if is_static => {
+                return Err(sql_error!(SYNTAX_ERROR, "query has no destination for result data")
+                    .with_hint(
+                        "If you want to discard the results of a SELECT, use PERFORM instead.",
+                    ));
+            }
+            (true, _) => {}
+            (false, true) => {
+                return Err(sql_error!(
+                    SYNTAX_ERROR,
+                    "INTO used with a command that cannot return data"
+                ));
+            }
+            (false, false) if row_count == 0 && is_strict => {
+                return Err(sql_error!(NO_DATA_FOUND, "query returned no rows"));
+            }
+            (false, false) if row_count > 1 && (is_strict || (is_static && !is_query)) => {
+                return Err(sql_error!(TOO_MANY_ROWS, "query returned more than one row"));
+            }
+            (false, false) => {
+                self.assign_row(targets, &columns, rows.pop().unwrap_or_default())?;
+                row_count = if is_static { row_count.min(1) } else { row_count };
+            }
+        }
+        self.row_count = row_count;
+        if is_static {
+            self.frame.set_found(row_count > 0);
+        }
+        Ok(())
+    }
+
+    fn run_loop<'b>(
+        &mut self,
+        label: Option<&str>,
+        kind: &LoopKind,
+        instructions: &'b [Instruction],
+    ) -> SqlResult<Flow<'b>> {
+        let mut iteration_count = 0u64;
+        let mut iterate =
+            |interpreter: &mut Self, advance: &mut dyn FnMut(&mut Self) -> SqlResult<bool>| {
+                while advance(interpreter)? {
+                    iteration_count += 1;
+                    match interpreter.run_instructions(instructions)? {
+                        Flow::Next => {}
+                        Flow::Exit { label: target, is_continue }
+                            if target.is_none() || target == label =>
+                        {
+                            if !is_continue {
+                                break;
+                            }
+                        }
+                        flow => return Ok(flow),
+                    }
+                }
+                Ok(Flow::Next)
+            };
+        let flow = match kind {
+            LoopKind::Endless => return iterate(self, &mut |_| Ok(true)),
+            LoopKind::While(condition) => {
+                return iterate(self, &mut |interpreter| interpreter.test(condition));
+            }
+            LoopKind::Integers { variable, is_reverse, first, last, step } => {
+                let mut integers = self.evaluate_range(first, last, step.as_ref(), *is_reverse)?;
+                self.frame.qualifier = label.map(Into::into);
+                let index = self.frame.declare_value(variable, Type::Int4, Value::Null);
+                iterate(self, &mut |interpreter| {
+                    Ok(integers
+                        .next()
+                        .map(|integer| interpreter.frame.set_value(index, Value::Int(integer)))
+                        .is_some())
+                })?
+            }
+            LoopKind::Rows { targets, command } => {
+                let mut rows = self.open_loop_rows(command)?;
+                iterate(self, &mut |interpreter| interpreter.assign_next_row(&mut rows, targets))?
+            }
+            LoopKind::Elements { target, array } => {
+                let (elements, element_type) = self.evaluate_array(array)?;
+                let mut elements = elements.into_iter();
+                iterate(self, &mut |interpreter| {
+                    Ok(elements
+                        .next()
+                        .map(|element| {
+                            interpreter.assign_target(target, element, element_type.into())
+                        })
+                        .transpose()?
+                        .is_some())
+                })?
+            }
+        };
+        self.frame.set_found(iteration_count > 0);
+        Ok(flow)
+    }
+
+    fn evaluate_range(
+        &mut self,
+        first: &Embedded,
+        last: &Embedded,
+        step: Option<&Embedded>,
+        is_reverse: bool,
+    ) -> SqlResult<impl Iterator<Item = i64> + use<>> {
+        let mut evaluate = |bound| {
+            self.evaluate_as(bound, Type::Int4)?.as_int().ok_or_else(|| {
+                sql_error!(NULL_VALUE_NOT_ALLOWED, "a bound of a FOR loop cannot be null")
+            })
+        };
+        let (first, last, step) =
+            (evaluate(first)?, evaluate(last)?, step.map_or(Ok(1), evaluate)?);
+        if step <= 0 {
+            return Err(sql_error!(
+                INVALID_PARAMETER_VALUE,
+                "BY value of FOR loop must be greater than zero"
+            ));
+        }
+        let sign = if is_reverse { -1 } else { 1 };
+        Ok((0..=(last - first) * sign)
+            .step_by(step as usize)
+            .map(move |distance| first + sign * distance))
+    }
+
+    fn evaluate_array(&mut self, array: &Embedded) -> SqlResult<(Vec<Value>, Type)> {
+        let (array, array_type) = self.evaluate(array)?;
+        match (array, array_type.data_type) {
+            (Value::Array(elements), Type::Array(element)) => Ok((elements, element.get_type())),
+            (Value::Null, _) => {
+                Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "FOREACH expression must not be null"))
+            }
+            (_, data_type) => Err(sql_error!(
+                DATATYPE_MISMATCH,
+                "FOREACH expression must yield an array, not type {data_type}"
+            )),
+        }
+    }
+
+    fn check_returns_set(&self) -> SqlResult<()> {
+        if self.returns_set || self.is_sql {
+            return Ok(());
+        }
+        Err(sql_error!(
+            DATATYPE_MISMATCH,
+            "cannot use RETURN NEXT or RETURN QUERY in a non-SETOF function"
+        ))
+    }
+
+    fn run_return(&mut self, value: Option<&Embedded>) -> SqlResult<()> {
+        let takes_value =
+            !self.returns_set && matches!(self.result_kind, ResultKind::Value | ResultKind::Row);
+        match value {
+            Some(value) if takes_value && matches!(self.result_kind, ResultKind::Value) => {
+                self.returned_value = Some(self.evaluate(value)?);
+                Ok(())
+            }
+            _ if takes_value => self.add_result(value),
+            Some(_) => Err(sql_error!(
+                DATATYPE_MISMATCH,
+                "RETURN cannot have a parameter in this function"
+            )),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn add_result(&mut self, value: Option<&Embedded>) -> SqlResult<()> {
+        let row = match (self.result_kind, value) {
+            (ResultKind::Outputs, None) => {
+                self.output_indexes.iter().map(|&index| self.frame.copy_value(index)).collect()
+            }
+            (ResultKind::Value, Some(value)) => {
+                vec![self.evaluate_as(value, self.result_columns[0].get_type())?]
+            }
+            (ResultKind::Row, Some(value)) => match self.evaluate_row(value)? {
+                Some(row) => row,
+                None if self.returns_set => vec![Value::Null; self.result_columns.len()],
+                None => return Ok(()),
+            },
+            _ => {
+                return Err(sql_error!(
+                    SYNTAX_ERROR,
+                    "RETURN does not match the result of the function"
+                ));
+            }
+        };
+        self.result_rows.push(row)
+    }
+
+    /// Returns the fields of a row of the result's type, unless it is null.
+    fn evaluate_row(&mut self, value: &Embedded) -> SqlResult<Option<Vec<Value>>> {
+        if let Some((columns, fields)) =
+            self.find_row_variable(value).and_then(|index| self.frame.get_row(index))
+        {
+            return fields
+                .map(|fields| self.check_result_columns(columns).map(|()| fields.to_vec()))
+                .transpose();
+        }
+        let (value, _, sources) = self.evaluate_with_fields(value)?;
+        match value {
+            Value::Null => Ok(None),
+            Value::Record(fields) if fields.len() == self.result_columns.len() => {
+                if !sources.is_empty() {
+                    self.check_result_columns(&sources)?;
+                }
+                self.convert_row(
+                    into_field_values(Value::Record(fields)),
+                    &sources,
+                    &self.result_columns,
+                )
+                .map(Some)
+            }
+            _ => Err(sql_error!(
+                DATATYPE_MISMATCH,
+                "the returned value does not match the function's row type"
+            )),
+        }
+    }
+
+    fn run_return_query(&mut self, command: &Command) -> SqlResult<()> {
+        self.check_returns_set()?;
+        let row_limit = match self.result_kind {
+            ResultKind::Nothing => RowLimit::Keep(0),
+            _ if self.returns_set => RowLimit::Keep(usize::MAX),
+            _ => RowLimit::Fetch(1),
+        };
+        let Outcome { columns, rows, row_count, .. } = self.run_command(command, row_limit)?;
+        if self.result_kind != ResultKind::Nothing {
+            self.check_result_columns(&columns)?;
+            for row in rows {
+                self.result_rows.push(self.convert_row(row, &columns, &self.result_columns)?)?;
+            }
+        }
+        self.record_row_count(row_count);
+        Ok(())
+    }
+}

@@ -1,0 +1,346 @@
+//! The interpreter for functions, triggers and `DO`.
+//!
+//! A call runs inside the statement that makes it. Each embedded statement is compiled when it is
+//! first reached, with the variables as its parameters. In a volatile function it is a new command, and
+//! in any other it shares the command of the caller.
+
+mod cache;
+mod check;
+mod compilation;
+mod control;
+mod diagnostics;
+mod frame;
+mod row_loop;
+mod statement;
+mod subtransaction;
+mod trigger_call;
+
+use std::cell::{Cell, RefCell};
+use std::sync::Arc;
+
+use celldb_quota::WorkingMemory;
+use celldb_sql_binder::bind::{Recording, Shape};
+use celldb_sql_binder::routine::{Callee, has_null};
+use celldb_sql_catalog::{
+    Bindings, Catalog, Function, FunctionResult, Oid, Parameter, ResultColumn, TypeDescriptor,
+    ValueType,
+};
+use celldb_sql_parser::ast::Language;
+use celldb_sql_parser::ast::procedural::{Body, NamePriority};
+use celldb_sql_types::{RowIterator, SqlError, SqlResult, Type, Value, Volatility, sql_error};
+
+pub(crate) use self::cache::StatementCache;
+pub(crate) use self::check::check_function_support;
+use self::control::Flow;
+use self::frame::Frame;
+use self::subtransaction::SettingLog;
+pub(crate) use self::trigger_call::{TriggerEvent, fire_trigger, test_trigger_condition};
+use crate::environment::Environment;
+use crate::rows::RowBuffer;
+
+/// The stack that nested calls may use. The rest of a coroutine's 8 MiB is left for compiling and
+/// running the innermost statement.
+const MAX_STACK_BYTES: usize = 1536 << 10;
+
+/// The state of the interpreter in one session.
+#[derive(Default)]
+pub(crate) struct ProceduralState {
+    /// An address in the stack frame of the outermost running call.
+    stack_base: Cell<Option<usize>>,
+    pub settings: SettingLog,
+    /// The last error from `RAISE` with an SQLSTATE that would be uncatchable if the server raised it.
+    raised_error: RefCell<Option<SqlError>>,
+    /// The value of `pg_trigger_depth`.
+    trigger_depth: Cell<u32>,
+    /// The innermost running function that has `SET search_path`.
+    search_path_owner_id: Cell<Option<Oid>>,
+}
+
+impl ProceduralState {
+    /// Returns the value with which a running function has replaced the session's `search_path`.
+    pub(crate) fn find_search_path(&self, catalog: &Catalog) -> Option<String> {
+        catalog.get_object(self.search_path_owner_id.get()?)?.as_function()?.format_search_path()
+    }
+
+    pub(crate) fn get_trigger_depth(&self) -> u32 {
+        self.trigger_depth.get()
+    }
+
+    /// Runs a trigger, or a referential action, which is one in PostgreSQL.
+    pub(crate) fn enter_trigger<T>(&self, run: impl FnOnce() -> T) -> T {
+        self.trigger_depth.update(|depth| depth + 1);
+        let result = run();
+        self.trigger_depth.update(|depth| depth - 1);
+        result
+    }
+
+    fn enter_call<T>(&self, call: impl FnOnce() -> SqlResult<T>) -> SqlResult<T> {
+        let outer_base = self.stack_base.get();
+        let address = std::ptr::from_ref(&outer_base).addr();
+        if address.abs_diff(outer_base.unwrap_or(address)) > MAX_STACK_BYTES {
+            return Err(sql_error!(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded"));
+        }
+        self.stack_base.set(outer_base.or(Some(address)));
+        let result = call();
+        self.stack_base.set(outer_base);
+        result
+    }
+}
+
+/// A function or a trigger, and the table for which it runs, or 0.
+type BodyKey = (Oid, Oid);
+
+/// What `RETURN` accepts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ResultKind {
+    Nothing,
+    Value,
+    Row,
+    /// No expression: the result is the values of the output parameters.
+    Outputs,
+}
+
+/// One running call.
+struct Interpreter<'a> {
+    caller: &'a Environment<'a>,
+    /// Replaces the caller's catalog in a function with `SET search_path`, and once `DO` has
+    /// changed the schema.
+    new_catalog: Option<Arc<Catalog>>,
+    /// Identifies the body in the node's statement cache. `DO` has a cache of its own.
+    cache_key: Option<BodyKey>,
+    own_statements: StatementCache,
+    name_priority: NamePriority,
+    /// See [`StoredBody::bindings`](celldb_sql_catalog::StoredBody::bindings).
+    bindings: Option<Arc<Bindings>>,
+    is_volatile: bool,
+    frame: Frame,
+    result_kind: ResultKind,
+    result_columns: Arc<[ResultColumn]>,
+    /// The indexes in `frame` of the output parameters.
+    output_indexes: Vec<usize>,
+    returns_set: bool,
+    is_sql: bool,
+    result_rows: RowBuffer,
+    /// The value of `RETURN`, which is converted outside the body's handlers.
+    returned_value: Option<(Value, TypeDescriptor)>,
+    row_count: u64,
+    /// The error that the innermost running handler has caught.
+    caught_error: Option<SqlError>,
+}
+
+impl<'a> Interpreter<'a> {
+    fn new(caller: &'a Environment<'a>, body: &Body, cache_key: Option<BodyKey>) -> Self {
+        Self {
+            caller,
+            new_catalog: None,
+            cache_key,
+            own_statements: StatementCache::default(),
+            name_priority: body.name_priority,
+            bindings: None,
+            is_volatile: true,
+            frame: Frame::default(),
+            result_kind: ResultKind::Nothing,
+            result_columns: Arc::default(),
+            output_indexes: Vec::new(),
+            returns_set: false,
+            is_sql: false,
+            result_rows: RowBuffer::default(),
+            returned_value: None,
+            row_count: 0,
+            caught_error: None,
+        }
+    }
+
+    /// Applies the attributes of `function`. `table_id` is that of a trigger's table, or 0.
+    fn from_attributes(caller: &'a Environment<'a>, function: &Function, table_id: Oid) -> Self {
+        let search_path =
+            function.format_search_path().map(|setting| caller.host.parse_search_path(&setting));
+        Self {
+            new_catalog: search_path
+                .and_then(|path| caller.catalog.replace_search_path(&path.0))
+                .map(Arc::new),
+            is_volatile: function.volatility == Volatility::Volatile,
+            bindings: function.body.bindings.clone(),
+            returns_set: function.returns_set,
+            is_sql: function.body.language == Language::Sql,
+            ..Self::new(caller, &function.body.tree, Some((function.id, table_id)))
+        }
+    }
+
+    fn for_function(
+        caller: &'a Environment<'a>,
+        function: &Function,
+        arguments: &[Value],
+    ) -> SqlResult<Self> {
+        let mut interpreter = Self {
+            result_kind: match function.result {
+                FunctionResult::Value(ValueType::Scalar(Type::Void)) => ResultKind::Nothing,
+                FunctionResult::Value(
+                    ValueType::Scalar(_) | ValueType::Domain(..) | ValueType::CompositeArray(_),
+                ) => ResultKind::Value,
+                FunctionResult::Value(ValueType::Row(_)) | FunctionResult::Trigger => {
+                    ResultKind::Row
+                }
+                FunctionResult::Outputs => ResultKind::Outputs,
+            },
+            result_columns: function.get_columns(caller.catalog).into(),
+            ..Self::from_attributes(caller, function, 0)
+        };
+        interpreter.declare_parameters(function, arguments)?;
+        Ok(interpreter)
+    }
+
+    /// Returns an interpreter that only compiles statements.
+    fn for_compilation(caller: &'a Environment<'a>, function: &Function) -> SqlResult<Self> {
+        Self::for_function(caller, function, &vec![Value::Null; function.get_inputs().count()])
+    }
+
+    /// Declares first the parameters that have a number: the inputs in the language `sql`, and all in
+    /// PL/pgSQL. A row is also a variable with fields, which follows them.
+    fn declare_parameters(&mut self, function: &Function, arguments: &[Value]) -> SqlResult<()> {
+        let (catalog, is_sql) = (self.caller.catalog, self.is_sql);
+        let parameters =
+            function.parameters.iter().filter(|parameter| !is_sql || parameter.mode.is_input());
+        self.frame.qualifier = Some(function.name.as_str().into());
+        let mut arguments = arguments.iter().cloned();
+        for Parameter { name, mode, value_type, .. } in parameters.clone() {
+            let name = if matches!(value_type, ValueType::Row(_)) { "" } else { name };
+            let value = mode.is_input().then(|| arguments.next()).flatten().unwrap_or(Value::Null);
+            let index = self.frame.declare_value(name, value_type.describe(catalog), value);
+            self.output_indexes.extend(mode.is_output().then_some(index));
+        }
+        self.frame.numbered_count = self.frame.variables.len();
+        for (numbered_index, Parameter { name, value_type, .. }) in parameters.enumerate() {
+            if let ValueType::Row(id) = *value_type {
+                let index = self.frame.declare(name, Shape::from_relation(id, catalog));
+                let value = self.frame.get_value(numbered_index).clone();
+                self.assign_variable(index, value, TypeDescriptor::from_relation(id))?;
+                if let Some(output) =
+                    self.output_indexes.iter_mut().find(|output| **output == numbered_index)
+                {
+                    *output = index;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn get_catalog(&self) -> &Arc<Catalog> {
+        self.new_catalog.as_ref().unwrap_or(self.caller.catalog)
+    }
+
+    fn get_state(&self) -> &'a ProceduralState {
+        &self.caller.state.procedural
+    }
+
+    fn run_function(self, function: &Function) -> SqlResult<RowBuffer> {
+        let owner_id = &self.get_state().search_path_owner_id;
+        let own_id = function.search_path.as_ref().map(|_| function.id);
+        let outer_id = owner_id.replace(own_id.or(owner_id.get()));
+        let result = self.run_body(&function.body.tree);
+        owner_id.set(outer_id);
+        result
+    }
+
+    /// Returns the rows of the result. A null row is no row.
+    fn run_body(mut self, body: &Body) -> SqlResult<RowBuffer> {
+        if !self.is_sql {
+            self.frame.declare_found();
+        }
+        let flow = self.run_block(&body.block)?;
+        if let Some((value, source)) = self.returned_value.take() {
+            let value = self.convert(value, source, self.result_columns[0].get_type())?;
+            self.result_rows.push(vec![value])?;
+        }
+        if !self.is_sql && !self.returns_set {
+            match (self.result_kind, flow) {
+                (ResultKind::Outputs, _) => self.add_result(None)?,
+                (ResultKind::Nothing, _) => {
+                    self.result_rows.push(vec![Value::Text(String::new())])?
+                }
+                (_, Flow::Return) => {}
+                _ => {
+                    return Err(sql_error!(
+                        FUNCTION_EXECUTED_NO_RETURN_STATEMENT,
+                        "control reached end of function without RETURN"
+                    ));
+                }
+            }
+        }
+        Ok(self.result_rows)
+    }
+}
+
+/// Returns the function that `callee` calls, and its rows.
+fn call_function<'a>(
+    callee: &Callee,
+    arguments: &[Value],
+    environment: &Environment<'a>,
+) -> SqlResult<(&'a Function, RowBuffer)> {
+    let function =
+        environment.catalog.get_function(callee.get_user_function_id().unwrap_or_default())?;
+    if function.is_strict && has_null(arguments) {
+        return Ok((function, RowBuffer::default()));
+    }
+    let state = &environment.state.procedural;
+    let run =
+        || Interpreter::for_function(environment, function, arguments)?.run_function(function);
+    Ok((function, state.enter_call(run)?))
+}
+
+pub(crate) fn call_for_value(
+    callee: &Callee,
+    arguments: &[Value],
+    environment: &Environment,
+) -> SqlResult<Value> {
+    let (function, rows) = call_function(callee, arguments, environment)?;
+    Ok(match rows.into_rows().pop() {
+        Some(row) if function.returns_row() => {
+            let names =
+                function.get_columns(environment.catalog).into_iter().map(|column| column.name);
+            Value::Record(names.zip(row).collect())
+        }
+        row => row.and_then(|mut row| row.pop()).unwrap_or(Value::Null),
+    })
+}
+
+pub(crate) fn call_for_rows(
+    callee: &Callee,
+    arguments: Vec<Value>,
+    environment: &Environment,
+) -> SqlResult<RowIterator> {
+    let (function, mut rows) = call_function(callee, &arguments, environment)?;
+    if rows.get_rows().is_empty() && !function.returns_set {
+        rows.push(vec![Value::Null; callee.result_types.len()])?;
+    }
+    Ok(rows.into_row_iterator())
+}
+
+/// Runs `DO`.
+pub(crate) fn run_anonymous_block(body: &Body, environment: &Environment) -> SqlResult<()> {
+    let mut memory = WorkingMemory::default();
+    memory.resize(body.byte_count)?;
+    environment
+        .state
+        .procedural
+        .enter_call(|| Interpreter::new(environment, body, None).run_body(body))
+        .map(drop)
+}
+
+/// Compiles the statements of a function in the language `sql`, to report their errors.
+pub(crate) fn check_sql_function(function: &Function, environment: &Environment) -> SqlResult<()> {
+    Interpreter::for_compilation(environment, function)?.check_sql_body(&function.body.tree)
+}
+
+/// Binds the expression of `CREATE FUNCTION ... RETURN`.
+pub(crate) fn record_return_clause(
+    function: &Function,
+    environment: &Environment,
+) -> SqlResult<Recording> {
+    let query = function.body.find_query().ok_or_else(|| {
+        sql_error!(INVALID_FUNCTION_DEFINITION, "RETURN is valid only in the language sql")
+    })?;
+    // The names are those of the creating session, even with `SET search_path`.
+    let function = &Function { search_path: None, ..function.clone() };
+    Interpreter::for_compilation(environment, function)?.record_bindings(query)
+}

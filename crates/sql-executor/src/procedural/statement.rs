@@ -1,0 +1,247 @@
+//! Runs the SQL statements and expressions of a body.
+
+use std::sync::Arc;
+
+use celldb_sql_catalog::{Domain, ResultColumn, TypeDescriptor};
+use celldb_sql_parser::ast::procedural::{Command, Embedded};
+use celldb_sql_parser::ast::{self, Statement};
+use celldb_sql_parser::{parse_query, parse_statements};
+use celldb_sql_types::{SqlResult, Type, Value, sql_error};
+
+use super::Interpreter;
+use super::compilation::{Compiled, create_utility_error, is_data_statement, remove_position};
+use super::frame::Frame;
+use crate::RowSink;
+use crate::environment::Environment;
+use crate::rows::RowBuffer;
+use crate::statement::SuspendedQuery;
+
+/// The result of a statement.
+#[derive(Default)]
+pub(super) struct Outcome {
+    pub columns: Arc<[ResultColumn]>,
+    pub rows: Vec<Vec<Value>>,
+    pub row_count: u64,
+    pub is_query: bool,
+    fields: Arc<[ResultColumn]>,
+    /// The query of [`RowLimit::Cursor`], whose rows have yet to be fetched.
+    pub query: Option<SuspendedQuery>,
+}
+
+/// How many rows of a statement are needed.
+#[derive(Clone, Copy)]
+pub(super) enum RowLimit {
+    /// Runs the statement to its end, and keeps this many rows.
+    Keep(usize),
+    /// Stops a query after this many rows, so later rows cause no side effect and no error.
+    Fetch(usize),
+    /// Only starts a query. Keeps all rows of a modification.
+    Cursor,
+}
+
+/// Keeps the first rows of a statement.
+pub(super) struct LimitedSink {
+    pub rows: RowBuffer,
+    pub limit: RowLimit,
+}
+
+impl RowSink for LimitedSink {
+    fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
+        match self.limit {
+            RowLimit::Keep(limit) | RowLimit::Fetch(limit)
+                if self.rows.get_rows().len() >= limit =>
+            {
+                Ok(())
+            }
+            _ => self.rows.write_row(row),
+        }
+    }
+
+    fn get_fetch_limit(&self) -> u64 {
+        if let RowLimit::Fetch(limit) = self.limit { limit as u64 } else { u64::MAX }
+    }
+}
+
+impl Interpreter<'_> {
+    pub(super) fn create_environment(&self) -> Environment<'_> {
+        let command = self.caller.command.filter(|_| !self.is_volatile);
+        Environment { catalog: self.get_catalog(), command, ..*self.caller }
+    }
+
+    /// Fails unless `value`, which has the base type, satisfies the constraints of `domain`.
+    pub(super) fn check_domain(&self, value: &Value, domain: &Domain) -> SqlResult<()> {
+        let compiled = self.find_or_insert((Some((domain.id, 0)), 0), &[], || {
+            let query = parse_query(&format!(
+                "SELECT $1::{}",
+                self.get_catalog().qualify_name(domain.id, &domain.name).quote()
+            ))?;
+            self.compile(&Statement::Query(Box::new(query)), &[domain.data_type], &[], None)
+        })?;
+        self.run_compiled(&compiled, std::slice::from_ref(value), RowLimit::Keep(0)).map(drop)
+    }
+
+    fn run_compiled(
+        &self,
+        compiled: &Compiled,
+        parameters: &[Value],
+        row_limit: RowLimit,
+    ) -> SqlResult<Outcome> {
+        let Compiled { statement, columns, fields, tables, .. } = compiled;
+        let (environment, is_query) = (&self.create_environment(), !statement.writes_rows());
+        if !is_query || compiled.locks_rows {
+            let command = "a statement that writes or locks rows";
+            match tables.changes_only_temporary_tables(environment.catalog) {
+                true => environment.host.check_temporary_write(command)?,
+                false => environment.host.check_writable(command)?,
+            }
+        }
+        let mut sink = LimitedSink { rows: RowBuffer::default(), limit: row_limit };
+        let (query, row_count) = match row_limit {
+            RowLimit::Cursor if is_query => {
+                (Some(statement.open_query(parameters, environment)?), 0)
+            }
+            _ => (None, statement.run(parameters, environment, &mut sink)?),
+        };
+        let (columns, fields) = (Arc::clone(columns), Arc::clone(fields));
+        Ok(Outcome { columns, rows: sink.rows.into_rows(), row_count, is_query, fields, query })
+    }
+
+    pub(super) fn run_embedded(
+        &mut self,
+        embedded: &Embedded,
+        row_limit: RowLimit,
+    ) -> SqlResult<Outcome> {
+        if !is_data_statement(&embedded.statement) {
+            return self.run_utility(&embedded.statement);
+        }
+        self.run_compiled(&*self.find_or_compile(embedded)?, &self.frame.values, row_limit)
+    }
+
+    pub(super) fn run_command(
+        &mut self,
+        command: &Command,
+        row_limit: RowLimit,
+    ) -> SqlResult<Outcome> {
+        let (text, arguments) = match command {
+            Command::Static(embedded) => return self.run_embedded(embedded, row_limit),
+            Command::Dynamic { text, arguments } => (text, arguments),
+        };
+        let Value::Text(text) = self.evaluate_as(text, Type::Text)? else {
+            return Err(sql_error!(
+                NULL_VALUE_NOT_ALLOWED,
+                "query string argument of EXECUTE is null"
+            ));
+        };
+        let (mut frame, mut types) = (Frame::default(), Vec::new());
+        for argument in arguments {
+            let (value, descriptor) = self.evaluate(argument)?;
+            frame.declare_value("", descriptor, value);
+            types.push(descriptor.data_type);
+        }
+        let mut outcome = Outcome::default();
+        for parsed in parse_statements(&text).map_err(remove_position)? {
+            outcome = match &parsed.statement {
+                statement if is_data_statement(statement) => self.run_compiled(
+                    &self.compile(statement, &types, &frame.variables, None)?,
+                    &frame.values,
+                    row_limit,
+                )?,
+                statement => self.run_utility(statement)?,
+            };
+        }
+        Ok(outcome)
+    }
+
+    /// Runs a statement of `DO` that may change the schema.
+    fn run_utility(&mut self, statement: &Statement) -> SqlResult<Outcome> {
+        if let Statement::Channel(command) = statement {
+            return self
+                .caller
+                .state
+                .add_channel_command(command.clone())
+                .map(|()| Outcome::default());
+        }
+        if self.cache_key.is_some() {
+            return Err(create_utility_error());
+        }
+        statement.check_embeddable()?;
+        if let Statement::Definition(definition) = statement
+            && let Some(command) = definition.get_non_transactional_command()
+        {
+            return Err(sql_error!(
+                ACTIVE_SQL_TRANSACTION,
+                "{command} cannot be executed from a function"
+            ));
+        }
+        let Environment { state, host, .. } = *self.caller;
+        let plan = crate::compile(statement, &[], self.get_catalog()).map_err(remove_position)?;
+        if plan.always_writes() {
+            host.check_writable(plan.get_command())?;
+        }
+        let tag = crate::execute(&plan, &[], host, &mut Vec::new()).map_err(remove_position)?;
+        let catalog = host.load_catalog()?.with_search_path(&host.get_search_path());
+        let new_labels = &state.transaction_state.borrow().new_enum_labels;
+        self.new_catalog = Some(if new_labels.is_empty() {
+            catalog
+        } else {
+            Arc::new(catalog.restrict_enum_labels(new_labels))
+        });
+        self.check_row_shapes()?;
+        Ok(Outcome { row_count: tag.row_count.unwrap_or_default(), ..Outcome::default() })
+    }
+
+    /// Returns the value and the type of an expression.
+    pub(super) fn evaluate(&mut self, expression: &Embedded) -> SqlResult<(Value, TypeDescriptor)> {
+        self.evaluate_with_fields(expression).map(|(value, descriptor, _)| (value, descriptor))
+    }
+
+    /// Also returns the fields of a record, or none if they are unknown.
+    pub(super) fn evaluate_with_fields(
+        &mut self,
+        expression: &Embedded,
+    ) -> SqlResult<(Value, TypeDescriptor, Arc<[ResultColumn]>)> {
+        let compiled = self.find_or_compile(expression)?;
+        if let Some(expression) = &compiled.expression {
+            let value =
+                expression.evaluate_first(&self.frame.values, &self.create_environment())?;
+            return Ok((value, compiled.columns[0].get_type(), Arc::clone(&compiled.fields)));
+        }
+        let Outcome { columns, mut rows, row_count, fields, .. } =
+            self.run_compiled(&compiled, &self.frame.values, RowLimit::Fetch(2))?;
+        let [column] = &*columns else {
+            return Err(sql_error!(SYNTAX_ERROR, "query returned {} columns", columns.len()));
+        };
+        if row_count > 1 {
+            return Err(sql_error!(CARDINALITY_VIOLATION, "query returned more than one row"));
+        }
+        Ok((
+            rows.pop().and_then(|mut row| row.pop()).unwrap_or(Value::Null),
+            column.get_type(),
+            fields,
+        ))
+    }
+
+    pub(super) fn evaluate_as(
+        &mut self,
+        expression: &Embedded,
+        target: impl Into<TypeDescriptor>,
+    ) -> SqlResult<Value> {
+        let (value, source) = self.evaluate(expression)?;
+        self.convert(value, source, target.into())
+    }
+
+    pub(super) fn test(&mut self, condition: &Embedded) -> SqlResult<bool> {
+        Ok(self.evaluate_as(condition, Type::Bool)? == Value::Bool(true))
+    }
+
+    /// Returns the index of the row variable that is all of `expression`.
+    pub(super) fn find_row_variable(&self, expression: &Embedded) -> Option<usize> {
+        let Statement::Query(query) = &expression.statement else { return None };
+        let ast::QueryBody::Select(select) = &query.body else { return None };
+        let [ast::SelectItem::Expr { expr, .. }] = &select.items[..] else { return None };
+        let ast::ExprKind::Column { table: None, name } = &expr.kind else { return None };
+        self.frame
+            .find_variable(name)
+            .filter(|&index| select.from.is_empty() && self.frame.get_row(index).is_some())
+    }
+}

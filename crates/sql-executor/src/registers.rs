@@ -1,0 +1,112 @@
+//! The register file of an execution: the plan's slots, followed by the operands of its programs.
+
+use celldb_sql_planner::plan::Slot;
+use celldb_sql_types::Value;
+use rustc_hash::FxHashMap;
+
+/// An index into the register file.
+pub(crate) type Register = usize;
+
+/// The number of registers, and the initial values of those that no program writes.
+#[derive(Debug, Default)]
+pub(crate) struct RegisterLayout {
+    register_count: usize,
+    constants: Vec<(Register, Value)>,
+    /// Each register has the parameter with this index.
+    parameters: Vec<(Register, usize)>,
+    /// The first register of each parameter.
+    parameter_registers: FxHashMap<usize, Register>,
+}
+
+impl RegisterLayout {
+    pub fn new(slot_count: usize) -> Self {
+        Self { register_count: slot_count, ..Self::default() }
+    }
+
+    /// Returns the first of `count` new registers.
+    pub fn allocate(&mut self, count: usize) -> Register {
+        self.register_count += count;
+        self.register_count - count
+    }
+
+    pub fn set_constant(&mut self, register: Register, value: Value) {
+        self.constants.push((register, value));
+    }
+
+    pub fn set_parameter(&mut self, register: Register, parameter_index: usize) {
+        self.parameters.push((register, parameter_index));
+        self.parameter_registers.entry(parameter_index).or_insert(register);
+    }
+
+    pub fn find_parameter(&self, parameter_index: usize) -> Option<Register> {
+        self.parameter_registers.get(&parameter_index).copied()
+    }
+
+    pub fn create_file(&self, parameters: &[Value]) -> RegisterFile {
+        let mut registers = Vec::new();
+        registers.resize_with(self.register_count, || Value::Null);
+        for (register, value) in &self.constants {
+            registers[*register] = value.copy();
+        }
+        for &(register, index) in &self.parameters {
+            registers[register] = parameters[index].copy();
+        }
+        RegisterFile(registers)
+    }
+}
+
+/// Values whose long arrays are freed on another thread.
+pub(crate) struct RegisterFile(pub Vec<Value>);
+
+impl Drop for RegisterFile {
+    fn drop(&mut self) {
+        self.0.iter_mut().for_each(Value::discard_long_array);
+    }
+}
+
+pub(crate) fn to_registers<'a>(slots: impl IntoIterator<Item = &'a Slot>) -> Box<[Register]> {
+    slots.into_iter().map(|slot| slot.get_index()).collect()
+}
+
+#[inline]
+pub(crate) fn read_registers<'a>(
+    registers: &'a [Value],
+    sources: &'a [Register],
+) -> impl Iterator<Item = &'a Value> + Clone {
+    sources.iter().map(|&source| &registers[source])
+}
+
+#[inline]
+pub(crate) fn write_registers(registers: &mut [Value], targets: &[Register], row: &[Value]) {
+    for (&target, value) in targets.iter().zip(row) {
+        registers[target].assign(value);
+    }
+}
+
+/// Makes `row` a copy of the `sources`.
+#[inline]
+pub(crate) fn save_registers(registers: &[Value], sources: &[Register], row: &mut Vec<Value>) {
+    row.resize_with(sources.len(), || Value::Null);
+    for (value, &source) in row.iter_mut().zip(sources) {
+        value.assign(&registers[source]);
+    }
+}
+
+pub(crate) fn clear_registers(registers: &mut [Value], targets: &[Register]) {
+    targets.iter().for_each(|&target| registers[target] = Value::Null);
+}
+
+#[inline]
+pub(crate) fn copy_register(registers: &mut [Value], source: Register, target: Register) {
+    if let Ok([source, target]) = registers.get_disjoint_mut([source, target]) {
+        target.assign(source);
+    }
+}
+
+/// Returns the position of `register` in `columns`, to which it is added unless it is there.
+pub(crate) fn add_column(columns: &mut Vec<Register>, register: Register) -> usize {
+    columns.iter().position(|&column| column == register).unwrap_or_else(|| {
+        columns.push(register);
+        columns.len() - 1
+    })
+}

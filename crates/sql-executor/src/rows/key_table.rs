@@ -1,0 +1,106 @@
+//! A hash table that numbers distinct keys.
+
+use std::hash::{BuildHasher, Hasher};
+
+use celldb_sql_types::{SqlResult, Type, Value, are_equal, hash_value};
+use foldhash::quality::FixedState;
+use hashbrown::HashTable;
+
+use super::RowList;
+
+/// An entry and its control byte, in a table that is half full.
+const BYTES_PER_ENTRY: usize = 18;
+
+/// Hashes `key` so that equal keys of `types` have equal hashes.
+#[inline]
+pub(crate) fn hash_key<'a>(key: impl IntoIterator<Item = &'a Value>, types: &[Type]) -> u64 {
+    let mut hasher = FixedState::default().build_hasher();
+    for (value, &data_type) in key.into_iter().zip(types) {
+        match value {
+            Value::Int(integer) => hasher.write_i64(*integer),
+            _ => hash_value(value, data_type, &mut hasher),
+        }
+    }
+    hasher.finish()
+}
+
+/// Keys are numbered in the order of insertion. Null equals null.
+pub(crate) struct KeyTable<'p> {
+    types: &'p [Type],
+    entries: HashTable<Entry>,
+    keys: RowList,
+}
+
+struct Entry {
+    /// The low half. Partitions use the other.
+    hash: u32,
+    index: u32,
+}
+
+/// The table takes a bucket from the low bits of a hash, and a tag from the high bits.
+fn widen_hash(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}
+
+impl<'p> KeyTable<'p> {
+    pub fn new(types: &'p [Type]) -> Self {
+        Self { types, entries: HashTable::new(), keys: RowList::new(types.len()) }
+    }
+
+    pub fn len(&self) -> usize {
+        self.keys.len()
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.keys.get_byte_count()
+    }
+
+    pub fn get_key(&self, index: usize) -> &[Value] {
+        self.keys.get_row(index)
+    }
+
+    /// Returns the number of `key`, whose [`hash_key`] is `hash`.
+    #[inline]
+    pub fn find<'a>(
+        &self,
+        hash: u64,
+        key: impl Iterator<Item = &'a Value> + Clone,
+    ) -> Option<usize> {
+        let is_match = |entry: &Entry| {
+            let mut fields = key.clone().zip(self.get_key(entry.index as usize)).zip(self.types);
+            entry.hash == hash as u32
+                && fields.all(|((left, right), &data_type)| are_equal(left, right, data_type))
+        };
+        self.entries.find(widen_hash(hash as u32), is_match).map(|entry| entry.index as usize)
+    }
+
+    /// Adds `key`, which must be absent, and returns its number.
+    #[inline]
+    pub fn insert<'a>(
+        &mut self,
+        hash: u64,
+        key: impl Iterator<Item = &'a Value>,
+    ) -> SqlResult<usize> {
+        let index = self.keys.len();
+        self.keys.push(key)?;
+        self.keys.charge_bytes(BYTES_PER_ENTRY)?;
+        let entry = Entry { hash: hash as u32, index: index as u32 };
+        self.entries.insert_unique(widen_hash(entry.hash), entry, |entry| widen_hash(entry.hash));
+        Ok(index)
+    }
+
+    /// Adds `key` unless it is present. Returns whether it was added.
+    #[inline]
+    pub fn add<'a>(&mut self, key: impl Iterator<Item = &'a Value> + Clone) -> SqlResult<bool> {
+        let hash = hash_key(key.clone(), self.types);
+        if self.find(hash, key.clone()).is_some() {
+            return Ok(false);
+        }
+        self.insert(hash, key).map(|_| true)
+    }
+
+    pub fn clear(&mut self) {
+        self.entries = HashTable::new();
+        self.keys.clear();
+    }
+}

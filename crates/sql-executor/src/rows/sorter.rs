@@ -1,0 +1,255 @@
+//! A stable external merge sort, which can keep only the first rows.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+use std::rc::Rc;
+
+use celldb_sql_types::{AbbreviatedKey, Context, SqlResult, Value, count_steps};
+
+use super::spill_file::SpillFile;
+use super::{OrderKey, RowList, RowSpool, SpoolReader, WorkSpace, compare_keys, compare_rows};
+
+/// Rows of this total size are sorted without yielding, in about a millisecond.
+const BYTES_PER_SLICE: usize = 1 << 20;
+/// With a row limit, the surplus rows are discarded in batches of at least this many.
+const MIN_DISCARDED_ROW_COUNT: usize = 32;
+
+pub(crate) struct Sorter<'p> {
+    keys: &'p [OrderKey],
+    row_limit: usize,
+    space: Rc<WorkSpace>,
+    rows: RowList,
+    /// The first `row_limit` of `rows` are sorted, so a row that does not precede them all is surplus.
+    has_threshold: bool,
+    runs: Option<(RowSpool, Vec<Range<usize>>)>,
+}
+
+/// A row with a prefix of its first key, so that most comparisons do not wait for its memory.
+#[derive(Clone, Copy)]
+struct SortEntry {
+    key: AbbreviatedKey,
+    row_index: usize,
+}
+
+impl<'p> Sorter<'p> {
+    /// The result may omit the rows after the first `row_limit`.
+    pub fn new(
+        column_count: usize,
+        keys: &'p [OrderKey],
+        row_limit: usize,
+        space: &Rc<WorkSpace>,
+    ) -> Self {
+        let (space, rows) = (Rc::clone(space), RowList::new(column_count));
+        Self { keys, row_limit: row_limit.max(1), space, rows, has_threshold: false, runs: None }
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.rows.get_byte_count()
+    }
+
+    /// Adds the row whose value at each position is `get_value(position)`.
+    #[inline]
+    pub fn push<'a>(
+        &mut self,
+        get_value: impl Fn(usize) -> &'a Value,
+        context: &dyn Context,
+    ) -> SqlResult<()> {
+        if self.has_threshold {
+            let threshold = self.rows.get_row(self.row_limit - 1);
+            let compare = |key: &OrderKey| {
+                compare_keys(get_value(key.index), &threshold[key.index], key, context)
+            };
+            if self.keys.iter().map(compare).find(|order| order.is_ne()) != Some(Ordering::Less) {
+                return Ok(());
+            }
+        }
+        self.rows.push((0..self.rows.get_column_count()).map(get_value))?;
+        self.rows.charge_bytes(size_of::<SortEntry>())?;
+        if self.rows.len() / 2 >= self.row_limit.max(MIN_DISCARDED_ROW_COUNT) {
+            self.discard_surplus_rows(context)?;
+        }
+        if self.rows.get_byte_count() > self.space.get_memory_limit() {
+            self.write_run(context)?;
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self, context: &dyn Context) -> SqlResult<SortedRows<'p>> {
+        if self.runs.is_some() && self.rows.len() > 0 {
+            self.write_run(context)?;
+        }
+        let Some((spool, ranges)) = self.runs.take() else {
+            let entries = self.sort_rows(context)?.into_iter();
+            return Ok(SortedRows(Output::Resident { rows: self.rows, entries }));
+        };
+        let mut merge = Merge { keys: self.keys, spool, heap: Vec::new(), has_started: false };
+        for remaining in ranges {
+            let mut run = Box::new(Run { remaining, reader: SpoolReader::default() });
+            merge.spool.get_row(run.remaining.start, &mut run.reader)?;
+            merge.heap.push(run);
+        }
+        (0..merge.heap.len()).rev().for_each(|index| merge.sift_down(index, context));
+        Ok(SortedRows(Output::Merged(merge)))
+    }
+
+    fn discard_surplus_rows(&mut self, context: &dyn Context) -> SqlResult<()> {
+        let mut kept_rows = RowList::new(self.rows.get_column_count());
+        for entry in self.sort_rows(context)? {
+            count_steps(1)?;
+            kept_rows.push(self.rows.get_row(entry.row_index))?;
+        }
+        (self.rows, self.has_threshold) = (kept_rows, true);
+        Ok(())
+    }
+
+    fn write_run(&mut self, context: &dyn Context) -> SqlResult<()> {
+        let entries = self.sort_rows(context)?;
+        let (spool, ranges) = self.runs.get_or_insert_with(|| {
+            let file = SpillFile::new(&self.space);
+            (RowSpool::from_file(self.rows.get_column_count(), &file), Vec::new())
+        });
+        ranges.push(spool.len()..spool.len() + entries.len());
+        entries.iter().try_for_each(|entry| spool.push(self.rows.get_row(entry.row_index)))?;
+        self.rows.clear();
+        self.has_threshold = false;
+        Ok(())
+    }
+
+    /// Returns the first `row_limit` rows in order.
+    fn sort_rows(&self, context: &dyn Context) -> SqlResult<Vec<SortEntry>> {
+        let compare = |left: &SortEntry, right: &SortEntry| {
+            let keys = match left.key.compare(&right.key) {
+                Some(Ordering::Equal) => &self.keys[1..],
+                Some(ordering) => return ordering,
+                None => self.keys,
+            };
+            let [left, right] = [left, right].map(|entry| self.rows.get_row(entry.row_index));
+            compare_rows(left, right, keys, context)
+        };
+        let mut entries = self.create_entries()?;
+        let row_bytes = self.rows.get_byte_count() / entries.len().max(1);
+        let mut sorted_length = (BYTES_PER_SLICE / row_bytes.max(1)).max(2);
+        let steps_per_row = 1 + row_bytes / 1024;
+        for slice in entries.chunks_mut(sorted_length) {
+            count_steps(slice.len() * steps_per_row)?;
+            slice.sort_by(compare);
+        }
+        let mut merged = Vec::new();
+        while sorted_length < entries.len() {
+            merged.clear();
+            merged.reserve(entries.len());
+            for pair in entries.chunks(2 * sorted_length) {
+                let (mut left, mut right) = pair.split_at(sorted_length.min(pair.len()));
+                while let ([first_left, ..], [first_right, ..]) = (left, right) {
+                    count_steps(steps_per_row)?;
+                    let is_right = compare(first_right, first_left).is_lt();
+                    merged.extend(if is_right { &mut right } else { &mut left }.split_off_first());
+                }
+                merged.extend_from_slice(left);
+                merged.extend_from_slice(right);
+            }
+            std::mem::swap(&mut entries, &mut merged);
+            sorted_length *= 2;
+        }
+        entries.truncate(self.row_limit);
+        Ok(entries)
+    }
+
+    /// The keys are abbreviated only if that of every row can be.
+    fn create_entries(&self) -> SqlResult<Vec<SortEntry>> {
+        let abbreviate = |row: &[Value]| {
+            let key = self.keys.first()?;
+            match &row[key.index] {
+                Value::Null if key.is_nulls_first => Some(AbbreviatedKey::MIN),
+                Value::Null => Some(AbbreviatedKey::MAX),
+                value => AbbreviatedKey::new(value, key.data_type)
+                    .map(|prefix| if key.is_descending { prefix.reverse() } else { prefix }),
+            }
+        };
+        let (mut entries, mut is_abbreviated) = (Vec::with_capacity(self.rows.len()), true);
+        for row_index in 0..self.rows.len() {
+            count_steps(1)?;
+            let key = is_abbreviated.then(|| abbreviate(self.rows.get_row(row_index))).flatten();
+            is_abbreviated = key.is_some();
+            entries.push(SortEntry { key: key.unwrap_or(AbbreviatedKey::UNKNOWN), row_index });
+        }
+        if !is_abbreviated {
+            entries.iter_mut().for_each(|entry| entry.key = AbbreviatedKey::UNKNOWN);
+        }
+        Ok(entries)
+    }
+}
+
+pub(crate) struct SortedRows<'p>(Output<'p>);
+
+enum Output<'p> {
+    Resident { rows: RowList, entries: std::vec::IntoIter<SortEntry> },
+    Merged(Merge<'p>),
+}
+
+impl SortedRows<'_> {
+    #[inline]
+    pub fn fetch_row(&mut self, context: &dyn Context) -> SqlResult<Option<&[Value]>> {
+        count_steps(1)?;
+        match &mut self.0 {
+            Output::Resident { rows, entries } => {
+                Ok(entries.next().map(|entry| rows.get_row(entry.row_index)))
+            }
+            Output::Merged(merge) => merge.fetch_row(context),
+        }
+    }
+}
+
+struct Merge<'p> {
+    keys: &'p [OrderKey],
+    spool: RowSpool,
+    /// A binary heap by current row. The standard one cannot pass a context to its comparison.
+    #[expect(clippy::vec_box, reason = "the heap swaps its elements for every row")]
+    heap: Vec<Box<Run>>,
+    has_started: bool,
+}
+
+struct Run {
+    /// `reader` holds the first of these rows.
+    remaining: Range<usize>,
+    reader: SpoolReader,
+}
+
+impl Merge<'_> {
+    fn fetch_row(&mut self, context: &dyn Context) -> SqlResult<Option<&[Value]>> {
+        if std::mem::replace(&mut self.has_started, true)
+            && let Some(run) = self.heap.first_mut()
+        {
+            run.remaining.start += 1;
+            if run.remaining.is_empty() {
+                self.heap.swap_remove(0);
+            } else {
+                self.spool.get_row(run.remaining.start, &mut run.reader)?;
+            }
+            self.sift_down(0, context);
+        }
+        Ok(self.heap.first().map(|run| run.reader.get_decoded_row()))
+    }
+
+    fn sift_down(&mut self, mut index: usize, context: &dyn Context) {
+        let precedes = |left: &Run, right: &Run| {
+            let [left_row, right_row] = [left, right].map(|run| run.reader.get_decoded_row());
+            compare_rows(left_row, right_row, self.keys, context)
+                .then(left.remaining.start.cmp(&right.remaining.start))
+                .is_lt()
+        };
+        loop {
+            let mut least = index;
+            for child in 2 * index + 1..self.heap.len().min(2 * index + 3) {
+                if precedes(&self.heap[child], &self.heap[least]) {
+                    least = child;
+                }
+            }
+            if least == index {
+                return;
+            }
+            self.heap.swap(index, least);
+            index = least;
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! Temporary files, and the limits on the memory and disk space of operators.
+
+use std::cell::{Cell, OnceCell};
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::rc::Rc;
+
+use celldb_sql_types::{SqlError, SqlResult, check_interrupt, drop_in_background, sql_error};
+
+/// Closing a larger file takes too long for the event loop.
+const MAX_INLINE_CLOSE_BYTES: u64 = 1 << 20;
+
+#[derive(Clone, Debug)]
+pub struct WorkLimits {
+    /// The size of the rows that one operator keeps in memory before it spills.
+    pub operator_memory_bytes: usize,
+    /// The total size of a session's temporary files.
+    pub max_temporary_bytes: u64,
+    /// `None` is the operating system's directory.
+    pub temporary_directory: Option<PathBuf>,
+}
+
+impl Default for WorkLimits {
+    fn default() -> Self {
+        Self {
+            operator_memory_bytes: 32 << 20,
+            max_temporary_bytes: 16 << 30,
+            temporary_directory: None,
+        }
+    }
+}
+
+/// The limits of one session, and its use of temporary files.
+#[derive(Debug, Default)]
+pub struct WorkSpace {
+    limits: WorkLimits,
+    file_bytes: Cell<u64>,
+    spilled_bytes: Cell<u64>,
+}
+
+impl WorkSpace {
+    pub fn new(limits: WorkLimits) -> Self {
+        Self { limits, file_bytes: Cell::new(0), spilled_bytes: Cell::new(0) }
+    }
+
+    pub(crate) fn get_memory_limit(&self) -> usize {
+        self.limits.operator_memory_bytes
+    }
+
+    /// Returns the number of bytes ever written to temporary files.
+    pub fn get_spilled_bytes(&self) -> u64 {
+        self.spilled_bytes.get()
+    }
+}
+
+/// An append-only file without a name, which is created by the first write.
+pub(super) struct SpillFile {
+    space: Rc<WorkSpace>,
+    file: OnceCell<File>,
+    size: Cell<u64>,
+}
+
+impl SpillFile {
+    pub fn new(space: &Rc<WorkSpace>) -> Rc<Self> {
+        Rc::new(Self { space: Rc::clone(space), file: OnceCell::new(), size: Cell::new(0) })
+    }
+
+    pub fn get_space(&self) -> &Rc<WorkSpace> {
+        &self.space
+    }
+
+    /// Returns the offset of `bytes` in the file.
+    pub fn append(&self, bytes: &[u8]) -> SqlResult<u64> {
+        check_interrupt()?;
+        let (length, limit) = (bytes.len() as u64, self.space.limits.max_temporary_bytes);
+        if self.space.file_bytes.get() + length > limit {
+            return Err(sql_error!(
+                CONFIGURATION_LIMIT_EXCEEDED,
+                "temporary file size exceeds the limit of {limit} bytes"
+            ));
+        }
+        let offset = self.size.get();
+        self.open()?.write_all_at(bytes, offset).map_err(convert_error)?;
+        for counter in [&self.size, &self.space.file_bytes, &self.space.spilled_bytes] {
+            counter.update(|byte_count| byte_count + length);
+        }
+        Ok(offset)
+    }
+
+    pub fn read(&self, buffer: &mut [u8], offset: u64) -> SqlResult<()> {
+        check_interrupt()?;
+        self.open()?.read_exact_at(buffer, offset).map_err(convert_error)
+    }
+
+    fn open(&self) -> SqlResult<&File> {
+        if let Some(file) = self.file.get() {
+            return Ok(file);
+        }
+        let directory = self.space.limits.temporary_directory.as_ref();
+        let file = directory.map_or_else(tempfile::tempfile, tempfile::tempfile_in);
+        file.map(|file| self.file.get_or_init(|| file)).map_err(convert_error)
+    }
+}
+
+impl Drop for SpillFile {
+    fn drop(&mut self) {
+        self.space.file_bytes.update(|byte_count| byte_count - self.size.get());
+        if self.size.get() > MAX_INLINE_CLOSE_BYTES {
+            drop_in_background(self.file.take());
+        }
+    }
+}
+
+fn convert_error(error: io::Error) -> SqlError {
+    match error.kind() {
+        io::ErrorKind::StorageFull => sql_error!(DISK_FULL, "no space for a temporary file"),
+        _ => sql_error!(IO_ERROR, "cannot access a temporary file: {error}"),
+    }
+}

@@ -1,0 +1,69 @@
+//! Expressions outside a query, such as a default or a check over an existing row.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use celldb_sql_binder::tree::Expr;
+use celldb_sql_catalog::{Catalog, Table};
+use celldb_sql_types::{SqlResult, Value};
+
+use crate::compiler::Compiler;
+use crate::compiler::plan_expressions;
+use crate::environment::Environment;
+use crate::execution::{Execution, SharedNodes};
+use crate::expression::Program;
+use crate::registers::{Register, RegisterFile};
+
+pub(crate) struct CompiledExpressions {
+    program: Program,
+    results: Range<Register>,
+    shared: SharedNodes,
+}
+
+impl CompiledExpressions {
+    /// The `expressions` may read the columns of `table`.
+    pub fn new(
+        expressions: &[Expr],
+        table: Option<&Table>,
+        catalog: &Arc<Catalog>,
+    ) -> SqlResult<Self> {
+        let plan = plan_expressions(expressions, table, catalog)?;
+        let mut compiler = Compiler::new(&plan.definitions, catalog);
+        let mut builder = compiler.create_builder();
+        let results = builder.add_values(&plan.expressions);
+        Ok(Self { program: builder.finish(), results, shared: compiler.finish()? })
+    }
+
+    /// `row` is a row of the table, or empty.
+    pub fn evaluate(
+        &self,
+        row: &[Value],
+        parameters: &[Value],
+        environment: &Environment,
+    ) -> SqlResult<Vec<Value>> {
+        Ok(self.run_program(row, parameters, environment)?.0.drain(self.results.clone()).collect())
+    }
+
+    /// Evaluates expressions that read no row, and returns the first.
+    pub fn evaluate_first(
+        &self,
+        parameters: &[Value],
+        environment: &Environment,
+    ) -> SqlResult<Value> {
+        Ok(self.run_program(&[], parameters, environment)?.0.swap_remove(self.results.start))
+    }
+
+    fn run_program(
+        &self,
+        row: &[Value],
+        parameters: &[Value],
+        environment: &Environment,
+    ) -> SqlResult<RegisterFile> {
+        let mut file = self.shared.layout.create_file(parameters);
+        file.0.iter_mut().zip(row).for_each(|(register, value)| register.assign(value));
+        let execution =
+            Execution { environment: *environment, shared: &self.shared.create_state() };
+        self.program.run(&mut file.0, &execution)?;
+        Ok(file)
+    }
+}

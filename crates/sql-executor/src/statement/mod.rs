@@ -1,0 +1,144 @@
+//! Queries and modifications, from their bound form to their rows.
+
+mod expressions;
+mod planning;
+mod run;
+mod statistics;
+
+use std::sync::Arc;
+
+use celldb_sql_binder::Findings;
+use celldb_sql_binder::tree::{self, Step};
+use celldb_sql_catalog::Catalog;
+use celldb_sql_planner::{PlanVariant, PlanVariants};
+use celldb_sql_types::{SqlResult, Value};
+use celldb_transaction::{TableLock, TableLockMode, TableSchema};
+use self_cell::self_cell;
+
+pub(crate) use self::expressions::CompiledExpressions;
+
+pub(crate) use self::run::{CompiledPlan, PlanRun};
+use crate::environment::Environment;
+use crate::{RowSink, create_table_schema};
+
+/// It is planned when it first runs, and again for other statistics or parameters.
+pub(crate) struct DataStatement {
+    tree: tree::Statement,
+    catalog: Arc<Catalog>,
+    /// See [`Findings::eager_calls`]. An error from folding their constants is reported by each execution.
+    eager_calls: Option<SqlResult<CompiledExpressions>>,
+    variants: PlanVariants<CompiledPlan>,
+    schemas: Vec<Arc<TableSchema>>,
+    pub table_locks: Vec<TableLock>,
+    /// It calls a function of the user's, or writes a table that has a trigger.
+    pub may_run_functions: bool,
+}
+
+self_cell!(
+    /// A query between two fetches.
+    pub(crate) struct SuspendedQuery {
+        owner: Arc<PlanVariant<CompiledPlan>>,
+        #[not_covariant]
+        dependent: PlanRun,
+    }
+);
+
+impl DataStatement {
+    pub fn new(
+        tree: tree::Statement,
+        findings: &Findings,
+        catalog: &Arc<Catalog>,
+    ) -> SqlResult<Self> {
+        let table_locks = tree
+            .table_locks
+            .iter()
+            .map(|lock| TableLock { table_id: lock.table_id, mode: lock.mode });
+        let has_trigger = catalog
+            .get_triggers()
+            .any(|trigger| findings.tables.written.contains(&trigger.table_id));
+        let tables =
+            tree.table_locks.iter().filter_map(|lock| catalog.get_table(lock.table_id).ok());
+        let calls = &findings.eager_calls;
+        Ok(Self {
+            schemas: tables
+                .map(|table| create_table_schema(table, catalog))
+                .collect::<SqlResult<_>>()?,
+            catalog: Arc::clone(catalog),
+            eager_calls: (!calls.is_empty())
+                .then(|| CompiledExpressions::new(calls, None, catalog)),
+            variants: PlanVariants::default(),
+            table_locks: table_locks.collect(),
+            may_run_functions: findings.calls_user_function || has_trigger,
+            tree,
+        })
+    }
+
+    /// Returns whether the statement itself writes, as opposed to a function that it calls.
+    pub fn writes_rows(&self) -> bool {
+        self.table_locks.iter().any(|lock| lock.mode == TableLockMode::RowExclusive)
+    }
+
+    /// Returns the row count of the command tag. If `environment` has a command, the statement shares it.
+    pub fn run(
+        &self,
+        parameters: &[Value],
+        environment: &Environment,
+        sink: &mut dyn RowSink,
+    ) -> SqlResult<u64> {
+        let variant = self.choose_plan(parameters, environment)?;
+        let mut run = PlanRun::start(&variant.plan, self, parameters, environment)?;
+        let result = self.run_to_end(&mut run, environment, sink);
+        self.variants.record_execution(&variant, run.count_read_rows());
+        result
+    }
+
+    fn run_to_end(
+        &self,
+        run: &mut PlanRun,
+        environment: &Environment,
+        sink: &mut dyn RowSink,
+    ) -> SqlResult<u64> {
+        let row_count = match &self.tree.main {
+            Step::Query(_) => run.fetch_rows(sink.get_fetch_limit(), environment, sink),
+            main if main.get_columns().is_empty() => {
+                run.fetch_rows(u64::MAX, environment, &mut DiscardSink)
+            }
+            Step::Modification(_) => run.fetch_rows(u64::MAX, environment, sink),
+        }?;
+        if self.writes_rows() {
+            run.finish_writes(environment)?;
+        }
+        Ok(row_count)
+    }
+
+    /// Starts a statement that does not [write rows](Self::writes_rows).
+    pub fn open_query(
+        &self,
+        parameters: &[Value],
+        environment: &Environment,
+    ) -> SqlResult<SuspendedQuery> {
+        let plan = self.choose_plan(parameters, environment)?;
+        SuspendedQuery::try_new(plan, |variant| {
+            PlanRun::start(&variant.plan, self, parameters, environment)
+        })
+    }
+}
+
+impl SuspendedQuery {
+    /// Returns the number of rows, which is below the fetch limit of `sink` only at the end.
+    pub fn fetch_rows(
+        &mut self,
+        environment: &Environment,
+        sink: &mut dyn RowSink,
+    ) -> SqlResult<u64> {
+        self.with_dependent_mut(|_, run| run.fetch_rows(sink.get_fetch_limit(), environment, sink))
+    }
+}
+
+pub(crate) struct DiscardSink;
+
+impl RowSink for DiscardSink {
+    fn write_row(&mut self, _: &[Value]) -> SqlResult<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,69 @@
+//! Chooses the plan for an execution, and explains it.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use celldb_sql_parser::ast::Explain;
+use celldb_sql_planner::{Explanation, PlanRequest, PlanVariant, explain_plan, plan_statement};
+use celldb_sql_types::{SqlResult, Value};
+
+use super::statistics::Estimator;
+use super::{CompiledPlan, DataStatement, DiscardSink, PlanRun};
+use crate::environment::Environment;
+use crate::operator::Profile;
+
+impl DataStatement {
+    pub(super) fn choose_plan(
+        &self,
+        parameters: &[Value],
+        environment: &Environment,
+    ) -> SqlResult<Arc<PlanVariant<CompiledPlan>>> {
+        self.run_planner(parameters, environment, |request| {
+            self.variants
+                .get_or_plan(&self.tree, request, |plan| CompiledPlan::new(&plan, self, None))
+        })
+    }
+
+    pub fn explain(
+        &self,
+        parameters: &[Value],
+        explain: &Explain,
+        environment: &Environment,
+    ) -> SqlResult<Explanation> {
+        let plan = self
+            .run_planner(parameters, environment, |request| plan_statement(&self.tree, request))?;
+        let (mut profile, mut execution) = (Profile::default(), None);
+        if explain.is_analyzed {
+            let compiled = CompiledPlan::new(&plan, self, Some(&mut profile))?;
+            let start_time = Instant::now();
+            let mut run = PlanRun::start(&compiled, self, parameters, environment)?;
+            let row_count = self.run_to_end(&mut run, environment, &mut DiscardSink)?;
+            execution = Some((row_count, start_time.elapsed()));
+        }
+        let mut explanation = explain_plan(&plan, &self.catalog, explain.options, &|node| {
+            profile.find_counters(node)
+        })?;
+        explanation.execution = execution;
+        Ok(explanation)
+    }
+
+    fn run_planner<T>(
+        &self,
+        parameters: &[Value],
+        environment: &Environment,
+        plan: impl FnOnce(&PlanRequest) -> SqlResult<T>,
+    ) -> SqlResult<T> {
+        if let Some(calls) = &self.eager_calls {
+            calls.as_ref().map_err(Clone::clone)?.evaluate_first(parameters, environment)?;
+        }
+        let estimator = &Estimator { statement: self, environment };
+        let (catalog, options) = (&self.catalog, environment.host.get_plan_options());
+        plan(&PlanRequest {
+            catalog,
+            context: estimator,
+            statistics: estimator,
+            parameters,
+            options,
+        })
+    }
+}

@@ -1,0 +1,166 @@
+//! A physical plan in executable form, and one execution of it.
+
+use celldb_sql_planner::plan::{NodeKind, PhysicalPlan, PlanNode, Scalar, ScalarKind, WriteAction};
+use celldb_sql_types::{SqlResult, Value};
+use celldb_transaction::{Command, CommandKind};
+
+use super::DataStatement;
+use crate::RowSink;
+use crate::compiler::Compiler;
+use crate::environment::Environment;
+use crate::execution::{Execution, SharedNodes, SharedState};
+use crate::operator::{BoxedNode, BoxedOperator, Profile};
+use crate::registers::{Register, RegisterFile, copy_register};
+
+pub(crate) struct CompiledPlan {
+    root: BoxedNode,
+    shared: SharedNodes,
+    result: ResultRow,
+    command_kind: CommandKind,
+}
+
+/// Gathers the result columns in consecutive registers.
+struct ResultRow {
+    first_register: Register,
+    /// The source and the target of each column that repeats an earlier one.
+    copies: Vec<(Register, Register)>,
+    /// The other columns are exchanged with their targets, and afterwards back.
+    swaps: Vec<(Register, Register)>,
+}
+
+/// An execution between two rows. It borrows nothing but its plan.
+pub(crate) struct PlanRun<'p> {
+    plan: &'p CompiledPlan,
+    /// Absent after the last row or an error.
+    root: Option<BoxedOperator<'p>>,
+    shared: SharedState<'p>,
+    registers: RegisterFile,
+    command: Option<Command>,
+}
+
+impl CompiledPlan {
+    pub fn new(
+        plan: &PhysicalPlan,
+        statement: &DataStatement,
+        profile: Option<&mut Profile>,
+    ) -> SqlResult<Self> {
+        let (mut locks_rows, mut changes_settings) = (false, statement.may_run_functions);
+        for root in plan.definitions.list_roots().chain([&plan.root]) {
+            root.visit_nodes(&mut |node| {
+                locks_rows |= may_lock_rows(node);
+                node.kind.visit_scalars(&mut |scalar| {
+                    changes_settings |= scalar.contains(&is_set_config)
+                });
+            });
+        }
+        let mut compiler = Compiler::new(&plan.definitions, &statement.catalog);
+        compiler.schemas.clone_from(&statement.schemas);
+        (compiler.has_fixed_settings, compiler.profile) = (!changes_settings, profile);
+        let first_register = compiler.layout.allocate(plan.columns.len());
+        let mut result = ResultRow { first_register, copies: Vec::new(), swaps: Vec::new() };
+        for (index, slot) in plan.columns.iter().enumerate() {
+            let moves = if plan.columns[..index].contains(slot) {
+                &mut result.copies
+            } else {
+                &mut result.swaps
+            };
+            moves.push((slot.get_index(), first_register + index));
+        }
+        let command_kind = if locks_rows { CommandKind::Locking } else { CommandKind::Plain };
+        Ok(Self {
+            root: compiler.compile_node(&plan.root)?,
+            shared: compiler.finish()?,
+            result,
+            command_kind,
+        })
+    }
+}
+
+fn may_lock_rows(node: &PlanNode) -> bool {
+    match &node.kind {
+        NodeKind::Modify(modification) => {
+            !matches!(modification.target.action, WriteAction::Insert { on_conflict: None, .. })
+        }
+        kind => matches!(kind, NodeKind::LockRows { .. }),
+    }
+}
+
+fn is_set_config(scalar: &Scalar) -> bool {
+    matches!(&scalar.kind, ScalarKind::Call { callee, .. } if callee.get_name() == "set_config")
+}
+
+impl ResultRow {
+    fn write_row(&self, registers: &mut [Value], sink: &mut dyn RowSink) -> SqlResult<()> {
+        self.copies.iter().for_each(|&(source, target)| copy_register(registers, source, target));
+        self.swaps.iter().for_each(|&(source, target)| registers.swap(source, target));
+        sink.write_row(&registers[self.first_register..][..self.copies.len() + self.swaps.len()])?;
+        self.swaps.iter().for_each(|&(source, target)| registers.swap(source, target));
+        Ok(())
+    }
+}
+
+impl<'p> PlanRun<'p> {
+    /// Begins a command, unless `environment` has one to share.
+    pub fn start(
+        plan: &'p CompiledPlan,
+        statement: &DataStatement,
+        parameters: &[Value],
+        environment: &Environment,
+    ) -> SqlResult<Self> {
+        let command = match environment.command {
+            Some(command) => Some(command.clone()),
+            None if statement.table_locks.is_empty() && !statement.may_run_functions => None,
+            None => Some(environment.store.begin_command(
+                plan.command_kind,
+                &statement.table_locks,
+                environment,
+            )?),
+        };
+        let (root, shared) = (Some(plan.root.create_operator()), plan.shared.create_state());
+        Ok(Self {
+            plan,
+            root,
+            shared,
+            registers: plan.shared.layout.create_file(parameters),
+            command,
+        })
+    }
+
+    pub fn count_read_rows(&self) -> u64 {
+        self.shared.read_row_count.get()
+    }
+
+    /// Passes up to `row_limit` more rows to `sink`, and returns their number.
+    pub fn fetch_rows(
+        &mut self,
+        row_limit: u64,
+        environment: &Environment,
+        sink: &mut dyn RowSink,
+    ) -> SqlResult<u64> {
+        let Some(mut root) = self.root.take() else { return Ok(0) };
+        let environment = Environment { command: self.command.as_ref(), ..*environment };
+        let (registers, execution) =
+            (&mut self.registers.0[..], &Execution { environment, shared: &self.shared });
+        for row_count in 0..row_limit {
+            if !root.fetch_row(registers, execution)? {
+                return Ok(row_count);
+            }
+            self.plan.result.write_row(registers, sink)?;
+        }
+        self.root = Some(root);
+        Ok(row_limit)
+    }
+
+    /// Completes the modifications in `WITH`, last first as in PostgreSQL, and then runs the foreign
+    /// keys and `AFTER` triggers.
+    pub fn finish_writes(&mut self, environment: &Environment) -> SqlResult<()> {
+        let environment = Environment { command: self.command.as_ref(), ..*environment };
+        let execution = &Execution { environment, shared: &self.shared };
+        for (index, table) in self.plan.shared.common_tables.iter().enumerate().rev() {
+            if table.as_ref().is_some_and(|table| table.is_modification) {
+                execution.get_common_table(index)?.run_to_end(&mut self.registers.0, execution)?;
+            }
+        }
+        self.shared.events.process_events(&environment)
+    }
+}

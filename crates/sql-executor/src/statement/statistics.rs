@@ -1,0 +1,93 @@
+//! Answers the planner's questions, without any effect on the transaction.
+
+use std::sync::Arc;
+
+use celldb_sql_binder::CompileContext;
+use celldb_sql_catalog::{Oid, Table};
+use celldb_sql_planner::{SAMPLE_ROW_COUNT, Statistics};
+use celldb_sql_types::{
+    CaseMapping, Context, ContextSnapshot, EnumType, TimeContext, TimeZone, Timestamp, Value,
+};
+use celldb_transaction::{KeyRange, Row, TableSchema};
+
+use super::DataStatement;
+use crate::environment::Environment;
+use crate::table_schema::find_access_path;
+
+pub(super) struct Estimator<'a> {
+    pub statement: &'a DataStatement,
+    pub environment: &'a Environment<'a>,
+}
+
+impl Estimator<'_> {
+    fn find_schema(&self, table: &Table) -> Option<&Arc<TableSchema>> {
+        self.statement.schemas.iter().find(|schema| schema.id == table.id)
+    }
+}
+
+impl Statistics for Estimator<'_> {
+    fn estimate_row_count(&self, table: &Table) -> Option<f64> {
+        self.estimate_range(table, None, KeyRange::ALL)
+    }
+
+    fn estimate_range(
+        &self,
+        table: &Table,
+        index_id: Option<Oid>,
+        range: KeyRange<&[Value]>,
+    ) -> Option<f64> {
+        let schema = self.find_schema(table)?;
+        let path = find_access_path(schema, index_id).ok()?;
+        Some(self.environment.store.estimate_range(schema, path, range, self).ok()?.entry_count)
+    }
+
+    fn sample_rows(&self, table: &Table) -> Option<Arc<[Row]>> {
+        let rows =
+            self.environment.store.sample_rows(self.find_schema(table)?, SAMPLE_ROW_COUNT, self);
+        rows.ok().map(Into::into)
+    }
+
+    fn is_covering(&self, _: &Table, _: Oid, _: &[usize]) -> Option<bool> {
+        None
+    }
+}
+
+impl TimeContext for Estimator<'_> {
+    fn get_time_zone(&self) -> TimeZone {
+        self.environment.get_time_zone()
+    }
+
+    fn get_transaction_time(&self) -> Timestamp {
+        self.environment.host.estimate_time()
+    }
+}
+
+impl Context for Estimator<'_> {
+    fn get_statement_time(&self) -> Timestamp {
+        self.get_transaction_time()
+    }
+
+    fn get_clock_time(&self) -> Timestamp {
+        self.get_transaction_time()
+    }
+
+    /// The planner calls no volatile function.
+    fn fill_random_bytes(&self, _: &mut [u8]) {}
+
+    fn get_case_mapping(&self) -> CaseMapping {
+        self.environment.get_case_mapping()
+    }
+
+    fn find_enum(&self, oid: u32) -> Option<&EnumType> {
+        self.environment.find_enum(oid)
+    }
+
+    fn create_snapshot(&self) -> ContextSnapshot {
+        ContextSnapshot {
+            time_zone: self.get_time_zone(),
+            transaction_time: self.get_transaction_time(),
+            statement_time: self.get_statement_time(),
+            ..CompileContext::new(self.environment.catalog).create_snapshot()
+        }
+    }
+}

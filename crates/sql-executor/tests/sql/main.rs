@@ -1,0 +1,3 @@
+//! Tests of the binder, the planner and the executor together, on a database in memory.
+
+mod conformance;
