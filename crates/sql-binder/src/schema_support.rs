@@ -91,7 +91,10 @@ pub fn record_expression(
 }
 
 pub fn record_query(query: &ast::Query, catalog: &Catalog) -> SqlResult<Recording> {
-    record(catalog, |binder| binder.bind_typed_query(query))
+    record(catalog, |binder| {
+        binder.get_recording().into_iter().for_each(|recording| recording.is_view = true);
+        binder.bind_typed_query(query)
+    })
 }
 
 /// Also checks that `condition` uses only the rows that the events of `trigger` have.

@@ -71,7 +71,8 @@ impl BoundRange {
 }
 
 /// One column, or those that `*` stands for, of a row that is no `FROM` item: the row that a check
-/// tests, `NEW`, a parameter, or the result of a call.
+/// tests, `NEW`, a parameter, or the result of a call. For a view's literal or constructor of a row
+/// type, the columns that it lists.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BoundFields {
     pub relation_id: Oid,

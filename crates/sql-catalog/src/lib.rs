@@ -9,6 +9,7 @@ mod dependency;
 mod domain;
 mod legacy;
 mod object;
+mod object_index;
 pub mod physical;
 mod result_column;
 mod routine;
@@ -32,9 +33,10 @@ pub use dependency::{Dependency, Item};
 pub use domain::Domain;
 pub use legacy::{DefinitionBinder, LegacyConditionUsage, LegacyViewUsage};
 pub use object::{Enum, Object, Relation, Sequence, SequenceOwner, View, ViewColumn};
+use object_index::{ObjectIndex, ObjectKey};
 pub use result_column::ResultColumn;
 pub use routine::{Extension, Function, FunctionResult, Parameter, StoredBody, Trigger, ValueType};
-use schema::NameIndex;
+use schema::SchemaIndex;
 pub use schema::{
     BUILT_IN_SCHEMAS, PUBLIC_SCHEMA, SYSTEM_SCHEMA, Schema, TEMPORARY_SCHEMA,
     format_temporary_schema, parse_temporary_schema,
@@ -60,7 +62,8 @@ pub const MAX_SEQUENCE_COUNT: usize = 1000;
 #[derive(Clone, Debug)]
 pub struct Catalog {
     objects: Arc<BTreeMap<Oid, Arc<Entry>>>,
-    names: Arc<NameIndex>,
+    schemas: Arc<SchemaIndex>,
+    index: Arc<ObjectIndex>,
     /// The existing schemas in which a name without one is looked up.
     search_path: Arc<[String]>,
     /// See [`Catalog::restrict_enum_labels`].
@@ -75,10 +78,11 @@ pub struct Catalog {
 
 impl Default for Catalog {
     fn default() -> Self {
-        let (objects, names, restricted_enums) = Default::default();
+        let (objects, schemas, index, restricted_enums) = Default::default();
         Self {
             objects,
-            names,
+            schemas,
+            index,
             search_path: [PUBLIC_SCHEMA.to_owned()].into(),
             restricted_enums,
             next_id: FIRST_USER_OID,
@@ -122,7 +126,7 @@ impl Catalog {
     }
 
     pub fn get_enums(&self) -> impl Iterator<Item = &Enum> {
-        self.get_objects().filter_map(Object::as_enum)
+        self.find_objects(ObjectKey::Enum).filter_map(Object::as_enum)
     }
 
     pub fn get_relations(&self) -> impl Iterator<Item = Relation<'_>> {
@@ -165,10 +169,7 @@ impl Catalog {
     }
 
     pub fn find_relation_by_id(&self, id: Oid) -> Option<Relation<'_>> {
-        match self.get_object(id) {
-            Some(object) => object.get_relations().next(),
-            None => self.get_relations().find(|relation| relation.get_id() == id),
-        }
+        self.find_owner(id)?.get_relations().find(|relation| relation.get_id() == id)
     }
 
     /// Returns the user's relation that `name` refers to, or 42P01.
@@ -251,7 +252,8 @@ impl Catalog {
     /// them, in creation order.
     pub fn get_referencing_keys(&self, table_id: Oid) -> Vec<(&Table, &ForeignKey)> {
         let mut keys: Vec<_> = self
-            .get_tables()
+            .find_objects(ObjectKey::Table(table_id))
+            .filter_map(Object::as_table)
             .flat_map(|table| table.foreign_keys.iter().map(move |key| (table, key)))
             .filter(|(_, key)| key.referenced_table_id == table_id)
             .collect();
@@ -277,7 +279,10 @@ impl Catalog {
     fn put_entry(&mut self, entry: Arc<Entry>) {
         let id = entry.object.get_id();
         self.remove_entry(id);
-        Arc::make_mut(&mut self.names).insert(&entry.object);
+        if let Object::Schema(schema) = &entry.object {
+            Arc::make_mut(&mut self.schemas).insert(schema);
+        }
+        Arc::make_mut(&mut self.index).insert(&entry.object);
         Arc::make_mut(&mut self.objects).insert(id, entry);
     }
 
@@ -296,7 +301,10 @@ impl Catalog {
 
     fn remove_entry(&mut self, id: Oid) {
         if let Some(entry) = Arc::make_mut(&mut self.objects).remove(&id) {
-            Arc::make_mut(&mut self.names).remove(&entry.object);
+            if let Object::Schema(schema) = &entry.object {
+                Arc::make_mut(&mut self.schemas).remove(schema);
+            }
+            Arc::make_mut(&mut self.index).remove(&entry.object);
         }
     }
 }

@@ -10,8 +10,8 @@ use celldb_sql_types::{SqlError, SqlResult, Type, Volatility};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Bindings, Catalog, ColumnId, Composite, LegacyConditionUsage, Object, Oid, StoredExpr, Table,
-    TypeDescriptor,
+    Bindings, Catalog, ColumnId, Composite, LegacyConditionUsage, Object, ObjectKey, Oid,
+    StoredExpr, Table, TypeDescriptor,
 };
 use crate::ResultColumn;
 
@@ -226,7 +226,7 @@ impl Catalog {
     }
 
     pub fn get_extensions(&self) -> impl Iterator<Item = &Extension> {
-        self.get_objects().filter_map(|object| {
+        self.find_objects(ObjectKey::Extension).filter_map(|object| {
             if let Object::Extension(extension) = object { Some(extension) } else { None }
         })
     }
@@ -238,8 +238,13 @@ impl Catalog {
             .ok_or_else(|| SqlError::internal(format!("the catalog has no function with id {id}")))
     }
 
+    /// Returns the triggers of the table `table_id`, in creation order.
+    pub fn list_table_triggers(&self, table_id: Oid) -> impl Iterator<Item = &Trigger> {
+        self.find_objects(ObjectKey::Table(table_id)).filter_map(Object::as_trigger)
+    }
+
     pub fn find_trigger(&self, table_id: Oid, name: &str) -> Option<&Trigger> {
-        self.get_triggers().find(|trigger| trigger.table_id == table_id && trigger.name == name)
+        self.list_table_triggers(table_id).find(|trigger| trigger.name == name)
     }
 
     /// Returns the fields of the row type of the object `id`.

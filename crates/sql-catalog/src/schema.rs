@@ -36,33 +36,21 @@ pub fn parse_temporary_schema(name: &str) -> Option<u128> {
 }
 
 #[derive(Clone, Debug, Default)]
-pub(crate) struct NameIndex {
-    /// The objects that are, or have an index, called by each name.
-    relation_owners: BTreeSet<(Arc<str>, Oid)>,
-    schemas_by_name: HashMap<String, Oid>,
-    schemas_by_member: HashMap<Oid, Oid>,
+pub(crate) struct SchemaIndex {
+    ids_by_name: HashMap<String, Oid>,
+    ids_by_member: HashMap<Oid, Oid>,
 }
 
-impl NameIndex {
-    pub fn insert(&mut self, object: &Object) {
-        let id = object.get_id();
-        self.relation_owners
-            .extend(object.get_relations().map(|relation| (relation.get_name().into(), id)));
-        if let Object::Schema(schema) = object {
-            self.schemas_by_name.insert(schema.name.clone(), id);
-            self.schemas_by_member
-                .extend(schema.member_ids.iter().map(|&member_id| (member_id, id)));
-        }
+impl SchemaIndex {
+    pub fn insert(&mut self, schema: &Schema) {
+        self.ids_by_name.insert(schema.name.clone(), schema.id);
+        self.ids_by_member
+            .extend(schema.member_ids.iter().map(|&member_id| (member_id, schema.id)));
     }
 
-    pub fn remove(&mut self, object: &Object) {
-        for relation in object.get_relations() {
-            self.relation_owners.remove(&(relation.get_name().into(), object.get_id()));
-        }
-        if let Object::Schema(schema) = object {
-            self.schemas_by_name.remove(&schema.name);
-            self.schemas_by_member.retain(|_, id| *id != schema.id);
-        }
+    pub fn remove(&mut self, schema: &Schema) {
+        self.ids_by_name.remove(&schema.name);
+        self.ids_by_member.retain(|_, id| *id != schema.id);
     }
 }
 
@@ -100,11 +88,11 @@ impl Catalog {
     }
 
     pub fn find_schema(&self, name: &str) -> Option<&Schema> {
-        self.get_object(*self.names.schemas_by_name.get(name)?)?.as_schema()
+        self.get_object(*self.schemas.ids_by_name.get(name)?)?.as_schema()
     }
 
     pub fn has_schema(&self, name: &str) -> bool {
-        BUILT_IN_SCHEMAS.contains(&name) || self.names.schemas_by_name.contains_key(name)
+        BUILT_IN_SCHEMAS.contains(&name) || self.schemas.ids_by_name.contains_key(name)
     }
 
     /// Returns 3F000 if `name` is qualified with an unknown schema.
@@ -129,7 +117,7 @@ impl Catalog {
     pub fn find_object_schema(&self, id: Oid) -> Option<&Schema> {
         let member_id =
             self.get_object(id).and_then(Object::as_trigger).map_or(id, |trigger| trigger.table_id);
-        self.get_object(*self.names.schemas_by_member.get(&member_id)?)?.as_schema()
+        self.get_object(*self.schemas.ids_by_member.get(&member_id)?)?.as_schema()
     }
 
     pub fn get_schema_name(&self, object_id: Oid) -> &str {
@@ -172,16 +160,19 @@ impl Catalog {
     }
 
     pub fn find_relation(&self, name: &QualifiedName) -> Option<Relation<'_>> {
-        let key = Arc::<str>::from(name.name.as_str());
-        let owners = self.names.relation_owners.range((Arc::clone(&key), 0)..=(key, Oid::MAX));
-        let owner = self.select_object(owners.map(|&(_, id)| id), name)?;
+        let has_relation = |object: &&Object| {
+            object.get_relations().any(|relation| relation.get_name() == name.name)
+        };
+        let owners = self.find_named_objects(&name.name).filter(has_relation);
+        let owner = self.select_object(owners.map(Object::get_id), name)?;
         owner.get_relations().find(|relation| relation.get_name() == name.name)
     }
 
     /// Returns the object that defines the user's type `name`.
     pub fn find_type(&self, name: &QualifiedName) -> Option<&Object> {
-        let objects =
-            self.get_objects().filter(|object| object.get_type_name() == Some(&name.name));
+        let objects = self
+            .find_named_objects(&name.name)
+            .filter(|object| object.get_type_name() == Some(&name.name));
         self.select_object(objects.map(Object::get_id), name)
     }
 
@@ -192,7 +183,8 @@ impl Catalog {
                 .filter(|_| name.schema.is_some() || !self.is_temporary(function.id))
         };
         let functions: Vec<_> = self
-            .get_functions()
+            .find_named_objects(&name.name)
+            .filter_map(Object::as_function)
             .filter(|function| function.name == name.name)
             .filter_map(|function| Some((find_index(function)?, function)))
             .collect();
@@ -248,6 +240,7 @@ impl Catalog {
     }
 
     pub fn remove_object(&mut self, id: Oid) {
+        self.is_edited = true;
         if let Some(mut schema) = self.find_object_schema(id).cloned() {
             schema.member_ids.remove(&id);
             match schema.member_ids.is_empty() && self.is_temporary(id) {

@@ -172,7 +172,7 @@ fn read_header(reader: &dyn CatalogReader) -> SqlResult<Option<(u8, Header)>> {
 impl Catalog {
     /// Writes the difference between `self` and `previous`, the catalog that is stored.
     pub fn save(&self, previous: &Catalog, writer: &dyn CatalogWriter) -> SqlResult<()> {
-        if !self.is_edited && self.objects.len() == previous.objects.len() {
+        if !self.is_edited {
             return Ok(());
         }
         let (mut changed_rows, mut total_size) = (Vec::new(), 0);

@@ -38,10 +38,9 @@ impl Binder<'_> {
                 "converting a value to a row type that has a domain",
             ));
         }
-        // The fields are matched by position.
-        let column_ids =
-            self.catalog.list_columns(id).into_iter().map(|(column_id, _)| (id, column_id));
-        self.findings.usage.table_columns.extend(column_ids);
+        let is_array_constructor =
+            value.get_callee().is_some_and(|callee| callee.get_name() == internal::ARRAY.name);
+        let value = if is_array_constructor { value } else { self.bind_row_shape(value, id)? };
         let result = match value.kind {
             ExprKind::Call { callee, arguments } if callee.get_name() == internal::ROW.name => {
                 self.cast_fields(arguments, id, context)?

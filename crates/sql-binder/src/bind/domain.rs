@@ -20,7 +20,11 @@ impl Binder<'_> {
         if value.nominal_oid == Some(domain.id) {
             return Ok(value);
         }
-        self.parameters.infer_domain(&value, domain.get_type())?;
+        if self.parameters.infer_domain(&value, domain.get_type())? {
+            // This reference must equal the later ones, and all are checked before the statement runs.
+            let parameter = self.coerce(value, domain.data_type)?;
+            return self.apply_domain_modifier(Expr { nominal_oid: Some(domain.id), ..parameter });
+        }
         let value = self.cast(value, domain.data_type, domain.type_modifier, context)?;
         self.check_domain_value(value, domain)
     }

@@ -72,7 +72,7 @@ impl Binder<'_> {
             Syntax::Subquery(query) => self.bind_column_query(query).map(create_scalar_subquery),
             Syntax::ArrayQuery(query) => self.bind_array_query(query),
             Syntax::Array(elements) => self.bind_array(elements, None),
-            Syntax::Row(fields) => self.bind_row(fields),
+            Syntax::Row(fields) => self.bind_row(fields, position),
             Syntax::Subscript { operand, index } => self.bind_subscript(operand, index),
             Syntax::Slice { has_next_dimension: true, .. } => {
                 Err(SqlError::unsupported("a multidimensional array slice"))

@@ -114,18 +114,19 @@ impl Parameters {
     }
 
     /// Gives `expr` the domain of `target`, if it is a parameter that has no type yet.
-    pub(super) fn infer_domain(&mut self, expr: &Expr, target: TypeDescriptor) -> SqlResult<()> {
+    /// Returns whether it is one.
+    pub(super) fn infer_domain(&mut self, expr: &Expr, target: TypeDescriptor) -> SqlResult<bool> {
         let (&ExprKind::Parameter(index), Type::Unknown) = (&expr.kind, expr.data_type) else {
-            return Ok(());
+            return Ok(false);
         };
         let Some(entry) = self.entries.get_mut(index).filter(|entry| !entry.is_literal) else {
-            return Ok(());
+            return Ok(false);
         };
         if entry.data_type != Type::Unknown && entry.nominal_oid != target.nominal_oid {
             return Err(create_inconsistency_error(index));
         }
         entry.nominal_oid = target.nominal_oid;
-        Ok(())
+        Ok(true)
     }
 
     /// Returns a reference to each parameter of a domain.

@@ -11,9 +11,20 @@ use crate::routine::{Callee, internal};
 use crate::tree::{Expr, ExprKind};
 
 impl Binder<'_> {
-    pub(super) fn bind_row(&mut self, fields: &[ast::Expr]) -> SqlResult<Expr> {
+    pub(super) fn bind_row(
+        &mut self,
+        fields: &[ast::Expr],
+        position: ast::Position,
+    ) -> SqlResult<Expr> {
+        let has_star = fields
+            .iter()
+            .any(|field| matches!(field.kind, Syntax::WholeRow(_) | Syntax::AllFields(_)));
+        let position = if has_star { ast::Position::default() } else { position };
         let fields = self.bind_constructor_fields(fields)?;
-        Ok(self.track_record(create_internal_call(&internal::ROW, fields, Type::Record)))
+        Ok(self.track_record(Expr {
+            position,
+            ..create_internal_call(&internal::ROW, fields, Type::Record)
+        }))
     }
 
     /// Binds the fields of `expr` if that is a row constructor, a row variable or a `FROM` item.

@@ -25,6 +25,8 @@ pub struct Recording {
     has_ambiguous_literal: bool,
     /// The text has `(value).*`, for which no binding lists the fields.
     pub(super) expands_row_value: bool,
+    /// The text is that of a view, whose row values can follow changes of their types.
+    pub(crate) is_view: bool,
 }
 
 /// A string literal for a row type, or for an array of one.
@@ -160,7 +162,7 @@ fn create_ambiguity_error() -> SqlError {
 }
 
 impl Binder<'_> {
-    pub(super) fn get_recording(&mut self) -> Option<&mut Recording> {
+    pub(crate) fn get_recording(&mut self) -> Option<&mut Recording> {
         self.findings.usage.recording.as_deref_mut()
     }
 }

@@ -100,7 +100,12 @@ impl<'a> BoundText<'a> {
             };
             editor.qualify_name(editor.find_token(position)?, schema);
         }
-        for (&position, fields) in &bindings.fields {
+        self.write_literals(|_| true)?;
+        for (&position, fields) in &self.bindings.fields {
+            if self.write_row_shape(position, fields)? {
+                continue;
+            }
+            let Self { editor, catalog, .. } = self;
             let start = editor.find_token(position)?;
             let end = editor.find_name_end(start);
             let qualifiers = (start..end).filter_map(|index| editor.get_identifier(index));
@@ -109,7 +114,7 @@ impl<'a> BoundText<'a> {
             let names = catalog.get_field_names(fields).into_iter().map(quote_identifier);
             editor.replace_tokens(end..=end, names.collect::<Vec<_>>().join(&separator));
         }
-        self.write_literals(|_| true)
+        Ok(())
     }
 
     fn write_conversions(&mut self, scope: CastScope) -> SqlResult<()> {

@@ -6,6 +6,7 @@ mod definition;
 mod explicit;
 mod printer;
 mod routine;
+mod row_shape;
 mod token_editor;
 mod view;
 

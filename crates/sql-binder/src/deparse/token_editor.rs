@@ -19,6 +19,8 @@ struct Edit {
     replacement: Option<String>,
     suffix: String,
     alias: String,
+    /// The token is omitted, together with all insertions around it.
+    is_removed: bool,
 }
 
 impl<'a> TokenEditor<'a> {
@@ -116,6 +118,15 @@ impl<'a> TokenEditor<'a> {
         }
     }
 
+    pub fn remove_tokens(&mut self, indexes: Range<usize>) {
+        indexes.for_each(|index| self.edits.entry(index).or_default().is_removed = true);
+    }
+
+    /// Returns the content of the token `index`, if that is a string literal.
+    pub fn get_string(&self, index: usize) -> Option<&str> {
+        if let TokenKind::String(text) = &self.tokens.get(index)?.kind { Some(text) } else { None }
+    }
+
     pub fn insert_before(&mut self, index: usize, text: &str) {
         self.edits.entry(index).or_default().prefix += text;
     }
@@ -131,10 +142,11 @@ impl<'a> TokenEditor<'a> {
 
     pub fn apply_edits(self) -> String {
         let (mut output, mut copied_length) = (String::new(), 0);
-        for (&index, Edit { prefix, replacement, suffix, alias }) in &self.edits {
+        for (&index, Edit { prefix, replacement, suffix, alias, is_removed }) in &self.edits {
             let Token { start, end, .. } = self.tokens[index];
             let token_text = replacement.as_deref().unwrap_or(&self.text[start..end]);
-            for part in [&self.text[copied_length..start], prefix, token_text, suffix, alias] {
+            append_separated(&mut output, &self.text[copied_length..start]);
+            for part in [prefix, token_text, suffix, alias].into_iter().filter(|_| !is_removed) {
                 append_separated(&mut output, part);
             }
             copied_length = end;

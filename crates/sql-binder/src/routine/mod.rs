@@ -287,9 +287,11 @@ impl Callee {
                 body(self, arguments, environment)
             }
             Routine::SystemRelation(relation) => {
-                let key = self.options.get(1).map(|&column| column as usize).zip(arguments.first());
-                let rows =
-                    relation.read_rows(key, environment.get_catalog(), environment.get_host())?;
+                let rows = relation.read_rows(
+                    arguments.first(),
+                    environment.get_catalog(),
+                    environment.get_host(),
+                )?;
                 Ok(Box::new(rows.into_iter().map(Ok)))
             }
             _ => Err(self.create_misuse_error()),

@@ -8,6 +8,7 @@ use celldb_sql_types::{NO_TYPMOD, SqlResult, Type};
 
 use super::SystemRelation;
 use super::definition::{define_relation, get_row_oid};
+use super::lookup::Selection;
 use super::relations::Class;
 use super::types::{get_alignment, get_collation_oid, get_storage, is_passed_by_value};
 use crate::deparse::PrintStoredExpr;
@@ -77,9 +78,9 @@ struct Attribute {
     type_oid: Oid,
 }
 
-fn get_attributes(catalog: &Catalog) -> SqlResult<Vec<Attribute>> {
+fn get_attributes(selection: Selection, catalog: &Catalog) -> SqlResult<Vec<Attribute>> {
     let mut attributes = Vec::new();
-    for class in Class::get_all(catalog) {
+    for class in selection.list_classes() {
         let relation_oid = class.get_oid();
         let mut add =
             |type_oid, column| attributes.push(Attribute { relation_oid, column, type_oid });
@@ -123,8 +124,8 @@ pub(super) fn get_defaults(
 }
 
 pub(super) const RELATIONS: &[SystemRelation] = &[
-    define_relation!(System "pg_attribute" 1249 |catalog, _|
-    for Attribute { relation_oid, column, type_oid } in get_attributes(catalog)? => {
+    define_relation!(System "pg_attribute" 1249 |catalog, _| @selection by (attrelid)
+        for Attribute { relation_oid, column, type_oid } in get_attributes(selection, catalog)? => {
         attrelid: Oid = relation_oid,
         attname: Name = &column.name,
         atttypid: Oid = type_oid,
@@ -156,8 +157,9 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         attfdwoptions: [Text],
         attmissingval: [Text],
     }),
-    define_relation!(System "pg_attrdef" 2604 |catalog, _|
-    for (index, (table, column, default)) in get_defaults(catalog).enumerate() => {
+    define_relation!(System "pg_attrdef" 2604 |catalog, _| @selection by (adrelid)
+        for (index, (table, column, default)) in get_defaults(catalog).enumerate()
+            .filter(|(_, (table, ..))| selection.objects.get_object(table.id).is_some()) => {
         oid: Oid = get_row_oid(index),
         adrelid: Oid = table.id,
         adnum: Int2 = column.id,

@@ -113,8 +113,8 @@ fn get_action_code(action: ReferentialAction) -> &'static str {
 }
 
 pub(super) const RELATIONS: &[SystemRelation] = &[
-    define_relation!(System "pg_constraint" 2606 |catalog, _|
-    for (owner, constraint, key) in get_constraints(catalog) => {
+    define_relation!(System "pg_constraint" 2606 |catalog, _| @selection by (oid, conrelid)
+        for (owner, constraint, key) in get_constraints(selection.objects) => {
         oid: Oid = constraint.get_id(),
         conname: Name = constraint.get_name(),
         connamespace: Oid =
@@ -154,8 +154,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
             _ => None,
         },
     }),
-    define_relation!(System "pg_index" 2610 |catalog, _|
-    for (table, index) in catalog.get_indexes() => {
+    define_relation!(System "pg_index" 2610 |catalog, _| @selection by (indexrelid, indrelid)
+        for (table, index) in selection.objects.get_indexes() => {
         indexrelid: Oid = index.id,
         indrelid: Oid = table.id,
         indnatts: Int2 = index.keys.len() + index.included_column_ids.len(),

@@ -3,10 +3,11 @@
 use celldb_sql_types::{SqlResult, Type, Value};
 
 use super::Namespace;
+use super::lookup::Selection;
 use crate::SessionHost;
 use celldb_sql_catalog::{Catalog, Oid};
 
-type RowSource = fn(&Catalog, &dyn SessionHost) -> SqlResult<Vec<Vec<Value>>>;
+type RowSource = fn(&Catalog, &dyn SessionHost, Selection) -> SqlResult<Vec<Vec<Value>>>;
 
 #[derive(Debug)]
 pub struct SystemRelation {
@@ -14,11 +15,14 @@ pub struct SystemRelation {
     pub(super) schema: Namespace<'static>,
     pub name: &'static str,
     pub columns: &'static [(&'static str, Type)],
-    pub get_rows: RowSource,
+    /// The columns whose value is the name or an id of the object that a row comes from.
+    pub(super) keys: &'static [&'static str],
+    pub(super) get_rows: RowSource,
 }
 
 /// Defines a [`SystemRelation`]. It has one row for each item of the iterator after `in`, and a
-/// column without `= value` is null. Without a `for` clause it has no rows.
+/// column without `= value` is null. Without a `for` clause it has no rows. A relation with key
+/// columns takes its items from a [`Selection`], which `|catalog, host| @selection by (keys)` names.
 ///
 /// ```text
 /// define_relation!(System "pg_namespace" 2615 |catalog, host| for schema in schemas => {
@@ -31,13 +35,16 @@ macro_rules! define_relation {
         define_relation!($schema $name $oid |_, _| for () in [] => { $($column: $type),+ })
     };
     ($schema:ident $name:literal $oid:literal |$catalog:pat_param, $host:pat_param|
+        $(@$selection:ident by ($($key:ident),+))?
      for $item:pat in $items:expr => { $($column:ident: $type:tt $(= $value:expr)?),+ $(,)? }) => {
         $crate::system_catalog::SystemRelation {
             oid: $oid,
             schema: define_relation!(@schema $schema),
             name: $name,
             columns: &[$((stringify!($column), define_relation!(@type $type))),+],
-            get_rows: |$catalog, $host| {
+            keys: &[$($(stringify!($key)),+)?],
+            get_rows: |$catalog, $host, _selection| {
+                $(let $selection = _selection;)?
                 let items = IntoIterator::into_iter($items);
                 items.map(|$item| Ok(vec![$(define_relation!(@value $($value)?)),+])).collect()
             },

@@ -93,7 +93,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         refobjsubid: Int4 = referenced.2,
         deptype: Char = kind,
     }),
-    define_relation!(System "pg_rewrite" 2618 |catalog, _| for view in catalog.get_views() => {
+    define_relation!(System "pg_rewrite" 2618 |_, _| @selection by (oid, ev_class)
+        for view in selection.objects.get_views() => {
         oid: Oid = view.id,
         rulename: Name = "_RETURN",
         ev_class: Oid = view.id,

@@ -1,6 +1,6 @@
 //! The functions that describe the objects of a catalog.
 
-use celldb_sql_catalog::{Catalog, Function, Object, Oid, Relation, Table};
+use celldb_sql_catalog::{Catalog, Function, Object, Oid, Relation};
 use celldb_sql_parser::{parse_expression, quote_identifier};
 use celldb_sql_types::Type::{
     Bool, Int2, Int4, Name, Oid as OidType, Regclass, Regnamespace, Regtype, Text,
@@ -256,12 +256,13 @@ fn get_constraint_definition(
     arguments: &[Value],
 ) -> SqlResult<Value> {
     let oid = get_oid(arguments);
+    let owner = catalog.extract_objects(catalog.find_owner(oid).map(Object::get_id));
     if let Some(check) =
-        catalog.get_domains().flat_map(|domain| &domain.checks).find(|check| check.id == oid)
+        owner.get_domains().flat_map(|domain| &domain.checks).find(|check| check.id == oid)
     {
         return format_domain_check(check, catalog, get_style(arguments)).map(Value::Text);
     }
-    let found = catalog.get_constraints().find(|(_, constraint)| constraint.get_id() == oid);
+    let found = owner.get_constraints().find(|(_, constraint)| constraint.get_id() == oid);
     let text = found.map(|(table, constraint)| {
         format_constraint(constraint, table, catalog, get_style(arguments))
     });
@@ -398,13 +399,7 @@ fn get_column_description(
 }
 
 fn find_description(catalog: &Catalog, oid: Oid, column_number: i64) -> Option<Description<'_>> {
-    let is_member = |table: &&Table| {
-        table.indexes.iter().any(|index| index.id == oid)
-            || table.get_constraints().any(|found| found.get_id() == oid)
-    };
-    let object = catalog
-        .get_object(oid)
-        .or_else(|| catalog.get_object(catalog.get_tables().find(is_member)?.id))?;
+    let object = catalog.find_owner(oid)?;
     let mut descriptions = get_descriptions(object).into_iter();
     descriptions
         .find(|found| found.object_oid == oid && i64::from(found.column_number) == column_number)

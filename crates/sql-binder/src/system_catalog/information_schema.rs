@@ -8,6 +8,7 @@ use celldb_sql_types::{NO_TYPMOD, SqlResult, Type};
 
 use super::columns::get_columns;
 use super::definition::define_relation;
+use super::lookup::Selection;
 use super::relations::Class;
 use super::types::describe_type;
 use super::{Namespace, SystemRelation};
@@ -20,14 +21,17 @@ fn format_flag(value: bool) -> &'static str {
     if value { "YES" } else { "NO" }
 }
 
-fn get_tables_and_views(catalog: &Catalog) -> impl Iterator<Item = Class<'_>> {
-    Class::get_all(catalog).filter(|class| matches!(class.get_kind(), "r" | "v"))
+fn get_tables_and_views(selection: Selection<'_>) -> impl Iterator<Item = Class<'_>> {
+    selection.list_classes().filter(|class| matches!(class.get_kind(), "r" | "v"))
 }
 
 /// Returns each column with its relation and the sequence of its identity.
-fn get_all_columns(catalog: &Catalog) -> SqlResult<Vec<(Class<'_>, Column, Option<&Sequence>)>> {
+fn get_all_columns<'a>(
+    selection: Selection<'a>,
+    catalog: &'a Catalog,
+) -> SqlResult<Vec<(Class<'a>, Column, Option<&'a Sequence>)>> {
     let mut columns = Vec::new();
-    for class in get_tables_and_views(catalog) {
+    for class in get_tables_and_views(selection) {
         columns.extend(get_columns(class, catalog)?.into_iter().map(|column| {
             let identity = match column.default {
                 Some(ColumnDefault::Identity { sequence_id, .. }) => {
@@ -181,8 +185,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         default_character_set_name: Name,
         sql_path: Varchar,
     }),
-    define_relation!(Information "tables" 13425 |catalog, host|
-    for class in get_tables_and_views(catalog) => {
+    define_relation!(Information "tables" 13425 |catalog, host| @selection by (table_name)
+        for class in get_tables_and_views(selection) => {
         table_catalog: Name = host.get_database_name(),
         table_schema: Name = class.get_schema(catalog).name,
         table_name: Name = class.get_name(),
@@ -200,7 +204,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         is_typed: Varchar = "NO",
         commit_action: Varchar,
     }),
-    define_relation!(Information "views" 13483 |catalog, host| for view in catalog.get_views() => {
+    define_relation!(Information "views" 13483 |catalog, host| @selection by (table_name)
+        for view in selection.objects.get_views() => {
         table_catalog: Name = host.get_database_name(),
         table_schema: Name = catalog.get_schema_name(view.id),
         table_name: Name = &view.name,
@@ -212,8 +217,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         is_trigger_deletable: Varchar = "NO",
         is_trigger_insertable_into: Varchar = "NO",
     }),
-    define_relation!(Information "columns" 13295 |catalog, host|
-    for (class, column, identity) in get_all_columns(catalog)? => {
+    define_relation!(Information "columns" 13295 |catalog, host| @selection by (table_name)
+        for (class, column, identity) in get_all_columns(selection, catalog)? => {
         table_catalog: Name = host.get_database_name(),
         table_schema: Name = class.get_schema(catalog).name,
         table_name: Name = class.get_name(),
@@ -283,8 +288,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         increment: Varchar = sequence.increment.to_string(),
         cycle_option: Varchar = format_flag(sequence.is_cyclic),
     }),
-    define_relation!(Information "table_constraints" 13411 |catalog, host|
-    for constraint in get_standard_constraints(catalog) => {
+    define_relation!(Information "table_constraints" 13411 |catalog, host| @selection by (table_name)
+        for constraint in get_standard_constraints(selection.objects) => {
         constraint_catalog: Name = host.get_database_name(),
         constraint_schema: Name = catalog.get_schema_name(constraint.table.id),
         constraint_name: Name = constraint.name,
@@ -305,8 +310,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         constraint_name: Name = constraint.name,
         check_clause: Varchar = constraint.check_clause,
     }),
-    define_relation!(Information "key_column_usage" 13329 |catalog, host|
-    for (table, constraint, (index, column_id)) in get_key_columns(catalog) => {
+    define_relation!(Information "key_column_usage" 13329 |catalog, host| @selection by (table_name)
+        for (table, constraint, (index, column_id)) in get_key_columns(selection.objects) => {
         constraint_catalog: Name = host.get_database_name(),
         constraint_schema: Name = catalog.get_schema_name(table.id),
         constraint_name: Name = constraint.get_name(),

@@ -126,7 +126,7 @@ impl<'a> Class<'a> {
         self.as_table().is_some_and(|table| {
             !table.foreign_keys.is_empty()
                 || !catalog.get_referencing_keys(table.id).is_empty()
-                || catalog.get_triggers().any(|trigger| trigger.table_id == table.id)
+                || catalog.list_table_triggers(table.id).next().is_some()
         })
     }
 }
@@ -220,7 +220,8 @@ fn get_used_value(sequence: &Sequence, host: &dyn SessionHost) -> SqlResult<Opti
 }
 
 pub(super) const RELATIONS: &[SystemRelation] = &[
-    define_relation!(System "pg_class" 1259 |catalog, _| for class in Class::get_all(catalog) => {
+    define_relation!(System "pg_class" 1259 |catalog, _| @selection by (oid, relname)
+        for class in selection.list_classes() => {
         oid: Oid = class.get_oid(),
         relname: Name = class.get_name(),
         relnamespace: Oid = class.get_schema(catalog).oid,
@@ -260,15 +261,15 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         reloptions: [Text],
         relpartbound: Text,
     }),
-    define_relation!(System "pg_description" 2609 |catalog, _|
-    for description in catalog.get_objects().flat_map(get_descriptions).chain([PUBLIC_COMMENT]) => {
+    define_relation!(System "pg_description" 2609 |_, _| @selection by (objoid)
+        for description in selection.objects.get_objects().flat_map(get_descriptions).chain([PUBLIC_COMMENT]) => {
         objoid: Oid = description.object_oid,
         classoid: Oid = description.class_oid,
         objsubid: Int4 = description.column_number,
         description: Text = description.text,
     }),
-    define_relation!(System "pg_sequence" 2224 |catalog, _|
-    for sequence in catalog.get_sequences() => {
+    define_relation!(System "pg_sequence" 2224 |_, _| @selection by (seqrelid)
+        for sequence in selection.objects.get_sequences() => {
         seqrelid: Oid = sequence.id,
         seqtypid: Oid = sequence.data_type.get_oid(),
         seqstart: Int8 = sequence.start,
@@ -278,8 +279,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         seqcache: Int8 = sequence.cache_size,
         seqcycle: Bool = sequence.is_cyclic,
     }),
-    define_relation!(System "pg_tables" 12033 |catalog, host|
-    for class in Class::get_all(catalog).filter(|class| class.get_kind() == "r") => {
+    define_relation!(System "pg_tables" 12033 |catalog, host| @selection by (tablename)
+        for class in selection.list_classes().filter(|class| class.get_kind() == "r") => {
         schemaname: Name = class.get_schema(catalog).name,
         tablename: Name = class.get_name(),
         tableowner: Name = host.get_user_name(),
@@ -306,22 +307,23 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         indexrelname: Name = &index.name,
         idx_scan: Int8, idx_tup_read: Int8, idx_tup_fetch: Int8,
     }),
-    define_relation!(System "pg_views" 12028 |catalog, host| for view in catalog.get_views() => {
+    define_relation!(System "pg_views" 12028 |catalog, host| @selection by (viewname)
+        for view in selection.objects.get_views() => {
         schemaname: Name = catalog.get_schema_name(view.id),
         viewname: Name = &view.name,
         viewowner: Name = host.get_user_name(),
         definition: Text = format_view(view, catalog)?,
     }),
-    define_relation!(System "pg_indexes" 12043 |catalog, _|
-    for (table, index) in catalog.get_indexes() => {
+    define_relation!(System "pg_indexes" 12043 |catalog, _| @selection by (indexname, tablename)
+        for (table, index) in selection.objects.get_indexes() => {
         schemaname: Name = catalog.get_schema_name(table.id),
         tablename: Name = &table.name,
         indexname: Name = &index.name,
         tablespace: Name,
         indexdef: Text = format_index(table, index, catalog, Style::Full)?,
     }),
-    define_relation!(System "pg_sequences" 12048 |catalog, host|
-    for sequence in catalog.get_sequences() => {
+    define_relation!(System "pg_sequences" 12048 |catalog, host| @selection by (sequencename)
+        for sequence in selection.objects.get_sequences() => {
         schemaname: Name = catalog.get_schema_name(sequence.id),
         sequencename: Name = &sequence.name,
         sequenceowner: Name = host.get_user_name(),

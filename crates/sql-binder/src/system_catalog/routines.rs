@@ -112,7 +112,8 @@ fn get_extensions(catalog: &Catalog) -> impl Iterator<Item = (Oid, &str, Namespa
 }
 
 pub(super) const RELATIONS: &[SystemRelation] = &[
-    define_relation!(System "pg_proc" 1255 |catalog, _| for function in catalog.get_functions() => {
+    define_relation!(System "pg_proc" 1255 |catalog, _| @selection by (oid, proname)
+        for function in selection.objects.get_functions() => {
         oid: Oid = function.id,
         proname: Name = &function.name,
         pronamespace: Oid = Namespace::from_object(function.id, catalog).oid,

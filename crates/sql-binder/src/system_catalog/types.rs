@@ -25,12 +25,15 @@ pub(super) struct TypeEntry<'a> {
     pub domain: Option<&'a Domain>,
 }
 
-pub(super) fn get_types(catalog: &Catalog) -> impl Iterator<Item = TypeEntry<'_>> {
-    let enums = catalog.get_enums().map(|user_enum| Type::Enum(user_enum.id));
+fn get_types<'a>(
+    objects: &'a Catalog,
+    catalog: &'a Catalog,
+) -> impl Iterator<Item = TypeEntry<'a>> {
+    let enums = objects.get_enums().map(|user_enum| Type::Enum(user_enum.id));
     let element_types = Type::BUILT_IN.iter().copied().chain(enums);
     let data_types =
         element_types.flat_map(|element| [element].into_iter().chain(element.get_array_type()));
-    let row_types = Class::get_all(catalog).filter_map(|class| {
+    let row_types = Class::get_all(objects).filter_map(|class| {
         let oid = class.get_row_type_oid()?;
         let (name, relation_oid) = (class.get_name().to_owned(), Some(class.get_oid()));
         Some(TypeEntry {
@@ -42,7 +45,7 @@ pub(super) fn get_types(catalog: &Catalog) -> impl Iterator<Item = TypeEntry<'_>
             domain: None,
         })
     });
-    let domains = catalog.get_domains().map(|domain| TypeEntry {
+    let domains = objects.get_domains().map(|domain| TypeEntry {
         oid: domain.id,
         name: domain.name.clone(),
         schema: Namespace::from_object(domain.id, catalog),
@@ -50,7 +53,7 @@ pub(super) fn get_types(catalog: &Catalog) -> impl Iterator<Item = TypeEntry<'_>
         relation_oid: None,
         domain: Some(domain),
     });
-    let composite_arrays = catalog.get_composites().map(|composite| TypeEntry {
+    let composite_arrays = objects.get_composites().map(|composite| TypeEntry {
         oid: composite.id + Composite::ARRAY_OID_OFFSET,
         name: format!("_{}", composite.name),
         schema: Namespace::from_object(composite.id, catalog),
@@ -152,8 +155,9 @@ fn get_labels(catalog: &Catalog) -> impl Iterator<Item = (Oid, &EnumLabel)> {
 }
 
 pub(super) const RELATIONS: &[SystemRelation] = &[
-    define_relation!(System "pg_type" 1247 |catalog, _|
-    for TypeEntry { oid, name, schema, data_type, relation_oid, domain } in get_types(catalog) => {
+    define_relation!(System "pg_type" 1247 |catalog, _| @selection by (oid)
+        for TypeEntry { oid, name, schema, data_type, relation_oid, domain }
+            in get_types(selection.objects, catalog) => {
         oid: Oid = oid,
         typname: Name = name,
         typnamespace: Oid = schema.oid,

@@ -16,7 +16,7 @@ pub struct Expr {
     pub type_modifier: i32,
     /// See [`TypeDescriptor::nominal_oid`].
     pub nominal_oid: Option<Oid>,
-    /// Where an untyped string literal is written. Other expressions have no position.
+    /// Where an untyped string literal, or a row constructor without `.*`, is written.
     pub position: Position,
 }
 

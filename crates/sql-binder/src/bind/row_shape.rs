@@ -1,0 +1,96 @@
+//! Keeps a view's literals and constructors of a row type valid when the type's columns change.
+
+use celldb_sql_catalog::{BoundFields, Catalog, Oid};
+use celldb_sql_types::{SqlResult, TimeZone, Type, Value, format_text, parse_text, split_record};
+
+use super::Binder;
+use crate::environment::CompileContext;
+use crate::tree::{Expr, ExprKind};
+
+/// How the fields of a row type have changed since a definition was created.
+pub struct RowShape<'a> {
+    /// For each former field, whether it still exists.
+    pub are_kept: Vec<bool>,
+    /// The number of new fields, which follow the others.
+    pub added_count: usize,
+    catalog: &'a Catalog,
+}
+
+impl<'a> RowShape<'a> {
+    pub fn new(former: &BoundFields, catalog: &'a Catalog) -> Self {
+        let ids =
+            Vec::from_iter(catalog.list_columns(former.relation_id).into_iter().map(|(id, _)| id));
+        let are_kept = former.column_ids.iter().map(|id| ids.contains(id)).collect();
+        let added_count = ids.iter().filter(|id| !former.column_ids.contains(id)).count();
+        Self { are_kept, added_count, catalog }
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.added_count == 0 && !self.are_kept.contains(&false)
+    }
+
+    fn adapt_fields<T: Clone>(&self, fields: Vec<T>, null: T) -> Vec<T> {
+        let kept = fields
+            .into_iter()
+            .zip(&self.are_kept)
+            .filter_map(|(field, &is_kept)| is_kept.then_some(field));
+        kept.chain(std::iter::repeat_n(null, self.added_count)).collect()
+    }
+
+    /// Converts the text of a row, or of an array of rows. A malformed row stays as it is.
+    pub fn adapt_literal(&self, text: &str) -> SqlResult<String> {
+        if self.is_current() {
+            return Ok(text.to_owned());
+        }
+        let adapt_row = |row: Value| match row.as_str().and_then(split_record) {
+            Some(fields) if fields.len() == self.are_kept.len().max(1) => {
+                let values = self.adapt_fields(fields, None).into_iter();
+                Value::Record(
+                    values
+                        .map(|text| (String::new(), text.map_or(Value::Null, Value::Text)))
+                        .collect(),
+                )
+            }
+            _ => row,
+        };
+        let is_array = text.trim_start().starts_with('{');
+        let parse_array = || parse_text(text, Type::TEXT_ARRAY, &CompileContext::new(self.catalog));
+        let value = match is_array.then(parse_array).transpose()? {
+            Some(Value::Array(rows)) => Value::Array(rows.into_iter().map(adapt_row).collect()),
+            _ => adapt_row(text.into()),
+        };
+        Ok(format_text(&value, &TimeZone::default()))
+    }
+}
+
+impl Binder<'_> {
+    /// Gives `value`, which is cast to the row type of `relation_id`, the current fields of that type.
+    pub(super) fn bind_row_shape(&mut self, mut value: Expr, relation_id: Oid) -> SqlResult<Expr> {
+        let position = value.position.0;
+        if let Some(former) = self.bindings.fields.get(&position) {
+            let shape = RowShape::new(former, self.catalog);
+            match &mut value.kind {
+                ExprKind::Constant(Value::Text(text)) => *text = shape.adapt_literal(text)?,
+                ExprKind::Call { arguments, .. } => {
+                    *arguments = shape.adapt_fields(
+                        std::mem::take(arguments),
+                        Expr::from_constant(Value::Null, Type::Unknown),
+                    );
+                }
+                _ => {}
+            }
+        }
+        let column_ids = self.catalog.list_columns(relation_id).into_iter().map(|(id, _)| id);
+        match self.get_recording() {
+            Some(recording) if recording.is_view && position != 0 => {
+                recording.bindings.fields.insert(
+                    position,
+                    BoundFields { relation_id, column_ids: column_ids.collect() },
+                );
+            }
+            // The fields are matched by position, so none may be dropped.
+            _ => self.findings.usage.table_columns.extend(column_ids.map(|id| (relation_id, id))),
+        }
+        Ok(value)
+    }
+}
