@@ -67,7 +67,7 @@ pub(crate) fn execute_with_search_path(
 
 /// Runs the deferred checks and triggers of the transaction, as its last statement before the commit.
 pub fn run_deferred_constraints(catalog: &Arc<Catalog>, host: &dyn Host) -> SqlResult<()> {
-    write::process_deferred_events(&Environment::new(catalog, host))
+    write::fire_deferred_events(&Environment::new(catalog, host))
 }
 
 /// Returns the physical plan that `plan` has with `parameters`. `ANALYZE` also runs it.

@@ -13,7 +13,7 @@ use crate::expression::ProgramHost;
 use crate::operator::{CommonTableNode, CommonTableRows, SubplanCall, SubplanNode, WorkTables};
 use crate::registers::RegisterLayout;
 use crate::rows::WorkSpace;
-use crate::write::StatementEvents;
+use crate::write::EventQueue;
 
 /// The parts of a compiled plan to which its nodes and programs refer by index.
 pub(crate) struct SharedNodes {
@@ -26,7 +26,7 @@ pub(crate) struct SharedState<'p> {
     subplans: Vec<Option<Box<dyn SubplanCall + 'p>>>,
     common_tables: Vec<Option<Box<dyn CommonTableRows + 'p>>>,
     work_tables: WorkTables,
-    pub events: StatementEvents,
+    pub events: RefCell<EventQueue>,
     /// The rows that all scans have read, before their filters.
     pub read_row_count: Cell<u64>,
 }
@@ -67,7 +67,7 @@ impl SharedNodes {
                 .map(|node| Some(node.as_ref()?.create_state()))
                 .collect(),
             work_tables: WorkTables::default(),
-            events: StatementEvents::default(),
+            events: RefCell::default(),
             read_row_count: Cell::new(0),
         }
     }

@@ -10,6 +10,7 @@ use celldb_sql_types::{SqlError, SqlResult};
 use crate::notification::ChannelCommands;
 use crate::procedural::ProceduralState;
 use crate::rows::WorkSpace;
+use crate::write::ConstraintState;
 
 /// The executor's part of a session, or of one transaction.
 #[derive(Default)]
@@ -23,6 +24,7 @@ pub struct ExecutorState {
 /// It is cloned for each run, so the cost of a clone must not depend on the number of written rows.
 #[derive(Clone, Default)]
 pub struct TransactionState {
+    pub(crate) constraints: ConstraintState,
     pub(crate) channel_commands: ChannelCommands,
     /// The enum and the rank of each label from `ALTER TYPE ... ADD VALUE`.
     pub(crate) new_enum_labels: Vec<(Oid, i64)>,
@@ -77,6 +79,11 @@ impl ExecutorState {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Returns whether the commit needs [`run_deferred_constraints`](crate::run_deferred_constraints).
+    pub fn has_deferred_events(&self) -> bool {
+        self.transaction_state.borrow().constraints.has_deferred_events()
     }
 
     pub fn get_transaction_state(&self) -> TransactionState {

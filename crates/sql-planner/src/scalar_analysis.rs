@@ -244,7 +244,7 @@ impl Scalar {
     }
 
     /// Returns whether the value can depend on stored rows other than through slots.
-    pub(crate) fn may_read_tables(&self) -> bool {
+    pub fn may_read_tables(&self) -> bool {
         self.contains(&|node| match &node.kind {
             ScalarKind::Call { callee, .. } => callee.get_user_function_id().is_some(),
             kind => matches!(kind, ScalarKind::Subplan { .. }),

@@ -8,4 +8,4 @@ mod row_program;
 
 pub(crate) use builder::ProgramBuilder;
 pub(crate) use program::{Evaluation, Program, ProgramHost};
-pub(crate) use row_program::{RowOperand, RowProgram};
+pub(crate) use row_program::{DetachedHost, RowOperand, RowProgram};

@@ -25,9 +25,10 @@ pub(crate) enum RowOperand {
     Argument(usize),
 }
 
-struct DetachedHost<'a> {
-    catalog: &'a Catalog,
-    context: &'a dyn Context,
+/// Runs immutable programs outside their statement.
+pub(crate) struct DetachedHost<'a> {
+    pub catalog: &'a Catalog,
+    pub context: &'a dyn Context,
 }
 
 impl RowProgram {

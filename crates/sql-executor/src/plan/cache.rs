@@ -13,7 +13,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::normalize::normalize_literals;
 use crate::Plan;
-use crate::procedural::StatementCache;
+use crate::procedural::FunctionStatementCache;
+use crate::write::KeyStatementCache;
 use celldb_sql_binder::routine::internal::is_object_name;
 use celldb_sql_catalog::Catalog;
 
@@ -31,7 +32,8 @@ const BYTES_PER_CATALOG_OBJECT: usize = 256;
 pub struct PlanCache {
     generation_capacity_bytes: usize,
     generations: Mutex<Generations>,
-    pub(crate) function_statements: StatementCache,
+    pub(crate) function_statements: FunctionStatementCache,
+    pub(crate) key_statements: KeyStatementCache,
 }
 
 #[derive(Default)]
@@ -60,7 +62,8 @@ impl PlanCache {
         Self {
             generation_capacity_bytes: capacity_bytes / 2,
             generations: Mutex::default(),
-            function_statements: StatementCache::default(),
+            function_statements: FunctionStatementCache::default(),
+            key_statements: KeyStatementCache::default(),
         }
     }
 

@@ -76,7 +76,7 @@ impl fmt::Debug for Plan {
 enum PlanSource {
     Statement(Arc<Statement>),
     RowInsert(CopyTarget),
-    RowInsertCompletion,
+    RowInsertCompletion(CopyTarget),
 }
 
 pub(crate) enum PlanKind {
@@ -219,7 +219,7 @@ impl Plan {
                     .map(Arc::new)
             }
             PlanSource::RowInsert(copy) => compile_row_insert(copy, catalog),
-            PlanSource::RowInsertCompletion => compile_row_insert_completion(catalog),
+            PlanSource::RowInsertCompletion(copy) => row_insert::compile_completion(copy, catalog),
         }
     }
 

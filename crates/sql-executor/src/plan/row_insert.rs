@@ -3,17 +3,18 @@
 use std::sync::Arc;
 
 use celldb_sql_parser::ast::{self, ColumnName, CopyTarget, Statement};
-use celldb_sql_types::{SqlResult, Type};
+use celldb_sql_parser::parse_query;
+use celldb_sql_types::{SqlError, SqlResult, Type};
 
 use super::{Plan, PlanKind, PlanSource, ResultColumn};
+use crate::write::StatementRole;
 use celldb_sql_binder::bind::{Binder, Parameters, check_copied_column};
 use celldb_sql_catalog::Catalog;
 
 /// Compiles the insert of one row, with a parameter for each listed column, or for every column that
 /// is not generated if there are none. [`Plan::get_columns`] lists them.
 ///
-/// A row may refer to a later one, so the last must be followed by
-/// [`compile_row_insert_completion`].
+/// The last row must be followed by [`compile_row_insert_completion`].
 pub fn compile_row_insert(copy: &CopyTarget, catalog: &Arc<Catalog>) -> SqlResult<Arc<Plan>> {
     let CopyTarget { table, columns, filter } = copy;
     let target = Binder::new(catalog, Parameters::default()).resolve_target(table)?;
@@ -27,7 +28,7 @@ pub fn compile_row_insert(copy: &CopyTarget, catalog: &Arc<Catalog>) -> SqlResul
         );
     }
     let copy = CopyTarget { table: table.clone(), columns, filter: filter.clone() };
-    let mut plan = Plan::new(Arc::new(create_insert(&copy)), &[], catalog)?;
+    let mut plan = compile_insert(create_insert(&copy), StatementRole::CopiedRow, catalog)?;
     let describe = |(column, &data_type): (&ColumnName, &Type)| {
         ResultColumn::from_type(&column.name, data_type)
     };
@@ -36,21 +37,45 @@ pub fn compile_row_insert(copy: &CopyTarget, catalog: &Arc<Catalog>) -> SqlResul
     Ok(Arc::new(plan))
 }
 
-/// Compiles the check of the foreign keys from the inserted rows to their own table.
-pub fn compile_row_insert_completion(catalog: &Arc<Catalog>) -> SqlResult<Arc<Plan>> {
-    // Making no constraint immediate runs the pending checks of those that already are.
-    let statement = Statement::SetConstraints { names: Vec::new(), is_deferred: false };
-    let kind = PlanKind::SetConstraints { constraint_ids: Some(Vec::new()), is_deferred: false };
-    let plan = Plan::new(Arc::new(statement), &[], catalog)?;
-    Ok(Arc::new(Plan { source: PlanSource::RowInsertCompletion, kind, ..plan }))
+/// Compiles the end of the `COPY` whose rows `row_insert` inserts. It checks their foreign keys, and
+/// fires their `AFTER` triggers.
+pub fn compile_row_insert_completion(row_insert: &Plan) -> SqlResult<Arc<Plan>> {
+    match &row_insert.source {
+        PlanSource::RowInsert(copy) => compile_completion(copy, &row_insert.catalog),
+        _ => Err(SqlError::internal("row_insert is not a plan of compile_row_insert")),
+    }
 }
 
-fn create_insert(CopyTarget { table, columns, filter }: &CopyTarget) -> Statement {
+/// It is an insert of no rows, so that the statement triggers fire even if the `COPY` had none.
+pub(super) fn compile_completion(
+    copy: &CopyTarget,
+    catalog: &Arc<Catalog>,
+) -> SqlResult<Arc<Plan>> {
+    let source = Some(parse_query("SELECT WHERE false")?);
+    let insert =
+        ast::Insert { columns: Vec::new(), source, copy_filter: None, ..create_insert(copy) };
+    let plan = compile_insert(insert, StatementRole::CopyCompletion, catalog)?;
+    Ok(Arc::new(Plan { source: PlanSource::RowInsertCompletion(copy.clone()), ..plan }))
+}
+
+fn compile_insert(
+    insert: ast::Insert,
+    role: StatementRole,
+    catalog: &Arc<Catalog>,
+) -> SqlResult<Plan> {
+    let mut plan = Plan::new(Arc::new(Statement::Insert(Box::new(insert))), &[], catalog)?;
+    if let PlanKind::Data(statement) = &mut plan.kind {
+        statement.role = role;
+    }
+    Ok(plan)
+}
+
+fn create_insert(CopyTarget { table, columns, filter }: &CopyTarget) -> ast::Insert {
     let parameters = (1..=u16::MAX).zip(columns).map(|(number, column)| ast::Expr {
         kind: ast::ExprKind::Parameter(number),
         position: column.position,
     });
-    Statement::Insert(Box::new(ast::Insert {
+    ast::Insert {
         with: None,
         table: table.clone(),
         alias: None,
@@ -60,5 +85,5 @@ fn create_insert(CopyTarget { table, columns, filter }: &CopyTarget) -> Statemen
         copy_filter: filter.clone(),
         on_conflict: None,
         returning: Vec::new(),
-    }))
+    }
 }

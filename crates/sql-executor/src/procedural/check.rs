@@ -28,8 +28,8 @@ pub(crate) fn check_function_support(
     }
     let triggers = environment.catalog.get_triggers();
     triggers.filter(|trigger| trigger.function_id == function.id).try_for_each(|trigger| {
-        let (trigger_id, operation) = (trigger.id, TriggerOperation::Update);
-        let event = TriggerEvent { trigger_id, operation, old_row: None, new_row: None };
+        let event =
+            TriggerEvent { operation: TriggerOperation::Update, old_row: None, new_row: None };
         prepare_trigger_call(trigger, &event, environment)?.check_body(block)
     })
 }

@@ -10,11 +10,17 @@ use celldb_sql_parser::ast::Statement;
 use celldb_sql_parser::ast::procedural::{Body, Command, Embedded, Instruction};
 use celldb_sql_types::{CastContext, NO_TYPMOD, SqlError, SqlResult, Type, find_cast, sql_error};
 
-use super::cache::StatementKey;
+use super::BodyKey;
 use super::{Interpreter, ResultKind};
+use crate::statement::StatementCache;
 use crate::statement::{CompiledExpressions, DataStatement};
 
-pub(super) struct Compiled {
+/// A body or a domain, and the id of a statement within it.
+type StatementKey = (Option<BodyKey>, usize);
+
+pub(crate) type FunctionStatementCache = StatementCache<StatementKey, Compiled>;
+
+pub(crate) struct Compiled {
     /// The statement is valid while the frame has these.
     variables: Vec<Variable>,
     search_path: Arc<[String]>,

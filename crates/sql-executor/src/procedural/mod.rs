@@ -4,7 +4,6 @@
 //! first reached, with the variables as its parameters. In a volatile function it is a new command, and
 //! in any other it shares the command of the caller.
 
-mod cache;
 mod check;
 mod compilation;
 mod control;
@@ -29,8 +28,8 @@ use celldb_sql_parser::ast::Language;
 use celldb_sql_parser::ast::procedural::{Body, NamePriority};
 use celldb_sql_types::{RowIterator, SqlError, SqlResult, Type, Value, Volatility, sql_error};
 
-pub(crate) use self::cache::StatementCache;
 pub(crate) use self::check::check_function_support;
+pub(crate) use self::compilation::FunctionStatementCache;
 use self::control::Flow;
 use self::frame::Frame;
 use self::subtransaction::SettingLog;
@@ -108,7 +107,7 @@ struct Interpreter<'a> {
     new_catalog: Option<Arc<Catalog>>,
     /// Identifies the body in the node's statement cache. `DO` has a cache of its own.
     cache_key: Option<BodyKey>,
-    own_statements: StatementCache,
+    own_statements: FunctionStatementCache,
     name_priority: NamePriority,
     /// See [`StoredBody::bindings`](celldb_sql_catalog::StoredBody::bindings).
     bindings: Option<Arc<Bindings>>,
@@ -134,7 +133,7 @@ impl<'a> Interpreter<'a> {
             caller,
             new_catalog: None,
             cache_key,
-            own_statements: StatementCache::default(),
+            own_statements: FunctionStatementCache::default(),
             name_priority: body.name_priority,
             bindings: None,
             is_volatile: true,

@@ -12,12 +12,11 @@ use celldb_sql_binder::bind::Shape;
 use celldb_sql_catalog::{Column, Oid, Trigger};
 
 /// One reason to fire a trigger. The rows are absent for a statement.
-#[derive(Clone)]
-pub(crate) struct TriggerEvent {
-    pub trigger_id: Oid,
+#[derive(Clone, Copy)]
+pub(crate) struct TriggerEvent<'a> {
     pub operation: TriggerOperation,
-    pub old_row: Option<Vec<Value>>,
-    pub new_row: Option<Vec<Value>>,
+    pub old_row: Option<&'a [Value]>,
+    pub new_row: Option<&'a [Value]>,
 }
 
 impl Interpreter<'_> {
@@ -27,7 +26,7 @@ impl Interpreter<'_> {
                 name,
                 Shape::Row { columns: Arc::clone(columns), relation_id: Some(table_id) },
             );
-            self.frame.set_row(index, columns, row.clone());
+            self.frame.set_row(index, columns, row.map(<[_]>::to_vec));
         }
     }
 }
@@ -69,13 +68,17 @@ pub(super) fn prepare_trigger_call<'a>(
     };
     if trigger.is_before && table.columns.iter().any(Column::is_generated) {
         // Generated columns are computed after the `BEFORE` triggers, so `NEW` has nulls in them.
-        let mut event = event.clone();
-        for (value, column) in event.new_row.iter_mut().flatten().zip(&table.columns) {
+        let mut new_row = event.new_row.map(<[_]>::to_vec);
+        for (value, column) in new_row.iter_mut().flatten().zip(&table.columns) {
             if column.is_generated() {
                 *value = Value::Null;
             }
         }
-        interpreter.declare_rows(table.id, &columns, &event);
+        interpreter.declare_rows(
+            table.id,
+            &columns,
+            &TriggerEvent { new_row: new_row.as_deref(), ..*event },
+        );
     } else {
         interpreter.declare_rows(table.id, &columns, event);
     }

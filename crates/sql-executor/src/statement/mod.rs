@@ -1,5 +1,6 @@
 //! Queries and modifications, from their bound form to their rows.
 
+mod cache;
 mod expressions;
 mod planning;
 mod run;
@@ -15,10 +16,12 @@ use celldb_sql_types::{SqlResult, Value};
 use celldb_transaction::{TableLock, TableLockMode, TableSchema};
 use self_cell::self_cell;
 
+pub(crate) use self::cache::StatementCache;
 pub(crate) use self::expressions::CompiledExpressions;
 
 pub(crate) use self::run::{CompiledPlan, PlanRun};
 use crate::environment::Environment;
+use crate::write::{EventQueue, StatementRole};
 use crate::{RowSink, create_table_schema};
 
 /// It is planned when it first runs, and again for other statistics or parameters.
@@ -32,6 +35,7 @@ pub(crate) struct DataStatement {
     pub table_locks: Vec<TableLock>,
     /// It calls a function of the user's, or writes a table that has a trigger.
     pub may_run_functions: bool,
+    pub role: StatementRole,
 }
 
 self_cell!(
@@ -69,6 +73,7 @@ impl DataStatement {
             variants: PlanVariants::default(),
             table_locks: table_locks.collect(),
             may_run_functions: findings.calls_user_function || has_trigger,
+            role: StatementRole::Whole,
             tree,
         })
     }
@@ -85,9 +90,20 @@ impl DataStatement {
         environment: &Environment,
         sink: &mut dyn RowSink,
     ) -> SqlResult<u64> {
+        self.run_with_events(parameters, &mut EventQueue::default(), environment, sink)
+    }
+
+    /// Like [`run`](Self::run). A [`StatementRole::Constraint`] leaves its events in `events`.
+    pub fn run_with_events(
+        &self,
+        parameters: &[Value],
+        events: &mut EventQueue,
+        environment: &Environment,
+        sink: &mut dyn RowSink,
+    ) -> SqlResult<u64> {
         let variant = self.choose_plan(parameters, environment)?;
         let mut run = PlanRun::start(&variant.plan, self, parameters, environment)?;
-        let result = self.run_to_end(&mut run, environment, sink);
+        let result = self.run_to_end(&mut run, events, environment, sink);
         self.variants.record_execution(&variant, run.count_read_rows());
         result
     }
@@ -95,9 +111,15 @@ impl DataStatement {
     fn run_to_end(
         &self,
         run: &mut PlanRun,
+        events: &mut EventQueue,
         environment: &Environment,
         sink: &mut dyn RowSink,
     ) -> SqlResult<u64> {
+        let writes_rows = self.writes_rows();
+        if writes_rows {
+            events.begin_execution(self.role, environment);
+            run.swap_events(events);
+        }
         let row_count = match &self.tree.main {
             Step::Query(_) => run.fetch_rows(sink.get_fetch_limit(), environment, sink),
             main if main.get_columns().is_empty() => {
@@ -105,8 +127,8 @@ impl DataStatement {
             }
             Step::Modification(_) => run.fetch_rows(u64::MAX, environment, sink),
         }?;
-        if self.writes_rows() {
-            run.finish_writes(environment)?;
+        if writes_rows {
+            run.finish_writes(self.role, events, environment)?;
         }
         Ok(row_count)
     }

@@ -37,7 +37,8 @@ impl DataStatement {
             let compiled = CompiledPlan::new(&plan, self, Some(&mut profile))?;
             let start_time = Instant::now();
             let mut run = PlanRun::start(&compiled, self, parameters, environment)?;
-            let row_count = self.run_to_end(&mut run, environment, &mut DiscardSink)?;
+            let row_count =
+                self.run_to_end(&mut run, &mut Default::default(), environment, &mut DiscardSink)?;
             execution = Some((row_count, start_time.elapsed()));
         }
         let mut explanation = explain_plan(&plan, &self.catalog, explain.options, &|node| {

@@ -11,12 +11,14 @@ use crate::environment::Environment;
 use crate::execution::{Execution, SharedNodes, SharedState};
 use crate::operator::{BoxedNode, BoxedOperator, Profile};
 use crate::registers::{Register, RegisterFile, copy_register};
+use crate::write::{EventQueue, SharingTest, StatementRole};
 
 pub(crate) struct CompiledPlan {
     root: BoxedNode,
     shared: SharedNodes,
     result: ResultRow,
     command_kind: CommandKind,
+    sharing_test: Option<SharingTest>,
 }
 
 /// Gathers the result columns in consecutive registers.
@@ -66,9 +68,14 @@ impl CompiledPlan {
             };
             moves.push((slot.get_index(), first_register + index));
         }
-        let command_kind = if locks_rows { CommandKind::Locking } else { CommandKind::Plain };
+        let command_kind = match statement.role {
+            StatementRole::Constraint => CommandKind::Constraint,
+            _ if locks_rows => CommandKind::Locking,
+            _ => CommandKind::Plain,
+        };
         Ok(Self {
             root: compiler.compile_node(&plan.root)?,
+            sharing_test: compiler.compile_sharing_test(&plan.root),
             shared: compiler.finish()?,
             result,
             command_kind,
@@ -107,23 +114,25 @@ impl<'p> PlanRun<'p> {
         parameters: &[Value],
         environment: &Environment,
     ) -> SqlResult<Self> {
+        let (mut registers, shared) =
+            (plan.shared.layout.create_file(parameters), plan.shared.create_state());
+        let execution = &Execution { environment: *environment, shared: &shared };
+        let command_kind = match &plan.sharing_test {
+            Some(test) if test.allows_sharing(&mut registers.0, execution) => {
+                CommandKind::SharedIncrement
+            }
+            _ => plan.command_kind,
+        };
         let command = match environment.command {
             Some(command) => Some(command.clone()),
             None if statement.table_locks.is_empty() && !statement.may_run_functions => None,
             None => Some(environment.store.begin_command(
-                plan.command_kind,
+                command_kind,
                 &statement.table_locks,
                 environment,
             )?),
         };
-        let (root, shared) = (Some(plan.root.create_operator()), plan.shared.create_state());
-        Ok(Self {
-            plan,
-            root,
-            shared,
-            registers: plan.shared.layout.create_file(parameters),
-            command,
-        })
+        Ok(Self { plan, root: Some(plan.root.create_operator()), shared, registers, command })
     }
 
     pub fn count_read_rows(&self) -> u64 {
@@ -153,7 +162,12 @@ impl<'p> PlanRun<'p> {
 
     /// Completes the modifications in `WITH`, last first as in PostgreSQL, and then runs the foreign
     /// keys and `AFTER` triggers.
-    pub fn finish_writes(&mut self, environment: &Environment) -> SqlResult<()> {
+    pub fn finish_writes(
+        &mut self,
+        role: StatementRole,
+        events: &mut EventQueue,
+        environment: &Environment,
+    ) -> SqlResult<()> {
         let environment = Environment { command: self.command.as_ref(), ..*environment };
         let execution = &Execution { environment, shared: &self.shared };
         for (index, table) in self.plan.shared.common_tables.iter().enumerate().rev() {
@@ -161,6 +175,12 @@ impl<'p> PlanRun<'p> {
                 execution.get_common_table(index)?.run_to_end(&mut self.registers.0, execution)?;
             }
         }
-        self.shared.events.process_events(&environment)
+        self.swap_events(events);
+        events.finish_execution(role, &environment)
+    }
+
+    /// Exchanges `events` with the queue to which the modifications append.
+    pub fn swap_events(&self, events: &mut EventQueue) {
+        std::mem::swap(&mut *self.shared.events.borrow_mut(), events);
     }
 }

@@ -1,135 +1,138 @@
-//! Modifications.
+//! `INSERT`, `UPDATE`, `DELETE` and `MERGE`, with their constraints and triggers.
+//!
+//! A modification is an operator that handles one input row at a time, in PostgreSQL's order:
+//!
+//! 1. It locks the existing row, and computes the new values from its newest version.
+//! 2. It fires the `BEFORE` triggers, computes the generated columns and checks the constraints.
+//! 3. It writes the row, which only later commands see, and computes `RETURNING`.
+//!
+//! Foreign keys and `AFTER` triggers wait in the statement's [`EventQueue`], and deferred ones then in
+//! the transaction's [`ConstraintState`].
 
-use std::ops::Range;
+mod deferral;
+mod event_log;
+mod event_queue;
+mod foreign_key;
+mod increment;
+mod insert;
+mod merge;
+mod row_rules;
+mod row_search;
+mod table_writer;
+mod target;
+mod trigger;
+mod update;
+mod violation;
+
 use std::sync::Arc;
 
-use celldb_sql_catalog::Oid;
 use celldb_sql_planner::plan::{Modification, WriteAction};
-use celldb_sql_types::{SqlError, SqlResult, Value, sql_error};
-use celldb_transaction::{Row, TableSchema, WriteOutcome};
+use celldb_sql_types::{SqlResult, Value, count_steps};
+use celldb_transaction::LockedRow;
+
+pub(crate) use self::deferral::{ConstraintState, fire_deferred_events, set_constraints};
+pub(crate) use self::event_queue::{EventQueue, StatementRole};
+pub(crate) use self::foreign_key::KeyStatementCache;
+pub(crate) use self::increment::SharingTest;
+use self::target::{TargetCompiler, TargetProgram};
+use self::trigger::TriggerSet;
+pub(crate) use self::trigger::run_with_truncate_triggers;
 
 use crate::compiler::Compiler;
-use crate::environment::Environment;
 use crate::execution::Execution;
-use crate::expression::{Evaluation, Program};
 use crate::operator::{BoxedNode, BoxedOperator, Node, Operator};
-use crate::registers::Register;
 
-/// The work that a statement's writes leave for its end.
-#[derive(Default)]
-pub(crate) struct StatementEvents {}
+/// The cost of handling one row, in the steps of [`count_steps`].
+const STEPS_PER_ROW: usize = 16;
 
-impl StatementEvents {
-    /// Runs after all modifications of the statement. None that can be compiled has an event.
-    pub fn process_events(&self, _: &Environment) -> SqlResult<()> {
+/// What a modification does with each row of its input.
+trait RowAction: Send + Sync {
+    /// Precedes the statement triggers and the first input row.
+    fn prepare_run(&self, _registers: &mut [Value], _execution: &Execution) -> SqlResult<()> {
         Ok(())
     }
+
+    /// Returns the row that `RETURNING` reads, or `None` if nothing was written.
+    fn write_row(&self, registers: &mut [Value], execution: &Execution) -> WriteResult;
 }
 
-/// No modification that can be compiled defers an event.
-pub(crate) fn process_deferred_events(_: &Environment) -> SqlResult<()> {
-    Ok(())
-}
+type WriteResult = SqlResult<Option<LockedRow>>;
 
-/// `constraint_ids` is `None` for `ALL`.
-pub(crate) fn set_constraints(
-    _constraint_ids: Option<&[Oid]>,
-    _is_deferred: bool,
-    _: &Environment,
-) -> SqlResult<()> {
-    Err(SqlError::unsupported("SET CONSTRAINTS"))
-}
-
-struct InsertNode {
+struct ModifyNode {
     input: BoxedNode,
-    table: Arc<TableSchema>,
-    row: Range<Register>,
-    values: Program,
-    checks: Vec<Evaluation>,
-    returning: Program,
+    action: Box<dyn RowAction>,
+    /// Those with statement triggers, in the order in which the `BEFORE` ones fire.
+    trigger_sets: Vec<Arc<TriggerSet>>,
+    returning: TargetProgram,
 }
 
-struct Insert<'p> {
-    node: &'p InsertNode,
+struct Modify<'p> {
+    node: &'p ModifyNode,
     input: BoxedOperator<'p>,
+    has_started: bool,
 }
 
 impl Compiler<'_> {
-    pub fn compile_modification(&mut self, plan: &Modification) -> SqlResult<BoxedNode> {
-        let Modification { input, target } = plan;
-        let WriteAction::Insert { values, copy_filter: None, on_conflict: None } = &target.action
-        else {
-            return Err(SqlError::unsupported("a modification other than a plain INSERT"));
+    pub fn compile_modification(&mut self, modification: &Modification) -> SqlResult<BoxedNode> {
+        let Modification { input, target } = modification;
+        let input = self.compile_node(input)?;
+        let mut compiler = TargetCompiler::new(self, target)?;
+        let action: Box<dyn RowAction> = match &target.action {
+            WriteAction::Insert { values, copy_filter, on_conflict } => Box::new(
+                compiler.compile_insert(values, copy_filter.as_ref(), on_conflict.as_ref())?,
+            ),
+            WriteAction::Update { search, set, increment: Some(increment) } => {
+                compiler.compile_increment(search, set, increment)?
+            }
+            WriteAction::Update { search, set, increment: None } => {
+                Box::new(compiler.compile_searched_change(search, Some(set))?)
+            }
+            WriteAction::Delete { search } => {
+                Box::new(compiler.compile_searched_change(search, None)?)
+            }
+            WriteAction::Merge { search, clauses } => {
+                Box::new(compiler.compile_merge(search, clauses)?)
+            }
         };
-        if !self.catalog.get_table(target.table_id)?.foreign_keys.is_empty()
-            || self.catalog.get_triggers().any(|trigger| trigger.table_id == target.table_id)
-        {
-            return Err(SqlError::unsupported("writing a table with a foreign key or a trigger"));
-        }
-        let mut builder = self.create_builder();
-        for assignment in values.iter().chain(&target.rules.generated_columns) {
-            builder.add_assignment(
-                &assignment.value,
-                target.row.get_slot(assignment.column_index).get_index(),
-            );
-        }
-        for (_, check) in &target.rules.domain_checks {
-            builder.add_value(check);
-        }
-        Ok(Box::new(InsertNode {
-            values: builder.finish(),
-            input: self.compile_node(input)?,
-            table: self.get_table_schema(target.table_id)?,
-            row: target.row.get_range(),
-            checks: target.rules.checks.iter().map(|check| self.compile_value(check)).collect(),
-            returning: self.compile_projection(&target.returning),
+        let returning = compiler.compile_projection(&target.returning);
+        Ok(Box::new(ModifyNode {
+            input,
+            action,
+            trigger_sets: compiler.into_trigger_sets(),
+            returning,
         }))
     }
 }
 
-impl Node for InsertNode {
+impl Node for ModifyNode {
     fn create_operator(&self) -> BoxedOperator<'_> {
-        Box::new(Insert { node: self, input: self.input.create_operator() })
+        Box::new(Modify { node: self, input: self.input.create_operator(), has_started: false })
     }
 }
 
-impl Operator for Insert<'_> {
+impl Operator for Modify<'_> {
     fn fetch_row(&mut self, registers: &mut [Value], execution: &Execution) -> SqlResult<bool> {
-        if !self.input.fetch_row(registers, execution)? {
-            return Ok(false);
-        }
-        let (node, table) = (self.node, execution.catalog.get_table(self.node.table.id)?);
-        node.values.run(registers, execution)?;
-        let row: Row = registers[node.row.clone()].into();
-        for (column, value) in table.columns.iter().zip(&*row) {
-            if column.is_not_null && value.is_null() {
-                return Err(sql_error!(
-                    NOT_NULL_VIOLATION,
-                    "null value in column \"{}\"",
-                    column.name
-                ));
+        let ModifyNode { action, trigger_sets, returning, .. } = self.node;
+        if !std::mem::replace(&mut self.has_started, true) {
+            action.prepare_run(registers, execution)?;
+
+            for triggers in trigger_sets {
+                triggers.fire_before_statement(&execution.shared.events, &execution.environment)?;
             }
         }
-        for (condition, check) in node.checks.iter().zip(&table.checks) {
-            if matches!(condition.evaluate(registers, execution)?, Value::Bool(false)) {
-                return Err(sql_error!(CHECK_VIOLATION, "new row violates a check constraint")
-                    .with_constraint(&check.name));
+        while self.input.fetch_row(registers, execution)? {
+            count_steps(STEPS_PER_ROW)?;
+            if let Some(row) = action.write_row(registers, execution)? {
+                returning.test_stored_row(&row, registers, execution)?;
+                return Ok(true);
             }
         }
-        match execution.store.insert_row(
-            execution.get_command()?,
-            &node.table,
-            &row,
-            &execution.environment,
-        )? {
-            WriteOutcome::Written(_) => node.returning.test(registers, execution),
-            WriteOutcome::Duplicate(_) => {
-                Err(sql_error!(UNIQUE_VIOLATION, "duplicate key value in table \"{}\"", table.name))
-            }
+        for triggers in trigger_sets.iter().rev() {
+            triggers.queue_statement_events(&execution.shared.events, &execution.environment)?;
         }
+        Ok(false)
     }
 
-    fn reset(&mut self) {
-        self.input.reset();
-    }
+    /// A modification runs once in each execution.
+    fn reset(&mut self) {}
 }

@@ -1,25 +1,27 @@
-//! The compiled statements of functions.
+//! The compiled statements of functions and foreign keys.
 
+use std::hash::Hash;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rustc_hash::FxHashMap;
 
-use super::BodyKey;
-use super::compilation::Compiled;
-
 const STATEMENTS_PER_GENERATION: usize = 1024;
 
-/// A body or a domain, and the id of a statement within it.
-pub(super) type StatementKey = (Option<BodyKey>, usize);
-
-type Generation = FxHashMap<(u128, StatementKey), Arc<Compiled>>;
+type Generation<StatementKey, Compiled> = FxHashMap<(u128, StatementKey), Arc<Compiled>>;
 
 /// A young and an old generation. A full young one replaces the old one.
-#[derive(Default)]
-pub(crate) struct StatementCache(Mutex<[Generation; 2]>);
+pub(crate) struct StatementCache<StatementKey, Compiled>(
+    Mutex<[Generation<StatementKey, Compiled>; 2]>,
+);
 
-impl StatementCache {
-    pub(super) fn find(&self, catalog_hash: u128, key: StatementKey) -> Option<Arc<Compiled>> {
+impl<StatementKey, Compiled> Default for StatementCache<StatementKey, Compiled> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<StatementKey: Copy + Eq + Hash, Compiled> StatementCache<StatementKey, Compiled> {
+    pub fn find(&self, catalog_hash: u128, key: StatementKey) -> Option<Arc<Compiled>> {
         if let Some(compiled) = self.lock_generations()[0].get(&(catalog_hash, key)) {
             return Some(Arc::clone(compiled));
         }
@@ -28,7 +30,7 @@ impl StatementCache {
         Some(compiled)
     }
 
-    pub(super) fn insert(&self, catalog_hash: u128, key: StatementKey, compiled: Arc<Compiled>) {
+    pub fn insert(&self, catalog_hash: u128, key: StatementKey, compiled: Arc<Compiled>) {
         let [young, old] = &mut *self.lock_generations();
         if young.len() >= STATEMENTS_PER_GENERATION {
             *old = std::mem::take(young);
@@ -36,7 +38,7 @@ impl StatementCache {
         young.insert((catalog_hash, key), compiled);
     }
 
-    fn lock_generations(&self) -> MutexGuard<'_, [Generation; 2]> {
+    fn lock_generations(&self) -> MutexGuard<'_, [Generation<StatementKey, Compiled>; 2]> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
