@@ -34,7 +34,7 @@ pub trait Environment: Context {
 
     /// Precedes `nextval`, or `setval` if `is_assignment`.
     fn check_sequence_use(&self, sequence: &Sequence, is_assignment: bool) -> SqlResult<()>;
-    /// Fails with 0A000 if a statement of `function` would.
+    /// Returns the first error in compiling the statements of `function`.
     fn check_function_support(&self, function: &Function) -> SqlResult<()>;
     /// Returns a message for each stored definition that a dump cannot reproduce.
     fn list_reload_failures(&self) -> SqlResult<Vec<String>>;

@@ -24,7 +24,7 @@ pub(super) static ADMINISTRATION_FUNCTIONS: &[SessionFunction] = &[
     define("pg_indexes_size", &[&[Regclass]], Int8, Volatile, measure_relation),
     define("pg_total_relation_size", &[&[Regclass]], Int8, Volatile, measure_relation),
     define("pg_size_pretty", &[&[Int8], &[Numeric]], Text, Stable, format_size),
-    define("celldb_check_function", &[&[Oid]], Text, Volatile, describe_unsupported_statement),
+    define("celldb_check_function", &[&[Oid]], Text, Volatile, describe_compile_error),
     define(
         "celldb_check_definitions",
         NO_ARGUMENTS,
@@ -40,20 +40,17 @@ fn check_definitions(_: &Callee, _: &[Value], environment: &dyn Environment) -> 
     Ok(Value::Array(messages.into_iter().map(Value::Text).collect()))
 }
 
-/// Returns the message of the first 0A000 that a call of the function could cause, or null.
-fn describe_unsupported_statement(
+/// Returns the message of the first error in compiling the function, or null.
+fn describe_compile_error(
     callee: &Callee,
     arguments: &[Value],
     environment: &dyn Environment,
 ) -> SqlResult<Value> {
     let &[Value::Int(oid)] = arguments else { return Err(callee.create_misuse_error()) };
     let function = environment.get_catalog().get_object(oid as u32).and_then(Object::as_function);
-    match function.map_or(Ok(()), |function| environment.check_function_support(function)) {
-        Err(error) if error.state == SqlState::FEATURE_NOT_SUPPORTED => {
-            Ok(Value::Text(error.message.clone()))
-        }
-        result => result.map(|()| Value::Null),
-    }
+    let error = function.and_then(|function| environment.check_function_support(function).err());
+celldb_sql_types::check_interrupt()?;
+Ok(error.map_or(Value::Null, |error| Value::Text(error.message.clone())))
 }
 
 fn list_blockers(

@@ -1,33 +1,309 @@
-//! Statements that change the schema.
+//! Runs data definition statements.
+//!
+//! A statement edits a copy of the catalog and the stored trees together, and saves the catalog
+//! last. Both are pages of the database, so the caller's rollback undoes a failed statement.
 
-use celldb_sql_catalog::Catalog;
-use celldb_sql_parser::ast::{Definition, Lock};
-use celldb_sql_types::{SqlError, SqlResult};
-use celldb_transaction::TableLock;
+mod alter;
+mod column;
+mod column_type;
+mod comment;
+mod composite;
+mod constraint;
+mod database;
+mod domain;
+mod drop;
+mod enum_type;
+mod expression;
+mod foreign_key;
+mod function;
+mod identity;
+mod index;
+mod index_build;
+mod like;
+mod locking;
+mod naming;
+mod physical;
+mod reload;
+mod rename;
+mod schema;
+mod sequence;
+mod table;
+mod trigger;
+mod validation;
+mod view;
 
-use crate::CommandTag;
+use std::sync::Arc;
+
+use celldb_sql_binder::{system_catalog, tree::Expr};
+use celldb_sql_catalog::{Catalog, Oid, Relation, Table};
+use celldb_sql_parser::ast::{CodeObject, Definition, ObjectKind, QualifiedName, Statement};
+use celldb_sql_types::{SqlError, SqlResult, SqlState, Value, sql_error};
+use celldb_transaction::{RowStore, TableSchema};
+
+pub(crate) use self::locking::{list_explicit_locks, list_named_locks, lock_tables_explicitly};
+pub(crate) use self::reload::list_reload_failures;
 use crate::environment::Environment;
+use crate::statement::CompiledExpressions;
+use crate::{CommandTag, ExecutorState, Host, create_table_schema};
 
-pub(crate) fn execute(_: &Definition, _: &Environment) -> SqlResult<CommandTag> {
-    Err(SqlError::unsupported("changing the schema"))
+/// Bounds the steps that compare each element of a statement with the others.
+const MAX_LIST_LENGTH: usize = 4096;
+
+/// The state of one running statement.
+struct SchemaEditor<'a> {
+    catalog: Arc<Catalog>,
+    store: &'a dyn RowStore,
+    state: &'a ExecutorState,
+    host: &'a dyn Host,
 }
 
-pub(crate) fn get_command(_: &Definition) -> &'static str {
-    "DO"
+/// Returns the command tag of `definition`.
+pub(crate) fn get_command(definition: &Definition) -> &'static str {
+    match definition {
+        Definition::CreateSchema { .. } => "CREATE SCHEMA",
+        Definition::CreateTable(_) => "CREATE TABLE",
+        Definition::CreateTableAs(_) => "CREATE TABLE AS",
+        Definition::CreateIndex(_) => "CREATE INDEX",
+        Definition::CreateSequence { .. } => "CREATE SEQUENCE",
+        Definition::CreateView(_) => "CREATE VIEW",
+        Definition::CreateComposite { .. } | Definition::CreateEnum { .. } => "CREATE TYPE",
+        Definition::CreateFunction(_) => "CREATE FUNCTION",
+        Definition::CreateTrigger(_) => "CREATE TRIGGER",
+        Definition::CreateExtension { .. } => "CREATE EXTENSION",
+        Definition::CreateDomain { .. } => "CREATE DOMAIN",
+        Definition::Reindex { .. } => "REINDEX",
+        Definition::AddDomainCheck { .. } | Definition::SetCodeOwner(CodeObject::Domain(_)) => {
+            "ALTER DOMAIN"
+        }
+        Definition::SetCodeOwner(_) => "ALTER FUNCTION",
+        Definition::DropCode { objects, .. } => match objects.first() {
+            Some(CodeObject::Trigger { .. }) => "DROP TRIGGER",
+            Some(CodeObject::Extension(_)) => "DROP EXTENSION",
+            Some(CodeObject::Domain(_)) => "DROP DOMAIN",
+            _ => "DROP FUNCTION",
+        },
+        Definition::Do(_) => "DO",
+        Definition::AlterDatabase { .. } => "ALTER DATABASE",
+        Definition::Alter { kind, .. } => match kind {
+            ObjectKind::Schema => "ALTER SCHEMA",
+            ObjectKind::Table => "ALTER TABLE",
+            ObjectKind::Index => "ALTER INDEX",
+            ObjectKind::Sequence => "ALTER SEQUENCE",
+            ObjectKind::View => "ALTER VIEW",
+            ObjectKind::Type => "ALTER TYPE",
+        },
+        Definition::Drop(drop) => match drop.kind {
+            ObjectKind::Schema => "DROP SCHEMA",
+            ObjectKind::Table => "DROP TABLE",
+            ObjectKind::Index => "DROP INDEX",
+            ObjectKind::Sequence => "DROP SEQUENCE",
+            ObjectKind::View => "DROP VIEW",
+            ObjectKind::Type => "DROP TYPE",
+        },
+        Definition::Truncate { .. } => "TRUNCATE TABLE",
+        Definition::Comment { .. } => "COMMENT",
+        Definition::Maintain { is_vacuum: true, .. } => "VACUUM",
+        Definition::Maintain { is_vacuum: false, .. } => "ANALYZE",
+    }
 }
 
-pub(crate) fn list_named_locks(_: &Definition, _: &Catalog) -> Vec<TableLock> {
-    Vec::new()
+/// Runs `definition` on the catalog of `environment`. The caller loads the new
+/// catalog afterwards, or rolls back after an error.
+pub(crate) fn execute(definition: &Definition, environment: &Environment) -> SqlResult<CommandTag> {
+    let catalog = environment.catalog;
+    check_list_length(definition)?;
+    database::check_column_collations(definition, catalog)?;
+    if !matches!(definition, Definition::Maintain { .. }) {
+        let locks = list_named_locks(definition, catalog);
+        environment.store.begin_definition(&locks, locking::is_temporary(definition, catalog))?;
+    }
+    let mut editor = SchemaEditor::new(environment);
+    let mut tag = CommandTag { command: get_command(definition), row_count: None };
+    match definition {
+        Definition::CreateSchema { name, if_not_exists } => {
+            editor.create_schema(name, *if_not_exists)?
+        }
+        Definition::CreateTable(table) => editor.create_table(table)?,
+        Definition::CreateTableAs(table) => {
+            if let Some(row_count) = editor.create_table_as(table)? {
+                tag = CommandTag { command: "SELECT", row_count: Some(row_count) };
+            }
+        }
+        Definition::CreateIndex(index) => editor.create_index(index)?,
+        Definition::CreateSequence { name, options, if_not_exists } => {
+            editor.create_sequence(name, options, *if_not_exists)?;
+        }
+        Definition::CreateView(view) => editor.create_view(view)?,
+        Definition::CreateComposite { name, fields } => editor.create_composite(name, fields)?,
+        Definition::CreateEnum { name, labels } => editor.create_enum(name, labels)?,
+        Definition::Alter { kind, name, if_exists, actions } => {
+            editor.alter_object(*kind, name, *if_exists, actions)?;
+        }
+        Definition::AlterDatabase { name, change } => editor.alter_database(name, change)?,
+        Definition::CreateFunction(function) => editor.create_function(function)?,
+        Definition::CreateTrigger(trigger) => editor.create_trigger(trigger)?,
+        Definition::CreateExtension { name, if_not_exists } => {
+            editor.create_extension(name, *if_not_exists)?
+        }
+        Definition::CreateDomain { name, column, constraints } => {
+            editor.create_domain(name, column, constraints)?
+        }
+        Definition::AddDomainCheck { name, constraint } => editor.alter_domain(name, constraint)?,
+        Definition::Reindex { name } => editor.resolve_relation(name).map(drop)?,
+        Definition::SetCodeOwner(object) => editor.resolve_code_object(object).map(drop)?,
+        Definition::DropCode { objects, if_exists, is_cascade } => {
+            editor.drop_code_objects(objects, *if_exists, *is_cascade)?
+        }
+        Definition::Do(_) => return Err(SqlError::internal("the interpreter must run DO itself")),
+        Definition::Drop(drop) => editor.drop_objects(drop)?,
+        Definition::Truncate { tables, restarts_identity, is_cascade } => {
+            editor.truncate_tables(tables, *restarts_identity, *is_cascade)?;
+        }
+        Definition::Comment { target, comment } => editor.set_comment(target, comment.clone())?,
+        // Deleted rows leave no garbage, and the planner samples the tables itself.
+        Definition::Maintain { tables, .. } => {
+            tables.iter().try_for_each(|name| editor.resolve_relation(name).map(|_| ()))?;
+        }
+    }
+    editor.lock_changed_objects(definition, catalog)?;
+    editor.check_temporary_dependencies()?;
+    editor.catalog.save(catalog, environment.host.get_catalog_writer())?;
+    Ok(tag)
 }
 
-pub(crate) fn list_explicit_locks(_: &Lock, _: &Catalog) -> SqlResult<Vec<TableLock>> {
-    Err(SqlError::unsupported("LOCK TABLE"))
+fn check_list_length(definition: &Definition) -> SqlResult<()> {
+    let length = match definition {
+        Definition::CreateTable(table) => table.elements.len().max(table.constraints.len()),
+        Definition::CreateIndex(index) => index.keys.len() + index.included_columns.len(),
+        Definition::CreateEnum { labels, .. } => labels.len(),
+        Definition::Alter { actions, .. } => actions.len(),
+        Definition::Drop(drop) => drop.names.len(),
+        Definition::DropCode { objects, .. } => objects.len(),
+        Definition::CreateDomain { constraints, .. } => constraints.len(),
+        Definition::Truncate { tables, .. } => tables.len(),
+        _ => 0,
+    };
+    if length > MAX_LIST_LENGTH {
+        return Err(sql_error!(
+            PROGRAM_LIMIT_EXCEEDED,
+            "a list in the statement has {length} elements, and the limit is {MAX_LIST_LENGTH}"
+        ));
+    }
+    Ok(())
 }
 
-pub(crate) fn lock_tables_explicitly(_: &[TableLock], _: bool, _: &Environment) -> SqlResult<()> {
-    Err(SqlError::unsupported("LOCK TABLE"))
+impl<'a> SchemaEditor<'a> {
+    fn new(environment: &Environment<'a>) -> Self {
+        let Environment { catalog, host, store, state, .. } = *environment;
+        Self { catalog: Arc::clone(catalog), store, state, host }
+    }
+
+    fn edit_catalog(&mut self) -> &mut Catalog {
+        Arc::make_mut(&mut self.catalog)
+    }
+
+    fn describe_table(&self, table: &Table) -> SqlResult<Arc<TableSchema>> {
+        create_table_schema(table, &self.catalog)
+    }
+
+    /// The `expressions` may read the columns of `table`.
+    fn compile_expressions(
+        &self,
+        expressions: &[Expr],
+        table: &Table,
+    ) -> SqlResult<CompiledExpressions> {
+        CompiledExpressions::new(expressions, Some(table), &self.catalog)
+    }
+
+    /// Returns `error`, or sends it as a notice if the statement has `IF [NOT] EXISTS`.
+    fn skip_or_fail(&self, should_skip: bool, mut error: SqlError) -> SqlResult<()> {
+        if !should_skip {
+            return Err(error);
+        }
+        if !error.message.contains("already exists") {
+            error.state = SqlState::SUCCESSFUL_COMPLETION;
+        }
+        error.message.push_str(", skipping");
+        error.position = None;
+        self.host.send_notice(error);
+        Ok(())
+    }
+
+    fn create_environment(&self) -> Environment<'_> {
+        Environment::new(&self.catalog, self.host)
+    }
+
+    fn send_notice(&self, message: String) {
+        self.host.send_notice(SqlError::new(SqlState::SUCCESSFUL_COMPLETION, message));
+    }
+
+    /// PostgreSQL refuses to change a table whose writes still wait for a deferred check.
+    fn check_no_deferred_checks(&self, table_id: Oid) -> SqlResult<()> {
+        if self.state.transaction_state.borrow().constraints.has_pending_events(table_id) {
+            let name = &self.get_table(table_id)?.name;
+            return Err(sql_error!(
+                OBJECT_IN_USE,
+                "cannot change table \"{name}\" because it has pending trigger events"
+            ));
+        }
+        Ok(())
+    }
+
+    fn find_relation(&self, name: &QualifiedName) -> SqlResult<Option<Relation<'_>>> {
+        if system_catalog::find_relation(name)?.is_some() {
+            return Err(sql_error!(
+                INSUFFICIENT_PRIVILEGE,
+                "permission denied: \"{}\" is a system catalog",
+                name.name
+            ));
+        }
+        Ok(self.catalog.find_relation(name))
+    }
+
+    fn resolve_relation(&self, name: &QualifiedName) -> SqlResult<Relation<'_>> {
+        self.find_relation(name)?.ok_or_else(|| self.create_missing_error("relation", name))
+    }
+
+    fn resolve_table(&self, name: &QualifiedName) -> SqlResult<&Table> {
+        match self.resolve_relation(name)? {
+            Relation::Table(table) => Ok(table),
+            relation => Err(create_wrong_kind_error(relation, ObjectKind::Table)),
+        }
+    }
+
+    /// Every step of a statement starts here, so this is also where it yields or is cancelled.
+    fn get_table(&self, id: Oid) -> SqlResult<&Table> {
+        celldb_sql_types::check_interrupt()?;
+        self.catalog.get_table(id)
+    }
+
+    /// Runs `statement` against a copy of the edited `catalog`, and returns its tag and its rows.
+    fn run_statement(
+        &self,
+        statement: &Statement,
+        catalog: Catalog,
+    ) -> SqlResult<(CommandTag, Vec<Vec<Value>>)> {
+        let plan = crate::compile(statement, &[], &Arc::new(catalog))?;
+        let mut rows = Vec::new();
+        let path = Some(&**self.catalog.get_search_path());
+        let tag = crate::execute::execute_with_search_path(&plan, path, &[], self.host, &mut rows)?;
+        Ok((tag, rows))
+    }
+
+    /// Returns the error for a missing relation, table, index, sequence, view, type or schema.
+    fn create_missing_error(&self, noun: &str, name: &QualifiedName) -> SqlError {
+        let state = match noun {
+            "schema" => SqlState::INVALID_SCHEMA_NAME,
+            "index" | "type" => SqlState::UNDEFINED_OBJECT,
+            _ => SqlState::UNDEFINED_TABLE,
+        };
+        let error = SqlError::new(state, format!("{noun} \"{name}\" does not exist"));
+        self.catalog.check_schema_exists(name).err().unwrap_or(error)
+    }
 }
 
-pub(crate) fn list_reload_failures(_: &Environment) -> SqlResult<Vec<String>> {
-    Err(SqlError::unsupported("checking stored definitions"))
+fn create_wrong_kind_error(relation: Relation<'_>, expected_kind: ObjectKind) -> SqlError {
+    let article = if expected_kind == ObjectKind::Index { "an" } else { "a" };
+    let (name, noun) = (relation.get_name(), expected_kind.get_name());
+    sql_error!(WRONG_OBJECT_TYPE, "\"{name}\" is not {article} {noun}")
 }

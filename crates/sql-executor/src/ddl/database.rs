@@ -1,0 +1,128 @@
+//! `ALTER DATABASE`.
+
+use celldb_sql_binder::settings::normalize_database_value;
+use celldb_sql_catalog::{
+    CASE_MAPPING_SETTING, Catalog, ColumnDefault, IndexKeyValue, Object, Table,
+};
+use celldb_sql_parser::ast::{
+    AlterAction, Collation, ColumnChange, Definition, SettingChange, TableElement,
+    join_setting_values,
+};
+use celldb_sql_types::{CaseMapping, SqlError, SqlResult, TimeZone, sql_error};
+
+use super::SchemaEditor;
+
+/// The limit on the names and values. Every session of the database holds a copy of them.
+const MAX_SETTING_BYTES: usize = 16 << 10;
+
+impl SchemaEditor<'_> {
+    pub(super) fn alter_database(&mut self, name: &str, change: &SettingChange) -> SqlResult<()> {
+        // A tenant sees only its own database.
+        if name != self.host.get_database_name() {
+            return Err(sql_error!(INVALID_CATALOG_NAME, "database \"{name}\" does not exist"));
+        }
+        let mut settings = self.catalog.get_settings().clone();
+        let mut assign_value = |name: &String, value: Option<String>| {
+            match normalize_database_value(name, value.as_deref(), &self.host.get_user_name())? {
+                Some(value) => settings.values.insert(name.clone(), value),
+                None => settings.values.remove(name),
+            };
+            SqlResult::Ok(())
+        };
+        match change {
+            SettingChange::Set { name, values } => {
+                assign_value(name, join_setting_values(name, values)?)?;
+            }
+            SettingChange::SetFromCurrent(name) => {
+                let value = self.host.get_setting(name).ok_or_else(|| {
+                    sql_error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\"")
+                })?;
+                assign_value(name, Some(value))?;
+            }
+            SettingChange::ResetAll => settings.reset_all(),
+        }
+        let old_offset = self.catalog.get_settings().get_transaction_id_offset();
+        if settings.get_transaction_id_offset() < old_offset {
+            return Err(sql_error!(
+                INVALID_PARAMETER_VALUE,
+                "celldb.transaction_id_offset must be an integer from {} to 2^62",
+                old_offset.unwrap_or_default()
+            ));
+        }
+        if settings.get_case_mapping() != self.catalog.get_settings().get_case_mapping()
+            && let Some(dependent) = self.catalog.get_objects().find_map(find_evaluated_expression)
+        {
+            return Err(sql_error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "cannot change {CASE_MAPPING_SETTING} because {dependent} may depend on it"
+            )
+            .with_hint("Drop it, change the setting and create it again, in one transaction."));
+        }
+        let size: usize =
+            settings.values.iter().map(|(name, value)| name.len() + value.len()).sum();
+        if size > MAX_SETTING_BYTES {
+            return Err(sql_error!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "the database's settings have {size} bytes, and the limit is {MAX_SETTING_BYTES}"
+            ));
+        }
+        if settings != *self.catalog.get_settings() {
+            if let Some(name) = settings.values.get("timezone") {
+                celldb_sql_binder::bind_legacy_time_literals(
+                    self.edit_catalog(),
+                    &TimeZone::parse_setting(name)?,
+                )?;
+            }
+            self.edit_catalog().put_object(Object::Settings(settings));
+        }
+        Ok(())
+    }
+}
+
+/// Describes a part of `object` that stored rows or index keys have been computed or checked with.
+fn find_evaluated_expression(object: &Object) -> Option<String> {
+    match object {
+        Object::Domain(domain) => domain.checks.first().map(|_| format!("domain {}", domain.name)),
+        Object::Table(Table { checks, indexes, columns, .. }) => {
+            let index = indexes.iter().find(|index| {
+                index.predicate.is_some()
+                    || index
+                        .keys
+                        .iter()
+                        .any(|key| matches!(key.value, IndexKeyValue::Expression(_)))
+            });
+            let column = columns
+                .iter()
+                .find(|column| matches!(column.default, Some(ColumnDefault::Generated(_))));
+            index
+                .map(|index| format!("index {}", index.name))
+                .or(checks.first().map(|check| format!("constraint {}", check.name)))
+                .or(column.map(|column| format!("generated column {}", column.name)))
+        }
+        _ => None,
+    }
+}
+
+/// Columns do not store a collation, so none can override the database's case mapping.
+pub(super) fn check_column_collations(definition: &Definition, catalog: &Catalog) -> SqlResult<()> {
+    const ASCII: Option<Collation> = Some(Collation::Ascii);
+    let has_ascii_column = match definition {
+        Definition::CreateDomain { column, .. } => column.collation == ASCII,
+        Definition::CreateTable(table) => table.elements.iter().any(
+            |element| matches!(element, TableElement::Column(column) if column.collation == ASCII),
+        ),
+        Definition::Alter { actions, .. } => actions.iter().any(|action| match action {
+            AlterAction::AddColumn { column, .. } => column.collation == ASCII,
+            AlterAction::AlterColumn { change, .. } => {
+                matches!(change, ColumnChange::SetType { collation: ASCII, .. })
+            }
+            _ => false,
+        }),
+        _ => false,
+    };
+    if has_ascii_column && catalog.get_settings().get_case_mapping() == CaseMapping::Unicode {
+        return Err(SqlError::unsupported("a column with COLLATE \"C\" with Unicode case mapping")
+            .with_hint("Omit the clause. All text sorts by bytes."));
+    }
+    Ok(())
+}

@@ -1,0 +1,99 @@
+//! Builds an index from the rows of its table.
+
+use celldb_sql_catalog::physical::list_carried_columns;
+use celldb_sql_catalog::{Index, Table};
+use celldb_sql_types::{SqlError, SqlResult, Type, Value, sql_error};
+use celldb_transaction::{IndexSchema, KeySource, SchemaChange};
+
+use super::SchemaEditor;
+use crate::rows::{OrderKey, Sorter};
+
+impl SchemaEditor<'_> {
+    /// Builds `index`, which `table` has. Returns 23505 if it is unique and the rows are not.
+    pub(super) fn create_stored_index(&self, table: &Table, index: &Index) -> SqlResult<()> {
+        let schema = &*self.describe_table(table)?;
+        let Some(index_number) = schema.indexes.iter().position(|stored| stored.id == index.id)
+        else {
+            return Ok(());
+        };
+        let carried_columns = &list_carried_columns(table, index);
+        self.change_schema(SchemaChange::CreateIndex {
+            table: schema,
+            index_number,
+            carried_columns,
+        })?;
+
+        let used_ids = table.get_index_column_ids(index);
+        let is_read = |column_index: usize| {
+            used_ids.contains(&table.columns[column_index].id)
+                || carried_columns.iter().any(|carried| carried.column_index == column_index)
+        };
+        let read_indexes = Vec::from_iter((0..table.columns.len()).filter(|&index| is_read(index)));
+        let (stored_index, environment) =
+            (&schema.indexes[index_number], self.create_environment());
+
+        // A sorted entry has the keys, the row id and the columns at `read_indexes`.
+        let order = list_order_keys(stored_index);
+        let mut sorter =
+            Sorter::new(order.len() + read_indexes.len(), &order, usize::MAX, &self.state.space);
+        let (mut scan, mut key_values) = (self.scan_table(table, is_read)?, Vec::new());
+        while let Some((row_id, row)) = scan.fetch_row(&environment)? {
+            if let Some(predicate) = &stored_index.predicate
+                && predicate.evaluate(row, &environment)? != Value::Bool(true)
+            {
+                continue;
+            }
+            key_values.clear();
+            for key in &stored_index.keys {
+                key_values.push(match &key.source {
+                    KeySource::Column(column_index) => row[*column_index].copy(),
+                    KeySource::Expression(expression) => expression.evaluate(row, &environment)?,
+                });
+            }
+            key_values.push(Value::Int(row_id));
+            let get_value = |index: usize| {
+                key_values
+                    .get(index)
+                    .unwrap_or_else(|| &row[read_indexes[index - key_values.len()]])
+            };
+            sorter.push(get_value, &environment)?;
+        }
+
+        let mut entries = sorter.finish(&environment)?;
+        let mut row = vec![Value::Null; table.columns.len()];
+        while let Some(entry) = entries.fetch_row(&environment)? {
+            let [Value::Int(row_id), values @ ..] = &entry[stored_index.keys.len()..] else {
+                return Err(SqlError::internal("a sorted index entry has no row id"));
+            };
+            read_indexes
+                .iter()
+                .zip(values)
+                .for_each(|(&column_index, value)| row[column_index].clone_from(value));
+            if !self.store.load_index_entry(schema, index_number, *row_id, &row, &environment)? {
+                let error = sql_error!(
+                    UNIQUE_VIOLATION,
+                    "could not create unique index \"{}\"",
+                    index.name
+                );
+                return Err(error.with_table(&table.name).with_constraint(&index.name));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the stored order of the entries of `index`: by the keys, and then by the row id.
+fn list_order_keys(index: &IndexSchema) -> Vec<OrderKey> {
+    let keys = index
+        .keys
+        .iter()
+        .map(|key| (key.data_type, key.is_descending))
+        .chain([(Type::Int8, false)]);
+    let create_key = |(index, (data_type, is_descending)): (usize, (Type, bool))| OrderKey {
+        index,
+        data_type,
+        is_descending,
+        is_nulls_first: !is_descending,
+    };
+    keys.enumerate().map(create_key).collect()
+}

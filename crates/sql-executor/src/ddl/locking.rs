@@ -1,0 +1,156 @@
+//! The table locks of DDL and of `LOCK TABLE`.
+//!
+//! A statement first locks the relations that it names, in PostgreSQL's mode, so that it upgrades no
+//! lock. At its end, it locks whatever else differs in its catalog, so that no step can omit a lock.
+
+use std::collections::BTreeSet;
+
+use celldb_sql_binder::TableLockMode::{
+    AccessExclusive, Share, ShareRowExclusive, ShareUpdateExclusive,
+};
+use celldb_sql_catalog::{Catalog, Item, Object, Oid, Relation, TEMPORARY_SCHEMA};
+use celldb_sql_parser::ast::{self, AlterAction, ConstraintKind, Definition};
+use celldb_sql_types::{SqlResult, sql_error};
+use celldb_transaction::{TableLock, TableLockMode};
+
+use super::SchemaEditor;
+use crate::environment::Environment;
+
+/// Returns the mode in which `definition` locks the existing relations that it changes.
+fn select_mode(definition: &Definition) -> TableLockMode {
+    match definition {
+        Definition::Comment { .. } => ShareUpdateExclusive,
+        Definition::CreateIndex(_) => Share,
+        Definition::CreateTrigger(_) => ShareRowExclusive,
+        Definition::Alter { actions, .. } => {
+            actions.iter().map(select_action_mode).max().unwrap_or(AccessExclusive)
+        }
+        _ => AccessExclusive,
+    }
+}
+
+fn select_action_mode(action: &AlterAction) -> TableLockMode {
+    match action {
+        AlterAction::ValidateConstraint(_) | AlterAction::SetStorageParameters => {
+            ShareUpdateExclusive
+        }
+        AlterAction::SetTriggerEnabled { .. } | AlterAction::SetSequenceOptions(_) => {
+            ShareRowExclusive
+        }
+        AlterAction::AddConstraint(constraint)
+            if matches!(constraint.kind, ConstraintKind::ForeignKey(_)) =>
+        {
+            ShareRowExclusive
+        }
+        _ => AccessExclusive,
+    }
+}
+
+/// Returns the locks on the existing relations that `definition` names. An index stands for its table.
+pub(crate) fn list_named_locks(definition: &Definition, catalog: &Catalog) -> Vec<TableLock> {
+    let names = match definition {
+        Definition::Alter { .. }
+        | Definition::CreateIndex(_)
+        | Definition::CreateTrigger(_)
+        | Definition::Drop(_)
+        | Definition::Truncate { .. } => definition.get_object_names(),
+        _ => &[],
+    };
+    let relations = names.iter().filter_map(|name| catalog.resolve_relation(name).ok());
+    let table_ids = relations.map(|relation| Item::from(relation).get_object_id());
+    table_ids.map(|table_id| TableLock { table_id, mode: select_mode(definition) }).collect()
+}
+
+/// Returns whether `definition` names only objects that no other session can see.
+pub(super) fn is_temporary(definition: &Definition, catalog: &Catalog) -> bool {
+    let is_in_temporary_schema =
+        |name: &ast::QualifiedName| name.schema.as_deref() == Some(TEMPORARY_SCHEMA);
+    let (names, locks) = (definition.get_object_names(), list_named_locks(definition, catalog));
+    match definition {
+        Definition::Drop(drop) if drop.is_internal => true,
+        _ if names.is_empty() => false,
+        _ if locks.len() == names.len() => {
+            locks.iter().all(|lock| catalog.is_temporary(lock.table_id))
+        }
+        _ => names.iter().all(is_in_temporary_schema),
+    }
+}
+
+/// Returns the locks of `LOCK TABLE`, which extend from a view to the relations behind it.
+pub(crate) fn list_explicit_locks(
+    lock: &ast::Lock,
+    catalog: &Catalog,
+) -> SqlResult<Vec<TableLock>> {
+    let is_lockable =
+        |id| matches!(catalog.get_object(id), Some(Object::Table(_) | Object::View(_)));
+    let mut table_ids = Vec::new();
+    for name in &lock.tables {
+        match catalog.resolve_relation(name)?.get_id() {
+            id if is_lockable(id) => table_ids.push(id),
+            _ => return Err(sql_error!(WRONG_OBJECT_TYPE, "cannot lock relation \"{name}\"")),
+        }
+    }
+    let dependencies = std::cell::LazyCell::new(|| catalog.get_dependencies());
+    let (mut listed_ids, mut index) = (BTreeSet::from_iter(table_ids.iter().copied()), 0);
+    while let Some(&id) = table_ids.get(index) {
+        if let Some(Object::View(_)) = catalog.get_object(id) {
+            let used_ids = (dependencies.iter())
+                .filter(|dependency| dependency.dependent == Item::Object(id))
+                .map(|dependency| dependency.referenced.get_object_id());
+            table_ids.extend(used_ids.filter(|&id| is_lockable(id) && listed_ids.insert(id)));
+        }
+        index += 1;
+    }
+    Ok(table_ids.into_iter().map(|table_id| TableLock { table_id, mode: lock.mode }).collect())
+}
+
+/// Runs `LOCK TABLE`.
+pub(crate) fn lock_tables_explicitly(
+    locks: &[TableLock],
+    should_wait: bool,
+    environment: &Environment,
+) -> SqlResult<()> {
+    for &lock in locks {
+        if !environment.store.lock_table(lock, should_wait)? {
+            let relation = environment.catalog.find_relation_by_id(lock.table_id);
+            let name = relation.map_or("", Relation::get_name);
+            return Err(sql_error!(
+                LOCK_NOT_AVAILABLE,
+                "could not obtain lock on relation \"{name}\""
+            ));
+        }
+    }
+    Ok(())
+}
+
+impl SchemaEditor<'_> {
+    pub(super) fn lock_table(&self, table_id: Oid, mode: TableLockMode) -> SqlResult<()> {
+        self.store.lock_table(TableLock { table_id, mode }, true).map(drop)
+    }
+
+    /// Locks what `definition` has changed in `previous`.
+    pub(super) fn lock_changed_objects(
+        &self,
+        definition: &Definition,
+        previous: &Catalog,
+    ) -> SqlResult<()> {
+        let mode = select_mode(definition);
+        for object in previous.get_objects() {
+            let edited = self.catalog.get_object(object.get_id());
+            match object {
+                _ if edited
+                    .is_some_and(|edited| std::ptr::eq(edited, object) || edited == object) => {}
+                Object::Table(_) | Object::Sequence(_) => self.lock_table(object.get_id(), mode)?,
+                Object::Trigger(trigger) => self.lock_table(trigger.table_id, mode)?,
+                Object::Settings(_) | Object::Schema(_) => {}
+                _ if previous.is_temporary(object.get_id()) => {}
+                _ if matches!(definition, Definition::Comment { .. }) => {}
+                // Statements do not lock the views, functions and types that they use.
+                _ => self.store.lock_database()?,
+            }
+        }
+        (self.catalog.get_triggers())
+            .filter(|trigger| previous.get_object(trigger.id).is_none())
+            .try_for_each(|trigger| self.lock_table(trigger.table_id, mode))
+    }
+}

@@ -1,0 +1,110 @@
+//! `CREATE SCHEMA`, and the choice of the schema of a new object.
+
+use celldb_sql_catalog::{
+    BUILT_IN_SCHEMAS, Dependency, Item, Object, PUBLIC_SCHEMA, Schema, TEMPORARY_SCHEMA,
+    format_temporary_schema, parse_temporary_schema,
+};
+use celldb_sql_parser::ast::QualifiedName;
+use celldb_sql_types::{SqlError, SqlResult, sql_error};
+
+use super::SchemaEditor;
+use celldb_sql_catalog::SearchPath;
+
+impl SchemaEditor<'_> {
+    pub(super) fn create_schema(&mut self, name: &str, if_not_exists: bool) -> SqlResult<()> {
+        if name.starts_with("pg_") {
+            return Err(sql_error!(RESERVED_NAME, "unacceptable schema name \"{name}\""));
+        }
+        if self.catalog.has_schema(name) {
+            let error = sql_error!(DUPLICATE_SCHEMA, "schema \"{name}\" already exists");
+            return self.skip_or_fail(if_not_exists, error);
+        }
+        self.add_schema(name.to_owned())
+    }
+
+    fn add_schema(&mut self, name: String) -> SqlResult<()> {
+        let (id, member_ids) = (self.edit_catalog().allocate_id()?, Default::default());
+        self.edit_catalog().put_object(Object::Schema(Schema {
+            id,
+            name,
+            member_ids,
+            comment: None,
+        }));
+        Ok(())
+    }
+
+    /// Returns the schema that a statement changes or drops.
+    pub(super) fn find_schema(&self, name: &QualifiedName) -> SqlResult<Option<&Schema>> {
+        if BUILT_IN_SCHEMAS.contains(&&*name.name) {
+            return Err(SqlError::unsupported(format!("changing the schema {name}")));
+        }
+        Ok(self.catalog.find_schema(&name.name))
+    }
+
+    /// Fails if `name` is the temporary schema of another session.
+    pub(super) fn check_schema_owner(&self, name: &QualifiedName) -> SqlResult<()> {
+        let owner = self.find_schema(name)?.and_then(|schema| parse_temporary_schema(&schema.name));
+        if owner.is_some_and(|session_key| session_key != self.host.get_session_key()) {
+            return Err(sql_error!(INSUFFICIENT_PRIVILEGE, "must be owner of schema {name}"));
+        }
+        Ok(())
+    }
+
+    /// Returns `name` with the schema in which its object is to be created. The first temporary
+    /// object of a session creates that schema.
+    pub(super) fn qualify_new_name(&mut self, name: &QualifiedName) -> SqlResult<QualifiedName> {
+        self.catalog.check_schema_exists(name)?;
+        let default_schema = self
+            .catalog
+            .get_search_path()
+            .iter()
+            .find(|name| parse_temporary_schema(name).is_none());
+        let mut schema = name.schema.as_ref().or(default_schema).cloned().ok_or_else(|| {
+            sql_error!(INVALID_SCHEMA_NAME, "no schema has been selected to create in")
+        })?;
+        let temporary_schema = format_temporary_schema(self.host.get_session_key());
+        if schema == TEMPORARY_SCHEMA || schema == temporary_schema {
+            schema = temporary_schema;
+            if !self.catalog.has_schema(&schema) {
+                self.add_schema(schema.clone())?;
+            }
+            if let Some(catalog) = self.catalog.replace_search_path(&self.host.get_search_path().0)
+            {
+                self.catalog = catalog.into();
+            }
+        } else if schema != PUBLIC_SCHEMA
+            && (schema.starts_with("pg_") || BUILT_IN_SCHEMAS.contains(&&*schema))
+        {
+            return Err(sql_error!(
+                INSUFFICIENT_PRIVILEGE,
+                "permission denied to create \"{name}\""
+            ));
+        }
+        Ok(QualifiedName { schema: Some(schema), ..name.clone() })
+    }
+
+    /// Checks that the end of the session can change no permanent object.
+    pub(super) fn check_temporary_dependencies(&self) -> SqlResult<()> {
+        if self.catalog.find_temporary_schema().is_none() {
+            return Ok(());
+        }
+        let is_temporary = |item: Item| self.catalog.is_temporary(item.get_object_id());
+        for Dependency { dependent, referenced, .. } in self.catalog.get_dependencies() {
+            match (dependent, is_temporary(dependent), is_temporary(referenced)) {
+                (Item::ForeignKey(..), true, false) | (Item::ForeignKey(..), false, true) => {
+                    return Err(sql_error!(
+                        INVALID_TABLE_DEFINITION,
+                        "a foreign key cannot connect a temporary and a permanent table"
+                    ));
+                }
+                (_, false, true) => {
+                    return Err(SqlError::unsupported(
+                        "a permanent object that uses a temporary one",
+                    ));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}

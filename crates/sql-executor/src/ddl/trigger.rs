@@ -1,0 +1,122 @@
+//! `CREATE TRIGGER`, and the changes of a table that concern its triggers.
+
+use celldb_sql_binder::schema_support::record_trigger_condition;
+use celldb_sql_catalog::{FunctionResult, Object, Oid, Relation, StoredBody, Table, Trigger};
+use celldb_sql_parser::ast::{CreateTrigger, Language, TriggerOperation};
+use celldb_sql_types::{SqlError, SqlResult, sql_error};
+
+use super::SchemaEditor;
+use super::column::resolve_column_ids;
+
+/// PostgreSQL's own trigger functions.
+const BUILT_IN_FUNCTIONS: [&str; 3] = [
+    "suppress_redundant_updates_trigger",
+    "tsvector_update_trigger",
+    "tsvector_update_trigger_column",
+];
+
+impl SchemaEditor<'_> {
+    pub(super) fn create_trigger(&mut self, definition: &CreateTrigger) -> SqlResult<()> {
+        let CreateTrigger { ref name, is_before, is_per_row, ref operations, deferral, .. } =
+            *definition;
+        if let Relation::View(_) = self.resolve_relation(&definition.table)? {
+            return Err(SqlError::unsupported("a trigger on a view"));
+        }
+        let new_id = self.edit_catalog().allocate_id()?;
+        let table = self.resolve_table(&definition.table)?;
+        if is_per_row && operations.contains(&TriggerOperation::Truncate) {
+            return Err(SqlError::unsupported("a TRUNCATE trigger with FOR EACH ROW"));
+        }
+        let function = self.resolve_function(&definition.function, Some(&[])).map_err(|error| {
+            match BUILT_IN_FUNCTIONS.contains(&definition.function.name.as_str()) {
+                true => SqlError::unsupported(format!("the function {}", definition.function)),
+                false => error,
+            }
+        })?;
+        if function.result != FunctionResult::Trigger {
+            return Err(sql_error!(
+                INVALID_OBJECT_DEFINITION,
+                "function {} must return type trigger",
+                function.name
+            ));
+        }
+        let (id, comment) = match self.catalog.find_trigger(table.id, name) {
+            None => (new_id, None),
+            Some(old) if definition.is_replacing && old.deferral.or(deferral).is_none() => {
+                (old.id, old.comment.clone())
+            }
+            Some(_) => {
+                return Err(sql_error!(
+                    DUPLICATE_OBJECT,
+                    "trigger \"{name}\" for relation \"{}\" already exists",
+                    table.name
+                ));
+            }
+        };
+        let mut trigger = Trigger {
+            id,
+            name: name.clone(),
+            table_id: table.id,
+            is_before,
+            is_per_row,
+            operations: operations.clone(),
+            column_ids: resolve_column_ids(table, &definition.columns)?,
+            condition: None,
+            legacy_usage: Default::default(),
+            deferral,
+            function_id: function.id,
+            arguments: definition.arguments.clone(),
+            is_enabled: true,
+            comment,
+        };
+        if let Some(condition) = &definition.condition {
+            trigger.condition = Some(self.store_trigger_condition(&trigger, condition)?);
+        }
+        self.edit_catalog().put_object(Object::Trigger(trigger));
+        Ok(())
+    }
+
+    pub(super) fn store_trigger_condition(
+        &self,
+        trigger: &Trigger,
+        text: &str,
+    ) -> SqlResult<StoredBody> {
+        let text = format!("{}({text})", StoredBody::EXPRESSION_PREFIX);
+        let mut condition = StoredBody::try_from((Language::Sql, text))?;
+        let recording = record_trigger_condition(trigger, &condition, &self.catalog);
+        condition.bindings = Some(self.finish_body_recording(recording)?);
+        Ok(condition)
+    }
+
+    pub(super) fn resolve_trigger(&self, table: &Table, name: &str) -> SqlResult<&Trigger> {
+        self.catalog.find_trigger(table.id, name).ok_or_else(|| {
+            sql_error!(
+                UNDEFINED_OBJECT,
+                "trigger \"{name}\" for table \"{}\" does not exist",
+                table.name
+            )
+        })
+    }
+
+    /// Changes the trigger `name`, or every trigger of the table if that is `None`.
+    pub(super) fn set_triggers_enabled(
+        &mut self,
+        table_id: Oid,
+        name: Option<&str>,
+        is_enabled: bool,
+    ) -> SqlResult<()> {
+        let triggers = match name {
+            Some(name) => vec![self.resolve_trigger(self.get_table(table_id)?, name)?.clone()],
+            None => self
+                .catalog
+                .get_triggers()
+                .filter(|trigger| trigger.table_id == table_id)
+                .cloned()
+                .collect(),
+        };
+        for trigger in triggers {
+            self.edit_catalog().put_object(Object::Trigger(Trigger { is_enabled, ..trigger }));
+        }
+        Ok(())
+    }
+}
