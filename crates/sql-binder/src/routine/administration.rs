@@ -49,8 +49,8 @@ fn describe_compile_error(
     let &[Value::Int(oid)] = arguments else { return Err(callee.create_misuse_error()) };
     let function = environment.get_catalog().get_object(oid as u32).and_then(Object::as_function);
     let error = function.and_then(|function| environment.check_function_support(function).err());
-celldb_sql_types::check_interrupt()?;
-Ok(error.map_or(Value::Null, |error| Value::Text(error.message.clone())))
+    celldb_sql_types::check_interrupt()?;
+    Ok(error.map_or(Value::Null, |error| Value::Text(error.message.clone())))
 }
 
 fn list_blockers(
