@@ -3,6 +3,7 @@
 //! Sessions of one database interleave on one thread, so a wait for a lock fails at once with 55P03.
 
 mod host;
+mod timeout;
 mod transaction_block;
 
 use std::cell::{Cell, RefCell};

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use celldb_sql_binder::SessionHost;
+use celldb_sql_binder::settings::parse_timeout;
 use celldb_sql_catalog::{Catalog, Oid};
 use celldb_sql_parser::ast::{IsolationLevel, TransactionModes, TransactionStatement};
 use celldb_sql_types::{SqlResult, Timestamp, sql_error};
@@ -13,6 +14,7 @@ use celldb_transaction::{Isolation, RowStore, Savepoint, Transaction};
 
 use super::TestSession;
 use super::host::{TestHost, read_clock};
+use super::timeout::run_with_timeout;
 use crate::{ExecutorState, Host, TransactionState, create_context, run_deferred_constraints};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,7 +99,9 @@ impl TestSession {
         );
         block.transaction.run_statement(&create_context(catalog, host), || {
             block.state.restore_transaction_state(&state);
-            run(host, catalog)
+            let timeout =
+                host.get_setting("statement_timeout").and_then(|text| parse_timeout(&text));
+            run_with_timeout(timeout, || run(host, catalog))
         })
     }
 
