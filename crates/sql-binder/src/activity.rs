@@ -1,9 +1,8 @@
 //! The interface through which a statement sees the sessions and the locks of its database.
 
-use celldb_sql_catalog::Oid;
 use celldb_sql_types::{SqlResult, Timestamp};
 
-use crate::{AdvisoryKey, TableLockMode};
+use crate::{LockStatus, LockedObject};
 
 /// A row of `pg_stat_activity`.
 #[derive(Clone, Debug)]
@@ -27,29 +26,6 @@ pub enum ActivityState {
     Idle,
     IdleInTransaction,
     IdleInFailedTransaction,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum LockedObject {
-    Database,
-    /// The right to run DDL or a bulk write.
-    Maintenance,
-    Relation(Oid),
-    /// Any number of rows of a table, or of keys of an index.
-    Rows(Oid),
-    Advisory(AdvisoryKey),
-    /// The end of the transactions that precede a concurrent index build.
-    EarlierWriters,
-}
-
-/// A row of `pg_locks`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct LockStatus {
-    pub process_id: i32,
-    pub object: LockedObject,
-    /// PostgreSQL shows the locks on all objects in the modes of tables.
-    pub mode: TableLockMode,
-    pub is_granted: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -3,19 +3,14 @@
 use celldb_sql_catalog::{SearchPath, Sequence};
 use celldb_sql_types::{SqlError, SqlResult, TimeZone, Timestamp};
 
+use crate::AdvisoryKey;
+
 /// A call of one of the `pg_advisory_*` functions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AdvisoryRequest {
     Lock { key: AdvisoryKey, is_shared: bool, is_transaction_scoped: bool, should_wait: bool },
     Unlock { key: AdvisoryKey, is_shared: bool },
     UnlockAll,
-}
-
-/// The two key spaces of advisory locks, which do not overlap.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum AdvisoryKey {
-    Single(i64),
-    Pair(i32, i32),
 }
 
 /// A run-time setting, as `pg_settings` shows it.

@@ -16,11 +16,10 @@ pub mod system_catalog;
 pub mod tree;
 mod upgrade;
 
-pub use activity::{
-    ActivityHost, ActivityState, LockStatus, LockedObject, SessionActivity, SessionSignal,
-};
+pub use activity::{ActivityHost, ActivityState, SessionActivity, SessionSignal};
 pub use bind::{Binder, Findings, Parameters, TableUse};
+pub use celldb_transaction::locks::{AdvisoryKey, LockStatus, LockedObject};
 pub use environment::{CompileContext, Environment, create_context_snapshot};
-pub use host::{AdvisoryKey, AdvisoryRequest, SessionHost, SettingDescription};
+pub use host::{AdvisoryRequest, SessionHost, SettingDescription};
 pub use tree::{TableLock, TableLockMode};
 pub use upgrade::{bind_legacy_definitions, bind_legacy_time_literals, find_clock_literal};

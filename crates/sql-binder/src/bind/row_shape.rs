@@ -71,7 +71,7 @@ impl Binder<'_> {
             let shape = RowShape::new(former, self.catalog);
             match &mut value.kind {
                 ExprKind::Constant(Value::Text(text)) => *text = shape.adapt_literal(text)?,
-                ExprKind::Call { arguments, .. } => {
+                ExprKind::Call { arguments, .. } if !shape.is_current() => {
                     *arguments = shape.adapt_fields(
                         std::mem::take(arguments),
                         Expr::from_constant(Value::Null, Type::Unknown),
