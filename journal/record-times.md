@@ -30,6 +30,16 @@ The owner dates each record, and idle groups log time markers. A committed recor
 
 ## Costs
 
+An idle `celldb dev` cell with 64 groups and three databases, in three consecutive periods of 30 s, on a busy 32-core machine. The last two rows ran side by side, with one development build.
+
+| Cell | CPU of all processes, % of a core | Writes per log node, kB/s | Archive objects |
+|---|---|---|---|
+| e20f9aff, with an archive | Not comparable | 10, 9, 11 | 262, constant |
+| No archive, so no markers | 233, 238, 256 | 1, 0, 0 | |
+| Archive and markers | 240, 243, 261 | 123, 116, 80 | 262, constant |
+
+A first comparison with the release build suggested 28% more CPU. Threads that this change does not touch showed the same increase, so the build was the cause. In one sample, half of the writes came from the log's maintenance thread, which pre-writes segments, and a third from flushes. Rarer markers would save writes, but make an idle archive look stalled: its lag must stay under `archive_interval_ms` plus 3 s.
+
 - An idle group now has records that an outage of the store can outlast. After a day, its databases get a gap and new bases like those of busy groups.
 - A group without an owner no longer advances the archive's time.
 - A rollback of an idle cell loses time markers, so it now counts as a fork.
