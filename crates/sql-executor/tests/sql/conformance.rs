@@ -118,23 +118,21 @@ fn sort_unordered_rows(answer: &mut Json) {
 }
 
 /// Returns the numbers of equal and of different answers. A statement that needs a server ends its section.
-fn check_file(path: &Path, configure: fn(&mut TestSession)) -> (usize, usize) {
-    let mut session = TestSession::new("");
-    configure(&mut session);
+pub fn check_file(path: &Path, session: &mut TestSession) -> (usize, usize) {
     let (mut equal_count, mut different_count, mut is_skipping) = (0, 0, false);
     for mut case in read_cases(path) {
         if is_skipping && !case.starts_section {
             continue;
         }
         let mut actual = json!({"sql": case.expected["sql"]});
-        let result = run_case(&case, &mut session, &mut actual);
+        let result = run_case(&case, session, &mut actual);
         is_skipping =
             result.as_ref().is_err_and(|error| error.message.contains("without a server"));
         if is_skipping {
             session.query_rows("ROLLBACK");
             continue;
         }
-        add_result(&result, &session, &mut actual);
+        add_result(&result, session, &mut actual);
         [&mut actual, &mut case.expected].into_iter().for_each(sort_unordered_rows);
         if actual == case.expected {
             equal_count += 1;
@@ -156,7 +154,14 @@ fn check_file(path: &Path, configure: fn(&mut TestSession)) -> (usize, usize) {
 
 fn check_files(configure: fn(&mut TestSession)) {
     let check_all = move || {
-        list_files().iter().map(|path| check_file(path, configure)).collect::<(Vec<_>, Vec<_>)>()
+        list_files()
+            .iter()
+            .map(|path| {
+                let mut session = TestSession::new("");
+                configure(&mut session);
+                check_file(path, &mut session)
+            })
+            .collect::<(Vec<_>, Vec<_>)>()
     };
     // Statements expect the stack of a coroutine.
     let thread = std::thread::Builder::new().stack_size(8 << 20).spawn(check_all).unwrap();

@@ -1,3 +1,6 @@
 //! Tests of the binder, the planner and the executor together, on a database in memory.
 
 mod conformance;
+mod operators;
+mod portals;
+mod resources;
