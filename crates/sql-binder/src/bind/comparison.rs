@@ -413,8 +413,11 @@ impl Binder<'_> {
             && is_native(&resolved)
             && let [left, array] = &mut operands[..]
         {
-            let (operand, array) = (Box::new(left.take()), Box::new(array.take()));
-            let test = Expr::from_condition(ExprKind::InArray { operand, array });
+            let test = Expr::from_condition(create_membership_test(
+                left.take(),
+                array.take(),
+                element_type,
+            ));
             return Ok(test.negate_if(is_negated));
         }
         let create_routine =
@@ -511,4 +514,17 @@ fn extract_subquery(expr: &mut Expr, id: SourceId) -> Option<FromItem> {
     };
     *expr = Expr::from_column(id, Field::Output(0), expr.data_type, true);
     Some(FromItem::Subquery { id, query: Box::new(query) })
+}
+
+/// Returns `operand = ANY (array)`. A constant array becomes a list, because a stored definition has
+/// that form for `IN`, and must equal the condition of a statement.
+fn create_membership_test(operand: Expr, array: Expr, element_type: Type) -> ExprKind {
+    let operand = Box::new(operand);
+    match array.kind {
+        ExprKind::Constant(Value::Array(values)) if !values.is_empty() => {
+            let list = values.into_iter().map(|value| Expr::from_constant(value, element_type));
+            ExprKind::InList { operand, list: list.collect() }
+        }
+        _ => ExprKind::InArray { operand, array: Box::new(array) },
+    }
 }

@@ -3,13 +3,13 @@
 use celldb_sql_catalog::{TypeDescriptor, ValueType};
 use celldb_sql_parser::ast::{self, ExprKind as Syntax, IsTest, Literal, ValueFunction};
 use celldb_sql_types::{
-    CastContext, Category, Implementation, NO_TYPMOD, SqlError, SqlResult, Type, Value, sql_error,
+    CastContext, Category, NO_TYPMOD, SqlError, SqlResult, Type, Value, sql_error,
 };
 
 use super::call::{create_array, create_internal_call};
 use super::coercion::check_comparable;
 use super::{Binder, Locate};
-use crate::routine::{Builtin, Callee, Routine, internal};
+use crate::routine::{Builtin, internal};
 use crate::tree::{Expr, ExprKind, Query};
 
 impl Binder<'_> {
@@ -511,12 +511,6 @@ pub(super) fn create_scalar_subquery(query: Query) -> Expr {
 pub(super) fn get_array_type(element_type: Type) -> SqlResult<Type> {
     let array_type = element_type.get_array_type();
     array_type.ok_or_else(|| SqlError::unsupported(format!("an array of {element_type}")))
-}
-
-/// Returns the named result columns of a set-returning function, which may have none.
-pub(super) fn get_declared_columns(callee: &Callee) -> &'static [(&'static str, Type)] {
-    let Routine::Function(function) = callee.routine else { return &[] };
-    if let Implementation::Set { columns, .. } = function.implementation { columns } else { &[] }
 }
 
 pub(super) fn check_no_set_call<'a>(

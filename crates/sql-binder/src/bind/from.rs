@@ -303,7 +303,7 @@ impl Binder<'_> {
             }
         };
         let mut columns: Vec<_> =
-            match (&self.get_result_fields(&callee)[..], &callee.result_types[..]) {
+            match (&callee.get_result_fields(self.catalog)[..], &callee.result_types[..]) {
                 _ if let Some(composite) = composite => self.catalog.get_row_columns(composite.id),
                 ([], [_]) => vec![ResultColumn::from_type(scalar_name, result_type)],
                 ([], types) => types

@@ -73,7 +73,7 @@ impl Binder<'_> {
         if is_set_operation && select.outputs.len() > columns.len() {
             return Err(SqlError::unsupported("an expression in the ORDER BY of a set operation"));
         }
-        self.convert_record_keys(&mut select)?;
+        self.convert_record_keys(&mut select, columns.len())?;
         self.bind_limits(&mut select, query)?;
         Ok(Query { columns, ..Query::from_select(select) })
     }

@@ -171,7 +171,7 @@ impl Binder<'_> {
                 .map(|(number, field)| (format!("f{number}"), field.get_type()))
                 .collect(),
             (None, callee) => {
-                callee.map(|callee| self.get_result_fields(callee)).unwrap_or_default()
+                callee.map(|callee| callee.get_result_fields(self.catalog)).unwrap_or_default()
             }
         }
     }

@@ -36,7 +36,7 @@ impl Binder<'_> {
         keys.iter().try_for_each(|key| self.check_equal_padding([key]))?;
         check_distinct_set_keys(syntax, &keys, &select.outputs)?;
         select.distinct = self.bind_distinct(&syntax.distinct, &mut select, &columns)?;
-        self.convert_record_keys(&mut select)?;
+        self.convert_record_keys(&mut select, columns.len())?;
         self.bind_limits(&mut select, query)?;
         select.from.iter_mut().for_each(|item| self.add_row_markers(item));
         select.grouping = self.bind_grouping(&select, keys, &syntax.grouping_sets, having)?;

@@ -165,15 +165,26 @@ impl Binder<'_> {
     }
 
     /// Replaces each record among the keys of `select` with its [order key](Self::create_order_key).
-    pub(super) fn convert_record_keys(&mut self, select: &mut Select) -> SqlResult<()> {
+    pub(super) fn convert_record_keys(
+        &mut self,
+        select: &mut Select,
+        column_count: usize,
+    ) -> SqlResult<()> {
         let Select { outputs, order_by, distinct, .. } = select;
-        for key in order_by.iter().map(|key| &outputs[key.output_index]) {
+        for &OutputKey { output_index, .. } in order_by.iter() {
+            let key = &outputs[output_index];
             self.check_orderable(key)?;
-            if self.find_ordering_types(key).is_some() && key.is_volatile() {
+            if output_index < column_count
+                && self.find_ordering_types(key).is_some()
+                && key.is_volatile()
+            {
                 return Err(SqlError::unsupported(
                     "ordering a volatile record with an enum or a char(n) field",
                 ));
             }
+        }
+        for key in &mut outputs[column_count..] {
+            *key = self.create_order_key(key.take());
         }
         let sort_keys = order_by.iter_mut().map(|key| &mut key.output_index);
         for index in sort_keys.chain(distinct.iter_mut().flatten()) {

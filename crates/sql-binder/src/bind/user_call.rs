@@ -14,7 +14,6 @@ use super::call::{
     check_plain_call, create_array, create_internal_call, create_undefined_error,
     find_built_in_signature, find_declared_signature, get_types,
 };
-use super::expression::get_declared_columns;
 use super::object_name::has_records;
 use super::{Binder, Clause};
 use crate::routine::{Callee, extension, internal};
@@ -326,26 +325,6 @@ impl<'a> Binder<'a> {
 
     pub(super) fn find_user_function(&self, callee: &Callee) -> Option<&'a Function> {
         self.catalog.get_object(callee.get_user_function_id()?).and_then(Object::as_function)
-    }
-
-    /// Returns the names and types of the fields of the rows of `callee`, if it declares any.
-    pub(super) fn get_result_fields(&self, callee: &Callee) -> Vec<(String, TypeDescriptor)> {
-        if callee.get_name() == internal::NUMBER_ELEMENTS.name {
-            return ["x", "n"]
-                .map(str::to_owned)
-                .into_iter()
-                .zip(callee.result_types.iter().map(|&data_type| data_type.into()))
-                .collect();
-        }
-        let Some(function) = self.find_user_function(callee) else {
-            return get_declared_columns(callee)
-                .iter()
-                .map(|&(name, data_type)| (name.to_owned(), data_type.into()))
-                .collect();
-        };
-        let columns =
-            function.get_columns(self.catalog).into_iter().filter(|column| !column.name.is_empty());
-        columns.map(|column| (column.name.clone(), column.get_type())).collect()
     }
 
     /// Returns the id and the content of the installed extension that has the function of `call`.

@@ -1,7 +1,7 @@
 //! The functions that list an enum's labels. They read the type of their argument, which is
 //! usually a null.
 
-use celldb_sql_types::{SqlResult, Type, Value, Volatility};
+use celldb_sql_types::{SqlResult, Type, Value, Volatility, encode_storage};
 
 use super::{Body, Builtin, Callee, ScalarBody};
 use crate::environment::Environment;
@@ -11,10 +11,18 @@ const fn define(name: &'static str, body: ScalarBody) -> Builtin {
 }
 
 pub(super) static FIRST: Builtin = define("enum_first", |callee, _, environment| {
-    Ok(list_labels(callee, environment)?.into_iter().next().unwrap_or(Value::Null))
+    check_labels(
+        list_labels(callee, environment)?.into_iter().next().unwrap_or(Value::Null),
+        callee,
+        environment,
+    )
 });
 pub(super) static LAST: Builtin = define("enum_last", |callee, _, environment| {
-    Ok(list_labels(callee, environment)?.pop().unwrap_or(Value::Null))
+    check_labels(
+        list_labels(callee, environment)?.pop().unwrap_or(Value::Null),
+        callee,
+        environment,
+    )
 });
 pub(super) static RANGE: Builtin = define("enum_range", |callee, arguments, environment| {
     let labels = list_labels(callee, environment)?;
@@ -24,7 +32,7 @@ pub(super) static RANGE: Builtin = define("enum_range", |callee, arguments, envi
         _ => (None, None),
     };
     let range = first.unwrap_or(0)..last.map_or(labels.len(), |index| index + 1);
-    Ok(Value::Array(labels.get(range).unwrap_or_default().to_vec()))
+    check_labels(Value::Array(labels.get(range).unwrap_or_default().to_vec()), callee, environment)
 });
 
 /// Returns the function `name` if it is one of these and accepts arguments of `types`.
@@ -44,4 +52,10 @@ fn list_labels(callee: &Callee, environment: &dyn Environment) -> SqlResult<Vec<
     let enum_type = environment.find_enum(callee.argument_types[0].get_oid());
     let labels = enum_type.ok_or_else(|| callee.create_misuse_error())?.get_labels();
     Ok(labels.iter().map(|label| Value::Text(label.text.clone())).collect())
+}
+
+/// Fails with 55P04 if `result` has a label that the transaction has added.
+fn check_labels(result: Value, callee: &Callee, environment: &dyn Environment) -> SqlResult<Value> {
+    encode_storage(&result, callee.get_result_type(), environment)?;
+    Ok(result)
 }

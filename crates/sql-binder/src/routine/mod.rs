@@ -5,6 +5,7 @@ pub mod enumeration;
 pub mod extension;
 pub mod internal;
 mod json_record;
+mod result_fields;
 pub mod row_input;
 mod session;
 

@@ -24,6 +24,7 @@ struct Call {
     program: Program,
     arguments: Range<Register>,
     columns: Box<[Register]>,
+    is_in_select_list: bool,
 }
 
 struct SetCalls<'p> {
@@ -42,6 +43,7 @@ impl Compiler<'_> {
         calls: &[SetCall],
         ordinality: Option<Slot>,
     ) -> SqlResult<BoxedNode> {
+        let is_in_select_list = input.is_some();
         let input = match input {
             Some(input) => self.compile_node(input)?,
             None => self.compile_values(&[], &[Vec::new()])?,
@@ -53,6 +55,7 @@ impl Compiler<'_> {
                 arguments: builder.add_values(&call.arguments),
                 program: builder.finish(),
                 columns: to_registers(&call.columns),
+                is_in_select_list,
             }
         };
         let calls = calls.iter().map(compile_call).collect();
@@ -72,7 +75,8 @@ impl Call {
         self.program.run(registers, execution)?;
         let (arguments, environment) = (&registers[self.arguments.clone()], &execution.environment);
         if self.callee.returns_set() {
-            return self.callee.open_rows(arguments.iter().map(Value::copy).collect(), environment);
+            let open = if self.is_in_select_list { Callee::open_values } else { Callee::open_rows };
+            return open(&self.callee, arguments.iter().map(Value::copy).collect(), environment);
         }
         Ok(Box::new(std::iter::once(Ok(vec![self.callee.call(arguments, environment)?]))))
     }

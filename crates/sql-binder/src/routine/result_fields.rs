@@ -1,0 +1,55 @@
+//! Routines whose rows have named fields.
+
+use celldb_sql_catalog::{Catalog, TypeDescriptor};
+use celldb_sql_types::{Implementation, RowIterator, SqlResult, Type, Value, build_record};
+
+use super::{Callee, Routine, internal};
+use crate::Environment;
+
+impl Callee {
+    /// Returns the names and types of the fields of the rows of the routine, if it declares any.
+    pub(crate) fn get_result_fields(&self, catalog: &Catalog) -> Vec<(String, TypeDescriptor)> {
+        if self.get_name() == internal::NUMBER_ELEMENTS.name {
+            return ["x", "n"]
+                .map(str::to_owned)
+                .into_iter()
+                .zip(self.result_types.iter().map(|&data_type| data_type.into()))
+                .collect();
+        }
+        let Some(function) =
+            self.get_user_function_id().and_then(|id| catalog.get_function(id).ok())
+        else {
+            return get_declared_columns(self)
+                .iter()
+                .map(|&(name, data_type)| (name.to_owned(), data_type.into()))
+                .collect();
+        };
+        let columns =
+            function.get_columns(catalog).into_iter().filter(|column| !column.name.is_empty());
+        columns.map(|column| (column.name.clone(), column.get_type())).collect()
+    }
+
+    /// Like [`Callee::open_rows`], for a call in a select list. Each row is one value, which is a
+    /// record if the routine has several columns.
+    pub fn open_values(
+        &self,
+        arguments: Vec<Value>,
+        environment: &dyn Environment,
+    ) -> SqlResult<RowIterator> {
+        let rows = self.open_rows(arguments, environment)?;
+        if self.result_types.len() == 1 {
+            return Ok(rows);
+        }
+        let fields = self.get_result_fields(environment.get_catalog());
+        Ok(Box::new(rows.map(move |row| {
+            let names = fields.iter().map(|(name, _)| name.clone());
+            Ok(vec![build_record(names.zip(row?).collect())?])
+        })))
+    }
+}
+
+/// Returns the named result columns of a set-returning function, which may have none.
+fn get_declared_columns(callee: &Callee) -> &'static [(&'static str, Type)] {
+    let Routine::Function(function) = callee.routine else { return &[] };
+    if let Implementation::Set { columns, .. } = function.implementation { columns } else { &[] }
+}
