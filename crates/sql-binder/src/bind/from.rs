@@ -275,7 +275,8 @@ impl Binder<'_> {
         let result_type = composite
             .map_or(expr.get_type(), |composite| TypeDescriptor::from_relation(composite.id));
         let scalar_name = alias.map_or(function_name, |alias| &alias.name);
-        let user_function = expr.get_callee().and_then(|callee| self.find_user_function(callee));
+        let user_function =
+            expr.get_callee().and_then(|callee| callee.find_user_function(self.catalog));
 
         let (callee, arguments) = match expr.kind {
             ExprKind::Call { arguments, .. } if let Some(function) = user_function => {

@@ -1,7 +1,7 @@
 //! Resolution of calls of the user's functions and of those of extensions.
 
 use celldb_sql_catalog::{
-    ArgumentCasts, BoundCall, Catalog, Function, FunctionResult, Object, Oid, SYSTEM_SCHEMA,
+    ArgumentCasts, BoundCall, Catalog, Function, FunctionResult, Oid, SYSTEM_SCHEMA,
     TypeDescriptor, ValueType,
 };
 use celldb_sql_parser::ast;
@@ -321,10 +321,6 @@ impl<'a> Binder<'a> {
             options: vec![function.id.into()],
             ..Callee::from_builtin(builtin, argument_types, result_types)
         }
-    }
-
-    pub(super) fn find_user_function(&self, callee: &Callee) -> Option<&'a Function> {
-        self.catalog.get_object(callee.get_user_function_id()?).and_then(Object::as_function)
     }
 
     /// Returns the id and the content of the installed extension that has the function of `call`.

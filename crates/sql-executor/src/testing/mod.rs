@@ -5,29 +5,32 @@
 mod host;
 mod timeout;
 mod transaction_block;
+mod trees;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use celldb_btree::MemoryPages;
 use celldb_sql_binder::settings::create_unknown_setting_error;
-use celldb_sql_catalog::{Catalog, CatalogCache, Oid};
+use celldb_sql_catalog::physical::TreeSnapshot;
+use celldb_sql_catalog::{Catalog, CatalogCache, CatalogReader, Oid};
 use celldb_sql_parser::ast::{ExplainTarget, SessionStatement, Statement};
 use celldb_sql_parser::parse_statements;
 use celldb_sql_planner::PlanOptions;
 use celldb_sql_types::{SqlError, SqlResult, Type, Value, format_text};
-use celldb_transaction::memory::MemoryDatabase;
 
 use self::transaction_block::Block;
 pub use self::transaction_block::TransactionStatus;
+use self::trees::TreeDatabase;
 use crate::{
     CommandTag, Host, Plan, PlanCache, ResultColumn, WorkLimits, WorkSpace, execute, explain,
 };
 
 /// What the sessions of a database share.
 struct Database {
-    rows: MemoryDatabase,
+    rows: Rc<TreeDatabase>,
     catalog_rows: RefCell<Rc<BTreeMap<Oid, Vec<u8>>>>,
     /// The last value of each sequence, and whether it has been used.
     sequences: RefCell<BTreeMap<Oid, (i64, bool)>>,
@@ -86,16 +89,33 @@ impl TestSession {
     /// Panics if one fails.
     #[track_caller]
     pub fn new(setup: &str) -> Self {
-        let mut session = Self::from_database(Rc::new(Database {
-            rows: MemoryDatabase::new(),
-            catalog_rows: RefCell::default(),
+        let mut session = Self::from_pages(MemoryPages::default()).expect("an empty file is valid");
+        session.query_rows(setup);
+        session
+    }
+
+    /// Opens a copy of a stored database. Its sequences have no positions.
+    pub fn from_pages(pages: MemoryPages) -> SqlResult<Self> {
+        let rows = TreeDatabase::new(pages)?;
+        let catalog_rows = BTreeMap::from_iter(rows.get_head().read_catalog_rows()?);
+        Ok(Self::from_database(Rc::new(Database {
+            rows,
+            catalog_rows: Rc::new(catalog_rows).into(),
             sequences: RefCell::default(),
             counter: Cell::new(0),
             catalogs: CatalogCache::new(celldb_sql_binder::bind_legacy_definitions),
             plans: PlanCache::new(64 << 20),
-        }));
-        session.query_rows(setup);
-        session
+        })))
+    }
+
+    /// Returns the committed tables and indexes.
+    pub fn get_trees(&self) -> Rc<TreeSnapshot<MemoryPages>> {
+        self.database.rows.get_head()
+    }
+
+    /// Gives access to the committed rows of the catalog, which are not in the trees.
+    pub fn edit_catalog_rows<T>(&self, edit: impl FnOnce(&mut BTreeMap<Oid, Vec<u8>>) -> T) -> T {
+        edit(Rc::make_mut(&mut self.database.catalog_rows.borrow_mut()))
     }
 
     fn from_database(database: Rc<Database>) -> Self {

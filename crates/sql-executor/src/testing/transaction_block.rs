@@ -15,6 +15,7 @@ use celldb_transaction::{Isolation, RowStore, Savepoint, Transaction};
 use super::TestSession;
 use super::host::{TestHost, read_clock};
 use super::timeout::run_with_timeout;
+use super::trees::TreeCommitter;
 use crate::{ExecutorState, Host, TransactionState, create_context, run_deferred_constraints};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,9 +111,8 @@ impl TestSession {
             run_deferred_constraints(catalog, host).map(|()| Arc::clone(catalog))
         });
         let (Some(block), catalog) = (self.block.take(), context?) else { return Ok(()) };
-        self.database
-            .rows
-            .commit(block.transaction, &celldb_sql_binder::CompileContext::new(&catalog))?;
+        let committer = &mut TreeCommitter { database: &self.database.rows, catalog: &catalog };
+        block.transaction.commit(committer, &celldb_sql_binder::CompileContext::new(&catalog))?;
         let Changes { catalog_rows, settings: [_, settings] } = block.changes.into_inner();
         if let Some(rows) = catalog_rows {
             self.database.catalog_rows.replace(rows);
