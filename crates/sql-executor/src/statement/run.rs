@@ -123,14 +123,15 @@ impl<'p> PlanRun<'p> {
             }
             _ => plan.command_kind,
         };
+        let begin_command =
+            || environment.store.begin_command(command_kind, &statement.table_locks, environment);
         let command = match environment.command {
             Some(command) => Some(command.clone()),
-            None if statement.table_locks.is_empty() && !statement.may_run_functions => None,
-            None => Some(environment.store.begin_command(
-                command_kind,
-                &statement.table_locks,
-                environment,
-            )?),
+            None if statement.may_run_functions => {
+                Some(statement.role.share_command(environment, begin_command)?)
+            }
+            None if statement.table_locks.is_empty() => None,
+            None => Some(begin_command()?),
         };
         Ok(Self { plan, root: Some(plan.root.create_operator()), shared, registers, command })
     }

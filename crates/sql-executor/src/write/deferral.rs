@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use celldb_sql_catalog::Oid;
 use celldb_sql_parser::ast::Deferral;
 use celldb_sql_types::SqlResult;
+use celldb_transaction::Command;
 
 use super::event_log::{Event, EventKind};
 use super::event_queue::EventQueue;
@@ -22,6 +23,7 @@ pub(crate) struct ConstraintState {
     pending_constraints: BTreeMap<(Oid, Oid), Deferral>,
     /// Those of the rows that the running `COPY` has inserted so far.
     pub(super) copy_events: EventQueue,
+    pub(super) copy_command: Option<Command>,
     /// The tables in which an update has changed the id of a row.
     pub(super) renumbered_table_ids: BTreeSet<Oid>,
 }

@@ -8,6 +8,7 @@ use std::rc::Rc;
 use celldb_sql_catalog::Oid;
 use celldb_sql_parser::ast::{Deferral, TriggerOperation};
 use celldb_sql_types::{SqlResult, Value};
+use celldb_transaction::Command;
 
 use super::deferral::{ConstraintTiming, borrow_constraints, defer_event};
 use super::event_log::{Event, EventHeader, EventKind, EventLog, EventReader};
@@ -41,6 +42,25 @@ pub(crate) enum StatementRole {
     CopyCompletion,
     /// It is the check or the action of a foreign key.
     Constraint,
+}
+
+impl StatementRole {
+    /// Returns the result of `begin_command`, which only the first execution of a `COPY` calls. So a
+    /// stable function sees none of the copied rows.
+    pub fn share_command(
+        self,
+        environment: &Environment,
+        begin_command: impl FnOnce() -> SqlResult<Command>,
+    ) -> SqlResult<Command> {
+        if !matches!(self, Self::CopiedRow | Self::CopyCompletion) {
+            return begin_command();
+        }
+        let earlier_command = borrow_constraints(environment).copy_command.take();
+        let command = earlier_command.map_or_else(begin_command, Ok)?;
+        borrow_constraints(environment).copy_command =
+            (self == Self::CopiedRow).then(|| command.clone());
+        Ok(command)
+    }
 }
 
 impl EventQueue {

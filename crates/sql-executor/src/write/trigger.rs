@@ -41,9 +41,8 @@ fn list_triggers<'a>(ids: &[Oid], catalog: &'a Catalog) -> impl Iterator<Item = 
 
 /// Disabled triggers count too.
 pub(super) fn has_before_update_trigger(catalog: &Catalog, table: &Table) -> bool {
-    catalog.get_triggers().any(|trigger| {
-        trigger.table_id == table.id
-            && trigger.is_before
+    catalog.list_table_triggers(table.id).any(|trigger| {
+        trigger.is_before
             && trigger.is_per_row
             && trigger.operations.contains(&TriggerOperation::Update)
     })
@@ -59,14 +58,13 @@ impl TriggerSet {
     ) -> Self {
         let is_fired = |trigger: &&Trigger| {
             let is_listed = |&index: &usize| trigger.column_ids.contains(&table.columns[index].id);
-            trigger.table_id == table.id
-                && trigger.is_enabled
+            trigger.is_enabled
                 && trigger.operations.contains(&operation)
                 && (operation != TriggerOperation::Update
                     || trigger.column_ids.is_empty()
                     || updated_columns.iter().any(is_listed))
         };
-        let mut triggers = Vec::from_iter(catalog.get_triggers().filter(is_fired));
+        let mut triggers = Vec::from_iter(catalog.list_table_triggers(table.id).filter(is_fired));
         triggers.sort_by_key(|trigger| &trigger.name);
         let select_triggers = |kind| {
             triggers.iter().filter(move |trigger| (trigger.is_before, trigger.is_per_row) == kind)
