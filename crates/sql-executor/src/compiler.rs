@@ -7,7 +7,7 @@ use celldb_sql_binder::tree::Expr;
 use celldb_sql_catalog::{Catalog, Oid, Table};
 use celldb_sql_planner::plan::{Definitions, ExpressionPlan, Scalar, Slot};
 use celldb_sql_planner::{NoStatistics, PlanOptions, PlanRequest};
-use celldb_sql_types::{SqlResult, Type, Value};
+use celldb_sql_types::{SqlResult, Type, Value, Volatility};
 use celldb_transaction::TableSchema;
 
 use crate::expression::{Evaluation, Program, ProgramBuilder};
@@ -19,8 +19,8 @@ pub(crate) struct Compiler<'a> {
     pub catalog: &'a Arc<Catalog>,
     pub definitions: &'a Definitions,
     pub layout: RegisterLayout,
-    /// No call of the statement can change a setting.
-    pub has_fixed_settings: bool,
+    /// `None` if the parameters may change between runs of a program on one register file.
+    pub hoisted_volatility: Option<Volatility>,
     /// If present, it gets counters for each node.
     pub profile: Option<&'a mut Profile>,
     /// The table and the row id of each lock so far that has `SKIP LOCKED`.
@@ -34,7 +34,7 @@ impl<'a> Compiler<'a> {
             catalog,
             definitions,
             layout: RegisterLayout::new(definitions.slot_types.len()),
-            has_fixed_settings: false,
+            hoisted_volatility: Some(Volatility::Immutable),
             profile: None,
             skipping_locks: Vec::new(),
             schemas: Vec::new(),
@@ -66,7 +66,7 @@ impl<'a> Compiler<'a> {
     }
 
     pub fn create_builder(&mut self) -> ProgramBuilder<'_> {
-        ProgramBuilder::new(&mut self.layout, &self.definitions.subplans, self.has_fixed_settings)
+        ProgramBuilder::new(&mut self.layout, &self.definitions.subplans, self.hoisted_volatility)
     }
 
     pub fn compile_value(&mut self, scalar: &Scalar) -> Evaluation {

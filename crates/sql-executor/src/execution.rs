@@ -11,7 +11,7 @@ use crate::compiler::Compiler;
 use crate::environment::Environment;
 use crate::expression::ProgramHost;
 use crate::operator::{CommonTableNode, CommonTableRows, SubplanCall, SubplanNode, WorkTables};
-use crate::registers::RegisterLayout;
+use crate::registers::{RegisterLayout, RegisterMemory};
 use crate::rows::WorkSpace;
 use crate::write::EventQueue;
 
@@ -26,6 +26,7 @@ pub(crate) struct SharedState<'p> {
     subplans: Vec<Option<Box<dyn SubplanCall + 'p>>>,
     common_tables: Vec<Option<Box<dyn CommonTableRows + 'p>>>,
     work_tables: WorkTables,
+    pub register_memory: RegisterMemory,
     pub events: RefCell<EventQueue>,
     /// The rows that all scans have read, before their filters.
     pub read_row_count: Cell<u64>,
@@ -67,6 +68,7 @@ impl SharedNodes {
                 .map(|node| Some(node.as_ref()?.create_state()))
                 .collect(),
             work_tables: WorkTables::default(),
+            register_memory: RegisterMemory::default(),
             events: RefCell::default(),
             read_row_count: Cell::new(0),
         }
@@ -104,6 +106,10 @@ impl ProgramHost for Execution<'_> {
     #[inline]
     fn call_routine(&self, callee: &Callee, arguments: &[Value]) -> SqlResult<Value> {
         callee.call(arguments, &self.environment)
+    }
+
+    fn record_large_value(&self, byte_count: usize, registers: &[Value]) -> SqlResult<()> {
+        self.shared.register_memory.record_large_value(byte_count, registers)
     }
 
     fn call_subplan(&self, index: usize, registers: &mut [Value]) -> SqlResult<Value> {

@@ -4,8 +4,6 @@
 //! statistics, translates the physical plan to immutable nodes, and runs an operator for each node
 //! against the [`Host`]. See `journal/executor.md`.
 
-#![allow(dead_code, unused_imports, reason = "DDL and triggers are not connected yet")]
-
 mod aggregate;
 mod compiler;
 mod ddl;

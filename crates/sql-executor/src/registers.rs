@@ -1,8 +1,12 @@
 //! The register file of an execution: the plan's slots, followed by the operands of its programs.
 
+use std::cell::RefCell;
+
 use celldb_sql_planner::plan::Slot;
-use celldb_sql_types::Value;
+use celldb_sql_types::{SqlResult, Value};
 use rustc_hash::FxHashMap;
+
+use crate::rows::MemoryBudget;
 
 /// An index into the register file.
 pub(crate) type Register = usize;
@@ -42,16 +46,64 @@ impl RegisterLayout {
         self.parameter_registers.get(&parameter_index).copied()
     }
 
-    pub fn create_file(&self, parameters: &[Value]) -> RegisterFile {
+    #[inline]
+    pub fn swap_parameters(&self, registers: &mut [Value], parameters: &mut [Value]) {
+        for &(register, index) in &self.parameters {
+            std::mem::swap(&mut registers[register], &mut parameters[index]);
+        }
+    }
+
+    /// Returns a file whose parameters are null.
+    pub fn create_constant_file(&self) -> RegisterFile {
         let mut registers = Vec::new();
         registers.resize_with(self.register_count, || Value::Null);
         for (register, value) in &self.constants {
             registers[*register] = value.copy();
         }
-        for &(register, index) in &self.parameters {
-            registers[register] = parameters[index].copy();
-        }
         RegisterFile(registers)
+    }
+
+    pub fn create_file(&self, parameters: &[Value]) -> RegisterFile {
+        let mut file = self.create_constant_file();
+        for &(register, index) in &self.parameters {
+            file.0[register] = parameters[index].copy();
+        }
+        file
+    }
+}
+
+/// Charges the large values of a register file. Each argument and each result is a copy, so a short
+/// statement could otherwise hold any amount.
+#[derive(Default)]
+pub(crate) struct RegisterMemory(RefCell<Option<Box<LargeValues>>>);
+
+#[derive(Default)]
+struct LargeValues {
+    /// The size of the file when it was last measured.
+    budget: MemoryBudget,
+    /// The size of the large values stored since then.
+    new_bytes: usize,
+}
+
+impl RegisterMemory {
+    pub const MIN_LARGE_BYTES: usize = 4096;
+    /// Measuring the file takes less time than computing the values since the last measurement.
+    const MIN_BYTES_PER_MEASUREMENT: usize = 1 << 20;
+
+    pub fn has_large_values(&self) -> bool {
+        self.0.borrow().is_some()
+    }
+
+    pub fn record_large_value(&self, byte_count: usize, registers: &[Value]) -> SqlResult<()> {
+        let mut state = self.0.borrow_mut();
+        let LargeValues { budget, new_bytes } = &mut **state.get_or_insert_default();
+        *new_bytes += byte_count;
+        if *new_bytes < Self::MIN_BYTES_PER_MEASUREMENT.max(budget.get_byte_count() / 4) {
+            return Ok(());
+        }
+        *new_bytes = 0;
+        budget.release_bytes(usize::MAX);
+        budget.charge(registers)
     }
 }
 

@@ -1,7 +1,6 @@
 //! Column definitions, `ADD COLUMN` and `ALTER COLUMN`.
 
 use celldb_sql_binder::bind::check_not_row_identifier;
-use celldb_sql_binder::schema_support::bind_table_expression;
 use celldb_sql_catalog::{
     Column, ColumnDefault, ColumnId, Oid, SequenceOwner, StoredExpr, Table, TypeDescriptor,
 };

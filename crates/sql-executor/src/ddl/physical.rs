@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use celldb_sql_binder::schema_support::bind_column_value;
 use celldb_sql_binder::tree::{Expr, SourceId};
-use celldb_sql_catalog::{Column, ColumnId, Oid, StoredExpr, Table};
+use celldb_sql_catalog::{Column, ColumnId, StoredExpr, Table};
 use celldb_sql_types::{Context, SqlError, SqlResult, Value, count_steps};
 use celldb_transaction::{
     AccessPath, Command, CommandKind, Cursor, Direction, KeyRange, Row, RowId, ScanColumn,

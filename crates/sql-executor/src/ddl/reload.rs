@@ -7,8 +7,7 @@ use celldb_sql_binder::deparse::{
 };
 use celldb_sql_binder::schema_support::record_query;
 use celldb_sql_catalog::{
-    Bindings, Catalog, ColumnDefault, Domain, Function, Object, StoredBody, StoredExpr, Table,
-    Trigger, View,
+    Bindings, ColumnDefault, Domain, Function, Object, StoredBody, StoredExpr, Table, Trigger, View,
 };
 use celldb_sql_parser::ast::Language;
 use celldb_sql_parser::{parse_expression, parse_query, quote_identifier};

@@ -8,7 +8,6 @@ use celldb_sql_parser::ast::QualifiedName;
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::SchemaEditor;
-use celldb_sql_catalog::SearchPath;
 
 impl SchemaEditor<'_> {
     pub(super) fn create_schema(&mut self, name: &str, if_not_exists: bool) -> SqlResult<()> {

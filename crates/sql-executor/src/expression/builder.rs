@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use celldb_sql_binder::routine::Routine;
+use celldb_sql_binder::routine::{Routine, internal};
 use celldb_sql_planner::plan::{Callee, Comparison, Scalar, ScalarKind, Subplan};
 use celldb_sql_types::{Type, Value, Volatility, count_steps};
 
@@ -15,8 +15,8 @@ use crate::registers::{Register, RegisterLayout};
 pub(crate) struct ProgramBuilder<'a> {
     pub(super) layout: &'a mut RegisterLayout,
     subplans: &'a [Option<Subplan>],
-    /// No call of the statement can change a setting, so stable built-in functions are invariant.
-    has_fixed_settings: bool,
+    /// Built-in calls up to this volatility run once per execution, if they read no slot.
+    hoisted_volatility: Option<Volatility>,
     pub(super) steps: Vec<Step>,
     labels: Vec<usize>,
     /// The steps being added run once per execution.
@@ -29,10 +29,10 @@ impl<'a> ProgramBuilder<'a> {
     pub fn new(
         layout: &'a mut RegisterLayout,
         subplans: &'a [Option<Subplan>],
-        has_fixed_settings: bool,
+        hoisted_volatility: Option<Volatility>,
     ) -> Self {
         let (steps, labels) = (Vec::new(), vec![REJECT]);
-        Self { layout, subplans, has_fixed_settings, steps, labels, is_in_invariant: false }
+        Self { layout, subplans, hoisted_volatility, steps, labels, is_in_invariant: false }
     }
 
     pub fn finish(mut self) -> Program {
@@ -120,14 +120,10 @@ impl<'a> ProgramBuilder<'a> {
     /// Returns whether `scalar` has no side effect, and the same value throughout an execution.
     pub(super) fn is_invariant(&self, scalar: &Scalar) -> bool {
         match &scalar.kind {
-            ScalarKind::Constant(_) | ScalarKind::Parameter(_) => true,
+            ScalarKind::Constant(_) => true,
+            ScalarKind::Parameter(_) => self.hoisted_volatility.is_some(),
             ScalarKind::Call { callee, arguments } => {
-                let limit = if self.has_fixed_settings {
-                    Volatility::Stable
-                } else {
-                    Volatility::Immutable
-                };
-                callee.volatility <= limit
+                Some(callee.volatility) <= self.hoisted_volatility
                     && callee.get_user_function_id().is_none()
                     && arguments.iter().rev().all(|argument| self.is_invariant(argument))
             }
@@ -213,6 +209,17 @@ impl<'a> ProgramBuilder<'a> {
                 let operation = Arithmetic { operator, left, right, unused_bit_count };
                 Step::Arithmetic { operation, callee, target }
             }
+            [array, subscript]
+                if callee.get_name() == internal::SUBSCRIPT.name
+                    && matches!(array.data_type, Type::Array(_))
+                    && callee.options.is_empty() =>
+            {
+                Step::Element {
+                    array: self.add_value(array),
+                    subscript: self.add_value(subscript),
+                    target,
+                }
+            }
             [operand] if is_cast_of_integer_to_numeric(&callee) => {
                 Step::IntegerToNumeric { source: self.add_value(operand), target }
             }
@@ -270,7 +277,7 @@ fn find_arithmetic(callee: &Callee) -> Option<(ArithmeticOperator, u32)> {
 }
 
 fn is_cast_of_integer_to_numeric(callee: &Callee) -> bool {
-    callee.get_name() == celldb_sql_binder::routine::internal::CAST.name
+    callee.get_name() == internal::CAST.name
         && callee.options.is_empty()
         && callee.result_types == [Type::Numeric]
         && matches!(callee.argument_types[..], [source] if source.is_integer())

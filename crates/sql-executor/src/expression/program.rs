@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use celldb_sql_planner::plan::{Callee, Comparison};
 use celldb_sql_types::{
-    BYTES_PER_STEP, Context, SqlResult, Type, Value, are_equal, check_value_size, compare_values,
-    count_steps,
+    BYTES_PER_STEP, Context, Cost, SqlResult, Type, Value, are_equal, check_value_size,
+    compare_values, count_steps,
 };
 
 use super::membership::{scan_array, search_array, sort_array};
-use crate::registers::{Register, copy_register};
+use crate::registers::{Register, RegisterMemory, copy_register};
 
 /// The jump target at which a condition is not true.
 pub(super) const REJECT: usize = usize::MAX;
@@ -20,6 +20,8 @@ pub(super) const REJECT: usize = usize::MAX;
 pub(crate) trait ProgramHost {
     fn get_context(&self) -> &dyn Context;
     fn call_routine(&self, callee: &Callee, arguments: &[Value]) -> SqlResult<Value>;
+    /// Follows the storing of a value of `byte_count` bytes in one of the `registers`.
+    fn record_large_value(&self, byte_count: usize, registers: &[Value]) -> SqlResult<()>;
     fn call_subplan(&self, index: usize, registers: &mut [Value]) -> SqlResult<Value>;
 }
 
@@ -56,6 +58,12 @@ pub(super) enum Step {
     Arithmetic {
         operation: Arithmetic,
         callee: Arc<Callee>,
+        target: Register,
+    },
+    /// `array[subscript]`, which does not copy the array.
+    Element {
+        array: Register,
+        subscript: Register,
         target: Register,
     },
     IntegerToNumeric {
@@ -194,11 +202,21 @@ impl Program {
         while let Some(step) = self.steps.get(index) {
             index += 1;
             match *step {
-                Step::Copy { source, target } => copy_register(registers, source, target),
+                Step::Copy { source, target } => {
+                    copy_register(registers, source, target);
+                    account_for_value(registers, target, host)?;
+                }
                 Step::Load { ref value, target } => registers[target].assign(value),
                 Step::Call { ref callee, ref arguments, target } => {
-                    let result = call_routine(callee, &registers[arguments.clone()], host)?;
+                    let result = host.call_routine(callee, &registers[arguments.clone()])?;
                     store_value(&mut registers[target], result);
+                    account_for_value(registers, target, host)?;
+                }
+                Step::Element { array, subscript, target } => {
+                    let element = find_element(&registers[array], &registers[subscript])
+                        .map_or(Value::Null, Value::copy);
+                    store_value(&mut registers[target], element);
+                    account_for_value(registers, target, host)?;
                 }
                 Step::Arithmetic { ref operation, ref callee, target } => {
                     operation.compute(callee, registers, target, host)?;
@@ -252,6 +270,7 @@ impl Program {
                 Step::CallSubplan { index, target } => {
                     let result = host.call_subplan(index, registers)?;
                     store_value(&mut registers[target], result);
+                    account_for_value(registers, target, host)?;
                 }
                 Step::Jump { jump } => index = jump,
                 Step::JumpUnless { ref test, jump } => {
@@ -337,7 +356,7 @@ impl Arithmetic {
             {
                 Value::Numeric(left.multiply(right)?)
             }
-            (_, left, right) => call_routine(callee, &[left.copy(), right.copy()], host)?,
+            (_, left, right) => host.call_routine(callee, &[left.copy(), right.copy()])?,
         };
         store_value(&mut registers[target], result);
         Ok(())
@@ -356,17 +375,31 @@ impl Arithmetic {
     }
 }
 
-#[inline]
-fn call_routine(callee: &Callee, arguments: &[Value], host: &impl ProgramHost) -> SqlResult<Value> {
-    let result = host.call_routine(callee, arguments)?;
-    let byte_count = match &result {
-        Value::Text(text) | Value::Json(text) => text.len(),
-        Value::Bytea(bytes) => bytes.len(),
-        _ => return Ok(result),
+fn find_element<'a>(array: &'a Value, subscript: &Value) -> Option<&'a Value> {
+    let Value::Array(elements) = array else { return None };
+    elements.get(usize::try_from(subscript.as_int()?).ok()?.checked_sub(1)?)
+}
+
+/// Limits the size of a new value, and counts the work and the memory.
+#[inline(always)]
+fn account_for_value(
+    registers: &[Value],
+    target: Register,
+    host: &impl ProgramHost,
+) -> SqlResult<()> {
+    let (byte_count, is_string) = match &registers[target] {
+        Value::Text(text) | Value::Json(text) => (text.len(), true),
+        Value::Bytea(bytes) => (bytes.len(), true),
+        value @ Value::Jsonb(_) => (Cost::of_value(value).to_byte_count(), false),
+        value @ (Value::Array(_) | Value::Record(_)) => (value.get_size(), false),
+        _ => return Ok(()),
     };
-    check_value_size(byte_count)?;
+    if byte_count < RegisterMemory::MIN_LARGE_BYTES {
+        return Ok(());
+    }
+    check_value_size(if is_string { byte_count } else { 0 })?;
     count_steps(byte_count / BYTES_PER_STEP)?;
-    Ok(result)
+    host.record_large_value(byte_count, registers)
 }
 
 /// Unlike an assignment, this calls no destructor for the common values that own no memory.

@@ -9,7 +9,7 @@ use celldb_sql_types::{Context, SqlError, SqlResult, Value};
 use celldb_transaction::RowExpression;
 
 use super::{Evaluation, ProgramBuilder, ProgramHost};
-use crate::registers::RegisterLayout;
+use crate::registers::{RegisterLayout, RegisterMemory};
 
 pub(crate) struct RowProgram {
     catalog: Arc<Catalog>,
@@ -46,7 +46,7 @@ impl RowProgram {
             Slot(index.unwrap_or(operands.len() - 1) as u32)
         });
         let mut layout = RegisterLayout::new(operands.len());
-        let evaluation = ProgramBuilder::new(&mut layout, &[], false).finish_with_result(&scalar);
+        let evaluation = ProgramBuilder::new(&mut layout, &[], None).finish_with_result(&scalar);
         Self { catalog: Arc::clone(catalog), operands, layout, evaluation }
     }
 
@@ -99,6 +99,10 @@ impl ProgramHost for DetachedHost<'_> {
         callee.call_without_host(arguments, self.catalog, self.context).unwrap_or_else(|| {
             Err(SqlError::unsupported(format!("calling {} outside a statement", callee.get_name())))
         })
+    }
+
+    fn record_large_value(&self, byte_count: usize, registers: &[Value]) -> SqlResult<()> {
+        RegisterMemory::default().record_large_value(byte_count, registers)
     }
 
     fn call_subplan(&self, index: usize, _: &mut [Value]) -> SqlResult<Value> {

@@ -7,7 +7,7 @@ use super::hash_join::HashJoin;
 use super::key_columns::KeyColumns;
 use super::merge_join::MergeJoin;
 use super::nested_loop::{MaterializedLoop, NestedLoop};
-use super::read_ahead::can_read_ahead;
+use super::read_ahead::is_repeatable;
 use super::{BoxedNode, BoxedOperator, Node, Operator};
 use crate::compiler::Compiler;
 use crate::execution::Execution;
@@ -102,7 +102,9 @@ impl Compiler<'_> {
             outer,
             inner,
             conditions: self.compile_conditions(&join.conditions),
-            can_read_ahead: join.method == JoinMethod::NestedLoop && can_read_ahead(join),
+            can_read_ahead: join.method == JoinMethod::NestedLoop
+                && is_repeatable(&join.outer)
+                && is_repeatable(&join.inner),
             has_cheap_outer_start: join.outer.estimate.startup_cost
                 < join.inner.estimate.total_cost,
         }))

@@ -27,6 +27,7 @@ mod project;
 mod read_ahead;
 mod read_filter;
 mod recursion;
+mod result_cache;
 mod scan;
 mod set_operation;
 mod sort;

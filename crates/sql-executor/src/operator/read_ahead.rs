@@ -1,6 +1,6 @@
 //! Reads the outer rows of an index join in advance, so that their pages are fetched in batches.
 
-use celldb_sql_planner::plan::{Join, NodeKind, PlanNode};
+use celldb_sql_planner::plan::{NodeKind, PlanNode};
 use celldb_sql_types::{SqlError, SqlResult, Value};
 
 use super::Operator;
@@ -21,8 +21,8 @@ pub(super) struct ReadAhead<'p> {
     end: Option<Result<(), SqlError>>,
 }
 
-/// Returns whether fetching outer rows early, and computing the inner keys twice, cannot be observed.
-pub(super) fn can_read_ahead(join: &Join) -> bool {
+/// Returns whether it cannot be observed when and how often the rows of `plan` are computed.
+pub(super) fn is_repeatable(plan: &PlanNode) -> bool {
     let mut is_pure = true;
     let mut inspect = |node: &PlanNode| {
         is_pure &= !matches!(
@@ -36,8 +36,7 @@ pub(super) fn can_read_ahead(join: &Join) -> bool {
             is_pure &= !calls.iter().any(|call| call.callee.is_volatile());
         }
     };
-    join.outer.visit_nodes(&mut inspect);
-    join.inner.visit_nodes(&mut inspect);
+    plan.visit_nodes(&mut inspect);
     is_pure
 }
 

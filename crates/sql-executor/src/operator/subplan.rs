@@ -2,10 +2,12 @@
 
 use std::cell::RefCell;
 
-use celldb_sql_planner::plan::{Subplan, SubplanKind};
+use celldb_sql_planner::plan::{NodeKind, Subplan, SubplanKind};
 use celldb_sql_types::{SqlResult, Value, are_equal, check_element_count, count_steps, sql_error};
 
 use super::key_columns::KeyColumns;
+use super::read_ahead::is_repeatable;
+use super::result_cache::ResultCache;
 use super::stored_input::{ReadPosition, StoredInput};
 use super::{BoxedNode, BoxedOperator};
 use crate::compiler::Compiler;
@@ -18,6 +20,8 @@ pub(crate) struct SubplanNode {
     root: BoxedNode,
     kind: Kind,
     is_correlated: bool,
+    /// The parameters, if the result depends on nothing else.
+    cache_key: Option<Box<[Register]>>,
 }
 
 enum Kind {
@@ -63,7 +67,13 @@ impl Compiler<'_> {
             }
         };
         let root = self.compile_node(&plan.root)?;
-        Ok(SubplanNode { root, kind, is_correlated: plan.is_correlated })
+        let mut is_cacheable = is_repeatable(&plan.root);
+        plan.root.visit_nodes(&mut |node| {
+            is_cacheable &= !matches!(node.kind, NodeKind::WorkTableScan { .. });
+            node.kind.visit_scalars(&mut |scalar| is_cacheable &= !scalar.has_subplan());
+        });
+        let cache_key = is_cacheable.then(|| to_registers(&plan.parameters));
+        Ok(SubplanNode { root, kind, cache_key, is_correlated: plan.is_correlated })
     }
 }
 
@@ -78,8 +88,15 @@ impl SubplanNode {
         match (&self.kind, self.is_correlated) {
             (&Kind::Summary(summary), true) => {
                 let mut root = self.root.create_operator();
+                let mut cache = ResultCache::default();
                 share_call(move |registers, execution| {
-                    summarize_rows(&mut root, summary, registers, execution)
+                    let mut compute = |registers: &mut _| {
+                        summarize_rows(&mut root, summary, registers, execution)
+                    };
+                    match &self.cache_key {
+                        Some(key) => cache.find_or_compute(key, registers, compute),
+                        None => compute(registers),
+                    }
                 })
             }
             (&Kind::Summary(summary), false) => {

@@ -5,12 +5,10 @@
 
 use std::sync::Arc;
 
-use celldb_sql_parser::ast::TriggerOperation;
 use celldb_sql_parser::ast::procedural::{Block, Command, Embedded, Instruction, LoopKind, Target};
 use celldb_sql_types::{SqlResult, Type, Value};
 
-use super::trigger_call::prepare_trigger_call;
-use super::{Interpreter, TriggerEvent};
+use super::Interpreter;
 use crate::ResultColumn;
 use crate::environment::Environment;
 use celldb_sql_binder::bind::Shape;
@@ -24,24 +22,15 @@ pub(crate) fn check_function_support(
 ) -> SqlResult<()> {
     let block = &function.body.tree.block;
     if function.result != FunctionResult::Trigger {
-        return Interpreter::for_compilation(environment, function)?.check_body(block);
+        return Interpreter::for_function(environment, function).check_block(block);
     }
     let triggers = environment.catalog.get_triggers();
     triggers.filter(|trigger| trigger.function_id == function.id).try_for_each(|trigger| {
-        let event =
-            TriggerEvent { operation: TriggerOperation::Update, old_row: None, new_row: None };
-        prepare_trigger_call(trigger, &event, environment)?.check_body(block)
+        Interpreter::for_trigger(environment, function, trigger.table_id).check_block(block)
     })
 }
 
 impl Interpreter<'_> {
-    fn check_body(&mut self, block: &Block) -> SqlResult<()> {
-        if !self.is_sql {
-            self.frame.declare_found();
-        }
-        self.check_block(block)
-    }
-
     fn check_block(&mut self, block: &Block) -> SqlResult<()> {
         self.run_in_scope(|interpreter| {
             interpreter.frame.qualifier = block.label.as_deref().map(Into::into);

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use celldb_sql_binder::bind::{Recording, Shape, Variable};
 use celldb_sql_binder::tree::{self, Expr, ExprKind, QueryBody, Select, Step};
 use celldb_sql_binder::{Binder, Parameters, TableUse};
-use celldb_sql_catalog::{Bindings, ResultColumn};
+use celldb_sql_catalog::{Bindings, Catalog, ResultColumn};
 use celldb_sql_parser::ast::Statement;
 use celldb_sql_parser::ast::procedural::{Body, Command, Embedded, Instruction};
 use celldb_sql_types::{CastContext, NO_TYPMOD, SqlError, SqlResult, Type, find_cast, sql_error};
 
 use super::BodyKey;
 use super::{Interpreter, ResultKind};
+use crate::registers::RegisterFile;
 use crate::statement::StatementCache;
 use crate::statement::{CompiledExpressions, DataStatement};
 
@@ -32,6 +33,14 @@ pub(crate) struct Compiled {
     pub locks_rows: bool,
     /// The fields of the only output, if that is a record and they are known.
     pub fields: Arc<[ResultColumn]>,
+}
+
+/// A statement as one activation has last run it.
+pub(super) struct Prepared {
+    pub compiled: Arc<Compiled>,
+    shape_version: u64,
+    /// For [`Compiled::expression`].
+    pub registers: Option<RegisterFile>,
 }
 
 pub(super) fn is_data_statement(statement: &Statement) -> bool {
@@ -124,7 +133,34 @@ impl Interpreter<'_> {
         })
     }
 
-    pub(super) fn find_or_compile(&self, embedded: &Embedded) -> SqlResult<Arc<Compiled>> {
+    pub(super) fn replace_catalog(&mut self, catalog: Option<Arc<Catalog>>) {
+        self.new_catalog = catalog;
+        self.prepared.clear();
+    }
+
+    #[inline]
+    pub(super) fn prepare_statement(&mut self, embedded: &Embedded) -> SqlResult<&mut Prepared> {
+        let (id, shape_version) = (embedded.id, self.frame.shape_version);
+        if self.prepared.len() <= id {
+            self.prepared.resize_with(id + 1, || None);
+        }
+        let prepared = match self.prepared[id].take() {
+            Some(prepared)
+                if prepared.shape_version == shape_version
+                    || prepared.compiled.variables == self.frame.variables =>
+            {
+                Prepared { shape_version, ..prepared }
+            }
+            _ => Prepared {
+                compiled: self.find_or_compile(embedded)?,
+                shape_version,
+                registers: None,
+            },
+        };
+        Ok(self.prepared[id].insert(prepared))
+    }
+
+    fn find_or_compile(&self, embedded: &Embedded) -> SqlResult<Arc<Compiled>> {
         let variables = &self.frame.variables;
         self.find_or_insert((self.cache_key, embedded.id), variables, || {
             let bindings = self.bindings.as_ref();

@@ -1,7 +1,11 @@
 //! Runs blocks and instructions.
 
+use std::sync::Arc;
+
 use celldb_sql_parser::ast::procedural::{Block, Command, Embedded, Instruction, LoopKind, Target};
-use celldb_sql_types::{SqlError, SqlResult, Type, Value, count_steps, sql_error};
+use celldb_sql_types::{
+    SqlError, SqlResult, Type, Value, check_value_size, count_steps, sql_error,
+};
 
 use super::statement::{Outcome, RowLimit};
 use super::{Interpreter, ResultKind};
@@ -11,6 +15,9 @@ use celldb_sql_binder::routine::internal::{self, into_field_values};
 
 /// An instruction costs about as much as this many of the steps that `count_steps` counts.
 const STEPS_PER_INSTRUCTION: usize = 16;
+
+/// Assigning a larger element copies the array, and checks its total size.
+const MAX_UNMEASURED_ELEMENT_BYTES: usize = 128;
 
 /// Where execution goes after an instruction.
 #[derive(Clone, Copy)]
@@ -119,8 +126,13 @@ impl Interpreter<'_> {
     }
 
     fn run_assignment(&mut self, target: &Target, value: &Embedded) -> SqlResult<()> {
-        let result = self.evaluate_with_fields(value)?;
-        self.assign_result(target, result)
+        match self.evaluate(value)? {
+            (record @ Value::Record(_), source) => {
+                let fields = Arc::clone(&self.prepare_statement(value)?.compiled.fields);
+                self.assign_result(target, (record, source, fields))
+            }
+            (value, source) => self.assign_target(target, value, source),
+        }
     }
 
     fn run_element_assignment(
@@ -129,15 +141,14 @@ impl Interpreter<'_> {
         subscripts: &[Embedded],
         value: &Embedded,
     ) -> SqlResult<()> {
-        let (container, descriptor) = self.read_target(target)?;
+        let (value_index, descriptor) = self.locate_target(target)?;
         let data_type = descriptor.data_type;
         let (builtin, element_type) = match (data_type.get_element_type(), subscripts) {
             (Some(element_type), [_]) => (&internal::ASSIGN_ELEMENT, element_type),
             (None, _) if data_type == Type::Jsonb => (&internal::ASSIGN_JSON_ELEMENT, data_type),
             _ => return Err(SqlError::unsupported(format!("this subscript of type {data_type}"))),
         };
-        let (mut arguments, mut types) =
-            (vec![container, Value::Null], vec![data_type, element_type]);
+        let (mut arguments, mut types) = (vec![Value::Null; 2], vec![data_type, element_type]);
         for subscript in subscripts {
             let (key, source) = self.evaluate(subscript)?;
             let is_name = data_type == Type::Jsonb && !source.data_type.is_integer();
@@ -146,6 +157,18 @@ impl Interpreter<'_> {
             types.push(key_type);
         }
         arguments[1] = self.evaluate_as(value, element_type)?;
+        if let (Value::Array(elements), [_, element, Value::Int(subscript)]) =
+            (&mut self.frame.values[value_index], &mut arguments[..])
+            && descriptor == data_type.into()
+            && element.get_size() <= MAX_UNMEASURED_ELEMENT_BYTES
+            && (1..=elements.len() as i64 + 1).contains(subscript)
+        {
+            check_value_size(*subscript as usize * size_of::<Value>())?;
+            elements.resize(elements.len().max(*subscript as usize), Value::Null);
+            std::mem::swap(&mut elements[*subscript as usize - 1], element);
+            return Ok(());
+        }
+        arguments[0] = self.frame.values[value_index].copy();
         let changed = Callee::from_builtin(builtin, types, vec![data_type])
             .call(&arguments, &self.create_environment())?;
         self.assign_target(target, changed, data_type.into())
@@ -405,7 +428,8 @@ impl Interpreter<'_> {
         if self.result_kind != ResultKind::Nothing {
             self.check_result_columns(&columns)?;
             for row in rows {
-                self.result_rows.push(self.convert_row(row, &columns, &self.result_columns)?)?;
+                let row = self.convert_row(row, &columns, &self.result_columns)?;
+                self.result_rows.push(row)?;
             }
         }
         self.record_row_count(row_count);

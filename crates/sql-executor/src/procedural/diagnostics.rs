@@ -45,7 +45,9 @@ impl Interpreter<'_> {
             return result;
         };
         subtransaction.roll_back().map_err(|failure| failure.with_detail(error.to_string()))?;
-        self.new_catalog = catalog;
+        if self.cache_key.is_none() {
+            self.replace_catalog(catalog);
+        }
         let outer_error = self.caught_error.replace(error.clone());
         let result = self.run_in_scope(|interpreter| {
             interpreter.frame.declare_value("sqlstate", Type::Text, error.state.as_str().into());

@@ -4,6 +4,8 @@
 //! first reached, with the variables as its parameters. In a volatile function it is a new command, and
 //! in any other it shares the command of the caller.
 
+mod activation;
+mod assignment;
 mod check;
 mod compilation;
 mod control;
@@ -21,13 +23,13 @@ use celldb_quota::WorkingMemory;
 use celldb_sql_binder::bind::{Recording, Shape};
 use celldb_sql_binder::routine::{Callee, has_null};
 use celldb_sql_catalog::{
-    Bindings, Catalog, Function, FunctionResult, Oid, Parameter, ResultColumn, TypeDescriptor,
-    ValueType,
+    Catalog, Function, FunctionResult, Oid, Parameter, TypeDescriptor, ValueType,
 };
 use celldb_sql_parser::ast::Language;
-use celldb_sql_parser::ast::procedural::{Body, NamePriority};
+use celldb_sql_parser::ast::procedural::Body;
 use celldb_sql_types::{RowIterator, SqlError, SqlResult, Type, Value, Volatility, sql_error};
 
+use self::activation::{Activation, CallKey, IdleActivations, run_call};
 pub(crate) use self::check::check_function_support;
 pub(crate) use self::compilation::FunctionStatementCache;
 use self::control::Flow;
@@ -47,6 +49,7 @@ pub(crate) struct ProceduralState {
     /// An address in the stack frame of the outermost running call.
     stack_base: Cell<Option<usize>>,
     pub settings: SettingLog,
+    idle_activations: IdleActivations,
     /// The last error from `RAISE` with an SQLSTATE that would be uncatchable if the server raised it.
     raised_error: RefCell<Option<SqlError>>,
     /// The value of `pg_trigger_depth`.
@@ -102,35 +105,13 @@ enum ResultKind {
 /// One running call.
 struct Interpreter<'a> {
     caller: &'a Environment<'a>,
-    /// Replaces the caller's catalog in a function with `SET search_path`, and once `DO` has
-    /// changed the schema.
-    new_catalog: Option<Arc<Catalog>>,
-    /// Identifies the body in the node's statement cache. `DO` has a cache of its own.
-    cache_key: Option<BodyKey>,
-    own_statements: FunctionStatementCache,
-    name_priority: NamePriority,
-    /// See [`StoredBody::bindings`](celldb_sql_catalog::StoredBody::bindings).
-    bindings: Option<Arc<Bindings>>,
-    is_volatile: bool,
-    frame: Frame,
-    result_kind: ResultKind,
-    result_columns: Arc<[ResultColumn]>,
-    /// The indexes in `frame` of the output parameters.
-    output_indexes: Vec<usize>,
-    returns_set: bool,
-    is_sql: bool,
-    result_rows: RowBuffer,
-    /// The value of `RETURN`, which is converted outside the body's handlers.
-    returned_value: Option<(Value, TypeDescriptor)>,
-    row_count: u64,
-    /// The error that the innermost running handler has caught.
-    caught_error: Option<SqlError>,
+    activation: Box<Activation>,
 }
 
 impl<'a> Interpreter<'a> {
     fn new(caller: &'a Environment<'a>, body: &Body, cache_key: Option<BodyKey>) -> Self {
-        Self {
-            caller,
+        let activation = Activation {
+            prepared: Vec::new(),
             new_catalog: None,
             cache_key,
             own_statements: FunctionStatementCache::default(),
@@ -140,6 +121,8 @@ impl<'a> Interpreter<'a> {
             frame: Frame::default(),
             result_kind: ResultKind::Nothing,
             result_columns: Arc::default(),
+            input_indexes: Vec::new(),
+            row_parameters: Vec::new(),
             output_indexes: Vec::new(),
             returns_set: false,
             is_sql: false,
@@ -147,79 +130,79 @@ impl<'a> Interpreter<'a> {
             returned_value: None,
             row_count: 0,
             caught_error: None,
-        }
+        };
+        Self { caller, activation: Box::new(activation) }
     }
 
     /// Applies the attributes of `function`. `table_id` is that of a trigger's table, or 0.
     fn from_attributes(caller: &'a Environment<'a>, function: &Function, table_id: Oid) -> Self {
         let search_path =
             function.format_search_path().map(|setting| caller.host.parse_search_path(&setting));
-        Self {
-            new_catalog: search_path
-                .and_then(|path| caller.catalog.replace_search_path(&path.0))
-                .map(Arc::new),
-            is_volatile: function.volatility == Volatility::Volatile,
-            bindings: function.body.bindings.clone(),
-            returns_set: function.returns_set,
-            is_sql: function.body.language == Language::Sql,
-            ..Self::new(caller, &function.body.tree, Some((function.id, table_id)))
-        }
+        let mut interpreter = Self::new(caller, &function.body.tree, Some((function.id, table_id)));
+        interpreter.new_catalog =
+            search_path.and_then(|path| caller.catalog.replace_search_path(&path.0)).map(Arc::new);
+        interpreter.is_volatile = function.volatility == Volatility::Volatile;
+        interpreter.bindings = function.body.bindings.clone();
+        interpreter.returns_set = function.returns_set;
+        interpreter.is_sql = function.body.language == Language::Sql;
+        interpreter
     }
 
-    fn for_function(
-        caller: &'a Environment<'a>,
-        function: &Function,
-        arguments: &[Value],
-    ) -> SqlResult<Self> {
-        let mut interpreter = Self {
-            result_kind: match function.result {
-                FunctionResult::Value(ValueType::Scalar(Type::Void)) => ResultKind::Nothing,
-                FunctionResult::Value(
-                    ValueType::Scalar(_) | ValueType::Domain(..) | ValueType::CompositeArray(_),
-                ) => ResultKind::Value,
-                FunctionResult::Value(ValueType::Row(_)) | FunctionResult::Trigger => {
-                    ResultKind::Row
-                }
-                FunctionResult::Outputs => ResultKind::Outputs,
-            },
-            result_columns: function.get_columns(caller.catalog).into(),
-            ..Self::from_attributes(caller, function, 0)
+    fn for_function(caller: &'a Environment<'a>, function: &Function) -> Self {
+        let mut interpreter = Self::from_attributes(caller, function, 0);
+        interpreter.result_kind = match function.result {
+            FunctionResult::Value(ValueType::Scalar(Type::Void)) => ResultKind::Nothing,
+            FunctionResult::Value(
+                ValueType::Scalar(_) | ValueType::Domain(..) | ValueType::CompositeArray(_),
+            ) => ResultKind::Value,
+            FunctionResult::Value(ValueType::Row(_)) | FunctionResult::Trigger => ResultKind::Row,
+            FunctionResult::Outputs => ResultKind::Outputs,
         };
-        interpreter.declare_parameters(function, arguments)?;
-        Ok(interpreter)
-    }
-
-    /// Returns an interpreter that only compiles statements.
-    fn for_compilation(caller: &'a Environment<'a>, function: &Function) -> SqlResult<Self> {
-        Self::for_function(caller, function, &vec![Value::Null; function.get_inputs().count()])
+        interpreter.result_columns = function.get_columns(caller.catalog).into();
+        interpreter.declare_parameters(function);
+        if !interpreter.is_sql {
+            interpreter.frame.declare_found();
+        }
+        interpreter
     }
 
     /// Declares first the parameters that have a number: the inputs in the language `sql`, and all in
     /// PL/pgSQL. A row is also a variable with fields, which follows them.
-    fn declare_parameters(&mut self, function: &Function, arguments: &[Value]) -> SqlResult<()> {
+    fn declare_parameters(&mut self, function: &Function) {
         let (catalog, is_sql) = (self.caller.catalog, self.is_sql);
         let parameters =
             function.parameters.iter().filter(|parameter| !is_sql || parameter.mode.is_input());
         self.frame.qualifier = Some(function.name.as_str().into());
-        let mut arguments = arguments.iter().cloned();
+
         for Parameter { name, mode, value_type, .. } in parameters.clone() {
             let name = if matches!(value_type, ValueType::Row(_)) { "" } else { name };
-            let value = mode.is_input().then(|| arguments.next()).flatten().unwrap_or(Value::Null);
-            let index = self.frame.declare_value(name, value_type.describe(catalog), value);
+            let index = self.frame.declare_value(name, value_type.describe(catalog), Value::Null);
+            self.input_indexes.extend(mode.is_input().then_some(index));
             self.output_indexes.extend(mode.is_output().then_some(index));
         }
         self.frame.numbered_count = self.frame.variables.len();
         for (numbered_index, Parameter { name, value_type, .. }) in parameters.enumerate() {
             if let ValueType::Row(id) = *value_type {
                 let index = self.frame.declare(name, Shape::from_relation(id, catalog));
-                let value = self.frame.get_value(numbered_index).clone();
-                self.assign_variable(index, value, TypeDescriptor::from_relation(id))?;
+                self.row_parameters.push((numbered_index, index, id));
                 if let Some(output) =
                     self.output_indexes.iter_mut().find(|output| **output == numbered_index)
                 {
                     *output = index;
                 }
             }
+        }
+    }
+
+    fn assign_arguments(&mut self, arguments: &[Value]) -> SqlResult<()> {
+        let Activation { frame, input_indexes, .. } = &mut *self.activation;
+        input_indexes
+            .iter()
+            .zip(arguments)
+            .for_each(|(&index, value)| frame.set_value(index, value.copy()));
+        for (numbered_index, index, relation_id) in self.row_parameters.clone() {
+            let value = self.frame.get_value(numbered_index).clone();
+            self.assign_variable(index, value, TypeDescriptor::from_relation(relation_id))?;
         }
         Ok(())
     }
@@ -232,7 +215,7 @@ impl<'a> Interpreter<'a> {
         &self.caller.state.procedural
     }
 
-    fn run_function(self, function: &Function) -> SqlResult<RowBuffer> {
+    fn run_function(&mut self, function: &Function) -> SqlResult<RowBuffer> {
         let owner_id = &self.get_state().search_path_owner_id;
         let own_id = function.search_path.as_ref().map(|_| function.id);
         let outer_id = owner_id.replace(own_id.or(owner_id.get()));
@@ -242,10 +225,8 @@ impl<'a> Interpreter<'a> {
     }
 
     /// Returns the rows of the result. A null row is no row.
-    fn run_body(mut self, body: &Body) -> SqlResult<RowBuffer> {
-        if !self.is_sql {
-            self.frame.declare_found();
-        }
+    fn run_body(&mut self, body: &Body) -> SqlResult<RowBuffer> {
+        self.frame.set_found(false);
         let flow = self.run_block(&body.block)?;
         if let Some((value, source)) = self.returned_value.take() {
             let value = self.convert(value, source, self.result_columns[0].get_type())?;
@@ -266,7 +247,7 @@ impl<'a> Interpreter<'a> {
                 }
             }
         }
-        Ok(self.result_rows)
+        Ok(std::mem::take(&mut self.result_rows))
     }
 }
 
@@ -281,10 +262,12 @@ fn call_function<'a>(
     if function.is_strict && has_null(arguments) {
         return Ok((function, RowBuffer::default()));
     }
-    let state = &environment.state.procedural;
-    let run =
-        || Interpreter::for_function(environment, function, arguments)?.run_function(function);
-    Ok((function, state.enter_call(run)?))
+    let create = || Interpreter::for_function(environment, function);
+    let rows = run_call(CallKey::Function(function.id), environment, create, |interpreter| {
+        interpreter.assign_arguments(arguments)?;
+        interpreter.run_function(function)
+    })?;
+    Ok((function, rows))
 }
 
 pub(crate) fn call_for_value(
@@ -328,7 +311,7 @@ pub(crate) fn run_anonymous_block(body: &Body, environment: &Environment) -> Sql
 
 /// Compiles the statements of a function in the language `sql`, to report their errors.
 pub(crate) fn check_sql_function(function: &Function, environment: &Environment) -> SqlResult<()> {
-    Interpreter::for_compilation(environment, function)?.check_sql_body(&function.body.tree)
+    Interpreter::for_function(environment, function).check_sql_body(&function.body.tree)
 }
 
 /// Binds the expression of `CREATE FUNCTION ... RETURN`.
@@ -341,5 +324,5 @@ pub(crate) fn record_return_clause(
     })?;
     // The names are those of the creating session, even with `SET search_path`.
     let function = &Function { search_path: None, ..function.clone() };
-    Interpreter::for_compilation(environment, function)?.record_bindings(query)
+    Interpreter::for_function(environment, function).record_bindings(query)
 }

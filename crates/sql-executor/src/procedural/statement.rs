@@ -9,7 +9,10 @@ use celldb_sql_parser::{parse_query, parse_statements};
 use celldb_sql_types::{SqlResult, Type, Value, sql_error};
 
 use super::Interpreter;
-use super::compilation::{Compiled, create_utility_error, is_data_statement, remove_position};
+use super::activation::Activation;
+use super::compilation::{
+    Compiled, Prepared, create_utility_error, is_data_statement, remove_position,
+};
 use super::frame::Frame;
 use crate::RowSink;
 use crate::environment::Environment;
@@ -23,7 +26,7 @@ pub(super) struct Outcome {
     pub rows: Vec<Vec<Value>>,
     pub row_count: u64,
     pub is_query: bool,
-    fields: Arc<[ResultColumn]>,
+
     /// The query of [`RowLimit::Cursor`], whose rows have yet to be fetched.
     pub query: Option<SuspendedQuery>,
 }
@@ -86,7 +89,7 @@ impl Interpreter<'_> {
         parameters: &[Value],
         row_limit: RowLimit,
     ) -> SqlResult<Outcome> {
-        let Compiled { statement, columns, fields, tables, .. } = compiled;
+        let Compiled { statement, columns, tables, .. } = compiled;
         let (environment, is_query) = (&self.create_environment(), !statement.writes_rows());
         if !is_query || compiled.locks_rows {
             let command = "a statement that writes or locks rows";
@@ -102,8 +105,8 @@ impl Interpreter<'_> {
             }
             _ => (None, statement.run(parameters, environment, &mut sink)?),
         };
-        let (columns, fields) = (Arc::clone(columns), Arc::clone(fields));
-        Ok(Outcome { columns, rows: sink.rows.into_rows(), row_count, is_query, fields, query })
+        let columns = Arc::clone(columns);
+        Ok(Outcome { columns, rows: sink.rows.into_rows(), row_count, is_query, query })
     }
 
     pub(super) fn run_embedded(
@@ -114,7 +117,35 @@ impl Interpreter<'_> {
         if !is_data_statement(&embedded.statement) {
             return self.run_utility(&embedded.statement);
         }
-        self.run_compiled(&*self.find_or_compile(embedded)?, &self.frame.values, row_limit)
+        let compiled = Arc::clone(&self.prepare_statement(embedded)?.compiled);
+        match self.evaluate_directly(embedded)? {
+            Some((value, _)) => {
+                let (columns, rows) = (Arc::clone(&compiled.columns), vec![vec![value]]);
+                Ok(Outcome { columns, rows, row_count: 1, is_query: true, query: None })
+            }
+            None => self.run_compiled(&compiled, &self.frame.values, row_limit),
+        }
+    }
+
+    /// Returns the value and the type of a query that is a [`Compiled::expression`].
+    #[inline]
+    fn evaluate_directly(
+        &mut self,
+        query: &Embedded,
+    ) -> SqlResult<Option<(Value, TypeDescriptor)>> {
+        self.prepare_statement(query)?;
+        let Activation { prepared, frame, new_catalog, .. } = &mut *self.activation;
+        let Some(Prepared { compiled, registers, .. }) = &mut prepared[query.id] else {
+            return Ok(None);
+        };
+        let Some(expression) = &compiled.expression else { return Ok(None) };
+        let catalog = new_catalog.as_ref().unwrap_or(self.caller.catalog);
+        let value = expression.evaluate_in_place(
+            registers,
+            &mut frame.values,
+            &Environment { catalog, ..*self.caller },
+        )?;
+        Ok(Some((value, compiled.columns[0].get_type())))
     }
 
     pub(super) fn run_command(
@@ -181,18 +212,30 @@ impl Interpreter<'_> {
         let tag = crate::execute(&plan, &[], host, &mut Vec::new()).map_err(remove_position)?;
         let catalog = host.load_catalog()?.with_search_path(&host.get_search_path());
         let new_labels = &state.transaction_state.borrow().new_enum_labels;
-        self.new_catalog = Some(if new_labels.is_empty() {
+        let catalog = Some(if new_labels.is_empty() {
             catalog
         } else {
             Arc::new(catalog.restrict_enum_labels(new_labels))
         });
+        self.replace_catalog(catalog);
         self.check_row_shapes()?;
         Ok(Outcome { row_count: tag.row_count.unwrap_or_default(), ..Outcome::default() })
     }
 
     /// Returns the value and the type of an expression.
     pub(super) fn evaluate(&mut self, expression: &Embedded) -> SqlResult<(Value, TypeDescriptor)> {
-        self.evaluate_with_fields(expression).map(|(value, descriptor, _)| (value, descriptor))
+        if let Some(result) = self.evaluate_directly(expression)? {
+            return Ok(result);
+        }
+        let Outcome { columns, mut rows, row_count, .. } =
+            self.run_embedded(expression, RowLimit::Fetch(2))?;
+        let [column] = &*columns else {
+            return Err(sql_error!(SYNTAX_ERROR, "query returned {} columns", columns.len()));
+        };
+        if row_count > 1 {
+            return Err(sql_error!(CARDINALITY_VIOLATION, "query returned more than one row"));
+        }
+        Ok((rows.pop().and_then(|mut row| row.pop()).unwrap_or(Value::Null), column.get_type()))
     }
 
     /// Also returns the fields of a record, or none if they are unknown.
@@ -200,25 +243,8 @@ impl Interpreter<'_> {
         &mut self,
         expression: &Embedded,
     ) -> SqlResult<(Value, TypeDescriptor, Arc<[ResultColumn]>)> {
-        let compiled = self.find_or_compile(expression)?;
-        if let Some(expression) = &compiled.expression {
-            let value =
-                expression.evaluate_first(&self.frame.values, &self.create_environment())?;
-            return Ok((value, compiled.columns[0].get_type(), Arc::clone(&compiled.fields)));
-        }
-        let Outcome { columns, mut rows, row_count, fields, .. } =
-            self.run_compiled(&compiled, &self.frame.values, RowLimit::Fetch(2))?;
-        let [column] = &*columns else {
-            return Err(sql_error!(SYNTAX_ERROR, "query returned {} columns", columns.len()));
-        };
-        if row_count > 1 {
-            return Err(sql_error!(CARDINALITY_VIOLATION, "query returned more than one row"));
-        }
-        Ok((
-            rows.pop().and_then(|mut row| row.pop()).unwrap_or(Value::Null),
-            column.get_type(),
-            fields,
-        ))
+        let (value, descriptor) = self.evaluate(expression)?;
+        Ok((value, descriptor, Arc::clone(&self.prepare_statement(expression)?.compiled.fields)))
     }
 
     pub(super) fn evaluate_as(

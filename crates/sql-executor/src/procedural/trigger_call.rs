@@ -5,11 +5,26 @@ use std::sync::Arc;
 use celldb_sql_parser::ast::TriggerOperation;
 use celldb_sql_types::{SqlResult, Type, Value};
 
-use super::{Interpreter, ResultKind};
-use crate::ResultColumn;
-use crate::environment::Environment;
 use celldb_sql_binder::bind::Shape;
-use celldb_sql_catalog::{Column, Oid, Trigger};
+use celldb_sql_catalog::{Function, Oid, Table, Trigger};
+
+use super::activation::{CallKey, run_call};
+use super::{Interpreter, ResultKind};
+use crate::environment::Environment;
+
+/// These follow `old` and `new` in the frame.
+const SPECIAL_VARIABLES: [(&str, Type); 10] = [
+    ("tg_name", Type::Name),
+    ("tg_when", Type::Text),
+    ("tg_level", Type::Text),
+    ("tg_op", Type::Text),
+    ("tg_relid", Type::Oid),
+    ("tg_relname", Type::Name),
+    ("tg_table_name", Type::Name),
+    ("tg_table_schema", Type::Name),
+    ("tg_nargs", Type::Int4),
+    ("tg_argv", Type::TEXT_ARRAY),
+];
 
 /// One reason to fire a trigger. The rows are absent for a statement.
 #[derive(Clone, Copy)]
@@ -19,14 +34,59 @@ pub(crate) struct TriggerEvent<'a> {
     pub new_row: Option<&'a [Value]>,
 }
 
-impl Interpreter<'_> {
-    fn declare_rows(&mut self, table_id: Oid, columns: &Arc<[ResultColumn]>, event: &TriggerEvent) {
-        for (name, row) in [("old", &event.old_row), ("new", &event.new_row)] {
-            let index = self.frame.declare(
-                name,
-                Shape::Row { columns: Arc::clone(columns), relation_id: Some(table_id) },
-            );
-            self.frame.set_row(index, columns, row.map(<[_]>::to_vec));
+impl<'a> Interpreter<'a> {
+    pub(super) fn for_trigger(
+        caller: &'a Environment<'a>,
+        function: &Function,
+        table_id: Oid,
+    ) -> Self {
+        let mut interpreter = Self::from_attributes(caller, function, table_id);
+        interpreter.result_kind = ResultKind::Row;
+        interpreter.declare_rows(table_id);
+        // A name can also be written with Unicode escapes.
+        let text = function.body.text.to_ascii_lowercase();
+        for (name, data_type) in SPECIAL_VARIABLES {
+            if text.contains(name) || text.contains("u&") {
+                interpreter.frame.declare_value(name, data_type, Value::Null);
+            }
+        }
+        interpreter.frame.declare_found();
+        interpreter
+    }
+
+    fn declare_rows(&mut self, table_id: Oid) {
+        self.result_columns = self.caller.catalog.get_row_columns(table_id).into();
+        for name in ["old", "new"] {
+            let columns = Arc::clone(&self.result_columns);
+            self.frame.declare(name, Shape::Row { columns, relation_id: Some(table_id) });
+        }
+    }
+
+    fn assign_rows(&mut self, event: &TriggerEvent) {
+        for (index, row) in [event.old_row, event.new_row].into_iter().enumerate() {
+            self.frame.set_value(index, Value::Bool(row.is_none()));
+            let fields = self.frame.get_fields_mut(index).iter_mut();
+            fields.zip(row.unwrap_or_default()).for_each(|(field, value)| field.assign(value));
+        }
+    }
+
+    fn assign_special_variables(&mut self, trigger: &Trigger, table: &Table, event: &TriggerEvent) {
+        for index in 0..self.frame.variables.len() {
+            let value = match self.frame.variables[index].name.as_str() {
+                "tg_name" => trigger.name.as_str().into(),
+                "tg_when" => if trigger.is_before { "BEFORE" } else { "AFTER" }.into(),
+                "tg_level" => if trigger.is_per_row { "ROW" } else { "STATEMENT" }.into(),
+                "tg_op" => event.operation.get_keyword().into(),
+                "tg_relid" => Value::Int(table.id.into()),
+                "tg_relname" | "tg_table_name" => table.name.as_str().into(),
+                "tg_table_schema" => self.caller.catalog.get_schema_name(table.id).into(),
+                "tg_nargs" => Value::Int(trigger.arguments.len() as i64),
+                "tg_argv" if !trigger.arguments.is_empty() => Value::Array(
+                    trigger.arguments.iter().map(|text| text.as_str().into()).collect(),
+                ),
+                _ => continue,
+            };
+            self.frame.set_value(index, value);
         }
     }
 }
@@ -39,68 +99,17 @@ pub(crate) fn test_trigger_condition(
 ) -> SqlResult<bool> {
     let Some(condition) = &trigger.condition else { return Ok(true) };
     let Some(query) = condition.find_query() else { return Ok(true) };
-    let mut interpreter = Interpreter {
-        bindings: condition.bindings.clone(),
-        ..Interpreter::new(environment, &condition.tree, Some((trigger.id, trigger.table_id)))
+    let create = || {
+        let mut interpreter =
+            Interpreter::new(environment, &condition.tree, Some((trigger.id, trigger.table_id)));
+        interpreter.bindings = condition.bindings.clone();
+        interpreter.declare_rows(trigger.table_id);
+        interpreter
     };
-    interpreter.declare_rows(
-        trigger.table_id,
-        &environment.catalog.get_row_columns(trigger.table_id).into(),
-        event,
-    );
-    environment.state.procedural.enter_call(|| interpreter.test(query))
-}
-
-/// Returns an interpreter that has the variables of the trigger's function.
-pub(super) fn prepare_trigger_call<'a>(
-    trigger: &Trigger,
-    event: &TriggerEvent,
-    environment: &'a Environment<'a>,
-) -> SqlResult<Interpreter<'a>> {
-    let catalog = environment.catalog;
-    let (function, table) =
-        (catalog.get_function(trigger.function_id)?, catalog.get_table(trigger.table_id)?);
-    let columns: Arc<[_]> = catalog.get_row_columns(table.id).into();
-    let mut interpreter = Interpreter {
-        result_kind: ResultKind::Row,
-        result_columns: Arc::clone(&columns),
-        ..Interpreter::from_attributes(environment, function, table.id)
-    };
-    if trigger.is_before && table.columns.iter().any(Column::is_generated) {
-        // Generated columns are computed after the `BEFORE` triggers, so `NEW` has nulls in them.
-        let mut new_row = event.new_row.map(<[_]>::to_vec);
-        for (value, column) in new_row.iter_mut().flatten().zip(&table.columns) {
-            if column.is_generated() {
-                *value = Value::Null;
-            }
-        }
-        interpreter.declare_rows(
-            table.id,
-            &columns,
-            &TriggerEvent { new_row: new_row.as_deref(), ..*event },
-        );
-    } else {
-        interpreter.declare_rows(table.id, &columns, event);
-    }
-    let arguments = || trigger.arguments.iter().map(|argument| argument.as_str().into()).collect();
-    let variables: [(_, _, &dyn Fn() -> Value); _] = [
-        ("tg_name", Type::Name, &|| trigger.name.as_str().into()),
-        ("tg_when", Type::Text, &|| if trigger.is_before { "BEFORE" } else { "AFTER" }.into()),
-        ("tg_level", Type::Text, &|| if trigger.is_per_row { "ROW" } else { "STATEMENT" }.into()),
-        ("tg_op", Type::Text, &|| event.operation.get_keyword().into()),
-        ("tg_relid", Type::Oid, &|| Value::Int(table.id.into())),
-        ("tg_relname", Type::Name, &|| table.name.as_str().into()),
-        ("tg_table_name", Type::Name, &|| table.name.as_str().into()),
-        ("tg_table_schema", Type::Name, &|| catalog.get_schema_name(table.id).into()),
-        ("tg_nargs", Type::Int4, &|| Value::Int(trigger.arguments.len() as i64)),
-        ("tg_argv", Type::TEXT_ARRAY, &|| {
-            if trigger.arguments.is_empty() { Value::Null } else { Value::Array(arguments()) }
-        }),
-    ];
-    for (name, data_type, get_value) in variables {
-        interpreter.frame.declare_value(name, data_type, get_value());
-    }
-    Ok(interpreter)
+    run_call(CallKey::TriggerCondition(trigger.id), environment, create, |interpreter| {
+        interpreter.assign_rows(event);
+        interpreter.test(query)
+    })
 }
 
 /// Calls the trigger's function, and returns the row that it returns.
@@ -110,8 +119,19 @@ pub(crate) fn fire_trigger(
     environment: &Environment,
 ) -> SqlResult<Option<Vec<Value>>> {
     let function = environment.catalog.get_function(trigger.function_id)?;
-    let interpreter = prepare_trigger_call(trigger, event, environment)?;
-    let state = &environment.state.procedural;
-    let rows = state.enter_trigger(|| state.enter_call(|| interpreter.run_function(function)))?;
-    Ok(rows.into_rows().pop())
+    let table = environment.catalog.get_table(trigger.table_id)?;
+    let create = || Interpreter::for_trigger(environment, function, table.id);
+    run_call(CallKey::Trigger(trigger.id), environment, create, |interpreter| {
+        interpreter.assign_rows(event);
+        interpreter.assign_special_variables(trigger, table, event);
+        // Generated columns are computed after the `BEFORE` triggers, so `NEW` has nulls in them.
+        for (field, column) in interpreter.frame.get_fields_mut(1).iter_mut().zip(&table.columns) {
+            if trigger.is_before && column.is_generated() {
+                *field = Value::Null;
+            }
+        }
+        let rows =
+            environment.state.procedural.enter_trigger(|| interpreter.run_function(function));
+        Ok(rows?.into_rows().pop())
+    })
 }

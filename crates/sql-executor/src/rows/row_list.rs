@@ -70,12 +70,6 @@ impl RowList {
         &self.chunks[index / ROWS_PER_CHUNK][start..start + self.column_count]
     }
 
-    #[inline]
-    pub fn get_row_mut(&mut self, index: usize) -> &mut [Value] {
-        let start = index % ROWS_PER_CHUNK * self.column_count;
-        &mut self.chunks[index / ROWS_PER_CHUNK][start..start + self.column_count]
-    }
-
     pub fn clear(&mut self) {
         if self.budget.is_large() {
             drop_in_background(std::mem::take(&mut self.chunks));

@@ -29,6 +29,7 @@ impl CompiledExpressions {
     ) -> SqlResult<Self> {
         let plan = plan_expressions(expressions, table, catalog)?;
         let mut compiler = Compiler::new(&plan.definitions, catalog);
+        compiler.hoisted_volatility = None;
         let mut builder = compiler.create_builder();
         let results = builder.add_values(&plan.expressions);
         Ok(Self { program: builder.finish(), results, shared: compiler.finish()? })
@@ -51,6 +52,27 @@ impl CompiledExpressions {
         environment: &Environment,
     ) -> SqlResult<Value> {
         Ok(self.run_program(&[], parameters, environment)?.0.swap_remove(self.results.start))
+    }
+
+    /// Like [`evaluate_first`](Self::evaluate_first), but copies no parameter, and keeps its registers in
+    /// `saved_file` for the next call.
+    #[inline]
+    pub fn evaluate_in_place(
+        &self,
+        saved_file: &mut Option<RegisterFile>,
+        parameters: &mut [Value],
+        environment: &Environment,
+    ) -> SqlResult<Value> {
+        let (layout, shared) = (&self.shared.layout, &self.shared.create_state());
+        let registers = &mut saved_file.get_or_insert_with(|| layout.create_constant_file()).0[..];
+        layout.swap_parameters(registers, parameters);
+        let result = self.program.run(registers, &Execution { environment: *environment, shared });
+        let result = result.map(|()| registers[self.results.start].copy());
+        layout.swap_parameters(registers, parameters);
+        if shared.register_memory.has_large_values() {
+            *saved_file = None;
+        }
+        result
     }
 
     fn run_program(

@@ -1,7 +1,7 @@
 //! A physical plan in executable form, and one execution of it.
 
 use celldb_sql_planner::plan::{NodeKind, PhysicalPlan, PlanNode, Scalar, ScalarKind, WriteAction};
-use celldb_sql_types::{SqlResult, Value};
+use celldb_sql_types::{SqlResult, Value, Volatility};
 use celldb_transaction::{Command, CommandKind};
 
 use super::DataStatement;
@@ -57,7 +57,10 @@ impl CompiledPlan {
         }
         let mut compiler = Compiler::new(&plan.definitions, &statement.catalog);
         compiler.schemas.clone_from(&statement.schemas);
-        (compiler.has_fixed_settings, compiler.profile) = (!changes_settings, profile);
+        compiler.profile = profile;
+        if !changes_settings {
+            compiler.hoisted_volatility = Some(Volatility::Stable);
+        }
         let first_register = compiler.layout.allocate(plan.columns.len());
         let mut result = ResultRow { first_register, copies: Vec::new(), swaps: Vec::new() };
         for (index, slot) in plan.columns.iter().enumerate() {

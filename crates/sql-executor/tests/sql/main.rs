@@ -3,4 +3,5 @@
 mod conformance;
 mod operators;
 mod portals;
+mod repeated_calls;
 mod resources;

@@ -62,3 +62,12 @@ fn merges_the_slices_of_a_large_sort() {
         FROM (SELECT i * 7919 % 100003 k FROM generate_series(0, 100002) i) s) t";
     assert_eq!(TestSession::new("").query_rows(query), ["0"]);
 }
+
+#[test]
+fn limits_the_copies_of_a_large_value() {
+    let query = format!("SELECT num_nulls({}) FROM repeat('x', 30000000) t", ["t"; 90].join(", "));
+    assert_eq!(
+        TestSession::new("").run_sql(&query).unwrap_err().state,
+        SqlState::PROGRAM_LIMIT_EXCEEDED
+    );
+}

@@ -1,0 +1,107 @@
+//! The state of a call. It is kept for the next call, which then declares and looks up nothing again.
+
+use std::cell::RefCell;
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+
+use celldb_sql_catalog::{Bindings, Catalog, Oid, ResultColumn, TypeDescriptor};
+use celldb_sql_parser::ast::procedural::NamePriority;
+use celldb_sql_types::{SqlError, SqlResult, Value};
+
+use super::compilation::Prepared;
+use super::frame::Frame;
+use super::{BodyKey, FunctionStatementCache, Interpreter, ResultKind};
+use crate::environment::Environment;
+use crate::rows::RowBuffer;
+
+const MAX_IDLE_COUNT: usize = 16;
+
+pub(super) struct Activation {
+    /// Replaces the caller's catalog in a function with `SET search_path`, and once `DO` has
+    /// changed the schema.
+    pub new_catalog: Option<Arc<Catalog>>,
+    /// Identifies the body in the node's statement cache. `DO` has a cache of its own.
+    pub cache_key: Option<BodyKey>,
+    pub own_statements: FunctionStatementCache,
+    /// By the id of the statement.
+    pub prepared: Vec<Option<Prepared>>,
+    pub name_priority: NamePriority,
+    /// See [`StoredBody::bindings`](celldb_sql_catalog::StoredBody::bindings).
+    pub bindings: Option<Arc<Bindings>>,
+    pub is_volatile: bool,
+    pub frame: Frame,
+    pub result_kind: ResultKind,
+    pub result_columns: Arc<[ResultColumn]>,
+    /// The indexes in `frame` of the input parameters.
+    pub input_indexes: Vec<usize>,
+    /// For each parameter that is a row: its index, that of the variable with its fields, and its relation.
+    pub row_parameters: Vec<(usize, usize, Oid)>,
+    /// The indexes in `frame` of the output parameters.
+    pub output_indexes: Vec<usize>,
+    pub returns_set: bool,
+    pub is_sql: bool,
+    pub result_rows: RowBuffer,
+    /// The value of `RETURN`, which is converted outside the body's handlers.
+    pub returned_value: Option<(Value, TypeDescriptor)>,
+    pub row_count: u64,
+    /// The error that the innermost running handler has caught.
+    pub caught_error: Option<SqlError>,
+}
+
+/// The activations of finished calls, most recent last.
+#[derive(Default)]
+pub(super) struct IdleActivations(RefCell<Vec<IdleActivation>>);
+
+/// The catalog is that of the caller.
+type IdleActivation = (CallKey, Arc<Catalog>, Box<Activation>);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CallKey {
+    Function(Oid),
+    Trigger(Oid),
+    TriggerCondition(Oid),
+}
+
+impl Deref for Interpreter<'_> {
+    type Target = Activation;
+
+    fn deref(&self) -> &Activation {
+        &self.activation
+    }
+}
+
+impl DerefMut for Interpreter<'_> {
+    fn deref_mut(&mut self) -> &mut Activation {
+        &mut self.activation
+    }
+}
+
+/// Calls `run` with an interpreter from `create`, or from an earlier call with `key`. The variables that
+/// `create` declares are null.
+pub(super) fn run_call<'a, T>(
+    key: CallKey,
+    caller: &'a Environment<'a>,
+    create: impl FnOnce() -> Interpreter<'a>,
+    run: impl FnOnce(&mut Interpreter<'a>) -> SqlResult<T>,
+) -> SqlResult<T> {
+    let state = &caller.state.procedural;
+    let idle = &state.idle_activations.0;
+    let index = idle
+        .borrow()
+        .iter()
+        .rposition(|entry| entry.0 == key && Arc::ptr_eq(&entry.1, caller.catalog));
+    let (_, catalog, activation) = match index {
+        Some(index) => idle.borrow_mut().remove(index),
+        None => (key, Arc::clone(caller.catalog), create().activation),
+    };
+    let mut interpreter = Interpreter { caller, activation };
+    let result = state.enter_call(|| run(&mut interpreter))?;
+    interpreter.frame.clear_values();
+    interpreter.row_count = 0;
+    let mut idle = idle.borrow_mut();
+    if idle.len() == MAX_IDLE_COUNT {
+        idle.remove(0);
+    }
+    idle.push((key, catalog, interpreter.activation));
+    Ok(result)
+}
