@@ -94,8 +94,11 @@ struct StandardConstraint<'a> {
     are_nulls_equal: bool,
 }
 
-fn get_standard_constraints(catalog: &Catalog) -> impl Iterator<Item = StandardConstraint<'_>> {
-    let declared_constraints = catalog.get_constraints().map(|(table, constraint)| {
+fn get_standard_constraints<'a>(
+    objects: &'a Catalog,
+    catalog: &'a Catalog,
+) -> impl Iterator<Item = StandardConstraint<'a>> {
+    let declared_constraints = objects.get_constraints().map(|(table, constraint)| {
         let (kind, check_clause) = match constraint {
             Constraint::Key(index, _) if index.is_primary_key() => ("PRIMARY KEY", None),
             Constraint::Key(..) => ("UNIQUE", None),
@@ -110,7 +113,7 @@ fn get_standard_constraints(catalog: &Catalog) -> impl Iterator<Item = StandardC
             kind,
             deferral, check_clause, are_nulls_equal: matches!(constraint, Constraint::Key(index, _) if index.options.are_nulls_equal), }
     });
-    declared_constraints.chain(catalog.get_tables().flat_map(move |table| {
+    declared_constraints.chain(objects.get_tables().flat_map(move |table| {
         table.columns.iter().filter(|column| column.is_not_null).map(move |column| {
             StandardConstraint {
                 table,
@@ -289,7 +292,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         cycle_option: Varchar = format_flag(sequence.is_cyclic),
     }),
     define_relation!(Information "table_constraints" 13411 |catalog, host| @selection by (table_name)
-        for constraint in get_standard_constraints(selection.objects) => {
+        for constraint in get_standard_constraints(selection.objects, catalog) => {
         constraint_catalog: Name = host.get_database_name(),
         constraint_schema: Name = catalog.get_schema_name(constraint.table.id),
         constraint_name: Name = constraint.name,
@@ -304,7 +307,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         nulls_distinct: Varchar = (constraint.kind == "UNIQUE").then_some(format_flag(!constraint.are_nulls_equal)),
     }),
     define_relation!(Information "check_constraints" 13260 |catalog, host|
-    for constraint in get_standard_constraints(catalog).filter(|c| c.check_clause.is_some()) => {
+    for constraint in get_standard_constraints(catalog, catalog)
+            .filter(|c| c.check_clause.is_some()) => {
         constraint_catalog: Name = host.get_database_name(),
         constraint_schema: Name = catalog.get_schema_name(constraint.table.id),
         constraint_name: Name = constraint.name,

@@ -31,6 +31,12 @@ impl Clone for Expr {
 /// Expressions that compute the same value are equal, whatever their `nominal_oid`.
 impl PartialEq for Expr {
     fn eq(&self, other: &Self) -> bool {
+        if let ExprKind::AnyRow { id, test, query } = &self.kind
+            && let ExprKind::AnyRow { id: other_id, test: other_test, query: other_query } =
+                &other.kind
+        {
+            return query == other_query && **test == other_test.replace_source(*other_id, *id);
+        }
         (self.data_type, self.type_modifier, &self.kind)
             == (other.data_type, other.type_modifier, &other.kind)
     }

@@ -102,7 +102,44 @@ impl<'a> Node<'a> {
     }
 }
 
+impl NodeMut<'_> {
+    fn renumber_sources(self, new_ids: &HashMap<SourceId, SourceId>) {
+        let renumber = |id: &mut SourceId| *id = *new_ids.get(id).unwrap_or(id);
+        match self {
+            Self::Query(Query { common_tables, body, .. }) => {
+                common_tables.iter_mut().for_each(|table| renumber(&mut table.id));
+                if let QueryBody::RecursiveUnion { table_id, .. } = body {
+                    renumber(table_id);
+                } else if let QueryBody::Select(select) = body {
+                    select.locks.iter_mut().for_each(|lock| renumber(&mut lock.source));
+                }
+            }
+            Self::Item(
+                FromItem::CommonTable { id, common_table_id }
+                | FromItem::WorkingTable { id, common_table_id },
+            ) => {
+                [id, common_table_id].into_iter().for_each(renumber);
+            }
+            Self::Item(
+                FromItem::Table { id, .. }
+                | FromItem::Subquery { id, .. }
+                | FromItem::Function { id, .. },
+            )
+            | Self::Expr(Expr { kind: ExprKind::AnyRow { id, .. }, .. }) => renumber(id),
+            Self::Expr(Expr { kind: ExprKind::Column(column), .. }) => renumber(&mut column.source),
+            Self::Item(FromItem::Join(_)) | Self::Expr(_) => {}
+        }
+    }
+}
+
 impl Expr {
+    /// Returns a copy that reads the source `new_id` in place of `old_id`.
+    pub(super) fn replace_source(&self, old_id: SourceId, new_id: SourceId) -> Self {
+        let (mut copy, new_ids) = (self.clone(), HashMap::from([(old_id, new_id)]));
+        copy.walk_mut(&mut |node| node.renumber_sources(&new_ids));
+        copy
+    }
+
     /// Calls `visitor` with every node, those of subqueries included.
     pub fn visit<'a>(&'a self, visitor: &mut dyn FnMut(&'a Expr)) {
         self.walk(&mut |node| node.as_expr().into_iter().for_each(&mut *visitor));
@@ -151,36 +188,6 @@ impl Query {
         });
         ids
     }
-
-    fn renumber_sources(&mut self, new_ids: &HashMap<SourceId, SourceId>) {
-        let renumber = |id: &mut SourceId| *id = *new_ids.get(id).unwrap_or(id);
-        self.walk_mut(&mut |node| match node {
-            NodeMut::Query(Query { common_tables, body, .. }) => {
-                common_tables.iter_mut().for_each(|table| renumber(&mut table.id));
-                if let QueryBody::RecursiveUnion { table_id, .. } = body {
-                    renumber(table_id);
-                } else if let QueryBody::Select(select) = body {
-                    select.locks.iter_mut().for_each(|lock| renumber(&mut lock.source));
-                }
-            }
-            NodeMut::Item(
-                FromItem::CommonTable { id, common_table_id }
-                | FromItem::WorkingTable { id, common_table_id },
-            ) => {
-                [id, common_table_id].into_iter().for_each(renumber);
-            }
-            NodeMut::Item(
-                FromItem::Table { id, .. }
-                | FromItem::Subquery { id, .. }
-                | FromItem::Function { id, .. },
-            )
-            | NodeMut::Expr(Expr { kind: ExprKind::AnyRow { id, .. }, .. }) => renumber(id),
-            NodeMut::Expr(Expr { kind: ExprKind::Column(column), .. }) => {
-                renumber(&mut column.source)
-            }
-            NodeMut::Item(FromItem::Join(_)) | NodeMut::Expr(_) => {}
-        });
-    }
 }
 
 impl PartialEq for Query {
@@ -195,7 +202,8 @@ impl PartialEq for Query {
             return own_ids == other_ids && is_identical(other);
         }
         let mut other = other.clone();
-        other.renumber_sources(&other_ids.into_iter().zip(own_ids).collect());
+        let new_ids = other_ids.into_iter().zip(own_ids).collect();
+        other.walk_mut(&mut |node| node.renumber_sources(&new_ids));
         is_identical(&other)
     }
 }

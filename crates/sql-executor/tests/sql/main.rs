@@ -1,5 +1,6 @@
 //! Tests of the binder, the planner and the executor together, on a database in memory.
 
+mod binding;
 mod conformance;
 mod operators;
 mod portals;

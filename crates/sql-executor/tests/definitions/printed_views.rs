@@ -1,0 +1,186 @@
+//! The printed definition of a view has the meaning of the view.
+
+use celldb_sql_executor::testing::TestSession;
+
+#[test]
+fn prints_no_schema_before_the_alias_of_a_renamed_table() {
+    let mut session = TestSession::new(
+        "CREATE TABLE orders (id int);
+         CREATE VIEW order_ids AS SELECT public.orders.id FROM public.orders;
+         ALTER TABLE orders RENAME TO purchases",
+    );
+    let definition = session.run_sql("SELECT pg_get_viewdef('order_ids')").unwrap().concat();
+    session.run_sql(&definition).unwrap();
+}
+
+const NAMESAKE_SCHEMA: &str = "
+    CREATE SCHEMA archive;
+    CREATE TABLE public.invoice (id int, note text);
+    CREATE TABLE archive.invoice (id int, note text);
+    CREATE VIEW alias_column AS SELECT 1 AS relation_1;
+    INSERT INTO public.invoice VALUES (1, 'a'), (2, 'b'), (3, 'c');
+    INSERT INTO archive.invoice VALUES (1, 'a'), (4, 'd')";
+
+#[test]
+fn prints_an_equivalent_view_over_two_relations_of_one_name() {
+    let conditions = [
+        "NOT EXISTS (SELECT FROM archive.invoice WHERE archive.invoice.id = public.invoice.id)",
+        "EXISTS (SELECT FROM archive.invoice WHERE id = public.invoice.id) OR invoice.id = 3",
+        "EXISTS (SELECT FROM archive.invoice AS invoice WHERE invoice.id = public.invoice.id)",
+        "EXISTS (SELECT FROM archive.invoice relation_1, (SELECT 2 AS id) invoice
+            WHERE relation_1.id + invoice.id = public.invoice.id)",
+        "(2, 'b') IN (SELECT public.invoice.* FROM archive.invoice)",
+        "EXISTS (SELECT FROM archive.invoice WHERE (public.invoice.*).id = (invoice.*).id)",
+        "EXISTS (SELECT FROM archive.invoice WHERE to_json(public.invoice.*) ->> 'id' = id::text)",
+        "EXISTS (SELECT FROM archive.invoice WHERE id = public.invoice.id AND EXISTS
+            (SELECT * FROM public.invoice WHERE invoice.id = archive.invoice.id + 1))",
+        "id IN (SELECT archive.invoice.id FROM archive.invoice)",
+    ];
+    for condition in conditions {
+        check_printed_view(&format!(
+            "SELECT public.invoice.*, id AS key FROM public.invoice WHERE {condition}"
+        ));
+    }
+}
+
+/// Checks that a view of `query` equals its printed definition after each of several schema changes.
+/// Returns those definitions.
+fn check_printed_view(query: &str) -> Vec<String> {
+    let changes = [
+        "SELECT 1",
+        "ALTER TABLE public.invoice RENAME note TO remark",
+        "ALTER TABLE archive.invoice RENAME id TO number",
+        "ALTER TABLE public.invoice RENAME TO bill",
+        "ALTER TABLE archive.invoice RENAME TO bill",
+        "ALTER TABLE public.invoice ADD amount int",
+    ];
+    let check_change = |change| {
+        let mut session = TestSession::new(&format!(
+            "{NAMESAKE_SCHEMA}; CREATE VIEW selected AS {query}; {change}"
+        ));
+        let definition = session.run_sql("SELECT pg_get_viewdef('selected')").unwrap().concat();
+        session.run_sql(&format!("CREATE VIEW copied AS {definition}")).expect(&definition);
+        let expected = session.run_sql("SELECT * FROM selected ORDER BY 1").unwrap();
+        let actual = session.run_sql("SELECT * FROM copied ORDER BY 1").unwrap();
+        assert_eq!(actual, expected, "{change}: {definition}");
+        let failures = session.run_sql("SELECT unnest(celldb_check_definitions())").unwrap();
+        assert!(failures.is_empty(), "{change}: {failures:?}");
+        definition
+    };
+    changes.map(check_change).to_vec()
+}
+
+const SHADOWING_CONDITION: &str =
+    "NOT EXISTS (SELECT FROM archive.invoice WHERE id = public.invoice.id)";
+
+#[test]
+fn prints_the_fresh_alias_in_a_locking_clause() {
+    for strength in ["UPDATE", "NO KEY UPDATE", "SHARE", "KEY SHARE"] {
+        let definitions = check_printed_view(&format!(
+            "SELECT invoice.id FROM public.invoice, archive.invoice other WHERE NOT EXISTS
+                 (SELECT FROM archive.invoice WHERE id = public.invoice.id FOR SHARE OF invoice)
+             FOR {strength} OF other, invoice NOWAIT"
+        ));
+        for definition in definitions {
+            assert!(definition.contains("FOR SHARE OF invoice)"), "{definition}");
+        }
+    }
+}
+
+#[test]
+fn prints_the_fresh_alias_in_a_whole_row_reference() {
+    let outputs = [
+        "to_jsonb(invoice)",
+        "(invoice).note",
+        "invoice IS NULL",
+        "invoice = invoice",
+        "count(invoice)",
+        "invoice::text AS whole_row",
+        "invoice::text",
+        "(SELECT invoice::text FROM alias_column)",
+    ];
+    for output in outputs {
+        check_printed_view(&format!(
+            "SELECT {output} FROM public.invoice WHERE {SHADOWING_CONDITION}"
+        ));
+    }
+}
+
+#[test]
+fn prints_a_whole_row_output_that_another_clause_repeats() {
+    let outputs = [
+        "invoice::text",
+        "(invoice.*)::text",
+        "CAST(invoice AS text)",
+        "CASE WHEN invoice IS NULL THEN 'none' ELSE invoice::text END",
+    ];
+    for output in outputs {
+        let source = format!("FROM public.invoice WHERE {SHADOWING_CONDITION}");
+        check_printed_view(&format!("SELECT DISTINCT {output} {source} ORDER BY {output}"));
+        check_printed_view(&format!("SELECT DISTINCT ON ({output}) {output} {source} ORDER BY 1"));
+        check_printed_view(&format!("SELECT {output} {source} GROUP BY {output} ORDER BY invoice"));
+    }
+}
+
+#[test]
+fn prints_a_whole_row_output_that_is_also_a_group_key() {
+    check_printed_view(&format!(
+        "SELECT invoice::text FROM public.invoice WHERE {SHADOWING_CONDITION} GROUP BY invoice::text"
+    ));
+}
+
+#[test]
+fn keeps_the_output_name_of_a_whole_row_with_a_fresh_alias() {
+    for output in ["invoice::text", "(invoice.*)::text", "(SELECT invoice::text)", "invoice"] {
+        check_printed_view(&format!(
+            "SELECT source.invoice::text FROM (SELECT {output} FROM public.invoice
+             WHERE {SHADOWING_CONDITION} ORDER BY invoice DESC LIMIT 1) source"
+        ));
+    }
+}
+
+#[test]
+fn reports_a_view_whose_system_relation_reference_cannot_be_printed() {
+    let mut session = TestSession::new(
+        "CREATE TABLE invoice (id int);
+         CREATE VIEW selected AS SELECT relname::text FROM pg_catalog.pg_class WHERE EXISTS
+             (SELECT FROM invoice, invoice pg_class WHERE pg_catalog.pg_class.relname = 'invoice')",
+    );
+    let query = "SELECT unnest(celldb_check_definitions())";
+    assert!(session.run_sql(query).unwrap().is_empty());
+    session.run_sql("ALTER TABLE invoice RENAME TO bill").unwrap();
+    let message = session.run_sql(query).unwrap().concat();
+    assert!(message.contains("selected") && message.contains("another FROM item"), "{message}");
+}
+
+#[test]
+fn keeps_row_values_when_their_type_changes() {
+    let values = [
+        "'(1,2,3)'::triples",
+        "ROW(get_one(), 2, 3)::triples",
+        "CAST((1, 2, 3) AS triples)",
+        "pass_row((1, 2, 3))",
+        "pass_row('(1,2,3)')",
+    ];
+    for value in values {
+        let mut session = TestSession::new(&format!(
+            "CREATE TABLE triples (a int, b int, c int);
+             CREATE FUNCTION get_one() RETURNS int RETURN 1;
+             CREATE FUNCTION pass_row(triples) RETURNS triples LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+             CREATE VIEW selected AS SELECT ({value}).b, ({value})::text AS whole"
+        ));
+        for (action, expected) in [
+            ("ADD d text", "2,(1,2,3,)"),
+            ("DROP a", "2,(2,3,)"),
+            ("DROP c", "2,(2,)"),
+            ("DROP d", "2,(2)"),
+        ] {
+            session.query_rows(&format!("ALTER TABLE triples {action}"));
+            assert_eq!(session.query_rows("TABLE selected"), [expected], "{value}");
+            let definition = session.query_rows("SELECT pg_get_viewdef('selected')").concat();
+            assert_eq!(session.query_rows(&definition), [expected], "{definition}");
+        }
+        let error = session.run_sql("ALTER TABLE triples DROP b").unwrap_err();
+        assert_eq!(error.state.as_str(), "2BP01");
+    }
+}
