@@ -61,6 +61,11 @@ pub(crate) trait Operator {
     /// Makes the next fetch start again, with the outer slots as they are then.
     fn reset(&mut self);
 
+    /// Returns the total number of rows that the filter of a scan has rejected.
+    fn count_rejected_rows(&self) -> u64 {
+        0
+    }
+
     /// Returns whether a start may have to fetch pages that `prefetch_starts` can request.
     fn may_block(&self) -> bool {
         false

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Instant;
 
 use celldb_sql_planner::NodeCounters;
-use celldb_sql_planner::plan::{NodeKind, PlanNode};
+use celldb_sql_planner::plan::PlanNode;
 use celldb_sql_types::{SqlResult, Value};
 use rustc_hash::FxHashMap;
 
@@ -17,7 +17,7 @@ pub(crate) struct Profile(FxHashMap<*const PlanNode, Arc<Mutex<NodeCounters>>>);
 
 struct CountingNode {
     input: BoxedNode,
-    is_scan: bool,
+
     counters: Arc<Mutex<NodeCounters>>,
 }
 
@@ -30,7 +30,7 @@ struct CountingOperator<'p> {
 impl Profile {
     pub(super) fn add_counters(&mut self, plan: &PlanNode, input: BoxedNode) -> BoxedNode {
         let counters = Arc::clone(self.0.entry(plan).or_default());
-        Box::new(CountingNode { input, is_scan: matches!(plan.kind, NodeKind::Scan(_)), counters })
+        Box::new(CountingNode { input, counters })
     }
 
     pub fn find_counters(&self, plan: &PlanNode) -> Option<NodeCounters> {
@@ -52,7 +52,7 @@ impl Node for CountingNode {
 impl Operator for CountingOperator<'_> {
     fn fetch_row(&mut self, registers: &mut [Value], execution: &Execution) -> SqlResult<bool> {
         let (old_pages, old_row_count) =
-            (execution.host.count_page_reads(), execution.shared.read_row_count.get());
+            (execution.host.count_page_reads(), self.input.count_rejected_rows());
         let start_time = Instant::now();
         let has_row = self.input.fetch_row(registers, execution)?;
         let (duration, pages) = (start_time.elapsed(), execution.host.count_page_reads());
@@ -61,10 +61,7 @@ impl Operator for CountingOperator<'_> {
             counters.start_count += 1;
             counters.first_row_time += duration;
         }
-        if self.node.is_scan {
-            counters.rejected_row_count += (execution.shared.read_row_count.get() - old_row_count)
-                .saturating_sub(has_row.into());
-        }
+        counters.rejected_row_count += self.input.count_rejected_rows() - old_row_count;
         counters.row_count += u64::from(has_row);
         counters.total_time += duration;
         counters.cached_page_count += pages.cached_count - old_pages.cached_count;

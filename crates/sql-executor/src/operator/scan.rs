@@ -31,6 +31,7 @@ struct Scan<'p> {
     /// Absent if there is only one range.
     queue: Option<Box<RangeQueue>>,
     phase: Phase,
+    rejected_row_count: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,7 +64,13 @@ impl Compiler<'_> {
 
 impl Node for ScanNode {
     fn create_operator(&self) -> BoxedOperator<'_> {
-        Box::new(Scan { node: self, cursor: None, queue: None, phase: Phase::Start })
+        Box::new(Scan {
+            node: self,
+            cursor: None,
+            queue: None,
+            phase: Phase::Start,
+            rejected_row_count: 0,
+        })
     }
 }
 
@@ -151,6 +158,7 @@ impl Operator for Scan<'_> {
                     if is_match {
                         return Ok(true);
                     }
+                    self.rejected_row_count += 1;
                 }
                 self.phase = Phase::BetweenRanges;
             }
@@ -163,6 +171,10 @@ impl Operator for Scan<'_> {
 
     fn reset(&mut self) {
         self.phase = Phase::Start;
+    }
+
+    fn count_rejected_rows(&self) -> u64 {
+        self.rejected_row_count
     }
 
     fn may_block(&self) -> bool {

@@ -10,9 +10,15 @@ use celldb_sql_planner::PlanOptions;
 use celldb_sql_types::{FIRST_USER_OID, SqlResult, parse_text};
 use serde_json::{Value as Json, json};
 
+/// The session crate implements these, so they are omitted.
+const SERVER_COMMANDS: [&str; 7] =
+    ["COPY", "DEALLOCATE", "DECLARE", "DISCARD", "EXECUTE", "FETCH", "PREPARE"];
+/// The starts of the statements whose answers depend on those commands, or on a server's session.
+const SERVER_STATEMENTS: &str = include_str!("server_statements.txt");
+
 struct Case {
     line_number: usize,
-    starts_section: bool,
+
     parameters: Option<Vec<Option<String>>>,
     expected: Json,
 }
@@ -35,20 +41,13 @@ fn list_files() -> Vec<PathBuf> {
 fn read_cases(path: &Path) -> Vec<Case> {
     let answers = std::fs::read_to_string(path.with_extension("sql.expected.jsonl")).unwrap();
     let mut answers = answers.lines().map(|line| serde_json::from_str(line).unwrap());
-    let (mut cases, mut parameters, mut starts_section) = (Vec::new(), None, false);
+    let (mut cases, mut parameters) = (Vec::new(), None);
     for (line_number, line) in (1..).zip(std::fs::read_to_string(path).unwrap().lines()) {
-        starts_section |= line.starts_with("-- kind: ");
         if let Some(values) = line.strip_prefix("-- parameters: ") {
             parameters = serde_json::from_str(values).unwrap();
         } else if !line.starts_with("--") && line.trim_end().ends_with(';') {
-            let (expected, starts_section) =
-                (answers.next().unwrap(), std::mem::take(&mut starts_section));
-            cases.push(Case {
-                line_number,
-                starts_section,
-                parameters: parameters.take(),
-                expected,
-            });
+            let expected = answers.next().unwrap();
+            cases.push(Case { line_number, parameters: parameters.take(), expected });
         }
     }
     assert_eq!(answers.next(), None, "{} has fewer statements than answers", path.display());
@@ -117,19 +116,18 @@ fn sort_unordered_rows(answer: &mut Json) {
     }
 }
 
-/// Returns the numbers of equal and of different answers. A statement that needs a server ends its section.
+/// Returns the numbers of equal and of different answers.
 pub fn check_file(path: &Path, session: &mut TestSession) -> (usize, usize) {
-    let (mut equal_count, mut different_count, mut is_skipping) = (0, 0, false);
+    let (mut equal_count, mut different_count) = (0, 0);
     for mut case in read_cases(path) {
-        if is_skipping && !case.starts_section {
+        let text = case.expected["sql"].as_str().unwrap();
+        if SERVER_COMMANDS.iter().any(|command| text.starts_with(command)) {
             continue;
         }
+        let entry = format!("{}: {text}", path.file_stem().unwrap().display());
         let mut actual = json!({"sql": case.expected["sql"]});
         let result = run_case(&case, session, &mut actual);
-        is_skipping =
-            result.as_ref().is_err_and(|error| error.message.contains("without a server"));
-        if is_skipping {
-            session.query_rows("ROLLBACK");
+        if SERVER_STATEMENTS.lines().any(|line| entry.starts_with(line)) {
             continue;
         }
         add_result(&result, session, &mut actual);
@@ -171,13 +169,11 @@ fn check_files(configure: fn(&mut TestSession)) {
 }
 
 #[test]
-#[ignore = "needs DDL and all modifications"]
 fn gives_recorded_answers() {
     check_files(|_| {});
 }
 
 #[test]
-#[ignore = "needs DDL and all modifications"]
 fn spills_without_changing_answers() {
     check_files(|session| {
         session.limit_memory(1);

@@ -97,13 +97,17 @@ impl<'p> FrameState<'p> {
     }
 
     /// Returns the rows of the frame, as three ranges. The last two are empty without an exclusion.
+    /// The result may end after `needed_count` rows.
     pub fn find_rows(
         &mut self,
         current_index: usize,
+        needed_count: usize,
         rows: &mut PartitionRows,
     ) -> SqlResult<[Range<usize>; 3]> {
-        let start = self.find_bound(false, current_index, rows)?;
-        let end = self.find_bound(true, current_index, rows)?.max(start);
+        let start = self.find_bound(false, current_index, usize::MAX, rows)?;
+        let is_contiguous = self.frame.exclusion == FrameExclusion::NoOthers;
+        let max_end = if is_contiguous { start.saturating_add(needed_count) } else { usize::MAX };
+        let end = self.find_bound(true, current_index, max_end, rows)?.max(start);
         let current_row = current_index..current_index + 1;
         let excluded = match self.frame.exclusion {
             FrameExclusion::NoOthers => return Ok([start..end, 0..0, 0..0]),
@@ -122,14 +126,16 @@ impl<'p> FrameState<'p> {
         &mut self,
         is_end: bool,
         current_index: usize,
+        max_index: usize,
         rows: &mut PartitionRows,
     ) -> SqlResult<usize> {
         let side = usize::from(is_end);
         let (marker, distance) =
             (&mut self.markers[side], self.distances[side].saturating_add(is_end.into()));
+        marker.max_index = Some(max_index);
         match (&self.frame.bounds[side], rows.node.range_key) {
             (Bound::PartitionStart, _) => Ok(0),
-            (Bound::PartitionEnd, _) => rows.count_rows(usize::MAX),
+            (Bound::PartitionEnd, _) => rows.count_rows(max_index),
             (&Bound::Offset { boundary_index: Some(boundary_index), .. }, Some(key)) => {
                 let context = &rows.execution.environment;
                 let row = rows.get_current_row(current_index)?;
@@ -160,9 +166,8 @@ impl<'p> FrameState<'p> {
                     None => key.is_nulls_first,
                 })
             }
-            _ if self.frame.unit == FrameUnit::Rows => {
-                rows.count_rows(current_index.saturating_add_signed(distance as isize))
-            }
+            _ if self.frame.unit == FrameUnit::Rows => rows
+                .count_rows(current_index.saturating_add_signed(distance as isize).min(max_index)),
             _ => marker.advance_to_group(current_index, distance, rows),
         }
     }

@@ -170,7 +170,8 @@ impl<'p> CallState<'p> {
                     ));
                 }
                 Some(number) => {
-                    let [first, second, third] = self.frame.find_rows(index, rows)?;
+                    let [first, second, third] =
+                        self.frame.find_rows(index, number as usize, rows)?;
                     self.read_argument(
                         first.chain(second).chain(third).nth(number as usize - 1),
                         rows,
@@ -178,7 +179,7 @@ impl<'p> CallState<'p> {
                 }
             },
             Function::LastValue => {
-                let [first, second, third] = self.frame.find_rows(index, rows)?;
+                let [first, second, third] = self.frame.find_rows(index, usize::MAX, rows)?;
                 self.read_argument(first.chain(second).chain(third).next_back(), rows)?
             }
             Function::Aggregate(kind) => self.compute_aggregate(kind, index, rows)?,
@@ -197,7 +198,7 @@ impl<'p> CallState<'p> {
         index: usize,
         rows: &mut PartitionRows,
     ) -> SqlResult<Value> {
-        let [first, second, third] = self.frame.find_rows(index, rows)?;
+        let [first, second, third] = self.frame.find_rows(index, usize::MAX, rows)?;
         let (is_contiguous, context) =
             (second.is_empty() && third.is_empty(), &rows.execution.environment);
         let (next_index, mut state) = self

@@ -175,6 +175,8 @@ impl WindowNode {
 #[derive(Default)]
 pub(super) struct Marker {
     index: usize,
+    /// The marker stops here, so that no later row is read for it.
+    pub max_index: Option<usize>,
     reader: SpoolReader,
 }
 
@@ -185,7 +187,8 @@ impl Marker {
         rows: &mut PartitionRows,
         is_passed: impl Fn(&[Value]) -> bool,
     ) -> SqlResult<usize> {
-        while rows.has_row(self.index)?
+        while self.max_index.is_none_or(|max_index| self.index < max_index)
+            && rows.has_row(self.index)?
             && is_passed(rows.spool.get_row(self.index, &mut self.reader)?)
         {
             self.index += 1;
