@@ -22,6 +22,7 @@ pub(crate) struct SharedNodes {
     pub common_tables: Box<[Option<CommonTableNode>]>,
 }
 
+#[derive(Default)]
 pub(crate) struct SharedState<'p> {
     subplans: Vec<Option<Box<dyn SubplanCall + 'p>>>,
     common_tables: Vec<Option<Box<dyn CommonTableRows + 'p>>>,
@@ -55,23 +56,16 @@ impl Compiler<'_> {
 }
 
 impl SharedNodes {
+    #[inline]
     pub fn create_state(&self) -> SharedState<'_> {
-        SharedState {
-            subplans: self
-                .subplans
-                .iter()
-                .map(|node| Some(node.as_ref()?.create_state()))
-                .collect(),
-            common_tables: self
-                .common_tables
-                .iter()
-                .map(|node| Some(node.as_ref()?.create_state()))
-                .collect(),
-            work_tables: WorkTables::default(),
-            register_memory: RegisterMemory::default(),
-            events: RefCell::default(),
-            read_row_count: Cell::new(0),
+        let mut state = SharedState::default();
+        for node in &self.subplans {
+            state.subplans.push(node.as_ref().map(SubplanNode::create_state));
         }
+        for node in &self.common_tables {
+            state.common_tables.push(node.as_ref().map(CommonTableNode::create_state));
+        }
+        state
     }
 }
 

@@ -2,7 +2,8 @@
 
 use celldb_btree::{Field, RecordReader, encode_record};
 use celldb_sql_types::{
-    Context, SqlResult, StoredValue, Timestamp, Type, Value, decode_storage, encode_storage,
+    Context, Numeric, SqlResult, StoredValue, Timestamp, Type, Value, decode_storage,
+    encode_storage,
 };
 use celldb_transaction::{Row, RowId, TableSchema};
 use smallvec::SmallVec;
@@ -83,6 +84,12 @@ pub(super) fn decode_field(
         }
         (Field::Integer(micros), Type::Timestamptz) => {
             output.overwrite(|| Ok(Value::Timestamptz(Timestamp(micros))))
+        }
+        (Field::Integer(integer), Type::Bool) => output.overwrite(|| Ok(Value::Bool(integer != 0))),
+        (Field::Text(text), Type::Numeric)
+            if let Some((coefficient, scale)) = Numeric::parse_scaled(text) =>
+        {
+            output.overwrite(|| Ok(Value::Numeric(Numeric::from_scaled(coefficient, scale))))
         }
         _ => decode_other_field(field, data_type, output, context),
     }

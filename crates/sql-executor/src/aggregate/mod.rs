@@ -6,14 +6,17 @@ use std::ops::Range;
 
 use celldb_sql_binder::routine::Routine;
 use celldb_sql_planner::plan::{AggregateCall, Callee, Scalar};
-use celldb_sql_types::{SqlError, SqlResult, Value};
+use celldb_sql_types::{SqlError, SqlResult, Type, Value};
 
 pub(crate) use self::state::{AggregateKind, AggregateState};
 use crate::compiler::Compiler;
 use crate::execution::Execution;
 use crate::expression::{Program, ProgramBuilder};
 use crate::registers::Register;
-use crate::rows::{OrderKey, Sorter, compare_rows};
+use crate::rows::{KeyTable, OrderKey, Sorter, compare_rows};
+
+/// A smaller group is not worth a hash table.
+const MIN_HASHED_DISTINCT_BYTES: usize = 4096;
 
 /// The aggregates of one operator.
 pub(crate) struct Aggregates {
@@ -29,10 +32,11 @@ struct Call {
     filter: Option<Register>,
     /// The arguments, followed by the other sort keys.
     columns: Range<Register>,
-    argument_count: usize,
+
     /// Empty unless the call has `DISTINCT`, `ORDER BY` or `WITHIN GROUP`.
     keys: Vec<OrderKey>,
     is_distinct: bool,
+    argument_types: Box<[Type]>,
     output: Register,
 }
 
@@ -40,7 +44,13 @@ struct Call {
 pub(crate) enum CallState<'p> {
     Running(AggregateState),
     /// The rows so far. They are aggregated at the end of the group.
-    Sorting(Option<Box<Sorter<'p>>>),
+    Sorting(Option<Box<SortedInput<'p>>>),
+}
+
+pub(crate) struct SortedInput<'p> {
+    sorter: Sorter<'p>,
+    /// With `DISTINCT`, some of the sorter's rows. Their duplicates need not be sorted.
+    seen_rows: KeyTable<'p>,
 }
 
 pub(crate) fn find_aggregate_kind(callee: &Callee) -> SqlResult<AggregateKind> {
@@ -79,21 +89,43 @@ impl Call {
             kind: find_aggregate_kind(&call.callee)?,
             filter,
             columns: builder.add_guarded(filter, |builder| builder.add_values(columns)),
-            argument_count: call.arguments.len(),
+            argument_types: call.arguments.iter().map(|argument| argument.data_type).collect(),
             keys,
             is_distinct: call.is_distinct,
             output: call.output.get_index(),
         })
     }
 
+    fn add_sorted_row<'p>(
+        &'p self,
+        input: &mut Option<Box<SortedInput<'p>>>,
+        row: &[Value],
+        execution: &Execution,
+    ) -> SqlResult<()> {
+        let space = execution.get_space();
+        let SortedInput { sorter, seen_rows } = &mut **input.get_or_insert_with(|| {
+            let sorter = Sorter::new(row.len(), &self.keys, usize::MAX, space);
+            Box::new(SortedInput { sorter, seen_rows: KeyTable::new(&self.argument_types) })
+        });
+        if self.is_distinct && sorter.get_byte_count() > MIN_HASHED_DISTINCT_BYTES {
+            if seen_rows.get_byte_count() > space.get_memory_limit() / 4 {
+                seen_rows.clear();
+            }
+            if !seen_rows.add(row[..self.argument_types.len()].iter())? {
+                return Ok(());
+            }
+        }
+        sorter.push(|index| &row[index], &execution.environment)
+    }
+
     fn aggregate_sorted_rows(
         &self,
-        sorter: Option<Box<Sorter>>,
+        input: Option<Box<SortedInput>>,
         execution: &Execution,
     ) -> SqlResult<Value> {
         let (mut state, context) = (self.kind.create_state(), &execution.environment);
-        if let Some(sorter) = sorter {
-            let (mut rows, mut previous_row) = (sorter.finish(context)?, Vec::new());
+        if let Some(input) = input {
+            let (mut rows, mut previous_row) = (input.sorter.finish(context)?, Vec::new());
             while let Some(row) = rows.fetch_row(context)? {
                 if self.is_distinct {
                     if !previous_row.is_empty()
@@ -104,7 +136,7 @@ impl Call {
                     previous_row.resize(row.len(), Value::Null);
                     previous_row.iter_mut().zip(row).for_each(|(copy, value)| copy.assign(value));
                 }
-                self.kind.add_row(&mut state, &row[..self.argument_count], context)?;
+                self.kind.add_row(&mut state, &row[..self.argument_types.len()], context)?;
             }
         }
         self.kind.get_result(&mut state, context)
@@ -153,12 +185,7 @@ impl Aggregates {
             let row = &registers[call.columns.clone()];
             match state {
                 CallState::Running(state) => call.kind.add_row(state, row, context)?,
-                CallState::Sorting(sorter) => {
-                    let space = execution.get_space();
-                    let create_sorter =
-                        || Box::new(Sorter::new(row.len(), &call.keys, usize::MAX, space));
-                    sorter.get_or_insert_with(create_sorter).push(|index| &row[index], context)?;
-                }
+                CallState::Sorting(input) => call.add_sorted_row(input, row, execution)?,
             }
         }
         Ok(())
@@ -176,7 +203,7 @@ impl Aggregates {
                 CallState::Running(mut state) => {
                     call.kind.get_result(&mut state, &execution.environment)?
                 }
-                CallState::Sorting(sorter) => call.aggregate_sorted_rows(sorter, execution)?,
+                CallState::Sorting(input) => call.aggregate_sorted_rows(input, execution)?,
             };
         }
         Ok(())
@@ -188,7 +215,11 @@ impl CallState<'_> {
         match self {
             Self::Running(state) => state.get_heap_size(),
             Self::Sorting(None) => 0,
-            Self::Sorting(Some(sorter)) => 2 * size_of::<Sorter>() + sorter.get_byte_count(),
+            Self::Sorting(Some(input)) => {
+                2 * size_of::<SortedInput>()
+                    + input.sorter.get_byte_count()
+                    + input.seen_rows.get_byte_count()
+            }
         }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use celldb_sql_binder::routine::{Routine, internal};
 use celldb_sql_planner::plan::{Callee, Comparison, Scalar, ScalarKind, Subplan};
-use celldb_sql_types::{Type, Value, Volatility, count_steps};
+use celldb_sql_types::{NO_TYPMOD, Type, Value, Volatility, count_steps};
 
 use super::program::{Arithmetic, ArithmeticOperator, REJECT, Step, Test};
 use super::{Evaluation, Program};
@@ -223,6 +223,11 @@ impl<'a> ProgramBuilder<'a> {
             [operand] if is_cast_of_integer_to_numeric(&callee) => {
                 Step::IntegerToNumeric { source: self.add_value(operand), target }
             }
+            _ if let Routine::Function(function) | Routine::Operator(function) = callee.routine
+                && callee.get_result_type() != Type::RECORD_ARRAY =>
+            {
+                Step::CallFunction { function, arguments: self.add_values(arguments), target }
+            }
             _ => Step::Call { callee, arguments: self.add_values(arguments), target },
         };
         self.steps.push(step);
@@ -278,7 +283,7 @@ fn find_arithmetic(callee: &Callee) -> Option<(ArithmeticOperator, u32)> {
 
 fn is_cast_of_integer_to_numeric(callee: &Callee) -> bool {
     callee.get_name() == internal::CAST.name
-        && callee.options.is_empty()
+        && callee.options.first() == Some(&NO_TYPMOD.into())
         && callee.result_types == [Type::Numeric]
         && matches!(callee.argument_types[..], [source] if source.is_integer())
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use celldb_sql_planner::plan::{Callee, Comparison};
 use celldb_sql_types::{
-    BYTES_PER_STEP, Context, Cost, SqlResult, Type, Value, are_equal, check_value_size,
-    compare_values, count_steps,
+    BYTES_PER_STEP, Context, Cost, Function, Numeric, SqlResult, Type, Value, are_equal,
+    check_value_size, compare_values, count_steps,
 };
 
 use super::membership::{scan_array, search_array, sort_array};
@@ -51,6 +51,12 @@ pub(super) enum Step {
     },
     Call {
         callee: Arc<Callee>,
+        arguments: Range<Register>,
+        target: Register,
+    },
+    /// A function of the type library, which needs no dispatch by its callee.
+    CallFunction {
+        function: &'static Function,
         arguments: Range<Register>,
         target: Register,
     },
@@ -212,6 +218,12 @@ impl Program {
                     store_value(&mut registers[target], result);
                     account_for_value(registers, target, host)?;
                 }
+                Step::CallFunction { function, ref arguments, target } => {
+                    let result =
+                        function.call(&registers[arguments.clone()], host.get_context())?;
+                    store_value(&mut registers[target], result);
+                    account_for_value(registers, target, host)?;
+                }
                 Step::Element { array, subscript, target } => {
                     let element = find_element(&registers[array], &registers[subscript])
                         .map_or(Value::Null, Value::copy);
@@ -222,8 +234,10 @@ impl Program {
                     operation.compute(callee, registers, target, host)?;
                 }
                 Step::IntegerToNumeric { source, target } => {
-                    let number = registers[source].as_int().map(Into::into);
-                    store_value(&mut registers[target], number.map_or(Value::Null, Value::Numeric));
+                    let integer = registers[source].as_int();
+                    registers[target].overwrite(|| {
+                        Ok(integer.map_or(Value::Null, |integer| Value::Numeric(integer.into())))
+                    })?;
                 }
                 Step::Compare { ref test, target } => {
                     let result = test.apply(registers, host)?;
@@ -339,7 +353,6 @@ impl Arithmetic {
         target: Register,
         host: &impl ProgramHost,
     ) -> SqlResult<()> {
-        use ArithmeticOperator::{Add, Multiply, Subtract};
         let result = match (self.operator, &registers[self.left], &registers[self.right]) {
             (_, &Value::Int(left), &Value::Int(right))
                 if let Some(result) = self.compute_integer(left, right) =>
@@ -347,19 +360,33 @@ impl Arithmetic {
                 store_value(&mut registers[target], Value::Int(result));
                 return Ok(());
             }
-            (Add, Value::Numeric(left), Value::Numeric(right)) => Value::Numeric(left.add(right)?),
-            (Subtract, Value::Numeric(left), Value::Numeric(right)) => {
-                Value::Numeric(left.subtract(right)?)
-            }
-            (Multiply, Value::Numeric(left), Value::Numeric(right))
-                if left.get_heap_size() + right.get_heap_size() == 0 =>
+            (_, Value::Numeric(left), Value::Numeric(right))
+                if let Some((coefficient, scale)) = self.compute_short_numeric(left, right) =>
             {
-                Value::Numeric(left.multiply(right)?)
+                return registers[target]
+                    .overwrite(|| Ok(Value::Numeric(Numeric::from_scaled(coefficient, scale))));
             }
             (_, left, right) => host.call_routine(callee, &[left.copy(), right.copy()])?,
         };
         store_value(&mut registers[target], result);
         Ok(())
+    }
+
+    #[inline(always)]
+    fn compute_short_numeric(&self, left: &Numeric, right: &Numeric) -> Option<(i128, u8)> {
+        match self.operator {
+            ArithmeticOperator::Add => {
+                left.align_short(right).map(|(left, right, scale)| (left + right, scale))
+            }
+            ArithmeticOperator::Subtract => {
+                left.align_short(right).map(|(left, right, scale)| (left - right, scale))
+            }
+            ArithmeticOperator::Multiply => {
+                let (left, right) = (left.to_short()?, right.to_short()?);
+                Some((i128::from(left.0) * i128::from(right.0), left.1 + right.1))
+            }
+            ArithmeticOperator::Divide | ArithmeticOperator::Remainder => None,
+        }
     }
 
     #[inline(always)]

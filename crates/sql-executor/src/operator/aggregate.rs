@@ -72,7 +72,7 @@ impl Operator for SortedAggregate<'_> {
         keys.save_key(registers, &mut self.key);
         self.states.clear();
         self.states.extend(aggregates.create_states());
-        while has_row && keys.is_equal_to(registers, &self.key) {
+        while has_row && (key_outputs.is_empty() || keys.is_equal_to(registers, &self.key)) {
             aggregates.program.run(registers, execution)?;
             aggregates.add_row(&mut self.states, registers, execution)?;
             has_row = self.input.fetch_row(registers, execution)?;

@@ -215,6 +215,27 @@ impl<'a> Interpreter<'a> {
         &self.caller.state.procedural
     }
 
+    fn compute_value(&mut self, function: &Function) -> SqlResult<Value> {
+        if self.is_sql
+            && self.result_kind == ResultKind::Value
+            && function.search_path.is_none()
+            && let Some(query) = function.body.find_query()
+            && let Some((value, source)) = self.evaluate_directly(query)?
+        {
+            let target = self.result_columns[0].get_type();
+            if source.data_type != target.data_type {
+                self.check_result_columns(&self.describe_embedded(query)?)?;
+            }
+            return self.convert(value, source, target);
+        }
+        Ok(match self.run_function(function)?.into_rows().pop() {
+            Some(row) if function.returns_row() => Value::Record(
+                self.result_columns.iter().map(|column| column.name.clone()).zip(row).collect(),
+            ),
+            row => row.and_then(|mut row| row.pop()).unwrap_or(Value::Null),
+        })
+    }
+
     fn run_function(&mut self, function: &Function) -> SqlResult<RowBuffer> {
         let owner_id = &self.get_state().search_path_owner_id;
         let own_id = function.search_path.as_ref().map(|_| function.id);
@@ -251,23 +272,26 @@ impl<'a> Interpreter<'a> {
     }
 }
 
-/// Returns the function that `callee` calls, and its rows.
-fn call_function<'a>(
+fn get_function<'a>(callee: &Callee, environment: &Environment<'a>) -> SqlResult<&'a Function> {
+    environment.catalog.get_function(callee.get_user_function_id().unwrap_or_default())
+}
+
+/// Passes an interpreter that has the `arguments` to `run`, unless the call of a strict function is omitted.
+fn call_function<T>(
     callee: &Callee,
     arguments: &[Value],
-    environment: &Environment<'a>,
-) -> SqlResult<(&'a Function, RowBuffer)> {
-    let function =
-        environment.catalog.get_function(callee.get_user_function_id().unwrap_or_default())?;
+    environment: &Environment,
+    run: impl FnOnce(&mut Interpreter, &Function) -> SqlResult<T>,
+) -> SqlResult<Option<T>> {
+    let function = get_function(callee, environment)?;
     if function.is_strict && has_null(arguments) {
-        return Ok((function, RowBuffer::default()));
+        return Ok(None);
     }
     let create = || Interpreter::for_function(environment, function);
-    let rows = run_call(CallKey::Function(function.id), environment, create, |interpreter| {
+    run_call(CallKey::Function(function.id), environment, create, |interpreter| {
         interpreter.assign_arguments(arguments)?;
-        interpreter.run_function(function)
-    })?;
-    Ok((function, rows))
+        run(interpreter, function).map(Some)
+    })
 }
 
 pub(crate) fn call_for_value(
@@ -275,15 +299,10 @@ pub(crate) fn call_for_value(
     arguments: &[Value],
     environment: &Environment,
 ) -> SqlResult<Value> {
-    let (function, rows) = call_function(callee, arguments, environment)?;
-    Ok(match rows.into_rows().pop() {
-        Some(row) if function.returns_row() => {
-            let names =
-                function.get_columns(environment.catalog).into_iter().map(|column| column.name);
-            Value::Record(names.zip(row).collect())
-        }
-        row => row.and_then(|mut row| row.pop()).unwrap_or(Value::Null),
-    })
+    let value = call_function(callee, arguments, environment, |interpreter, function| {
+        interpreter.compute_value(function)
+    })?;
+    Ok(value.unwrap_or(Value::Null))
 }
 
 pub(crate) fn call_for_rows(
@@ -291,7 +310,10 @@ pub(crate) fn call_for_rows(
     arguments: Vec<Value>,
     environment: &Environment,
 ) -> SqlResult<RowIterator> {
-    let (function, mut rows) = call_function(callee, &arguments, environment)?;
+    let rows = call_function(callee, &arguments, environment, |interpreter, function| {
+        interpreter.run_function(function)
+    })?;
+    let (mut rows, function) = (rows.unwrap_or_default(), get_function(callee, environment)?);
     if rows.get_rows().is_empty() && !function.returns_set {
         rows.push(vec![Value::Null; callee.result_types.len()])?;
     }

@@ -129,7 +129,7 @@ impl Interpreter<'_> {
 
     /// Returns the value and the type of a query that is a [`Compiled::expression`].
     #[inline]
-    fn evaluate_directly(
+    pub(super) fn evaluate_directly(
         &mut self,
         query: &Embedded,
     ) -> SqlResult<Option<(Value, TypeDescriptor)>> {
@@ -257,7 +257,12 @@ impl Interpreter<'_> {
     }
 
     pub(super) fn test(&mut self, condition: &Embedded) -> SqlResult<bool> {
-        Ok(self.evaluate_as(condition, Type::Bool)? == Value::Bool(true))
+        match self.evaluate(condition)? {
+            (Value::Bool(is_true), _) => Ok(is_true),
+            (value, source) => {
+                Ok(self.convert(value, source, Type::Bool.into())? == Value::Bool(true))
+            }
+        }
     }
 
     /// Returns the index of the row variable that is all of `expression`.

@@ -43,6 +43,7 @@ enum Number {
 use Number::{Finite, Infinity, NaN, NegativeInfinity};
 
 impl From<i64> for Numeric {
+    #[inline]
     fn from(value: i64) -> Self {
         Self::from_scaled(value.into(), 0)
     }
@@ -75,8 +76,9 @@ impl Numeric {
         Ok(Self(Finite(decimal)))
     }
 
+    /// Returns the coefficients of two ordinary numbers at their higher scale, and that scale.
     #[inline]
-    fn align_short(&self, other: &Self) -> Option<(i128, i128, u8)> {
+    pub fn align_short(&self, other: &Self) -> Option<(i128, i128, u8)> {
         self.as_decimal()?.align_short(other.as_decimal()?)
     }
 
@@ -131,7 +133,7 @@ impl Numeric {
 
     /// Returns the arguments of [`from_scaled`](Self::from_scaled) for an ordinary number.
     #[inline]
-    pub(crate) fn to_short(&self) -> Option<(i64, u8)> {
+    pub fn to_short(&self) -> Option<(i64, u8)> {
         self.as_decimal()?.as_short()
     }
 
