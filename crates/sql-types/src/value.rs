@@ -43,6 +43,8 @@ pub enum Value {
     Record(Vec<(String, Value)>),
 }
 
+const _: () = assert!(size_of::<Value>() == 32);
+
 impl Value {
     #[inline]
     pub fn is_null(&self) -> bool {

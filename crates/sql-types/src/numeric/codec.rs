@@ -118,12 +118,12 @@ impl Numeric {
         let mut read_field = || reader.read_array().map(u16::from_be_bytes);
         let (group_count, weight) = (read_field()?, read_field()?.cast_signed());
         let (sign, scale) = (read_field()?, i32::from(read_field()?));
-        let mut coefficient = Coefficient::Small(0);
+        let mut coefficient = Coefficient::new(0);
         for _ in 0..group_count {
             let group @ 0..GROUP_BASE = read_field()? else {
                 return Err(create_format_error(Type::Numeric));
             };
-            coefficient = &coefficient.shift(DIGITS_PER_GROUP) + &Coefficient::Small(group.into());
+            coefficient = &coefficient.shift(DIGITS_PER_GROUP) + &Coefficient::new(group.into());
         }
         let coefficient = match sign {
             SIGN_POSITIVE if scale <= MAX_SCALE => coefficient,

@@ -11,9 +11,14 @@ use crate::{Cost, count_steps, run_with_cost};
 /// Invariant: `Large` holds only values outside the range of `i128`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Coefficient {
-    Small(i128),
+    Small(Packed),
     Large(Box<BigInt>),
 }
+
+/// The alignment of a plain `i128` would make every [`Value`](crate::Value) 48 bytes instead of 32.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[repr(C, packed(8))]
+pub(super) struct Packed(pub i128);
 
 use Coefficient::{Large, Small};
 
@@ -29,16 +34,21 @@ pub(super) const POWERS_OF_TEN: [i128; 39] = {
 
 impl From<BigInt> for Coefficient {
     fn from(value: BigInt) -> Self {
-        i128::try_from(&value).map_or_else(|_| Large(Box::new(value)), Small)
+        i128::try_from(&value).map_or_else(|_| Large(Box::new(value)), Self::new)
     }
 }
 
 impl Coefficient {
     #[inline]
+    pub fn new(value: i128) -> Self {
+        Small(Packed(value))
+    }
+
+    #[inline]
     pub fn get_power_of_ten(exponent: u32) -> Self {
         match POWERS_OF_TEN.get(exponent as usize) {
-            Some(power) => Small(*power),
-            None => Small(10).compute_power(exponent),
+            Some(power) => Coefficient::new(*power),
+            None => Coefficient::new(10).compute_power(exponent),
         }
     }
 
@@ -53,12 +63,14 @@ impl Coefficient {
 
     /// Converts decimal digits. An empty string is zero.
     pub fn from_digits(digits: &str) -> Self {
-        digits.parse().map_or_else(|_| digits.parse::<BigInt>().unwrap_or_default().into(), Small)
+        digits
+            .parse()
+            .map_or_else(|_| digits.parse::<BigInt>().unwrap_or_default().into(), Self::new)
     }
 
     pub fn to_big(&self) -> Cow<'_, BigInt> {
         match self {
-            Small(value) => Cow::Owned(BigInt::from(*value)),
+            &Small(Packed(value)) => Cow::Owned(BigInt::from(value)),
             Large(value) => Cow::Borrowed(value),
         }
     }
@@ -66,7 +78,7 @@ impl Coefficient {
     #[inline]
     pub fn get_sign(&self) -> Ordering {
         match self {
-            Small(value) => value.cmp(&0),
+            &Small(Packed(value)) => value.cmp(&0),
             Large(value) => value.sign().cmp(&Sign::NoSign),
         }
     }
@@ -79,7 +91,7 @@ impl Coefficient {
     /// Returns the number of decimal digits, which is 0 for zero.
     pub fn count_digits(&self) -> i32 {
         match self {
-            Small(value) => {
+            &Small(Packed(value)) => {
                 // 1233 / 4096 is just below log10(2).
                 let bit_count = i128::BITS - value.unsigned_abs().leading_zeros();
                 let estimate = (bit_count * 1233 / 4096) as usize;
@@ -96,7 +108,7 @@ impl Coefficient {
     /// Calls `consume` with the decimal digits of the absolute value.
     pub fn with_digits<T>(&self, consume: impl FnOnce(&str) -> T) -> T {
         match self {
-            Small(value) => match u64::try_from(value.unsigned_abs()) {
+            &Small(Packed(value)) => match u64::try_from(value.unsigned_abs()) {
                 Ok(magnitude) => consume(itoa::Buffer::new().format(magnitude)),
                 Err(_) => consume(itoa::Buffer::new().format(value.unsigned_abs())),
             },
@@ -117,14 +129,15 @@ impl Coefficient {
     /// Divides by a non-zero `divisor`, rounding half away from zero.
     #[inline]
     pub fn divide_rounded(&self, divisor: &Self) -> Self {
-        if let (&Small(dividend), &Small(divisor)) = (self, divisor)
+        if let (&Small(Packed(dividend)), &Small(Packed(divisor))) = (self, divisor)
             && let Some(adjusted) = dividend.checked_add(dividend.signum() * (divisor / 2).abs())
             && let Some(quotient) = adjusted.checked_div(divisor)
         {
-            return Small(quotient);
+            return Coefficient::new(quotient);
         }
         let doubled_quotient = &(self + self) / divisor;
-        &(&doubled_quotient + &Small(doubled_quotient.get_sign() as i128)) / &Small(2)
+        &(&doubled_quotient + &Coefficient::new(doubled_quotient.get_sign() as i128))
+            / &Coefficient::new(2)
     }
 }
 
@@ -162,10 +175,10 @@ macro_rules! implement_operators {
 
             #[inline]
             fn $method(self, other: Self) -> Coefficient {
-                if let (Small(left), Small(right)) = (self, other)
-                    && let Some(result) = left.$checked_method(*right)
+                if let (&Small(Packed(left)), &Small(Packed(right))) = (self, other)
+                    && let Some(result) = left.$checked_method(right)
                 {
-                    return Small(result);
+                    return Coefficient::new(result);
                 }
                 $compute(self, other, |left, right| left.$method(right))
             }
@@ -185,7 +198,7 @@ impl Neg for &Coefficient {
     type Output = Coefficient;
 
     fn neg(self) -> Coefficient {
-        &Small(0) - self
+        &Coefficient::new(0) - self
     }
 }
 
@@ -193,7 +206,7 @@ impl Ord for Coefficient {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
         match (self, other) {
-            (Small(left), Small(right)) => left.cmp(right),
+            (&Small(Packed(left)), &Small(Packed(right))) => left.cmp(&right),
             _ => compute_large(self, other, |left, right| left - right).get_sign(),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use super::coefficient::{Coefficient, POWERS_OF_TEN};
+use super::coefficient::{Coefficient, POWERS_OF_TEN, Packed};
 
 /// Division and the transcendental functions compute at least this many significant digits.
 pub(super) const MIN_SIGNIFICANT_DIGITS: i32 = 16;
@@ -32,7 +32,7 @@ pub(super) enum Rounding {
 
 impl From<i128> for Decimal {
     fn from(value: i128) -> Self {
-        Self { coefficient: Coefficient::Small(value), scale: 0 }
+        Self { coefficient: Coefficient::new(value), scale: 0 }
     }
 }
 
@@ -51,7 +51,7 @@ impl Decimal {
     /// such numbers overflows an `i128`.
     #[inline]
     pub fn as_short(&self) -> Option<(i64, u8)> {
-        let Coefficient::Small(coefficient) = self.coefficient else { return None };
+        let Coefficient::Small(Packed(coefficient)) = self.coefficient else { return None };
         let is_short = self.scale as usize <= MAX_SHORT_DIGITS;
         Some((coefficient.try_into().ok().filter(|_| is_short)?, self.scale as u8))
     }
@@ -158,7 +158,7 @@ impl Decimal {
         let divisor = Coefficient::get_power_of_ten(removed_digits);
         let adjust_quotient = |direction: Ordering| {
             let is_inexact = (&self.coefficient % &divisor).get_sign() == direction;
-            let adjustment = Coefficient::Small(direction as i128 * i128::from(is_inexact));
+            let adjustment = Coefficient::new(direction as i128 * i128::from(is_inexact));
             &(&self.coefficient / &divisor) + &adjustment
         };
         let quotient = match rounding {

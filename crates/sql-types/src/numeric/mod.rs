@@ -13,7 +13,7 @@ use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
 
 pub(crate) use codec::compare_formatted;
-use coefficient::{Coefficient, POWERS_OF_TEN};
+use coefficient::{Coefficient, POWERS_OF_TEN, Packed};
 use decimal::{Decimal, Rounding};
 pub(crate) use functions::{check_bucket_arguments, register_functions};
 use num_bigint::BigInt;
@@ -53,7 +53,7 @@ impl Numeric {
     /// Returns `coefficient * 10^-scale`.
     #[inline]
     pub fn from_scaled(coefficient: i128, scale: u8) -> Self {
-        Self(Finite(Decimal { coefficient: Coefficient::Small(coefficient), scale: scale.into() }))
+        Self(Finite(Decimal { coefficient: Coefficient::new(coefficient), scale: scale.into() }))
     }
 
     /// Returns `mantissa * 2^shift`.
@@ -94,7 +94,8 @@ impl Numeric {
     /// the coefficient exceeds 128 bits.
     pub(crate) fn to_fixed_point(&self) -> Option<(i128, bool)> {
         const SCALE: i32 = 18;
-        let &Decimal { coefficient: Coefficient::Small(coefficient), scale } = self.as_decimal()?
+        let &Decimal { coefficient: Coefficient::Small(Packed(coefficient)), scale } =
+            self.as_decimal()?
         else {
             return None;
         };
@@ -175,7 +176,7 @@ impl Numeric {
             sql_error!(FEATURE_NOT_SUPPORTED, "cannot convert {self} to {target}")
         })?;
         match decimal.round(0, Rounding::HalfAwayFromZero).coefficient {
-            Coefficient::Small(value) => integer::check_range(value, target),
+            Coefficient::Small(Packed(value)) => integer::check_range(value, target),
             Coefficient::Large(_) => integer::check_range(i128::MAX, target),
         }
     }
@@ -241,7 +242,7 @@ impl Numeric {
             && let (Coefficient::Small(sum), Coefficient::Small(addend)) =
                 (&mut left.coefficient, &right.coefficient)
         {
-            return sum.checked_add(*addend).map(|new_sum| *sum = new_sum).is_some();
+            return sum.0.checked_add(addend.0).map(|new_sum| sum.0 = new_sum).is_some();
         }
         false
     }

@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use std::f64::consts::{LN_10, LOG10_E};
 
 use super::Number::Finite;
-use super::coefficient::Coefficient::{self, Small};
+use super::coefficient::Coefficient;
 use super::decimal::Rounding::{HalfAwayFromZero, TowardZero};
 use super::decimal::{Decimal, MAX_RESULT_SCALE, MIN_SIGNIFICANT_DIGITS, select_scale};
 use super::{MAX_INTEGER_DIGITS, Numeric, create_overflow_error};
@@ -118,7 +118,8 @@ impl Numeric {
 
         let small_integer = exponent.to_integer(Type::Int4).ok().filter(|_| power.is_integer());
         let magnitude = compute_power(&base.abs(), power, small_integer)?;
-        let is_odd = (&power.round(0, TowardZero).coefficient % &Small(2)) != Small(0);
+        let is_odd =
+            (&power.round(0, TowardZero).coefficient % &Coefficient::new(2)) != Coefficient::new(0);
         Self::from_decimal(if base.get_sign().is_lt() && is_odd {
             magnitude.negate()
         } else {
@@ -159,7 +160,7 @@ fn compute_power(
         return Err(create_overflow_error());
     } else if exponent < f64::from(-MAX_RESULT_SCALE - 1) {
         let scale = integer_power.map_or(MAX_RESULT_SCALE, |_| select_scale(0, input_scale));
-        return Ok(Decimal::new(Small(0), scale));
+        return Ok(Decimal::new(Coefficient::new(0), scale));
     } else if exact_power.is_none() && exponent > MAX_EXP_ARGUMENT * LOG10_E {
         let refusal = SqlError::unsupported("an inexact power with thousands of digits");
         return Err(if integer_power.is_some() { refusal } else { create_overflow_error() });
@@ -184,7 +185,7 @@ fn compute_power(
 /// PostgreSQL's own error decides how it rounds a power that is almost halfway between two results.
 fn round_unless_near_tie(value: &Decimal, scale: i32) -> SqlResult<Decimal> {
     let unit = Coefficient::get_power_of_ten(TIE_DIGITS as u32);
-    if &value.coefficient % &unit == &unit / &Small(2) {
+    if &value.coefficient % &unit == &unit / &Coefficient::new(2) {
         return Err(SqlError::unsupported("a power that is halfway between two results"));
     }
     Ok(value.round(scale, HalfAwayFromZero))
@@ -200,16 +201,17 @@ pub(super) fn compute_root(value: &Decimal, scale: i32) -> Decimal {
 fn compute_exp(value: &Decimal, scale: i32) -> Decimal {
     let estimate = estimate_value(value);
     if estimate <= -MAX_EXP_ARGUMENT {
-        return Decimal::new(Small(0), scale);
+        return Decimal::new(Coefficient::new(0), scale);
     }
     let working_scale = scale + (estimate * LOG10_E).max(0.0) as i32 + GUARD_DIGITS;
     let one = Coefficient::get_power_of_ten(working_scale as u32);
     let halving_count = (estimate.abs() as u32 + 1).ilog2() + 8;
-    let reduced = &value.round(working_scale, TowardZero).coefficient / &Small(1 << halving_count);
+    let reduced =
+        &value.round(working_scale, TowardZero).coefficient / &Coefficient::new(1 << halving_count);
     let (mut sum, mut term) = (one.clone(), one.clone());
     for index in 1.. {
-        term = &(&(&term * &reduced) / &one) / &Small(index);
-        if term == Small(0) {
+        term = &(&(&term * &reduced) / &one) / &Coefficient::new(index);
+        if term == Coefficient::new(0) {
             break;
         }
         sum = &sum + &term;
@@ -232,13 +234,13 @@ fn compute_ln(value: &Decimal, scale: i32) -> Decimal {
     let reduced = reduced.round(working_scale, TowardZero).coefficient;
     let mut power = &(&(&reduced - &one) * &one) / &(&reduced + &one);
     let square = &(&power * &power) / &one;
-    let (mut sum, mut divisor) = (Small(0), 1);
-    while power != Small(0) {
-        sum = &sum + &(&power / &Small(divisor));
+    let (mut sum, mut divisor) = (Coefficient::new(0), 1);
+    while power != Coefficient::new(0) {
+        sum = &sum + &(&power / &Coefficient::new(divisor));
         power = &(&power * &square) / &one;
         divisor += 2;
     }
-    Decimal::new(&sum * &Small(factor), working_scale).round(scale, HalfAwayFromZero)
+    Decimal::new(&sum * &Coefficient::new(factor), working_scale).round(scale, HalfAwayFromZero)
 }
 
 /// Returns the nearest float, which may be infinite.
@@ -256,7 +258,7 @@ fn estimate_log10(value: &Decimal) -> f64 {
 /// Returns the decimal exponent of `ln(value)` as PostgreSQL estimates it.
 fn estimate_ln_exponent(value: &Decimal) -> i32 {
     let distance = value.add(&Decimal::from(-1));
-    if distance.abs().compare(&Decimal::new(Small(1), 1)).is_le() {
+    if distance.abs().compare(&Decimal::new(Coefficient::new(1), 1)).is_le() {
         distance.get_exponent()
     } else {
         (estimate_log10(value) * LN_10).abs().log10() as i32
