@@ -35,7 +35,7 @@ impl Assumptions {
 }
 
 impl Observation {
-    /// Returns whether the probe reads no page, given that row counts are cached.
+    /// Returns whether the probe reads at most the pages at the ends of a table.
     pub(crate) fn is_cheap(&self) -> bool {
         matches!(self.probe, Probe::Size(_) | Probe::Table(_, Measure::RowCount))
     }
@@ -48,7 +48,7 @@ impl Observation {
             Probe::Table(_, Measure::EntryCount { .. }) | Probe::Size(_) => 16.0,
             Probe::Table(_, Measure::Selectivity(_)) => 1.0 / SAMPLE_ROW_COUNT as f64,
             Probe::Table(_, Measure::DistinctCount { .. }) => 1.0,
-            Probe::Table(_, Measure::Clustering { .. } | Measure::Covering { .. }) => {
+            Probe::Table(_, Measure::Clustering { .. }) => {
                 return (expected - actual).abs() < 0.3;
             }
         };

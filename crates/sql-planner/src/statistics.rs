@@ -12,7 +12,7 @@ pub const SAMPLE_ROW_COUNT: usize = 128;
 
 /// No answer affects a query's result. `None` means that it is not available, for whatever reason.
 pub trait Statistics {
-    /// Most executions of a cached plan call this, so it should be cached.
+    /// Each execution of a cached plan calls this, unless the plan has only key look-ups.
     fn estimate_row_count(&self, table: &Table) -> Option<f64>;
 
     /// Estimates the entries in a range of an index, or of the table's own tree.
@@ -25,19 +25,12 @@ pub trait Statistics {
 
     /// Returns [`SAMPLE_ROW_COUNT`] rows from all over the table, in stored order, or all its rows.
     fn sample_rows(&self, table: &Table) -> Option<Arc<[Row]>>;
-
-    /// Returns whether a scan of an index can take these columns from its entries.
-    fn is_covering(&self, table: &Table, index_id: Oid, column_indexes: &[usize]) -> Option<bool>;
 }
 
 /// Makes the planner use default estimates.
 pub struct NoStatistics;
 
 impl Statistics for NoStatistics {
-    fn is_covering(&self, _: &Table, _: Oid, _: &[usize]) -> Option<bool> {
-        None
-    }
-
     fn estimate_row_count(&self, _: &Table) -> Option<f64> {
         None
     }

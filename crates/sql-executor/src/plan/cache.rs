@@ -6,6 +6,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use celldb_sql_parser::parse_statements;
+use celldb_sql_planner::SampleCache;
 use celldb_sql_types::{
     SqlResult, TimeContext, Type, Value, check_interrupt, parse_text, sql_error,
 };
@@ -32,6 +33,7 @@ const BYTES_PER_CATALOG_OBJECT: usize = 256;
 pub struct PlanCache {
     generation_capacity_bytes: usize,
     generations: Mutex<Generations>,
+    pub(crate) samples: SampleCache,
     pub(crate) function_statements: FunctionStatementCache,
     pub(crate) key_statements: KeyStatementCache,
 }
@@ -62,6 +64,7 @@ impl PlanCache {
         Self {
             generation_capacity_bytes: capacity_bytes / 2,
             generations: Mutex::default(),
+            samples: SampleCache::default(),
             function_statements: FunctionStatementCache::default(),
             key_statements: KeyStatementCache::default(),
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use celldb_sql_binder::CompileContext;
 use celldb_sql_catalog::{Oid, Table};
-use celldb_sql_planner::{SAMPLE_ROW_COUNT, Statistics};
+use celldb_sql_planner::{SAMPLE_ROW_COUNT, SampleKey, Statistics};
 use celldb_sql_types::{
     CaseMapping, Context, ContextSnapshot, EnumType, TimeContext, TimeZone, Timestamp, Value,
 };
@@ -42,13 +42,24 @@ impl Statistics for Estimator<'_> {
     }
 
     fn sample_rows(&self, table: &Table) -> Option<Arc<[Row]>> {
-        let rows =
-            self.environment.store.sample_rows(self.find_schema(table)?, SAMPLE_ROW_COUNT, self);
-        rows.ok().map(Into::into)
-    }
-
-    fn is_covering(&self, _: &Table, _: Oid, _: &[usize]) -> Option<bool> {
-        None
+        let Environment { store, host, .. } = self.environment;
+        let schema = self.find_schema(table)?;
+        let read_sample = || store.sample_rows(schema, SAMPLE_ROW_COUNT, self).ok().map(Into::into);
+        let catalog = &self.statement.catalog;
+        if catalog.is_edited() {
+            return read_sample();
+        }
+        let key = SampleKey {
+            database_name: host.get_database_name(),
+            catalog_hash: catalog.get_hash(),
+            table_id: table.id,
+        };
+        host.get_plan_cache().samples.get_or_read(
+            key,
+            self.estimate_row_count(table)?,
+            host.estimate_time(),
+            read_sample,
+        )
     }
 }
 

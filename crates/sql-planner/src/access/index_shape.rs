@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use celldb_sql_binder::{Binder, Parameters};
+use celldb_sql_catalog::physical::list_carried_columns;
 use celldb_sql_catalog::{Index, Oid, Table};
 use celldb_sql_types::SqlResult;
 
@@ -18,6 +19,8 @@ pub(crate) struct IndexShape {
     pub(super) keys: Vec<KeyShape>,
     pub(super) predicate: Conditions,
     pub(super) is_unique: bool,
+    /// The columns that a new index would store after its keys. They affect only costs.
+    pub(super) carried_columns: Vec<usize>,
     /// The column that orders the entries with equal keys, if there is one.
     pub(super) row_id_key: Option<KeyShape>,
 }
@@ -50,6 +53,7 @@ impl Planner<'_> {
             keys: vec![row_id_key.clone()],
             predicate: Vec::new(),
             is_unique: true,
+            carried_columns: Vec::new(),
             row_id_key: None,
         }];
         for index in
@@ -70,6 +74,10 @@ impl Planner<'_> {
                 keys: keys.collect(),
                 predicate,
                 is_unique: index.is_unique,
+                carried_columns: list_carried_columns(table, index)
+                    .iter()
+                    .map(|column| column.column_index)
+                    .collect(),
                 row_id_key,
             });
         }

@@ -223,20 +223,23 @@ impl<'a> ScanPlanner<'a> {
         used_columns: &[usize],
     ) -> f64 {
         const MIN_CLUSTERING: f64 = 0.85;
-        let Some(index_id) = shape.index_id else { return 1.0 };
+        if shape.index_id.is_none() {
+            return 1.0;
+        }
         if used_columns.is_empty() {
             return cost::INDEX_ENTRY / 2.0;
         }
         let has_column = |&index: &usize| {
             let slot = Some(self.scan.row.get_slot(index));
-            shape.keys.iter().chain(&self.shapes[0].keys).any(|key| key.value.as_slot() == slot)
+            shape.carried_columns.contains(&index)
+                || shape
+                    .keys
+                    .iter()
+                    .chain(&self.shapes[0].keys)
+                    .any(|key| key.value.as_slot() == slot)
         };
         let observe = |measure| self.planner.observe(self.table.id, || measure).unwrap_or(0.0);
-        if used_columns.iter().all(has_column)
-            || (!shape.is_unique
-                && observe(Measure::Covering { index_id, column_indexes: used_columns.to_vec() })
-                    > 0.0)
-        {
+        if used_columns.iter().all(has_column) {
             return cost::INDEX_ENTRY;
         }
         let first_column =

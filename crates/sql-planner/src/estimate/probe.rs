@@ -40,11 +40,6 @@ pub(crate) enum Measure {
     Clustering {
         column_index: usize,
     },
-    /// 1 if an index has all these columns, and otherwise 0.
-    Covering {
-        index_id: Oid,
-        column_indexes: Vec<usize>,
-    },
 }
 
 #[derive(Clone, Debug)]
@@ -68,9 +63,7 @@ impl Probe {
             Measure::DistinctCount { column_indexes } => {
                 count_distinct_values(table, column_indexes, request)
             }
-            Measure::Covering { index_id, column_indexes } => {
-                request.statistics.is_covering(table, *index_id, column_indexes).map(f64::from)
-            }
+
             Measure::Clustering { column_index } => {
                 measure_clustering(table, *column_index, request)
             }

@@ -1,0 +1,4 @@
+//! Tests of the planner that run its plans.
+
+mod equivalence;
+mod generator;
