@@ -2,7 +2,8 @@
 
 use celldb_sql_executor::testing::TestSession;
 use celldb_sql_planner::PlanOptions;
-use celldb_sql_types::Value;
+use celldb_sql_executor::execute;
+use celldb_sql_types::{Type, Value};
 use rand::Rng;
 
 use crate::generator::{Generator, PARAMETER_COUNT};
@@ -33,11 +34,13 @@ fn run_query(
     options: PlanOptions,
 ) -> Vec<String> {
     session.plan_options = options;
-    let result = session
-        .run_prepared(query, |plan, _| Ok(parameters[..plan.get_parameter_types().len()].to_vec()));
+    let result = session.run_with_host(|host, catalog| {
+        let (plan, mut rows) = (host.get_plan_cache().prepare(query, &[Type::Int4; PARAMETER_COUNT], catalog)?, Vec::new());
+        execute(&plan, parameters, host, &mut rows).map(|_| rows)
+    });
     let answer =
         result.unwrap_or_else(|error| panic!("{error}\n{query}\n{parameters:?}\n{options:?}"));
-    let mut rows: Vec<_> = answer.rows.iter().map(|row| session.format_row(row)).collect();
+    let mut rows: Vec<_> = answer.iter().map(|row| session.format_row(row)).collect();
     if !is_ordered {
         rows.sort();
     }

@@ -194,7 +194,7 @@ impl Generator {
             }
             4 => {
                 let partition = self.choose(&[String::new(), format!("PARTITION BY {first}")]);
-                let call = [self.generate_aggregate(&scope), "rank()".to_owned()];
+                let call = ["count(@)", "min(@)", "sum(@::int)", "rank()"].map(|call| call.replace('@', &self.choose(&scope.columns)));
                 let call = format!(
                     "{} OVER ({partition} ORDER BY {second}{})",
                     self.choose(&call),
