@@ -32,7 +32,11 @@ impl Planner<'_> {
             input_goal.is_repeated |=
                 index == 1 && matches!(kind, CombineKind::RecursiveUnion { .. });
             let paths = self.plan_tree(input, &input_goal)?;
-            input_paths.push(paths.map(goal, |path| self.limit_sorted_path(path, &input_goal)));
+            let keys = input_goal.list_sort_keys().filter(|_| input_goal.kept_count.is_some());
+            input_paths.push(paths.map(goal, |path| match &keys {
+                Some(keys) if path.sorted_key_count > 0 => self.limit_sorted_path(self.sort_path(path, keys, &input_goal), &input_goal),
+                _ => path,
+            }));
         }
         let mut paths = PathSet::default();
         for row_count in [f64::INFINITY].into_iter().chain(goal.is_partial.then_some(1.0)) {

@@ -128,20 +128,7 @@ impl JoinSearch<'_> {
             .clone()
             .map(self.goal, |path| self.planner.add_filter(path, &conditions, 0.5));
         // Sorting before the joins lets a limit end them early.
-        let keys = self.goal.order.iter().map(|key| {
-            let slot = key
-                .value
-                .as_slot()
-                .filter(|_| self.graph.find_members(&key.value) == 1 << index)?;
-            Some(SortKey {
-                slot,
-                is_descending: key.is_descending,
-                is_nulls_first: key.is_nulls_first,
-            })
-        });
-        if let Some(keys) =
-            keys.collect::<Option<Vec<_>>>().filter(|_| self.goal.kept_count.is_some())
-        {
+if self.goal.kept_count.is_some() && self.goal.order.iter().all(|key| self.graph.find_members(&key.value) == 1 << index) && let Some(keys) = self.goal.list_sort_keys() {
             paths.add(
                 self.planner.sort_path(paths.get_cheapest().clone(), &keys, &Goal::default()),
                 self.goal,

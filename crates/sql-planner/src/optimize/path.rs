@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use crate::plan::{Estimate, NodeKind, OrderedScalar, PlanNode, Scalar};
+use crate::plan::{Estimate, NodeKind, OrderedScalar, PlanNode, Scalar, SortKey};
 
 /// A candidate plan, whose operators are built only if it is chosen.
 #[derive(Clone)]
@@ -86,15 +86,20 @@ impl Goal {
         }
     }
 
+    /// Returns `order`, if all its keys are slots.
+    pub fn list_sort_keys(&self) -> Option<Vec<SortKey>> {
+        let convert = |&OrderedScalar { ref value, is_descending, is_nulls_first }| {
+            Some(SortKey { slot: value.as_slot()?, is_descending, is_nulls_first })
+        };
+        self.order.iter().map(convert).collect()
+    }
+
     /// Returns the [`Path::sorted_key_count`] of rows that have the order `actual`.
     pub fn count_sorted_keys(&self, actual: &[OrderedScalar]) -> usize {
         if !self.is_grouping {
-            return self
-                .order
-                .iter()
-                .zip(actual)
-                .take_while(|(expected, actual)| expected == actual)
-                .count();
+            let mut actual = actual.iter().peekable();
+            let is_sorted = |expected: &&OrderedScalar| actual.next_if_eq(expected).is_some() || !expected.value.reads_slot(|_| true);
+            return self.order.iter().take_while(is_sorted).count();
         }
         let leading_keys = &actual[..self.order.len().min(actual.len())];
         let includes = |all: &[OrderedScalar], some: &[OrderedScalar]| {

@@ -50,6 +50,7 @@ fn fold_operation(scalar: &mut Scalar, planner: &Planner) -> SqlResult<Option<Sc
     result?;
     let is_strict = match &scalar.kind {
         ScalarKind::Call { callee, .. } => callee.is_strict(),
+        ScalarKind::InList { operand, .. } => operand.is_null(),
         kind => matches!(kind, ScalarKind::Compare { .. }),
     };
     if has_null && is_strict {
@@ -137,6 +138,7 @@ fn fold_case(
         fold_scalar(&mut test, planner)?;
         let is_selected = match (&operand, test.as_constant()) {
             (None, Some(value)) => Some(*value == Value::Bool(true)),
+            (Some(operand), _) if operand.is_null() || test.is_null() => Some(false),
             (Some(operand), Some(_)) if operand.as_constant().is_some() => {
                 let equality =
                     Scalar::from_comparison(Comparison::Equal, (**operand).clone(), test.clone());
