@@ -8,7 +8,7 @@ use crate::logical::{Logical, Operator, StoredQuery, Subquery};
 use crate::optimize::Goal;
 use crate::plan::{
     CommonTable, KeyValues, NodeKind, PlanNode, RowSource, Scalar, ScalarKind, Slot, Subplan,
-    SubplanKind,
+    SubplanKind, TableScan,
 };
 use crate::planner::{Planner, check_height};
 use crate::rewrite::{fold_scalar, rewrite_tree};
@@ -231,10 +231,22 @@ fn optimize_subquery(subquery: &Subquery, planner: &Planner) -> SqlResult<Subpla
 /// Returns whether no distribution of the rows has a much better plan: all scans are look-ups by unique
 /// keys, or the only scan returns each row that it reads, straight to a limit.
 fn is_always_efficient(root: &PlanNode, planner: &Planner) -> bool {
+    let has_unique_ranges = |scan: &TableScan| {
+        let table = planner.request.catalog.get_table(scan.table_id);
+        let index = table
+            .iter()
+            .flat_map(|table| &table.indexes)
+            .find(|index| Some(index.id) == scan.index_id);
+        let prefix = &scan.ranges.prefix;
+        index.map_or(prefix.len() == 1, |index| index.is_unique && prefix.len() == index.keys.len())
+            && !prefix
+                .iter()
+                .any(|values| matches!(values, KeyValues::NotDistinct(_) | KeyValues::Each { .. }))
+    };
     let mut other_scans = Vec::new();
     for root in planner.definitions.list_roots().chain([root]) {
         root.visit_nodes(&mut |node| match &node.kind {
-            NodeKind::Scan(scan) if !scan.is_unique => other_scans.push(scan),
+            NodeKind::Scan(scan) if !has_unique_ranges(scan) => other_scans.push(scan),
             _ => {}
         });
     }
@@ -250,7 +262,7 @@ fn is_always_efficient(root: &PlanNode, planner: &Planner) -> bool {
         ([], _) => true,
         ([_], NodeKind::Scan(scan)) => {
             has_limit
-                && !scan.is_unique
+                && !has_unique_ranges(scan)
                 && scan.filter.is_empty()
                 && scan.ranges.prefix.iter().all(KeyValues::is_single_value)
         }

@@ -1,8 +1,8 @@
 //! Every plan of a query returns the same rows.
 
+use celldb_sql_executor::execute;
 use celldb_sql_executor::testing::TestSession;
 use celldb_sql_planner::PlanOptions;
-use celldb_sql_executor::execute;
 use celldb_sql_types::{Type, Value};
 use rand::Rng;
 
@@ -35,7 +35,10 @@ fn run_query(
 ) -> Vec<String> {
     session.plan_options = options;
     let result = session.run_with_host(|host, catalog| {
-        let (plan, mut rows) = (host.get_plan_cache().prepare(query, &[Type::Int4; PARAMETER_COUNT], catalog)?, Vec::new());
+        let (plan, mut rows) = (
+            host.get_plan_cache().prepare(query, &[Type::Int4; PARAMETER_COUNT], catalog)?,
+            Vec::new(),
+        );
         execute(&plan, parameters, host, &mut rows).map(|_| rows)
     });
     let answer =

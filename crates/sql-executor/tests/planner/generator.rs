@@ -194,7 +194,8 @@ impl Generator {
             }
             4 => {
                 let partition = self.choose(&[String::new(), format!("PARTITION BY {first}")]);
-                let call = ["count(@)", "min(@)", "sum(@::int)", "rank()"].map(|call| call.replace('@', &self.choose(&scope.columns)));
+                let call = ["count(@)", "min(@)", "sum(@::int)", "rank()"]
+                    .map(|call| call.replace('@', &self.choose(&scope.columns)));
                 let call = format!(
                     "{} OVER ({partition} ORDER BY {second}{})",
                     self.choose(&call),
@@ -237,7 +238,9 @@ impl Generator {
         let left_count = self.random.random_range(1..item_count);
         let (left, mut scope) = self.generate_from(outer, left_count, depth);
         let kind = self.choose(&["INNER", "INNER", "INNER", "LEFT", "LEFT", "RIGHT", "FULL"]);
-        let is_lateral = matches!(&kind[..], "INNER" | "LEFT") && left_count + 1 == item_count && self.random.random_bool(0.4);
+        let is_lateral = matches!(&kind[..], "INNER" | "LEFT")
+            && left_count + 1 == item_count
+            && self.random.random_bool(0.4);
         let visible = if is_lateral { scope.list_visible_columns() } else { outer.to_vec() };
         let (right, right_scope) = self.generate_from(&visible, item_count - left_count, depth);
         let operator = if kind == "FULL" || self.random.random_bool(0.8) {

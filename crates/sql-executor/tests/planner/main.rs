@@ -1,4 +1,10 @@
 //! Tests of the planner that run its plans.
 
 mod equivalence;
+mod explain;
 mod generator;
+mod increments;
+mod large_statements;
+mod read_rows;
+mod side_effects;
+mod variants;

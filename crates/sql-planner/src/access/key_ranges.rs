@@ -139,6 +139,7 @@ fn add_bounds(shape: &IndexShape, matched: &mut IndexMatch, planner: &Planner) {
         matched.use_condition(condition, true);
         matched.ranges.nulls = NullEntries::Excluded;
     }
+    matched.filter.retain(|condition| !is_null_exclusion(condition));
 }
 
 /// Judges by the current parameters. A row comparison or an outer value is usually the moving end.

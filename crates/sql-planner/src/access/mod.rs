@@ -132,7 +132,7 @@ impl<'a> ScanPlanner<'a> {
             if shape.index_id.is_none()
                 || is_restricted
                 || plain.sorted_key_count > 0
-                || self.list_used_columns().is_empty()
+                || (self.list_used_columns().is_empty() && !self.locks_rows())
             {
                 candidates.push(plain);
             }
@@ -141,6 +141,11 @@ impl<'a> ScanPlanner<'a> {
             candidate.entry_count = self.estimate_entries(candidate);
         }
         Ok(candidates)
+    }
+
+    /// Only a lock reads the row id, and it fetches the whole row.
+    fn locks_rows(&self) -> bool {
+        self.planner.used_slots.contains(&self.scan.row_id)
     }
 
     fn list_used_columns(&self) -> Vec<usize> {
@@ -226,7 +231,7 @@ impl<'a> ScanPlanner<'a> {
         if shape.index_id.is_none() {
             return 1.0;
         }
-        if used_columns.is_empty() {
+        if used_columns.is_empty() && !self.locks_rows() {
             return cost::INDEX_ENTRY / 2.0;
         }
         let has_column = |&index: &usize| {
@@ -239,7 +244,7 @@ impl<'a> ScanPlanner<'a> {
                     .any(|key| key.value.as_slot() == slot)
         };
         let observe = |measure| self.planner.observe(self.table.id, || measure).unwrap_or(0.0);
-        if used_columns.iter().all(has_column) {
+        if used_columns.iter().all(has_column) && !self.locks_rows() {
             return cost::INDEX_ENTRY;
         }
         let first_column =

@@ -65,7 +65,7 @@ impl Estimate {
     /// Accounts for a condition that leaves `row_count` rows. The rejected rows may all come first, so
     /// a plan that counts on an early end pays for that risk.
     pub(crate) fn with_row_count(self, row_count: f64) -> Self {
-        const LATE_MATCH_PROBABILITY: f64 = 0.02;
+        const LATE_MATCH_PROBABILITY: f64 = 0.05;
         let rejected_fraction = (1.0 - row_count / self.row_count).max(0.0);
         let risk = self.get_run_cost() * rejected_fraction * LATE_MATCH_PROBABILITY;
         Self::new(row_count, self.startup_cost + risk, self.get_run_cost() - risk)

@@ -7,7 +7,6 @@ mod properties;
 mod traversal;
 
 use celldb_sql_catalog::Oid;
-use celldb_sql_types::Volatility;
 
 pub(crate) use properties::list_fixed_slots;
 
@@ -134,7 +133,7 @@ pub(crate) struct Subquery {
     pub root: Logical,
     pub kind: SubplanKind,
     pub is_correlated: bool,
-    pub volatility: Volatility,
+    pub has_effects: bool,
 }
 
 /// The logical form of a [`CommonTable`](crate::plan::CommonTable).

@@ -34,7 +34,9 @@ impl Planner<'_> {
             let paths = self.plan_tree(input, &input_goal)?;
             let keys = input_goal.list_sort_keys().filter(|_| input_goal.kept_count.is_some());
             input_paths.push(paths.map(goal, |path| match &keys {
-                Some(keys) if path.sorted_key_count > 0 => self.limit_sorted_path(self.sort_path(path, keys, &input_goal), &input_goal),
+                Some(keys) if path.sorted_key_count > 0 => {
+                    self.limit_sorted_path(self.sort_path(path, keys, &input_goal), &input_goal)
+                }
                 _ => path,
             }));
         }

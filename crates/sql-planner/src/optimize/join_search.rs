@@ -128,7 +128,10 @@ impl JoinSearch<'_> {
             .clone()
             .map(self.goal, |path| self.planner.add_filter(path, &conditions, 0.5));
         // Sorting before the joins lets a limit end them early.
-if self.goal.kept_count.is_some() && self.goal.order.iter().all(|key| self.graph.find_members(&key.value) == 1 << index) && let Some(keys) = self.goal.list_sort_keys() {
+        if self.goal.kept_count.is_some()
+            && self.goal.order.iter().all(|key| self.graph.find_members(&key.value) == 1 << index)
+            && let Some(keys) = self.goal.list_sort_keys()
+        {
             paths.add(
                 self.planner.sort_path(paths.get_cheapest().clone(), &keys, &Goal::default()),
                 self.goal,

@@ -147,7 +147,7 @@ impl Planner<'_> {
                 })
             }
             Operator::ResetCommonTables { mut indexes, bindings } => {
-indexes.retain(|&index| self.definitions.common_tables[index].is_some());
+                indexes.retain(|&index| self.definitions.common_tables[index].is_some());
                 let reset = path.add_operator(estimate, move |input| NodeKind::ResetCommonTables {
                     input,
                     indexes: indexes.clone(),

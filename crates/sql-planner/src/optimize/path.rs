@@ -98,7 +98,9 @@ impl Goal {
     pub fn count_sorted_keys(&self, actual: &[OrderedScalar]) -> usize {
         if !self.is_grouping {
             let mut actual = actual.iter().peekable();
-            let is_sorted = |expected: &&OrderedScalar| actual.next_if_eq(expected).is_some() || !expected.value.reads_slot(|_| true);
+            let is_sorted = |expected: &&OrderedScalar| {
+                actual.next_if_eq(expected).is_some() || !expected.value.reads_slot(|_| true)
+            };
             return self.order.iter().take_while(is_sorted).count();
         }
         let leading_keys = &actual[..self.order.len().min(actual.len())];

@@ -1,6 +1,6 @@
 //! Turns `EXISTS`, `NOT EXISTS` and `IN` in a filter into semi joins and anti joins.
 
-use celldb_sql_types::{SqlResult, Volatility};
+use celldb_sql_types::SqlResult;
 
 use super::simplify_expressions;
 use crate::logical::{Logical, Member, Operator, Subquery};
@@ -68,7 +68,7 @@ fn take_subquery(
     };
     let ScalarKind::Subplan { index, arguments, .. } = &call.kind else { return None };
     let is_convertible = |subquery: &mut Subquery| {
-        let is_volatile = subquery.volatility == Volatility::Volatile;
+        let is_volatile = subquery.has_effects;
         match &subquery.kind {
             SubplanKind::Exists => !is_volatile,
             // A join starts an uncorrelated volatile input once, as in `id IN (SELECT ... FOR UPDATE)`.

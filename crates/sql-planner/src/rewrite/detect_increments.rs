@@ -148,7 +148,7 @@ fn has_dependents(table: &Table, column_ids: &[ColumnId], catalog: &Catalog) -> 
         .any(|index| index.is_unique && overlaps(&table.get_index_column_ids(index)))
         || table.foreign_keys.iter().any(|key| overlaps(&key.column_ids))
         || catalog.list_table_triggers(table.id).into_iter().any(|trigger| {
-             trigger.is_enabled
+            trigger.is_enabled
                 && trigger.operations.contains(&TriggerOperation::Update)
                 && (trigger.column_ids.is_empty() || overlaps(&trigger.column_ids))
         })

@@ -25,7 +25,7 @@ pub(crate) use push_down_filters::push_down_all_filters;
 pub(crate) use simplify_conditions::simplify_condition;
 
 use crate::logical::{Logical, Operator};
-use crate::plan::{Projection, Scalar};
+use crate::plan::{Conditions, Projection, Scalar};
 use crate::planner::Planner;
 use crate::scalar_analysis::Substitution;
 
@@ -65,35 +65,50 @@ pub(crate) fn rewrite_tree(tree: &mut Logical, planner: &mut Planner) -> SqlResu
             push_down_filters::distribute_join_conditions(node);
         })?;
     }
-    prune_columns::prune_columns(tree, &mut planner.used_slots, planner.request.catalog);
+    let mut used_slots = std::mem::take(&mut planner.used_slots);
+    prune_columns::prune_columns(tree, &mut used_slots, planner);
+    planner.used_slots = used_slots;
     count_steps(1)
 }
 
 fn simplify_expressions(tree: &mut Logical, planner: &Planner) -> SqlResult<()> {
-    let mut result = Ok(());
-    tree.operator.visit_scalars_mut(&mut |scalar| {
-        if result.is_ok() {
-            result = fold_scalar(scalar, planner);
+    match &mut tree.operator {
+        Operator::Filter(conditions) | Operator::FullJoin(conditions) => {
+            simplify_filter(conditions, planner)?
         }
-    });
-    result?;
-    let lists = match &mut tree.operator {
-        Operator::Filter(conditions) | Operator::FullJoin(conditions) => vec![conditions],
         Operator::Join { members, conditions } => {
-            members.iter_mut().map(|member| &mut member.conditions).chain([conditions]).collect()
-        }
-        _ => Vec::new(),
-    };
-    for conditions in lists {
-        for mut condition in std::mem::take(conditions) {
-            if planner.request.options.enable_rewrites {
-                specialize_parameters::specialize_parameters(&mut condition, planner)?;
-                convert_keyset_conditions::convert_keyset_condition(&mut condition, planner);
+            for conditions in
+                members.iter_mut().map(|member| &mut member.conditions).chain([conditions])
+            {
+                simplify_filter(conditions, planner)?;
             }
-            simplify_condition(condition).append_conjuncts(conditions);
+        }
+        operator => {
+            let mut result = Ok(());
+            operator.visit_scalars_mut(&mut |scalar| {
+                if result.is_ok() {
+                    result = fold_scalar(scalar, planner);
+                }
+            });
+            result?;
         }
     }
     tree.inputs.iter_mut().try_for_each(|input| simplify_expressions(input, planner))
+}
+
+fn simplify_filter(conditions: &mut Conditions, planner: &Planner) -> SqlResult<()> {
+    let mut filter = Scalar::from_conjuncts(std::mem::take(conditions));
+    fold_scalar(&mut filter, planner)?;
+    let mut terms = Vec::new();
+    filter.append_conjuncts(&mut terms);
+    for mut term in terms {
+        if planner.request.options.enable_rewrites {
+            specialize_parameters::specialize_parameters(&mut term, planner)?;
+            convert_keyset_conditions::convert_keyset_condition(&mut term, planner);
+        }
+        simplify_condition(term).append_conjuncts(conditions);
+    }
+    Ok(())
 }
 
 fn apply_top_down(tree: &mut Logical, rule: &dyn Fn(&mut Logical)) -> SqlResult<()> {

@@ -1,20 +1,19 @@
 //! Removes the values that nothing reads, unless they have side effects, and the left joins that
 //! contribute neither values nor rows.
 
-use celldb_sql_catalog::Catalog;
-
 use crate::logical::{CombineKind, Logical, Member, Operator, list_fixed_slots};
-use crate::plan::{JoinKind, Scalar};
+use crate::plan::{JoinKind, Scalar, ScalarKind};
+use crate::planner::Planner;
 use crate::scalar_analysis::SlotSet;
 
 /// `used_slots` has what the ancestors of `tree` read, and receives what `tree` reads.
-pub(super) fn prune_columns(tree: &mut Logical, used_slots: &mut SlotSet, catalog: &Catalog) {
-    while prune_operator(&mut tree.operator, used_slots) {
+pub(super) fn prune_columns(tree: &mut Logical, used_slots: &mut SlotSet, planner: &Planner) {
+    while prune_operator(&mut tree.operator, used_slots, planner) {
         tree.remove_operator();
     }
     let Operator::Join { members, conditions } = &mut tree.operator else {
         tree.operator.visit_read_slots(&mut |slot| used_slots.extend([slot]));
-        tree.inputs.iter_mut().for_each(|input| prune_columns(input, used_slots, catalog));
+        tree.inputs.iter_mut().for_each(|input| prune_columns(input, used_slots, planner));
         if let Operator::LockRows { locks, .. } = &mut tree.operator {
             locks
                 .iter_mut()
@@ -25,13 +24,13 @@ pub(super) fn prune_columns(tree: &mut Logical, used_slots: &mut SlotSet, catalo
     conditions.iter().for_each(|condition| condition.collect_slots(used_slots));
     // A member reads only earlier ones.
     for index in (0..members.len()).rev() {
-        if is_removable(&members[index], &tree.inputs[index], used_slots, catalog) {
+        if is_removable(&members[index], &tree.inputs[index], used_slots, planner) {
             members.remove(index);
             tree.inputs.remove(index);
             continue;
         }
         members[index].conditions.iter().for_each(|condition| condition.collect_slots(used_slots));
-        prune_columns(&mut tree.inputs[index], used_slots, catalog);
+        prune_columns(&mut tree.inputs[index], used_slots, planner);
     }
     if members.len() == 1 {
         let conditions = std::mem::take(conditions);
@@ -41,13 +40,21 @@ pub(super) fn prune_columns(tree: &mut Logical, used_slots: &mut SlotSet, catalo
 }
 
 /// Returns whether the operator has no effect left.
-fn prune_operator(operator: &mut Operator, used_slots: &SlotSet) -> bool {
+fn prune_operator(operator: &mut Operator, used_slots: &SlotSet, planner: &Planner) -> bool {
+    let runs_effects = |node: &Scalar| match node.kind {
+        ScalarKind::Subplan { index, .. } => {
+            planner.subqueries[index].as_ref().is_some_and(|subquery| subquery.has_effects)
+        }
+        _ => false,
+    };
     let has_effects = |arguments: &[Scalar], filter: &Option<Scalar>| {
         arguments.iter().chain(filter).any(Scalar::is_volatile)
     };
     match operator {
         Operator::Project(projection) => {
-            projection.retain(|(slot, value)| used_slots.contains(slot) || value.is_volatile());
+            projection.retain(|(slot, value)| {
+                used_slots.contains(slot) || value.is_volatile() || value.contains(&runs_effects)
+            });
             return projection.is_empty();
         }
         Operator::Window { calls, .. } => {
@@ -77,12 +84,13 @@ fn prune_operator(operator: &mut Operator, used_slots: &SlotSet) -> bool {
     false
 }
 
-fn is_removable(member: &Member, input: &Logical, used_slots: &SlotSet, catalog: &Catalog) -> bool {
+fn is_removable(member: &Member, input: &Logical, used_slots: &SlotSet, planner: &Planner) -> bool {
     if member.kind != JoinKind::Left {
         return false;
     }
     let slots = input.list_defined_slots();
     slots.is_disjoint(used_slots)
-        && input.has_unique_key(list_fixed_slots(&member.conditions, &slots), catalog)
+        && input
+            .has_unique_key(list_fixed_slots(&member.conditions, &slots), planner.request.catalog)
         && !input.is_volatile()
 }

@@ -81,8 +81,11 @@ impl<'a> Translator<'a, '_> {
         self.translate_expression(operand).map(Box::new)
     }
 
-    pub(super) fn translate_list(&mut self, expressions: &'a [Expr]) -> SqlResult<Vec<Scalar>> {
-        expressions.iter().map(|expression| self.translate_expression(expression)).collect()
+    pub(super) fn translate_list(
+        &mut self,
+        expressions: impl IntoIterator<Item = &'a Expr>,
+    ) -> SqlResult<Vec<Scalar>> {
+        expressions.into_iter().map(|expression| self.translate_expression(expression)).collect()
     }
 
     pub(super) fn translate_optional(
@@ -172,16 +175,8 @@ impl<'a> Translator<'a, '_> {
             };
             Ok((root, kind, is_correlated))
         })?;
-        let mut volatility = if let SubplanKind::Any { test } = &kind {
-            test.get_volatility()
-        } else {
-            Volatility::Stable
-        };
-        volatility = volatility.max(if root.is_volatile() {
-            Volatility::Volatile
-        } else {
-            Volatility::Stable
-        });
+        let has_volatile_test = matches!(&kind, SubplanKind::Any { test } if test.is_volatile());
+        let has_effects = has_volatile_test || root.is_volatile();
         let (parameters, arguments) =
             operand_slots.into_iter().zip(operands).chain(closure.bindings).unzip();
         self.planner.subqueries.push(Some(Subquery {
@@ -189,8 +184,14 @@ impl<'a> Translator<'a, '_> {
             root,
             kind,
             is_correlated,
-            volatility,
+            has_effects,
         }));
+        // Whatever its side effects, a query that runs once gives all calls the same rows.
+        let volatility = if has_volatile_test || (has_effects && is_correlated) {
+            Volatility::Volatile
+        } else {
+            Volatility::Stable
+        };
         Ok(ScalarKind::Subplan { index: self.planner.subqueries.len() - 1, arguments, volatility })
     }
 }

@@ -76,9 +76,12 @@ impl<'a> Translator<'a, '_> {
             }
         }
         // Without aggregates, a group is complete at its first row.
-        let is_distinct = uses.aggregates.is_empty() && grouping.sets.len() == 1 && !inputs.is_empty();
-        let mut create_output = |input| if is_distinct { input } else { self.planner.create_copy_slot(input) };
-        let keys: Vec<_> = inputs.iter().map(|&input| GroupKey { input, output: create_output(input) }).collect();
+        let is_distinct =
+            uses.aggregates.is_empty() && grouping.sets.len() == 1 && !inputs.is_empty();
+        let mut create_output =
+            |input| if is_distinct { input } else { self.planner.create_copy_slot(input) };
+        let keys: Vec<_> =
+            inputs.iter().map(|&input| GroupKey { input, output: create_output(input) }).collect();
 
         let mut calls: Vec<AggregateCall> = Vec::new();
         let mut shared_calls = Vec::new();
@@ -120,7 +123,11 @@ impl<'a> Translator<'a, '_> {
             ));
             self.record_value(node, slot);
         }
-        block.tree.add_operator(if is_distinct { Operator::Distinct { keys: inputs, is_sorted: false } } else { Operator::Aggregate(Grouping { keys, grouping_sets, calls }) });
+        block.tree.add_operator(if is_distinct {
+            Operator::Distinct { keys: inputs, is_sorted: false }
+        } else {
+            Operator::Aggregate(Grouping { keys, grouping_sets, calls })
+        });
         block.tree.add_projection(masks);
         block.tree.add_filter(self.translate_conditions(&grouping.having)?);
         Ok(())

@@ -153,7 +153,7 @@ impl<'a> Translator<'a, '_> {
                     .map(SortKey::from_slot),
             );
             block.tree.add_operator(Operator::Sort(sort_keys));
-            self.compute_outputs(block, |_, output| has_effects(output))?;
+
             block.tree.add_operator(Operator::Distinct { keys, is_sorted: true });
             return Ok(());
         }
@@ -192,7 +192,7 @@ impl<'a> Translator<'a, '_> {
             }
         }));
         let recheck =
-            self.translate_conditions(from.iter().flat_map(list_inner_conditions).chain(filter))?;
+            self.translate_list(from.iter().flat_map(list_inner_conditions).chain(filter))?;
         block.tree.add_operator(Operator::LockRows { locks, recheck });
         Ok(())
     }

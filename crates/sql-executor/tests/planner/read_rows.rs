@@ -1,0 +1,70 @@
+//! The rows that ordinary statements read in a tenant with skewed columns.
+
+use celldb_sql_executor::testing::TestSession;
+
+pub fn create_tenant(payment_count: usize) -> TestSession {
+    TestSession::new(
+        &include_str!("tenant_schema.sql").replace(":count", &payment_count.to_string()),
+    )
+}
+
+fn parse_number(line: &str, prefix: &str) -> Option<u64> {
+    line.split_once(prefix)?.1.split([' ', ')']).next()?.parse().ok()
+}
+
+/// A search that finds nothing counts as one row.
+fn count_read_rows(plan: &[String]) -> u64 {
+    let (mut total, mut scan_count) = (0, 0);
+    for line in plan {
+        if let Some((row_count, start_count)) =
+            parse_number(line, "actual rows=").zip(parse_number(line, "loops="))
+        {
+            scan_count = if line.contains("Seq Scan") || line.contains("Index Scan") {
+                start_count
+            } else {
+                0
+            };
+            total += scan_count * row_count.max(1);
+        }
+        total += scan_count * parse_number(line, "Removed by Filter: ").unwrap_or(0);
+    }
+    total
+}
+
+/// Each line of the file has the most rows that a statement may read, and the statement.
+#[test]
+fn reads_few_rows_despite_skew() {
+    let mut session = create_tenant(24_000);
+    let mut failures = Vec::new();
+    for line in include_str!("tenant_queries.txt").lines() {
+        let (max_row_count, statement) = line.split_once(": ").unwrap();
+        let plan = session.query_rows(&format!("EXPLAIN (ANALYZE, TIMING OFF) {statement}"));
+        let row_count = count_read_rows(&plan);
+        if !(1..=max_row_count.parse().unwrap()).contains(&row_count) {
+            failures.push(format!("read {row_count} rows instead of {line}\n{}", plan.join("\n")));
+        }
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn reads_system_relations_by_key() {
+    let mut session = TestSession::new("CREATE TABLE t (id serial PRIMARY KEY, name text UNIQUE)");
+    for (query, expected) in [
+        (
+            "SELECT attname, adnum FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+             WHERE attrelid = 't'::regclass AND attnum > 0 ORDER BY attnum",
+            ["id,1", "name,NULL"],
+        ),
+        ("SELECT conname FROM pg_constraint WHERE conrelid = 't'::regclass AND contype IN ('p', 'u') ORDER BY 1", ["t_name_key", "t_pkey"]),
+        (
+            "SELECT i.relname FROM pg_index JOIN pg_class i ON i.oid = indexrelid JOIN pg_class c ON c.oid = indrelid
+             WHERE c.relname = 't' ORDER BY 1",
+            ["t_name_key", "t_pkey"],
+        ),
+    ] {
+        assert_eq!(session.query_rows(query), expected);
+        let plan = session.query_rows(&format!("EXPLAIN {query}")).join("\n");
+        assert_eq!(plan.matches("Function Scan").count(), plan.matches("Arguments:").count(), "{plan}");
+    }
+}
