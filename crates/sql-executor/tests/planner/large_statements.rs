@@ -18,19 +18,10 @@ fn check_sizes(
         );
         for &size in sizes {
             let statement = create_statement(size);
-            let start = std::time::Instant::now();
             let explanation = session.run_sql(&format!("EXPLAIN VERBOSE {statement}"));
             let result = session
                 .run_sql(&statement)
                 .inspect(|rows| assert_eq!(*rows, ["1"], "{}", create_statement(2)));
-            if start.elapsed().as_millis() > 700 {
-                eprintln!(
-                    "{:?} {size} {} {}",
-                    start.elapsed(),
-                    result.is_ok(),
-                    create_statement(2)
-                );
-            }
             for error in explanation.err().into_iter().chain(result.err()) {
                 let is_allowed = [SqlState::STATEMENT_TOO_COMPLEX, SqlState::TOO_MANY_COLUMNS]
                     .contains(&error.state)

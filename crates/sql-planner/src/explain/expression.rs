@@ -63,7 +63,12 @@ impl<'a> ExpressionPrinter<'a> {
     }
 
     fn add_sources(&mut self, kind: &'a NodeKind, is_qualified: bool) -> SqlResult<()> {
-        let mut add = |slot: Slot, source| self.sources.extend([(slot, source)]);
+        // Some operators write a slot of their input again.
+        let mut add = |slot: Slot, source| {
+            if !matches!(source, SlotSource::Slot(other) if other == slot) {
+                self.sources.insert(slot, source);
+            }
+        };
         match kind {
             NodeKind::Scan(scan) => {
                 let table = self.catalog.get_table(scan.table_id)?;
@@ -210,7 +215,7 @@ impl Formatter<'_> {
     fn format_slot(&mut self, slot: Slot) -> String {
         match self.printer.sources.get(&slot) {
             Some(SlotSource::Name(name)) => name.clone(),
-            Some(SlotSource::Slot(source)) if *source != slot => self.format_slot(*source),
+            Some(SlotSource::Slot(source)) => self.format_slot(*source),
             Some(SlotSource::Value(value)) => self.format_scalar(value),
             Some(SlotSource::Call(callee, arguments)) => self.format_call(callee, arguments),
             _ => format!("value{}", slot.0),

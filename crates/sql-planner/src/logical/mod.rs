@@ -134,6 +134,8 @@ pub(crate) struct Subquery {
     pub kind: SubplanKind,
     pub is_correlated: bool,
     pub has_effects: bool,
+    /// It has two calls from the start, so it cannot become a join.
+    pub is_shared: bool,
 }
 
 /// The logical form of a [`CommonTable`](crate::plan::CommonTable).

@@ -1,6 +1,6 @@
 //! Aggregation and `DISTINCT`.
 
-use celldb_sql_types::SqlResult;
+use celldb_sql_types::{SqlResult, Volatility};
 
 use super::{Goal, Path, PathSet, combine_paths};
 use crate::estimate::cost;
@@ -47,8 +47,18 @@ impl Planner<'_> {
         }
         let group_keys: Vec<_> =
             keys.iter().map(|&slot| GroupKey { input: slot, output: slot }).collect();
-        self.plan_groups(input, &group_keys, true, goal, &|path, is_sorted| {
-            self.add_distinct(path, keys, is_sorted)
+        // PostgreSQL's hash table returns no row before it has all, which the order of calls can show.
+        let must_block = input.contains(|operator| match operator {
+            Operator::Project(_) => operator.get_volatility() != Volatility::Immutable,
+            _ => operator.is_volatile(),
+        });
+        let grouping = Grouping { keys: group_keys, grouping_sets: None, calls: Vec::new() };
+        self.plan_groups(input, &grouping.keys, true, goal, &|path, is_sorted| {
+            if must_block && !is_sorted {
+                self.add_aggregate(path, &grouping, false)
+            } else {
+                self.add_distinct(path, keys, is_sorted)
+            }
         })
     }
 

@@ -23,7 +23,7 @@ pub(crate) use path::{Goal, Path, PathSet};
 
 use crate::estimate::cost;
 use crate::logical::{Logical, Operator};
-use crate::plan::{Estimate, Modification, NodeKind, PlanNode, Projection, SetCall, Slot};
+use crate::plan::{Estimate, Modification, NodeKind, PlanNode, Projection, SetCall, Slot, SortKey};
 use crate::planner::Planner;
 
 impl Planner<'_> {
@@ -65,6 +65,11 @@ impl Planner<'_> {
             }
             Operator::Combine { kind, sources, columns } => {
                 self.plan_combination(inputs, *kind, sources, columns, goal)
+            }
+            Operator::FunctionScan { ordinality: Some(slot), .. } => {
+                let sorted_key_count =
+                    goal.count_sorted_keys(&self.create_order(&[SortKey::from_slot(*slot)]));
+                Ok(PathSet::from_path(self.plan_leaf(&tree.operator).with_order(sorted_key_count)))
             }
             Operator::Values { .. }
             | Operator::FunctionScan { .. }

@@ -70,6 +70,7 @@ fn take_subquery(
     let is_convertible = |subquery: &mut Subquery| {
         let is_volatile = subquery.has_effects;
         match &subquery.kind {
+            _ if subquery.is_shared => false,
             SubplanKind::Exists => !is_volatile,
             // A join starts an uncorrelated volatile input once, as in `id IN (SELECT ... FOR UPDATE)`.
             SubplanKind::Any { test } => {

@@ -145,6 +145,10 @@ impl<'a> Translator<'a, '_> {
         } else {
             Vec::new()
         };
+        if let Some(call) = self.share_subquery(query, &operands) {
+            return Ok(call);
+        }
+        let first_nested_index = self.planner.subqueries.len();
         let operand_slots = self.create_slots(operands.iter().map(|operand| operand.data_type));
         let ((root, kind, is_correlated), closure) = self.translate_closure(|translator| {
             let (mut root, columns) = translator.translate_query(query)?;
@@ -176,7 +180,10 @@ impl<'a> Translator<'a, '_> {
             Ok((root, kind, is_correlated))
         })?;
         let has_volatile_test = matches!(&kind, SubplanKind::Any { test } if test.is_volatile());
-        let has_effects = has_volatile_test || root.is_volatile();
+        let has_volatile_rows = root.is_volatile();
+        let mut nested = self.planner.subqueries[first_nested_index..].iter().flatten();
+        let has_effects =
+            has_volatile_test || has_volatile_rows || nested.any(|subquery| subquery.has_effects);
         let (parameters, arguments) =
             operand_slots.into_iter().zip(operands).chain(closure.bindings).unzip();
         self.planner.subqueries.push(Some(Subquery {
@@ -185,14 +192,18 @@ impl<'a> Translator<'a, '_> {
             kind,
             is_correlated,
             has_effects,
+            is_shared: false,
         }));
         // Whatever its side effects, a query that runs once gives all calls the same rows.
-        let volatility = if has_volatile_test || (has_effects && is_correlated) {
+        let volatility = if has_volatile_test || (has_volatile_rows && is_correlated) {
             Volatility::Volatile
         } else {
             Volatility::Stable
         };
-        Ok(ScalarKind::Subplan { index: self.planner.subqueries.len() - 1, arguments, volatility })
+        let call =
+            ScalarKind::Subplan { index: self.planner.subqueries.len() - 1, arguments, volatility };
+        self.subplan_calls.insert(query, call.clone());
+        Ok(call)
     }
 }
 

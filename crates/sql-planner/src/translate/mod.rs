@@ -5,6 +5,7 @@ mod from;
 mod grouping;
 mod modification;
 mod query;
+mod recheck;
 mod select;
 mod window;
 
@@ -14,7 +15,7 @@ use celldb_sql_types::{SqlResult, Type};
 use rustc_hash::FxHashMap;
 
 use crate::logical::Logical;
-use crate::plan::{Projection, RowSlots, Scalar, Slot};
+use crate::plan::{Projection, RowSlots, Scalar, ScalarKind, Slot};
 use crate::planner::Planner;
 use crate::scalar_analysis::SlotSet;
 
@@ -30,6 +31,10 @@ pub(crate) struct Translator<'a, 'p> {
     parameter_slots: SlotSet,
     /// The nodes of the current `SELECT` whose values an operator has already computed.
     computed_values: FxHashMap<*const Expr, ScopedSlot>,
+    /// The latest translation of each subquery.
+    subplan_calls: FxHashMap<*const tree::Query, ScalarKind>,
+    /// The number of closures around the recheck that is being translated.
+    recheck_level: Option<usize>,
     node_count: usize,
     /// An upper bound of the nodes that `NOT MATERIALIZED` adds.
     copied_node_count: usize,
@@ -96,6 +101,8 @@ impl<'a, 'p> Translator<'a, 'p> {
             computed_values,
             node_count: 0,
             copied_node_count: 0,
+            subplan_calls: FxHashMap::default(),
+            recheck_level: None,
         }
     }
 

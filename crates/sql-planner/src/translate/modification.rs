@@ -25,7 +25,7 @@ impl<'a> Translator<'a, '_> {
         let mut create_search = |conditions: Option<&'a Expr>| -> SqlResult<RowSearch> {
             Ok(RowSearch {
                 row_id: scanned_row_id.unwrap_or(row_id),
-                recheck: self.translate_list(conditions)?,
+                recheck: self.translate_recheck(conditions, &mut tree)?,
             })
         };
         let action = match &modification.action {

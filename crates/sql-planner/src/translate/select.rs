@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use celldb_sql_binder::tree::{self, Expr, ExprKind, FromItem, Select};
-use celldb_sql_types::SqlResult;
+use celldb_sql_types::{SqlResult, Volatility};
 
 use super::{Relation, Translator};
 use crate::logical::{Logical, Operator};
@@ -131,15 +131,29 @@ impl<'a> Translator<'a, '_> {
             return Ok(());
         }
         let is_distinct_key = |index| distinct.as_ref().is_some_and(|keys| keys.contains(&index));
+        let is_key =
+            |index| order_by.iter().any(|key| key.output_index == index) || is_distinct_key(index);
         let has_effects =
             |output: &Expr| output.is_volatile() || output.contains(&Expr::is_set_call);
-        // PostgreSQL postpones only the outputs with effects. The position of the others can show only beside those.
-        let has_volatile_output = outputs.iter().any(Expr::is_volatile);
-        self.compute_outputs(block, |index, output| {
-            order_by.iter().any(|key| key.output_index == index)
-                || is_distinct_key(index)
-                || (has_volatile_output && !has_effects(output))
-        })?;
+        // PostgreSQL postpones the outputs with effects, and beside those or a limit also the expensive ones.
+        // It computes the others before the sort, which can show only if they call a stable function.
+        let postpones_expensive_outputs =
+            block.select.limit.is_some() || outputs.iter().any(has_effects);
+        let is_early = |output: &Expr| {
+            let is_expensive = output.has_subquery()
+                || output.has_callee(&|callee| callee.get_user_function_id().is_some());
+            output.get_volatility() == Volatility::Stable
+                && !has_effects(output)
+                && !(is_expensive && postpones_expensive_outputs)
+        };
+        self.compute_outputs(block, |index, output| is_key(index) || is_early(output))?;
+        for key_index in
+            (0..outputs.len()).filter(|&index| is_key(index) && outputs[index].is_volatile())
+        {
+            for index in (0..outputs.len()).filter(|&index| outputs[index] == outputs[key_index]) {
+                block.outputs[index] = block.outputs[index].or(block.outputs[key_index]);
+            }
+        }
         let sort_slots = block.list_slots(order_by.iter().map(|key| key.output_index));
         let mut sort_keys = Vec::from_iter(order_by.iter().zip(&sort_slots).map(|(key, &slot)| {
             SortKey { slot, is_descending: key.is_descending, is_nulls_first: key.is_nulls_first }
@@ -191,8 +205,10 @@ impl<'a> Translator<'a, '_> {
                 columns: columns.enumerate().collect(),
             }
         }));
-        let recheck =
-            self.translate_list(from.iter().flat_map(list_inner_conditions).chain(filter))?;
+        let recheck = self.translate_recheck(
+            from.iter().flat_map(list_inner_conditions).chain(filter),
+            &mut block.tree,
+        )?;
         block.tree.add_operator(Operator::LockRows { locks, recheck });
         Ok(())
     }
