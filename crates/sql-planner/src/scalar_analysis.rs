@@ -5,6 +5,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::plan::{Comparison, Conditions, Scalar, ScalarKind, Slot};
 
+/// Also bounds an expression that grows by substitution, which could otherwise double at each level.
+pub(crate) const MAX_COPIED_NODE_COUNT: usize = 400;
+
 pub(crate) type SlotSet = FxHashSet<Slot>;
 pub(crate) type Substitution = FxHashMap<Slot, Scalar>;
 
@@ -173,9 +176,17 @@ impl Scalar {
         self.replace_slots(&|slot| substitution.get(&slot).cloned());
     }
 
+    /// Returns whether the expression is small enough to be copied many times.
+    pub(crate) fn is_copyable(&self) -> bool {
+        self.count_nodes() <= MAX_COPIED_NODE_COUNT
+    }
+
+    /// A large constant counts as the nodes that would take its memory.
     pub(crate) fn count_nodes(&self) -> usize {
         let mut node_count = 0;
-        self.visit_nodes(&mut |_| node_count += 1);
+        self.visit_nodes(&mut |node| {
+            node_count += 1 + node.as_constant().map_or(0, Value::get_size) / size_of::<Self>()
+        });
         node_count
     }
 

@@ -17,6 +17,8 @@ use crate::{Assumptions, PlanOptions, PlanRequest, plan_statement};
 
 /// The oldest plan makes room for a new one.
 const MAX_VARIANT_COUNT: usize = 24;
+/// A large statement keeps fewer plans.
+const MAX_TOTAL_NODE_COUNT: usize = 2000;
 /// Above this cost, checking all observations is a small part of an execution.
 const MIN_CHECKED_COST: f64 = 2000.0;
 /// After a misestimate, this many executions check all observations.
@@ -60,6 +62,7 @@ impl<T> PlanVariants<T> {
             .chain([&plan.root])
             .map(|root| root.estimate.total_cost)
             .sum();
+        let variant_count = (MAX_TOTAL_NODE_COUNT / count_nodes(&plan)).clamp(2, MAX_VARIANT_COUNT);
         let assumptions = std::mem::take(&mut plan.assumptions);
         let variant = Arc::new(PlanVariant {
             plan: compile(plan)?,
@@ -68,12 +71,8 @@ impl<T> PlanVariants<T> {
             cost,
         });
         let mut variants = self.variants.write().unwrap_or_else(PoisonError::into_inner);
-        *variants = [&variant]
-            .into_iter()
-            .chain(variants.iter())
-            .take(MAX_VARIANT_COUNT)
-            .cloned()
-            .collect();
+        *variants =
+            [&variant].into_iter().chain(variants.iter()).take(variant_count).cloned().collect();
         Ok(variant)
     }
 
@@ -111,6 +110,18 @@ impl<T> PlanVariants<T> {
             .find(|variant| answers.fits(variant, true) && answers.fits(variant, false))
             .cloned()
     }
+}
+
+/// Counts the operators and the nodes of their expressions.
+fn count_nodes(plan: &PhysicalPlan) -> usize {
+    let mut node_count = 0;
+    for root in plan.definitions.list_roots().chain([&plan.root]) {
+        root.visit_nodes(&mut |node| {
+            node_count += 1;
+            node.kind.visit_scalars(&mut |scalar| node_count += scalar.count_nodes());
+        });
+    }
+    node_count
 }
 
 /// Runs each probe once for all the variants.

@@ -34,6 +34,9 @@ fn run_query(
     options: PlanOptions,
 ) -> Vec<String> {
     session.plan_options = options;
+    // Some of the forced plans spill.
+    session.limit_memory(if options.enable_sort { 16 << 20 } else { 2000 });
+    session.query_rows("BEGIN");
     let result = session.run_with_host(|host, catalog| {
         let (plan, mut rows) = (
             host.get_plan_cache().prepare(query, &[Type::Int4; PARAMETER_COUNT], catalog)?,
@@ -43,6 +46,7 @@ fn run_query(
     });
     let answer =
         result.unwrap_or_else(|error| panic!("{error}\n{query}\n{parameters:?}\n{options:?}"));
+    session.query_rows("ROLLBACK");
     let mut rows: Vec<_> = answer.iter().map(|row| session.format_row(row)).collect();
     if !is_ordered {
         rows.sort();

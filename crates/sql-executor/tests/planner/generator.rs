@@ -1,4 +1,4 @@
-//! Random queries whose rows do not depend on the plan. All outputs are small integers.
+//! Random statements whose rows do not depend on the plan.
 
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -70,6 +70,9 @@ impl Generator {
 
     /// Returns a query, and whether it determines the order of its rows.
     pub fn generate_statement(&mut self, depth: usize) -> (String, bool) {
+        if self.random.random_bool(0.15) {
+            return (self.generate_locking_statement(depth), false);
+        }
         let width = self.random.random_range(1..=3);
         let query = self.generate_body(&[], width, depth);
         if self.random.random_bool(0.5) {
@@ -77,6 +80,27 @@ impl Generator {
         } else {
             (query + &self.generate_order(width), true)
         }
+    }
+
+    /// An update moves its rows within the indexes that it may be scanning.
+    fn generate_locking_statement(&mut self, depth: usize) -> String {
+        let columns = COLUMNS.map(|column| format!("target.{column}")).into();
+        let scope = Scope { columns, tables: vec!["target".to_owned()], ..Scope::default() };
+        let table = self.choose(&TABLES);
+        let (source, source_scope) = self.generate_item(&[], depth);
+        let condition = self.generate_condition(&scope, depth);
+        let join = format!(
+            "{source} WHERE {} = {} AND {condition}",
+            self.choose(&scope.columns),
+            self.choose(&source_scope.columns)
+        );
+        let update = format!("UPDATE {table} target SET a = target.a + 1, c = target.b");
+        self.choose(&[
+            format!("{update} WHERE {condition} RETURNING *"),
+            format!("{update} FROM {join} RETURNING target.*"),
+            format!("DELETE FROM {table} target USING {join} RETURNING target.*"),
+            format!("SELECT target.* FROM {table} target, {join} FOR UPDATE OF target"),
+        ])
     }
 
     fn choose(&mut self, options: &[impl AsRef<str>]) -> String {

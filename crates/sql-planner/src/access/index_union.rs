@@ -11,8 +11,6 @@ use crate::plan::{Comparison, Estimate, Scalar, ScalarKind};
 
 /// Bounds the conditions of all the scans together.
 const MAX_CONDITION_COUNT: usize = 5000;
-/// A larger condition is tested after the union, instead of being copied to each scan.
-const MAX_COPIED_NODE_COUNT: usize = 100;
 /// Under a limit, each value of a list of this length can have a scan that ends early.
 const MAX_SPLIT_LIST_LENGTH: usize = 32;
 
@@ -28,7 +26,9 @@ impl<'a> ScanPlanner<'a> {
         let alternatives = match &conditions[index].kind {
             ScalarKind::Or(alternatives) => Cow::from(alternatives),
             ScalarKind::InList { operand, list }
-                if goal.kept_count.is_some() && list.len() <= MAX_SPLIT_LIST_LENGTH =>
+                if goal.kept_count.is_some()
+                    && operand.is_copyable()
+                    && list.len() <= MAX_SPLIT_LIST_LENGTH =>
             {
                 list.iter()
                     .map(|value| {
@@ -51,9 +51,7 @@ impl<'a> ScanPlanner<'a> {
         }
         let others = conditions[..index].iter().chain(&conditions[index + 1..]).copied();
         let (late_conditions, shared_conditions): (Vec<_>, Vec<_>) =
-            others.partition(|condition| {
-                condition.is_volatile() || condition.count_nodes() > MAX_COPIED_NODE_COUNT
-            });
+            others.partition(|condition| condition.is_volatile() || !condition.is_copyable());
         let goal = if goal.kept_count.is_some() && late_conditions.is_empty() {
             goal
         } else {

@@ -164,7 +164,10 @@ impl<'a> ScanPlanner<'a> {
                 && matched
                     .ranges
                     .list_scalars()
-                    .all(|value| !value.reads_slot(|_| true) && !value.may_read_tables());
+                    .all(|value| !value.reads_slot(|_| true) && !value.may_read_tables())
+                && self
+                    .planner
+                    .reserve_work(matched.ranges.list_scalars().map(Scalar::count_nodes).sum());
         let create_measure = || Measure::EntryCount {
             index_id: shape.index_id,
             ranges: matched.ranges.clone(),
@@ -289,6 +292,7 @@ impl<'a> ScanPlanner<'a> {
             NodeKind::Scan(Box::new(scan.clone()))
         })
         .with_order(sorted_key_count)
+        .with_single_row(matched.is_unique)
     }
 
     /// Returns the cost for one entry. The conditions are assumed to be equally selective.

@@ -1,5 +1,7 @@
 //! Costs, in units of one row of a sequential scan.
 
+use std::borrow::Borrow;
+
 use crate::plan::{Estimate, Scalar, ScalarKind, SubplanKind};
 use crate::planner::Planner;
 
@@ -108,9 +110,9 @@ impl Planner<'_> {
     }
 
     /// Puts cheap conditions first. Those of equal cost keep their order.
-    pub fn order_conditions(&self, conditions: &mut [Scalar]) {
+    pub fn order_conditions(&self, conditions: &mut [impl Borrow<Scalar>]) {
         conditions.sort_by_cached_key(|condition| {
-            (2.0 * self.estimate_cost([condition]) / OPERATION).round() as u64
+            (2.0 * self.estimate_cost([condition.borrow()]) / OPERATION).round() as u64
         });
     }
 }

@@ -10,10 +10,13 @@ use rustc_hash::FxHashMap;
 
 use crate::PlanRequest;
 use crate::evaluate::{EvaluationError, Evaluator};
-use crate::plan::{KeyBound, KeyRanges, KeyValues, NullEntries, Scalar};
+use crate::plan::{KeyBound, KeyRanges, KeyValues, NullEntries, Scalar, ScalarKind};
 
 /// Of a list of ranges or of values, this many are measured.
 const MAX_MEASURED_RANGE_COUNT: usize = 6;
+
+/// A parameter is copied for each row of a sample.
+const MAX_TESTED_PARAMETER_BYTES: usize = 8192;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Probe {
@@ -72,8 +75,12 @@ impl Probe {
 }
 
 fn measure_size(scalar: &Scalar, request: &PlanRequest) -> Option<f64> {
-    match request.create_evaluator().evaluate(scalar).ok()? {
-        Value::Int(count) => Some(count.max(0) as f64),
+    let value = match scalar.kind {
+        ScalarKind::Parameter(index) => request.parameters.get(index)?,
+        _ => &request.create_evaluator().evaluate(scalar).ok()?,
+    };
+    match value {
+        &Value::Int(count) => Some(count.max(0) as f64),
         Value::Array(elements) => Some(elements.len() as f64),
         Value::Null if scalar.data_type.is_integer() => Some(f64::INFINITY),
         _ => None,
@@ -145,6 +152,17 @@ fn list_key_values(values: &KeyValues, evaluator: &Evaluator) -> Option<Vec<Valu
 }
 
 fn measure_selectivity(table: &Table, condition: &Scalar, request: &PlanRequest) -> Option<f64> {
+    let is_large = |index: usize| {
+        request
+            .parameters
+            .get(index)
+            .is_none_or(|value| value.get_size() > MAX_TESTED_PARAMETER_BYTES)
+    };
+    if condition
+        .contains(&|node| matches!(node.kind, ScalarKind::Parameter(index) if is_large(index)))
+    {
+        return None;
+    }
     let rows = request.statistics.sample_rows(table)?;
     let mut match_count = 0;
     for row in rows.iter() {

@@ -31,6 +31,7 @@ impl Planner<'_> {
             !condition.reads_slot(|slot| scan.row.find_column_index(slot).is_none())
                 && !condition.may_read_tables()
                 && !condition.is_volatile()
+                && condition.is_copyable()
         };
         let (testable, others): (Vec<&Scalar>, Vec<_>) =
             conditions.iter().copied().partition(is_testable);

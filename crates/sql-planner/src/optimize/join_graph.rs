@@ -1,5 +1,7 @@
 //! The inputs and conditions of a join, and the constraints on their order.
 
+use std::rc::Rc;
+
 use celldb_sql_types::SqlResult;
 use rustc_hash::FxHashMap;
 
@@ -26,6 +28,7 @@ pub(super) struct JoinGraph<'a> {
 pub(super) struct JoinInput<'a> {
     pub tree: &'a Logical,
     pub kind: JoinKind,
+    pub goal: Goal,
     pub paths: PathSet,
     /// The members that `tree` reads.
     pub lateral_members: MemberSet,
@@ -37,7 +40,7 @@ pub(super) struct JoinInput<'a> {
 }
 
 pub(super) struct Predicate {
-    pub condition: Scalar,
+    pub condition: Rc<Scalar>,
     /// It is applied when the last of these is joined.
     pub members: MemberSet,
     /// The member whose matches it decides, or none for a condition of the whole join.
@@ -113,6 +116,7 @@ impl<'a> JoinGraph<'a> {
                 tree,
                 kind: member.kind,
                 paths: planner.plan_tree(tree, &input_goal)?,
+                goal: input_goal,
                 lateral_members,
                 required_members,
                 is_volatile: tree.is_volatile(),
@@ -135,11 +139,12 @@ impl<'a> JoinGraph<'a> {
         if members == 0 {
             return self.constant_conditions.push(condition);
         }
-        let operands = condition.as_equality().filter(|_| !condition.is_volatile());
+        let operands =
+            condition.as_equality().filter(|_| !condition.is_volatile() && condition.is_copyable());
         let operand_members =
             operands.map(|(left, right)| [self.find_members(left), self.find_members(right)]);
         self.predicates.push(Predicate {
-            condition,
+            condition: Rc::new(condition),
             members,
             owner,
             operand_members,

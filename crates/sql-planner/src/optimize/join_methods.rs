@@ -1,18 +1,19 @@
 //! The methods for joining two inputs, and their costs.
 
+use std::rc::Rc;
+
 use celldb_sql_types::SqlResult;
 
 use super::{Goal, Path, PathSet};
 use crate::estimate::cost::{self, get_penalty};
 use crate::logical::Logical;
 use crate::plan::{
-    Comparison, Conditions, Estimate, Join, JoinKey, JoinKind, JoinMethod, NodeKind, Scalar, Slot,
-    SortKey,
+    Comparison, Estimate, Join, JoinKey, JoinKind, JoinMethod, NodeKind, Scalar, Slot, SortKey,
 };
 use crate::planner::Planner;
 
 /// A condition, with its outer and its inner operand if it is an equality between the inputs.
-pub(super) type JoinCondition<'a> = (&'a Scalar, Option<(&'a Scalar, &'a Scalar)>);
+pub(super) type JoinCondition<'a> = (&'a Rc<Scalar>, Option<(&'a Scalar, &'a Scalar)>);
 
 pub(super) struct JoinStep<'a> {
     pub planner: &'a Planner<'a>,
@@ -28,7 +29,7 @@ impl<'a> JoinStep<'a> {
         self.conditions.iter().filter_map(|(_, operands)| *operands).unzip()
     }
 
-    pub fn list_other_conditions(&self) -> Vec<&'a Scalar> {
+    pub fn list_other_conditions(&self) -> Vec<&'a Rc<Scalar>> {
         self.conditions
             .iter()
             .filter(|(_, operands)| operands.is_none())
@@ -36,14 +37,18 @@ impl<'a> JoinStep<'a> {
             .collect()
     }
 
-    fn list_all_conditions(&self) -> Vec<&'a Scalar> {
+    fn list_all_conditions(&self) -> Vec<&'a Rc<Scalar>> {
         self.conditions.iter().map(|(condition, _)| *condition).collect()
     }
 
-    fn copy_conditions(&self, conditions: &[&Scalar]) -> Conditions {
-        let mut conditions: Conditions = conditions.iter().copied().cloned().collect();
+    fn copy_conditions(&self, conditions: &[&Rc<Scalar>]) -> Vec<Rc<Scalar>> {
+        let mut conditions: Vec<_> = conditions.iter().copied().cloned().collect();
         self.planner.order_conditions(&mut conditions);
         conditions
+    }
+
+    fn estimate_cost(&self, conditions: &[&Rc<Scalar>]) -> f64 {
+        self.planner.estimate_cost(conditions.iter().copied().map(Rc::as_ref))
     }
 
     /// Returns the estimate for a method that costs `row_cost` for each outer row.
@@ -65,18 +70,29 @@ impl<'a> JoinStep<'a> {
         let needs_one_row =
             conditions.is_empty() && matches!(self.kind, JoinKind::Semi | JoinKind::Anti);
         let fetched_count = if needs_one_row { 1.0 } else { f64::INFINITY };
-        let inner = inner_paths.select_path(fetched_count);
-        let row_cost = inner
-            .estimate
-            .add_row_cost(self.planner.estimate_cost(conditions.iter().copied()))
-            .get_partial_cost(fetched_count);
+        let pair_cost = self.estimate_cost(&conditions);
+        let penalty = get_penalty(self.planner.request.options.enable_nested_loop);
+        let best_inner = inner_paths.select_path(fetched_count);
         for outer in outer_paths.iter() {
-            let estimate = self.create_estimate(
-                outer.estimate,
-                get_penalty(self.planner.request.options.enable_nested_loop),
-                row_cost,
-            );
-            self.add_loop(JoinMethod::NestedLoop, [outer, inner], &conditions, estimate, joins);
+            // After a single outer row, the inner input decides the order and the startup cost.
+            let follows_inner = outer.is_single_row && self.kind == JoinKind::Inner;
+            for inner in if follows_inner {
+                inner_paths.iter()
+            } else {
+                std::slice::from_ref(best_inner).iter()
+            } {
+                let inner_estimate = inner.estimate.add_row_cost(pair_cost);
+                let estimate = if follows_inner {
+                    self.create_estimate(inner_estimate, outer.estimate.total_cost + penalty, 0.0)
+                } else {
+                    self.create_estimate(
+                        outer.estimate,
+                        penalty,
+                        inner_estimate.get_partial_cost(fetched_count),
+                    )
+                };
+                self.add_loop(JoinMethod::NestedLoop, [outer, inner], &conditions, estimate, joins);
+            }
         }
     }
 
@@ -90,7 +106,7 @@ impl<'a> JoinStep<'a> {
         /// Comparing all pairs is quadratic, so each input is assumed to have this many more rows.
         const ROW_COUNT_MARGIN: f64 = 4.0;
         let conditions = self.list_all_conditions();
-        let pair_cost = cost::ROW + self.planner.estimate_cost(conditions.iter().copied());
+        let pair_cost = cost::ROW + self.estimate_cost(&conditions);
         let margin = if conditions.is_empty() { 0.0 } else { ROW_COUNT_MARGIN };
         let row_cost = (inner.estimate.row_count + margin) * pair_cost;
         let startup_cost = inner.estimate.add_row_cost(cost::STORE_ROW).total_cost
@@ -115,11 +131,16 @@ impl<'a> JoinStep<'a> {
         &self,
         method: JoinMethod,
         inputs: [&Path; 2],
-        conditions: &[&Scalar],
+        conditions: &[&Rc<Scalar>],
         estimate: Estimate,
         joins: &mut PathSet,
     ) {
-        let sorted_key_count = inputs[0].sorted_key_count;
+        let [outer, inner] = inputs;
+        let follows_inner = outer.is_single_row && self.kind == JoinKind::Inner;
+        let sorted_key_count =
+            outer.sorted_key_count.max(if follows_inner { inner.sorted_key_count } else { 0 });
+        let is_single_row =
+            outer.is_single_row && inner.is_single_row && self.kind != JoinKind::Full;
         if joins.accepts(estimate, sorted_key_count, self.goal) {
             let path = create_join(
                 self.kind,
@@ -128,7 +149,7 @@ impl<'a> JoinStep<'a> {
                 self.copy_conditions(conditions),
                 estimate,
             );
-            joins.add(path.with_order(sorted_key_count), self.goal);
+            joins.add(path.with_order(sorted_key_count).with_single_row(is_single_row), self.goal);
         }
     }
 
@@ -180,13 +201,13 @@ impl<'a> JoinStep<'a> {
     fn estimate_recheck_cost(
         &self,
         (inner, keys): (&Path, &[&Scalar]),
-        conditions: &[&Scalar],
+        conditions: &[&Rc<Scalar>],
     ) -> f64 {
         if conditions.is_empty() {
             return 0.0;
         }
         let row_count = inner.estimate.row_count;
-        let pair_cost = cost::ROW + self.planner.estimate_cost(conditions.iter().copied());
+        let pair_cost = cost::ROW + self.estimate_cost(conditions);
         pair_cost * row_count / self.planner.estimate_group_count(keys, row_count)
     }
 
@@ -232,7 +253,7 @@ fn create_join(
     kind: JoinKind,
     method: JoinMethod,
     inputs: [Path; 2],
-    conditions: Conditions,
+    conditions: Vec<Rc<Scalar>>,
     estimate: Estimate,
 ) -> Path {
     Path::new(estimate, move || {
@@ -242,7 +263,7 @@ fn create_join(
             method: method.clone(),
             outer,
             inner,
-            conditions: conditions.clone(),
+            conditions: conditions.iter().map(Rc::as_ref).cloned().collect(),
         }))
     })
 }
@@ -264,6 +285,7 @@ impl Planner<'_> {
         let [outer_slots, inner_slots] = [0, 1].map(|index| inputs[index].list_defined_slots());
         let find_sides =
             |value: &Scalar| (value.reads_any(&outer_slots), value.reads_any(&inner_slots));
+        let conditions: Vec<_> = conditions.iter().cloned().map(Rc::new).collect();
         let conditions = Vec::from_iter(conditions.iter().map(|condition| {
             let equality = condition.list_comparison_forms().find(|(outer, operator, inner)| {
                 (find_sides(outer), *operator, find_sides(inner))

@@ -4,6 +4,7 @@
 //! and takes polynomial time for large ones.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use celldb_sql_types::{SqlResult, count_steps};
 use rustc_hash::FxHashMap;
@@ -147,7 +148,10 @@ impl JoinSearch<'_> {
     }
 
     fn copy_conditions(&self, indexes: &[usize]) -> Conditions {
-        indexes.iter().map(|&index| self.graph.predicates[index].condition.clone()).collect()
+        indexes
+            .iter()
+            .map(|&index| Scalar::clone(&self.graph.predicates[index].condition))
+            .collect()
     }
 
     /// Adds to `paths` the ways to join the member `index` to the members `joined`.
@@ -224,8 +228,10 @@ impl JoinSearch<'_> {
         let value_count =
             self.planner.estimate_distinct_count(&outer_keys, outer_count).max(inner_value_count);
         let is_inner = |value: &Scalar| self.graph.find_members(value) & member != 0;
-        let selectivity =
-            self.planner.combine_selectivities(&step.list_other_conditions(), &is_inner);
+        let selectivity = self.planner.combine_selectivities(
+            &Vec::from_iter(step.list_other_conditions().into_iter().map(Rc::as_ref)),
+            &is_inner,
+        );
         let matches_per_row = inner_count / value_count * selectivity;
         let matched_fraction = matches_per_row.min(inner_value_count / value_count);
         let unmatched_count = outer_count * (1.0 - matched_fraction).max(MIN_UNMATCHED_FRACTION);
@@ -262,6 +268,7 @@ impl JoinSearch<'_> {
         let has_effects = input.is_volatile || conditions.iter().any(Scalar::is_volatile);
         if conditions.is_empty()
             || (has_effects && !is_scan)
+            || !self.planner.reserve_work(conditions.iter().map(Scalar::count_nodes).sum())
             || !self.planner.reserve_replanning(input.tree)
         {
             return Ok(None);
@@ -269,14 +276,11 @@ impl JoinSearch<'_> {
         let mut tree = input.tree.clone();
         tree.add_filter(conditions);
         push_down_all_filters(&mut tree)?;
-        let is_partial =
-            self.goal.is_partial || matches!(input.kind, JoinKind::Semi | JoinKind::Anti);
-        let paths =
-            self.planner.plan_tree(&tree, &Goal { is_partial, ..self.goal.for_whole_input() })?;
+
+        let paths = self.planner.plan_tree(&tree, &input.goal)?;
         // Repeating a whole scan is quadratic if the outer rows are underestimated.
-        let [cost, full_cost] =
-            [&paths, &input.paths].map(|paths| paths.get_cheapest().estimate.total_cost);
-        Ok((cost < full_cost * 0.75).then_some(paths))
+
+        Ok(paths.retain_cheaper(input.paths.get_cheapest().estimate.total_cost * 0.75))
     }
 
     fn add_merge_join(

@@ -10,16 +10,27 @@ pub(crate) struct Path {
     pub estimate: Estimate,
     /// The rows are sorted by this many keys of [`Goal::order`].
     pub sorted_key_count: usize,
+    /// There is certainly at most one row.
+    pub is_single_row: bool,
     build_kind: Rc<dyn Fn() -> NodeKind>,
 }
 
 impl Path {
     pub fn new(estimate: Estimate, build_kind: impl Fn() -> NodeKind + 'static) -> Self {
-        Self { estimate, sorted_key_count: 0, build_kind: Rc::new(build_kind) }
+        Self {
+            estimate,
+            sorted_key_count: 0,
+            is_single_row: false,
+            build_kind: Rc::new(build_kind),
+        }
     }
 
     pub fn with_order(self, sorted_key_count: usize) -> Self {
         Self { sorted_key_count, ..self }
+    }
+
+    pub fn with_single_row(self, is_single_row: bool) -> Self {
+        Self { is_single_row, ..self }
     }
 
     /// Adds an operator that keeps the order of the rows.
@@ -139,6 +150,12 @@ impl PathSet {
             });
             self.0.push(new_path);
         }
+    }
+
+    /// Returns the paths that cost less than `max_cost`, if there are any.
+    pub fn retain_cheaper(mut self, max_cost: f64) -> Option<Self> {
+        self.0.retain(|path| path.estimate.total_cost < max_cost);
+        (!self.0.is_empty()).then_some(self)
     }
 
     pub fn iter(&self) -> std::slice::Iter<'_, Path> {

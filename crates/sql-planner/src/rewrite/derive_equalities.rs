@@ -39,6 +39,7 @@ fn record_value(condition: &Scalar, local_slots: &SlotSet, values: &mut Substitu
             && local_slots.contains(&slot)
             && !value.reads_any(local_slots)
             && !value.is_volatile()
+            && value.is_copyable()
         {
             values.entry(slot).or_insert_with(|| value.clone());
         }

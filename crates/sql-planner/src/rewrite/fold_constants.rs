@@ -8,8 +8,8 @@ use crate::plan::{Comparison, Scalar, ScalarKind};
 use crate::planner::Planner;
 use crate::scalar_analysis::negate_comparison;
 
-/// A larger result is computed at each execution, so that a short statement has a small plan.
-const MAX_CONSTANT_BYTES: usize = 16 << 10;
+/// A result that exceeds its operands by more is computed at each execution, so that a short statement has a small plan.
+const MAX_CONSTANT_BYTES: usize = 512;
 
 pub(crate) fn fold_scalar(scalar: &mut Scalar, planner: &Planner) -> SqlResult<()> {
     let data_type = scalar.data_type;

@@ -27,10 +27,7 @@ pub(crate) use simplify_conditions::simplify_condition;
 use crate::logical::{Logical, Operator};
 use crate::plan::{Conditions, Projection, Scalar};
 use crate::planner::Planner;
-use crate::scalar_analysis::Substitution;
-
-/// Bounds an expression that grows by substitution, which could otherwise double at each level.
-const MAX_SUBSTITUTED_NODE_COUNT: usize = 400;
+use crate::scalar_analysis::{MAX_COPIED_NODE_COUNT, Substitution};
 
 /// Rewrites a tree whose results are already in `planner.used_slots`.
 pub(crate) fn rewrite_tree(tree: &mut Logical, planner: &mut Planner) -> SqlResult<()> {
@@ -132,7 +129,7 @@ fn can_substitute(scalar: &Scalar, substitution: &Substitution) -> bool {
     let (mut added_node_count, mut is_volatile) = (0, false);
     scalar.visit_slots(&mut |slot| {
         if let Some(value) = substitution.get(&slot)
-            && added_node_count <= MAX_SUBSTITUTED_NODE_COUNT
+            && added_node_count <= MAX_COPIED_NODE_COUNT
         {
             added_node_count += value.count_nodes() - 1;
             is_volatile |= value.is_volatile();
@@ -140,5 +137,5 @@ fn can_substitute(scalar: &Scalar, substitution: &Substitution) -> bool {
     });
     !is_volatile
         && (added_node_count == 0
-            || scalar.count_nodes() + added_node_count <= MAX_SUBSTITUTED_NODE_COUNT)
+            || scalar.count_nodes() + added_node_count <= MAX_COPIED_NODE_COUNT)
 }

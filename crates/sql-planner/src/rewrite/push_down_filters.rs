@@ -96,10 +96,10 @@ fn push_through_operator(tree: &mut Logical, conditions: &mut Conditions) {
             sources,
             columns,
         } => {
-            const MAX_COPIED_NODE_COUNT: usize = 100_000;
+            const MAX_TOTAL_NODE_COUNT: usize = 100_000;
             let moved = extract(&|condition| {
                 !condition.is_volatile()
-                    && condition.count_nodes() * local_slots.len() <= MAX_COPIED_NODE_COUNT
+                    && condition.count_nodes() * local_slots.len() <= MAX_TOTAL_NODE_COUNT
             });
             for (input, source) in tree.inputs.iter_mut().zip(&*sources) {
                 input.add_filter(rename(moved.clone(), columns, source));
