@@ -1,25 +1,15 @@
-//! The recent commits, with the order of their sequence values, times and ids, and with their rows.
-//! Each is kept until no open transaction has an older snapshot.
+//! The recent commits, with their rows. Each is kept until no open transaction has an older snapshot.
 
-use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use celldb_protocol::Lsn;
 use celldb_sql::catalog::Oid;
-use celldb_sql::{RowId, ValueSource};
-use celldb_sql_types::Timestamp;
-use rustc_hash::FxHashMap;
+use celldb_sql::{RowId, TableWrite};
 use smallvec::SmallVec;
 
 /// Bounds the commits that a database keeps, and those that one transaction keeps.
 pub(crate) const MAX_HISTORY_BYTES: usize = 4 << 20;
-
-/// Each position orders one call among those of its source. For the clock, it is the time.
-pub(crate) type CallPositions = SmallVec<[(ValueSource, i64); 2]>;
-
-/// Gets the position of the next call of a source by another transaction. It is `i64::MAX` until then.
-pub(crate) type NextCall = Rc<Cell<i64>>;
 
 pub(crate) enum WrittenRows {
     /// The last `inserted_count` rows are new.
@@ -30,10 +20,10 @@ pub(crate) enum WrittenRows {
 
 pub(crate) struct OrderedCommit {
     pub lsn: Lsn,
-    /// Orders the commit among the calls.
+    /// Orders the commit among the statements.
     pub position: i64,
-    pub time: Timestamp,
-    pub last_calls: CallPositions,
+    /// One entry for each table.
+    pub writes: SmallVec<[TableWrite; 4]>,
     pub rows: WrittenRows,
     /// For each table, the end of the last statement that has written it. Deferred triggers have none.
     pub write_positions: SmallVec<[(Oid, i64); 4]>,
@@ -60,26 +50,14 @@ pub(crate) struct OrderedCommits {
     horizon: Lsn,
     /// The number of open transactions with each snapshot.
     snapshot_counts: BTreeMap<Lsn, usize>,
-    call_count: i64,
-    /// That of the last transaction that has called each source.
-    next_calls: FxHashMap<ValueSource, NextCall>,
-    /// The last value of each sequence, and the last transaction id.
-    pub last_values: FxHashMap<ValueSource, i64>,
+    last_position: i64,
 }
 
 impl OrderedCommits {
-    /// Returns the position of a new call of `nextval` or `txid_current`, or of a statement.
+    /// Returns the position of a statement or a commit.
     pub fn allocate_position(&mut self) -> i64 {
-        self.call_count += 1;
-        self.call_count
-    }
-
-    /// Follows a call of `source` at `position`, by the transaction that has `next_call`.
-    pub fn add_call(&mut self, source: ValueSource, position: i64, next_call: &NextCall) {
-        let previous = self.next_calls.insert(source, next_call.clone());
-        if let Some(previous) = previous.filter(|previous| !Rc::ptr_eq(previous, next_call)) {
-            previous.update(|earlier| earlier.min(position));
-        }
+        self.last_position += 1;
+        self.last_position
     }
 
     /// Keeps the commits after `lsn`, until [`remove_snapshot`](Self::remove_snapshot).
@@ -93,7 +71,7 @@ impl OrderedCommits {
             _ => _ = self.snapshot_counts.remove(&lsn),
         }
         let Some(&oldest_lsn) = self.snapshot_counts.keys().next() else {
-            return *self = Self { call_count: self.call_count, ..Self::default() };
+            return *self = Self { last_position: self.last_position, ..Self::default() };
         };
         while let Some(commit) = self.commits.pop_front_if(|commit| commit.lsn <= oldest_lsn) {
             self.size -= commit.get_size();

@@ -4,7 +4,6 @@
 //! share. If the panic's location is in a library, only this tells which of the two has called it.
 
 use std::cell::Cell;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use celldb_sql_types::{Cost, SqlError, SqlResult, TimeZone, Timestamp};
@@ -12,8 +11,7 @@ use celldb_sql_types::{Cost, SqlError, SqlResult, TimeZone, Timestamp};
 use crate::catalog::{Oid, Sequence};
 use crate::{
     ActivityHost, AdvisoryRequest, Host, IndexBuild, KeyId, LockMark, LockMode, RaiseLevel, RowId,
-    RowProbe, SettingDescription, TableHost, TableLock, TableScan, TableWrite, TestedRow,
-    WaitPolicy,
+    RowProbe, SettingDescription, TableHost, TableLock, TableScan, TableWrite, WaitPolicy,
 };
 
 thread_local! {
@@ -53,10 +51,6 @@ impl TableHost for TrackedHost<'_> {
         fn open_tables(tables: &[TableLock], is_self_contained: bool) -> SqlResult<()>;
         fn record_write(write: &TableWrite);
         fn record_scan(scan: &TableScan, probe: &mut RowProbe) -> SqlResult<()>;
-        fn has_later_rows(table_id: Oid) -> bool;
-        fn list_later_rowids(table_id: Oid) -> Vec<RangeInclusive<i64>>;
-        fn record_tested_row(test: &TestedRow);
-        fn discard_sequence_value(sequence_id: Oid);
         fn begin_claim(row_limit: Option<u64>);
         fn end_claim();
         fn lock_table_explicitly(lock: TableLock, should_wait: bool) -> SqlResult<bool>;

@@ -33,8 +33,7 @@ pub use activity::{
     ActivityHost, ActivityState, LockStatus, LockedObject, SessionActivity, SessionSignal,
 };
 pub use execute::{
-    ColumnMask, KnownBound, RowProbe, ScanKind, StoredColumns, TableScan, TableWrite, TestOperands,
-    TestedRow, TransactionState, ValueSource, execute,
+    ColumnMask, RowProbe, ScanKind, TableScan, TableWrite, TransactionState, execute,
 };
 pub use explanation::Explanation;
 pub use host::{

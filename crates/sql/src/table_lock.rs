@@ -1,12 +1,10 @@
 //! The interface through which a statement locks tables.
 
-use std::ops::RangeInclusive;
-
 pub use celldb_sql_parser::ast::LockMode as TableLockMode;
 use celldb_sql_types::SqlResult;
 
 use crate::catalog::Oid;
-use crate::{RowProbe, TableScan, TableWrite, TestedRow};
+use crate::{RowProbe, TableScan, TableWrite};
 
 /// A lock on a table, a view or a sequence. The modes conflict as they do in PostgreSQL.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,29 +23,13 @@ pub trait TableHost {
     /// so that no other execution must see the same version of the tables.
     fn open_tables(&self, tables: &[TableLock], is_self_contained: bool) -> SqlResult<()>;
 
-    /// Follows [`open_tables`](Self::open_tables) for each insert and update of the execution.
+    /// Follows [`open_tables`](Self::open_tables) for each modification of the execution.
     fn record_write(&self, _write: &TableWrite) {}
 
     /// Follows [`open_tables`](Self::open_tables) for each scan of the execution.
     fn record_scan(&self, _scan: &TableScan, _probe: &mut RowProbe) -> SqlResult<()> {
         Ok(())
     }
-
-    /// Returns whether a commit with a later sequence value, time or id may have written the table.
-    fn has_later_rows(&self, _table_id: Oid) -> bool {
-        false
-    }
-
-    /// Returns ranges that contain the rowids of all rows that such commits have written there.
-    fn list_later_rowids(&self, _table_id: Oid) -> Vec<RangeInclusive<i64>> {
-        Vec::new()
-    }
-
-    /// Precedes the test of a row of a table that [`has_later_rows`](Self::has_later_rows).
-    fn record_tested_row(&self, _test: &TestedRow) {}
-
-    /// Follows a conflict of an inserted row, whose value from the sequence nothing has stored or shown.
-    fn discard_sequence_value(&self, _sequence_id: Oid) {}
 
     /// Precedes an execution with `SKIP LOCKED`. If it locks `row_limit` different rows that way, it
     /// has stopped at its `LIMIT`. The executions that it starts end before it.

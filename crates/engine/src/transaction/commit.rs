@@ -2,10 +2,8 @@
 
 use celldb_sql::TransactionState;
 use celldb_sql_types::{SqlError, SqlResult};
-use rustc_hash::FxHashSet;
 
 use super::attempts::Attempts;
-use super::later_reads::CommitState;
 use super::lock_set::LockingMode;
 use super::run::{FinishedRun, RunKind};
 use super::workspace::Workspace;
@@ -32,10 +30,8 @@ impl Transaction {
         self.check_not_failed()?;
         self.context.locks.check_pages_held()?;
         if !self.has_writes() {
-            let TransactionContext { locks, ordered_values, .. } = &self.context;
-            if locks.get_mode() != LockingMode::Reading {
-                let result = ordered_values.borrow().check_tested_rows();
-                result.inspect_err(|_| locks.save_row_locks_for_retry())?;
+            if self.context.locks.get_mode() != LockingMode::Reading {
+                check_later_reads(&self.context)?;
             }
             if receipt.is_none() {
                 return Ok(());
@@ -85,7 +81,7 @@ impl Transaction {
     /// at its snapshot, so its reads are not replayed.
     fn become_empty_writer(&mut self) -> SqlResult<()> {
         (self.history, self.savepoints) = Default::default();
-        self.context.ordered_values.borrow_mut().clear_reads();
+        self.context.ordered_values.borrow_mut().later_reads = Default::default();
         self.context.locks.begin_writing(true)?;
         // The first schema change creates the table of receipts.
         if self.update_workspace()?.connection.schema == Some(SchemaFingerprint::default()) {
@@ -136,21 +132,9 @@ fn run_deferred_checks(context: &TransactionContext, workspace: &Workspace) -> F
     })
 }
 
-fn check_row_order(context: &TransactionContext, workspace: &Workspace) -> SqlResult<()> {
-    let values = context.ordered_values.borrow();
-    values.check_tested_rows()?;
-    if values.later_reads.is_empty() {
-        return Ok(());
-    }
-    // A pinned transaction does not record its rows, and is too large to repeat without need.
-    let is_pinned = context.locks.is_pinned();
-    let inserted_rows = workspace.inserted_rows.list_rows();
-    let inserted_table_ids = FxHashSet::from_iter(inserted_rows.map(|row| row.table_id));
-    values.check_row_order(&CommitState {
-        is_repeatable: context.is_repeatable && !is_pinned,
-        locked_rows: context.locks.list_locked_rows().into_iter().collect(),
-        has_inserts: &|table_id| is_pinned || inserted_table_ids.contains(&table_id),
-    })
+fn check_later_reads(context: &TransactionContext) -> SqlResult<()> {
+    let result = context.ordered_values.borrow().later_reads.check_reads();
+    result.inspect_err(|_| context.locks.save_row_locks_for_retry())
 }
 
 /// Runs the deferred checks and triggers, whose effects are kept together with the commit. Returns
@@ -171,7 +155,7 @@ fn try_commit(
     if checks.result.is_err() {
         return checks.keep(context)?.0.map(|()| None);
     }
-    check_row_order(context, workspace).inspect_err(|_| locks.save_row_locks_for_retry())?;
+    check_later_reads(context)?;
     context
         .ordered_values
         .borrow()

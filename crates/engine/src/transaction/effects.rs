@@ -14,6 +14,7 @@ use celldb_sql_types::{SqlError, SqlResult};
 use rustc_hash::FxHashMap;
 
 use super::TransactionContext;
+use super::ordered_values::Freeze;
 use super::output::RowBuffer;
 use crate::SettingsRestorer;
 use crate::advisory_locks::LockScope;
@@ -60,8 +61,7 @@ pub(super) struct Effects {
     restore_settings: Option<SettingsRestorer>,
     previous_state: TransactionState,
     previous_lock_count: usize,
-    previous_source_count: usize,
-    previous_row_count: usize,
+    previous_freeze: Freeze,
     previous_id: Option<i64>,
 }
 
@@ -79,12 +79,7 @@ impl Effects {
             restore_settings: None,
             previous_state: connection.get_transaction_state(),
             previous_lock_count: transaction.locks.get_lock_count(),
-            previous_source_count: transaction.ordered_values.borrow().count_sources(),
-            previous_row_count: transaction
-                .ordered_values
-                .borrow()
-                .later_reads
-                .count_returned_rows(),
+            previous_freeze: transaction.ordered_values.borrow().freeze,
             previous_id: transaction.id.get(),
         }
     }
@@ -105,8 +100,7 @@ impl Effects {
             restore_settings: _,
             previous_state: _,
             previous_lock_count: _,
-            previous_source_count: _,
-            previous_row_count: _,
+            previous_freeze: _,
             previous_id: _,
         } = self;
         for notice in notices {
@@ -137,13 +131,11 @@ impl Effects {
             restore_settings,
             previous_state,
             previous_lock_count,
-            previous_source_count,
-            previous_row_count,
+            previous_freeze,
             previous_id,
         } = self;
         let TransactionContext { session, locks, ordered_values, id, .. } = transaction;
-        ordered_values.borrow_mut().truncate_sources(previous_source_count);
-        ordered_values.borrow_mut().later_reads.truncate_returned_rows(previous_row_count);
+        ordered_values.borrow_mut().freeze = previous_freeze;
         id.set(previous_id);
         restore_settings.into_iter().for_each(|restore| restore());
         connection.restore_transaction_state(&previous_state);

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use celldb_sql::catalog::Sequence;
 use celldb_sql::{
     AdvisoryRequest, Host, KeyId, LockMark, LockMode, Plan, RaiseLevel, RowId, SettingDescription,
-    ValueSource, WaitPolicy,
+    WaitPolicy,
 };
 use celldb_sql_types::{Cost, SqlError, SqlResult, TimeZone, Timestamp, sql_error};
 use rand::RngCore;
@@ -51,7 +51,7 @@ impl Run<'_> {
     }
 
     fn record_time(&self, time: Timestamp) -> Timestamp {
-        self.transaction.ordered_values.borrow_mut().add_time(time);
+        self.transaction.ordered_values.borrow_mut().freeze_time();
         time
     }
 
@@ -140,14 +140,7 @@ impl Run<'_> {
 
 impl Host for Run<'_> {
     fn get_transaction_time(&self) -> Timestamp {
-        let values = &mut *self.transaction.ordered_values.borrow_mut();
-        let time = values.get_transaction_time();
-        // A replay may omit a query whose tables are unchanged.
-        match self.findings.borrow().has_effects {
-            true => values.add_movable_time(time),
-            false => values.add_time(time),
-        }
-        time
+        self.transaction.ordered_values.borrow_mut().freeze_time()
     }
 
     fn get_statement_time(&self) -> Timestamp {
@@ -231,10 +224,7 @@ impl Host for Run<'_> {
         session.observe_header();
         new_id.inspect(|&new_id| {
             id.set(Some(new_id));
-            self.transaction
-                .ordered_values
-                .borrow_mut()
-                .add_value(ValueSource::TransactionIds, new_id);
+            self.transaction.ordered_values.borrow_mut().freeze_at_head();
         })
     }
 
@@ -270,10 +260,7 @@ impl Host for Run<'_> {
             self.wait_for_sequence_position(sequence)?;
             let value =
                 self.effects.borrow_mut().advance_sequence(&self.transaction.session, sequence)?;
-            self.transaction
-                .ordered_values
-                .borrow_mut()
-                .add_value(ValueSource::Sequence(sequence.id), value);
+            self.transaction.ordered_values.borrow_mut().freeze_at_head();
             Ok(value)
         })
     }
@@ -292,7 +279,6 @@ impl Host for Run<'_> {
 
     fn get_sequence_state(&self, sequence: &Sequence) -> SqlResult<(i64, bool)> {
         self.begin_ordered_call()?;
-        self.transaction.ordered_values.borrow_mut().has_sequence_read = true;
         let position = self.make_call(Call::GetSequenceState { id: sequence.id }, || {
             self.effects.borrow_mut().get_sequence_position(&self.transaction.session, sequence)
         })?;
@@ -301,7 +287,6 @@ impl Host for Run<'_> {
 
     fn get_session_sequence_value(&self, &Sequence { id, .. }: &Sequence) -> Option<i64> {
         self.record_sequence_value_read();
-        self.transaction.ordered_values.borrow_mut().has_sequence_read = true;
         let read_value = || Ok(self.transaction.session.sequence_values.borrow().get_value(id));
         self.make_call(Call::GetSessionSequenceValue { id }, read_value).ok()?
     }
@@ -312,7 +297,6 @@ impl Host for Run<'_> {
 
     fn get_last_sequence_id(&self) -> Option<u32> {
         self.record_sequence_value_read();
-        self.transaction.ordered_values.borrow_mut().has_sequence_read = true;
         let read_id = || Ok(self.transaction.session.sequence_values.borrow().last_sequence_id);
         self.make_call(Call::GetLastSequenceId, read_id).ok()?
     }

@@ -537,17 +537,6 @@ impl LockSet {
         self.locks.borrow().iter().copied().filter_map(Lock::get_written_row).collect()
     }
 
-    /// Returns the rows that no other transaction can change, except by a blind update.
-    pub fn list_locked_rows(&self) -> Vec<RowId> {
-        let get_row = |lock: &Lock| match (lock.target, lock.mode) {
-            (LockTarget::Row(row), Mode::Row(mode)) if mode >= celldb_sql::LockMode::Share => {
-                Some(row)
-            }
-            _ => None,
-        };
-        self.locks.borrow().iter().filter_map(get_row).collect()
-    }
-
     pub fn get_lock_count(&self) -> usize {
         self.locks.borrow().len()
     }

@@ -10,8 +10,8 @@
 //!   and fails with 40001 unless the client would have seen the same. With TXN-1, a writer is
 //!   equivalent to one that ran alone at its commit, and a reader to one that ran at its snapshot.
 //!   Sequence values, times and the transaction id date from before the rebase, so a transaction
-//!   that has obtained one must also write the same values again, and keep them in the order of the
-//!   rows that it has read ([`ordered_values`], [`later_reads`]).
+//!   that has obtained one must also write the same values again, and use no row of a commit after
+//!   the first of them ([`ordered_values`], [`later_reads`]).
 //! - TXN-3: a statement that locks a row or key that has changed since the snapshot is discarded
 //!   and runs again after a rebase, so writers of one row queue instead of failing.
 //! - TXN-4: a transaction holds all its locks when it commits, so no rebase finds a locked row changed.
@@ -47,7 +47,6 @@ mod stall_limit;
 mod statement;
 mod table_host;
 mod table_set;
-mod tested_rows;
 mod workspace;
 
 use std::cell::{Cell, RefCell};
@@ -70,7 +69,6 @@ use ordered_values::{InputContext, OrderedValues};
 use pinning::{Prefix, PrefixState};
 use plan_updater::PlanUpdater;
 pub use query_watch::{QueryReads, TableWatch};
-use rebase::TimeTrial;
 pub use savepoints::Savepoint;
 use savepoints::SavepointMark;
 use workspace::Workspace;
@@ -111,15 +109,12 @@ struct TransactionContext {
     may_reader_continue: Cell<bool>,
     /// See [`Transaction::serialize_at_snapshot`].
     is_serialized_at_snapshot: bool,
-    /// See [`Transaction::mark_repeatable`].
-    is_repeatable: bool,
     prefix: RefCell<Option<Box<Prefix>>>,
     /// The page locks on the tables of the [`Prefix`], which are not held while it is pending.
     prefix_locks: RefCell<Vec<TableLock>>,
     prefix_state: Cell<PrefixState>,
     /// See [`Transaction::start_recording_reads`].
     query_reads: RefCell<Option<Box<QueryReads>>>,
-    time_trial: Cell<Option<TimeTrial>>,
     plan_updater: PlanUpdater,
 }
 
@@ -185,12 +180,10 @@ impl Transaction {
             has_repeated_validation: Cell::new(false),
             may_reader_continue: Cell::new(true),
             is_serialized_at_snapshot: false,
-            is_repeatable: false,
             prefix: RefCell::default(),
             prefix_locks: RefCell::default(),
             prefix_state: Cell::default(),
             query_reads: RefCell::default(),
-            time_trial: Cell::default(),
             plan_updater: PlanUpdater::default(),
         };
         Self {
@@ -259,11 +252,6 @@ impl Transaction {
     /// use the new table before the commit, so the tables that it reads may change meanwhile.
     pub fn serialize_at_snapshot(&mut self) {
         self.context.is_serialized_at_snapshot = true;
-    }
-
-    /// Declares that the caller repeats the transaction, unseen by the client, if its commit gets 40001.
-    pub fn mark_repeatable(&mut self) {
-        self.context.is_repeatable = true;
     }
 
     /// Follows a change of a timeout, which a retry would ignore while it waits for its saved row locks.

@@ -2,7 +2,7 @@
 
 use celldb_sql::catalog::Oid;
 use celldb_sql::{Plan, SqlConnection, TableHost, TableLock, TableLockMode, TransactionState};
-use celldb_sql_types::{SqlError, SqlResult, SqlState, Timestamp, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::attempts::Attempts;
 use super::history::{Outcome, ReadSet, RecordedStatement, SavepointCommand, Step};
@@ -18,14 +18,6 @@ use super::{Isolation, Transaction, TransactionContext, create_serialization_err
 /// has done this multiple of the original work, and a fixed amount more.
 const MAX_REPLAY_WORK_RATIO: u64 = 4;
 const EXTRA_REPLAY_CHECK_COUNT: u64 = 2000;
-
-/// The state of a replay with a later `now()`. It must not wait for a lock, which the transaction may
-/// not need with its own time.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum TimeTrial {
-    Running,
-    Blocked,
-}
 
 /// Why a replay has ended early.
 enum ReplayError {
@@ -74,7 +66,7 @@ impl Transaction {
             }
         };
         if needs_rebase {
-            self.rebase(plan.is_some())?;
+            self.rebase()?;
         }
         self.context.should_refresh.set(false);
         self.context.locks.tables.borrow_mut().step_index = self.history.steps.len();
@@ -99,46 +91,17 @@ impl Transaction {
         Ok(())
     }
 
-    /// If `may_move_time`, it first tries the history with `now()` at the new snapshot, so that a statement
-    /// that has waited for a lock follows the holder in time too.
-    fn rebase(&mut self, may_move_time: bool) -> SqlResult<()> {
+    fn rebase(&mut self) -> SqlResult<()> {
         self.check_replayable()?;
         let mut attempts = Attempts::default();
-        let mut should_move_time = may_move_time;
         loop {
-            let lock_count = self.context.locks.get_lock_count();
-            let mut previous_time = None;
-            let result = self.replay_history(|context| {
-                if should_move_time {
-                    previous_time = context.ordered_values.borrow_mut().move_time();
-                }
-                context.time_trial.set(previous_time.map(|_| TimeTrial::Running));
-            });
-            let is_blocked = self.context.time_trial.take() == Some(TimeTrial::Blocked);
-            if let Some(time) = previous_time.filter(|_| is_blocked || result.is_err()) {
-                self.undo_time_trial(time, lock_count);
-                match result {
-                    Err(ReplayError::Failed(error))
-                        if error.state != SqlState::SERIALIZATION_FAILURE =>
-                    {
-                        return Err(error);
-                    }
-                    Err(ReplayError::Failed(_)) if !is_blocked => {
-                        self.context.ordered_values.borrow_mut().fix_time()
-                    }
-                    _ => {}
-                }
-                should_move_time = false;
-                continue;
-            }
-            match result {
+            match self.replay_history() {
                 Ok(()) => break,
                 Err(ReplayError::Stale(progress)) => {
                     attempts.add_attempt(&self.context, progress)?
                 }
                 Err(ReplayError::Failed(error)) => return Err(error),
             }
-            should_move_time = may_move_time;
         }
         self.split_workspace().1.is_valid = true;
         if self.context.locks.is_pinned() {
@@ -152,19 +115,6 @@ impl Transaction {
         Ok(())
     }
 
-    /// Returns to the value `time` of `now()` and to the first `lock_count` locks. It must precede the
-    /// next snapshot, which keeps only the commits that are later than `now()`.
-    fn undo_time_trial(&mut self, time: Timestamp, lock_count: usize) {
-        self.context.ordered_values.borrow_mut().restore_time(time);
-        self.context.locks.retain_later_locks(lock_count);
-        // The next replay must not omit a query, whose rows may be later ones again.
-        for step in &mut self.history.steps {
-            if let Step::Statement(statement) = step {
-                statement.read_set = None;
-            }
-        }
-    }
-
     /// Adds the prefix to the overlay. The caller must have made sure that its tables cannot change.
     pub(super) fn replay_prefix(&mut self) -> SqlResult<()> {
         let (context, workspace) = self.split_workspace();
@@ -172,17 +122,12 @@ impl Transaction {
         prefix.as_mut().map_or(Ok(()), |prefix| prefix.replay(context, workspace))
     }
 
-    /// Calls `on_snapshot` once the workspace is on the new snapshot.
-    fn replay_history(
-        &mut self,
-        on_snapshot: impl FnOnce(&TransactionContext),
-    ) -> Result<(), ReplayError> {
+    fn replay_history(&mut self) -> Result<(), ReplayError> {
         let Self { context, workspace: Some(workspace), history, savepoints, .. } = self else {
             return Ok(());
         };
         let is_pinned = context.locks.try_pin(context.options.isolation);
         workspace.reset(&context.session)?;
-        on_snapshot(context);
         let mut prefix_length = 0;
         if is_pinned {
             workspace.connection.get_view().begin_private_allocation()?;

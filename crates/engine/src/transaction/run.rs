@@ -25,7 +25,6 @@ use super::inputs::{AmbientSettings, Inputs};
 use super::later_reads::LockingScans;
 use super::lock_set::LockingMode;
 use super::output::RowBuffer;
-use super::rebase::TimeTrial;
 use super::table_host::Grant;
 use super::workspace::Workspace;
 use super::{Isolation, TransactionContext, create_serialization_error, is_transient};
@@ -294,10 +293,6 @@ impl<'a> Run<'a> {
             return Ok(is_acquired);
         }
         self.stop_if_stale()?;
-        if self.transaction.time_trial.get().is_some() {
-            self.transaction.time_trial.set(Some(TimeTrial::Blocked));
-            return Err(create_serialization_error());
-        }
         self.transaction.locks.prepare_to_wait()?;
         acquire(true).inspect_err(|_| self.has_failed_wait.set(true))?;
         self.may_follow_newer_holder.set(self.is_behind_head());

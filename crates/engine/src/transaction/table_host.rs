@@ -1,14 +1,10 @@
 //! The table locks of one run.
 
 use std::cell::Cell;
-use std::ops::RangeInclusive;
 
-use celldb_protocol::Lsn;
 use celldb_sql::TableLockMode::{AccessExclusive, AccessShare};
 use celldb_sql::catalog::Oid;
-use celldb_sql::{
-    IndexBuild, Plan, RowProbe, TableHost, TableLock, TableScan, TableWrite, TestedRow,
-};
+use celldb_sql::{IndexBuild, Plan, RowProbe, TableHost, TableLock, TableScan, TableWrite};
 use celldb_sql_types::{SqlResult, sql_error};
 
 use super::lock_set::LockingMode;
@@ -186,30 +182,6 @@ impl TableHost for Run<'_> {
 
     fn record_scan(&self, scan: &TableScan, probe: &mut RowProbe) -> SqlResult<()> {
         self.check_scan(scan, probe)
-    }
-
-    fn has_later_rows(&self, table_id: Oid) -> bool {
-        self.transaction.ordered_values.borrow().has_later_rows(table_id)
-    }
-
-    fn list_later_rowids(&self, table_id: Oid) -> Vec<RangeInclusive<i64>> {
-        self.transaction
-            .ordered_values
-            .borrow()
-            .list_later_rowids(table_id, Lsn::default())
-            .concat()
-    }
-
-    fn record_tested_row(&self, test: &TestedRow) {
-        if !self.is_own_row(test.row) {
-            self.transaction.ordered_values.borrow_mut().add_tested_row(test);
-        }
-    }
-
-    fn discard_sequence_value(&self, sequence_id: Oid) {
-        if self.is_original() {
-            self.transaction.ordered_values.borrow_mut().discard_value(sequence_id);
-        }
     }
 
     fn begin_claim(&self, row_limit: Option<u64>) {

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use crate::harness::run_test;
+use crate::postgres::compare_with_postgres;
 
 const LOCK_WALLET: &str = "SELECT FROM wallets WHERE id = 1 FOR UPDATE";
 /// Each is a type, an expression that obtains a value, and one that repeats it.
@@ -114,7 +115,8 @@ fn rejects_search_whose_guard_has_prevented_the_only_write() {
 }
 
 #[test]
-fn accepts_guard_whose_row_has_no_later_value() {
+fn rejects_guarded_write_of_a_column_that_a_later_commit_has_changed() {
+    compare_with_postgres();
     let later_statements = "UPDATE wallets SET version = $own WHERE id = 2;
         UPDATE wallets SET balance = 50 WHERE id = 1";
     let cases = (SOURCES.map(|source| (source, false)).into_iter())
@@ -124,13 +126,14 @@ fn accepts_guard_whose_row_has_no_later_value() {
             let statements = format!("{LOCK_WALLET}; {write}; INSERT INTO payments VALUES (1)");
             let result =
                 commit_with_early_value(source, uses_literal, later_statements, &statements);
-            assert_eq!(result, "COMMIT", "{source:?}, {uses_literal}, {write}");
+            assert_eq!(result, "40001", "{source:?}, {uses_literal}, {write}");
         }
     }
 }
 
 #[test]
-fn accepts_test_of_an_amount_or_of_an_old_bound() {
+fn rejects_test_of_an_amount_or_of_an_old_bound() {
+    compare_with_postgres();
     // The sequence `up` has issued 3 and 4 to the two transactions.
     let later_write = "UPDATE wallets SET balance = 4, version = $own WHERE id = 1";
     for source in SOURCES {
@@ -150,13 +153,14 @@ fn accepts_test_of_an_amount_or_of_an_old_bound() {
         ] {
             let statements = format!("{LOCK_WALLET}; {statement}; INSERT INTO payments VALUES (1)");
             let result = commit_with_early_value(source, false, later_write, &statements);
-            assert_eq!(result, "COMMIT", "{source:?}, {statement}");
+            assert_eq!(result, "40001", "{source:?}, {statement}");
         }
     }
 }
 
 #[test]
-fn accepts_maximum_that_no_source_has_issued() {
+fn rejects_maximum_that_a_later_commit_has_raised() {
+    compare_with_postgres();
     for (data_type, lower_value, higher_value) in [
         ("int", "5500", "9000"),
         ("int", "3000", "9000"),
@@ -177,7 +181,7 @@ fn accepts_maximum_that_no_source_has_issued() {
             );
             let source = (data_type, &*new_value.leak(), "");
             let result = commit_with_early_value(source, false, &later_write, &own_write);
-            assert_eq!(result, "COMMIT", "{data_type}, {own_write}");
+            assert_eq!(result, "40001", "{data_type}, {own_write}");
         }
     }
 }
@@ -226,7 +230,8 @@ fn rejects_guard_whose_equal_constants_are_separate_parameters() {
 }
 
 #[test]
-fn compares_column_with_the_value_of_a_transaction_time_bound() {
+fn rejects_guard_with_a_transaction_time_bound() {
+    compare_with_postgres();
     for (data_type, bound) in [
         ("date", "current_date"),
         ("date", "now()::date"),
@@ -241,13 +246,11 @@ fn compares_column_with_the_value_of_a_transaction_time_bound() {
         let source = (data_type, &*new_value.leak(), bound);
         for write in &GUARDED_WRITES[..4] {
             let statements = format!("{LOCK_WALLET}; {write}; INSERT INTO payments VALUES (1)");
-            for (later_value, expected) in
-                [("$own", "COMMIT"), ("$own + interval '1 day'", "40001")]
-            {
+            for later_value in ["$own", "$own + interval '1 day'"] {
                 let later_write =
                     format!("UPDATE wallets SET version = {later_value} WHERE id = 1");
                 let result = commit_with_early_value(source, false, &later_write, &statements);
-                assert_eq!(result, expected, "{bound}, {later_value}, {write}");
+                assert_eq!(result, "40001", "{bound}, {later_value}, {write}");
             }
         }
     }
@@ -283,14 +286,15 @@ fn list_guarded_credits(guard: &str) -> [String; 2] {
 }
 
 #[test]
-fn rejects_guard_of_any_form_only_if_its_row_has_a_later_value() {
+fn rejects_guard_of_any_form_only_if_its_row_has_changed() {
+    compare_with_postgres();
     for source in SOURCES {
         let guards = if source.1 == "now()" { &TIME_GUARDS[..] } else { &INTEGER_GUARDS[..] };
         for write in guards.iter().flat_map(|guard| list_guarded_credits(guard)) {
             for (later_id, expected) in [(1, "40001"), (2, "COMMIT")] {
                 let later_statements = format!(
                     "UPDATE wallets SET version = $own WHERE id = {later_id};
-                     UPDATE wallets SET balance = 50 WHERE id = 1"
+                     UPDATE wallets SET balance = 50 WHERE id = {later_id}"
                 );
                 let statements = format!("{LOCK_WALLET}; {write}; INSERT INTO payments VALUES (1)");
                 for uses_literal in [false, true] {
@@ -308,7 +312,8 @@ fn rejects_guard_of_any_form_only_if_its_row_has_a_later_value() {
 }
 
 #[test]
-fn accepts_guard_whose_result_is_independent_of_the_order_of_the_values() {
+fn rejects_guard_whose_result_is_independent_of_the_order_of_the_values() {
+    compare_with_postgres();
     let later_write = "UPDATE wallets SET version = $own WHERE id = 1";
     let (id_source, time_source) = (SOURCES[1], SOURCES[3]);
     for (source, uses_literal, guard) in [
@@ -329,7 +334,7 @@ fn accepts_guard_whose_result_is_independent_of_the_order_of_the_values() {
         for write in list_guarded_credits(guard) {
             let statements = format!("{LOCK_WALLET}; {write}; INSERT INTO payments VALUES (1)");
             let result = commit_with_early_value(source, uses_literal, later_write, &statements);
-            assert_eq!(result, "COMMIT", "{write}");
+            assert_eq!(result, "40001", "{write}");
         }
     }
 }

@@ -11,8 +11,10 @@ use celldb_engine::{
 };
 use celldb_protocol::DatabaseId;
 use celldb_sql::PlanCache;
-use celldb_sql_types::{SqlResult, TimeZone, Value, format_text};
+use celldb_sql_types::{SqlResult, SqlState, TimeZone, Value, format_text};
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
+
+use crate::postgres::Schedule;
 
 pub const BEGIN_READ_COMMITTED: &str = "BEGIN READ COMMITTED";
 const ACCOUNTS: &str = "
@@ -30,8 +32,13 @@ pub fn run_test(test: impl FnOnce(Fixture) + 'static) {
 pub fn run_test_with_options(options: EngineOptions, test: impl FnOnce(Fixture) + 'static) {
     let runtime =
         tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
-    let coroutine = run_coroutine(move || test(Fixture::create(&Engine::new(options))));
-    LocalSet::new().block_on(&runtime.unwrap(), coroutine);
+    let coroutine = run_coroutine(move || {
+        let fixture = Fixture::create(&Engine::new(options));
+        let schedule = fixture.schedule.clone();
+        test(fixture);
+        schedule
+    });
+    LocalSet::new().block_on(&runtime.unwrap(), coroutine).assert_postgres_outcome();
 }
 
 pub fn sleep(duration: Duration) {
@@ -43,6 +50,7 @@ pub struct Fixture {
     pub log: Rc<MemoryLog>,
     pub database: Database,
     plans: Rc<PlanCache>,
+    schedule: Rc<Schedule>,
 }
 
 impl Fixture {
@@ -54,7 +62,13 @@ impl Fixture {
 
     pub fn open(engine: &Engine, log: Rc<MemoryLog>) -> Self {
         let database = engine.open_database(DatabaseId(1), log.clone());
-        Self { engine: engine.clone(), log, database, plans: Rc::new(PlanCache::new(1 << 24)) }
+        Self {
+            engine: engine.clone(),
+            log,
+            database,
+            plans: Rc::new(PlanCache::new(1 << 24)),
+            schedule: Rc::default(),
+        }
     }
 
     /// Returns the next owner of the database. This one does not learn that it is fenced.
@@ -65,7 +79,14 @@ impl Fixture {
     pub fn connect(&self) -> Client {
         let settings = Rc::new(TestContext::default());
         let session = self.database.open_session(settings.clone());
-        Client { session, settings, plans: self.plans.clone(), block: Rc::default() }
+        Client {
+            session,
+            settings,
+            plans: self.plans.clone(),
+            block: Rc::default(),
+            schedule: self.schedule.clone(),
+            id: self.schedule.allocate_client_id(),
+        }
     }
 
     /// Returns clients that have each run `begin`.
@@ -91,6 +112,8 @@ pub struct Client {
     pub session: Session,
     pub settings: Rc<TestContext>,
     plans: Rc<PlanCache>,
+    schedule: Rc<Schedule>,
+    id: usize,
     block: Rc<RefCell<Option<Block>>>,
 }
 
@@ -131,6 +154,14 @@ impl Client {
     }
 
     pub fn try_run(&self, sql: &str) -> SqlResult<String> {
+        let result = self.run_command(sql);
+        let has_conflict =
+            result.as_ref().is_err_and(|error| error.state == SqlState::SERIALIZATION_FAILURE);
+        self.schedule.add_statement(self.id, sql, has_conflict);
+        result
+    }
+
+    fn run_command(&self, sql: &str) -> SqlResult<String> {
         let mut block = self.block.borrow_mut();
         let begin = |options| {
             Some(Block { transaction: self.session.begin(options), savepoints: Vec::new() })

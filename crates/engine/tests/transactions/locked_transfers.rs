@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use crate::harness::run_test;
+use crate::postgres::compare_with_postgres;
 
 const INSERT_PAYMENT: &str = "INSERT INTO payments DEFAULT VALUES RETURNING *";
 const NEWEST_ENTRY: &str = "FROM entries WHERE wallet = $wallet ORDER BY id DESC LIMIT 1";
@@ -53,7 +54,7 @@ fn run_overtaken_transfer(first_step: &str, second_step: &str) -> String {
 }
 
 #[test]
-fn transfer_that_continues_two_running_balances_commits() {
+fn transfer_that_continues_two_running_balances_commits_only_if_it_locks_first() {
     let touch = "UPDATE wallets SET balance = balance + 1, updated_at = now() WHERE id = $wallet RETURNING *";
     for posting in [
         POST_ENTRY,
@@ -70,7 +71,13 @@ fn transfer_that_continues_two_running_balances_commits() {
             (INSERT_PAYMENT.to_owned(), format!("{own}; {shared}")),
         ] {
             let result = run_overtaken_transfer(&first_step, &second_step);
-            assert_eq!(result, "100, 101, 102", "{first_step}; {second_step}");
+            assert_eq!(result, "40001", "{first_step}; {second_step}");
+            let steps = format!("{}; {first_step}; {second_step}", format_lock("3"));
+            assert_eq!(
+                run_overtaken_transfer(&format_lock("$own"), &steps),
+                "100, 101, 102",
+                "{steps}"
+            );
         }
     }
 }
@@ -115,14 +122,15 @@ fn rejects_posting_that_can_compare_the_newest_entries_of_two_wallets() {
 }
 
 #[test]
-fn update_by_search_orders_no_row_by_a_column_that_it_overwrites() {
-    for (new_time, expected) in [("now()", "100"), ("greatest(updated_at, now())", "40001")] {
+fn rejects_transfer_that_stamps_a_changed_second_row() {
+    compare_with_postgres();
+    for new_time in ["now()", "greatest(updated_at, now())"] {
         let update = format!(
             "UPDATE wallets SET balance = balance + 1, updated_at = {new_time}
              WHERE owner = $wallet RETURNING *"
         );
         let [own, shared] = ["$own", "3"].map(|wallet| format_for_wallet(&update, wallet));
-        assert_eq!(run_overtaken_transfer(&own, &shared), expected, "{new_time}");
+        assert_eq!(run_overtaken_transfer(&own, &shared), "40001", "{new_time}");
     }
 }
 
@@ -130,31 +138,33 @@ const ASSIGN_BALANCES: &str = "SELECT * FROM wallets WHERE id IN ($own, 3) ORDER
     UPDATE wallets SET balance = 90 WHERE id = $own; UPDATE wallets SET balance = 90 + $own WHERE id = 3";
 
 #[test]
-fn id_that_a_conflict_has_discarded_orders_no_row() {
+fn id_that_a_conflict_has_discarded_still_freezes_the_snapshot() {
+    compare_with_postgres();
     let upsert = "INSERT INTO devices (key) VALUES ($own) ON CONFLICT (key) DO";
-    for (first_step, expected) in [
-        (format!("{upsert} NOTHING"), "100"),
-        (format!("{upsert} UPDATE SET key = excluded.key RETURNING id"), "100"),
-        (format!("{upsert} UPDATE SET last_id = excluded.id RETURNING *"), "40001"),
-        (format!("{upsert} UPDATE SET last_id = (SELECT excluded.id) RETURNING *"), "40001"),
-        (format!("{upsert} NOTHING; SELECT lastval()"), "40001"),
-        (format!("{upsert} NOTHING; SELECT currval('devices_id_seq')"), "40001"),
-        (format!("SELECT nextval('devices_id_seq'); {upsert} NOTHING"), "40001"),
+    for first_step in [
+        format!("{upsert} NOTHING"),
+        format!("{upsert} UPDATE SET key = excluded.key RETURNING id"),
+        format!("{upsert} UPDATE SET last_id = excluded.id RETURNING *"),
+        format!("{upsert} UPDATE SET last_id = (SELECT excluded.id) RETURNING *"),
+        format!("{upsert} NOTHING; SELECT lastval()"),
+        format!("{upsert} NOTHING; SELECT currval('devices_id_seq')"),
+        format!("SELECT nextval('devices_id_seq'); {upsert} NOTHING"),
     ] {
-        assert_eq!(run_overtaken_transfer(&first_step, ASSIGN_BALANCES), expected, "{first_step}");
+        assert_eq!(run_overtaken_transfer(&first_step, ASSIGN_BALANCES), "40001", "{first_step}");
     }
 }
 
 #[test]
-fn sums_by_listed_wallets_order_no_row() {
+fn rejects_sums_that_include_a_later_entry() {
+    compare_with_postgres();
     let posting = "INSERT INTO entries (wallet, balance) VALUES (3, $own)";
-    for (condition, expected) in [("wallet IN ($own, 3)", "100, 2, 1"), ("wallet <> 9", "40001")] {
+    for condition in ["wallet IN ($own, 3)", "wallet <> 9"] {
         for order in ["", "ORDER BY wallet"] {
             let query = format!(
                 "SELECT wallet, sum(balance) FROM entries WHERE {condition} GROUP BY wallet {order}"
             );
             let second_step = format!("{ASSIGN_BALANCES}; {posting}; {query}");
-            assert_eq!(run_overtaken_transfer(INSERT_PAYMENT, &second_step), expected, "{query}");
+            assert_eq!(run_overtaken_transfer(INSERT_PAYMENT, &second_step), "40001", "{query}");
         }
     }
 }
@@ -201,23 +211,24 @@ fn format_posting_with_position(posting: &str, position: &str, wallet: &str) -> 
 }
 
 #[test]
-fn posting_that_calls_nextval_after_its_lock_commits() {
-    let mut failures = Vec::new();
-    for (index, posting) in POSTINGS_WITH_POSITION.into_iter().enumerate() {
+fn posting_commits_only_if_its_lock_precedes_its_first_id() {
+    for posting in POSTINGS_WITH_POSITION {
         for position in ["nextval('entries_id_seq')", "nextval('entries_id_seq'::regclass)::int"] {
             let [own, shared] =
                 ["$own", "3"].map(|wallet| format_posting_with_position(posting, position, wallet));
-            // Only a plain `INSERT` may follow an early value of its own sequence.
-            let is_plain_insert = index < 3;
-            for first_step in [INSERT_PAYMENT].into_iter().chain(is_plain_insert.then_some(&*own)) {
-                let result = run_overtaken_transfer(first_step, &shared);
-                if result != "100, 101, 102" {
-                    failures.push(format!("{first_step}; {shared}: {result}"));
-                }
+            for (first_step, expected) in [
+                (INSERT_PAYMENT, "40001"),
+                (&own, "40001"),
+                (&format_lock("$own"), "100, 101, 102"),
+            ] {
+                assert_eq!(
+                    run_overtaken_transfer(first_step, &shared),
+                    expected,
+                    "{first_step}; {shared}"
+                );
             }
         }
     }
-    assert!(failures.is_empty(), "{failures:#?}");
 }
 
 #[test]
@@ -239,11 +250,13 @@ fn rejects_posting_that_selects_an_early_position() {
 }
 
 #[test]
-fn posting_that_selects_a_time_commits_unless_the_time_is_early() {
+fn posting_that_selects_a_time_commits_unless_a_value_precedes_its_lock() {
     let posting = "INSERT INTO entries (wallet, balance, created_at) SELECT 3, balance + 1, now()
         FROM entries WHERE wallet = 3 ORDER BY created_at DESC NULLS LAST LIMIT 1";
     let second_step = format_locked_posting(posting, "3");
-    for (first_step, expected) in [(INSERT_PAYMENT, "100, 101, 102"), ("SELECT now()", "40001")] {
+    for (first_step, expected) in
+        [("SELECT 1", "100, 101, 102"), (INSERT_PAYMENT, "40001"), ("SELECT now()", "40001")]
+    {
         assert_eq!(run_overtaken_transfer(first_step, &second_step), expected, "{first_step}");
     }
 }

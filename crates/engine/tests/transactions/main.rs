@@ -15,6 +15,7 @@ mod limits;
 mod locked_transfers;
 mod old_snapshots;
 mod ordered_inputs;
+mod postgres;
 mod random_histories;
 mod random_ledgers;
 mod read_committed;

@@ -1,6 +1,7 @@
 //! Rebases of transactions that have obtained a sequence value, a time or a transaction id.
 
 use crate::harness::{Fixture, run_test};
+use crate::postgres::compare_with_postgres;
 
 const CREDIT: &str = "UPDATE accounts SET balance = balance + 10 WHERE id = 1";
 const POST_ENTRY: &str = "INSERT INTO entries (balance)
@@ -64,8 +65,9 @@ fn compares_the_writes_of_functions_common_tables_and_earlier_statements() {
 fn accepts_replay_with_equal_writes_under_other_rowids() {
     run_test(|fixture| {
         create_ledger(&fixture, "nextval('positions')");
+        let posting = POST_ENTRY.replace("ORDER BY", "WHERE position = 0 ORDER BY");
         let [client] = fixture.begin(&format!(
-            "BEGIN; {POST_ENTRY}; UPDATE entries SET balance = (SELECT 5) FROM accounts
+            "BEGIN; {posting}; UPDATE entries SET balance = (SELECT 5) FROM accounts
              WHERE position = 1 AND id = 2; {CREDIT}"
         ));
         fixture.connect().run_all(&format!("INSERT INTO entries VALUES (-1, 9); {CREDIT}"));
@@ -287,6 +289,7 @@ fn rejects_posting_behind_later_ones_in_any_order_and_only_in_its_account() {
 
 #[test]
 fn rejects_posting_that_has_seen_a_row_with_a_later_position() {
+    compare_with_postgres();
     for (column, order) in DERIVED_POSITIONS {
         // The last two leave the order to the client, and to a comparison of two rows.
         let other_queries = [
@@ -304,15 +307,8 @@ fn rejects_posting_that_has_seen_a_row_with_a_later_position() {
                     fixture.connect().run_all("INSERT INTO postings (account) VALUES (1)");
                     fixture.connect().run_all(CREDIT);
                     client.run_all(&format!("SELECT FROM accounts FOR UPDATE; {query}"));
-                    if column.contains("now()") && returning.is_empty() {
-                        // No result has shown the time, so it moves behind the other commit.
-                        client.run_all("COMMIT");
-                        let newest =
-                            format!("SELECT account FROM postings ORDER BY {order} LIMIT 2");
-                        assert_eq!(fixture.run(&newest), "3, 1", "{query}");
-                    } else {
-                        assert_eq!(client.run("COMMIT"), "40001", "{column}, {insert}, {query}");
-                    }
+
+                    assert_eq!(client.run("COMMIT"), "40001", "{column}, {insert}, {query}");
                 });
             }
         }
@@ -393,11 +389,12 @@ fn keeps_the_transaction_time_once_it_is_obtained() {
 }
 
 #[test]
-fn accepts_an_early_value_that_orders_no_row_of_a_scan() {
+fn rejects_query_that_returns_or_counts_a_later_row() {
+    compare_with_postgres();
     const RECORD_REQUEST: &str = "INSERT INTO requests DEFAULT VALUES";
     const LOCK_ACCOUNT: &str = "UPDATE accounts SET balance = balance - 1 WHERE id = 1";
     for query in [
-        "SELECT sum(balance), count(*) FROM postings WHERE account = 1 AND balance <> 0",
+        "SELECT sum(balance), count(*) FROM postings WHERE account = 1 AND balance IS DISTINCT FROM 0",
         "SELECT * FROM postings WHERE account = 1 ORDER BY position DESC LIMIT 1",
         "SELECT * FROM postings WHERE account = 1 ORDER BY position DESC LIMIT 1 FOR UPDATE",
         "SELECT * FROM postings WHERE position = 3",
@@ -411,11 +408,11 @@ fn accepts_an_early_value_that_orders_no_row_of_a_scan() {
                 .connect()
                 .run_all("CREATE TABLE requests (id serial, time timestamptz DEFAULT now())");
             let [first, second] = fixture.begin(&format!("BEGIN; {RECORD_REQUEST}"));
-            for client in [second, first] {
+            for (client, expected) in [(second, "COMMIT"), (first, "40001")] {
                 client.run_all(&format!(
                     "{LOCK_ACCOUNT}; {query}; INSERT INTO postings (account) VALUES (1)"
                 ));
-                assert_eq!(client.run("COMMIT"), "COMMIT", "{query}");
+                assert_eq!(client.run("COMMIT"), expected, "{query}");
             }
         });
     }
@@ -458,6 +455,7 @@ fn a_condition_that_is_too_large_to_copy_restricts_no_scan() {
 
 #[test]
 fn an_early_value_counts_as_a_bound_and_in_the_serial_column_of_another_sequence() {
+    compare_with_postgres();
     for (statement, expected) in [
         ("SELECT sum(balance) FROM postings WHERE position < currval('requests_id_seq')", "40001"),
         (
@@ -465,7 +463,7 @@ fn an_early_value_counts_as_a_bound_and_in_the_serial_column_of_another_sequence
             "40001",
         ),
         ("SELECT balance FROM postings ORDER BY position DESC LIMIT 1", "40001"),
-        ("SELECT * FROM accounts WHERE id = 1 OR id = 2 FOR UPDATE", "COMMIT"),
+        ("SELECT * FROM accounts WHERE id = 1 OR id = 2 FOR UPDATE", "40001"),
     ] {
         run_test(move |fixture| {
             create_postings(&fixture, "bigserial");
@@ -509,8 +507,9 @@ fn list_failing_payments(statements: &[&'static str]) -> Vec<&'static str> {
 }
 
 #[test]
-fn payment_that_finds_its_account_by_any_unique_key_commits() {
-    let failures = list_failing_payments(&[
+fn rejects_payment_that_finds_its_changed_account_by_any_unique_key() {
+    compare_with_postgres();
+    let lookups = [
         "SELECT * FROM wallets WHERE id = 1 OR id = 2 FOR UPDATE",
         "SELECT * FROM wallets WHERE id = 2 OR lower(email) = 'a' FOR UPDATE",
         "SELECT * FROM wallets WHERE id = ANY ('{1,2}'::int[]) FOR UPDATE",
@@ -540,8 +539,8 @@ fn payment_that_finds_its_account_by_any_unique_key_commits() {
         "MERGE INTO wallets w USING (SELECT * FROM cards WHERE id = 1) c ON w.id = wallet_id
          WHEN MATCHED THEN UPDATE SET balance = balance - 1
          WHEN NOT MATCHED THEN INSERT (id) VALUES (wallet_id)",
-    ]);
-    assert_eq!(failures, [""; 0]);
+    ];
+    assert_eq!(list_failing_payments(&lookups), lookups);
 }
 
 #[test]
@@ -602,30 +601,24 @@ fn rejects_posting_whose_client_writes_its_position_as_a_constant_bound() {
 }
 
 #[test]
-fn posting_queues_behind_a_blind_update_that_has_stored_an_unseen_time() {
-    let touch = "UPDATE wallets SET updated_at = now() WHERE id = 1";
-    for (statements, expected) in [
-        (touch.to_owned(), "COMMIT"),
-        (format!("{touch} RETURNING now()"), "40001"),
-        (format!("SELECT now(); {touch}"), "40001"),
-    ] {
-        run_test(move |fixture| {
-            create_postings(&fixture, "timestamptz DEFAULT now()");
-            fixture.connect().run_all(
-                "CREATE TABLE wallets (id int PRIMARY KEY, updated_at timestamptz);
-                 INSERT INTO wallets VALUES (1)",
-            );
-            let post = format_posting(BALANCE_QUERIES[0], 1, -8);
-            let [client] = fixture.begin(&format!("BEGIN; {statements}"));
-            fixture.connect().run_all(&format!("BEGIN; {touch}; COMMIT; {post}"));
-            client.run_all(&post);
-            assert_eq!(client.run("COMMIT"), expected, "{statements}");
-            if expected == "COMMIT" {
-                let query = "SELECT balance FROM postings, wallets WHERE position = updated_at";
-                assert_eq!([fixture.run(query), fixture.run("SELECT get_balance(1)")], ["84"; 2]);
-            }
-        });
-    }
+fn posting_queues_behind_an_update_that_stores_a_time() {
+    const TOUCH: &str = "UPDATE wallets SET updated_at = now() WHERE id = 1";
+    run_test(|fixture| {
+        create_postings(&fixture, "timestamptz DEFAULT now()");
+        fixture.connect().run_all(
+            "CREATE TABLE wallets (id int PRIMARY KEY, updated_at timestamptz);
+             INSERT INTO wallets VALUES (1)",
+        );
+        let post = format!("{}; COMMIT", format_posting(BALANCE_QUERIES[0], 1, -8));
+        let [first, second] = fixture.begin("BEGIN");
+        second.run_all(TOUCH);
+        let update = first.start_blocked(TOUCH);
+        second.run_all(&post);
+        assert_eq!(update.finish(), "UPDATE 1");
+        first.run_all(&post);
+        let query = "SELECT balance FROM postings, wallets WHERE position = updated_at";
+        assert_eq!([fixture.run(query), fixture.run("SELECT get_balance(1)")], ["84"; 2]);
+    });
 }
 
 #[test]
@@ -671,13 +664,14 @@ fn commit_behind_later_transaction(
 const DEBIT: &str = "UPDATE accounts SET balance = balance - 1 WHERE id = 1";
 
 #[test]
-fn time_that_the_client_has_not_seen_moves_behind_the_lock_holder() {
-    for (first_statement, expected) in [
-        ("INSERT INTO requests DEFAULT VALUES RETURNING id", "COMMIT"),
-        ("UPDATE wallets SET updated_at = now() WHERE id = 1 RETURNING id", "COMMIT"),
-        ("INSERT INTO requests DEFAULT VALUES RETURNING created_at", "40001"),
-        ("INSERT INTO requests DEFAULT VALUES; SELECT created_at FROM requests", "40001"),
-        ("INSERT INTO requests VALUES (DEFAULT, clock_timestamp())", "40001"),
+fn time_freezes_the_snapshot_whether_or_not_the_client_has_seen_it() {
+    compare_with_postgres();
+    for first_statement in [
+        "INSERT INTO requests DEFAULT VALUES RETURNING id",
+        "UPDATE wallets SET updated_at = now() WHERE id = 1 RETURNING id",
+        "INSERT INTO requests DEFAULT VALUES RETURNING created_at",
+        "INSERT INTO requests DEFAULT VALUES; SELECT created_at FROM requests",
+        "INSERT INTO requests VALUES (DEFAULT, clock_timestamp())",
     ] {
         run_test(move |fixture| {
             create_postings(&fixture, "timestamptz DEFAULT now()");
@@ -690,12 +684,7 @@ fn time_that_the_client_has_not_seen_moves_behind_the_lock_holder() {
             let [client] = fixture.begin(&format!("BEGIN; {first_statement}"));
             fixture.connect().run_all(&format!("BEGIN; {post}; COMMIT"));
             client.run_all(&post);
-            assert_eq!(client.run("COMMIT"), expected, "{first_statement}");
-            if expected == "COMMIT" {
-                let query = "SELECT balance FROM postings WHERE position IN
-                    (SELECT created_at FROM requests UNION SELECT updated_at FROM wallets)";
-                assert_eq!([fixture.run(query), fixture.run("SELECT get_balance(1)")], ["84"; 2]);
-            }
+            assert_eq!(client.run("COMMIT"), "40001", "{first_statement}");
         });
     }
 }
@@ -738,7 +727,8 @@ fn rejects_posting_below_a_checkpoint_that_has_replaced_the_later_ones() {
 }
 
 #[test]
-fn ordinary_payments_commit_behind_later_ones() {
+fn rejects_payments_that_lock_a_changed_row_after_their_id() {
+    compare_with_postgres();
     const LOCK: &str = "SELECT * FROM wallets WHERE id = 1 FOR UPDATE";
     const ASSIGN: &str = "UPDATE wallets SET balance = 7, updated_at = now() WHERE id = 1";
     const POST: &str = "INSERT INTO postings (account, balance) VALUES (1, lastval())";
@@ -757,7 +747,7 @@ fn ordinary_payments_commit_behind_later_ones() {
              SELECT * FROM wallets WHERE id IN (3, 4) ORDER BY id FOR UPDATE; {POST}"
         ),
         format!("{LOCK}; {ASSIGN}; SELECT * FROM payments WHERE id = lastval(); {POST}"),
-        format!("{LOCK}; {}", format_posting(BALANCE_QUERIES[0], 1, -8)),
+        format!("{LOCK}; {ASSIGN}; {}", format_posting(BALANCE_QUERIES[0], 1, -8)),
         format!("{LOCK}; {ASSIGN}; SELECT sum(balance) FROM postings WHERE account = 1 AND balance < 0; {POST}"),
         format!("{LOCK}; {ASSIGN}; SELECT * FROM items WHERE payment_id = 0; INSERT INTO items VALUES (lastval(), 'paid')"),
     ] {
@@ -771,25 +761,26 @@ fn ordinary_payments_commit_behind_later_ones() {
             );
             let record_payment = "INSERT INTO payments DEFAULT VALUES RETURNING *";
             let result = commit_behind_later_transaction(&fixture, record_payment, &statements);
-            assert_eq!(result, "COMMIT", "{statements}");
+            assert_eq!(result, "40001", "{statements}");
         });
     }
 }
 
 #[test]
-fn sorted_locks_conflict_only_with_a_write_that_may_change_an_unknown_order() {
+fn rejects_sorted_locks_of_rows_that_a_later_trigger_has_changed() {
+    compare_with_postgres();
     const SET_TIME: &str = "NEW.updated_at = now()";
     const SET_ROW: &str = "SELECT NEW.id, NEW.number, NEW.balance, now() INTO NEW";
     const SUBTRACT: &str = "balance = balance - 1";
-    for (trigger_statement, look_up, assignment, expected) in [
-        (SET_TIME, "id IN (1, 2) ORDER BY id", SUBTRACT, "COMMIT"),
-        (SET_TIME, "id = 1 ORDER BY id LIMIT 1", SUBTRACT, "COMMIT"),
-        (SET_TIME, "number IN (1, 2) ORDER BY id", SUBTRACT, "COMMIT"),
-        (SET_ROW, "id = ANY (ARRAY[1, 2]) ORDER BY id", SUBTRACT, "COMMIT"),
-        ("NULL", "number IN (1, 2) ORDER BY number", "number = 1, balance = 9", "COMMIT"),
-        (SET_TIME, "id IN (1, 2) ORDER BY updated_at", SUBTRACT, "40001"),
-        (SET_ROW, "id IN (1, 2) ORDER BY updated_at", SUBTRACT, "40001"),
-        ("NULL", "id IN (1, 2) ORDER BY number", "number = lastval() + 10", "40001"),
+    for (trigger_statement, look_up, assignment) in [
+        (SET_TIME, "id IN (1, 2) ORDER BY id", SUBTRACT),
+        (SET_TIME, "id = 1 ORDER BY id LIMIT 1", SUBTRACT),
+        (SET_TIME, "number IN (1, 2) ORDER BY id", SUBTRACT),
+        (SET_ROW, "id = ANY (ARRAY[1, 2]) ORDER BY id", SUBTRACT),
+        ("NULL", "number IN (1, 2) ORDER BY number", "number = 1, balance = 9"),
+        (SET_TIME, "id IN (1, 2) ORDER BY updated_at", SUBTRACT),
+        (SET_ROW, "id IN (1, 2) ORDER BY updated_at", SUBTRACT),
+        ("NULL", "id IN (1, 2) ORDER BY number", "number = lastval() + 10"),
     ] {
         run_test(move |fixture| {
             let client = fixture.connect();
@@ -809,7 +800,7 @@ fn sorted_locks_conflict_only_with_a_write_that_may_change_an_unknown_order() {
             );
             let record_payment = "INSERT INTO payments DEFAULT VALUES RETURNING *";
             let result = commit_behind_later_transaction(&fixture, record_payment, &statements);
-            assert_eq!(result, expected, "{trigger_statement}; {statements}");
+            assert_eq!(result, "40001", "{trigger_statement}; {statements}");
         });
     }
 }
@@ -852,7 +843,8 @@ fn rejects_posting_that_orders_rows_through_a_sum_or_an_equality() {
 }
 
 #[test]
-fn payment_that_joins_its_accounts_to_their_sums_commits() {
+fn rejects_payment_that_joins_its_accounts_to_later_sums() {
+    compare_with_postgres();
     for query in [
         "SELECT id, sum(p.balance) FROM accounts JOIN postings p ON account = id
          WHERE id IN (1, 2) GROUP BY id ORDER BY id",
@@ -870,26 +862,27 @@ fn payment_that_joins_its_accounts_to_their_sums_commits() {
                 format!("{DEBIT}; {query}; INSERT INTO postings (account, balance) VALUES (1, 5)");
             let record_payment = "INSERT INTO payments DEFAULT VALUES";
             let result = commit_behind_later_transaction(&fixture, record_payment, &statements);
-            assert_eq!(result, "COMMIT", "{query}");
+            assert_eq!(result, "40001", "{query}");
         });
     }
 }
 
 #[test]
-fn rejects_early_position_that_only_locked_rows_can_store() {
+fn rejects_early_position_with_changed_locked_rows() {
+    compare_with_postgres();
     const TAKE_POSITION: &str = "SELECT nextval('positions')";
     const LOCK_BOTH: &str = "SELECT * FROM slots WHERE id IN (1, 2) FOR UPDATE";
     const LOCK_EACH: &str =
         "SELECT * FROM slots WHERE id = 1 FOR UPDATE; SELECT * FROM slots WHERE id = 2 FOR UPDATE";
     const RECORD_PAYMENT: &str = "SELECT nextval('positions'); INSERT INTO payments VALUES (7)";
-    for (first_statement, look_up, assignment, expected) in [
-        (TAKE_POSITION, LOCK_BOTH, "position = lastval()", "40001"),
-        (TAKE_POSITION, LOCK_EACH, "position = 7", "40001"),
-        ("SELECT txid_current()", LOCK_BOTH, "position = txid_current()", "40001"),
-        (TAKE_POSITION, LOCK_BOTH, "balance = balance - 1", "COMMIT"),
-        (TAKE_POSITION, "SELECT * FROM slots WHERE id = 1 FOR UPDATE", "balance = 7", "COMMIT"),
-        (RECORD_PAYMENT, LOCK_BOTH, "balance = 7", "COMMIT"),
-        ("SELECT now()", LOCK_BOTH, "balance = 7", "COMMIT"),
+    for (first_statement, look_up, assignment) in [
+        (TAKE_POSITION, LOCK_BOTH, "position = lastval()"),
+        (TAKE_POSITION, LOCK_EACH, "position = 7"),
+        ("SELECT txid_current()", LOCK_BOTH, "position = txid_current()"),
+        (TAKE_POSITION, LOCK_BOTH, "balance = balance - 1"),
+        (TAKE_POSITION, "SELECT * FROM slots WHERE id = 1 FOR UPDATE", "balance = 7"),
+        (RECORD_PAYMENT, LOCK_BOTH, "balance = 7"),
+        ("SELECT now()", LOCK_BOTH, "balance = 7"),
     ] {
         run_test(move |fixture| {
             fixture.connect().run_all(
@@ -899,7 +892,7 @@ fn rejects_early_position_that_only_locked_rows_can_store() {
             );
             let statements = format!("{look_up}; UPDATE slots SET {assignment} WHERE id = 1");
             let result = commit_behind_later_transaction(&fixture, first_statement, &statements);
-            assert_eq!(result, expected, "{first_statement}; {statements}");
+            assert_eq!(result, "40001", "{first_statement}; {statements}");
         });
     }
 }
@@ -918,19 +911,20 @@ fn create_holds(fixture: &Fixture) {
 }
 
 #[test]
-fn replay_with_a_later_time_keeps_no_further_lock() {
+fn replay_keeps_its_time_and_takes_no_further_lock() {
+    compare_with_postgres();
     run_test(|fixture| {
         create_holds(&fixture);
         let [client] = fixture.begin(&format!("BEGIN; {DELETE_EXPIRED_HOLDS}"));
         fixture.connect().run_all(&format!("{ADD_HOLD}; {CREDIT}"));
         client.run_all(DEBIT);
         assert_eq!(fixture.run("SELECT 1 FROM holds FOR UPDATE NOWAIT"), "1, 1");
-        assert_eq!(client.run("COMMIT"), "COMMIT");
+        assert_eq!(client.run("COMMIT"), "40001");
     });
 }
 
 #[test]
-fn replay_with_a_later_time_neither_waits_nor_forgets_a_later_posting() {
+fn replay_neither_waits_nor_forgets_a_later_posting() {
     run_test(|fixture| {
         create_holds(&fixture);
         let begin = format!("BEGIN; {DELETE_EXPIRED_HOLDS}; {RECORD_REQUEST}");
@@ -946,7 +940,7 @@ fn replay_with_a_later_time_neither_waits_nor_forgets_a_later_posting() {
 }
 
 #[test]
-fn replay_with_a_later_time_does_not_validate_a_read_for_the_old_time() {
+fn replay_detects_later_postings_that_a_read_before_the_time_would_find() {
     run_test(|fixture| {
         create_holds(&fixture);
         let [client] = fixture.begin(&format!(

@@ -290,22 +290,9 @@ impl Session {
             self.attachment.record_irreversible_effect();
         }
         match self.block.take_transaction() {
-            Some(mut transaction) => {
-                if self.can_restart_commit() {
-                    transaction.mark_repeatable();
-                }
-                Ok(transaction.commit(receipt.as_ref())?.list_channel_commands())
-            }
+            Some(transaction) => Ok(transaction.commit(receipt.as_ref())?.list_channel_commands()),
             None => Ok(Vec::new()),
         }
-    }
-
-    /// Returns whether the session is certain to run the transaction again after 40001 at its commit.
-    fn can_restart_commit(&self) -> bool {
-        self.restart_point.as_ref().is_some_and(|point| self.output.can_roll_back(&point.output))
-            && !self.block.is_exclusive
-            && self.block.refusal.is_none()
-            && self.attachment.engine.can_restore_restart_point()
     }
 
     pub(super) fn roll_back_transaction(&mut self) {

@@ -13,13 +13,13 @@ const GUARDED_WRITES: [&str; 4] = [
      SET balance = wallets.balance + 10 WHERE wallets.paid_at <= localtimestamp",
 ];
 
-fn check_guard(time_zone: &str, write: &str, later_value: &str, expected: &str) {
+fn check_guard(time_zone: &str, write: &str, later_value: &str, later_id: i32, expected: &str) {
     run_scenario(async |cell| {
         let (mut first, mut second) =
             (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
         let schema = "CREATE TABLE payments (paid_at timestamptz);
             CREATE TABLE wallets (id int PRIMARY KEY, balance int, paid_at timestamp);
-            INSERT INTO wallets VALUES (1, 100, '-infinity')";
+            INSERT INTO wallets VALUES (1, 100, '-infinity'), (2, 100, '-infinity')";
         first.query(schema).await;
         for client in [&mut first, &mut second] {
             assert_eq!(
@@ -29,7 +29,8 @@ fn check_guard(time_zone: &str, write: &str, later_value: &str, expected: &str) 
         }
         first.query(&format!("BEGIN; {INSERT_PAYMENT}")).await;
         sleep_millis(10).await;
-        let later_write = format!("UPDATE wallets SET paid_at = {later_value} WHERE id = 1");
+        let later_write =
+            format!("UPDATE wallets SET paid_at = {later_value} WHERE id = {later_id}");
         second.query(&format!("{INSERT_PAYMENT}; {later_write}")).await;
         first.query("SELECT FROM wallets WHERE id = 1 FOR UPDATE").await;
         first.query(write).await;
@@ -37,13 +38,16 @@ fn check_guard(time_zone: &str, write: &str, later_value: &str, expected: &str) 
     });
 }
 
+/// These are the outcomes of PostgreSQL at `SERIALIZABLE`.
 #[test]
-fn rejects_guard_only_if_the_row_has_a_later_local_time() {
+fn rejects_guard_only_if_a_later_commit_has_changed_its_row() {
     for time_zone in ["UTC", "America/New_York", "Asia/Kolkata"] {
         for write in GUARDED_WRITES {
-            check_guard(time_zone, write, "localtimestamp", "ERROR 40001; idle");
-            check_guard(time_zone, write, "localtimestamp - interval '1 minute'", "COMMIT; idle");
-            check_guard(time_zone, write, "localtimestamp + interval '15 minutes'", "COMMIT; idle");
+            for offset in ["0", "-1 minute", "15 minutes"] {
+                let later_value = format!("localtimestamp + interval '{offset}'");
+                check_guard(time_zone, write, &later_value, 1, "ERROR 40001; idle");
+                check_guard(time_zone, write, &later_value, 2, "COMMIT; idle");
+            }
         }
     }
 }

@@ -247,8 +247,9 @@ fn a_request_that_runs_again_for_an_early_id_keeps_its_limits_on_lock_waits() {
     }
 }
 
+/// As in PostgreSQL at `SERIALIZABLE`.
 #[test]
-fn an_unprepared_posting_commits_behind_a_later_request_id() {
+fn an_unprepared_posting_fails_behind_a_later_request_id() {
     run_scenario(async |cell| {
         let (mut client, mut other) =
             (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
@@ -256,12 +257,13 @@ fn an_unprepared_posting_commits_behind_a_later_request_id() {
         client.query("CREATE SEQUENCE ids; CREATE TABLE entries (id serial, amount int)").await;
         client.query("BEGIN; SELECT nextval('ids')").await;
         other.query("BEGIN; SELECT nextval('ids')").await;
-        for client in [&mut other, &mut client] {
+        for (client, expected) in [(&mut other, "COMMIT; idle"), (&mut client, "ERROR 40001; idle")]
+        {
             client.query("SELECT * FROM orders WHERE id = 1 FOR UPDATE").await;
             client.query("SELECT sum(amount) FROM entries WHERE amount < 0").await;
             client.query("SELECT * FROM entries ORDER BY id DESC LIMIT 1").await;
             client.query("INSERT INTO entries (amount) VALUES (-5)").await;
-            assert_eq!(client.query("COMMIT").await, "COMMIT; idle");
+            assert_eq!(client.query("COMMIT").await, expected);
         }
     });
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use celldb_sql_types::{Type, Value, Volatility};
 
 use super::access_analysis::{Block, create_condition, list_sources};
-use super::table_access::{Condition, Restriction, is_repeatable};
+use super::table_access::{Restriction, is_repeatable};
 use crate::bind::{Binder, Parameters};
 use crate::catalog::{Catalog, Index, Table};
 use crate::routine::{Callee, internal, subplan};
@@ -165,35 +165,6 @@ impl<'a> KeyAnalysis<'a> {
             && restriction.keyed_ids.len() == keyed_ids.len() + block.required_items.len()
     }
 
-    /// Returns whether the statement itself lists the values of the column `index` of the item `source`.
-    pub fn has_listed_values(
-        &self,
-        table: &Table,
-        index: usize,
-        source: SourceId,
-        restriction: &Restriction,
-    ) -> bool {
-        let matcher = KeyMatcher { analysis: self, table, source, keyed_ids: &[] };
-        let column = Expr::from_table_column(SourceId::TARGET, table, index);
-        (restriction.conditions.iter()).any(|condition| {
-            is_own_condition(condition, source) && matcher.lists_values(&condition.expr, &column)
-        })
-    }
-
-    /// Returns whether the statement itself lists the keys of the item `source`, which is keyed.
-    pub fn has_listed_keys(
-        &self,
-        table: &Table,
-        source: SourceId,
-        restriction: &Restriction,
-    ) -> bool {
-        let conditions =
-            (restriction.conditions.iter()).filter(|condition| is_own_condition(condition, source));
-        let restriction =
-            Restriction { conditions: conditions.cloned().collect(), ..Restriction::default() };
-        self.prove_lookup(table, source, &restriction).is_some()
-    }
-
     /// Returns a condition on the parameters under which `restriction` lists the values of a unique key
     /// of `table`, which is the item `source`.
     pub fn prove_lookup(
@@ -294,19 +265,6 @@ impl KeyMatcher<'_> {
         });
         expr
     }
-}
-
-/// Returns whether `condition` tests only the item `source`, and takes no keys from other rows.
-fn is_own_condition(condition: &Condition, source: SourceId) -> bool {
-    let reads_rows = |node: &Expr| match &node.kind {
-        ExprKind::InQuery { query, .. } => query.list_queries().into_iter().any(|query| {
-            query
-                .get_leaves()
-                .any(|item| !matches!(item, FromItem::Function { .. } | FromItem::Subquery { .. }))
-        }),
-        _ => false,
-    };
-    condition.sources == [source] && !condition.expr.contains(&reads_rows)
 }
 
 fn is_given(expr: &Expr, keyed_ids: &[SourceId]) -> bool {

@@ -4,20 +4,15 @@
 //! and checks each new row in Rust, and writes it with a statement that addresses one rowid.
 
 mod access_analysis;
-mod column_tests;
-mod column_uses;
 mod evaluate;
 mod foreign_key;
 mod hash_grouping;
-mod inserted_reads;
 mod key_lookup;
 mod merge;
 mod notification;
 mod procedural;
 mod program;
-mod rejected_rows;
 mod search;
-mod stored_columns;
 mod subplan;
 mod table_access;
 mod table_writer;
@@ -32,7 +27,6 @@ use std::rc::Rc;
 use celldb_sql_parser::ast::Definition;
 use celldb_sql_types::{SqlResult, Type, Value, encode_storage, sql_error};
 
-pub use column_tests::{KnownBound, TestOperands, TestedRow};
 pub(crate) use foreign_key::ForeignKeyState;
 pub(crate) use hash_grouping::GroupTable;
 pub(crate) use procedural::{
@@ -40,9 +34,8 @@ pub(crate) use procedural::{
     call_for_value, check_sql_function, record_return_clause,
 };
 pub(crate) use program::Program;
-pub use stored_columns::{StoredColumns, TableWrite};
 pub(crate) use subplan::SubplanRuns;
-pub use table_access::{ColumnMask, RowProbe, ScanKind, TableScan, ValueSource};
+pub use table_access::{ColumnMask, RowProbe, ScanKind, TableScan, TableWrite};
 pub(crate) use transaction_state::SequenceChange;
 pub use transaction_state::TransactionState;
 pub(crate) use trigger::run_with_truncate_triggers;

@@ -135,7 +135,6 @@ impl Program {
     /// For the statements of a foreign key, whose look-ups the constraint itself keeps valid.
     pub(super) fn without_lookups(mut self) -> Self {
         self.table_access.scans.retain(|plan| plan.scan.kind != super::ScanKind::Lookup);
-        self.table_access.lookup_tests.clear();
         self
     }
 

@@ -1,7 +1,7 @@
 //! Tells the host which tables an execution searches and writes, and whether it reads given rows.
 //!
-//! With that, the host keeps a transaction from storing its sequence values and times behind the
-//! later ones of rows that it has read. Each answer may include too much, and never too little.
+//! With that, the host keeps a transaction from acting on a commit that is later than its first
+//! sequence value or time.
 
 use std::cell::OnceCell;
 use std::ops::{BitOr, BitOrAssign, RangeInclusive};
@@ -10,10 +10,7 @@ use std::rc::Rc;
 use celldb_sql_types::{SqlResult, Type, Value, Volatility};
 
 use super::Executor;
-use super::column_tests::LookupTest;
 use super::evaluate::Inputs;
-use super::rejected_rows::GuardedLookup;
-use super::stored_columns::TableWrite;
 use crate::catalog::{Catalog, ColumnId, Oid};
 use crate::host_boundary::run_with_host_flag;
 use crate::lower::{Lowering, SqliteQuery};
@@ -23,20 +20,14 @@ use crate::tree::{ColumnRef, Comparison, Expr, Field, FromItem, Query, Select, S
 /// A probe joins no more tables than this.
 const MAX_PROBED_TABLE_COUNT: usize = 16;
 
-/// Issues values whose order is that of the calls.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum ValueSource {
-    Clock,
-    TransactionIds,
-    Sequence(Oid),
-}
-
 /// A superset of some columns of one table. Columns whose ids differ by 64 share a bit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct ColumnMask(u64);
 
 impl ColumnMask {
     pub const ALL: Self = Self(u64::MAX);
+    /// No column has the id 0, which stands for the existence of a row.
+    pub const EXISTENCE: Self = Self(1);
 
     pub fn is_empty(self) -> bool {
         self.0 == 0
@@ -76,34 +67,29 @@ pub enum ScanKind {
     Search,
     /// It finds rows by given values of a unique key.
     Lookup,
-    /// It has the rows that a search would read without its tests of `tested_columns`.
+    /// It has the rows that a search would read without its tests of `columns` against bounds.
     Candidates,
 }
 
-/// What one occurrence of a table in a statement reveals about the order of its rows.
+/// One occurrence of a table in a statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct TableScan {
     pub table_id: Oid,
     pub kind: ScanKind,
-    /// The columns by which the statement sorts or ranks the rows.
-    pub sorted_columns: ColumnMask,
-    /// The columns that it tests for more than equality.
-    pub tested_columns: ColumnMask,
-    /// The columns whose values reach the client, a function or another part of the statement.
-    pub returned_columns: ColumnMask,
-    /// Whether at most one row does.
-    pub returns_single_row: bool,
+    /// The columns that the statement reads or assigns, except in an increment.
+    pub columns: ColumnMask,
     /// Whether the statement locks each row of the scan that it uses.
     pub is_locking: bool,
-    /// Whether it does so in a statement with `SKIP LOCKED`.
-    pub is_claim: bool,
     /// Whether its locks fail to show which rows matter.
     pub needs_probe: bool,
-    /// Whether its single row reaches only a new row that depends on no other scan of the statement.
-    pub is_only_inserted: bool,
-    /// Present if that new row is in the same table, and gets the next value of this sequence in
-    /// the columns by which the scan sorts.
-    pub position_source: Option<ValueSource>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct TableWrite {
+    pub table_id: Oid,
+    pub inserts_rows: bool,
+    /// The columns that may change in existing rows. A delete changes all.
+    pub changed_columns: ColumnMask,
 }
 
 /// Returns the rowids within the range that a scan may read, up to the given number of them, or
@@ -143,8 +129,6 @@ pub(super) struct ScanPlan {
 pub(super) struct TableAccess {
     pub scans: Vec<ScanPlan>,
     pub writes: Vec<TableWrite>,
-    pub lookup_tests: Vec<LookupTest>,
-    pub guarded_lookups: Vec<GuardedLookup>,
     /// The number of lock calls with `SKIP LOCKED`.
     pub skipping_lock_count: usize,
     /// The `LIMIT` above such a call, if its query runs only once.
@@ -182,21 +166,6 @@ impl TableAccess {
                 })
             })?;
         }
-        for test in &self.lookup_tests {
-            if test.lookup_condition.as_ref().is_none_or(|condition| is_true(condition)) {
-                test.report_rows(executor, inputs)?;
-            }
-        }
-        let old_rows = (self.guarded_lookups.iter())
-            .map(|lookup| lookup.read_rows(executor, inputs))
-            .collect::<SqlResult<Vec<_>>>()?;
-        let execute = || {
-            let result = execute()?;
-            for (lookup, rows) in self.guarded_lookups.iter().zip(&old_rows) {
-                lookup.report_unchanged_rows(executor, inputs, rows)?;
-            }
-            Ok(result)
-        };
         if self.skipping_lock_count == 0 {
             return execute();
         }
@@ -218,54 +187,32 @@ impl ScanPlan {
         max_row_count: usize,
     ) -> SqlResult<Option<Vec<i64>>> {
         let catalog = executor.environment.catalog;
-        let probe =
-            self.probe.get_or_init(|| self.restriction.create_probe(self.source, None, catalog));
+        let probe = self.probe.get_or_init(|| self.restriction.create_probe(self.source, catalog));
         let Some(probe) = probe else { return Ok(None) };
-        let rows = read_probe_rows(probe, executor, parameters, rowids, max_row_count)?;
-        Ok(rows.map(|rows| rows.into_iter().map(|(rowid, _)| rowid).collect()))
-    }
-}
-
-/// Returns the rowid of each row with the second output of `probe` or null, or `None` after a data error.
-pub(super) fn read_probe_rows(
-    probe: &SqliteQuery,
-    executor: Executor,
-    parameters: &[Value],
-    rowids: RangeInclusive<i64>,
-    max_row_count: usize,
-) -> SqlResult<Option<Vec<(i64, Value)>>> {
-    let joined = &[Value::Int(*rowids.start()), Value::Int(*rowids.end())];
-    let inputs = Inputs { parameters, joined, joined_columns: &ROWID_BOUNDS, ..Inputs::default() };
-    let result = executor.open_query(probe, &inputs).and_then(|mut cursor| {
-        let mut rows = Vec::new();
-        while rows.len() < max_row_count && cursor.advance()? {
-            let value = match probe.column_types.get(1) {
-                Some(&data_type) => cursor.read(1, data_type)?,
-                None => Value::Null,
-            };
-            rows.extend(cursor.read(0, Type::Int8)?.as_int().map(|rowid| (rowid, value)));
+        let joined = &[Value::Int(*rowids.start()), Value::Int(*rowids.end())];
+        let inputs =
+            Inputs { parameters, joined, joined_columns: &ROWID_BOUNDS, ..Inputs::default() };
+        let result = executor.open_query(probe, &inputs).and_then(|mut cursor| {
+            let mut rowids = Vec::new();
+            while rowids.len() < max_row_count && cursor.advance()? {
+                rowids.extend(cursor.read(0, Type::Int8)?.as_int());
+            }
+            Ok(rowids)
+        });
+        match result {
+            // A condition that the probe lacks may keep the statement from this error.
+            Err(error) if ["21", "22"].contains(&&error.state.as_str()[..2]) => Ok(None),
+            result => result.map(Some),
         }
-        Ok(rows)
-    });
-    ignore_data_error(result)
-}
-
-/// Returns `None` if the `result` of a probe is a data error.
-pub(super) fn ignore_data_error<T>(result: SqlResult<T>) -> SqlResult<Option<T>> {
-    match result {
-        // A condition that the probe lacks may keep the statement from this error.
-        Err(error) if ["21", "22"].contains(&&error.state.as_str()[..2]) => Ok(None),
-        result => result.map(Some),
     }
 }
 
 impl Restriction {
-    /// Returns a query for the rowid and `output` of the rows of `probed_source` that are between
+    /// Returns a query for the rowids of the rows of `probed_source` that are between
     /// [`ROWID_BOUNDS`] and meet the restriction.
     pub fn create_probe(
         &self,
         probed_source: SourceId,
-        output: Option<&Expr>,
         catalog: &Catalog,
     ) -> Option<Box<SqliteQuery>> {
         let Self { tables, conditions, .. } = self;
@@ -296,10 +243,7 @@ impl Restriction {
             .chain(conditions.iter().map(|condition| condition.expr.clone()));
         let tables = tables.iter().filter(|(id, _)| sources.contains(id));
         let query = Query::from_select(Select {
-            outputs: [read(probed_source, Field::Rowid)]
-                .into_iter()
-                .chain(output.cloned())
-                .collect(),
+            outputs: vec![read(probed_source, Field::Rowid)],
             from: tables.map(|&(id, table_id)| FromItem::Table { id, table_id }).collect(),
             filter: Expr::from_conjuncts(conjuncts.collect()),
             ..Select::default()

@@ -1,5 +1,6 @@
-//! Random transactions that lock rows by key in one order, beside a writer of another table. As in
-//! PostgreSQL, none may fail, and that writer must never wait for their clients.
+//! Random transactions that lock rows by key in one order, beside a writer of another table. Only a
+//! serializable one that locks a row after its first id may fail, as in PostgreSQL, and it must then
+//! succeed with its locks first. That writer must never wait for their clients.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -59,14 +60,35 @@ async fn run_transfers(cell: &SimulatedCell) -> i64 {
                 statements.push(environment.choose(&DEPENDENT_STATEMENTS).replace("$id", &id));
             }
         }
-        statements.push("COMMIT".to_owned());
-        for statement in &statements {
-            sleep_millis(environment.choose(&[0, 0, 3, 30])).await;
-            let answer = client.query(statement).await;
-            assert!(!answer.contains("ERROR"), "{answer} for {statement} of {statements:#?}");
+        let is_insert = |statement: &String| statement.starts_with("INSERT");
+        let mut frozen_statements = statements.iter().skip_while(|statement| !is_insert(statement));
+        let may_fail = level == "SERIALIZABLE"
+            && frozen_statements.any(|statement| statement.contains("UPDATE"));
+        if !run_transaction(cell, &mut client, &statements, may_fail).await {
+            statements.sort_by_key(is_insert);
+            run_transaction(cell, &mut client, &statements, false).await;
         }
     }
     total
+}
+
+/// Returns whether the transaction has committed. If `may_fail`, it may get 40001.
+async fn run_transaction(
+    cell: &SimulatedCell,
+    client: &mut Client,
+    statements: &[String],
+    may_fail: bool,
+) -> bool {
+    for statement in statements.iter().map(String::as_str).chain(["COMMIT"]) {
+        sleep_millis(cell.environment.choose(&[0, 0, 3, 30])).await;
+        let answer = client.query(statement).await;
+        if may_fail && answer.contains("ERROR 40001") {
+            client.query("ROLLBACK").await;
+            return false;
+        }
+        assert!(!answer.contains("ERROR"), "{answer} for {statement} of {statements:#?}");
+    }
+    true
 }
 
 async fn run_idle_transactions(cell: &SimulatedCell) {
@@ -90,7 +112,7 @@ async fn run_unrelated_writer(cell: &SimulatedCell, is_finished: &Cell<bool>) {
 }
 
 #[test]
-fn no_transaction_fails_and_no_unrelated_writer_waits() {
+fn no_transaction_that_locks_first_fails_and_no_unrelated_writer_waits() {
     for seed in get_seeds(0..24) {
         println!("seed {seed}");
         let time_slice = if seed % 2 == 0 { Duration::ZERO } else { Duration::MAX };

@@ -11,19 +11,15 @@ use super::sequence_reads::repeat_sequence_reads;
 use super::update::RowUpdate;
 use crate::catalog::{Oid, Table};
 use crate::execute::Executor;
-use crate::execute::column_tests::ColumnTest;
 use crate::execute::evaluate::{Inputs, RowExpr};
 use crate::execute::foreign_key::KeyWatcher;
-use crate::execute::rejected_rows::UpdateGuard;
 use crate::execute::search::{ColumnSet, FoundRow, find_target_columns};
 use crate::execute::table_writer::{Change, TableWriter};
 use crate::execute::trigger::TriggerSet;
 use crate::lower::repeat_reads_for_triggers;
 use crate::lower::{Lowering, SqliteQuery};
 use crate::routine::Callee;
-use crate::tree::{
-    self, Arbiter, ColumnRef, Expr, ExprKind, Field, FromItem, InsertSource, SourceId, TableRules,
-};
+use crate::tree::{self, Arbiter, ColumnRef, Expr, FromItem, InsertSource, TableRules};
 use crate::{KeyId, LockMode, RowSink};
 
 #[derive(Debug)]
@@ -49,8 +45,6 @@ pub(super) struct InsertPlan {
     /// Empty without `ON CONFLICT`.
     arbiters: Vec<Arbiter>,
     conflict_update: Option<Box<ConflictUpdate>>,
-    /// See [`list_discarded_sequences`].
-    discarded_sequence_ids: Vec<Oid>,
 }
 
 /// PostgreSQL computes constant values while planning, so their errors consume no sequence value.
@@ -87,8 +81,6 @@ struct ConflictUpdate {
     filter: Option<RowExpr>,
     /// The columns of the existing row that decide more than their own new values.
     observed_columns: ColumnSet,
-    column_tests: Vec<ColumnTest>,
-    guard: Option<UpdateGuard>,
 }
 
 /// The rows that one `ON CONFLICT` statement has inserted or updated so far.
@@ -114,37 +106,6 @@ impl<F: FnMut(&[Value]) -> SqlResult<()>> RowSink for FunctionSink<F> {
 enum Conflict {
     Existing(FoundRow),
     Own,
-}
-
-/// Returns the sequences from which each of `rows` takes a value that is unused if the row has a conflict.
-fn list_discarded_sequences(rows: &[Vec<Expr>], on_conflict: &tree::OnConflict) -> Vec<Oid> {
-    fn find_sequence_id(value: &Expr) -> Option<Oid> {
-        match &value.kind {
-            ExprKind::Cast { operand, .. } => find_sequence_id(operand),
-            ExprKind::Call { callee, arguments }
-                if callee.get_name() == "nextval" && callee.get_user_function_id().is_none() =>
-            {
-                arguments.first()?.skip_relabeling().as_constant()?.as_int()?.try_into().ok()
-            }
-            _ => None,
-        }
-    }
-    let is_read = |column_index| {
-        let is_column = |column: ColumnRef| {
-            column.source == SourceId::EXCLUDED
-                && matches!(column.field, Field::Table { index, .. } if index == column_index)
-        };
-        on_conflict.update.iter().any(|update| {
-            let values = update.assignments.iter().map(|assignment| &assignment.value);
-            values.chain(&update.filter).any(|expr| expr.references(is_column))
-        })
-    };
-    let find_column_sequence = |(index, value)| {
-        find_sequence_id(value).filter(|&id| {
-            rows.iter().all(|row| find_sequence_id(&row[index]) == Some(id)) && !is_read(index)
-        })
-    };
-    rows.iter().take(1).flatten().enumerate().filter_map(find_column_sequence).collect()
 }
 
 /// Returns whether `row` or `returning` calls `currval` of a sequence that an output in `query`
@@ -236,10 +197,6 @@ impl InsertPlan {
         };
         let triggers =
             TriggerSet::new(lowering.catalog, table, TriggerOperation::Insert, &ColumnSet::new());
-        // A trigger or a generated column may pass the value on.
-        let discarded_sequence_ids = (on_conflict.as_ref())
-            .filter(|_| triggers.is_empty() && rules.generated_columns.is_empty())
-            .map_or(Vec::new(), |on_conflict| list_discarded_sequences(&rows, on_conflict));
         let create_expr = |expr| RowExpr::new(expr, &source_columns, lowering);
         let rows = rows
             .into_iter()
@@ -253,18 +210,13 @@ impl InsertPlan {
                 let columns = find_target_columns([value]).into_iter();
                 observed_columns.extend(columns.filter(|index| index != column_index));
             }
-            let column_tests = ColumnTest::from_conflict_update(filter.as_ref(), &assignments);
-            let guard = UpdateGuard::new(table, filter.as_ref(), &assignments, &[]);
             let update = RowUpdate::new(table, rules, assignments, None, &[], lowering)?;
             conflict_columns =
                 &find_target_columns(filter.iter().chain(returning)) | &update.required_columns;
-            conflict_columns.extend(guard.iter().flat_map(UpdateGuard::list_column_indexes));
             SqlResult::Ok(Box::new(ConflictUpdate {
                 update,
                 filter: filter.map(create_expr).transpose()?,
                 observed_columns,
-                column_tests,
-                guard,
             }))
         };
         let conflict_update = update.map(plan_update).transpose()?;
@@ -291,7 +243,6 @@ impl InsertPlan {
                 triggers,
                 arbiters,
                 conflict_update,
-                discarded_sequence_ids,
             },
             source_columns,
         ))
@@ -441,9 +392,6 @@ impl<'p> WriteRun<'_, 'p, '_> {
         writer.compute_generated_columns(executor, &mut row)?;
         writer.check_row(executor, self.table, &row)?;
         let conflict = self.find_conflict(insert, &row, own_rows)?;
-        for &id in insert.discarded_sequence_ids.iter().filter(|_| conflict.is_some()) {
-            executor.environment.host.discard_sequence_value(id);
-        }
         let rowid = match (conflict, &insert.conflict_update) {
             (None, _) => {
                 writer.lock_new_keys(executor, &row, None)?;
@@ -532,17 +480,11 @@ impl<'p> WriteRun<'_, 'p, '_> {
         let mode =
             if conflict.filter.is_some() { LockMode::NoKeyLock } else { LockMode::NoKeyUpdate };
         self.lock_row(rowid, mode)?;
-        for test in &conflict.column_tests {
-            test.report_conflicting_row(self.executor, inputs, self.get_row_id(rowid));
-        }
         self.executor.environment.call_history.upserted_row.set(Some(self.get_row_id(rowid)));
         if let Some(filter) = &conflict.filter
             && self.executor.compute(filter, inputs)? != Value::Bool(true)
         {
             self.executor.environment.call_history.upserted_row.set(None);
-            if let Some(guard) = &conflict.guard {
-                guard.report_rejected_row(self.executor, inputs, self.get_row_id(rowid));
-            }
             return Ok(None);
         }
         let earlier_count = self.changed_count;

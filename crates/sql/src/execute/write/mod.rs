@@ -4,7 +4,7 @@ mod blocking_source;
 mod insert;
 mod late_outputs;
 mod sequence_reads;
-mod update;
+pub(super) mod update;
 
 use std::collections::BTreeSet;
 

@@ -67,7 +67,7 @@ impl RowUpdate {
             && triggers.is_empty()
             && keys.get_columns().next().is_none();
         let may_be_blind =
-            is_unobserved && is_unconstrained && assignments.iter().all(is_commutative);
+            is_unobserved && is_unconstrained && assignments.iter().all(is_increment);
         let create_assignment = |Assignment { column_index, value }| {
             Ok((column_index, RowExpr::new(value, joined_columns, lowering)?))
         };
@@ -145,15 +145,13 @@ fn find_column_index(expr: &Expr) -> Option<usize> {
     }
 }
 
-/// Returns whether the new value is the same for every old row, or the old value plus or minus
-/// such a value.
-fn is_commutative(assignment: &Assignment) -> bool {
+/// Returns whether the new value is the old one plus or minus a value that depends on no row.
+pub(in crate::execute) fn is_increment(assignment: &Assignment) -> bool {
     let mut value = &assignment.value;
     while let ExprKind::Cast { operand, .. } = &value.kind {
         value = operand;
     }
     match &value.kind {
-        _ if !value.is_row_dependent() => true,
         ExprKind::Call { callee, arguments } if ["+", "-"].contains(&callee.get_name()) => {
             matches!(&arguments[..], [old, step] if find_column_index(old) == Some(assignment.column_index) && !step.is_row_dependent())
         }
