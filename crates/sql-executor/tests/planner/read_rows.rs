@@ -1,6 +1,7 @@
 //! The rows that ordinary statements read in a tenant with skewed columns.
 
 use celldb_sql_executor::testing::TestSession;
+use celldb_sql_planner::PlanOptions;
 
 pub fn create_tenant(payment_count: usize) -> TestSession {
     TestSession::new(
@@ -62,9 +63,41 @@ fn reads_system_relations_by_key() {
              WHERE c.relname = 't' ORDER BY 1",
             ["t_name_key", "t_pkey"],
         ),
+("SELECT relname FROM pg_class WHERE relname IN ('t', 't_pkey', 't', 'u') ORDER BY 1", ["t", "t_pkey"]),
     ] {
         assert_eq!(session.query_rows(query), expected);
         let plan = session.query_rows(&format!("EXPLAIN {query}")).join("\n");
         assert_eq!(plan.matches("Function Scan").count(), plan.matches("Arguments:").count(), "{plan}");
+    }
+}
+
+/// The zones skip an hour, repeat one, and skip a whole day.
+#[test]
+fn searches_local_times_by_absolute_ones() {
+    for (zone, day) in [
+        ("Europe/Berlin", "2024-03-31"),
+        ("America/Havana", "2024-11-03"),
+        ("Pacific/Apia", "2011-12-30"),
+    ] {
+        let mut session = TestSession::new(&format!(
+            "SET TIME ZONE '{zone}'; CREATE TABLE t (time timestamp, day date); CREATE INDEX ON t (time); CREATE INDEX ON t (day);
+             INSERT INTO t SELECT time, time FROM generate_series(-150, 150) n,
+                 LATERAL (SELECT timestamp '{day}' + n * interval '30 min') times (time)"
+        ));
+        for comparison in ["time >=", "time <", "day >=", "day <="] {
+            let query = format!(
+                "SELECT (SELECT count(*) FROM t WHERE {comparison} timestamptz '{day}Z' + n * interval '15 min') FROM generate_series(-200, 200) n"
+            );
+            session.plan_options =
+                PlanOptions { enable_index_scan: false, ..PlanOptions::default() };
+            let expected = session.query_rows(&query);
+            session.plan_options =
+                PlanOptions { enable_sequential_scan: false, ..PlanOptions::default() };
+            assert!(
+                session.query_rows(&format!("EXPLAIN {query}")).concat().contains("local_bound"),
+                "{query}"
+            );
+            assert_eq!(session.query_rows(&query), expected, "{zone}: {query}");
+        }
     }
 }

@@ -6,6 +6,7 @@ use celldb_sql_binder::routine::{Builtin, internal};
 use celldb_sql_types::{Type, Value};
 
 use super::index_shape::{IndexShape, KeyShape};
+use super::local_time::{create_local_bound, find_local_operand};
 use crate::plan::{
     Callee, Comparison, KeyBound, KeyRanges, KeyValues, NullEntries, Scalar, ScalarKind,
 };
@@ -219,6 +220,7 @@ impl IndexShape {
             };
         let is_key = |value: &Scalar| value.is_equivalent(&keys[0].value);
         match &condition.kind {
+            _ if let Some(found) = self.match_local_time(&keys[0], condition) => vec![found],
             ScalarKind::Compare { operator, left, right } => {
                 match_both_ways(*operator, std::slice::from_ref(left), std::slice::from_ref(right))
             }
@@ -249,6 +251,26 @@ impl IndexShape {
             }
             _ => Vec::new(),
         }
+    }
+
+    fn match_local_time(&self, key: &KeyShape, condition: &Scalar) -> Option<BoundMatch> {
+        let is_cast_key = |value| {
+            find_local_operand(value).is_some_and(|operand| operand.is_equivalent(&key.value))
+        };
+        let (cast, operator, value) =
+            condition.list_comparison_forms().find(|(cast, ..)| is_cast_key(cast))?;
+        let cast_key = KeyShape { value: cast.clone(), ..*key };
+        let BoundMatch { is_lower, .. } = self.match_comparison(
+            &[cast_key],
+            std::slice::from_ref(cast),
+            operator,
+            std::slice::from_ref(value),
+        )?;
+        Some(BoundMatch {
+            is_lower,
+            bound: create_local_bound(value, key.value.data_type, is_lower),
+            is_exact: false,
+        })
     }
 
     fn match_comparison(

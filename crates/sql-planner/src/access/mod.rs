@@ -4,6 +4,7 @@ mod implication;
 mod index_shape;
 mod index_union;
 mod key_ranges;
+mod local_time;
 mod scan_order;
 mod system_scan;
 

@@ -268,11 +268,15 @@ fn create_join(
     })
 }
 
-/// Makes the slots of the single row of `row` outer slots of `path`.
-pub(super) fn prepend_row(row: Path, path: Path) -> Path {
-    let (estimate, sorted_key_count) = (path.estimate, path.sorted_key_count);
-    create_join(JoinKind::Inner, JoinMethod::NestedLoop, [row, path], Vec::new(), estimate)
-        .with_order(sorted_key_count)
+/// Starts `path` for each row of `rows`. The result has no order.
+pub(crate) fn repeat_for_rows(rows: Path, path: Path) -> Path {
+    let (start_count, inner) = (rows.estimate.row_count, path.estimate);
+    let estimate = Estimate::new(
+        start_count * inner.row_count,
+        inner.startup_cost,
+        start_count * inner.total_cost - inner.startup_cost,
+    );
+    create_join(JoinKind::Inner, JoinMethod::NestedLoop, [rows, path], Vec::new(), estimate)
 }
 
 impl Planner<'_> {

@@ -19,6 +19,7 @@ use celldb_sql_types::{SqlResult, count_steps};
 
 pub(crate) use combination::combine_paths;
 pub(crate) use join_graph::MAX_JOIN_MEMBER_COUNT;
+pub(crate) use join_methods::repeat_for_rows;
 pub(crate) use path::{Goal, Path, PathSet};
 
 use crate::estimate::cost;
@@ -84,7 +85,7 @@ impl Planner<'_> {
         }
     }
 
-    fn plan_leaf(&self, operator: &Operator) -> Path {
+    pub(crate) fn plan_leaf(&self, operator: &Operator) -> Path {
         let (row_count, kind) = match operator.clone() {
             Operator::Values { columns, rows } => {
                 (rows.len() as f64, NodeKind::Values { columns, rows })
@@ -158,10 +159,12 @@ impl Planner<'_> {
                     indexes: indexes.clone(),
                 });
                 let (columns, row) = bindings.into_iter().unzip();
-                join_methods::prepend_row(
+                let sorted_key_count = reset.sorted_key_count;
+                repeat_for_rows(
                     self.plan_leaf(&Operator::Values { columns, rows: vec![row] }),
                     reset,
                 )
+                .with_order(sorted_key_count)
             }
             operator => unreachable!("{operator:?} has its own planning function"),
         }
