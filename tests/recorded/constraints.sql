@@ -185,3 +185,36 @@ INSERT INTO restricted VALUES (1); DELETE FROM node WHERE id = 1; INSERT INTO no
 CREATE FUNCTION move_node() RETURNS int LANGUAGE sql AS 'UPDATE node SET id = 501 WHERE id = 500 RETURNING id';
 INSERT INTO node VALUES (500, 999) RETURNING move_node();
 -- => ERROR 23503 | insert or update on table "node" violates foreign key constraint "node_parent_id_fkey" | Key (parent_id)=(999) is not present in table "node". | node | node_parent_id_fkey
+
+-- schema
+CREATE TABLE root (id int PRIMARY KEY);
+CREATE TABLE step (id int PRIMARY KEY, root_id int REFERENCES root ON DELETE CASCADE,
+    previous_id int REFERENCES step ON DELETE CASCADE);
+CREATE TABLE code (id int PRIMARY KEY, step_id int REFERENCES step ON DELETE CASCADE);
+CREATE TABLE label (owner_id int REFERENCES step ON DELETE CASCADE, step_id int REFERENCES step ON DELETE SET NULL,
+    code_id int GENERATED ALWAYS AS (CASE WHEN step_id IS NULL THEN 1 END) STORED REFERENCES code);
+INSERT INTO root VALUES (1);
+INSERT INTO step VALUES (1, 1, NULL);
+INSERT INTO step SELECT id, NULL, id - 1 FROM generate_series(2, 9) AS id;
+INSERT INTO code VALUES (1, 5);
+INSERT INTO label VALUES (3, 1), (NULL, 9);
+
+-- One cascade finds a key, deletes it, and then needs it again.
+DELETE FROM root;
+-- => ERROR 23503 | insert or update on table "label" violates foreign key constraint "label_code_id_fkey" | Key (code_id)=(1) is not present in table "code". | label | label_code_id_fkey
+
+-- schema
+CREATE TABLE parent (id int PRIMARY KEY);
+CREATE TABLE child (id int PRIMARY KEY, parent_id int);
+INSERT INTO child VALUES (1, 9);
+ALTER TABLE child ADD FOREIGN KEY (parent_id) REFERENCES parent INITIALLY DEFERRED NOT VALID;
+
+-- An old row that has the missing key is no violation.
+INSERT INTO child VALUES (2, 9); DELETE FROM child WHERE id = 2;
+-- => DELETE 1
+UPDATE child SET id = 5;
+-- => UPDATE 1
+INSERT INTO child VALUES (2, 9); UPDATE child SET id = 3 WHERE id = 2;
+-- => ERROR 23503 | insert or update on table "child" violates foreign key constraint "child_parent_id_fkey" | Key (parent_id)=(9) is not present in table "parent". | child | child_parent_id_fkey
+INSERT INTO child VALUES (2, 9); UPDATE child SET id = 3 WHERE id = 2; DELETE FROM child WHERE id = 3;
+-- => DELETE 1

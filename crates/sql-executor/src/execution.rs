@@ -3,9 +3,11 @@
 use std::cell::{Cell, RefCell, RefMut};
 use std::ops::Deref;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use celldb_sql_planner::plan::Callee;
 use celldb_sql_types::{Context, SqlError, SqlResult, Value};
+use celldb_transaction::{LockOutcome, RowId, RowLockRequest, TableSchema};
 
 use crate::compiler::Compiler;
 use crate::environment::Environment;
@@ -31,6 +33,8 @@ pub(crate) struct SharedState<'p> {
     pub events: RefCell<EventQueue>,
     /// The rows that all scans have read, before their filters.
     pub read_row_count: Cell<u64>,
+    /// Another transaction has changed or deleted a row between its scan and its lock.
+    pub has_outdated_row: Cell<bool>,
 }
 
 pub(crate) struct Execution<'e> {
@@ -80,6 +84,21 @@ impl<'e> Deref for Execution<'e> {
 impl Execution<'_> {
     pub fn get_space(&self) -> &Rc<WorkSpace> {
         &self.state.space
+    }
+
+    /// Locks a row that a scan of this execution has returned.
+    pub fn lock_row(
+        &self,
+        table: &Arc<TableSchema>,
+        row_id: RowId,
+        request: RowLockRequest,
+    ) -> SqlResult<LockOutcome> {
+        let outcome =
+            self.store.lock_row(self.get_command()?, table, row_id, request, &self.environment)?;
+        if matches!(outcome, LockOutcome::Changed(_) | LockOutcome::Skipped) {
+            self.shared.has_outdated_row.set(true);
+        }
+        Ok(outcome)
     }
 
     pub fn get_work_tables(&self) -> &WorkTables {

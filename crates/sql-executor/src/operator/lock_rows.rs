@@ -77,10 +77,9 @@ impl Node for LockRowsNode {
 impl LockRows<'_> {
     /// Returns whether the input's row is in the result.
     fn lock_row(&mut self, registers: &mut [Value], execution: &Execution) -> SqlResult<bool> {
-        let (command, context) = (execution.get_command()?, &execution.environment);
         for Lock { table, row_id, request, columns } in &self.node.locks {
             let Some(row_id) = registers[*row_id].as_int() else { continue };
-            match execution.store.lock_row(command, table, row_id, *request, context)? {
+            match execution.lock_row(table, row_id, *request)? {
                 LockOutcome::Locked(_) => {}
                 LockOutcome::Changed(row) => {
                     for &(index, register) in columns {

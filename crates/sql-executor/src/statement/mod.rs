@@ -102,10 +102,17 @@ impl DataStatement {
         sink: &mut dyn RowSink,
     ) -> SqlResult<u64> {
         let variant = self.choose_plan(parameters, environment)?;
-        let mut run = PlanRun::start(&variant.plan, self, parameters, environment)?;
-        let result = self.run_to_end(&mut run, events, environment, sink);
-        self.variants.record_execution(&variant, run.count_read_rows());
-        result
+        loop {
+            let mut run = PlanRun::start(&variant.plan, self, parameters, environment)?;
+            let result = self.run_to_end(&mut run, events, environment, sink);
+            self.variants.record_execution(&variant, run.count_read_rows());
+            // An update of an integer primary key gives a row another id, under which only a newer
+            // snapshot finds it. A foreign key must not miss that row.
+            if result.is_err() || self.role != StatementRole::Constraint || !run.has_outdated_row()
+            {
+                return result;
+            }
+        }
     }
 
     fn run_to_end(

@@ -139,6 +139,11 @@ impl<'p> PlanRun<'p> {
         Ok(Self { plan, root: Some(plan.root.create_operator()), shared, registers, command })
     }
 
+    /// See [`SharedState::has_outdated_row`].
+    pub fn has_outdated_row(&self) -> bool {
+        self.shared.has_outdated_row.get()
+    }
+
     pub fn count_read_rows(&self) -> u64 {
         self.shared.read_row_count.get()
     }

@@ -110,6 +110,9 @@ impl Host for TestHost<'_> {
     }
 
     fn send_raised(&self, _: RaiseLevel, message: SqlError) {
+        if self.session.raise_hook.as_ref().is_some_and(|hook| !hook()) {
+            self.block.transaction.forbid_restart();
+        }
         self.send_notice(message);
     }
 

@@ -49,6 +49,9 @@ pub struct TestSession {
     last_sequence_id: Cell<Option<Oid>>,
     /// The messages of notices and of `RAISE`.
     pub notices: RefCell<Vec<String>>,
+    /// Called at each `RAISE`, so that another session can run inside a statement. It returns whether
+    /// the statement may still restart.
+    pub raise_hook: Option<Box<dyn Fn() -> bool>>,
     pub plan_options: PlanOptions,
     pub space: Rc<WorkSpace>,
 }
@@ -127,6 +130,7 @@ impl TestSession {
             sequence_values: RefCell::default(),
             last_sequence_id: Cell::new(None),
             notices: RefCell::default(),
+            raise_hook: None,
             plan_options: PlanOptions::default(),
             space: Rc::default(),
         }

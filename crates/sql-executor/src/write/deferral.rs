@@ -1,7 +1,7 @@
 //! The checks and triggers that wait for `SET CONSTRAINTS` or for the commit.
 
 use std::cell::RefMut;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use celldb_sql_catalog::Oid;
 use celldb_sql_parser::ast::Deferral;
@@ -10,7 +10,7 @@ use celldb_transaction::Command;
 
 use super::event_log::{Event, EventKind};
 use super::event_queue::EventQueue;
-use super::foreign_key::find_constraint;
+use super::foreign_key::{RowMoves, find_constraint};
 use crate::environment::Environment;
 
 /// The state of a transaction's constraints, which a rollback to a savepoint restores. The cost of a
@@ -24,8 +24,7 @@ pub(crate) struct ConstraintState {
     /// Those of the rows that the running `COPY` has inserted so far.
     pub(super) copy_events: EventQueue,
     pub(super) copy_command: Option<Command>,
-    /// The tables in which an update has changed the id of a row.
-    pub(super) renumbered_table_ids: BTreeSet<Oid>,
+    pub(super) row_moves: RowMoves,
 }
 
 /// The transaction's `SET CONSTRAINTS` statements, oldest first. `None` is `ALL`.

@@ -16,10 +16,13 @@ pub(super) enum EventKind {
     /// The values are whole rows.
     RowTrigger,
     StatementTrigger,
-    /// A row has gained the key in the new values, which must exist in the referenced table.
+    /// A row has gained the key in the new values, which must exist in the referenced table. If the
+    /// constraint is `NOT VALID`, the old value is the position in the log of row moves.
     ReferencingKey,
     /// A referenced row has lost the key in the old values. After an update, it has the new ones.
     ReferencedKey,
+    /// Occurs only in [`RowMoves`](super::foreign_key::RowMoves).
+    RowMove,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

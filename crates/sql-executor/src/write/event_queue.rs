@@ -150,6 +150,7 @@ impl EventQueue {
                     _ if timing
                         .as_ref()
                         .is_some_and(|timing| timing.is_deferred(owner_id, deferral)) => {}
+                    EventKind::RowMove => {}
                     EventKind::StatementTrigger if self.is_replaced(&event) => {}
                     EventKind::RowTrigger | EventKind::StatementTrigger => {
                         fire_queued_trigger(&event, environment)?

@@ -76,8 +76,7 @@ impl RowReader {
 
 impl RowChange {
     pub fn lock_row(&self, row_id: RowId, execution: &Execution) -> SqlResult<LockOutcome> {
-        let (command, table) = (execution.get_command()?, &self.writer.schema);
-        execution.store.lock_row(command, table, row_id, self.lock_request, &execution.environment)
+        execution.lock_row(&self.writer.schema, row_id, self.lock_request)
     }
 }
 

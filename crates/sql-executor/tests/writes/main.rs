@@ -2,6 +2,7 @@
 
 mod concurrency;
 mod copy;
+mod interleaving;
 mod large_statements;
 mod recorded;
 

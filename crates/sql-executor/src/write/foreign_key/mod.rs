@@ -3,6 +3,7 @@
 //! As in PostgreSQL, writes queue events, and each event runs statements on the two tables. These see
 //! the newest commit, and lock the rows that they rely on `FOR KEY SHARE`.
 
+mod row_moves;
 mod statement;
 mod watcher;
 
@@ -12,6 +13,7 @@ use celldb_sql_parser::ast::{ReferentialAction, TriggerOperation};
 use celldb_sql_types::{SqlError, SqlResult, Value, sql_error};
 use celldb_transaction::CommandKind;
 
+pub(super) use self::row_moves::RowMoves;
 pub(crate) use self::statement::KeyStatementCache;
 use self::statement::Purpose;
 pub(super) use self::watcher::KeyWatcher;
@@ -86,7 +88,11 @@ impl KeyChecker {
         let reference = Reference { statements, environment, table, referenced_table, constraint };
         match event.header.kind {
             EventKind::ReferencingKey => self.locked_keys.check_new_key(reference, event),
-            _ => reference.handle_lost_key(event, events),
+            _ => {
+                // The action can write a key that has been removed since its lock.
+                self.locked_keys.0.clear();
+                reference.handle_lost_key(event, events)
+            }
         }
     }
 }
@@ -121,16 +127,22 @@ impl<'a> Reference<'a> {
     /// Returns whether the referencing row of `event` still has the key that it gained.
     fn still_has_key(self, event: &Event) -> SqlResult<bool> {
         let Self { environment, table, constraint, .. } = self;
-        if borrow_constraints(environment).renumbered_table_ids.contains(&table.id) {
-            return self.finds_row(Purpose::FindNewKey, event.new_values);
+        let (moves, mut row_id) =
+            (borrow_constraints(environment).row_moves.clone(), event.header.row_id);
+        if moves.has_table(table.id) {
+            match event.old_values {
+                &[Value::Int(position)] => {
+                    row_id = moves.follow_row(table.id, row_id, position as usize)?
+                }
+                // Any row with the key violates a validated constraint.
+                _ => return self.finds_row(Purpose::FindNewKey, event.new_values),
+            }
         }
         let columns = watcher::locate_columns(table, &constraint.column_ids)?;
         let schema = create_table_schema(table, environment.catalog)?;
         let reader = RowReader::new(&schema, &columns.iter().map(|&(index, _)| index).collect());
         let command = environment.store.begin_command(CommandKind::Constraint, &[], environment)?;
-        let Some(row) =
-            reader.read_row(event.header.row_id, environment.store, &command, environment)?
-        else {
+        let Some(row) = reader.read_row(row_id, environment.store, &command, environment)? else {
             return Ok(false);
         };
         watcher::has_key(&row.values, &columns, event.new_values.iter(), environment)

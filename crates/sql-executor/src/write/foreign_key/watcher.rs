@@ -27,6 +27,7 @@ pub(in crate::write) struct KeyWatcher {
 struct WatchedKey {
     header: EventHeader,
     is_match_full: bool,
+    is_validated: bool,
     columns: KeyColumns,
 }
 
@@ -44,6 +45,7 @@ impl KeyWatcher {
             locate_columns(table, column_ids).map(|columns| WatchedKey {
                 header,
                 is_match_full,
+                is_validated: key.is_validated,
                 columns,
             })
         };
@@ -96,7 +98,11 @@ impl KeyWatcher {
             (self.referencing_table_id, versions.old_row, versions.new_row)
             && old_row.row_id != new_row.row_id
         {
-            borrow_constraints(environment).renumbered_table_ids.insert(table_id);
+            borrow_constraints(environment).row_moves.record_move(
+                table_id,
+                [old_row.row_id, new_row.row_id],
+                &environment.state.space,
+            )?;
         }
         self.keys.iter().try_for_each(|key| key.queue_event(versions, events, environment))
     }
@@ -129,6 +135,16 @@ impl WatchedKey {
             return Ok(());
         }
         let header = EventHeader { row_id: new_row.map_or(0, |row| row.row_id), ..self.header };
+        if !is_referenced && !self.is_validated {
+            let position =
+                Value::Int(borrow_constraints(environment).row_moves.get_position() as i64);
+            return events.push(
+                header,
+                std::iter::once(&position),
+                Vec::from_iter(new_key).into_iter(),
+                &environment.state.space,
+            );
+        }
         events.push(header, old_key, new_key, &environment.state.space)
     }
 }
