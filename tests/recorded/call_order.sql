@@ -63,7 +63,6 @@ INSERT INTO entry SELECT payer, lag(id) OVER () FROM due;
 
 SELECT debit_account(payer), first_value(id) OVER () FROM due;
 -- => 40 100
--- => celldb: -20 100
 
 SELECT (SELECT count(debit_account(payer) + number) FROM (SELECT payer, row_number() OVER () AS number FROM due WHERE id >= first_id) AS numbered) FROM generate_series(1, 1) AS first_id;
 -- => 40 100
@@ -539,20 +538,15 @@ INSERT INTO event SELECT DISTINCT id, get_context(id) FROM request WHERE id > 0 
 
 INSERT INTO event SELECT DISTINCT priority, get_inlined_context(id) FROM request;
 -- => 0 0 0
--- => celldb: 0 1 2
--- => celldb: 0 1 1
 
 INSERT INTO event SELECT id, get_context(id) FROM request ORDER BY priority;
 -- => 0 0 0
--- => celldb: 0 1 2
 
 INSERT INTO event SELECT id, get_context(1) FROM request ORDER BY priority FOR UPDATE;
 -- => 0 0 0
--- => celldb: 0 1 2
 
 INSERT INTO event SELECT id, get_inlined_context(1) FROM request WHERE id > 0 ORDER BY priority, id FOR SHARE;
 -- => 0 0 0
--- => celldb: 0 1 2
 
 INSERT INTO event SELECT id, get_context(id) FROM request ORDER BY id;
 -- => 0 1 2
@@ -581,7 +575,6 @@ INSERT INTO event SELECT id, get_context(1) FROM (SELECT * FROM request ORDER BY
 
 INSERT INTO event SELECT id + (random() * 0)::int, get_context(1) FROM request ORDER BY priority FOR UPDATE;
 -- => 0 1 2
--- => celldb: 0 0 0
 
 INSERT INTO event SELECT id, get_context(id) FROM request ORDER BY priority LIMIT 3;
 -- => 0 1 2
@@ -597,7 +590,6 @@ INSERT INTO event SELECT id, get_context(id) FROM request ORDER BY priority LIMI
 
 INSERT INTO event SELECT id + (random() * 0)::int, get_context(id) FROM request ORDER BY priority;
 -- => 0 1 2
--- => celldb: 0 0 0
 
 INSERT INTO event SELECT id, get_context(id) FROM unnest(ARRAY[1, 2, 3]) WITH ORDINALITY AS item (id, number) ORDER BY number;
 -- => 0 1 2
@@ -614,7 +606,6 @@ INSERT INTO event SELECT id, get_inlined_context(id) FROM request ORDER BY prior
 
 INSERT INTO event SELECT id, get_context(id) FROM unnest(ARRAY[1, 2, 3]) WITH ORDINALITY AS item (id, number) ORDER BY number DESC;
 -- => 0 0 0
--- => celldb: 0 3 2
 
 INSERT INTO event SELECT id, get_context(1) FROM request ORDER BY priority FETCH FIRST 3 ROWS WITH TIES;
 -- => 0 1 2
@@ -732,16 +723,12 @@ INSERT INTO event SELECT id, get_counter(1) FROM request LIMIT 1;
 
 INSERT INTO event SELECT id, get_counter(1) FROM request ORDER BY priority;
 -- => 1 1 1
--- => celldb: 1 2 3
 
 INSERT INTO event SELECT id, get_counter(1) FROM request ORDER BY priority OFFSET 1 FOR UPDATE;
 -- => 1 1
--- => celldb: 1 2
 
 INSERT INTO event SELECT DISTINCT priority, get_counter(id) FROM request;
 -- => 1 1 1
--- => celldb: 1 2 3
--- => celldb: 1 2 2
 
 INSERT INTO event SELECT id, get_counter(1) FROM request ORDER BY id LIMIT 3;
 -- => 1 2 3

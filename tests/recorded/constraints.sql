@@ -37,7 +37,6 @@ UPDATE item SET id = 2 WHERE id = 1;
 -- => ERROR 23505 | duplicate key value violates unique constraint "item_pkey" | Key (id)=(2) already exists. | item | item_pkey
 UPDATE item SET id = id + 10, quantity = 3, (name, code) = (SELECT code, name) RETURNING *;
 -- => 11,A,2,3,6,pen 12,a,0,3,0,ink
--- => celldb: 12,a,0,3,0,ink 11,A,2,3,6,pen
 
 INSERT INTO item VALUES (1, 'cap', 5), (3, 'lid', 1) ON CONFLICT (id)
     DO UPDATE SET quantity = item.total + excluded.total RETURNING *, xmax = 0;

@@ -122,7 +122,6 @@ INSERT INTO steps SELECT id, get_step() FROM (TABLE requests ORDER BY id) source
     GROUP BY 1, 2 ORDER BY 1;
 SELECT string_agg(value, ' ' ORDER BY id) FROM steps;
 -- => 0 1
--- => celldb: 0 0
 
 -- Where
 INSERT INTO steps SELECT id, id - 1 FROM requests WHERE get_step()::int = id - 1;
@@ -202,7 +201,6 @@ SELECT balance FROM accounts WHERE id = 1;
 SELECT debit_account(payer), first_value(id) OVER () FROM due;
 SELECT balance FROM accounts WHERE id = 1;
 -- => 40
--- => celldb: -20
 
 -- Sorted source
 WITH sorted AS (SELECT * FROM requests ORDER BY id LIMIT 5)

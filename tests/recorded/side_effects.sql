@@ -178,7 +178,6 @@ SELECT lag(pay(id)) OVER () FROM claim;
 
 SELECT DISTINCT pay(id) FROM claim LIMIT 1;
 -- => 5
--- => celldb: 1
 
 SELECT ARRAY(SELECT pay FROM pay(id) GROUP BY ROLLUP (pay)) FROM claim;
 -- => 5
@@ -205,7 +204,6 @@ SELECT FROM claim, pay(1);
 
 SELECT FROM pay(1) WHERE EXISTS (SELECT FROM claim WHERE id = 9 FOR UPDATE);
 -- => SELECT 0
--- => celldb: 1
 
 SELECT FROM claim, pay(id), (VALUES (1), (2)) AS side FOR UPDATE OF claim;
 -- => 1 2 3 4 5
@@ -243,7 +241,6 @@ UPDATE claim SET note = pay FROM pay(1);
 
 UPDATE claim SET (id, note) = (SELECT pay, pay FROM pay(id));
 -- => 1 2 3 4 5
--- => celldb: 4 1 2 5 3
 
 DELETE FROM claim RETURNING (SELECT pay(1));
 -- => 1
@@ -254,7 +251,6 @@ SELECT count(*) FROM claim LEFT JOIN (SELECT * FROM pay(1) WHERE now() < '2000-0
 UPDATE claim SET note = pay(id) FROM (VALUES (1), (2)) AS side;
 -- => 1 1 2 2 3 3 4 4 5 5
 -- => 1 2 3 4 5 1 2 3 4 5
--- => celldb: 4 4 1 1 2 2 5 5 3 3
 
 SELECT pay(id) > 0 AND 1 = 0 FROM claim;
 -- => SELECT 0
@@ -279,7 +275,6 @@ SELECT FROM claim WHERE id = (SELECT pay(1)) + id AND NOT EXISTS (SELECT FROM cl
 
 SELECT FROM archive WHERE (SELECT pay(1)) > 0;
 -- => 1
--- => celldb: SELECT 0
 
 SELECT (string_to_array(note, ','))[pay(id)] FROM claim;
 -- => SELECT 0
