@@ -85,6 +85,22 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "A database of {{ $labels.cell }} has crashed two compute nodes and is refused"
+      - alert: CellRolledBack
+        expr: max by (cell) (celldb_cell_rolled_back) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.cell }} was rolled back or cloned; see celldb accept-state"
+      - alert: DisksUnverified
+        expr: max by (cell) (celldb_cell_unverified_disks) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.cell }} waits for absent log nodes, or for celldb accept-state"
+      - alert: DuplicateName
+        expr: max(celldb_duplicate_names) > 0 or max(celldb_cell_duplicate_databases) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Two cells hold or held one database name; celldb status names it"
       - alert: CellAlmostFull
         expr: max by (cell) (celldb_cell_databases / celldb_cell_database_limit) > 0.9
         for: 15m
@@ -98,6 +114,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "New commits of {{ $labels.cell }} are not backed up"
+      - alert: ArchiveTimesDoubtful
+        expr: sum by (cell) (celldb_archive_doubtful_groups) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The clocks of {{ $labels.cell }} are doubtful, so it cannot be restored to current times"
       - alert: ArchiveGap
         expr: increase(celldb_archive_gaps_total[1h]) > 0 or celldb_archive_gaps_total > 0 unless celldb_archive_gaps_total offset 1h
         labels: { severity: ticket }

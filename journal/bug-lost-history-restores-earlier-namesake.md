@@ -10,6 +10,6 @@
 
 **Cost.** After a cell or a cell's archive is added, the restore of a database that was deleted before needs one of these options.
 
-**Limits.** It still assumes no databases for a rebuilt cell that has no archive, and between two histories that a cell has adopted.
+**Limits.** It still assumes no databases between two histories that a cell has adopted, if the location has no other. A cell without an archive has [its own rule](rollback-evidence.md#names-and-pages).
 
 **Test.** `refuses_name_whose_successor_was_in_lost_history` in the `operations` suite.

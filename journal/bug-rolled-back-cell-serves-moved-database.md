@@ -6,6 +6,8 @@
 
 **Cause.** The forward and `MovedTo` are only on the source's disks.
 
-**Not fixed.** The source's disks are exactly those of a cell that was stopped before any move. A cell must serve without control, other cells and the archive, so nothing that it may wait for tells the two apart. Control could quarantine the old copy later. That was not tried: it leaves the time before, and a rollback also revives deleted namesakes, which the LSN offsets do not order.
+**First verdict.** The source's disks are exactly those of a cell that was stopped before any move. A cell must serve without control, other cells and the archive, so nothing that it may wait for tells the two apart. Control could quarantine the old copy later. That was not tried: it leaves the time before, and a rollback also revives deleted namesakes, which the LSN offsets do not order.
 
-**Test.** `rolled_back_cell_serves_moved_database.py`, which is expected to fail.
+**Fix.** The cell [acts on the evidence](rollback-evidence.md) that it has without waiting for it.
+
+**Test.** `rolled_back_cell_serves_moved_database.py`.

@@ -21,9 +21,9 @@
 
 A contradiction with the log is refused and not removed: a mistake in that check would otherwise delete all three copies.
 
-**What remains.** A clone is still adopted if its checkpoint is exactly at the truncation, and another replica has a later one in which the differing database and over 128 pages have changed. It is also adopted if its last 256 records repeat those of the real cell byte for byte, and the replicas are that far apart. Neither can occur if writes stop 30 s before the upgrade. Copying those pages too would copy a third of the cell at every upgrade under load, with only two copies meanwhile.
+**What remained** until [the third fix](rollback-evidence.md#names-and-pages). A clone is still adopted if its checkpoint is exactly at the truncation, and another replica has a later one in which the differing database and over 128 pages have changed. It is also adopted if its last 256 records repeat those of the real cell byte for byte, and the replicas are that far apart. Neither can occur if writes stop 30 s before the upgrade. Copying those pages too would copy a third of the cell at every upgrade under load, with only two copies meanwhile.
 
-**Failed attempt.** The node replayed its log over such a checkpoint in memory, up to a later replica's, and compared the digests there. That passed unit tests. But in two upgrades of real 0.1.0 cells under load, none of 20 pairs of replicas had a single digest to compare. The likely reason is that 0.1.0 writes pages ahead of its checkpoint, so that the files of a busy database are no state at any one LSN. Every replica would have to replay to a common LSN and publish a second sample after its admission. `rejects_clone_whose_checkpoint_is_at_truncation` shows the open case.
+**Failed attempt.** The node replayed its log over such a checkpoint in memory, up to a later replica's, and compared the digests there. That passed unit tests. But in two upgrades of real 0.1.0 cells under load, none of 20 pairs of replicas had a single digest to compare. The likely reason is that 0.1.0 writes pages ahead of its checkpoint, so that the files of a busy database are no state at any one LSN. Every replica would have to replay to a common LSN and publish a second sample after its admission. `rejects_clone_whose_checkpoint_is_at_truncation` has that case.
 
 **Cost.** The first start on a 0.1.0 directory reads all its pages. The time was not measured on a large one.
 

@@ -303,7 +303,7 @@ impl HistoryId {
         Self(u64::from(nonce) << 32 | hash >> 32)
     }
 
-    fn is_fork_of(self, parent: Self) -> bool {
+    pub(crate) fn is_fork_of(self, parent: Self) -> bool {
         self == parent.derive_fork((self.0 >> 32) as u32)
     }
 }

@@ -16,6 +16,7 @@ mod identity;
 mod restore;
 mod store;
 
+pub use archiver::verification::get_verified_map_version;
 pub use archiver::{NodeClock, get_time_tolerance, start_archiver};
 pub use identity::{HistoryId, LiveHistories, adopt_histories};
 pub use jiff::Timestamp;

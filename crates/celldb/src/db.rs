@@ -44,7 +44,13 @@ enum DbCommand {
         archived: bool,
     },
     /// Delete databases and their data
-    Delete(Names),
+    Delete {
+        /// Delete the databases of this cell, also if another cell holds the same names
+        #[arg(long)]
+        cell: Option<String>,
+        #[command(flatten)]
+        names: Names,
+    },
     /// Print the connection URLs of existing databases
     Url(Users),
     /// Replace the passwords of databases and print their new URLs
@@ -129,7 +135,8 @@ pub async fn run(arguments: DbArgs) -> anyhow::Result<()> {
         }
         DbCommand::Unquarantine { name } => return lift_quarantine(&config, &name).await,
         DbCommand::Create { cell, names } => (Operation::Create { cell }, names),
-        DbCommand::Delete(names) => (Operation::Delete, names),
+        DbCommand::Delete { cell: None, names } => (Operation::Delete, names),
+        DbCommand::Delete { cell: Some(cell), names } => (Operation::DeleteInCell { cell }, names),
         DbCommand::Url(Users { read_only: false, names }) => (Operation::GetUrl, names),
         DbCommand::Url(Users { read_only: true, names }) => (Operation::GetReadOnlyUrl, names),
         DbCommand::RotatePassword { overlap_seconds, users } => {
@@ -171,5 +178,5 @@ async fn print_names(config: &RegionConfig, cell: Option<String>) -> anyhow::Res
         missing_cells.is_empty(),
         "the list lacks the databases of unreachable cells: {missing_cells}"
     );
-    Ok(())
+    listing.duplicate_names.require_empty()
 }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use celldb_config::{ArchiveLocation, RegionConfig};
-use celldb_control::{Operation, apply_operation, create_certificates, list_databases};
+use celldb_control::{Operation, apply_operation, create_certificates, get_status, list_databases};
 use celldb_launcher::{LaunchOptions, LocalRegion};
 use clap::value_parser;
 use tokio::signal::unix::{SignalKind, signal};
@@ -57,7 +57,11 @@ async fn serve(arguments: DevArgs) -> anyhow::Result<()> {
     let mut child_exit = signal(SignalKind::child())?;
     let region = spawn_region(&arguments)?;
     region.wait_until_serving().await?;
-    print_instructions(&region, &prepare_database(region.get_config()).await?)?;
+    match get_status(region.get_config()).await?.require_no_decision() {
+        Ok(()) => print_instructions(&region, &prepare_database(region.get_config()).await?)?,
+        // The operator's command needs running nodes.
+        Err(error) => writeln!(stderr(), "warning: {error}")?,
+    }
     region.publish_files()?;
     loop {
         for (name, status) in region.reap_exited_nodes() {

@@ -1,5 +1,6 @@
 //! The `celldb` command line.
 
+mod accept_state;
 mod archive;
 mod certs;
 mod config;
@@ -53,6 +54,8 @@ enum Command {
     Db(db::DbArgs),
     /// List the histories in a cell's archive, or adopt them after a rebuild
     Archive(archive::ArchiveArgs),
+    /// Let a cell serve from disks that may lack commits; works while control is down
+    AcceptState(accept_state::AcceptStateArgs),
     /// Show nodes, zones, headroom and owners; works while control is down
     Status(status::StatusArgs),
     /// Run the sale against any PostgreSQL-protocol URLs, and verify every answer
@@ -107,6 +110,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Node(arguments) => run_event_loop(node::run(arguments)),
         Command::Db(arguments) => run_event_loop(db::run(arguments)),
         Command::Archive(arguments) => run_event_loop(archive::run(arguments)),
+        Command::AcceptState(arguments) => run_event_loop(accept_state::run(arguments)),
         Command::Status(arguments) => run_event_loop(status::run(arguments)),
         Command::Drain(arguments) => run_event_loop(drain::run(arguments, true)),
         Command::Undrain(arguments) => run_event_loop(drain::run(arguments, false)),

@@ -1,6 +1,6 @@
 //! Keeps the log nodes' disk clocks across a restart, for a cold start of the cell.
 //!
-//! The file is optional evidence. Without it, the log nodes rely on each other's copies.
+//! Without it and without flush proofs, a cold start waits for every log node or for an operator.
 
 use std::path::Path;
 use std::time::Duration;

@@ -114,6 +114,13 @@ impl Exchange {
                     }
                     witness_disk_clock(&mut witnessed.1, peer, &heartbeat);
                 });
+                // A node whose counter has gone back must learn that before a takeover begins.
+                if let Heartbeat::Log(log_heartbeat) = &heartbeat
+                    && let (_, clocks) = &*self.clocks.borrow()
+                    && clocks.get_clock(peer).get_value() > log_heartbeat.disk_clock.get_value()
+                {
+                    sender.send(peer, &Heartbeat::DiskClocks(clocks.clone()));
+                }
                 drop(self.received_heartbeats.try_send((peer, heartbeat)))
             }
             Event::Disconnected(_) => {}

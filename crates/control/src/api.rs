@@ -9,7 +9,7 @@ use celldb_protocol::moves::DatabaseAddress;
 use celldb_protocol::{DatabaseId, GroupId};
 use serde::{Deserialize, Serialize};
 
-use crate::StagedDatabase;
+use crate::{DuplicateNames, StagedDatabase};
 
 /// Bounds the work of one request, and the size of one change to a cell map.
 pub const MAX_NAMES_PER_REQUEST: usize = 1000;
@@ -51,6 +51,10 @@ pub enum Operation {
         cell: Option<String>,
     },
     Delete,
+    /// Deletes the database of `cell`, also if another cell holds the same name.
+    DeleteInCell {
+        cell: String,
+    },
     GetUrl,
     /// Creates the read-only user if the database has none.
     GetReadOnlyUrl,
@@ -81,6 +85,8 @@ pub(crate) enum Reply {
 pub struct DatabaseListing {
     /// Sorted by name.
     pub databases: Vec<DatabaseLocation>,
+    /// `databases` has one copy of each of them.
+    pub duplicate_names: DuplicateNames,
     /// Cells whose map control has not been able to read since it started.
     pub unreachable_cells: Vec<String>,
     /// `CellMap::history_id` of every other cell, by name.

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use celldb_config::{CellConfig, NodeConfig, RegionConfig};
 use celldb_protocol::CellMap;
 use celldb_protocol::admin::ProcessStatus;
@@ -19,7 +19,7 @@ use futures_util::future::join_all;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 
-use crate::status::query_role;
+use crate::status::{describe_rollback, query_role};
 
 /// Long enough for the cell map to fail over to another log node.
 pub(crate) const MAP_TIMEOUT: Duration = Duration::from_secs(15);
@@ -64,6 +64,15 @@ impl CellHandle {
         self.subscription.get_map().filter(|_| self.is_current.get())
     }
 
+    pub fn refuses_clients(&self) -> bool {
+        self.get_map().is_some_and(|map| map.refuses_clients())
+    }
+
+    pub fn require_accepted(&self) -> anyhow::Result<()> {
+        ensure!(!self.refuses_clients(), describe_rollback(&self.config.name));
+        Ok(())
+    }
+
     pub fn get_control_term(&self) -> Option<u64> {
         self.get_map().map(|map| map.control_term)
     }
@@ -94,7 +103,11 @@ impl CellHandle {
     pub async fn refresh_map(&self, time_limit: Duration) -> bool {
         let refresh = async {
             let mut client = self.take_client();
-            let version = client.change_map(MapChange::ReadVersion, time_limit).await.ok()?;
+            let known_version = self.subscription.get_map().map_or(0, |map| map.version);
+            let mut version = client.change_map(MapChange::ReadVersion, time_limit).await.ok()?;
+            if version < known_version {
+                version = client.change_map(MapChange::ReportRollback, time_limit).await.ok()?;
+            }
             self.idle_client.set(Some(client));
             self.subscription.wait_for_version(version).await;
             self.is_current.set(true);
@@ -121,13 +134,15 @@ impl CellHandle {
         self.is_current.set(true);
         loop {
             self.update_routers().await;
-            sleep(ROUTER_UPDATE_INTERVAL).await;
+            // Only a quorum read shows that the version of the map has gone back.
+            tokio::join!(sleep(ROUTER_UPDATE_INTERVAL), self.refresh_map(ROUTER_UPDATE_INTERVAL));
         }
     }
 
-    /// A router that does not answer gets the table in a later round.
+    /// A router that does not answer gets the table in a later round. A cell that was rolled back
+    /// must not attract the clients of a database that has left it.
     async fn update_routers(&self) {
-        if let Some(map) = self.subscription.get_map() {
+        if let Some(map) = self.subscription.get_map().filter(|map| map.rollback.is_none()) {
             join_all(self.routers.iter().map(|router| self.update_router(router, &map))).await;
         }
     }
@@ -145,7 +160,9 @@ impl CellHandle {
             send(RouterMessage::GetVersion { cell: cell.clone() }).await
             && version.supersedes(stored_version)
         {
-            let names = map.databases.values().map(|entry| entry.name.clone()).collect();
+            let databases =
+                map.databases.iter().filter(|(id, _)| !map.duplicate_databases.contains(id));
+            let names = databases.map(|(_, entry)| entry.name.clone()).collect();
             let moved_names =
                 map.moves.forwards.values().map(|forward| forward.entry.name.clone()).collect();
             drop(

@@ -4,6 +4,7 @@
 //! only record. It dials the cells, and no serving node dials it. [`get_status`] and the
 //! maintenance functions talk to the cells directly, so they work while control is down.
 
+mod acceptance;
 mod api;
 mod capacity;
 mod cell;
@@ -12,6 +13,7 @@ mod client;
 mod credentials;
 mod databases;
 mod drain;
+mod duplicates;
 mod membership;
 mod monitor;
 mod move_cleanup;
@@ -21,11 +23,13 @@ mod server;
 mod staging;
 pub mod status;
 
+pub use acceptance::{Acceptance, accept_state};
 pub use api::{DatabaseListing, DatabaseLocation, MAX_NAMES_PER_REQUEST, Operation};
 pub use capacity::{compute_database_limit, get_node_resources};
 pub use certificates::{create_certificates, list_expiry_warnings, renew_certificates};
 pub use client::{apply_operation, create_databases, list_databases};
 pub use drain::{set_drained, wait_for_handoff};
+pub use duplicates::DuplicateNames;
 pub use membership::Membership;
 pub use monitor::start_cell_monitor;
 pub use move_client::move_database;

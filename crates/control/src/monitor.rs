@@ -71,6 +71,9 @@ fn export_cell(cell: &CellStatus) {
     for (name, value) in [
         ("celldb_cell_available", f64::from(cell.health != Health::Unavailable)),
         ("celldb_cell_healthy", f64::from(cell.health == Health::Healthy)),
+        ("celldb_cell_rolled_back", f64::from(cell.rollback.is_some())),
+        ("celldb_cell_unverified_disks", f64::from(cell.has_unverified_disks)),
+        ("celldb_cell_duplicate_databases", cell.duplicate_databases.len() as f64),
         ("celldb_cell_databases", cell.database_count as f64),
         ("celldb_cell_database_limit", cell.database_limit as f64),
         ("celldb_cell_quarantined_databases", cell.quarantined_databases.len() as f64),

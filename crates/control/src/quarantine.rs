@@ -10,6 +10,7 @@ use crate::{Membership, get_status};
 /// Lets the database `name` serve again, and forgets its crashes.
 pub async fn lift_quarantine(config: &RegionConfig, name: &str) -> anyhow::Result<()> {
     let status = get_status(config).await?;
+    status.duplicate_names.require_unique(name)?;
     let location = status.find_database(name);
     let cell = &location.with_context(|| format!("no reachable cell has database {name:?}"))?.cell;
     let mut editor = Membership::connect(config, config.get_cell(cell)?)?;

@@ -23,6 +23,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     let databases = Rc::new(Databases::start(config)?);
     spawn_local(Rc::clone(&databases).claim_first_term());
     spawn_local(Rc::clone(&databases).run_move_cleanup());
+    spawn_local(Rc::clone(&databases).export_duplicate_count());
     let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
     loop {
         let permit = Arc::clone(&permits).acquire_owned().await?;
@@ -53,6 +54,7 @@ async fn handle_request(databases: &Databases, request: Request) -> anyhow::Resu
             return databases.refresh_cells(&cells).await.map(|()| Reply::Urls(Vec::new()));
         }
         Request::Stage { name, cell } => {
+            databases.refresh_duplicates(std::slice::from_ref(&name)).await.require_empty()?;
             databases.release_unused_names(std::slice::from_ref(&name)).await;
             return databases.stage_database(cell.as_deref(), &name).await.map(Reply::Staged);
         }
@@ -72,15 +74,20 @@ async fn handle_request(databases: &Databases, request: Request) -> anyhow::Resu
     );
     match operation {
         Operation::Create { .. } => databases.release_unused_names(&names).await,
+        Operation::DeleteInCell { .. } => {}
         // The last known URL of a cell that is down is better than none.
         Operation::GetUrl | Operation::GetReadOnlyUrl => {
             databases.find_missing_databases(&names).await?;
+            databases.refresh_duplicates(&names).await.require_empty()?;
         }
         _ => databases.refresh_locations(&names).await?,
     }
     let urls = match &operation {
         Operation::Create { cell } => databases.create_databases(cell.as_deref(), &names).await,
         Operation::Delete => databases.delete_databases(&names).await.map(|()| Vec::new()),
+        Operation::DeleteInCell { cell } => {
+            databases.delete_in_cell(cell, &names).await.map(|()| Vec::new())
+        }
         Operation::DropForwards => databases.drop_forwards(&names).await.map(|()| Vec::new()),
         Operation::CancelMove => databases.cancel_moves(&names).await.map(|()| Vec::new()),
         Operation::GetUrl => databases.get_urls(&names, Access::ReadWrite).await,

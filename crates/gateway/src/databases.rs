@@ -91,6 +91,7 @@ impl DatabaseIndex {
                 "the gateway has not received the cell map yet"
             ));
         };
+        check_rollback(map)?;
         let database =
             index.ids.get(name).and_then(|id| Some((*id, find_entry(map, *id)?.clone())));
         database.ok_or_else(|| create_missing_error(name))
@@ -107,7 +108,23 @@ pub fn check_session(map: &CellMap, id: DatabaseId, login: Login) -> SqlResult<(
     if find_entry(map, id).is_some_and(|entry| entry.credentials.is_revoked(login)) {
         return Err(create_revocation_error());
     }
+    check_rollback(map)?;
+    if map.duplicate_databases.contains(&id) {
+        return Err(sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "another cell had a database of this name after a rollback")
+            .with_hint("An operator can delete one of them with `celldb db delete --cell`. If this one remains, `celldb accept-state` opens it."));
+    }
     check_quarantine(map, id)
+}
+
+fn check_rollback(map: &CellMap) -> SqlResult<()> {
+    if !map.refuses_clients() {
+        return Ok(());
+    }
+    Err(sql_error!(
+        OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "the cell was rolled back or cloned, and may lack commits"
+    )
+    .with_hint("An operator can accept its state with `celldb accept-state`."))
 }
 
 /// Fails with 55000, which PostgreSQL gives for a database that accepts no connections.

@@ -81,7 +81,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     celldb_event_loop::spawn_event_loop("heartbeat", async move || {
         heartbeats::exchange_heartbeats(heartbeat_network, failure_timeout, owner_sender).await;
     })?;
-    let maps = MapSubscription::start(&network)?;
+    let maps = MapSubscription::start_verified(&network)?;
     let socket_limit = cell.settings.max_client_connections as usize + SPARE_SOCKET_COUNT;
     let is_tls_required = config.security.is_client_tls_required();
     let clients = client_port.serve_clients(Rc::clone(&gateway), socket_limit, is_tls_required);

@@ -214,7 +214,9 @@ impl LocalRegion {
     }
 
     async fn check_serving(&self, requires_health: bool) -> anyhow::Result<bool> {
-        let status = get_status(&self.config).await?;
+        let mut status = get_status(&self.config).await?;
+        // No wait ends a stop that needs an operator.
+        status.cells.retain(|cell| !cell.needs_acceptance());
         let mut groups = status.cells.iter().flat_map(|cell| &cell.groups);
         let mut is_serving = status.nodes.iter().all(|node| node.is_up)
             && groups.all(|group| group.owner.is_some())

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use celldb_archive::NodeClock;
 use celldb_event_loop::{Phase, Schedule};
@@ -182,6 +182,10 @@ impl Driver {
             self.free_space.report_space(&mut self.server, &mut self.page_thread)?;
             self.server.set_pages_stalled(self.page_thread.is_stalled(Instant::now()));
             self.publish_problems();
+            self.server.set_verified_map_version(celldb_archive::get_verified_map_version());
+            // A map changes far less often than once per millisecond.
+            let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            self.server.set_min_unused_map_version(unix_time.as_millis() as u64);
             self.network.publish_map_members(self.server.list_map_members().collect());
         }
         self.server.tick();

@@ -74,7 +74,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     };
     let mut server = LogServer::open(options, store, &report, Arc::new(initial_map))?;
     let incarnation = network.get_cell_incarnation().context("the cell has no incarnation")?;
-    let (proof_file, proof) = ProofFile::open(incarnation, node.id);
+    let (proof_file, proof) = ProofFile::open(incarnation, node.id, &node.data_dir);
     proof.inspect(|proof| server.accept_flush_proof(proof));
     let clock = celldb_archive::start_archiver(cell, node.id, &network)?;
     let free_space = FreeSpaceMonitor::open(&config, node, emergency_space)?;

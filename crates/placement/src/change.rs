@@ -17,6 +17,7 @@ use crate::moves::{apply_move_change, remove_move_state, require_no_arrival, req
 use crate::quarantine::record_crash;
 use crate::regroup::is_group_oversized;
 use crate::removal::{remove_node, validate_evacuation};
+use crate::rollback::{accept_state, check_rollback};
 
 /// PostgreSQL's limit on identifiers.
 const MAX_NAME_BYTES: usize = 63;
@@ -28,9 +29,15 @@ pub(crate) type ChangeResult<T = ()> = Result<T, MapChangeError>;
 /// The version increases only if the content changes. A repeated change succeeds without effect,
 /// except that a repeated repair step, which has advanced the generation, is a `GenerationMismatch`.
 pub fn apply_change(map: &CellMap, change: &MapChange) -> ChangeResult<CellMap> {
+    check_rollback(map, change)?;
     let mut next = map.clone();
     match change {
-        MapChange::ReadVersion | MapChange::PrepareRepair(_) => {}
+        MapChange::ReadVersion | MapChange::PrepareRepair(_) | MapChange::ReportRollback => {}
+        MapChange::RecordRollback { rollback, min_version } => {
+            next.rollback = map.rollback.max(Some(*rollback));
+            next.version = map.version.max(*min_version);
+        }
+        MapChange::AcceptState { duplicate_names } => accept_state(&mut next, duplicate_names),
         MapChange::CreateDatabases(databases) => {
             require_no_arrival(map, databases)?;
             create_databases(&mut next, map, databases)?;
@@ -116,6 +123,7 @@ pub fn apply_change(map: &CellMap, change: &MapChange) -> ChangeResult<CellMap> 
     }
     record_removals(&mut next, map);
     next.crashes.retain(|database, _| next.databases.contains_key(database));
+    next.duplicate_databases.retain(|database| next.databases.contains_key(database));
     check_capacity(map, &next)?;
     next.version += u64::from(next != *map);
     Ok(next)

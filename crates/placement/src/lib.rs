@@ -15,6 +15,7 @@ mod regroup;
 mod removal;
 mod repair;
 pub mod retention;
+mod rollback;
 pub mod utilization;
 
 pub use change::{apply_change, validate_database_name};

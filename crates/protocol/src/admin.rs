@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::identity::DirectoryOrigin;
+use crate::identity::{DirectoryOrigin, IncarnationChange};
 use crate::{DatabaseId, NodeId};
 
 pub const MAX_BUSIEST_DATABASE_COUNT: usize = 10;
 /// The kind of problem of a log node that is slow or unreachable for a compute node.
 pub const IMPEDES_OWNERS: &str = "impedes_owners";
+/// The kind of problem of a log node whose recovery waits for absent nodes or for an operator.
+pub const UNVERIFIED_DISKS: &str = "unverified_disks";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AdminMessage {
@@ -29,6 +31,11 @@ pub enum AdminMessage {
     DirectoryOrigin(Option<DirectoryOrigin>),
     /// Follows `DirectoryOrigin`. It is empty unless the node is a log node that has been admitted.
     MapMembers(BTreeSet<NodeId>),
+    /// Asks a log node to store the change. It answers with `DirectoryOrigin` at once, so the caller
+    /// repeats the request until that shows the next incarnation.
+    ChangeIncarnation(IncarnationChange),
+    /// Restarts a log node whose directory has another incarnation than its process. No reply follows.
+    Restart,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

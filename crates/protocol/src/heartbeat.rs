@@ -81,6 +81,12 @@ pub struct LogHeartbeat {
     pub map_placement: GroupPlacement,
     /// The durable value of the sender's disk clock.
     pub disk_clock: DiskClock,
+    /// Whether the sender has read the cell map, and none of its replicas is in a recovery.
+    pub has_recovered: bool,
+    /// Whether the sender has lately recovered a state that is older than one it had published.
+    pub is_rolled_back: bool,
+    /// Whether the sender has seen the cell serve for so long that it is not in a cold start.
+    pub is_established: bool,
     /// Whether the sender has read the cell map by quorum, its disk completes writes, and it is not
     /// in a crash loop.
     pub is_healthy: bool,

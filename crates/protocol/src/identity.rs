@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BootId, DatabaseId, GroupId, Lsn, PageNumber};
+use crate::{BootId, DatabaseId, GroupId, Lsn, NodeId, PageNumber};
 
 /// A random number that the log nodes agree on at a cell's first start. A cell that is rebuilt from
 /// empty disks gets another one, even with the same configuration file.
@@ -26,12 +26,23 @@ impl fmt::Display for CellIncarnation {
 /// What a log node tells the other log nodes about its data directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DirectoryOrigin {
-    /// `None` until the directory has joined a cell. It never changes afterwards.
+    /// `None` until the directory has joined a cell. Only `last_change` changes it afterwards.
     pub incarnation: Option<CellIncarnation>,
     /// The directory's input to the agreement on an incarnation. It is the same after a restart.
     pub proposal: u64,
     /// Present if release 0.1.0, which stored no identity, left data in the directory.
     pub legacy: Option<LegacyFingerprint>,
+    #[serde(default)]
+    pub last_change: Option<IncarnationChange>,
+}
+
+/// Continues a cell on the directories of `nodes` alone. The others may have commits that these lack,
+/// and keep the incarnation `previous`, so that the two histories never mix.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IncarnationChange {
+    pub previous: CellIncarnation,
+    pub next: CellIncarnation,
+    pub nodes: BTreeSet<NodeId>,
 }
 
 /// The random numbers that a directory of release 0.1.0 held when it was adopted.

@@ -1,4 +1,4 @@
-//! Decoding of cell maps of formats 1 to 3. The next change stores the map in the current format.
+//! Decoding of cell maps of formats 1 to 4. The next change stores the map in the current format.
 //!
 //! A struct is encoded as the tuple of its fields.
 
@@ -95,7 +95,12 @@ pub fn decode_format_3(bytes: &[u8]) -> Result<CellMap, DecodeError> {
     }))
 }
 
-/// These formats do not say which groups have started. One without a database may still wait for
+pub fn decode_format_4(bytes: &[u8]) -> Result<CellMap, DecodeError> {
+    // Format 5 adds two fields. A zero byte encodes each as empty.
+    decode(&[bytes, &[0; 2]].concat())
+}
+
+/// Formats 1 to 3 do not say which groups have started. One without a database may still wait for
 /// its first member, and has no data to lose.
 fn mark_unstarted_groups(mut map: CellMap) -> CellMap {
     let copies = map.moves.incoming.values().map(|incoming| &incoming.entry);

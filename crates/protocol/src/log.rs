@@ -179,7 +179,19 @@ pub struct RecoverReply {
     pub promised: Epoch,
     pub incarnations: Incarnations,
     pub disk_clocks: DiskClocks,
+    pub disk_proof: DiskProof,
     pub log: LogSummary,
+}
+
+/// An operator can make a recovery continue from this many copies of a log: a data group's read quorum.
+pub const MIN_ACCEPTED_COPY_COUNT: usize = 3;
+
+/// What the flush proof of a node's previous process says about one replica on its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum DiskProof {
+    Current,
+    Missing,
+    Outdated,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use crate::quarantine::{CrashCause, CrashRecord};
 use crate::{DatabaseId, GroupId, NodeId, ZoneId};
 
 /// Version of the stored encoding of [`CellMap`].
-pub const MAP_FORMAT_VERSION: u8 = 4;
+pub const MAP_FORMAT_VERSION: u8 = 5;
 
 /// The replicas of the cell map in each zone. It has fewer only while log nodes are absent.
 pub const MAP_MEMBERS_PER_ZONE: usize = 3;
@@ -48,6 +48,20 @@ pub struct CellMap {
     /// they have no data.
     pub unstarted_groups: BTreeSet<GroupId>,
     pub archive: ArchiveEntry,
+    /// Set from the discovery that the cell has lost commits until an operator accepts its state.
+    pub rollback: Option<Rollback>,
+    /// The databases whose name another cell had at the last acceptance. They refuse clients.
+    pub duplicate_databases: BTreeSet<DatabaseId>,
+}
+
+/// When a cell has discovered that it was rolled back or cloned, in ascending severity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Rollback {
+    /// The cell keeps serving, so that a clone which shares its archive cannot stop it.
+    FoundWhileServing,
+    /// The cell refuses clients.
+    FoundAtStart,
 }
 
 /// What a group takes of each of its page replicas. The rates are averages of about the last hour.
@@ -153,6 +167,10 @@ impl CellMap {
     pub fn list_published_databases(&self) -> impl Iterator<Item = (DatabaseId, &DatabaseEntry)> {
         let databases = self.databases.iter().map(|(&id, entry)| (id, entry));
         databases.filter(|(id, _)| !self.staged_databases.contains(id))
+    }
+
+    pub fn refuses_clients(&self) -> bool {
+        self.rollback == Some(Rollback::FoundAtStart)
     }
 
     /// Returns the last crash that `database` has caused, if it is quarantined.

@@ -10,7 +10,7 @@ use crate::disk_clock::DiskClocks;
 use crate::heartbeat::Progress;
 use crate::history::EpochSpan;
 use crate::log::ReplicaState;
-use crate::map::{CapacityPlan, GroupUsage, Member, NodeEntry, ScramVerifier};
+use crate::map::{CapacityPlan, GroupUsage, Member, NodeEntry, Rollback, ScramVerifier};
 use crate::moves::MoveChange;
 use crate::quarantine::Crash;
 use crate::{CellMap, DatabaseId, Epoch, GroupId, Lsn, NodeId};
@@ -50,6 +50,13 @@ pub enum MapMessage {
         version: u64,
         disk_clocks: DiskClocks,
     },
+    /// Like `GetMap`, but unanswered while a cold start checks whether the cell was rolled back.
+    GetVerifiedMap {
+        known_version: u64,
+    },
+    /// An operator's permission to recover from disks that may be old. It must follow an
+    /// [`IncarnationChange`](crate::identity::IncarnationChange), which excludes the absent nodes.
+    AcceptDisks,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -117,6 +124,7 @@ pub enum MapChange {
     /// Sets `CellMap::history_id`, unless it is set.
     NameHistory(u64),
     /// Replaces `CellMap::history_id`, if it is `previous_id`. The new history has no store yet.
+    /// The owner precedes it with `RecordRollback`.
     RenameHistory {
         previous_id: u64,
         id: u64,
@@ -159,6 +167,18 @@ pub enum MapChange {
     /// Like `ReadVersion`, once the group's owner is ready for a `BeginRepair`, which must follow at
     /// once. Until then it is rejected with `GroupBusy`.
     PrepareRepair(GroupId),
+    /// The sender has seen a later version of the map. The owner turns it into `RecordRollback`.
+    ReportRollback,
+    /// Raises `CellMap::rollback`. The version becomes at least `min_version`, which must exceed
+    /// every lost version, so that the processes that hold one adopt this map.
+    RecordRollback {
+        rollback: Rollback,
+        min_version: u64,
+    },
+    /// Clears `CellMap::rollback`, and replaces `CellMap::duplicate_databases`.
+    AcceptState {
+        duplicate_names: BTreeSet<String>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -13,9 +13,12 @@ pub const CLOCK_REPORT_PERIOD: u64 = 5;
 /// Updates `clocks` from a heartbeat that `sender` has sent.
 ///
 /// No entry ever decreases. After a restore from snapshots, each log node raises its own counter
-/// for the groups that it has recovered.
+/// for the groups that it has recovered. An entry begins only once its node has recovered, so that an
+/// empty compute node does not vouch for a disk with the counter that it has just got from it.
 pub fn witness_disk_clock(clocks: &mut DiskClocks, sender: NodeId, heartbeat: &Heartbeat) {
-    if let Heartbeat::Log(heartbeat) = heartbeat {
+    if let Heartbeat::Log(heartbeat) = heartbeat
+        && (heartbeat.has_recovered || clocks.get_clock(sender).get_value() > 0)
+    {
         clocks.merge_clock(sender, &heartbeat.disk_clock);
     }
 }

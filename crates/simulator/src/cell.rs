@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use celldb_protocol::map::{GroupPlacement, NodeEntry, Role};
-use celldb_protocol::map_service::{LogNodeStatus, MapChange};
+use celldb_protocol::map_service::{LogNodeStatus, MapChange, MapMessage};
 use celldb_protocol::session::SessionMessage;
 use celldb_protocol::{
     CellMap, DatabaseId, Epoch, GroupId, NodeId, PageNumber, ZONE_COUNT, ZoneId,
@@ -251,6 +251,16 @@ impl Cell {
         for node in &mut self.nodes {
             if let Process::Log(process) = &mut node.process {
                 process.server.set_free_space(FreeSpace { usable_bytes, ..FreeSpace::UNLIMITED });
+            }
+        }
+    }
+
+    /// Lets every running log node finish its recoveries from disks that may be old.
+    pub fn accept_disks(&mut self) {
+        let operator = NodeId(self.nodes.len() as u32);
+        for node in &mut self.nodes {
+            if let Process::Log(process) = &mut node.process {
+                process.server.handle_message(operator, Message::Map(MapMessage::AcceptDisks));
             }
         }
     }

@@ -47,6 +47,12 @@ pub(crate) async fn serve(
                     let members = endpoint.incarnation.map_members.borrow().clone();
                     sender.send(peer, &AdminMessage::MapMembers(members));
                 }
+                Event::Message(peer, AdminMessage::ChangeIncarnation(change)) => {
+                    endpoint.incarnation.requested_change.send_replace(Some(change));
+                    let origin = endpoint.incarnation.directory_origin.borrow().clone();
+                    sender.send(peer, &AdminMessage::DirectoryOrigin(origin));
+                }
+                Event::Message(_, AdminMessage::Restart) => endpoint.incarnation.restart_if_changed(),
                 Event::Message(peer, AdminMessage::SyncMap { version }) => {
                     map_versions.announce(version);
                     awaited_versions.insert(peer, version);

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use celldb_protocol::identity::DirectoryOrigin;
+use celldb_protocol::identity::{DirectoryOrigin, IncarnationChange};
 use celldb_protocol::{CellIncarnation, NodeId};
 use tokio::sync::{Notify, watch};
 
@@ -22,6 +22,7 @@ pub(crate) struct IncarnationState {
     /// Only log nodes have one.
     pub directory_origin: watch::Sender<Option<DirectoryOrigin>>,
     pub map_members: watch::Sender<BTreeSet<NodeId>>,
+    pub requested_change: watch::Sender<Option<IncarnationChange>>,
 }
 
 impl IncarnationState {
@@ -45,6 +46,14 @@ impl IncarnationState {
     pub async fn wait_for_rebuild(&self) {
         let mut nodes = self.foreign_log_nodes.subscribe();
         drop(nodes.wait_for(|nodes| nodes.len() >= CellIncarnation::QUORUM).await);
+    }
+
+    /// Restarts the process if its directory has been given another incarnation.
+    pub fn restart_if_changed(&self) {
+        let stored = self.directory_origin.borrow().as_ref().and_then(|origin| origin.incarnation);
+        if stored.is_some() && stored != self.get_incarnation() {
+            RESTART_REQUEST.notify_one();
+        }
     }
 
     fn set_if_unknown(&self, incarnation: CellIncarnation) {
@@ -71,6 +80,11 @@ impl Network {
     /// Sets what the `Admin` channel of a log node reports about its data directory.
     pub fn publish_directory_origin(&self, origin: DirectoryOrigin) {
         self.endpoint.incarnation.directory_origin.send_replace(Some(origin));
+    }
+
+    /// Follows the changes of incarnation that the `Admin` channel of a log node receives.
+    pub fn subscribe_to_incarnation_changes(&self) -> watch::Receiver<Option<IncarnationChange>> {
+        self.endpoint.incarnation.requested_change.subscribe()
     }
 
     /// Sets the members of the cell map that the `Admin` channel of a log node reports.

@@ -31,12 +31,21 @@ pub struct MapSubscription {
 
 impl MapSubscription {
     pub fn start(network: &Network) -> io::Result<Self> {
+        Self::start_polling(network, |known_version| MapMessage::GetMap { known_version })
+    }
+
+    /// Like [`Self::start`], but gets no map while a cold start checks the cell for a rollback.
+    pub fn start_verified(network: &Network) -> io::Result<Self> {
+        Self::start_polling(network, |known_version| MapMessage::GetVerifiedMap { known_version })
+    }
+
+    fn start_polling(network: &Network, build_request: fn(u64) -> MapMessage) -> io::Result<Self> {
         let (publisher, maps) = watch::channel(None);
         let versions = Arc::clone(&network.map_versions);
         let network = network.clone();
         spawn_event_loop("map-subscription", async move || {
             tokio::select! {
-                () = follow_map(&network, &publisher) => {}
+                () = follow_map(&network, build_request, &publisher) => {}
                 () = publisher.closed() => {}
             }
         })?;
@@ -63,14 +72,18 @@ impl MapSubscription {
     }
 }
 
-async fn follow_map(network: &Network, publisher: &watch::Sender<Option<Arc<CellMap>>>) {
+async fn follow_map(
+    network: &Network,
+    build_request: fn(u64) -> MapMessage,
+    publisher: &watch::Sender<Option<Arc<CellMap>>>,
+) {
     let (sender, mut receiver) = network.open_client_channel(Channel::Map);
     let mut announced_version = network.map_versions.announced.subscribe();
     let mut log_nodes = network.list_peers(Role::Log);
     log_nodes.shuffle(&mut rand::rng());
     let mut known_version = 0;
     for log_node in log_nodes.into_iter().cycle() {
-        sender.send(log_node, &MapMessage::GetMap { known_version });
+        sender.send(log_node, &build_request(known_version));
         let is_behind = known_version < *announced_version.borrow_and_update();
         let deadline = Instant::now() + if is_behind { FAST_POLL_INTERVAL } else { POLL_INTERVAL };
         loop {

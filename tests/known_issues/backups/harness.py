@@ -117,12 +117,20 @@ class Region:
         for name in self.list_nodes(f"^{cell}-"):
             self.kill_node(name)
 
-    def start_cell(self, cell, has_empty_disks=False):
+    def start_cell(self, cell, has_empty_disks=False, is_rolled_back=False):
         time.sleep(0.5)
         for name in self.list_nodes(f"^{cell}-"):
             if has_empty_disks:
                 shutil.rmtree(self.directory / name, ignore_errors=True)
             self.start_node(name)
+        if not is_rolled_back:
+            self.require_command("status", "--wait", "60")
+
+    def accept_state(self, cell):
+        """Waits until `status` names the operator's command, and runs that."""
+        command = f"accept-state --cell {cell}"
+        wait_until(lambda: command in self.run_command("status").stderr, 60, "a failed status")
+        self.require_command(*command.split())
         self.require_command("status", "--wait", "60")
 
     def run_command(self, *arguments, timeout=120):

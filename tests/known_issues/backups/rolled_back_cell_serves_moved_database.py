@@ -1,4 +1,4 @@
-"""A cell whose nodes all return to snapshots from before a move serves the database under its old URL.
+"""A cell whose nodes all return to snapshots from before a move must not serve the old copy.
 
 With --control, the snapshots are taken after the move.
 """
@@ -7,6 +7,8 @@ import shutil
 import time
 
 from harness import IS_CONTROL, Region, execute_statements, run_query, run_test
+
+OBSERVATION_SECONDS = 15
 
 
 def stop_cell(region):
@@ -40,10 +42,15 @@ def test_rollback():
         region.kill_node("control")
         time.sleep(0.5)
         region.start_node("control")
-        region.start_cell("cell1")
-        result = run_query(old_url, "TABLE account")
-        print(f"expected [(2,)] or an error, got {result}")
-        return result != [(1,)]
+        region.start_cell("cell1", is_rolled_back=not IS_CONTROL)
+        results, deadline = set(), time.monotonic() + OBSERVATION_SECONDS
+        while time.monotonic() < deadline:
+            result = run_query(old_url, "TABLE account")
+            results.add("an error" if isinstance(result, str) else result[0][0])
+        has_status_failed = region.run_command("status").returncode != 0
+        expected = ({2}, False) if IS_CONTROL else ({"an error"}, True)
+        print(f"expected results and a failed status {expected}, got {results, has_status_failed}")
+        return (results, has_status_failed) == expected
 
 
 run_test(test_rollback)

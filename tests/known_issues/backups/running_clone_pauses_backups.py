@@ -12,11 +12,11 @@ from harness import BASE_PORT, IS_CONTROL, Region, execute_statements, run_test
 SETTINGS = {"group_count": 2, "archive_interval_ms": 1000}
 
 
-def restart_cell(region):
+def restart_cell(region, is_rolled_back=False):
     region.kill_node("control")
     time.sleep(0.5)
     region.start_node("control")
-    region.start_cell("cell1")
+    region.start_cell("cell1", is_rolled_back=is_rolled_back)
 
 
 def test_clone():
@@ -39,7 +39,8 @@ def test_clone():
         clone.wait_until_archived()
         if IS_CONTROL:
             clone.kill_cell("cell1")
-        restart_cell(original)
+        restart_cell(original, is_rolled_back=True)
+        original.accept_state("cell1")
         execute_statements(url, "INSERT INTO payments VALUES ('original')")
         time.sleep(15)
         rows, message = original.restore_and_query("shop", "SELECT origin FROM payments")

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{bail, ensure};
 use celldb_config::{ArchiveLocation, make_directory_private};
 use celldb_protocol::map_service::MapChange;
+use celldb_transport::MapClientError;
 use jiff::Timestamp;
 use metrics::gauge;
 use tokio::time::sleep;
@@ -38,6 +39,8 @@ impl Archiver {
         loop {
             let result = self.check_location(&mut location).await;
             gauge!("celldb_archive_usable").set(f64::from(result.is_ok()));
+            let has_cell_answered =
+                !result.as_ref().is_err_and(|error| error.is::<MapClientError>());
             match result {
                 Ok(()) if warning_time.take().is_some() => info!("the archive is usable again"),
                 Err(error) if warning_time.is_none_or(|time| time.elapsed() > WARNING_INTERVAL) => {
@@ -45,6 +48,9 @@ impl Archiver {
                     warning_time = Some(Instant::now());
                 }
                 _ => {}
+            }
+            if has_cell_answered {
+                self.end_verification().await;
             }
             sleep(self.cell.settings.get_archive_interval()).await;
         }
@@ -158,6 +164,7 @@ impl Archiver {
         // This connects to every log node, so a location that keeps failing must not get here.
         let history_id = self.reader.read_history_id().await?;
         self.verify_lineage(&History::new(&store, history_id)).await?;
+        self.end_verification().await;
         Ok(OpenLocation { store, history_id, store_id: None, is_migrated: false })
     }
 

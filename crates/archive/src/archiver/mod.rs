@@ -18,6 +18,7 @@ mod peer_client;
 mod round;
 mod scan;
 mod upload;
+pub(crate) mod verification;
 mod writer;
 
 use std::cell::{Cell, RefCell};
@@ -90,6 +91,7 @@ pub fn start_archiver(cell: &CellConfig, node: NodeId, network: &Network) -> io:
     if cell.archive.is_none() {
         return Ok(clock);
     }
+    verification::begin_verification();
     for name in [GAP_COUNTER, DAMAGE_COUNTER] {
         counter!(name).increment(0);
     }

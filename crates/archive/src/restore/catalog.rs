@@ -11,7 +11,7 @@ use futures_util::{StreamExt, stream};
 use jiff::Timestamp;
 
 use super::namesakes::{ArchivedDatabase, select_newest};
-use super::successors::{find_unknown_name, read_expired_deletions};
+use super::successors::{describe_unadopted_history, find_unknown_name, read_expired_deletions};
 use crate::format::History;
 use crate::format::state::GroupState;
 use crate::identity::{
@@ -29,8 +29,12 @@ pub(super) struct ArchivedGroup<'a> {
     pub history: History,
     /// Whether `history` is that of an earlier incarnation, which has ended at `state.time`.
     pub is_adopted: bool,
+    /// Whether `history` began when the cell was rolled back or cloned.
+    pub is_fork: bool,
     pub id: GroupId,
     pub state: Rc<GroupState>,
+    /// The last history of `cell` that it may not restore from, with the time of its end.
+    pub unadopted_history: Option<(Timestamp, HistoryId)>,
 }
 
 /// What can be read of one cell's archive.
@@ -91,6 +95,8 @@ pub(super) async fn read_catalog<'a>(
                         is_adopted,
                         id,
                         state: state.into(),
+                        unadopted_history: None,
+                        is_fork: false,
                     });
                 }));
             }
@@ -99,6 +105,13 @@ pub(super) async fn read_catalog<'a>(
         if selected_group.is_none() {
             record_start_times(&store, &ids, &mut groups).await?;
             record_missing_histories(&store, cell, &ids, &mut groups).await?;
+            let all_ids = list_history_ids(&store).await?;
+            let other_ids = all_ids.iter().copied().filter(|id| !ids.contains(id));
+            let unadopted_history = find_unadopted_history(&store, cell, other_ids).await?;
+            for group in &mut groups {
+                group.unadopted_history = unadopted_history;
+                group.is_fork = all_ids.iter().any(|&parent| group.history.id.is_fork_of(parent));
+            }
         }
         error.map_or(Ok(()), Err)
     };
@@ -162,6 +175,33 @@ async fn record_missing_histories(
         }
     }
     Ok(())
+}
+
+/// Returns the history that has ended last among those of `ids` that `cell` has written, and that may
+/// have had a database. One with unreadable heads may have ended at any time.
+async fn find_unadopted_history(
+    store: &Store,
+    cell: &CellConfig,
+    ids: impl Iterator<Item = HistoryId>,
+) -> StoreResult<Option<(Timestamp, HistoryId)>> {
+    let mut last_history = None;
+    for id in ids {
+        let history = History::new(store, id);
+        let is_of_cell = match find_any_identity(&history).await {
+            Err(error) if error.is_damage() => true,
+            result => result?.is_some_and(|identity| identity.cell == cell.name),
+        };
+        if !is_of_cell {
+            continue;
+        }
+        for result in read_groups(&history, None).await {
+            let end_time = result.map_or(Some(Timestamp::MAX), |(_, state)| {
+                (!state.databases.is_empty() || state.removal_count > 0).then_some(state.time)
+            });
+            last_history = last_history.max(end_time.map(|time| (time, id)));
+        }
+    }
+    Ok(last_history)
 }
 
 /// A group that is unreadable does not hide the others.
@@ -235,7 +275,9 @@ pub async fn list_archived_names(
             Some((cell, _)) => !state.is_tombstone && is_selected(cell),
             None => state.deletion_time.is_none() && is_selected(&newest.group.cell.name),
         };
-        let is_uncertain = newest.group.is_adopted && find_unknown_name(&groups, newest).is_some();
+        let is_uncertain = newest.group.is_adopted
+            && (find_unknown_name(&groups, newest).is_some()
+                || describe_unadopted_history(&groups, newest).is_some());
         match (is_listed, is_uncertain) {
             (true, false) => names.push(name.clone()),
             (true, true) => uncertain_names.push(name.as_str()),

@@ -145,7 +145,7 @@ fn require_requested_database(
         bail!(
             "a later database named {name:?} may exist, because {reason}; --time {} selects the \
              earlier one",
-            replay.find_last_live_time(state.last_seen_time)
+            replay.find_last_live_time(state.last_seen_time).min(database.get_watermark().time)
         );
     }
     Ok(())

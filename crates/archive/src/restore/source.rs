@@ -51,11 +51,20 @@ pub(super) async fn find_source<'a>(
     let mut catalogs: FuturesUnordered<_> =
         cells.iter().map(|cell| read_catalog(cell, live_histories, None)).collect();
     while let Some(catalog) = catalogs.next().await {
-        if let Some(source) = find_certain_source(&catalog.groups) {
+        // A cell that was rolled back may have archived the old copy of a database that had left it.
+        if let Some(source) = find_certain_source(&catalog.groups)
+            && !source.database.group.is_fork
+        {
             return Ok(source);
         }
         groups.extend(catalog.groups);
         first_error = first_error.or(catalog.error);
+    }
+
+    if let Some(source) =
+        find_certain_source(&groups).filter(|_| first_error.is_none() || cells.len() == 1)
+    {
+        return Ok(source);
     }
 
     let needs_live_database = live_location.is_some() && !matches!(target, RestoreTarget::Time(_));
@@ -84,7 +93,7 @@ pub(super) async fn find_source<'a>(
         (Some(database), Some(error)) if !needs_live_database => {
             return Err(error.context(format!(
                 "a later database named {name:?} may exist; --time {} selects the readable one",
-                database.get_state().last_seen_time
+                database.get_state().last_seen_time.min(database.get_watermark().time)
             )));
         }
         (_, Some(error)) => return Err(error),

@@ -1,7 +1,7 @@
 //! Looks for a later database of a name than the newest one in the archives. That an archive lacks
 //! one proves nothing by itself: it may be behind, or may never have learned the name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use celldb_config::{CellConfig, RegionConfig};
 use celldb_protocol::{DatabaseId, GroupId, Lsn};
@@ -32,6 +32,9 @@ pub(super) fn find_possible_successor(
     if let Some(group) = find_unknown_name(groups, newest) {
         return Some(format!("the archive of {} lacks the names of some", group.cell.name));
     }
+    if let Some(reason) = describe_unadopted_history(groups, newest) {
+        return Some(reason);
+    }
     let list_own_groups = |cell: &str| {
         Vec::from_iter(groups.iter().filter(|group| group.cell.name == cell && !group.is_adopted))
     };
@@ -56,19 +59,40 @@ pub(super) fn find_possible_successor(
     if let Some(cell) = silent_cell {
         return Some(format!("{} does not answer, and its archive is behind", cell.name));
     }
-    let later_cell = config
-        .cells
-        .iter()
-        .find(|cell| request.source_cell.is_none() && has_later_archive(cell, groups, newest));
+    let later_cell = config.cells.iter().find(|cell| {
+        request.source_cell.is_none()
+            && (cell.archive.is_none() || has_later_archive(cell, groups, newest))
+    });
     // A database that has moved is restored as one of its destination.
     let source_cell = newest.find_destination().map_or(&*newest.group.cell.name, |(cell, _)| cell);
     later_cell.map(|cell| {
+        let name = &cell.name;
+        let reason = match cell.archive {
+            Some(_) => format!("the archive of {name} starts after this one ended, and may lack"),
+            None => format!("{name} has no archive that would show"),
+        };
         format!(
-            "the archive of {} starts after this one ended, and may lack an earlier incarnation of \
-             that cell (--source-cell {source_cell} ignores it)",
-            cell.name
+            "{reason} an earlier incarnation of that cell (--source-cell {source_cell} ignores it)"
         )
     })
+}
+
+/// Describes a history that its cell has not adopted, and that has outlasted `newest`.
+pub(super) fn describe_unadopted_history(
+    groups: &[ArchivedGroup],
+    newest: &ArchivedDatabase,
+) -> Option<String> {
+    let (cell, id) = groups.iter().find_map(|group| {
+        let (end_time, id) = group.unadopted_history?;
+        (end_time > newest.get_min_end_time()).then_some((&group.cell.name, id))
+    })?;
+    let adopted_groups = groups.iter().filter(|group| group.is_adopted && group.cell.name == *cell);
+    let ids = BTreeSet::from_iter(adopted_groups.map(|group| group.history.id).chain([id]));
+    let arguments = Vec::from_iter(ids.iter().map(ToString::to_string)).join(" ");
+    Some(format!(
+        "{cell} has not adopted its later history {id} (`celldb archive adopt --cell {cell} \
+         {arguments}` does)"
+    ))
 }
 
 /// Returns whether all histories of `cell` began after `newest` may have ended. Nothing distinguishes
@@ -86,8 +110,7 @@ fn has_later_archive(
     let start_time = cell_groups.map(|group| group.state.get_max_start_time()).min();
     // Cells that start together have their first rounds within the tolerance.
     let max_start_time = newest.get_min_end_time() + get_time_tolerance(&cell.settings);
-    cell.archive.is_some()
-        && cell.name != newest.group.cell.name
+    cell.name != newest.group.cell.name
         && start_time.unwrap_or_else(Timestamp::now) > max_start_time
 }
 

@@ -43,6 +43,9 @@ pub async fn run(config: &RegionConfig, arguments: RestoreArgs) -> anyhow::Resul
     let target = time.map(RestoreTarget::Time).or(lsn.map(Lsn).map(RestoreTarget::Lsn));
     let listing = list_databases(config).await?;
     let find_database = |name| listing.databases.iter().find(|database| database.name == name);
+    if source_cell.is_none() {
+        listing.duplicate_names.require_unique(&source)?;
+    }
     // Fail before the long part.
     ensure!(find_database(name.as_str()).is_none(), "database {name:?} already exists");
     let request = RestoreRequest {

@@ -7,7 +7,7 @@ mod server;
 use std::io::{IsTerminal, Write, stdout};
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::bail;
 use celldb_config::{Address, RegionConfig};
 use celldb_control::get_status;
 use celldb_control::status::{CellStatus, Health, RegionStatus};
@@ -59,7 +59,7 @@ pub async fn run(arguments: StatusArgs) -> anyhow::Result<()> {
             if arguments.json { serde_json::to_string(&status)? } else { format_status(&status) };
         writeln!(stdout(), "{prefix}{text}")?;
         if !arguments.watch {
-            return Ok(());
+            return status.require_no_decision();
         }
         tokio::time::sleep(WATCH_INTERVAL).await;
     }
@@ -74,12 +74,16 @@ async fn wait_until_healthy(
         cell.health != Health::Healthy || (requires_verification && cell.verifying_node_count > 0)
     };
     let start_time = Instant::now();
-    while let Some(cell) = get_status(config).await?.cells.iter().find(is_pending) {
+    loop {
+        let status = get_status(config).await?;
+        let Some(cell) = status.cells.iter().find(is_pending) else { return Ok(()) };
         let (name, health, summary) = (&cell.name, cell.health, rows::format_summary(cell));
-        ensure!(start_time.elapsed() < timeout, "after {timeout:?}, {name} is {health}; {summary}");
+        if start_time.elapsed() >= timeout {
+            status.require_no_decision()?;
+            bail!("after {timeout:?}, {name} is {health}; {summary}");
+        }
         tokio::time::sleep(WATCH_INTERVAL).await;
     }
-    Ok(())
 }
 
 fn format_status(status: &RegionStatus) -> String {

@@ -11,6 +11,7 @@ use crate::harness::{
     TestRegion, connect, list_files, read_value, replace_hosts, run_with_config, wait_until,
     write_value,
 };
+use crate::rollbacks::wait_for_failed_status;
 
 const NODE: &str = "cell1-log-a1";
 const NEIGHBOR: &str = "cell1-log-a2";
@@ -201,9 +202,9 @@ async fn adopts_directories_of_release_with_zone_absent_but_no_foreign_one() {
     let [own, neighbor] = [NODE, NEIGHBOR].map(|name| region.get_data_dir(name));
     assert_swap_refusal(&region, &own, &neighbor, "was never a member").await;
 
+    // The directories are adopted, but that release has left no evidence that they are current.
     start_nodes(&region, other_zones);
-    let url = run_until_success(&region, "db rotate-password shop").await;
-    wait_for_value(&url, 7).await;
+    wait_for_failed_status(&region, "accept-state --cell cell1").await;
 
     let [same_cell, other_cell] = [RELEASE_FIXTURE, "format-1.tar.gz"].map(|fixture| {
         let directory = tempfile::tempdir().unwrap();
@@ -221,10 +222,30 @@ async fn adopts_directories_of_release_with_zone_absent_but_no_foreign_one() {
     assert_swap_refusal(&region, &own_pages, &tenant_pages, "databases of another cell").await;
 
     start_nodes(&region, zone_a);
+    let url = run_until_success(&region, "db rotate-password shop").await;
+    wait_for_value(&url, 7).await;
     region.wait_until_healthy().await;
     kill_nodes(&region, &[NODE]);
     assert_swap_refusal(&region, &own_pages, &foreign_pages, "has data and no identity").await;
     assert_eq!(read_value(&url).await, Ok(7));
+}
+
+#[tokio::test]
+async fn serves_accepted_directories_of_release_and_refuses_those_of_absent_zone() {
+    let region = TestRegion::start(1).await;
+    let log_nodes = region.list_log_node_names();
+    kill_nodes(&region, &log_nodes);
+    swap_with_spare_directories(&region, &log_nodes);
+    unpack_fixture(RELEASE_FIXTURE, region.directory.path());
+    start_nodes(&region, &log_nodes[3..]);
+    wait_for_failed_status(&region, "accept-state --cell cell1").await;
+    region.run("accept-state --cell cell1").await.unwrap();
+    wait_for_value(&run_until_success(&region, "db rotate-password shop").await, 7).await;
+
+    let fixture = tempfile::tempdir().unwrap();
+    unpack_fixture(RELEASE_FIXTURE, fixture.path());
+    let (own, copy) = (region.get_data_dir(NODE), fixture.path().join(NODE));
+    assert_swap_refusal(&region, &own, &copy, "has continued the cell without it").await;
 }
 
 #[tokio::test]

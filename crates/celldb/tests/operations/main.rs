@@ -32,6 +32,8 @@ mod placement;
 mod processes;
 mod quarantine;
 mod restore;
+mod rollbacks;
 mod router;
 mod security;
 mod settings;
+mod snapshots;

@@ -92,6 +92,7 @@ impl Databases {
         };
         DatabaseListing {
             databases: published.map(|location| self.describe_location(location)).collect(),
+            duplicate_names: Default::default(),
             unreachable_cells: self.list_unreachable_cells(),
             history_ids: maps.iter().map(get_history_id).collect(),
             removals: maps.iter().map(get_removals).collect(),
@@ -204,9 +205,11 @@ impl Databases {
         let choose = |_| {
             let get_room =
                 |index: usize| limits[index].database_count.saturating_sub(counts[index]);
-            let index =
-                (0..counts.len()).filter(is_eligible).min_by_key(|&index| Reverse(get_room(index)));
+            let index = (0..counts.len()).filter(is_eligible).min_by_key(|&index| {
+                (self.cells[index].refuses_clients(), Reverse(get_room(index)))
+            });
             let index = index.context("the region has no cell")?;
+            self.cells[index].require_accepted()?;
             let name = &self.cells[index].config.name;
             ensure!(get_room(index) > 0, "the pool is full: {name} has {}", limits[index]);
             counts[index] += 1;

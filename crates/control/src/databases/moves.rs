@@ -120,7 +120,8 @@ impl Databases {
             let silent_cells = self.refresh_maps(&cells, CLEANUP_TIMEOUT).await;
             cells.retain(|cell| !silent_cells.contains(cell));
             let mut current_maps = self.get_region_maps();
-            current_maps.0.retain(|cell, _| cells.contains(*cell));
+            // The map of a cell that was rolled back proves nothing until an operator accepts it.
+            current_maps.0.retain(|cell, map| cells.contains(*cell) && map.rollback.is_none());
             let commits = self.cells.iter().map(async |cell| {
                 let map = maps.0.get(cell.config.name.as_str())?;
                 let mut changes = current_maps.list_cleanup_changes(map);

@@ -2,19 +2,24 @@
 //! polled, so they lag, and that of a cell that does not answer stays as it was.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{Context, bail};
+use celldb_protocol::map_service::MapChange;
 use futures_util::future::join_all;
+use metrics::gauge;
+use tokio::time::sleep;
 
 use super::{Databases, index_databases};
-use crate::DatabaseListing;
 use crate::cell::MAP_TIMEOUT;
+use crate::{DatabaseListing, DuplicateNames};
 
 /// Applies where a request can do without the cell, or would fail anyway.
 pub(super) const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 /// Each round follows the moves that have ended during the one before.
 const MAX_ROUND_COUNT: usize = 4;
+const EXPORT_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Databases {
     /// Returns those of `cells` that have not answered within `time_limit`.
@@ -39,6 +44,7 @@ impl Databases {
         let mut current_cells = BTreeSet::new();
         for _ in 0..MAX_ROUND_COUNT {
             self.find_missing_databases(names).await?;
+            self.refresh_duplicates(names).await.require_empty()?;
             let locations = self.locate_any_databases(names)?;
             let cells = locations.iter().map(|location| &self.cells[location.cell_index]);
             let cells = BTreeSet::from_iter(cells.map(|cell| cell.config.name.clone()));
@@ -49,7 +55,52 @@ impl Databases {
             self.require_maps(&cells).await?;
             current_cells.extend(cells);
         }
+        self.find_duplicates(names).require_empty()?;
+        let locations = self.locate_any_databases(names)?;
+        locations.iter().try_for_each(|location| self.cells[location.cell_index].require_accepted())
+    }
+
+    /// Returns those of `names` that several cells hold, after reading those cells' maps again.
+    pub async fn refresh_duplicates(&self, names: &[String]) -> DuplicateNames {
+        let duplicates = self.find_duplicates(names);
+        if duplicates.0.is_empty() {
+            return duplicates;
+        }
+        self.refresh_maps(&duplicates.0.into_values().flatten().collect(), LOOKUP_TIMEOUT).await;
+        self.find_duplicates(names)
+    }
+
+    /// Deletes `names` in `cell_name`, whichever other cells hold them.
+    pub async fn delete_in_cell(&self, cell_name: &str, names: &[String]) -> anyhow::Result<()> {
+        let cell = self.cells.iter().find(|cell| cell.config.name == cell_name);
+        let cell = cell.with_context(|| format!("control has no cell named {cell_name:?}"))?;
+        self.require_maps(&[cell_name.to_owned()].into()).await?;
+        let maps = Vec::from_iter(cell.get_map().map(|map| (0, map)));
+        let locations = index_databases(&maps, |name| names.contains(name));
+        let ids = names.iter().map(|name| {
+            let id = locations.get(name).map(|location| location.id);
+            id.with_context(|| format!("{cell_name} has no database {name:?}"))
+        });
+        cell.change_map(vec![MapChange::DeleteDatabases(ids.collect::<Result<_, _>>()?)]).await?;
+        self.clean_up_moves().await;
         Ok(())
+    }
+
+    pub async fn export_duplicate_count(self: Rc<Self>) {
+        loop {
+            gauge!("celldb_duplicate_names").set(self.select_duplicates(|_| true).0.len() as f64);
+            sleep(EXPORT_INTERVAL).await;
+        }
+    }
+
+    fn find_duplicates(&self, names: &[String]) -> DuplicateNames {
+        let names = BTreeSet::from_iter(names);
+        self.select_duplicates(|name| names.contains(name))
+    }
+
+    fn select_duplicates(&self, is_selected: impl Fn(&String) -> bool) -> DuplicateNames {
+        let maps = self.get_region_maps();
+        DuplicateNames::find(maps.0.iter().map(|(&cell, map)| (cell, &**map)), is_selected)
     }
 
     /// Reads the maps that may have those of `names` that the known ones lack.
@@ -97,7 +148,10 @@ impl Databases {
             }
             silent_cells = self.refresh_maps(&cells, LOOKUP_TIMEOUT).await;
         }
-        let mut listing = self.list_databases();
+        let names =
+            Vec::from_iter(self.list_databases().databases.into_iter().map(|entry| entry.name));
+        let duplicate_names = self.refresh_duplicates(&names).await;
+        let mut listing = DatabaseListing { duplicate_names, ..self.list_databases() };
         listing.unreachable_cells.extend(silent_cells);
         listing
     }

@@ -16,7 +16,8 @@ use futures_util::future::{join_all, try_join_all};
 use tokio::time::sleep;
 
 use super::summarize::{add_cell, summarize_process};
-use super::{CellStatus, RegionStatus};
+use super::{CellStatus, Health, RegionStatus};
+use crate::DuplicateNames;
 
 /// A node that takes longer to answer is reported as down.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -45,7 +46,19 @@ pub(super) struct CellReport {
 /// be awaited on any runtime.
 pub async fn get_status(config: &RegionConfig) -> anyhow::Result<RegionStatus> {
     let config = config.clone();
-    run_on_event_loop(async move || collect_region(&config).await).await?
+    let collect = async move || match collect_region(&config).await? {
+        // A whole move may have happened between the reads of two maps.
+        status if !status.duplicate_names.0.is_empty() => {
+            let mut next_status = collect_region(&config).await?;
+            next_status
+                .duplicate_names
+                .0
+                .retain(|name, _| status.duplicate_names.0.contains_key(name));
+            Ok(next_status)
+        }
+        status => Ok(status),
+    };
+    run_on_event_loop(collect).await?
 }
 
 /// Returns the state of one cell. It must run on a `LocalSet`.
@@ -84,8 +97,18 @@ async fn collect_region(config: &RegionConfig) -> anyhow::Result<RegionStatus> {
         try_join_all(regional_statuses),
     )?;
     let mut status = RegionStatus::default();
-    for (cell, report) in config.cells.iter().zip(cell_reports) {
-        add_cell(&mut status, config, cell, &report);
+    for (cell, report) in config.cells.iter().zip(&cell_reports) {
+        add_cell(&mut status, config, cell, report);
+    }
+    let maps = (config.cells.iter().zip(&cell_reports))
+        .filter_map(|(cell, report)| Some((cell.name.as_str(), report.map.as_deref()?)));
+    status.duplicate_names = DuplicateNames::find(maps, |_| true);
+    for cell in status.cells.iter_mut().filter(|cell| cell.health == Health::Healthy) {
+        let has_duplicate =
+            status.duplicate_names.0.values().any(|cells| cells.contains(&cell.name));
+        if has_duplicate || !cell.duplicate_databases.is_empty() {
+            cell.health = Health::Degraded;
+        }
     }
     status.nodes.extend(regional_statuses);
     Ok(status)

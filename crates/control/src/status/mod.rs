@@ -7,22 +7,30 @@ mod summarize;
 
 use std::fmt;
 
-use celldb_protocol::map::Role;
+use celldb_protocol::map::{Role, Rollback};
 pub use collect::get_status;
 pub(crate) use collect::{get_cell_status, observe_cell, query_role};
 use serde::Serialize;
+
+use crate::DuplicateNames;
 
 #[derive(Debug, Default, Serialize)]
 pub struct RegionStatus {
     pub cells: Vec<CellStatus>,
     pub nodes: Vec<NodeStatus>,
     pub databases: Vec<DatabaseStatus>,
+    pub duplicate_names: DuplicateNames,
 }
 
 #[derive(Debug, Serialize)]
 pub struct CellStatus {
     pub name: String,
     pub health: Health,
+    pub rollback: Option<Rollback>,
+    /// Whether a recovery waits for absent log nodes or for an operator.
+    pub has_unverified_disks: bool,
+    /// The databases that refuse clients, because another cell had their name at an acceptance.
+    pub duplicate_databases: Vec<String>,
     /// `None` if no log node served the map.
     pub map_version: Option<u64>,
     pub database_count: usize,
@@ -175,7 +183,42 @@ pub struct DatabaseStatus {
     pub replicas: Vec<String>,
 }
 
+pub(crate) fn describe_rollback(cell: &str) -> String {
+    format!(
+        "{cell} was rolled back or cloned, and may lack commits; to continue from its present state, \
+         run `celldb accept-state --cell {cell}`"
+    )
+}
+
+impl CellStatus {
+    /// Returns whether the cell has stopped for evidence that an operator can override.
+    pub fn needs_acceptance(&self) -> bool {
+        self.has_unverified_disks || self.rollback == Some(Rollback::FoundAtStart)
+    }
+}
+
 impl RegionStatus {
+    /// Fails if the region waits for an operator's decision, and names the command for it.
+    pub fn require_no_decision(&self) -> anyhow::Result<()> {
+        for CellStatus { name, rollback, has_unverified_disks, .. } in &self.cells {
+            anyhow::ensure!(rollback.is_none(), describe_rollback(name));
+            anyhow::ensure!(
+                !has_unverified_disks,
+                "{name} cannot verify that its disks are current; start its other nodes with their own \
+                 disks, or accept a possible loss with `celldb accept-state --cell {name}`"
+            );
+        }
+        self.duplicate_names.require_empty()?;
+        for CellStatus { name, duplicate_databases, .. } in &self.cells {
+            anyhow::ensure!(
+                duplicate_databases.is_empty(),
+                "{name} refuses the clients of {} until `celldb accept-state --cell {name}`",
+                duplicate_databases.join(", ")
+            );
+        }
+        Ok(())
+    }
+
     /// Returns whether every cell is [`Health::Healthy`].
     pub fn is_healthy(&self) -> bool {
         self.cells.iter().all(|cell| cell.health == Health::Healthy)

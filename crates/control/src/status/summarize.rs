@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use celldb_config::{CellConfig, NodeConfig, RegionConfig};
 use celldb_placement::capacity::{estimate_hot_mib, find_database_limit};
 use celldb_placement::is_group_oversized;
-use celldb_protocol::admin::{Activity, IMPEDES_OWNERS, MAX_BUSIEST_DATABASE_COUNT, ProcessStatus};
+use celldb_protocol::admin::{
+    Activity, IMPEDES_OWNERS, MAX_BUSIEST_DATABASE_COUNT, ProcessStatus, UNVERIFIED_DISKS,
+};
 use celldb_protocol::log::ReplicaState;
 use celldb_protocol::map::{GroupPlacement, MAP_MEMBERS_PER_ZONE, Member, Role};
 use celldb_protocol::map_service::{LogNodeStatus, ReplicaStatus};
@@ -50,6 +52,14 @@ pub(super) fn add_cell(
     status.cells.push(CellStatus {
         name: cell.name.clone(),
         health: summarizer.assess_health(&groups),
+        rollback: report.map.as_ref().and_then(|map| map.rollback),
+        has_unverified_disks: (groups.is_empty()
+            || groups.iter().any(|group| group.owner.is_none()))
+            && (report.processes.values().flatten())
+                .any(|process| process.problems.contains_key(UNVERIFIED_DISKS)),
+        duplicate_databases: (report.map.iter())
+            .flat_map(|map| map.duplicate_databases.iter().map(|id| map.databases[id].name.clone()))
+            .collect(),
         map_version: report.map.as_ref().map(|map| map.version),
         database_count: databases().count(),
         database_limit: stored_limit
@@ -117,13 +127,16 @@ impl Summarizer<'_> {
     fn assess_health(&self, groups: &[GroupStatus]) -> Health {
         let is_complete =
             |group: &GroupStatus| !group.is_repairing && group.caught_up_replicas == group.replicas;
+        let map = self.report.map.as_deref();
         if groups.is_empty()
+            || map.is_some_and(CellMap::refuses_clients)
             || groups.iter().any(|group| group.owner.is_none())
             || !self.list_placements().all(|(group, placement)| self.has_pages(group, placement))
             || !self.cell.list_nodes(Role::Gateway).any(|node| self.is_healthy(node))
         {
             Health::Unavailable
         } else if groups.iter().all(is_complete)
+            && map.is_some_and(|map| map.rollback.is_none())
             && groups[0].replicas.len() == ZONE_COUNT * MAP_MEMBERS_PER_ZONE
             && self
                 .cell

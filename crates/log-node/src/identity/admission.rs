@@ -10,7 +10,7 @@ use std::fmt;
 use celldb_protocol::identity::{DirectoryOrigin, LegacyFingerprint};
 use celldb_protocol::{CellIncarnation, NodeId};
 
-use super::page_sample::compare_samples;
+use super::page_sample::{PageSample, compare_samples};
 
 /// A write quorum. Fewer log nodes commit nothing, so waiting for this many costs no availability.
 const MIN_HOLDER_COUNT: usize = 4;
@@ -51,6 +51,8 @@ pub(super) enum Refusal {
     UnrelatedPages,
     #[error("it has no identity, and it and the data_dir of {0} are copies of one directory")]
     Copy(String),
+    #[error("it has no identity, and `celldb accept-state` has continued the cell without it")]
+    Excluded,
 }
 
 impl Survey {
@@ -121,6 +123,9 @@ impl Survey {
         fingerprint: &LegacyFingerprint,
         incarnation: CellIncarnation,
     ) -> Result<Decision, Refusal> {
+        if self.origins.values().any(|origin| origin.last_change.is_some()) {
+            return Err(Refusal::Excluded);
+        }
         let has_same_salt =
             |other: &LegacyFingerprint| !other.salts.is_disjoint(&fingerprint.salts);
         for (peer, origin) in self.origins.iter().filter(|(peer, _)| **peer != node) {
@@ -150,7 +155,15 @@ impl Survey {
         }
     }
 
-    fn is_complete(&self) -> bool {
+    /// Returns the page samples of the other directories that are related to `fingerprint`.
+    pub fn list_peer_samples(&self, fingerprint: &LegacyFingerprint) -> Vec<&PageSample> {
+        (self.list_related_origins(fingerprint).into_iter())
+            .filter_map(|origin| origin.legacy.as_ref().filter(|other| *other != fingerprint))
+            .map(|other| &other.page_sample)
+            .collect()
+    }
+
+    pub fn is_complete(&self) -> bool {
         self.origins.len() == self.names.len()
     }
 
@@ -161,10 +174,10 @@ impl Survey {
         fingerprint: &LegacyFingerprint,
         related_origins: &[&DirectoryOrigin],
     ) -> Result<bool, Refusal> {
-        let (similar, different): (Vec<_>, Vec<_>) = (related_origins.iter())
-            .filter_map(|origin| origin.legacy.as_ref().filter(|other| *other != fingerprint))
-            .filter_map(|other| compare_samples(&fingerprint.page_sample, &other.page_sample))
-            .partition(|is_similar| *is_similar);
+        let (similar, different): (Vec<_>, Vec<_>) =
+            (self.list_peer_samples(fingerprint).into_iter())
+                .filter_map(|other| compare_samples(&fingerprint.page_sample, other))
+                .partition(|is_similar| *is_similar);
         let is_ahead = has_pages_ahead_of_logs(fingerprint, related_origins);
         if (different.len() > similar.len() && (different.len() > 1 || self.is_complete()))
             || (self.is_complete() && is_ahead)
@@ -265,6 +278,7 @@ mod tests {
             let writer = state.to_digit(10).map(u64::from);
             DirectoryOrigin {
                 incarnation: BTreeMap::from([('o', OLD), ('n', NEW)]).remove(&state),
+                last_change: None,
                 proposal: writer.unwrap_or(1 << index),
                 legacy: writer.map(|writer| LegacyFingerprint {
                     writers: [BootId(writer), BootId(writer + 1)].into(),

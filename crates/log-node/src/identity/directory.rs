@@ -8,12 +8,13 @@ use std::{fmt, fs, io};
 
 use anyhow::{Context, bail, ensure};
 use celldb_config::{NodeConfig, write_private_file};
-use celldb_protocol::identity::DirectoryOrigin;
+use celldb_protocol::identity::{DirectoryOrigin, IncarnationChange};
 use celldb_protocol::{CellIncarnation, NodeId};
 use celldb_storage::FileDisk;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::admission::Survey;
 use super::legacy;
 use super::unverified_pages::remove_unverified_pages;
 use crate::{LOG_DIRECTORY, PAGE_DIRECTORY, emergency_space};
@@ -79,17 +80,47 @@ impl DataDirectory {
 
     /// Labels both subdirectories before it assigns either, so that a crash in between does not
     /// leave one that looks foreign.
-    pub fn assign_incarnation(&mut self, incarnation: CellIncarnation) -> anyhow::Result<()> {
-        if self.get_origin().legacy.is_some() {
-            remove_unverified_pages(&self.subdirectories[0], &self.subdirectories[1])?;
+    pub fn assign_incarnation(
+        &mut self,
+        incarnation: CellIncarnation,
+        survey: &Survey,
+    ) -> anyhow::Result<()> {
+        if let Some(legacy) = &self.get_origin().legacy {
+            let directories = self.subdirectories.each_ref().map(PathBuf::as_path);
+            let peer_samples = survey.list_peer_samples(legacy);
+            remove_unverified_pages(
+                directories,
+                &legacy.page_sample,
+                &peer_samples,
+                survey.is_complete(),
+            )?;
         }
         self.store_identity()?;
         self.identity.origin.incarnation = Some(incarnation);
         self.store_identity()
     }
 
+    /// Applies `change` if it concerns this directory, whose stores may be open. As in an assignment,
+    /// both subdirectories are labelled first.
+    pub fn change_incarnation(&mut self, change: &IncarnationChange) -> anyhow::Result<()> {
+        if self.get_origin().incarnation != Some(change.previous)
+            || !change.nodes.contains(&self.identity.node_id)
+        {
+            return Ok(());
+        }
+        tracing::warn!(%change.previous, %change.next, "an operator changes the incarnation");
+        self.identity.origin.last_change = Some(change.clone());
+        self.write_files(|_| Ok(()))?;
+        self.identity.origin.incarnation = Some(change.next);
+        self.write_files(|_| Ok(()))
+    }
+
     /// Writes each file that is missing, outdated or damaged.
     pub fn store_identity(&self) -> anyhow::Result<()> {
+        self.write_files(|subdirectory| Ok(FileDisk::open(subdirectory)?))
+    }
+
+    fn write_files<T>(&self, lock: impl Fn(&Path) -> anyhow::Result<T>) -> anyhow::Result<()> {
         let body = format!("{FORMAT_VERSION} {}", serde_json::to_string(&self.identity)?);
         // With an empty line in between, one damaged separator affects only one line.
         let line = format!("{:016x} {body}\n\n", xxh3_64(body.as_bytes()));
@@ -97,7 +128,7 @@ impl DataDirectory {
         for subdirectory in &self.subdirectories {
             let path = subdirectory.join(FILE_NAME);
             if !fs::read(&path).is_ok_and(|stored| stored == content.as_bytes()) {
-                let _lock = FileDisk::open(subdirectory)?;
+                let _lock = lock(subdirectory)?;
                 write_private_file(&path, content.as_bytes())?;
             }
         }
@@ -142,7 +173,7 @@ fn read_unassigned_origin(
         Label::Intact(identity) => identity.origin.proposal,
         Label::Damaged | Label::Missing => rand::random(),
     };
-    Ok(DirectoryOrigin { incarnation: None, proposal, legacy: None })
+    Ok(DirectoryOrigin { incarnation: None, proposal, legacy: None, last_change: None })
 }
 
 fn read_label(subdirectory: &Path) -> anyhow::Result<Label> {
@@ -191,7 +222,11 @@ impl Identity {
         (&self.cell, self.node_id) == (&assigned.cell, assigned.node_id)
             && match self.origin.incarnation {
                 None => self.origin.proposal == assigned.origin.proposal,
-                incarnation => incarnation == assigned.origin.incarnation,
+                incarnation => {
+                    incarnation == assigned.origin.incarnation
+                        || (self.origin.last_change.is_some()
+                            && self.origin.last_change == assigned.origin.last_change)
+                }
             }
     }
 }

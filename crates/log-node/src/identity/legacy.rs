@@ -73,7 +73,12 @@ pub(super) fn read_origin(
             fingerprint.map_sample = sample_map(page_directory, last_change.unwrap_or_default())?;
         }
     }
-    Ok(DirectoryOrigin { incarnation: None, proposal, legacy: Some(fingerprint) })
+    Ok(DirectoryOrigin {
+        incarnation: None,
+        proposal,
+        legacy: Some(fingerprint),
+        last_change: None,
+    })
 }
 
 pub(super) fn decode_truncate_lsn(metadata: &[u8]) -> anyhow::Result<Lsn> {

@@ -16,14 +16,18 @@ use std::time::Duration;
 use anyhow::Context;
 use celldb_config::RegionConfig;
 use celldb_protocol::admin::AdminMessage;
+use celldb_protocol::identity::IncarnationChange;
 use celldb_protocol::map::Role;
 use celldb_protocol::map_service::MapChange;
 use celldb_protocol::{CellIncarnation, CellMap, GroupId, NodeId};
 use celldb_transport::{Channel, Event, MapClient, Network, set_problem};
+use tokio::sync::watch;
+use tokio::task::spawn_local;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use self::admission::{Decision, Survey};
 use self::directory::DataDirectory;
+use self::unverified_pages::UnconfirmedPages;
 
 const PROBLEM_KIND: &str = "identity";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -42,13 +46,36 @@ pub(crate) async fn join_cell(
 ) -> anyhow::Result<Network> {
     let (cell, node) = config.get_node(node_name)?;
     let describe = || format!("cannot use data_dir {}", node.data_dir.display());
-    let directory = DataDirectory::open(&cell.name, node).with_context(describe)?;
+    let mut directory = DataDirectory::open(&cell.name, node).with_context(describe)?;
     let network = Network::bind(config, node_name)?;
     let founders = initial_map.groups[&GroupId::MAP].members.iter().map(|member| member.node);
-    let admission = wait_for_admission(config, node_name, &network, founders.collect(), directory);
+    let admission =
+        wait_for_admission(config, node_name, &network, founders.collect(), &mut directory);
     network.set_cell_incarnation(admission.await.with_context(describe)?);
     set_problem(PROBLEM_KIND, None);
+    spawn_local(follow_incarnation_changes(network.clone(), directory));
     Ok(network)
+}
+
+async fn follow_incarnation_changes(network: Network, mut directory: DataDirectory) {
+    let mut changes = network.subscribe_to_incarnation_changes();
+    loop {
+        store_next_change(&mut changes, &network, &mut directory).await;
+    }
+}
+
+/// It is cancel safe. The operator's command repeats a request that has failed.
+async fn store_next_change(
+    changes: &mut watch::Receiver<Option<IncarnationChange>>,
+    network: &Network,
+    directory: &mut DataDirectory,
+) {
+    changes.changed().await.expect("`network` holds the sender");
+    let Some(change) = changes.borrow_and_update().clone() else { return };
+    match directory.change_incarnation(&change) {
+        Ok(()) => network.publish_directory_origin(directory.get_origin().clone()),
+        Err(error) => tracing::warn!("cannot store incarnation {}: {error:#}", change.next),
+    }
 }
 
 /// Polls the other log nodes until their answers admit or refuse `directory`.
@@ -57,7 +84,7 @@ async fn wait_for_admission(
     node_name: &str,
     network: &Network,
     founders: BTreeSet<NodeId>,
-    mut directory: DataDirectory,
+    directory: &mut DataDirectory,
 ) -> anyhow::Result<CellIncarnation> {
     let (cell, node) = config.get_node(node_name)?;
     let mut survey = Survey {
@@ -73,6 +100,9 @@ async fn wait_for_admission(
     let mut map_read = pin!(find_serving_incarnation(config, &cell.name, node_name));
     let mut poll_timer = interval(POLL_INTERVAL);
     poll_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut changes = network.subscribe_to_incarnation_changes();
+    // Each attempt to confirm the pages reads the log, so the next one waits for another answer.
+    let mut insufficient_origins = None;
     let survey_deadline = Instant::now() + SURVEY_TIMEOUT;
     let mut next_warning_time = Instant::now() + WARNING_INTERVAL;
     loop {
@@ -90,6 +120,9 @@ async fn wait_for_admission(
                     survey.origins.remove(&peer);
                 }
             },
+            () = store_next_change(&mut changes, network, directory) => {
+                survey.origins.insert(node.id, directory.get_origin().clone());
+            }
             result = &mut map_read, if survey.serving_incarnation.is_none() => {
                 survey.serving_incarnation = Some(result?);
             }
@@ -97,8 +130,14 @@ async fn wait_for_admission(
                 survey.has_timed_out = now >= survey_deadline;
                 match survey.decide_admission(node.id)? {
                     Decision::Admit(incarnation) => return directory.store_identity().map(|()| incarnation),
+                    Decision::Assign(_) if insufficient_origins.as_ref() == Some(&survey.origins) => {}
                     Decision::Assign(incarnation) => {
-                        directory.assign_incarnation(incarnation)?;
+                        if let Err(error) = directory.assign_incarnation(incarnation, &survey) {
+                            let problem = error.downcast::<UnconfirmedPages>()?.to_string();
+                            tracing::warn!("{problem}");
+                            set_problem(PROBLEM_KIND, Some(problem));
+                            insufficient_origins = Some(survey.origins.clone());
+                        }
                         survey.origins.insert(node.id, directory.get_origin().clone());
                         network.publish_directory_origin(directory.get_origin().clone());
                     }

@@ -10,7 +10,7 @@ use std::path::Path;
 
 use celldb_protocol::identity::{DatabaseDigest, GroupSample, PageVersion};
 use celldb_protocol::page::{get_page_lsn, verify_page};
-use celldb_protocol::{GroupId, Lsn, PageNumber};
+use celldb_protocol::{DatabaseId, GroupId, Lsn, PageNumber};
 use celldb_storage::{FileDisk, PageInspection};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -99,11 +99,14 @@ fn select_versions(versions: &mut Vec<PageVersion>) -> Lsn {
 /// Returns whether `second` has a page version of `first` and contradicts none, or `None` if it
 /// says nothing about them.
 pub(super) fn compare_samples(first: &PageSample, second: &PageSample) -> Option<bool> {
+    compare_groups(first.iter().filter_map(|(group, sample)| Some((sample, second.get(group)?))))
+}
+
+fn compare_groups<'a>(
+    pairs: impl IntoIterator<Item = (&'a GroupSample, &'a GroupSample)>,
+) -> Option<bool> {
     let mut has_common_version = None;
-    for (group, first) in first {
-        let Some(second) = second.get(group).filter(|_| !first.versions.is_empty()) else {
-            continue;
-        };
+    for (first, second) in pairs.into_iter().filter(|(first, _)| !first.versions.is_empty()) {
         // The log is kept until every replica has checkpointed the group's first database.
         if second.versions.is_empty() && first.is_in_log {
             continue;
@@ -128,6 +131,24 @@ pub(super) fn compare_samples(first: &PageSample, second: &PageSample) -> Option
         }
     }
     has_common_version
+}
+
+/// Returns whether `other` proves the content of all `databases` of `sample`. At one checkpoint, the
+/// newest pages do, since they are what a clone has changed.
+pub(super) fn confirms_sample(
+    sample: &GroupSample,
+    databases: &[DatabaseId],
+    other: &GroupSample,
+) -> bool {
+    let has_same_digest = |database| {
+        sample
+            .digests
+            .get(database)
+            .is_some_and(|digest| other.digests.get(database) == Some(digest))
+    };
+    databases.iter().all(has_same_digest)
+        || (sample.checkpoint_lsn == other.checkpoint_lsn
+            && compare_groups([(sample, other)]) == Some(true))
 }
 
 /// Returns whether a database differs that has not changed between the two checkpoints.
@@ -156,7 +177,7 @@ pub(super) mod tests {
 
     use celldb_protocol::commit::CommitEncoder;
     use celldb_protocol::page::stamp_page;
-    use celldb_protocol::{DatabaseId, PAGE_SIZE, Record, RecordKind};
+    use celldb_protocol::{PAGE_SIZE, Record, RecordKind};
     use celldb_storage::{PageCommand, PageEvent, PageJob, PageOptions, PageService};
 
     use super::*;

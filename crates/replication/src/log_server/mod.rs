@@ -252,7 +252,19 @@ impl LogServer {
 
     /// Takes the last proof of the node's previous process, which must not have been kept on its disk.
     pub fn accept_flush_proof(&mut self, proof: &FlushProof) {
+        self.replicas.witness_flush_proof(self.environment.options.node, proof);
         self.replicas.accept_flush_proof(proof);
+    }
+
+    /// In a cold start, gateways wait a few seconds for `version` of the map, which reflects the
+    /// comparison with the archive. It is `u64::MAX` until that has ended.
+    pub fn set_verified_map_version(&mut self, version: u64) {
+        self.map_service.map_owner.start_check.verified_version = version;
+    }
+
+    /// `version` must exceed every version that the map has had, also before a rollback.
+    pub fn set_min_unused_map_version(&mut self, version: u64) {
+        self.map_service.map_owner.start_check.min_unused_version = version;
     }
 
     /// Returns background work on the log. Call it after each tick.
@@ -371,6 +383,10 @@ impl LogServer {
             MapMessage::GetStatus => {
                 let status = self.build_status();
                 self.environment.outbox.send_map(sender, MapMessage::Status(status));
+            }
+            MapMessage::AcceptDisks => {
+                self.map_service.map_owner.start_check.is_accepted = true;
+                self.replicas.accept_disks();
             }
             MapMessage::Archived(positions) => {
                 for (group, lsn) in positions {

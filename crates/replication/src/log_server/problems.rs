@@ -1,6 +1,6 @@
 //! Why a running log node cannot do its job (I12).
 
-use celldb_protocol::admin::IMPEDES_OWNERS;
+use celldb_protocol::admin::{IMPEDES_OWNERS, UNVERIFIED_DISKS};
 use celldb_protocol::map::Role;
 
 use super::LogServer;
@@ -9,7 +9,7 @@ use crate::quorum::has_write_quorum;
 
 impl LogServer {
     /// Returns each kind of problem, with a description if the node has it at the moment.
-    pub fn list_problems(&self) -> [(&'static str, Option<String>); 6] {
+    pub fn list_problems(&self) -> [(&'static str, Option<String>); 7] {
         let (map_owner, witness) = (&self.map_service.map_owner, &self.peers.witness);
         let (owner, node) = (&map_owner.owner, self.environment.options.node);
         let is_isolated = !has_write_quorum(&map_owner.get_placement().members, |peer| {
@@ -36,7 +36,12 @@ impl LogServer {
             }
             feed => feed.map(|_| "has no space to write pages".to_owned()),
         };
+        let needs_acceptance =
+            self.replicas.list_replicas().any(|hosted| hosted.replica.needs_acceptance());
+        let acceptance_problem = "cannot verify that the disks are current; start the other nodes \
+                                  with their own disks, or run `celldb accept-state`";
         [
+            (UNVERIFIED_DISKS, needs_acceptance.then(|| acceptance_problem.to_owned())),
             ("no_space_for_pages", space_problem),
             ("disk_stalled", is_disk_stalled.then(|| "its disk is stalled".to_owned())),
             (

@@ -39,6 +39,9 @@ impl LogServer {
             map_version: self.map_service.get_version(),
             map_placement: map_owner.get_placement().clone(),
             disk_clock: self.replicas.disk.clock.get_durable_clock().clone(),
+            has_recovered: self.replicas.has_recovered(),
+            is_rolled_back: self.replicas.disk.clock.is_rolled_back(),
+            is_established: map_owner.start_check.is_established(),
             is_healthy: self.get_map().is_some()
                 && !is_disk_stalled
                 && !self.peers.crash_loop.is_looping(),

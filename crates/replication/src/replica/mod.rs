@@ -15,7 +15,7 @@ mod recovery;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use celldb_protocol::disk_clock::DiskClocks;
+use celldb_protocol::disk_clock::{DiskClock, DiskClocks};
 use celldb_protocol::history::EpochHistory;
 use celldb_protocol::log::{
     Append, AppendReply, Incarnation, Incarnations, LogBody, LogSummary, RecoveryRequestId,
@@ -39,6 +39,8 @@ pub struct ReplicaContext<'a> {
     pub disk_clocks: &'a DiskClocks,
     /// The disk clocks that each compute node reports.
     pub witnessed_clocks: &'a BTreeMap<NodeId, DiskClocks>,
+    /// The node's own clock according to the flush proofs of its earlier processes.
+    pub proven_clock: &'a DiskClock,
     pub is_disk_full: bool,
     pub max_commit_mib: u32,
     pub max_freeing_commit_mib: u32,

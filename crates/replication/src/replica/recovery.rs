@@ -12,7 +12,8 @@ use std::collections::BTreeMap;
 
 use celldb_protocol::disk_clock::DiskClocks;
 use celldb_protocol::log::{
-    Incarnation, Incarnations, LogBody, RecoverReply, RecoveryRequestId, ReplicaState,
+    DiskProof, Incarnation, Incarnations, LogBody, MIN_ACCEPTED_COPY_COUNT, RecoverReply,
+    RecoveryRequestId, ReplicaState,
 };
 use celldb_protocol::map::Member;
 use celldb_protocol::{GroupId, Lsn, NodeId};
@@ -30,13 +31,17 @@ pub(super) struct Recovery {
     pub incarnation: Option<Incarnation>,
     replies: BTreeMap<NodeId, RecoverReply>,
     elapsed: Tick,
+    /// Whether an operator has accepted that the responders' disks may be old.
+    is_accepted: bool,
 }
 
 /// What a member has said about its disk.
 #[derive(Clone, Copy)]
 struct Response {
     is_intact: bool,
-    /// Whether a compute node has seen a later state of the disk.
+    /// Whether the member votes, or its flush proof shows that the disk has lost nothing.
+    is_proven: bool,
+    /// Whether a compute node or the flush proof has seen a later state of the disk.
     is_outdated: bool,
     last_lsn: Lsn,
 }
@@ -45,6 +50,24 @@ impl Replica {
     pub(super) fn start_recovery(&mut self, context: &mut ReplicaContext) {
         self.acknowledged = None;
         self.start_phase(None, 0, context);
+    }
+
+    /// Lets the recovery in progress finish with the members that answer, whose disks may be old.
+    pub fn accept_disks(&mut self) {
+        if let Mode::Recovering(recovery) = &mut self.mode {
+            recovery.is_accepted = true;
+        }
+    }
+
+    /// Returns whether the recovery has outlasted its grace period, and [`Self::accept_disks`] would end it.
+    pub fn needs_acceptance(&self) -> bool {
+        let Mode::Recovering(Recovery { replies, elapsed, .. }) = &self.mode else { return false };
+        let states = replies.values().map(|reply| (reply.status, reply.log.get_last_lsn()));
+        let copies = (states.chain([(self.get_state(), self.get_last_lsn())]))
+            .filter(|&(state, last_lsn)| state == ReplicaState::Recovering || last_lsn > Lsn::ZERO);
+        *elapsed >= GRACE_TICKS
+            && replies.len() + 1 >= self.get_recovery_quorum()
+            && copies.count() >= MIN_ACCEPTED_COPY_COUNT
     }
 
     pub(super) fn tick_recovery(&mut self, context: &mut ReplicaContext) {
@@ -106,6 +129,7 @@ impl Replica {
             promised: self.get_min_epoch(),
             incarnations: self.metadata.incarnations.clone(),
             disk_clocks: context.disk_clocks.clone(),
+            disk_proof: self.get_disk_proof(context),
             log: self.summarize_log(),
         };
         self.reply_when_durable(peer, LogBody::RecoverReply(Box::new(reply)), context);
@@ -169,7 +193,12 @@ impl Replica {
 
     /// Returns whether the replies contain every committed record and every counted promise.
     fn has_recovery_quorum(&self, context: &ReplicaContext) -> bool {
-        let Mode::Recovering(Recovery { replies, elapsed, .. }) = &self.mode else { return false };
+        let Mode::Recovering(Recovery { replies, elapsed, is_accepted, .. }) = &self.mode else {
+            return false;
+        };
+        if *is_accepted && self.needs_acceptance() {
+            return true;
+        }
         let read_quorum = self.get_recovery_quorum();
         let voting_count =
             replies.values().filter(|reply| reply.status == ReplicaState::Voting).count();
@@ -181,6 +210,7 @@ impl Replica {
         let get_response = |member: &Member| self.get_response(member.node, replies, context);
         let responses: Vec<_> = self.members.iter().filter_map(get_response).collect();
         // With every member present, no later state is left to wait for, whatever compute nodes have seen.
+        // The owner of the map then records the rollback.
         if responses.len() == self.members.len() {
             let intact_count = responses.iter().filter(|response| response.is_intact).count();
             let is_empty = responses.iter().all(|response| response.last_lsn == Lsn::ZERO);
@@ -194,8 +224,15 @@ impl Replica {
             get_response(member).is_none_or(|response| !response.is_intact || response.is_outdated)
         });
         let intact_count = self.members.len() - lost_members.clone().count();
+        // That nothing contradicts the disks means something only where something could.
+        let verifiable_members = self.members.iter().filter(|member| {
+            let is_witness = |clocks: &DiskClocks| clocks.get_clock(member.node).get_value() > 0;
+            context.witnessed_clocks.values().any(is_witness)
+                || get_response(member).is_some_and(|response| response.is_proven)
+        });
         *elapsed >= GRACE_TICKS
             && responses.len() > read_quorum
+            && verifiable_members.count() >= read_quorum
             && intact_count >= read_quorum
             && (intact_count > read_quorum || is_within_fault_budget(lost_members))
     }
@@ -206,11 +243,16 @@ impl Replica {
         replies: &BTreeMap<NodeId, RecoverReply>,
         context: &ReplicaContext,
     ) -> Option<Response> {
-        let (status, disk, last_lsn) = match replies.get(&member) {
-            Some(reply) => (reply.status, &reply.disk_clocks, reply.log.get_last_lsn()),
-            None if member == self.node => {
-                (self.get_state(), context.disk_clocks, self.get_last_lsn())
+        let (status, disk, proof, last_lsn) = match replies.get(&member) {
+            Some(reply) => {
+                (reply.status, &reply.disk_clocks, reply.disk_proof, reply.log.get_last_lsn())
             }
+            None if member == self.node => (
+                self.get_state(),
+                context.disk_clocks,
+                self.get_disk_proof(context),
+                self.get_last_lsn(),
+            ),
             None => return None,
         };
         let is_recovering = status == ReplicaState::Recovering;
@@ -218,9 +260,25 @@ impl Replica {
         Some(Response {
             is_intact: status == ReplicaState::Voting
                 || (is_recovering && !is_ahead(context.disk_clocks)),
-            is_outdated: is_recovering && context.witnessed_clocks.values().any(is_ahead),
+            is_proven: proof == DiskProof::Current,
+            is_outdated: is_recovering
+                && (proof == DiskProof::Outdated
+                    || context.witnessed_clocks.values().any(is_ahead)),
             last_lsn,
         })
+    }
+
+    fn get_disk_proof(&self, context: &ReplicaContext) -> DiskProof {
+        let stored_value = context.disk_clocks.get_clock(self.node).get_group_value(self.group);
+        // The proof still holds after the recovery has announced a new incarnation.
+        let is_proven = self.proven_incarnation.is_some() && self.metadata.is_complete;
+        if is_proven || self.get_state() == ReplicaState::Voting {
+            DiskProof::Current
+        } else if context.proven_clock.get_group_value(self.group) > stored_value {
+            DiskProof::Outdated
+        } else {
+            DiskProof::Missing
+        }
     }
 
     /// Returns whether nothing shows that the group has had data. Empty members alone cannot show
@@ -281,7 +339,13 @@ impl Replica {
         context: &mut ReplicaContext,
     ) {
         self.last_request.sequence += 1;
-        self.mode = Mode::Recovering(Recovery { incarnation, replies: BTreeMap::new(), elapsed });
+        let is_accepted = matches!(self.mode, Mode::Recovering(Recovery { is_accepted: true, .. }));
+        self.mode = Mode::Recovering(Recovery {
+            incarnation,
+            replies: BTreeMap::new(),
+            elapsed,
+            is_accepted,
+        });
         self.send_recover(context);
     }
 

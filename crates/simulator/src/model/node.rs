@@ -1,13 +1,25 @@
 //! The real [`Replica`] on a disk whose writes are durable at once.
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 
-use celldb_protocol::disk_clock::DiskClocks;
+use celldb_protocol::disk_clock::{DiskClock, DiskClocks};
 use celldb_protocol::log::ReplicaState;
 use celldb_protocol::map::GroupPlacement;
 use celldb_protocol::{BootId, GroupId, Lsn, NodeId, Record};
 use celldb_replication::{Outbox, Replica, ReplicaContext, ReplicaLog, ReplicaMetadata};
 use celldb_storage::LogPosition;
+
+/// Exceeds the identifier of every node in a model.
+const NODE_ID_LIMIT: u32 = 32;
+
+/// A compute node that lets a cold start proceed without absent members, but exposes no old disk.
+static WITNESSED_CLOCKS: LazyLock<BTreeMap<NodeId, DiskClocks>> = LazyLock::new(|| {
+    let (mut clocks, mut clock) = (DiskClocks::default(), DiskClock::default());
+    clock.advance(&[GroupId::MAP, super::GROUP]);
+    (0..NODE_ID_LIMIT).for_each(|node| clocks.set_clock(NodeId(node), clock.clone()));
+    [(NodeId(NODE_ID_LIMIT), clocks)].into()
+});
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct MemoryLog {
@@ -95,7 +107,7 @@ impl Node {
         outbox
     }
 
-    /// There are no disk clocks, so every rollback goes undetected.
+    /// No disk clock advances, so every rollback goes undetected.
     pub fn drive_replica(
         &mut self,
         action: impl FnOnce(&mut Replica, &mut ReplicaContext),
@@ -105,7 +117,8 @@ impl Node {
             log: &mut self.log,
             outbox: &mut outbox,
             disk_clocks: &DiskClocks::default(),
-            witnessed_clocks: &BTreeMap::new(),
+            proven_clock: &Default::default(),
+            witnessed_clocks: &WITNESSED_CLOCKS,
             is_disk_full: false,
             max_commit_mib: u32::MAX,
             max_freeing_commit_mib: u32::MAX,

@@ -299,3 +299,64 @@ fn old_disk_is_detected_although_one_of_its_groups_could_not_recover() -> TestRe
     assert_eq!(get_state(&cell, 0), Some(ReplicaState::Recovering));
     Ok(())
 }
+
+/// Nodes 3 and 4 return to snapshots without the second write, and all compute nodes are empty.
+/// Returns the stop of zone a, which alone has that write.
+fn start_with_two_old_disks(cell: &mut Cell, reboots: bool) -> Result<Fault, Violation> {
+    let outage = stop_nodes(cell, &[5, 6, 7, 8], Crash::Kill);
+    take_backups(cell, &[3, 4]);
+    assert_eq!(write_page(cell)?, 2);
+    let late_start = stop_nodes(cell, &[0, 1, 2, OWNER.0], Crash::Kill);
+    let stop =
+        stop_nodes(cell, &[3, 4, 10, 11], if reboots { Crash::PowerLoss } else { Crash::Kill });
+    cell.restart_nodes(&list_nodes(&[3, 4]), Crash::Rollback);
+    cell.restart_nodes(&list_nodes(&COMPUTE_NODES), Crash::EmptyDisk);
+    cell.run_for(SECOND / 10)?;
+    [outage, stop].iter().for_each(|fault| cell.end_fault(fault));
+    cell.run_for(20 * SECOND)?;
+    Ok(late_start)
+}
+
+#[test]
+fn old_disks_wait_for_the_absent_zone_without_the_evidence_of_compute_nodes() -> TestResult {
+    for reboots in [false, true] {
+        let mut cell = start_cell()?;
+        let late_start = start_with_two_old_disks(&mut cell, reboots)?;
+        assert_eq!(cell.list_owners(GROUP), [], "reboots={reboots}");
+        cell.end_fault(&late_start);
+        assert_eq!(read_write_count(&mut cell)?, 2);
+    }
+    Ok(())
+}
+
+#[test]
+fn cold_start_without_a_zone_needs_an_operator_only_if_all_evidence_is_missing() -> TestResult {
+    for (has_flush_proofs, has_counters) in [(true, false), (false, true), (false, false)] {
+        let mut cell = start_cell()?;
+        cell.run_for(2 * SECOND)?;
+        let crash = if has_flush_proofs { Crash::Kill } else { Crash::PowerLoss };
+        stop_nodes(&mut cell, &[0, 1, 2, OWNER.0], crash);
+        let stop = stop_nodes(&mut cell, &[3, 4, 5, 6, 7, 8, 10, 11], crash);
+        if !has_counters {
+            cell.restart_nodes(&list_nodes(&COMPUTE_NODES), Crash::EmptyDisk);
+        }
+        cell.run_for(SECOND / 10)?;
+        cell.end_fault(&stop);
+        if !has_flush_proofs && !has_counters {
+            cell.run_for(20 * SECOND)?;
+            assert_eq!(get_map_state(&cell, 3), Some(ReplicaState::Recovering));
+            // The groups begin their recoveries after the map has finished its own.
+            for _ in 0..5 {
+                cell.accept_disks();
+                cell.run_for(2 * SECOND)?;
+            }
+        }
+        let write_count = read_write_count(&mut cell).ok();
+        assert_eq!(
+            write_count,
+            Some(1),
+            "has_flush_proofs={has_flush_proofs}, has_counters={has_counters}"
+        );
+    }
+    Ok(())
+}

@@ -5,9 +5,10 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use celldb_archive::Timestamp;
-use celldb_config::ArchiveLocation;
+use celldb_config::{ArchiveLocation, NodeConfig};
 use celldb_protocol::map::Role;
 
 use super::mock_s3::{MockS3, Verdict};
@@ -16,6 +17,8 @@ use super::{
     rebuild_region, restore, wait_until_archived,
 };
 use crate::harness::{TestRegion, connect, list_files, read_value, wait_until, write_value};
+use crate::rollbacks::{wait_for_alert, wait_for_failed_status, wait_for_refusal};
+use crate::snapshots::{remove_flush_proofs, restore_snapshots, select_nodes, take_snapshots};
 
 /// The log nodes of a cell in which `shop` has 302 entries, and a location with two histories in
 /// format 1. In the cell's own, `shop` has 1 entry at `FIRST_ENTRY_TIME` and 301 at the end. In that
@@ -114,16 +117,19 @@ async fn restores_history_of_format_1_only_after_adoption_by_name() {
     .await;
 }
 
-/// Restarts every process, and runs `script` on each log node's `data_dir` while all are down.
-async fn restart_region(region: &TestRegion, script: &str) {
+/// Restarts every process, and passes the cell's nodes to `edit_directories` while all are down.
+async fn restart_region(region: &TestRegion, edit_directories: impl FnOnce(&[&NodeConfig])) {
     let list_names = || region.get_config().list_processes().map(|process| process.name);
     list_names().for_each(|name| region.region.kill_node(name).unwrap());
-    for node in list_log_nodes(region) {
-        let status = Command::new("sh").args(["-c", script]).arg(&node.data_dir).status();
-        assert!(status.unwrap().success());
-    }
+    edit_directories(&select_nodes(region, |_| true));
     list_names().for_each(|name| region.region.start_node(name).unwrap());
     region.region.wait_until_serving().await.unwrap();
+}
+
+/// Leaves the archive as the only evidence of the rollback.
+fn roll_back_machines(nodes: &[&NodeConfig]) {
+    restore_snapshots(nodes);
+    remove_flush_proofs(nodes);
 }
 
 #[tokio::test]
@@ -133,7 +139,7 @@ async fn treats_cell_on_old_snapshots_as_new_incarnation() {
     wait_until_archived(&region, 5).await;
     let url = region.run("db url shop").await.unwrap();
     let early_option = format!("--time {}", Timestamp::now());
-    restart_region(&region, r#"cp -a "$0" "$0.snapshot""#).await;
+    restart_region(&region, take_snapshots).await;
     add_entries(&connect(url.trim_end()).await.unwrap(), 50).await;
     write_value(&region.create_database("lost").await, 7).await;
     wait_until_archived(&region, 55).await;
@@ -144,7 +150,10 @@ async fn treats_cell_on_old_snapshots_as_new_incarnation() {
     };
     wait_until("the database is archived", async || restore_value("lost").await == Ok(7)).await;
 
-    restart_region(&region, r#"rm -r "$0" && mv "$0.snapshot" "$0""#).await;
+    restart_region(&region, roll_back_machines).await;
+    wait_for_refusal(url.trim_end()).await;
+    region.run("accept-state --cell cell1").await.unwrap();
+    region.region.wait_until_serving().await.unwrap();
     write_value(&region.create_database("later").await, 3).await;
     add_entries(&connect(url.trim_end()).await.unwrap(), 1).await;
     wait_until("every log node refuses", async || read_metric(&region, "usable").await == [0.0; 9])
@@ -183,12 +192,12 @@ async fn notices_old_snapshots_whose_log_has_passed_head_during_outage() {
     add_entries(&create_source(&region).await, 5).await;
     wait_until_archived(&region, 5).await;
     let url = region.run("db url shop").await.unwrap();
-    restart_region(&region, r#"cp -a "$0" "$0.snapshot""#).await;
+    restart_region(&region, take_snapshots).await;
     add_entries(&connect(url.trim_end()).await.unwrap(), 50).await;
     wait_until_archived(&region, 55).await;
 
     store.set_rule(|_| Verdict::Deny);
-    restart_region(&region, r#"rm -r "$0" && mv "$0.snapshot" "$0""#).await;
+    restart_region(&region, roll_back_machines).await;
     // These commits pass the head, and the takeovers pass its epoch.
     for _ in 0..4 {
         let client = connect(url.trim_end()).await.unwrap();
@@ -199,10 +208,21 @@ async fn notices_old_snapshots_whose_log_has_passed_head_during_outage() {
         owners().for_each(|node| region.restart_node(&node.name));
         region.region.wait_until_serving().await.unwrap();
     }
+    // A cold start ends 10 s after the first takeover.
+    tokio::time::sleep(Duration::from_secs(12)).await;
     store.set_rule(|_| Verdict::Serve);
     wait_until("the cell has left its history", async || {
         let result = region.run("db list --archived").await;
         result.is_err_and(|error| error.contains("earlier incarnation"))
     })
     .await;
+
+    wait_for_failed_status(&region, "accept-state --cell cell1").await;
+    wait_for_alert(&region, "celldb_cell_rolled_back").await;
+    let client = connect(url.trim_end()).await.unwrap();
+    add_entries(&client, 1).await;
+    region.run("accept-state --cell cell1").await.unwrap();
+    add_entries(&client, 1).await;
+    region.run("status --wait 50").await.unwrap();
+    wait_until_archived(&region, 27).await;
 }

@@ -13,6 +13,7 @@ use super::{
     wait_until_cell_is_current, wait_until_current,
 };
 use crate::harness::{TestRegion, connect, read_value, wait_until, write_value};
+use crate::snapshots::{kill_nodes, remove_directories, start_nodes};
 
 async fn restore_value(region: &TestRegion, options: &str) -> Result<i32, String> {
     let url = region.run(format!("db restore shop copy {options}").trim_end()).await?;
@@ -28,6 +29,8 @@ async fn create_archived_database(region: &TestRegion, value: i32) {
 
 async fn adopt_only_history(region: &TestRegion, cell: &str) {
     let history = region.run(&format!("archive list --cell {cell}")).await.unwrap();
+    // Beside a history without data, the new cell starts its own, which is listed first until it has a head.
+    let history = history.lines().find(|line| line.contains(" end=")).unwrap();
     region.run(&format!("archive adopt --cell {cell} {}", &history[..16])).await.unwrap();
 }
 
@@ -550,4 +553,48 @@ async fn refuses_name_that_was_reused_before_deletion_reached_log() {
     let (_, hint) = error.split_once("; ").unwrap();
     let hint = hint.strip_suffix(" selects the earlier one\n").unwrap();
     assert_eq!(restore_value(&region, hint).await, Ok(1));
+}
+
+#[tokio::test]
+async fn refuses_name_whose_successor_may_be_in_unadopted_history() {
+    let region = TestRegion::start_with(1, enable_archive).await;
+    create_archived_database(&region, 1).await;
+    let history = region.run("archive list --cell cell1").await.unwrap();
+    let rebuild_with_first_history = async || {
+        rebuild_region(&region).await;
+        region.run(&format!("archive adopt --cell cell1 {}", &history[..16])).await.unwrap();
+        wait_until_current(&region).await;
+    };
+    rebuild_with_first_history().await;
+    create_archived_database(&region, 2).await;
+    rebuild_with_first_history().await;
+
+    assert!(region.run("db list --archived").await.unwrap_err().ends_with(": shop\n"));
+    let error = restore_value(&region, "").await.unwrap_err();
+    assert_eq!(restore_value(&region, "--source-cell cell1").await, Err(error.clone()));
+    let (_, hint) = error.split_once("; ").unwrap();
+    let time_option = hint.strip_suffix(" selects the earlier one\n").unwrap();
+    assert_eq!(restore_value(&region, time_option).await, Ok(1));
+    let command = error.split('`').nth(1).unwrap();
+    region.run(command.strip_prefix("celldb ").unwrap()).await.unwrap();
+    assert_eq!(restore_value(&region, "--allow-stale").await, Ok(2));
+}
+
+#[tokio::test]
+async fn refuses_name_whose_successor_was_in_rebuilt_cell_without_archive() {
+    let region = TestRegion::start_with(2, enable_archive).await;
+    write_value(&region.create_database("--cell cell1 shop").await, 1).await;
+    wait_until_cell_is_current(&region.get_config().cells[0]).await;
+    region.run("db delete shop").await.unwrap();
+    write_value(&region.create_database("--cell cell2 shop").await, 2).await;
+    let nodes = Vec::from_iter(&region.get_config().cells[1].nodes);
+    kill_nodes(&region, &nodes);
+    remove_directories(&nodes);
+    start_nodes(&region, &nodes);
+    region.restart_node("control");
+    region.region.wait_until_serving().await.unwrap();
+
+    let error = restore_value(&region, "").await.unwrap_err();
+    assert!(error.contains("cell2 has no archive"), "{error}");
+    assert_eq!(restore_value(&region, "--source-cell cell1").await, Ok(1));
 }

@@ -13,6 +13,7 @@ mod placement;
 mod rebalancer;
 mod repair;
 mod repair_planner;
+mod start_check;
 
 use std::sync::Arc;
 
@@ -64,7 +65,8 @@ impl MapService {
         environment: &mut Environment,
     ) {
         match message {
-            MapMessage::GetMap { known_version } => {
+            MapMessage::GetVerifiedMap { .. } if !self.is_map_verified() => {}
+            MapMessage::GetMap { known_version } | MapMessage::GetVerifiedMap { known_version } => {
                 if let Some(map) = self.map.as_ref().filter(|map| map.version > known_version) {
                     environment.outbox.send_map(sender, MapMessage::Map(map.clone()));
                 }
@@ -91,8 +93,16 @@ impl MapService {
                     outbox.send_map(owner, MapMessage::Change { request_id, change });
                 }
             }
-            MapMessage::GetStatus | MapMessage::Status(_) | MapMessage::Archived(_) => {}
+            MapMessage::GetStatus
+            | MapMessage::Status(_)
+            | MapMessage::Archived(_)
+            | MapMessage::AcceptDisks => {}
         }
+    }
+
+    fn is_map_verified(&self) -> bool {
+        let start_check = &self.map_owner.start_check;
+        self.map.as_ref().is_some_and(|map| start_check.is_verified(map, self.get_health()))
     }
 
     pub fn handle_log_heartbeat(

@@ -15,6 +15,7 @@ use super::membership::MapMembership;
 use super::pages::MapPages;
 use super::repair::RepairWriters;
 use super::repair_planner::RepairPlanner;
+use super::start_check::StartCheck;
 use crate::log_server::LogServerError;
 use crate::log_server::environment::{Environment, LogServerOptions};
 use crate::log_server::page_feed::{GroupFeed, PageFeed};
@@ -31,6 +32,7 @@ const PAGE_TIMEOUT_TICKS: Tick = 3 * TICKS_PER_SECOND;
 pub struct MapOwner {
     /// Its map has the configured nodes and the map group only.
     pub owner: Owner,
+    pub start_check: StartCheck,
     initial_map: Arc<CellMap>,
     /// Present once this node serves the map group and has read the map from its own pages.
     editor: Option<MapEditor>,
@@ -45,6 +47,7 @@ impl MapOwner {
     pub fn new(options: &LogServerOptions, initial_map: Arc<CellMap>) -> Self {
         Self {
             owner: Owner::new(options.node, options.boot, options.failure_timeout, Arc::default()),
+            start_check: StartCheck::default(),
             initial_map,
             editor: None,
             awaited_marker: None,
@@ -113,7 +116,13 @@ impl MapOwner {
                 }
                 ChangeOutcome::Rejected(MapChangeError::GroupBusy(group))
             }
-            (Some(editor), _) => return editor.handle_request(client, request_id, change),
+            (Some(editor), _) => {
+                let (map, health) = (editor.get_uncommitted_map(), self.owner.get_health());
+                if let Some(record) = self.start_check.check_change(change, map, health) {
+                    editor.apply_change(&record);
+                }
+                return editor.handle_request(client, request_id, change);
+            }
             (None, _) => ChangeOutcome::NotOwner { owner: self.find_owner() },
         };
         outbox.send_map(client, MapMessage::ChangeReply { request_id, outcome });
@@ -174,6 +183,7 @@ impl MapOwner {
         }
         let Some(map) = map else { return };
         let Environment { now, outbox, .. } = environment;
+        self.start_check.tick(map, self.owner.get_health());
         self.repairs.drive_writers(map, self.editor.as_mut(), outbox);
         if now.is_multiple_of(HEARTBEAT_TICKS) {
             let connectivity = Connectivity::collect(map, &self.owner, witness);
@@ -184,6 +194,12 @@ impl MapOwner {
             if let Some(editor) = &mut self.editor {
                 // A former owner of the map would make a group hold for a change that it cannot commit.
                 self.planner.send_announcements(outbox);
+                let next_map = editor.get_uncommitted_map();
+                if let Some(record) =
+                    self.start_check.check_heartbeats(next_map, connectivity.health)
+                {
+                    editor.apply_change(&record);
+                }
                 if let Some(change) = plan_group_starts(map, connectivity.health) {
                     editor.apply_change(&change);
                 }

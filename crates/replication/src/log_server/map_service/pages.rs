@@ -4,7 +4,9 @@
 use bytes::Bytes;
 use celldb_protocol::commit::CommitEncoder;
 use celldb_protocol::encoding::{decode, encode_into};
-use celldb_protocol::legacy_map::{decode_format_1, decode_format_2, decode_format_3};
+use celldb_protocol::legacy_map::{
+    decode_format_1, decode_format_2, decode_format_3, decode_format_4,
+};
 use celldb_protocol::map::MAP_FORMAT_VERSION;
 use celldb_protocol::page::{PAGE_CONTENT_SIZE, stamp_page};
 use celldb_protocol::{CellMap, DatabaseId, Lsn, PAGE_SIZE, Page};
@@ -26,6 +28,7 @@ impl MapPages {
         match content.split_first() {
             None => Ok(None),
             Some((&MAP_FORMAT_VERSION, encoded_map)) => Ok(Some(decode(encoded_map)?)),
+            Some((4, encoded_map)) => Ok(Some(decode_format_4(encoded_map)?)),
             Some((3, encoded_map)) => Ok(Some(decode_format_3(encoded_map)?)),
             Some((2, encoded_map)) => Ok(Some(decode_format_2(encoded_map)?)),
             Some((1, encoded_map)) => Ok(Some(decode_format_1(encoded_map)?)),

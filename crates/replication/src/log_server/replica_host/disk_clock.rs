@@ -16,6 +16,9 @@ pub(super) const DISK_CLOCK_KEY: GroupId = GroupId(u16::MAX);
 /// The counter stands still for this many heartbeats of a recovery, within which most end. It would
 /// otherwise list all groups of the node as stopped in the messages of every cold start.
 const MAX_DEFERRED_ADVANCE_COUNT: u32 = 10;
+/// For how many heartbeats a node reports that it was rolled back. Old disks that a cell has replaced
+/// one after another must not add up.
+const ROLLBACK_REPORT_COUNT: u32 = 100;
 
 /// The variant index is the format version.
 #[derive(Serialize, Deserialize)]
@@ -30,6 +33,9 @@ pub struct DiskClockStore {
     clocks: DiskClocks,
     /// What each compute node has last reported. It is not stored.
     pub witnessed_clocks: BTreeMap<NodeId, DiskClocks>,
+    /// This node's counter according to the flush proofs of its earlier processes. It is not stored.
+    pub proven_clock: DiskClock,
+    remaining_report_count: u32,
     /// This node's counter as far as it is durable. Only that may be published.
     durable_clock: DiskClock,
     written_clock: DiskClock,
@@ -53,6 +59,8 @@ impl DiskClockStore {
             written_clock: clocks.get_clock(node).clone(),
             clocks,
             witnessed_clocks: BTreeMap::new(),
+            proven_clock: DiskClock::default(),
+            remaining_report_count: 0,
             written_at: store.get_write_position(),
             has_unwritten_changes: false,
             deferred_advance_count: 0,
@@ -65,6 +73,19 @@ impl DiskClockStore {
 
     pub fn get_durable_clock(&self) -> &DiskClock {
         &self.durable_clock
+    }
+
+    /// Returns the highest counter that this process or an earlier one has published.
+    pub fn compute_published_clock(&self) -> DiskClock {
+        let mut clock = self.durable_clock.clone();
+        clock.merge(&self.proven_clock);
+        clock
+    }
+
+    /// Returns whether the node has lately voted with a counter below one that it had published.
+    /// A recovery merges the peers' copies first, so the peers have forgotten that counter too.
+    pub fn is_rolled_back(&self) -> bool {
+        self.remaining_report_count > 0
     }
 
     /// Returns the clocks that a message may carry without waiting for a flush.
@@ -103,7 +124,7 @@ impl DiskClockStore {
     /// Stores the clocks if they changed. If `is_voting` and the log was written, this node's counter
     /// advances, except in `recovering_groups`: an old disk must not catch up with its peers' copies
     /// by idling, and an empty one must not outdate the disk that it stands in for. It also advances
-    /// to a higher value that a compute node reports.
+    /// to a higher value that a compute node or the flush proof has.
     pub fn advance(
         &mut self,
         is_voting: bool,
@@ -119,7 +140,14 @@ impl DiskClockStore {
         }
         let witnessed_values =
             self.witnessed_clocks.values().map(|clocks| clocks.get_clock(self.node).get_value());
-        let witnessed_value = witnessed_values.max().unwrap_or(0);
+        let witnessed_value =
+            witnessed_values.max().unwrap_or(0).max(self.proven_clock.get_value());
+        // The last heartbeat before a crash may have reached no log node.
+        let is_behind = witnessed_value > self.clocks.get_clock(self.node).get_value() + 1;
+        self.remaining_report_count = match is_voting && is_behind {
+            true => ROLLBACK_REPORT_COUNT,
+            false => self.remaining_report_count.saturating_sub(1),
+        };
         let is_due = store.get_write_position() > self.written_at
             || witnessed_value > self.clocks.get_clock(self.node).get_value();
         if !recovering_groups.is_empty() && self.deferred_advance_count < MAX_DEFERRED_ADVANCE_COUNT

@@ -2,8 +2,9 @@
 //!
 //! Each flush stores a number. Before any reply that waits for the flush leaves, the node copies that
 //! number to memory that outlives the process, but is in no snapshot of the disk. A disk that has
-//! reached the number holds everything that the process acknowledged.
+//! reached the number holds everything that the process acknowledged, and one that is behind it was rolled back.
 
+use celldb_protocol::disk_clock::DiskClock;
 use celldb_protocol::encoding::DecodeError;
 use celldb_protocol::log::Incarnation;
 use celldb_protocol::{BootId, GroupId};
@@ -28,6 +29,10 @@ pub struct FlushProof {
     pub(super) flush: FlushId,
     /// The replicas whose state at that flush has all their votes, with the incarnation of those.
     pub(super) voters: Vec<(GroupId, Incarnation)>,
+    /// The last flush that the process found at its start, if it has voted since.
+    pub(super) superseded_flush: Option<FlushId>,
+    /// Unlike `flush`, it also orders the states of different processes.
+    pub(super) clock: DiskClock,
 }
 
 #[derive(Debug)]
@@ -64,6 +69,19 @@ impl FlushCounter {
         }
         self.current.sequence += 1;
         store.put_metadata(FLUSH_ID_KEY, encode_metadata(&self.current));
+    }
+
+    pub fn get_loaded_id(&self) -> Option<FlushId> {
+        self.loaded
+    }
+
+    /// Returns whether the disk ends at a flush that `proof` shows to be an earlier one.
+    pub fn is_behind(&self, proof: &FlushProof) -> bool {
+        let Some(FlushId { boot, sequence }) = self.loaded else { return false };
+        (boot == proof.flush.boot && sequence < proof.flush.sequence)
+            || proof
+                .superseded_flush
+                .is_some_and(|flush| boot == flush.boot && sequence <= flush.sequence)
     }
 
     /// Returns whether the disk has `flush`, that of the newest proof. Call it before the first flush.

@@ -88,6 +88,7 @@ impl HostedReplica {
             log: &mut disk.store,
             outbox: &mut environment.outbox,
             disk_clocks: disk.clock.get_clocks(),
+            proven_clock: &disk.clock.proven_clock,
             witnessed_clocks: &disk.clock.witnessed_clocks,
         };
         action(&mut self.replica, &mut context);

@@ -113,7 +113,31 @@ impl ReplicaHost {
             .list_replicas()
             .filter(|hosted| hosted.replica.is_durable(durable_position)))
         .filter_map(|hosted| Some((hosted.group, hosted.replica.find_intact_incarnation()?)));
-        FlushProof { flush: self.disk.flush_counter.get_current_id(), voters: voters.collect() }
+        FlushProof {
+            flush: self.disk.flush_counter.get_current_id(),
+            superseded_flush: (self.disk.flush_counter.get_loaded_id())
+                .filter(|_| self.list_replicas().any(HostedReplica::is_voting)),
+            voters: voters.collect(),
+            clock: self.disk.clock.compute_published_clock(),
+        }
+    }
+
+    /// Keeps what `proof` knows of later states than the disk of `node` has.
+    pub fn witness_flush_proof(&mut self, node: NodeId, proof: &FlushProof) {
+        let mut clock = proof.clock.clone();
+        if self.disk.flush_counter.is_behind(proof) {
+            // The counter may not have advanced since the lost flushes. A difference of 1 is no rollback.
+            clock.raise_value(self.disk.clock.get_clocks().get_clock(node).get_value() + 2);
+        }
+        self.disk.clock.proven_clock = clock;
+    }
+
+    pub fn accept_disks(&mut self) {
+        self.replicas.values_mut().for_each(|hosted| hosted.replica.accept_disks());
+    }
+
+    pub fn has_recovered(&self) -> bool {
+        self.has_adopted_map && !self.list_replicas().any(HostedReplica::is_recovering)
     }
 
     pub fn accept_flush_proof(&mut self, proof: &FlushProof) {
