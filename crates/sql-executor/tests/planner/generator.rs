@@ -379,6 +379,7 @@ impl Generator {
                     "@.s < 'abc'",
                     "@.n > 7",
                     "@.n = 5",
+                    "@.b + $2::int = 3",
                     "@.s LIKE repeat('a', $1::int) || '%'",
                 ];
                 self.choose(&tests).replace('@', &self.choose(&scope.tables))

@@ -19,6 +19,7 @@ use celldb_transaction::{KeyRange, Row};
 const SCHEMA: &str = "
     CREATE TABLE jobs (id int PRIMARY KEY, queue int NOT NULL, state int);
     CREATE INDEX by_queue ON jobs (queue);
+    CREATE INDEX by_shard ON jobs ((id % 1000));
     CREATE INDEX waiting ON jobs (id) WHERE state = 1";
 
 pub fn bind_statement(session: &mut TestSession, text: &str) -> (Arc<Catalog>, Statement) {
@@ -160,6 +161,17 @@ fn uses_a_partial_index_only_for_parameters_that_imply_its_predicate() {
         assert_eq!(
             statement.get_plan(&Tenant::new(100_000), state).plan.contains("waiting"),
             state == 1
+        );
+    }
+}
+
+#[test]
+fn uses_an_expression_index_only_for_parameters_that_equal_its_constants() {
+    let statement = CachedStatement::new("SELECT * FROM jobs WHERE id % $1 = 7");
+    for divisor in [999, 1000, 10, 1000] {
+        assert_eq!(
+            statement.get_plan(&Tenant::new(100_000), divisor).plan.contains("by_shard"),
+            divisor == 1000
         );
     }
 }

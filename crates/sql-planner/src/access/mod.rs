@@ -1,5 +1,6 @@
 //! Access paths: the ways to read the rows of one table that pass some conditions.
 
+mod expression_keys;
 mod implication;
 mod index_shape;
 mod index_union;
@@ -51,7 +52,8 @@ impl Planner<'_> {
         let table = self.request.catalog.get_table(scan.table_id)?;
         let shapes = self.get_index_shapes(table, scan)?;
         let scan_planner = ScanPlanner { planner: self, table, scan, shapes: &shapes };
-        let conditions = Vec::from_iter(conditions);
+        let conditions = expression_keys::substitute_keys(conditions, &shapes, self);
+        let conditions = Vec::from_iter(conditions.iter());
         let mut paths = scan_planner.plan_single_scans(&conditions, goal)?;
         for index in 0..conditions.len() {
             if let Some(path) = scan_planner.plan_alternatives(
