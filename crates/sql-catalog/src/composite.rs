@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Column, Object, Oid, TypeDescriptor, get_row_type_owner};
+use super::{Catalog, Column, Object, ObjectKey, Oid, TypeDescriptor, get_row_type_owner};
 
 /// As for a table, the OID of the type follows `id`. The OID of its array type follows that.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,7 +18,7 @@ impl Composite {
 
 impl Catalog {
     pub fn get_composites(&self) -> impl Iterator<Item = &Composite> {
-        self.get_objects().filter_map(Object::as_composite)
+        self.find_objects(ObjectKey::Composite).filter_map(Object::as_composite)
     }
 
     pub fn find_composite(&self, descriptor: TypeDescriptor) -> Option<&Composite> {

@@ -4,7 +4,7 @@ use celldb_sql_parser::ast::TypeName;
 use celldb_sql_types::{SqlResult, Type};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Check, Column, Object, Oid, StoredExpr, Table, TypeDescriptor};
+use super::{Catalog, Check, Column, Object, ObjectKey, Oid, StoredExpr, Table, TypeDescriptor};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Domain {
@@ -47,7 +47,7 @@ impl Domain {
 
 impl Catalog {
     pub fn get_domains(&self) -> impl Iterator<Item = &Domain> {
-        self.get_objects().filter_map(Object::as_domain)
+        self.find_objects(ObjectKey::Domain).filter_map(Object::as_domain)
     }
 
     pub fn find_domain(&self, type_name: &TypeName) -> Option<&Domain> {

@@ -14,9 +14,8 @@ pub(crate) enum ObjectKey {
     Member(Oid),
     /// The table of a trigger, or the one that a foreign key refers to.
     Table(Oid),
-    Enum,
-    Extension,
-}
+    /// The other keys stand for the kinds of which most catalogs have few objects.
+Composite, Domain, Enum, Extension, Function, Schema, Trigger }
 
 impl ObjectKey {
     fn from_name(name: &str) -> Self {
@@ -52,11 +51,12 @@ fn list_keys(object: &Object) -> Vec<ObjectKey> {
                 table.foreign_keys.iter().map(|key| ObjectKey::Table(key.referenced_table_id)),
             );
         }
-        Object::Domain(domain) => {
-            keys.extend(domain.checks.iter().map(|check| ObjectKey::Member(check.id)))
+        Object::Domain(domain) => { keys.push(ObjectKey::Domain); keys.extend(domain.checks.iter().map(|check| ObjectKey::Member(check.id)))
         }
-        Object::Function(function) => keys.push(ObjectKey::from_name(&function.name)),
-        Object::Trigger(trigger) => keys.push(ObjectKey::Table(trigger.table_id)),
+        Object::Function(function) => keys.extend([ObjectKey::Function, ObjectKey::from_name(&function.name)]),
+        Object::Trigger(trigger) => keys.extend([ObjectKey::Trigger, ObjectKey::Table(trigger.table_id)]),
+Object::Composite(_) => keys.push(ObjectKey::Composite),
+Object::Schema(_) => keys.push(ObjectKey::Schema),
         Object::Enum(_) => keys.push(ObjectKey::Enum),
         Object::Extension(_) => keys.push(ObjectKey::Extension),
         _ => {}

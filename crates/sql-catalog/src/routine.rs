@@ -218,11 +218,11 @@ impl From<StoredBody> for (Language, String) {
 
 impl Catalog {
     pub fn get_functions(&self) -> impl Iterator<Item = &Function> {
-        self.get_objects().filter_map(Object::as_function)
+        self.find_objects(ObjectKey::Function).filter_map(Object::as_function)
     }
 
     pub fn get_triggers(&self) -> impl Iterator<Item = &Trigger> {
-        self.get_objects().filter_map(Object::as_trigger)
+        self.find_objects(ObjectKey::Trigger).filter_map(Object::as_trigger)
     }
 
     pub fn get_extensions(&self) -> impl Iterator<Item = &Extension> {

@@ -7,7 +7,7 @@ use celldb_sql_parser::ast::QualifiedName;
 use celldb_sql_types::{SqlResult, sql_error};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Function, Object, Oid, Relation};
+use super::{Catalog, Function, Object, ObjectKey, Oid, Relation};
 use crate::search_path::SearchPath;
 
 pub const PUBLIC_SCHEMA: &str = "public";
@@ -84,7 +84,7 @@ impl Catalog {
     }
 
     pub fn get_schemas(&self) -> impl Iterator<Item = &Schema> {
-        self.get_objects().filter_map(Object::as_schema)
+        self.find_objects(ObjectKey::Schema).filter_map(Object::as_schema)
     }
 
     pub fn find_schema(&self, name: &str) -> Option<&Schema> {

@@ -4,7 +4,7 @@
 //! first DDL statement creates the table, so an empty database has no pages. A statement rewrites
 //! the header and the objects that it changed.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use celldb_sql_parser::ast::IndexOptions;
@@ -131,20 +131,21 @@ impl CatalogCache {
             return Ok(catalog);
         }
         let catalog = self.catalogs.find_or_create(hash, || {
-            let mut catalog = Catalog { hash, next_id, ..Catalog::default() };
+            let mut entries = BTreeMap::new();
             for (id, bytes) in
                 reader.read_catalog_rows()?.into_iter().filter(|row| row.0 != HEADER_ID)
             {
                 count_steps(bytes.len() / BYTES_PER_STEP)?;
                 let hash = compute_hash(&bytes);
-                catalog.put_entry(self.entries.find_or_create(hash, || {
+                entries.insert(id, self.entries.find_or_create(hash, || {
                     Ok(Entry {
                         object: decode_object(&bytes, id)?,
                         fingerprint: Some((hash, bytes.len())),
                     })
                 })?);
             }
-            if version < FIRST_BOUND_FORMAT_VERSION {
+            let mut catalog = Catalog { hash, next_id, ..self.assemble_catalog(entries)? };
+if version < FIRST_BOUND_FORMAT_VERSION {
                 catalog.upgrade(self.bind_definitions)?;
             }
             Ok(catalog)
@@ -152,8 +153,23 @@ impl CatalogCache {
         let mut recent_catalogs = lock_cache(&self.recent_catalogs);
         recent_catalogs.push_front(Arc::clone(&catalog));
         recent_catalogs.truncate(RECENT_CATALOG_COUNT);
-        Ok(catalog)
-    }
+        Ok(catalog) }
+
+/// Returns a catalog of `entries`. It starts from a recent one that has most of them, so that
+/// a DDL statement indexes only the objects that it has changed.
+fn assemble_catalog(&self, entries: BTreeMap<Oid, Arc<Entry>>) -> SqlResult<Catalog> {
+let recent_catalogs = lock_cache(&self.recent_catalogs).clone();
+let is_similar = |catalog: &&Arc<Catalog>| list_missing_entries(&catalog.objects, &entries).nth(catalog.objects.len() / 2).is_none();
+let mut catalog = recent_catalogs.iter().find(is_similar).map_or_else(Catalog::default, |similar| Catalog::clone(similar));
+for (&id, _) in list_missing_entries(&Arc::clone(&catalog.objects), &entries) { catalog.remove_entry(id); }
+for (_, entry) in list_missing_entries(&entries, &Arc::clone(&catalog.objects)) { count_steps(1)?; catalog.put_entry(Arc::clone(entry)); }
+Ok(catalog)
+}
+}
+
+/// Returns those of `entries` that `others` does not share.
+fn list_missing_entries<'a>(entries: &'a BTreeMap<Oid, Arc<Entry>>, others: &BTreeMap<Oid, Arc<Entry>>) -> impl Iterator<Item = (&'a Oid, &'a Arc<Entry>)> {
+entries.iter().filter(|(id, entry)| !others.get(id).is_some_and(|other| Arc::ptr_eq(other, entry)))
 }
 
 /// Also returns the format version.

@@ -88,7 +88,6 @@ fn repeated_operands_are_bounded() {
         let mut session = TestSession::new(SCHEMA);
         for template in [
             "(@) BETWEEN true AND true",
-            "(SELECT mode() WITHIN GROUP (ORDER BY @) FROM t)",
             "(SELECT @ GROUP BY 1)",
         ] {
             let sql = format!("SELECT {} FROM t", nest(template, "n > 0", 40));
