@@ -7,6 +7,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 
 use crate::read_set::TableReads;
+use crate::transaction::ChangedRows;
 use crate::write_set::get_row_size;
 use crate::{ColumnSet, RowChange, TableId, TableSchema, Version};
 
@@ -65,6 +66,8 @@ pub(crate) struct History {
     pub global_definition_version: Version,
     /// Increases with each `SKIP LOCKED` scan, and so orders these scans and uncommitted writes.
     pub claim_clock: u64,
+    /// Present during a concurrent index build.
+    pub changed_rows: Option<ChangedRows>,
 }
 
 impl History {

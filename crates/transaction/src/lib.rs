@@ -34,7 +34,7 @@ pub use cursor::Cursor;
 pub use key::{Key, KeyOrder, KeyRange};
 pub use locks::LockMode;
 pub use row_store::{
-    AccessPath, CommandKind, Increment, KeyConflict, LockOutcome, LockedRow, RowFilter,
+    AccessPath, CommandKind, Increment, KeyConflict, LockOutcome, LockedRow, NewIndex, RowFilter,
     RowLockRequest, RowStore, ScanColumn, ScanSpec, TableLock, WriteOutcome, create_restart_error,
     is_restart,
 };

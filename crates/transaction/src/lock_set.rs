@@ -224,6 +224,8 @@ impl LockSet {
 
 impl Drop for LockSet {
     fn drop(&mut self) {
+        // A concurrent index build may have taken this lock for the transaction.
+        self.release_lock(Lock { target: LockTarget::EarlierWriters, mode: Mode::SHARED });
         self.release_optional_locks();
         self.withdraw_queued_locks();
         self.release_later_locks(0);

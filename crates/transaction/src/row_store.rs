@@ -6,8 +6,8 @@ use std::sync::Arc;
 use celldb_sql_types::{Context, SqlError, SqlResult, SqlState, Value};
 
 use crate::{
-    ColumnSet, Command, Cursor, KeyRange, LockMode, RangeEstimate, Row, RowId, Savepoint,
-    SchemaChange, TableId, TableLockMode, TableSchema, WaitPolicy,
+    CarriedColumn, ColumnSet, Command, Cursor, KeyRange, LockMode, RangeEstimate, Row, RowId,
+    Savepoint, SchemaChange, TableId, TableLockMode, TableSchema, WaitPolicy,
 };
 
 /// One transaction, as its statements see it.
@@ -150,6 +150,20 @@ pub trait RowStore {
     /// rewritten by opening a cursor, dropping and creating the table, and inserting the rows.
     fn change_schema(&self, change: SchemaChange<'_>, context: &dyn Context) -> SqlResult<()>;
 
+    /// Locks the database, and converts the transaction's writes to their stored form. It must precede
+    /// the renaming of an enum label, because a buffered row has the label and a stored one the rank.
+    fn flush_all_writes(&self, context: &dyn Context) -> SqlResult<()>;
+
+    /// Creates `index` without stopping the writers of its table. `load_entries` must load the entries
+    /// of the rows that a new command sees. Either returns `false` if a unique key is taken. It must
+    /// follow [`begin_definition`](Self::begin_definition), in a transaction without writes.
+    fn build_index_concurrently(
+        &self,
+        index: NewIndex<'_>,
+        load_entries: &dyn Fn() -> SqlResult<bool>,
+        context: &dyn Context,
+    ) -> SqlResult<bool>;
+
     /// Adds the entry of an existing row to an index that [`SchemaChange::CreateIndex`] has created.
     /// It is fastest in the order of the keys. Returns `false` if a unique key is taken.
     fn load_index_entry(
@@ -181,6 +195,14 @@ pub enum CommandKind {
 pub struct TableLock {
     pub table_id: TableId,
     pub mode: TableLockMode,
+}
+
+/// The fields of [`SchemaChange::CreateIndex`].
+#[derive(Clone, Copy, Debug)]
+pub struct NewIndex<'a> {
+    pub table: &'a TableSchema,
+    pub index_number: usize,
+    pub carried_columns: &'a [CarriedColumn],
 }
 
 /// A tree of a table.

@@ -195,6 +195,13 @@ pub enum SchemaChange<'a> {
         index_number: usize,
         carried_columns: &'a [CarriedColumn],
     },
+    /// Undoes [`Draft::load_index_entry`], during a concurrent build.
+    UnloadIndexEntry {
+        table: &'a TableSchema,
+        index_number: usize,
+        row_id: RowId,
+        row: &'a [Value],
+    },
     DropIndex {
         table_id: TableId,
         index_id: u32,
@@ -210,6 +217,7 @@ impl SchemaChange<'_> {
             Self::CreateTable(table)
             | Self::AddColumn { table, .. }
             | Self::DropColumn { table, .. }
+            | Self::UnloadIndexEntry { table, .. }
             | Self::CreateIndex { table, .. } => table.id,
         }
     }

@@ -44,6 +44,9 @@ impl<P: PageSink> TreeWriter<P> {
             SchemaChange::CreateIndex { table, index_number, carried_columns } => {
                 self.create_index(table, index_number, carried_columns)
             }
+            SchemaChange::UnloadIndexEntry { table, index_number, row_id, row } => {
+                self.unload_index_entry(table, index_number, row_id, row, context)
+            }
             SchemaChange::DropIndex { table_id, index_id } => {
                 let layout = self.modify_layout(table_id)?;
                 let index = layout.indexes.remove(layout.get_index_number(index_id)?);

@@ -58,6 +58,29 @@ impl<P: PageSink> TreeWriter<P> {
         put_entry(&mut self.pages, root, key, &record).map(drop)
     }
 
+    pub(super) fn unload_index_entry(
+        &mut self,
+        table: &TableSchema,
+        index_number: usize,
+        row_id: RowId,
+        row: &[Value],
+        context: &dyn Context,
+    ) -> SqlResult<()> {
+        let layout = self.directory.get_table(table.id)?;
+        let codec = IndexCodec::new(table, layout, index_number)?;
+        let values = encode_slots(table, layout, row, context)?;
+        let (slots, mut computed_key) = (borrow_fields(&values), Key::new());
+        let (row, mut entry) = (RowImage { row_id, values: row, slots: &slots }, Fields::new());
+        codec.compute_entry(Some(row), &mut computed_key, &mut entry, context)?;
+        replace_entry(
+            &mut self.pages,
+            codec.layout.tree.root,
+            &codec.orders,
+            [&entry, &[]],
+            &mut self.record,
+        )
+    }
+
     /// Implements [`Draft::load_index_entry`](celldb_transaction::Draft::load_index_entry).
     pub fn load_index_entry(
         &mut self,

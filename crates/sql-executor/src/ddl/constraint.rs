@@ -102,7 +102,7 @@ impl SchemaEditor<'_> {
             options,
             comment: None,
         };
-        self.add_index(table_id, index)?;
+        self.add_index(table_id, index, false)?;
         self.set_primary_key_not_null(table_id)
     }
 

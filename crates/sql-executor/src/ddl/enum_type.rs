@@ -59,6 +59,7 @@ impl SchemaEditor<'_> {
             }
             AlterAction::RenameEnumLabel { label, new_label } => {
                 user_enum.definition.rename_label(label, new_label)?;
+                self.store.flush_all_writes(&self.create_environment())?;
             }
             AlterAction::Rename(new_name) => {
                 self.check_user_type_name(&self.catalog.qualify_name(user_enum.id, new_name))?;

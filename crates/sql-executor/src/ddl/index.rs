@@ -44,10 +44,15 @@ impl SchemaEditor<'_> {
             options: definition.options,
             comment: None,
         };
-        self.add_index(table_id, index)
+        self.add_index(table_id, index, definition.is_concurrent)
     }
 
-    pub(super) fn add_index(&mut self, table_id: Oid, index: Index) -> SqlResult<()> {
+    pub(super) fn add_index(
+        &mut self,
+        table_id: Oid,
+        index: Index,
+        is_concurrent: bool,
+    ) -> SqlResult<()> {
         let table = self.get_table(table_id)?;
         self.check_index(table, &index)?;
         if !index.is_built() {
@@ -59,7 +64,7 @@ impl SchemaEditor<'_> {
             table.indexes.push(index.clone());
             Ok(())
         })?;
-        self.create_stored_index(self.get_table(table_id)?, &index)
+        self.create_stored_index(self.get_table(table_id)?, &index, is_concurrent)
     }
 
     fn create_index_key(

@@ -3,27 +3,59 @@
 use celldb_sql_catalog::physical::list_carried_columns;
 use celldb_sql_catalog::{Index, Table};
 use celldb_sql_types::{SqlError, SqlResult, Type, Value, sql_error};
-use celldb_transaction::{IndexSchema, KeySource, SchemaChange};
+use celldb_transaction::{IndexSchema, KeySource, NewIndex, SchemaChange, TableSchema};
 
 use super::SchemaEditor;
 use crate::rows::{OrderKey, Sorter};
 
 impl SchemaEditor<'_> {
     /// Builds `index`, which `table` has. Returns 23505 if it is unique and the rows are not.
-    pub(super) fn create_stored_index(&self, table: &Table, index: &Index) -> SqlResult<()> {
+    pub(super) fn create_stored_index(
+        &self,
+        table: &Table,
+        index: &Index,
+        is_concurrent: bool,
+    ) -> SqlResult<()> {
         let schema = &*self.describe_table(table)?;
         let Some(index_number) = schema.indexes.iter().position(|stored| stored.id == index.id)
         else {
             return Ok(());
         };
         let carried_columns = &list_carried_columns(table, index);
-        self.change_schema(SchemaChange::CreateIndex {
-            table: schema,
-            index_number,
-            carried_columns,
-        })?;
+        let load_entries = || self.load_entries(table, index, schema, index_number);
+        let is_built = if is_concurrent {
+            let new_index = NewIndex { table: schema, index_number, carried_columns };
+            self.store.build_index_concurrently(
+                new_index,
+                &load_entries,
+                &self.create_environment(),
+            )?
+        } else {
+            self.change_schema(SchemaChange::CreateIndex {
+                table: schema,
+                index_number,
+                carried_columns,
+            })?;
+            load_entries()?
+        };
+        if !is_built {
+            let error =
+                sql_error!(UNIQUE_VIOLATION, "could not create unique index \"{}\"", index.name);
+            return Err(error.with_table(&table.name).with_constraint(&index.name));
+        }
+        Ok(())
+    }
 
-        let used_ids = table.get_index_column_ids(index);
+    /// Returns `false` if a unique key is taken.
+    fn load_entries(
+        &self,
+        table: &Table,
+        index: &Index,
+        schema: &TableSchema,
+        index_number: usize,
+    ) -> SqlResult<bool> {
+        let (used_ids, carried_columns) =
+            (table.get_index_column_ids(index), list_carried_columns(table, index));
         let is_read = |column_index: usize| {
             used_ids.contains(&table.columns[column_index].id)
                 || carried_columns.iter().any(|carried| carried.column_index == column_index)
@@ -70,15 +102,10 @@ impl SchemaEditor<'_> {
                 .zip(values)
                 .for_each(|(&column_index, value)| row[column_index].clone_from(value));
             if !self.store.load_index_entry(schema, index_number, *row_id, &row, &environment)? {
-                let error = sql_error!(
-                    UNIQUE_VIOLATION,
-                    "could not create unique index \"{}\"",
-                    index.name
-                );
-                return Err(error.with_table(&table.name).with_constraint(&index.name));
+                return Ok(false);
             }
         }
-        Ok(())
+        Ok(true)
     }
 }
 

@@ -20,6 +20,7 @@ use crate::environment::Environment;
 fn select_mode(definition: &Definition) -> TableLockMode {
     match definition {
         Definition::Comment { .. } => ShareUpdateExclusive,
+        Definition::CreateIndex(index) if index.is_concurrent => ShareUpdateExclusive,
         Definition::CreateIndex(_) => Share,
         Definition::CreateTrigger(_) => ShareRowExclusive,
         Definition::Alter { actions, .. } => {

@@ -146,6 +146,6 @@ impl SchemaEditor<'_> {
                 )));
             }
         }
-        table.indexes.iter().try_for_each(|index| self.create_stored_index(table, index))
+        table.indexes.iter().try_for_each(|index| self.create_stored_index(table, index, false))
     }
 }

@@ -181,7 +181,11 @@ impl Draft for TreeDraft {
 
     fn advance_to_head(&mut self) -> SqlResult<()> {
         for (&version, (changes, context)) in self.log.borrow().range(self.version + 1..) {
-            apply_changes(&mut self.writer, changes, context)?;
+            // A commit does not reach the indexes that the draft has added.
+            let mut writer =
+                TreeWriter::new(self.writer.get_pages().clone(), self.base.directory.clone());
+            apply_changes(&mut writer, changes, context)?;
+            self.writer = TreeWriter::new(writer.into_pages(), self.writer.get_directory().clone());
             self.version = version;
         }
         Ok(())

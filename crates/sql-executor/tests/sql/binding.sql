@@ -90,3 +90,8 @@ ROLLBACK TO rewritten;
 UPDATE parts SET size = 'x' WHERE code = 'c';
 COMMIT;
 TABLE parts ORDER BY 1;
+BEGIN;
+INSERT INTO items (id, owner, stage) VALUES (10, 1, 'held');
+ALTER TYPE stage RENAME VALUE 'held' TO 'paused';
+SELECT id, stage FROM items WHERE stage = 'paused' ORDER BY 1;
+COMMIT;

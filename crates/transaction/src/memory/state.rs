@@ -143,6 +143,10 @@ impl MemoryState {
                 *schema = Arc::new(table.clone());
                 trees.insert_mut(Some(table.indexes[index_number].id), Tree::new());
             }
+            SchemaChange::UnloadIndexEntry { table, index_number, row_id, .. } => {
+                let tree = self.modify_tree(table, AccessPath::Index(index_number))?;
+                *tree = tree.iter().filter(|entry| entry.get_row_id() != row_id).cloned().collect();
+            }
             SchemaChange::DropIndex { index_id, .. } => _ = trees.remove_mut(&Some(index_id)),
         }
         Ok(())

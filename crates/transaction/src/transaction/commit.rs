@@ -139,6 +139,12 @@ impl Transaction {
         let writer_reads = writer_reads.map(Rc::new);
         for writes in self.writes.borrow().list_tables() {
             let writes = writes.borrow();
+            if let Some(rows) = &mut history.changed_rows
+                && rows.table_id == writes.table.id
+            {
+                rows.versions
+                    .extend(writes.list_final_writes().iter().map(|write| (write.row_id, version)));
+            }
             match writer_reads.clone() {
                 Some(reads) => create_history_changes(&writes, version, reads)
                     .for_each(|change| history.add_change(change)),

@@ -117,6 +117,16 @@ impl Transaction {
         Ok(())
     }
 
+    pub(super) fn flush_tables(&self, context: &dyn Context) -> SqlResult<()> {
+        self.lock_global_objects()?;
+        self.apply_shared_increments(context)?;
+        let tables = self.writes.borrow().list_tables();
+        tables.iter().try_for_each(|writes| {
+            let table_id = writes.borrow().table.id;
+            self.change_table(table_id, context, |_| Ok(()))
+        })
+    }
+
     pub(super) fn change_trees(
         &self,
         change: SchemaChange,
@@ -129,6 +139,15 @@ impl Transaction {
         }
         // Whatever else the caller holds, the draft must have the last version of the table.
         self.lock_relation(TableLock { table_id, mode: TableLockMode::Share }, true)?;
+        self.redefine_table(change, context)
+    }
+
+    pub(super) fn redefine_table(
+        &self,
+        change: SchemaChange,
+        context: &dyn Context,
+    ) -> SqlResult<()> {
+        let table_id = change.get_table_id();
         let removes_rows =
             matches!(change, SchemaChange::DropTable(_) | SchemaChange::TruncateTable(_));
         *self.definition.changed_tables.borrow_mut().entry(table_id).or_default() |= removes_rows;

@@ -3,6 +3,7 @@
 mod commit;
 mod definition;
 mod increments;
+mod index_build;
 mod manager;
 mod pinning;
 mod row_locks;
@@ -28,6 +29,7 @@ use crate::write_set::{WriteNumber, WriteSet};
 use crate::{Draft, Storage, Version};
 use definition::DefinitionState;
 use increments::SharedIncrements;
+pub(crate) use index_build::ChangedRows;
 pub use manager::{Limits, TransactionManager};
 use pinning::PinningState;
 pub use savepoint::Savepoint;

@@ -8,8 +8,8 @@ use celldb_sql_types::{Context, SqlResult, Value};
 use super::Transaction;
 use crate::{
     AccessPath, Command, CommandKind, Cursor, Increment, KeyConflict, KeyRange, LockOutcome,
-    LockedRow, RangeEstimate, Row, RowFilter, RowId, RowLockRequest, RowStore, Savepoint, ScanSpec,
-    SchemaChange, TableId, TableLock, TableSchema, WriteOutcome,
+    LockedRow, NewIndex, RangeEstimate, Row, RowFilter, RowId, RowLockRequest, RowStore, Savepoint,
+    ScanSpec, SchemaChange, TableId, TableLock, TableSchema, WriteOutcome,
 };
 
 impl RowStore for Transaction {
@@ -165,6 +165,19 @@ impl RowStore for Transaction {
 
     fn change_schema(&self, change: SchemaChange<'_>, context: &dyn Context) -> SqlResult<()> {
         self.change_trees(change, context)
+    }
+
+    fn flush_all_writes(&self, context: &dyn Context) -> SqlResult<()> {
+        self.flush_tables(context)
+    }
+
+    fn build_index_concurrently(
+        &self,
+        index: NewIndex<'_>,
+        load_entries: &dyn Fn() -> SqlResult<bool>,
+        context: &dyn Context,
+    ) -> SqlResult<bool> {
+        self.build_index(index, load_entries, context)
     }
 
     fn load_index_entry(
