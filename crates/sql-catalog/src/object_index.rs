@@ -15,7 +15,14 @@ pub(crate) enum ObjectKey {
     /// The table of a trigger, or the one that a foreign key refers to.
     Table(Oid),
     /// The other keys stand for the kinds of which most catalogs have few objects.
-Composite, Domain, Enum, Extension, Function, Schema, Trigger }
+    Composite,
+    Domain,
+    Enum,
+    Extension,
+    Function,
+    Schema,
+    Trigger,
+}
 
 impl ObjectKey {
     fn from_name(name: &str) -> Self {
@@ -51,12 +58,18 @@ fn list_keys(object: &Object) -> Vec<ObjectKey> {
                 table.foreign_keys.iter().map(|key| ObjectKey::Table(key.referenced_table_id)),
             );
         }
-        Object::Domain(domain) => { keys.push(ObjectKey::Domain); keys.extend(domain.checks.iter().map(|check| ObjectKey::Member(check.id)))
+        Object::Domain(domain) => {
+            keys.push(ObjectKey::Domain);
+            keys.extend(domain.checks.iter().map(|check| ObjectKey::Member(check.id)))
         }
-        Object::Function(function) => keys.extend([ObjectKey::Function, ObjectKey::from_name(&function.name)]),
-        Object::Trigger(trigger) => keys.extend([ObjectKey::Trigger, ObjectKey::Table(trigger.table_id)]),
-Object::Composite(_) => keys.push(ObjectKey::Composite),
-Object::Schema(_) => keys.push(ObjectKey::Schema),
+        Object::Function(function) => {
+            keys.extend([ObjectKey::Function, ObjectKey::from_name(&function.name)])
+        }
+        Object::Trigger(trigger) => {
+            keys.extend([ObjectKey::Trigger, ObjectKey::Table(trigger.table_id)])
+        }
+        Object::Composite(_) => keys.push(ObjectKey::Composite),
+        Object::Schema(_) => keys.push(ObjectKey::Schema),
         Object::Enum(_) => keys.push(ObjectKey::Enum),
         Object::Extension(_) => keys.push(ObjectKey::Extension),
         _ => {}

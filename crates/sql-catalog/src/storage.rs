@@ -137,15 +137,18 @@ impl CatalogCache {
             {
                 count_steps(bytes.len() / BYTES_PER_STEP)?;
                 let hash = compute_hash(&bytes);
-                entries.insert(id, self.entries.find_or_create(hash, || {
-                    Ok(Entry {
-                        object: decode_object(&bytes, id)?,
-                        fingerprint: Some((hash, bytes.len())),
-                    })
-                })?);
+                entries.insert(
+                    id,
+                    self.entries.find_or_create(hash, || {
+                        Ok(Entry {
+                            object: decode_object(&bytes, id)?,
+                            fingerprint: Some((hash, bytes.len())),
+                        })
+                    })?,
+                );
             }
             let mut catalog = Catalog { hash, next_id, ..self.assemble_catalog(entries)? };
-if version < FIRST_BOUND_FORMAT_VERSION {
+            if version < FIRST_BOUND_FORMAT_VERSION {
                 catalog.upgrade(self.bind_definitions)?;
             }
             Ok(catalog)
@@ -153,23 +156,41 @@ if version < FIRST_BOUND_FORMAT_VERSION {
         let mut recent_catalogs = lock_cache(&self.recent_catalogs);
         recent_catalogs.push_front(Arc::clone(&catalog));
         recent_catalogs.truncate(RECENT_CATALOG_COUNT);
-        Ok(catalog) }
+        Ok(catalog)
+    }
 
-/// Returns a catalog of `entries`. It starts from a recent one that has most of them, so that
-/// a DDL statement indexes only the objects that it has changed.
-fn assemble_catalog(&self, entries: BTreeMap<Oid, Arc<Entry>>) -> SqlResult<Catalog> {
-let recent_catalogs = lock_cache(&self.recent_catalogs).clone();
-let is_similar = |catalog: &&Arc<Catalog>| list_missing_entries(&catalog.objects, &entries).nth(catalog.objects.len() / 2).is_none();
-let mut catalog = recent_catalogs.iter().find(is_similar).map_or_else(Catalog::default, |similar| Catalog::clone(similar));
-for (&id, _) in list_missing_entries(&Arc::clone(&catalog.objects), &entries) { catalog.remove_entry(id); }
-for (_, entry) in list_missing_entries(&entries, &Arc::clone(&catalog.objects)) { count_steps(1)?; catalog.put_entry(Arc::clone(entry)); }
-Ok(catalog)
-}
+    /// Returns a catalog of `entries`. It starts from a recent one that has most of them, so that
+    /// a DDL statement indexes only the objects that it has changed.
+    fn assemble_catalog(&self, entries: BTreeMap<Oid, Arc<Entry>>) -> SqlResult<Catalog> {
+        let recent_catalogs = lock_cache(&self.recent_catalogs).clone();
+        let is_similar = |catalog: &&Arc<Catalog>| {
+            list_missing_entries(&catalog.objects, &entries)
+                .nth(catalog.objects.len() / 2)
+                .is_none()
+        };
+        let mut catalog = recent_catalogs
+            .iter()
+            .find(is_similar)
+            .map_or_else(Catalog::default, |similar| Catalog::clone(similar));
+        for (&id, _) in list_missing_entries(&Arc::clone(&catalog.objects), &entries) {
+            catalog.remove_entry(id);
+        }
+        for (_, entry) in list_missing_entries(&entries, &Arc::clone(&catalog.objects)) {
+            count_steps(1)?;
+            catalog.put_entry(Arc::clone(entry));
+        }
+        Ok(catalog)
+    }
 }
 
 /// Returns those of `entries` that `others` does not share.
-fn list_missing_entries<'a>(entries: &'a BTreeMap<Oid, Arc<Entry>>, others: &BTreeMap<Oid, Arc<Entry>>) -> impl Iterator<Item = (&'a Oid, &'a Arc<Entry>)> {
-entries.iter().filter(|(id, entry)| !others.get(id).is_some_and(|other| Arc::ptr_eq(other, entry)))
+fn list_missing_entries<'a>(
+    entries: &'a BTreeMap<Oid, Arc<Entry>>,
+    others: &BTreeMap<Oid, Arc<Entry>>,
+) -> impl Iterator<Item = (&'a Oid, &'a Arc<Entry>)> {
+    entries
+        .iter()
+        .filter(|(id, entry)| !others.get(id).is_some_and(|other| Arc::ptr_eq(other, entry)))
 }
 
 /// Also returns the format version.

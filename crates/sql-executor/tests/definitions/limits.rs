@@ -86,10 +86,7 @@ fn chains_of_common_tables_and_views_are_bounded() {
 fn repeated_operands_are_bounded() {
     run_with_bounded_stack(|| {
         let mut session = TestSession::new(SCHEMA);
-        for template in [
-            "(@) BETWEEN true AND true",
-            "(SELECT @ GROUP BY 1)",
-        ] {
+        for template in ["(@) BETWEEN true AND true", "(SELECT @ GROUP BY 1)"] {
             let sql = format!("SELECT {} FROM t", nest(template, "n > 0", 40));
             assert_eq!(
                 session.run_sql(&sql).unwrap_err().state,
