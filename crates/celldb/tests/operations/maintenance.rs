@@ -216,7 +216,9 @@ async fn exports_health_and_every_metric_that_alerts_use() {
         config.security.allow_plaintext = true;
     })
     .await;
-    write_value(&region.create_database("shop").await.replace("=require", "=disable"), 1).await;
+    let url = region.create_database("shop").await;
+    let (prefix, _) = url.split_once("sslmode=").unwrap();
+    write_value(&format!("{prefix}sslmode=disable"), 1).await;
     for process in region.get_config().list_processes() {
         let response = fetch_page(process.address, "/health").await;
         assert!(
