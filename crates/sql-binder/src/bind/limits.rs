@@ -43,6 +43,11 @@ impl SubtreeSize {
 }
 
 impl Binder<'_> {
+    /// Returns the size of what has been bound, with its views and common tables expanded.
+    pub fn get_node_count(&self) -> usize {
+        self.size.node_count
+    }
+
     /// Runs `bind` one level deeper in the tree.
     pub(super) fn descend<T>(
         &mut self,
