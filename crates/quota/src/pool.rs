@@ -75,16 +75,21 @@ impl Account {
         charge.resize(amount).map(|()| charge)
     }
 
-    /// Threads that check at the same time may each exceed the limit by their own `growth`.
-    #[inline]
-    fn check_growth(&self, growth: usize) -> SqlResult<()> {
-        let (pool, used_amount) = (&self.0.pool.0, self.0.used_amount.load(Relaxed));
+    /// Returns the amount by which the account could grow at present.
+pub fn get_available_amount(&self) -> usize { let (used_amount, limit) = self.get_usage_and_limit(); limit.saturating_sub(used_amount) }
+
+#[inline]
+fn get_usage_and_limit(&self) -> (usize, usize) {let (pool, used_amount) = (&self.0.pool.0, self.0.used_amount.load(Relaxed));
         let other_amount = pool.used_amount.load(Relaxed).saturating_sub(used_amount);
-        let limit = compute_share(pool.capacity, other_amount).min(self.0.max_amount);
+        (used_amount, compute_share(pool.capacity, other_amount).min(self.0.max_amount)) }
+
+/// Threads that check at the same time may each exceed the limit by their own `growth`.
+#[inline]
+fn check_growth(&self, growth: usize) -> SqlResult<()> { let (used_amount, limit) = self.get_usage_and_limit();
         if used_amount + growth <= limit {
             Ok(())
         } else {
-            Err(pool.refusal.create_error(used_amount, limit))
+            Err(self.0.pool.0.refusal.create_error(used_amount, limit))
         }
     }
 }

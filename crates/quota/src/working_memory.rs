@@ -16,6 +16,11 @@ pub fn set_account_source(find_account: fn() -> Option<Account>) {
     ACCOUNT_SOURCE.get_or_init(|| find_account);
 }
 
+fn find_account() -> Option<Account> { ACCOUNT_SOURCE.get().and_then(|find_account| find_account()) }
+
+/// Returns the memory that the database of the running statement could still charge.
+pub fn get_available_bytes() -> usize { find_account().map_or(usize::MAX, |account| account.get_available_amount()) }
+
 /// The memory of one buffer, which is charged to the database whose statement makes it grow.
 #[derive(Default)]
 pub struct WorkingMemory(Option<Charge>);
@@ -28,8 +33,7 @@ impl WorkingMemory {
     #[inline]
     pub fn resize(&mut self, byte_count: usize) -> SqlResult<()> {
         if self.0.is_none() && byte_count >= STEP_BYTES {
-            let account = ACCOUNT_SOURCE.get().and_then(|find_account| find_account());
-            self.0 = account.map(|account| account.create_charge());
+            self.0 = find_account().map(|account| account.create_charge());
         }
         self.0.as_mut().map_or(Ok(()), |charge| charge.resize(round_down(byte_count)))
     }

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 
 use celldb_sql_planner::plan::Slot;
-use celldb_sql_types::{SqlResult, Value};
+use celldb_sql_types::{SqlResult, Value, count_steps};
 use rustc_hash::FxHashMap;
 
 use crate::rows::MemoryBudget;
@@ -130,7 +130,9 @@ pub(crate) fn read_registers<'a>(
 
 #[inline]
 pub(crate) fn write_registers(registers: &mut [Value], targets: &[Register], row: &[Value]) {
-    for (&target, value) in targets.iter().zip(row) {
+    // A cancellation also fails the next check, which can report it.
+count_list_steps(targets.len()).ok();
+for (&target, value) in targets.iter().zip(row) {
         registers[target].assign(value);
     }
 }
@@ -161,4 +163,10 @@ pub(crate) fn add_column(columns: &mut Vec<Register>, register: Register) -> usi
         columns.push(register);
         columns.len() - 1
     })
+}
+
+/// Counts the work for `length` values or steps of one row. The row's own step covers a short list.
+#[inline(always)]
+pub(crate) fn count_list_steps(length: usize) -> SqlResult<()> {
+    if length > 16 { count_steps(length / 4) } else { Ok(()) }
 }

@@ -12,7 +12,7 @@ pub(crate) use self::state::{AggregateKind, AggregateState};
 use crate::compiler::Compiler;
 use crate::execution::Execution;
 use crate::expression::{Program, ProgramBuilder};
-use crate::registers::Register;
+use crate::registers::{Register, count_list_steps};
 use crate::rows::{KeyTable, OrderKey, Sorter, compare_rows};
 
 /// A smaller group is not worth a hash table.
@@ -108,7 +108,7 @@ impl Call {
             Box::new(SortedInput { sorter, seen_rows: KeyTable::new(&self.argument_types) })
         });
         if self.is_distinct && sorter.get_byte_count() > MIN_HASHED_DISTINCT_BYTES {
-            if seen_rows.get_byte_count() > space.get_memory_limit() / 4 {
+            if space.should_spill(2 * seen_rows.get_byte_count()) {
                 seen_rows.clear();
             }
             if !seen_rows.add(row[..self.argument_types.len()].iter())? {
@@ -177,8 +177,7 @@ impl Aggregates {
         registers: &[Value],
         execution: &Execution,
     ) -> SqlResult<()> {
-        let context = &execution.environment;
-        for (call, state) in self.calls.iter().zip(states) {
+        let context = &execution.environment; count_list_steps(self.calls.len())?; for (call, state) in self.calls.iter().zip(states) {
             if call.filter.is_some_and(|filter| !matches!(registers[filter], Value::Bool(true))) {
                 continue;
             }

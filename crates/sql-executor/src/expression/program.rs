@@ -11,7 +11,7 @@ use celldb_sql_types::{
 };
 
 use super::membership::{scan_array, search_array, sort_array};
-use crate::registers::{Register, RegisterMemory, copy_register};
+use crate::registers::{Register, RegisterMemory, copy_register, count_list_steps};
 
 /// The jump target at which a condition is not true.
 pub(super) const REJECT: usize = usize::MAX;
@@ -204,7 +204,7 @@ impl Program {
     }
 
     fn run_steps(&self, registers: &mut [Value], host: &impl ProgramHost) -> SqlResult<bool> {
-        let mut index = 0;
+        count_list_steps(self.steps.len())?; let mut index = 0;
         while let Some(step) = self.steps.get(index) {
             index += 1;
             match *step {
@@ -335,10 +335,11 @@ impl Test {
             (Value::Timestamptz(left), Value::Timestamptz(right)) => left.cmp(right),
             (Value::Date(left), Value::Date(right)) => left.cmp(right),
             (Value::Null, _) | (_, Value::Null) => return Ok(None),
-            (left @ Value::Text(_), right) if self.results[0] == self.results[2] => {
+            (left @ Value::Text(text), right) if self.results[0] == self.results[2] => { count_list_steps(text.len() / BYTES_PER_STEP)?;
                 return Ok(Some(are_equal(left, right, self.data_type) == self.results[1]));
             }
-            (left, right) => compare_values(left, right, self.data_type, host.get_context())?,
+            (Value::Numeric(left), Value::Numeric(right)) => left.cmp(right),
+(left, right) => { count_list_steps(Cost::of_value(left).get_step_count())?; compare_values(left, right, self.data_type, host.get_context())? }
         };
         Ok(Some(self.results[(ordering as i8 + 1) as usize]))
     }

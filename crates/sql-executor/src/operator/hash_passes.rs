@@ -52,7 +52,7 @@ impl<'p> HashPasses<'p> {
         let (level, space) =
             (self.current.as_ref().map_or(0, |rows| rows.level), execution.get_space());
         if self.deferred_rows.is_none()
-            && table_bytes > space.get_memory_limit()
+            && space.should_spill(table_bytes)
             && level < PartitionWriter::MAX_LEVEL
         {
             self.deferred_rows = Some(PartitionWriter::new(self.columns.len(), level, space));

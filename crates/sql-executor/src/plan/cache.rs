@@ -19,10 +19,10 @@ use crate::write::KeyStatementCache;
 use celldb_sql_binder::routine::internal::is_object_name;
 use celldb_sql_catalog::Catalog;
 
-/// A plan's size is estimated from its text, or from the tables that it uses through views.
+/// A plan's size is estimated from its text, or from its bound tree, in which views are expanded.
 const BYTES_PER_PLAN: usize = 8192;
 const BYTES_PER_TEXT_BYTE: usize = 128;
-const BYTES_PER_TABLE: usize = 8192;
+const BYTES_PER_NODE: usize = 768;
 /// A plan keeps its catalog, whose indexes no other version of the schema shares.
 const BYTES_PER_CATALOG_OBJECT: usize = 256;
 
@@ -77,8 +77,8 @@ impl PlanCache {
 
     /// Returns the size of the plan of `text`, which is closer if that `plan` is known.
     pub fn estimate_plan_bytes(text: &str, plan: Option<&Plan>) -> usize {
-        let table_bytes = BYTES_PER_TABLE * plan.map_or(0, |plan| plan.get_table_locks().len());
-        BYTES_PER_PLAN + table_bytes.max(BYTES_PER_TEXT_BYTE * text.len())
+        let tree_bytes = BYTES_PER_NODE * plan.map_or(0, |plan| plan.node_count);
+        BYTES_PER_PLAN + tree_bytes.max(BYTES_PER_TEXT_BYTE * text.len())
     }
 
     /// Returns the plan of `text`, which must be one statement. See [`compile`](crate::compile).

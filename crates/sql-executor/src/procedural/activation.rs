@@ -10,7 +10,7 @@ use celldb_sql_types::{SqlError, SqlResult, Value};
 
 use super::compilation::Prepared;
 use super::frame::Frame;
-use super::{BodyKey, FunctionStatementCache, Interpreter, ResultKind};
+use super::{BodyKey,  Interpreter, ResultKind};
 use crate::environment::Environment;
 use crate::rows::RowBuffer;
 
@@ -20,10 +20,9 @@ pub(super) struct Activation {
     /// Replaces the caller's catalog in a function with `SET search_path`, and once `DO` has
     /// changed the schema.
     pub new_catalog: Option<Arc<Catalog>>,
-    /// Identifies the body in the node's statement cache. `DO` has a cache of its own.
+    /// Identifies the body in the node's statement cache. Absent for `DO`.
     pub cache_key: Option<BodyKey>,
-    pub own_statements: FunctionStatementCache,
-    /// By the id of the statement.
+    /// By the id of the statement, modulo the maximum length.
     pub prepared: Vec<Option<Prepared>>,
     pub name_priority: NamePriority,
     /// See [`StoredBody::bindings`](celldb_sql_catalog::StoredBody::bindings).

@@ -35,10 +35,14 @@ pub(crate) struct Compiled {
     pub fields: Arc<[ResultColumn]>,
 }
 
+/// Bounds the memory of an activation with a long body.
+pub(super) const MAX_PREPARED_COUNT: usize = 256;
+
 /// A statement as one activation has last run it.
 pub(super) struct Prepared {
     pub compiled: Arc<Compiled>,
-    shape_version: u64,
+statement_id: usize,
+shape_version: u64,
     /// For [`Compiled::expression`].
     pub registers: Option<RegisterFile>,
 }
@@ -140,24 +144,20 @@ impl Interpreter<'_> {
 
     #[inline]
     pub(super) fn prepare_statement(&mut self, embedded: &Embedded) -> SqlResult<&mut Prepared> {
-        let (id, shape_version) = (embedded.id, self.frame.shape_version);
-        if self.prepared.len() <= id {
-            self.prepared.resize_with(id + 1, || None);
-        }
-        let prepared = match self.prepared[id].take() {
-            Some(prepared)
-                if prepared.shape_version == shape_version
-                    || prepared.compiled.variables == self.frame.variables =>
+        let (index, shape_version) = (embedded.id % MAX_PREPARED_COUNT, self.frame.shape_version);
+        if self.prepared.len() <= index { self.prepared.resize_with(index + 1, || None); }
+        let prepared = match self.prepared[index].take().filter(|prepared| prepared.statement_id == embedded.id) {
+            Some(prepared) if prepared.shape_version == shape_version || prepared.compiled.variables == self.frame.variables =>
             {
                 Prepared { shape_version, ..prepared }
             }
             _ => Prepared {
                 compiled: self.find_or_compile(embedded)?,
                 shape_version,
-                registers: None,
+                statement_id: embedded.id, registers: None,
             },
         };
-        Ok(self.prepared[id].insert(prepared))
+        Ok(self.prepared[index].insert(prepared))
     }
 
     fn find_or_compile(&self, embedded: &Embedded) -> SqlResult<Arc<Compiled>> {
@@ -191,11 +191,9 @@ impl Interpreter<'_> {
         compile: impl FnOnce() -> SqlResult<Compiled>,
     ) -> SqlResult<Arc<Compiled>> {
         let catalog = self.get_catalog();
-        let cache = match self.cache_key.is_some() && !catalog.is_edited() {
-            true => &self.caller.host.get_plan_cache().function_statements,
-            false => &self.own_statements,
-        };
-        if let Some(compiled) = cache.find(catalog.get_hash(), key)
+        if key.0.is_none() || catalog.is_edited() { return compile().map(Arc::new); }
+let cache = &self.caller.host.get_plan_cache().function_statements;
+if let Some(compiled) = cache.find(catalog.get_hash(), key)
             && compiled.variables == *variables
             && compiled.search_path == *catalog.get_search_path()
         {

@@ -114,7 +114,6 @@ impl<'a> Interpreter<'a> {
             prepared: Vec::new(),
             new_catalog: None,
             cache_key,
-            own_statements: FunctionStatementCache::default(),
             name_priority: body.name_priority,
             bindings: None,
             is_volatile: true,

@@ -3,6 +3,8 @@
 use celldb_quota::WorkingMemory;
 use celldb_sql_types::{SqlResult, Value, drop_in_background, sql_error};
 
+use crate::registers::count_list_steps;
+
 /// About five million rows of a typical table.
 const MAX_BUFFERED_BYTES: usize = 1 << 30;
 /// Bounds the copy that adding a row can cause.
@@ -54,7 +56,7 @@ impl RowList {
                 value.copy()
             }
         }));
-        self.row_count += 1;
+        self.row_count += 1; count_list_steps(byte_count / size_of::<Value>())?;
         self.budget.charge_bytes(byte_count)
     }
 

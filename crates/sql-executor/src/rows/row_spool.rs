@@ -14,7 +14,7 @@ const MAX_BLOCK_BYTES: usize = 16 << 10;
 pub(crate) struct RowSpool {
     /// The first rows.
     resident_rows: RowList,
-    memory_limit: usize,
+    
     space: Rc<WorkSpace>,
     row_count: usize,
     overflow: Option<Box<Overflow>>,
@@ -51,7 +51,7 @@ impl RowSpool {
     pub fn new(column_count: usize, space: &Rc<WorkSpace>) -> Self {
         Self {
             resident_rows: RowList::new(column_count),
-            memory_limit: space.get_memory_limit(),
+            
             space: Rc::clone(space),
             row_count: 0,
             overflow: None,
@@ -80,7 +80,7 @@ impl RowSpool {
 
     #[inline]
     pub fn push<'a>(&mut self, row: impl IntoIterator<Item = &'a Value>) -> SqlResult<()> {
-        if self.overflow.is_none() && self.resident_rows.get_byte_count() > self.memory_limit {
+        if self.overflow.is_none() && self.space.should_spill(self.resident_rows.get_byte_count()) {
             self.overflow = Some(Overflow::new(SpillFile::new(&self.space), self.row_count));
         }
         self.row_count += 1;
@@ -90,7 +90,7 @@ impl RowSpool {
         for value in row {
             run_with_cost(Cost::of_value(value), || write_spilled(value, tail));
         }
-        if tail.len() >= MAX_BLOCK_BYTES.min(self.memory_limit) {
+        if tail.len() >= MAX_BLOCK_BYTES.min(self.space.get_memory_limit()) {
             overflow.write_tail()?;
         }
         Ok(())

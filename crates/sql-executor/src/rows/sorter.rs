@@ -68,7 +68,7 @@ impl<'p> Sorter<'p> {
         if self.rows.len() / 2 >= self.row_limit.max(MIN_DISCARDED_ROW_COUNT) {
             self.discard_surplus_rows(context)?;
         }
-        if self.rows.get_byte_count() > self.space.get_memory_limit() {
+        if self.space.should_spill(self.rows.get_byte_count()) {
             self.write_run(context)?;
         }
         Ok(())

@@ -7,8 +7,10 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::rc::Rc;
 
+use celldb_quota::get_available_bytes;
 use celldb_sql_types::{SqlError, SqlResult, check_interrupt, drop_in_background, sql_error};
 
+const BYTES_PER_MEMORY_CHECK: usize = 256 << 10;
 /// Closing a larger file takes too long for the event loop.
 const MAX_INLINE_CLOSE_BYTES: u64 = 1 << 20;
 
@@ -38,14 +40,28 @@ pub struct WorkSpace {
     limits: WorkLimits,
     file_bytes: Cell<u64>,
     spilled_bytes: Cell<u64>,
+/// The size that the database last had room for, in units of [`BYTES_PER_MEMORY_CHECK`].
+checked_step_count: Cell<usize>,
 }
 
 impl WorkSpace {
     pub fn new(limits: WorkLimits) -> Self {
-        Self { limits, file_bytes: Cell::new(0), spilled_bytes: Cell::new(0) }
+        Self { limits, ..Self::default() }
     }
 
-    pub(crate) fn get_memory_limit(&self) -> usize {
+    /// Returns whether an operator that holds `byte_count` bytes must spill. Besides its own limit, it
+    /// takes at most a third of the memory that its database has left.
+    #[inline]
+    pub(crate) fn should_spill(&self, byte_count: usize) -> bool {
+        let step_count = byte_count / BYTES_PER_MEMORY_CHECK;
+        if step_count > 0 && step_count != self.checked_step_count.get() {
+            if byte_count > get_available_bytes() / 2 { return true; }
+            self.checked_step_count.set(step_count);
+        }
+        byte_count > self.get_memory_limit()
+    }
+
+pub(super) fn get_memory_limit(&self) -> usize {
         self.limits.operator_memory_bytes
     }
 

@@ -3,6 +3,7 @@
 use std::hash::Hash;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use celldb_sql_types::drop_in_background;
 use rustc_hash::FxHashMap;
 
 const STATEMENTS_PER_GENERATION: usize = 1024;
@@ -20,7 +21,7 @@ impl<StatementKey, Compiled> Default for StatementCache<StatementKey, Compiled> 
     }
 }
 
-impl<StatementKey: Copy + Eq + Hash, Compiled> StatementCache<StatementKey, Compiled> {
+impl<StatementKey: Copy + Eq + Hash + Send + 'static, Compiled: Send + Sync + 'static> StatementCache<StatementKey, Compiled> {
     pub fn find(&self, catalog_hash: u128, key: StatementKey) -> Option<Arc<Compiled>> {
         if let Some(compiled) = self.lock_generations()[0].get(&(catalog_hash, key)) {
             return Some(Arc::clone(compiled));
@@ -33,7 +34,7 @@ impl<StatementKey: Copy + Eq + Hash, Compiled> StatementCache<StatementKey, Comp
     pub fn insert(&self, catalog_hash: u128, key: StatementKey, compiled: Arc<Compiled>) {
         let [young, old] = &mut *self.lock_generations();
         if young.len() >= STATEMENTS_PER_GENERATION {
-            *old = std::mem::take(young);
+            drop_in_background(std::mem::replace(old, std::mem::take(young)));
         }
         young.insert((catalog_hash, key), compiled);
     }

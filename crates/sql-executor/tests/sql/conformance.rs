@@ -169,13 +169,11 @@ fn check_files(configure: fn(&mut TestSession)) {
 }
 
 #[test]
-#[ignore = "six plans evaluate an expression that PostgreSQL does not"]
 fn gives_recorded_answers() {
     check_files(|_| {});
 }
 
 #[test]
-#[ignore = "six plans evaluate an expression that PostgreSQL does not"]
 fn spills_without_changing_answers() {
     check_files(|session| session.limit_memory(1));
 }

@@ -3,6 +3,7 @@
 mod binding;
 mod conformance;
 mod operators;
+mod plan_cache;
 mod portals;
 mod repeated_calls;
 mod resources;
