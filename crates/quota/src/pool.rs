@@ -76,16 +76,22 @@ impl Account {
     }
 
     /// Returns the amount by which the account could grow at present.
-pub fn get_available_amount(&self) -> usize { let (used_amount, limit) = self.get_usage_and_limit(); limit.saturating_sub(used_amount) }
+    pub fn get_available_amount(&self) -> usize {
+        let (used_amount, limit) = self.get_usage_and_limit();
+        limit.saturating_sub(used_amount)
+    }
 
-#[inline]
-fn get_usage_and_limit(&self) -> (usize, usize) {let (pool, used_amount) = (&self.0.pool.0, self.0.used_amount.load(Relaxed));
+    #[inline]
+    fn get_usage_and_limit(&self) -> (usize, usize) {
+        let (pool, used_amount) = (&self.0.pool.0, self.0.used_amount.load(Relaxed));
         let other_amount = pool.used_amount.load(Relaxed).saturating_sub(used_amount);
-        (used_amount, compute_share(pool.capacity, other_amount).min(self.0.max_amount)) }
+        (used_amount, compute_share(pool.capacity, other_amount).min(self.0.max_amount))
+    }
 
-/// Threads that check at the same time may each exceed the limit by their own `growth`.
-#[inline]
-fn check_growth(&self, growth: usize) -> SqlResult<()> { let (used_amount, limit) = self.get_usage_and_limit();
+    /// Threads that check at the same time may each exceed the limit by their own `growth`.
+    #[inline]
+    fn check_growth(&self, growth: usize) -> SqlResult<()> {
+        let (used_amount, limit) = self.get_usage_and_limit();
         if used_amount + growth <= limit {
             Ok(())
         } else {

@@ -16,10 +16,14 @@ pub fn set_account_source(find_account: fn() -> Option<Account>) {
     ACCOUNT_SOURCE.get_or_init(|| find_account);
 }
 
-fn find_account() -> Option<Account> { ACCOUNT_SOURCE.get().and_then(|find_account| find_account()) }
+fn find_account() -> Option<Account> {
+    ACCOUNT_SOURCE.get().and_then(|find_account| find_account())
+}
 
 /// Returns the memory that the database of the running statement could still charge.
-pub fn get_available_bytes() -> usize { find_account().map_or(usize::MAX, |account| account.get_available_amount()) }
+pub fn get_available_bytes() -> usize {
+    find_account().map_or(usize::MAX, |account| account.get_available_amount())
+}
 
 /// The memory of one buffer, which is charged to the database whose statement makes it grow.
 #[derive(Default)]

@@ -131,8 +131,8 @@ pub(crate) fn read_registers<'a>(
 #[inline]
 pub(crate) fn write_registers(registers: &mut [Value], targets: &[Register], row: &[Value]) {
     // A cancellation also fails the next check, which can report it.
-count_list_steps(targets.len()).ok();
-for (&target, value) in targets.iter().zip(row) {
+    count_list_steps(targets.len()).ok();
+    for (&target, value) in targets.iter().zip(row) {
         registers[target].assign(value);
     }
 }

@@ -177,7 +177,9 @@ impl Aggregates {
         registers: &[Value],
         execution: &Execution,
     ) -> SqlResult<()> {
-        let context = &execution.environment; count_list_steps(self.calls.len())?; for (call, state) in self.calls.iter().zip(states) {
+        let context = &execution.environment;
+        count_list_steps(self.calls.len())?;
+        for (call, state) in self.calls.iter().zip(states) {
             if call.filter.is_some_and(|filter| !matches!(registers[filter], Value::Bool(true))) {
                 continue;
             }

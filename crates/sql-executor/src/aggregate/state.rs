@@ -115,12 +115,14 @@ impl AggregateKind {
                 }
                 *count += 1;
             }
-            // Of equal values such as 1.0 and 1.00, PostgreSQL returns the last.
+            // Of equal values such as 1.0 and 1.00, PostgreSQL returns the last, except for `char(n)`.
             (AggregateState::Extreme(extreme), [value])
                 if let &Self::Extreme { side, data_type } = self =>
             {
-                if extreme.is_null() || compare_values(extreme, value, data_type, context)? != side
-                {
+                let ordering = compare_values(extreme, value, data_type, context)?;
+                let keeps_value =
+                    ordering == side || (ordering.is_eq() && data_type == Type::Bpchar);
+                if extreme.is_null() || !keeps_value {
                     extreme.assign(value);
                 }
             }

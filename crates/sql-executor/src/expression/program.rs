@@ -204,7 +204,8 @@ impl Program {
     }
 
     fn run_steps(&self, registers: &mut [Value], host: &impl ProgramHost) -> SqlResult<bool> {
-        count_list_steps(self.steps.len())?; let mut index = 0;
+        count_list_steps(self.steps.len())?;
+        let mut index = 0;
         while let Some(step) = self.steps.get(index) {
             index += 1;
             match *step {
@@ -335,11 +336,15 @@ impl Test {
             (Value::Timestamptz(left), Value::Timestamptz(right)) => left.cmp(right),
             (Value::Date(left), Value::Date(right)) => left.cmp(right),
             (Value::Null, _) | (_, Value::Null) => return Ok(None),
-            (left @ Value::Text(text), right) if self.results[0] == self.results[2] => { count_list_steps(text.len() / BYTES_PER_STEP)?;
+            (left @ Value::Text(text), right) if self.results[0] == self.results[2] => {
+                count_list_steps(text.len() / BYTES_PER_STEP)?;
                 return Ok(Some(are_equal(left, right, self.data_type) == self.results[1]));
             }
             (Value::Numeric(left), Value::Numeric(right)) => left.cmp(right),
-(left, right) => { count_list_steps(Cost::of_value(left).get_step_count())?; compare_values(left, right, self.data_type, host.get_context())? }
+            (left, right) => {
+                count_list_steps(Cost::of_value(left).get_step_count())?;
+                compare_values(left, right, self.data_type, host.get_context())?
+            }
         };
         Ok(Some(self.results[(ordering as i8 + 1) as usize]))
     }

@@ -126,9 +126,7 @@ impl<'p> HashJoin<'p> {
             if self.inner.is_row_needed(registers) {
                 table.add_row(registers)?;
             }
-            if space.should_spill(table.get_byte_count())
-                && table.get_key_count() > 1
-                && can_split
+            if space.should_spill(table.get_byte_count()) && table.get_key_count() > 1 && can_split
             {
                 return self.split_inputs(table, registers, execution);
             }

@@ -22,7 +22,7 @@ use celldb_sql_catalog::Catalog;
 /// A plan's size is estimated from its text, or from its bound tree, in which views are expanded.
 const BYTES_PER_PLAN: usize = 8192;
 const BYTES_PER_TEXT_BYTE: usize = 128;
-const BYTES_PER_NODE: usize = 768;
+const BYTES_PER_NODE: usize = 1024;
 /// A plan keeps its catalog, whose indexes no other version of the schema shares.
 const BYTES_PER_CATALOG_OBJECT: usize = 256;
 

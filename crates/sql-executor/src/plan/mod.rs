@@ -53,7 +53,8 @@ pub struct Plan {
     tables: TableUse,
     /// The locks on the relations that DDL or `LOCK TABLE` names.
     named_locks: Vec<TableLock>,
-    node_count: usize, returns_rows: bool,
+    node_count: usize,
+    returns_rows: bool,
     writes_rows: bool,
     locks_rows: bool,
     needs_literals: bool,
@@ -128,7 +129,8 @@ impl Plan {
             columns: Vec::new(),
             tables: TableUse::default(),
             named_locks: Vec::new(),
-            node_count: 0, returns_rows: false,
+            node_count: 0,
+            returns_rows: false,
             writes_rows,
             locks_rows: false,
             needs_literals: false,
@@ -187,7 +189,8 @@ impl Plan {
         }
         let bound = binder.bind_statement(&statement)?;
         binder.check_parameter_domains()?;
-        let node_count = binder.get_node_count(); let Binder { parameters, findings, .. } = binder;
+        let node_count = binder.get_node_count();
+        let Binder { parameters, findings, .. } = binder;
         let (parameter_types, columns) =
             (parameters.get_types()?, bound.main.get_columns().to_vec());
         let data = Box::new(DataStatement::new(bound, &findings, catalog)?);
@@ -197,7 +200,8 @@ impl Plan {
             described_types: parameters.get_described_types(),
             returns_rows: matches!(*statement, Statement::Query(_)) || !columns.is_empty(),
             columns,
-            tables: findings.tables, node_count,
+            tables: findings.tables,
+            node_count,
             locks_rows: findings.locks_rows,
             has_time_literals: findings.usage.has_time_literals,
             has_converted_arguments: findings.usage.has_converted_arguments,

@@ -10,7 +10,7 @@ use celldb_sql_types::{SqlError, SqlResult, Value};
 
 use super::compilation::Prepared;
 use super::frame::Frame;
-use super::{BodyKey,  Interpreter, ResultKind};
+use super::{BodyKey, Interpreter, ResultKind};
 use crate::environment::Environment;
 use crate::rows::RowBuffer;
 

@@ -41,8 +41,8 @@ pub(super) const MAX_PREPARED_COUNT: usize = 256;
 /// A statement as one activation has last run it.
 pub(super) struct Prepared {
     pub compiled: Arc<Compiled>,
-statement_id: usize,
-shape_version: u64,
+    statement_id: usize,
+    shape_version: u64,
     /// For [`Compiled::expression`].
     pub registers: Option<RegisterFile>,
 }
@@ -145,16 +145,24 @@ impl Interpreter<'_> {
     #[inline]
     pub(super) fn prepare_statement(&mut self, embedded: &Embedded) -> SqlResult<&mut Prepared> {
         let (index, shape_version) = (embedded.id % MAX_PREPARED_COUNT, self.frame.shape_version);
-        if self.prepared.len() <= index { self.prepared.resize_with(index + 1, || None); }
-        let prepared = match self.prepared[index].take().filter(|prepared| prepared.statement_id == embedded.id) {
-            Some(prepared) if prepared.shape_version == shape_version || prepared.compiled.variables == self.frame.variables =>
+        if self.prepared.len() <= index {
+            self.prepared.resize_with(index + 1, || None);
+        }
+        let prepared = match self.prepared[index]
+            .take()
+            .filter(|prepared| prepared.statement_id == embedded.id)
+        {
+            Some(prepared)
+                if prepared.shape_version == shape_version
+                    || prepared.compiled.variables == self.frame.variables =>
             {
                 Prepared { shape_version, ..prepared }
             }
             _ => Prepared {
                 compiled: self.find_or_compile(embedded)?,
                 shape_version,
-                statement_id: embedded.id, registers: None,
+                statement_id: embedded.id,
+                registers: None,
             },
         };
         Ok(self.prepared[index].insert(prepared))
@@ -191,9 +199,11 @@ impl Interpreter<'_> {
         compile: impl FnOnce() -> SqlResult<Compiled>,
     ) -> SqlResult<Arc<Compiled>> {
         let catalog = self.get_catalog();
-        if key.0.is_none() || catalog.is_edited() { return compile().map(Arc::new); }
-let cache = &self.caller.host.get_plan_cache().function_statements;
-if let Some(compiled) = cache.find(catalog.get_hash(), key)
+        if key.0.is_none() || catalog.is_edited() {
+            return compile().map(Arc::new);
+        }
+        let cache = &self.caller.host.get_plan_cache().function_statements;
+        if let Some(compiled) = cache.find(catalog.get_hash(), key)
             && compiled.variables == *variables
             && compiled.search_path == *catalog.get_search_path()
         {

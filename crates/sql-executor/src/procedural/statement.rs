@@ -11,7 +11,8 @@ use celldb_sql_types::{SqlResult, Type, Value, sql_error};
 use super::Interpreter;
 use super::activation::Activation;
 use super::compilation::{
-    Compiled, MAX_PREPARED_COUNT, Prepared, create_utility_error, is_data_statement, remove_position,
+    Compiled, MAX_PREPARED_COUNT, Prepared, create_utility_error, is_data_statement,
+    remove_position,
 };
 use super::frame::Frame;
 use crate::RowSink;
@@ -135,7 +136,9 @@ impl Interpreter<'_> {
     ) -> SqlResult<Option<(Value, TypeDescriptor)>> {
         self.prepare_statement(query)?;
         let Activation { prepared, frame, new_catalog, .. } = &mut *self.activation;
-        let Some(Prepared { compiled, registers, .. }) = &mut prepared[query.id % MAX_PREPARED_COUNT] else {
+        let Some(Prepared { compiled, registers, .. }) =
+            &mut prepared[query.id % MAX_PREPARED_COUNT]
+        else {
             return Ok(None);
         };
         let Some(expression) = &compiled.expression else { return Ok(None) };

@@ -2,7 +2,7 @@
 
 use std::hash::{BuildHasher, Hasher};
 
-use celldb_sql_types::{Cost, run_with_cost, SqlResult, Type, Value, are_equal, hash_value};
+use celldb_sql_types::{Cost, SqlResult, Type, Value, are_equal, hash_value, run_with_cost};
 use foldhash::quality::FixedState;
 use hashbrown::HashTable;
 
@@ -85,8 +85,13 @@ impl<'p> KeyTable<'p> {
         let index = self.keys.len();
         self.keys.push(key)?;
         self.keys.charge_bytes(BYTES_PER_ENTRY)?;
-        if index == self.entries.capacity() { let entries = &mut self.entries; run_with_cost(Cost::of_bytes(2 * index), || entries.reserve(1, |entry| widen_hash(entry.hash))); }
-let entry = Entry { hash: hash as u32, index: index as u32 };
+        if index == self.entries.capacity() {
+            let entries = &mut self.entries;
+            run_with_cost(Cost::of_bytes(2 * index), || {
+                entries.reserve(1, |entry| widen_hash(entry.hash))
+            });
+        }
+        let entry = Entry { hash: hash as u32, index: index as u32 };
         self.entries.insert_unique(widen_hash(entry.hash), entry, |entry| widen_hash(entry.hash));
         Ok(index)
     }

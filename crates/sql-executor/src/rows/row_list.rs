@@ -56,7 +56,8 @@ impl RowList {
                 value.copy()
             }
         }));
-        self.row_count += 1; count_list_steps(byte_count / size_of::<Value>())?;
+        self.row_count += 1;
+        count_list_steps(byte_count / size_of::<Value>())?;
         self.budget.charge_bytes(byte_count)
     }
 

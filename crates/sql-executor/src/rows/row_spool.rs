@@ -14,7 +14,7 @@ const MAX_BLOCK_BYTES: usize = 16 << 10;
 pub(crate) struct RowSpool {
     /// The first rows.
     resident_rows: RowList,
-    
+
     space: Rc<WorkSpace>,
     row_count: usize,
     overflow: Option<Box<Overflow>>,
@@ -51,7 +51,7 @@ impl RowSpool {
     pub fn new(column_count: usize, space: &Rc<WorkSpace>) -> Self {
         Self {
             resident_rows: RowList::new(column_count),
-            
+
             space: Rc::clone(space),
             row_count: 0,
             overflow: None,

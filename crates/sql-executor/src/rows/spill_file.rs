@@ -40,8 +40,8 @@ pub struct WorkSpace {
     limits: WorkLimits,
     file_bytes: Cell<u64>,
     spilled_bytes: Cell<u64>,
-/// The size that the database last had room for, in units of [`BYTES_PER_MEMORY_CHECK`].
-checked_step_count: Cell<usize>,
+    /// The size that the database last had room for, in units of [`BYTES_PER_MEMORY_CHECK`].
+    checked_step_count: Cell<usize>,
 }
 
 impl WorkSpace {
@@ -55,13 +55,15 @@ impl WorkSpace {
     pub(crate) fn should_spill(&self, byte_count: usize) -> bool {
         let step_count = byte_count / BYTES_PER_MEMORY_CHECK;
         if step_count > 0 && step_count != self.checked_step_count.get() {
-            if byte_count > get_available_bytes() / 2 { return true; }
+            if byte_count > get_available_bytes() / 2 {
+                return true;
+            }
             self.checked_step_count.set(step_count);
         }
         byte_count > self.get_memory_limit()
     }
 
-pub(super) fn get_memory_limit(&self) -> usize {
+    pub(super) fn get_memory_limit(&self) -> usize {
         self.limits.operator_memory_bytes
     }
 

@@ -21,7 +21,9 @@ impl<StatementKey, Compiled> Default for StatementCache<StatementKey, Compiled> 
     }
 }
 
-impl<StatementKey: Copy + Eq + Hash + Send + 'static, Compiled: Send + Sync + 'static> StatementCache<StatementKey, Compiled> {
+impl<StatementKey: Copy + Eq + Hash + Send + 'static, Compiled: Send + Sync + 'static>
+    StatementCache<StatementKey, Compiled>
+{
     pub fn find(&self, catalog_hash: u128, key: StatementKey) -> Option<Arc<Compiled>> {
         if let Some(compiled) = self.lock_generations()[0].get(&(catalog_hash, key)) {
             return Some(Arc::clone(compiled));

@@ -7,25 +7,31 @@ use celldb_sql_executor::testing::TestSession;
 use celldb_sql_executor::{Plan, PlanCache, execute, is_data_statement};
 use celldb_sql_types::{FixedTimeContext, SqlResult, TimeZone, Timestamp, Type, Value};
 
-
-
 const SCHEMA: &str = "
     CREATE TABLE t (id integer PRIMARY KEY, name varchar(9), amount numeric(6, 2));
     CREATE TABLE jobs (state text);
     CREATE INDEX ON jobs (state) WHERE state = 'ready';
     INSERT INTO t VALUES (1, 'b', 2), (2, 'a', 1)";
 
-struct Database { session: TestSession, catalog: Arc<Catalog> }
+struct Database {
+    session: TestSession,
+    catalog: Arc<Catalog>,
+}
 
 impl Database {
     fn new(schema: &str) -> Self {
         let mut session = TestSession::new(schema);
-        Self { catalog: session.run_with_host(|_, catalog| Ok(Arc::clone(catalog))).unwrap(), session }
+        Self {
+            catalog: session.run_with_host(|_, catalog| Ok(Arc::clone(catalog))).unwrap(),
+            session,
+        }
     }
 
     fn execute(&self, plan: &Plan, parameters: &[Value]) -> SqlResult<Vec<String>> {
         let mut rows = Vec::new();
-        self.session.open_session().run_with_host(|host, _| execute(plan, parameters, host, &mut rows))?;
+        self.session
+            .open_session()
+            .run_with_host(|host, _| execute(plan, parameters, host, &mut rows))?;
         Ok(rows.iter().map(|row| self.session.format_row(row)).collect())
     }
 }
@@ -136,14 +142,24 @@ fn counts_the_views_and_the_catalogs_that_plans_keep() {
 
 #[test]
 fn literals_remove_the_same_calls_from_a_shared_plan() {
-    let (cache, mut database) = (PlanCache::new(1 << 20), Database::new(SCHEMA));
     let definition = "CREATE FUNCTION add_job() RETURNS int LANGUAGE sql
         AS 'INSERT INTO jobs DEFAULT VALUES RETURNING 1'";
-    database.session.query_rows(definition);
-    for (factor, call_count) in [("CASE WHEN 'USD' = 'EUR' THEN 2 END", 0), ("CASE 3 WHEN 3 THEN 4 END", 1), ("CASE 2 WHEN 3 THEN 4 END", 0), ("2", 1)] {
+    let (cache, mut database) =
+        (PlanCache::new(1 << 20), Database::new(&format!("{SCHEMA}; {definition}")));
+    for (factor, call_count) in [
+        ("CASE WHEN 'USD' = 'EUR' THEN 2 END", 0),
+        ("CASE 3 WHEN 3 THEN 4 END", 1),
+        ("CASE 2 WHEN 3 THEN 4 END", 0),
+        ("2", 1),
+    ] {
         let sql = &format!("SELECT add_job() * {factor}");
-        let (plan, values) = prepare_with_literals(&cache, &database, sql).unwrap_or_else(|| (cache.prepare(sql, &[], &database.catalog).unwrap(), Vec::new()));
+        let (plan, values) = prepare_with_literals(&cache, &database, sql)
+            .unwrap_or_else(|| (cache.prepare(sql, &[], &database.catalog).unwrap(), Vec::new()));
         database.execute(&plan, &values).unwrap();
-        assert_eq!(database.session.query_rows("DELETE FROM jobs RETURNING 1").len(), call_count, "{sql}");
+        assert_eq!(
+            database.session.query_rows("DELETE FROM jobs RETURNING 1").len(),
+            call_count,
+            "{sql}"
+        );
     }
 }

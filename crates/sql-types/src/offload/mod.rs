@@ -133,9 +133,12 @@ impl Value {
             }
             _ => {
                 if !source.is_small() {
-// An error recurs at the next check.
-count_steps(Cost::of_copies(std::slice::from_ref(source)).get_step_count()).ok(); }
-self.discard_long_array(); *self = source.copy();
+                    // An error recurs at the next check.
+                    count_steps(Cost::of_copies(std::slice::from_ref(source)).get_step_count())
+                        .ok();
+                }
+                self.discard_long_array();
+                *self = source.copy();
             }
         }
     }
