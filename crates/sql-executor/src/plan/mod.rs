@@ -58,6 +58,7 @@ pub struct Plan {
     writes_rows: bool,
     locks_rows: bool,
     needs_literals: bool,
+    has_foldable_parameters: OnceLock<bool>,
     has_time_literals: bool,
     has_converted_arguments: bool,
     /// Computed by the first [`Plan::write_conversions`].
@@ -134,6 +135,7 @@ impl Plan {
             writes_rows,
             locks_rows: false,
             needs_literals: false,
+            has_foldable_parameters: OnceLock::new(),
             has_time_literals: false,
             has_converted_arguments: false,
             recording: OnceLock::new(),
@@ -343,7 +345,14 @@ impl Plan {
     }
 
     pub(crate) fn needs_literals(&self) -> bool {
-        self.needs_literals
+        let (PlanKind::Data(data), false) = (&self.kind, self.needs_literals) else { return true };
+        // Planning may yield to another session that prepares the same statement.
+        let is_foldable = self
+            .has_foldable_parameters
+            .get()
+            .copied()
+            .unwrap_or_else(|| data.has_foldable_parameters());
+        *self.has_foldable_parameters.get_or_init(|| is_foldable)
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod cache;
 mod expressions;
+mod folding;
 mod planning;
 mod run;
 mod statistics;

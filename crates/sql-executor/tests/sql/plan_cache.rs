@@ -96,6 +96,7 @@ fn declines_if_literals_matter() {
         "SELECT * FROM t WHERE id = 'x'",
         "SELECT * FROM t WHERE id = $1",
         "SELECT 't'::regclass",
+        "SELECT 1 / 0 FROM jobs",
         "SELECT 1; SELECT 2",
         "CREATE TABLE u (n integer DEFAULT (1))",
     ] {
