@@ -468,6 +468,7 @@ impl Binder<'_> {
             })?);
         }
         if matches!(join.kind, JoinKind::Right | JoinKind::Full) {
+            check_no_lateral_reference(&right, &left_names)?;
             self.check_not_recursive(&left, "an outer join")?;
             left_names.mark_nullable();
         }
@@ -555,4 +556,21 @@ fn take_join_column(namespace: &mut Namespace, name: &str, side: &str) -> SqlRes
 
 fn create_function_item(id: SourceId, callee: Callee, arguments: Vec<Expr>) -> FromItem {
     FromItem::Function { id, callee: Arc::new(callee), arguments }
+}
+
+/// The right side of a `RIGHT` or `FULL` join has rows for which the left side has none.
+fn check_no_lateral_reference(right: &FromItem, left_names: &Namespace) -> SqlResult<()> {
+    let mut referenced = None;
+    right.visit(&mut |node| {
+        if let Some(column) = node.as_column() {
+            referenced = referenced
+                .or_else(|| left_names.ranges.iter().find(|range| range.source == column.source));
+        }
+    });
+    let Some(Range { name, .. }) = referenced else { return Ok(()) };
+    Err(sql_error!(
+        INVALID_COLUMN_REFERENCE,
+        "invalid reference to FROM-clause entry for table \"{name}\""
+    )
+    .with_detail("The combining JOIN type must be INNER or LEFT for a LATERAL reference."))
 }

@@ -95,3 +95,10 @@ INSERT INTO items (id, owner, stage) VALUES (10, 1, 'held');
 ALTER TYPE stage RENAME VALUE 'held' TO 'paused';
 SELECT id, stage FROM items WHERE stage = 'paused' ORDER BY 1;
 COMMIT;
+
+-- kind: lateral
+-- error: 42P10
+SELECT FROM items RIGHT JOIN generate_series(0, id) ON true;
+-- error: 42P10
+SELECT FROM items FULL JOIN LATERAL (SELECT (SELECT id)) copied ON true;
+SELECT count(*) FROM items, (SELECT 1) one RIGHT JOIN generate_series(1, id) ON true WHERE id = 3;
