@@ -323,11 +323,9 @@ pub(crate) fn call_for_rows(
 pub(crate) fn run_anonymous_block(body: &Body, environment: &Environment) -> SqlResult<()> {
     let mut memory = WorkingMemory::default();
     memory.resize(body.byte_count)?;
-    environment
-        .state
-        .procedural
-        .enter_call(|| Interpreter::new(environment, body, None).run_body(body))
-        .map(drop)
+    let mut interpreter = Interpreter::new(environment, body, None);
+    interpreter.frame.declare_found();
+    environment.state.procedural.enter_call(|| interpreter.run_body(body)).map(drop)
 }
 
 /// Compiles the statements of a function in the language `sql`, to report their errors.

@@ -60,3 +60,9 @@ fn caches_only_repeatable_subplans_by_exact_arguments() {
     );
     assert_eq!(rows, ["2.0,1", "2.0,2", "2.00,3"]);
 }
+
+#[test]
+fn declares_found_in_each_anonymous_block() {
+    let block = "DO $$ BEGIN RAISE NOTICE '%', FOUND; PERFORM 1; RAISE NOTICE '%', FOUND; END $$;";
+    assert_eq!(*TestSession::new(&block.repeat(2)).notices.borrow(), ["f", "t", "f", "t"]);
+}
