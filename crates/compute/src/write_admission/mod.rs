@@ -195,6 +195,7 @@ async fn wait_for_window(log: &GroupLog) -> Result<(), LogError> {
 
 #[cfg(test)]
 mod tests {
+    use celldb_protocol::clock::{ClockReport, ClockTrust};
     use celldb_protocol::log::{AppendReply, LogBody};
     use celldb_protocol::map::{GroupPlacement, Member};
     use celldb_protocol::{Epoch, GroupId, Lsn, NodeId, ZoneId};
@@ -218,11 +219,11 @@ mod tests {
             let (incarnations, log) = Default::default();
             writer.handle_reply(node, LogBody::Promise { epoch, incarnations, log }, &mut outbox);
         }
-        commit_records(&mut writer);
+        commit_records(&mut writer, false);
         writer
     }
 
-    fn commit_records(writer: &mut Writer) {
+    fn commit_records(writer: &mut Writer, is_disk_full: bool) {
         let (mut outbox, last_lsn) = (Outbox::default(), writer.get_next_lsn().previous());
         while writer.get_commit_lsn() < last_lsn {
             writer.flush(&mut outbox);
@@ -233,13 +234,26 @@ mod tests {
                 durable_lsn: Some(last_lsn),
                 has_current_pages: true,
                 checkpoint_lsn: Lsn::ZERO,
-                is_disk_full: false,
+                is_disk_full,
                 max_commit_mib: MAX_COMMIT_MIB,
                 max_freeing_commit_mib: MAX_COMMIT_MIB,
             };
             for node in NODES {
                 writer.handle_reply(node, LogBody::AppendReply(reply.clone()), &mut outbox);
             }
+        }
+    }
+
+    #[test]
+    fn appends_no_time_marker_to_full_disks() {
+        let (mut writer, interval) = (start_writer(GroupId(1)), Duration::from_secs(1));
+        for (period, is_disk_full) in [(1, false), (2, true), (3, false)] {
+            writer.append(vec![0].into());
+            commit_records(&mut writer, is_disk_full);
+            let next_lsn = writer.get_next_lsn();
+            let clock = ClockReport { unix_time: period * interval, trust: ClockTrust::Confirmed };
+            writer.append_due_time_marker(clock, interval);
+            assert_eq!(writer.get_next_lsn() == next_lsn, is_disk_full, "period={period}");
         }
     }
 
@@ -253,7 +267,7 @@ mod tests {
         assert!(is_second_admitted(&writers));
         writers[0].append(vec![0; COMMIT_BYTES].into());
         assert!(!is_second_admitted(&writers));
-        commit_records(&mut writers[0]);
+        commit_records(&mut writers[0], false);
         assert!(is_second_admitted(&writers));
     }
 }
