@@ -28,6 +28,17 @@ The owner dates each record, and idle groups log time markers. A committed recor
 | Completeness of a restore without a time | Wait for the archive's time to pass the command's: wrong if the operator's clock is slow. Wait for the last LSN of a read quorum | The LSN |
 | A lost cell, whose last commits nobody knows | Always require `--allow-stale`, which breaks the documented recovery command on the worst day. Accept `--source-cell` too | Both flags, with a warning that states the age |
 
+## Faults of the first version
+
+An independent tester (a model) compared restores with a record of the clients' commits.
+
+| Trigger | Result | Cause | Change |
+|---|---|---|---|
+| All compute nodes restart | Restores exited with 0, and lacked up to 437 commits of 3.6 s | The first commit preceded the first request for clocks, so its time was doubtful | A node without a reading is asked in every tick, before any takeover's messages |
+| The clocks step | The same for the next 8 s, also after a correction within 2 s | A doubtful range began one tolerance after the step | A commit with a doubtful time has a tolerance of 1 s, and the next valid time of its round bounds it |
+| A move | 37 of 80 restores lacked up to 4 s | The replay accepted the origin's last state within the tolerance | It always continues in the destination |
+| All log disks are full | Logins hung after 100 s, at ten markers per second | Markers used up `emergency-space` | Full disks get no markers |
+
 ## Costs
 
 An idle `celldb dev` cell with 64 groups and three databases, in three consecutive periods of 30 s, on a busy 32-core machine. The last two rows ran side by side, with one development build.

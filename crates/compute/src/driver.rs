@@ -106,7 +106,8 @@ impl Driver {
     }
 
     fn tick(&mut self, tick_count: u64) -> Option<()> {
-        if tick_count.is_multiple_of(HEARTBEAT_TICKS) {
+        let is_heartbeat_tick = tick_count.is_multiple_of(HEARTBEAT_TICKS);
+        if is_heartbeat_tick {
             self.update_batching();
             self.publish_problems();
         }
@@ -121,12 +122,13 @@ impl Driver {
         let is_reachable = owner.is_reachable();
         owner.set_available(is_reachable);
         owner.set_starved(watchdog::is_starved());
+        self.client.record_clock.request_readings(&owner, is_heartbeat_tick, &mut outbox);
         owner.tick(&mut outbox);
         if self.client.uses_leases {
             owner.renew_leases(read_uptime(), &mut outbox);
         }
-        if tick_count.is_multiple_of(HEARTBEAT_TICKS) {
-            self.client.record_clock.tick(&mut owner, &mut outbox);
+        if is_heartbeat_tick {
+            self.client.record_clock.append_due_markers(&mut owner);
         }
         self.heartbeats.publish(owner.build_heartbeat());
         Some(())

@@ -30,13 +30,19 @@ impl RecordClock {
         }
     }
 
-    /// Asks the log nodes for their clocks, and appends the time markers that are due. Call it once
-    /// per heartbeat interval.
-    pub fn tick(&self, owner: &mut Owner, outbox: &mut Outbox) {
+    /// Asks the log nodes without a reading for their clocks, and with `is_refresh_due` all of them.
+    /// Call it before each tick of `owner`, so that the readings precede the end of its first takeover.
+    pub fn request_readings(&self, owner: &Owner, is_refresh_due: bool, outbox: &mut Outbox) {
         let sent_at = read_uptime();
         for log_node in owner.get_map().list_nodes(Role::Log) {
-            outbox.send_log(log_node, GroupId::MAP, LogBody::ClockRequest { sent_at });
+            if is_refresh_due || !self.clocks.borrow().has_reading(log_node) {
+                outbox.send_log(log_node, GroupId::MAP, LogBody::ClockRequest { sent_at });
+            }
         }
+    }
+
+    /// Call it once per heartbeat interval.
+    pub fn append_due_markers(&self, owner: &mut Owner) {
         let Some(interval) = self.marker_interval else { return };
         for group in Vec::from_iter(owner.list_writers().map(|(group, _)| group)) {
             if let Some(writer) = owner.get_writer(group)

@@ -36,6 +36,10 @@ impl ReplicaClocks {
         }
     }
 
+    pub fn has_reading(&self, node: NodeId) -> bool {
+        self.0.contains_key(&node)
+    }
+
     /// Returns the median clock of `replicas` at `uptime`, or `None` until a write quorum has replied.
     /// It has the trust that a majority of the readings give it.
     ///

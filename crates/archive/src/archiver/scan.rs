@@ -29,6 +29,8 @@ pub(super) struct LogScan {
     open_batches: BTreeMap<DatabaseId, OpenBatch>,
     /// The databases that have had a large batch since the last head.
     large_writers: BTreeSet<DatabaseId>,
+    /// Whether a record without a valid time has followed the last one that has one.
+    has_undated_record: bool,
     read_bytes: usize,
     output: ScanOutput,
 }
@@ -64,6 +66,12 @@ impl LogScan {
             _ => state.last_record = Some((record.lsn, record.checksum)),
         }
         let (kind, end_time) = state.date_record(&record, round);
+        if kind == BatchKind::Untimed {
+            self.has_undated_record = true;
+        } else if record.kind != RecordKind::Marker && std::mem::take(&mut self.has_undated_record)
+        {
+            self.limit_end_times(end_time);
+        }
         let Some(commit) = state.cursor.pass_record(&record)? else { return Ok(()) };
         // The first base of a database that is not archived yet will have its earlier commits.
         let Some(database) = state.databases.get_mut(&commit.database) else { return Ok(()) };
@@ -132,6 +140,15 @@ impl LogScan {
     pub fn finish(mut self, state: &mut GroupState) -> ScanOutput {
         self.close_batches(state);
         self.output
+    }
+
+    /// Records that the open batches were written before `time`, which a later record has.
+    fn limit_end_times(&mut self, time: Timestamp) {
+        for OpenBatch { header, .. } in self.open_batches.values_mut() {
+            if header.kind == BatchKind::Untimed {
+                header.end_time = header.end_time.min(time);
+            }
+        }
     }
 
     fn close_batches(&mut self, state: &mut GroupState) {
@@ -208,5 +225,22 @@ mod tests {
         assert_eq!(get_watermark(SMALL), Watermark { lsn: Lsn(6), time: build_time(7) });
         assert_eq!(get_watermark(LARGE), Watermark { lsn: Lsn(2), time: build_time(3) });
         assert_eq!(state.get_archived_lsn(), Lsn(2));
+    }
+
+    #[test]
+    fn dates_untimed_commit_no_later_than_next_timed_record() {
+        let databases = [(SMALL, DatabaseState::default())].into();
+        let mut state = GroupState { databases, ..GroupState::default() };
+        let (mut scan, now) = (LogScan::default(), Timestamp::from_second(9).unwrap());
+        let round = RoundTimes { start_time: now, end_time: now, tolerance: Duration::ZERO };
+        let clock = ClockReport { unix_time: Duration::from_secs(4), trust: ClockTrust::Confirmed };
+        let (payload, time) = (CommitEncoder::new(SMALL, 1).finish(), RecordTime::new(0, clock));
+        for record in [
+            Record::new(GroupId(1), Lsn(1), RecordKind::Final, payload),
+            Record::with_time(GroupId(1), Lsn(2), RecordKind::TimeMarker, Some(time), "".into()),
+        ] {
+            scan.add_record(&mut state, record, round).unwrap();
+        }
+        assert_eq!(scan.finish(&mut state).segment[0].1.header.end_time.as_second(), 4);
     }
 }

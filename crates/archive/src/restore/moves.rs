@@ -69,7 +69,7 @@ pub(super) async fn replay_arrival<'a>(
     Ok(Some(state))
 }
 
-/// Continues `state` in the destinations of its moves, while it is too old for a requested time.
+/// Continues `state` in the destinations of its moves, up to a requested time.
 pub(super) async fn replay_destinations<'a>(
     config: &'a RegionConfig,
     request: &RestoreRequest,
@@ -77,15 +77,18 @@ pub(super) async fn replay_destinations<'a>(
     report_progress: ProgressCallback<'_>,
 ) -> anyhow::Result<ReplayedDatabase<'a>> {
     for _ in 0..MAX_MOVE_COUNT {
-        let is_outdated = matches!(request.target, RestoreTarget::Time(_))
-            && state.replay.destination.is_some()
-            && !state.replay.is_within_tolerance();
-        if !is_outdated {
+        let (RestoreTarget::Time(time), Some(_)) = (request.target, &state.replay.destination)
+        else {
             break;
-        }
+        };
         let Some(database) = find_destination(config, request, &state.database).await else {
             break;
         };
+        // The archive of a lost cell will never reach that time.
+        let is_lost = database.group.is_adopted && database.get_watermark().time < time;
+        if is_lost && state.replay.is_within_tolerance() {
+            break;
+        }
         let rebuild = Rebuild::start(&database, request).await?;
         let (replay, is_whole) = replay_placement(&database, rebuild, report_progress).await?;
         let is_whole =

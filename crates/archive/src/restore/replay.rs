@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::ensure;
+use celldb_protocol::clock::MAX_CLOCK_ERROR;
 use celldb_protocol::commit::Commit;
 use celldb_protocol::moves::MovedTo;
 use celldb_protocol::{DatabaseId, Lsn, Record, RecordKind};
@@ -10,7 +11,7 @@ use jiff::Timestamp;
 
 use super::{DatabaseImage, RestorePoint};
 use crate::format::base::Base;
-use crate::format::batch::{Batch, BatchHeader};
+use crate::format::batch::{Batch, BatchHeader, BatchKind};
 
 pub(super) struct Replay {
     pub image: DatabaseImage,
@@ -107,7 +108,10 @@ impl Replay {
         }
         // An earlier release let a wrong clock end a batch before its start.
         if header.end_time.max(header.start_time) > self.max_time {
-            self.lower_limit(header)?;
+            let has_doubtful_time = header.kind == BatchKind::Untimed
+                && records.first().is_some_and(|record| record.time.is_some());
+            let tolerance = if has_doubtful_time { MAX_CLOCK_ERROR } else { self.tolerance };
+            self.lower_limit(header, tolerance)?;
         }
         ensure!(!header.is_gap() || self.is_complete(), self.describe_gap());
         for record in records {
@@ -166,10 +170,10 @@ impl Replay {
     }
 
     /// Ends the replay before the batch with `header`, as far as the base permits.
-    fn lower_limit(&mut self, header: BatchHeader) -> anyhow::Result<()> {
+    fn lower_limit(&mut self, header: BatchHeader, tolerance: Duration) -> anyhow::Result<()> {
         let BatchHeader { start_time, end_time, .. } = header;
         ensure!(
-            self.max_time <= start_time + self.tolerance,
+            self.max_time <= start_time + tolerance,
             "the archive has no state between {start_time} and {end_time}"
         );
         self.limit.lsn = self.limit.lsn.min(self.position.max(self.base_lsn));
@@ -219,7 +223,7 @@ mod tests {
     use celldb_protocol::page::stamp_page;
 
     use super::*;
-    use crate::format::batch::{BatchKind, Span};
+    use crate::format::batch::Span;
 
     const DATABASE: DatabaseId = DatabaseId(1);
 

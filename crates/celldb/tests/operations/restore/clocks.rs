@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use celldb_archive::Timestamp;
 use celldb_config::{Address, NodeConfig, PortReservation, RegionConfig};
+use celldb_protocol::clock::MAX_CLOCK_ERROR;
 use celldb_protocol::history::EpochHistory;
 use celldb_protocol::map::Role;
 use celldb_protocol::transfer::TransferMessage;
@@ -306,4 +307,22 @@ async fn keeps_record_times_ordered_across_cold_start_with_earlier_clocks() {
     add_entries(&connect(url.trim_end()).await.unwrap(), 1).await;
     wait_until_current(&region).await;
     assert_eq!(restore(&region, &time_option).await, Ok(2));
+}
+
+#[tokio::test]
+async fn refuses_time_shortly_after_commit_with_doubtful_time() {
+    let (region, clocks) = Clocks::start_region().await;
+    let (client, nodes) = (create_source(&region).await, Vec::from_iter(list_log_nodes(&region)));
+    wait_until_archived(&region, 0).await;
+    let mut time_option = String::new();
+    let write_entry = async {
+        wait_until_doubtful(&region).await;
+        add_entries(&client, 1).await;
+        sleep(MAX_CLOCK_ERROR).await;
+        time_option = format!("--time {}", Timestamp::now());
+    };
+    clocks.run_with_offset(&nodes, 30, write_entry).await;
+    wait_until_current(&region).await;
+    let error = restore(&region, &time_option).await.unwrap_err();
+    assert!(error.contains("has no state between") || error.contains(" are doubtful, "), "{error}");
 }
