@@ -54,7 +54,7 @@ pub fn is_retryable_state(state: &[u8]) -> bool {
 /// Returns whether the statements of `text` do nothing but discard session state.
 ///
 /// A semicolon inside quotes or a comment only adds parts, so the start of each statement is checked.
-pub fn is_cleanup_text(text: &str) -> bool {
+fn is_cleanup_text(text: &str) -> bool {
     text.split(';').all(|statement| {
         let mut words = statement.split_ascii_whitespace();
         let is_one_of = |word: &str, candidates: &[&str]| {

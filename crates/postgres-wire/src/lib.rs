@@ -11,7 +11,7 @@ mod reader;
 pub mod startup;
 
 pub use cleanup::{
-    binds_paged_query, is_cleanup_text, is_retryable_state, is_session_cleanup, is_transient_state,
+    binds_paged_query, is_retryable_state, is_session_cleanup, is_transient_state,
     starts_with_bare_sync,
 };
 pub use frame::{Frame, MAX_MESSAGE_BYTES, RequestScanner, list_frames, split_frame};

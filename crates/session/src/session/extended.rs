@@ -33,7 +33,7 @@ impl Session {
 
     fn add_parsed_statement(&mut self, parse: Parse<'_>) -> SqlResult<()> {
         let command = self.attachment.engine.run_preemptible(|| Command::parse(parse.text))?;
-        self.detect_reset(&command);
+        self.detect_reset(&command, parse.text);
         self.check_command(&command)?;
         let declared_types =
             parse.list_parameter_oids().map(find_parameter_type).collect::<SqlResult<_>>()?;
@@ -72,7 +72,7 @@ impl Session {
                 bind.statement
             ));
         }
-        self.detect_reset(&statement.command);
+        self.detect_reset(&statement.command, &statement.text);
         if !self.is_allowed_in_lost_block(&statement.command) {
             self.block.check_usable()?;
         }
@@ -171,7 +171,7 @@ impl Session {
         let bound = self.portals.get_portal("portal", name)?.take_binding();
         if let Some(Binding { statement, .. }) = &bound {
             self.report_statement(&statement.text);
-            self.detect_reset(&statement.command);
+            self.detect_reset(&statement.command, &statement.text);
         }
         let timer = self.begin_statement(
             bound.as_ref().map_or(&Command::Data, |binding| &binding.statement.command),

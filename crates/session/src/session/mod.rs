@@ -162,6 +162,7 @@ pub struct Session {
     /// The current transaction is a session reset. Pools ignore its error, and would give the
     /// remaining state to their next client, so an error ends the session.
     is_resetting: bool,
+    pipeline_kind: reset::PipelineKind,
     /// Whether a Sync or the end of the query follows the running statement.
     is_last_statement: bool,
     has_temporary_objects: bool,
@@ -206,6 +207,7 @@ impl Session {
             restart_count: 0,
             is_multi_statement: false,
             is_resetting: false,
+            pipeline_kind: reset::PipelineKind::Other,
             is_last_statement: false,
             has_temporary_objects: false,
             has_only_uncommitted_temporary_objects: false,

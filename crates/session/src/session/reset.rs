@@ -2,7 +2,8 @@
 //!
 //! Pools ignore the error of a reset, and would give the remaining state to their next client.
 
-use celldb_postgres_wire::{is_cleanup_text, is_transient_state};
+use celldb_postgres_wire::is_transient_state;
+use celldb_sql_parser::lexer::{Lexer, TokenKind};
 use celldb_sql_types::{SqlError, SqlResult, SqlState};
 
 use super::Session;
@@ -10,11 +11,28 @@ use super::statements::Command;
 use super::transaction::Status;
 use crate::attachment::create_unknown_outcome_error;
 
+/// What the statements of a transaction in the extended protocol have done so far.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum PipelineKind {
+    /// They have changed nothing but the session's state.
+    StateChange,
+    /// So have these, and one of them is a reset.
+    Reset,
+    Other,
+}
+
 impl Session {
-    /// Records whether `command`, of the extended protocol, begins a transaction with a reset.
-    pub(super) fn detect_reset(&mut self, command: &Command) {
-        self.is_resetting =
-            command.is_reset() && self.is_outside_block() && !self.block.has_statements();
+    /// Records whether `command`, of the extended protocol, is part of a reset.
+    pub(super) fn detect_reset(&mut self, command: &Command, text: &str) {
+        use PipelineKind::{Other, Reset, StateChange};
+        let kind = if self.block.has_statements() { self.pipeline_kind } else { StateChange };
+        self.pipeline_kind = match kind {
+            StateChange | Reset if command.is_reset() => Reset,
+            _ if command.changes_only_session_state() => kind,
+            Reset if is_unlock_query(text) => Reset,
+            _ => Other,
+        };
+        self.is_resetting = self.pipeline_kind == Reset && self.is_outside_block();
     }
 
     /// Records whether the `commands` of a Query message reset the session, and change nothing but
@@ -26,7 +44,7 @@ impl Session {
         self.is_resetting = commands.iter().any(|(command, _)| command.is_reset())
             && begins_transaction
             && commands.iter().all(|(command, text)| {
-                command.is_reset() || command.is_setting_change() || is_cleanup_text(text)
+                command.changes_only_session_state() || is_unlock_query(text)
             });
     }
 
@@ -53,4 +71,14 @@ impl Session {
         }
         Ok(())
     }
+}
+
+fn is_unlock_query(text: &str) -> bool {
+    let list_tokens = |text| {
+        let tokens = Lexer::new(text).map(|token| token.ok().map(|token| token.kind));
+        tokens.filter(|token| *token != Some(TokenKind::Punctuation(";")))
+    };
+    ["SELECT pg_advisory_unlock_all()", "SELECT pg_catalog.pg_advisory_unlock_all()"]
+        .into_iter()
+        .any(|query| list_tokens(text).eq(list_tokens(query)))
 }

@@ -10,7 +10,8 @@ use celldb_protocol::session::{SavedStatement, StateChange};
 use celldb_quota::{Account, WorkingMemory};
 use celldb_sql::{Plan, PlanCache, is_data_statement};
 use celldb_sql_parser::ast::{
-    DiscardTarget, Explain, ExplainTarget, SessionStatement, Statement, TransactionStatement,
+    ChannelCommand, DiscardTarget, Explain, ExplainTarget, SessionStatement, Statement,
+    TransactionStatement,
 };
 use celldb_sql_parser::parse_statements;
 use celldb_sql_types::{SqlError, SqlResult, Type, decode_utf8, sql_error};
@@ -104,9 +105,17 @@ impl Command {
         }
     }
 
-    pub fn is_setting_change(&self) -> bool {
-        use SessionStatement::{Set, SetDefaultModes};
-        matches!(self, Self::Utility(statement) if matches!(**statement, Statement::Session(Set { .. } | SetDefaultModes(_))))
+    /// Returns whether the command changes a setting, or discards state of the session.
+    pub fn changes_only_session_state(&self) -> bool {
+        use SessionStatement::{Close, Deallocate, Discard, Reset, Set, SetDefaultModes};
+        let Self::Utility(statement) = self else { return matches!(self, Self::Empty) };
+        matches!(
+            **statement,
+            Statement::Session(
+                Close(_) | Deallocate(_) | Discard(_) | Reset(_) | Set { .. } | SetDefaultModes(_)
+            ) | Statement::Channel(ChannelCommand::Unlisten(_))
+                | Statement::Transaction(TransactionStatement::Rollback { is_chained: false })
+        )
     }
 
     /// Returns `false` if the command changes no row that a portal of its transaction could show.

@@ -142,10 +142,16 @@ fn a_reset_discards_all_state_of_a_read_only_session() {
 
 #[test]
 fn a_failed_reset_ends_the_session() {
-    let after_rollback = ("BEGIN", Messages::new().query(&format!("ROLLBACK; {PIECEWISE_RESET}")));
-    for (last_query, reset) in
-        list_resets().map(|reset| ("", reset)).into_iter().chain([after_rollback])
-    {
+    let after_rollback = ["ROLLBACK", "ABORT", "ROLLBACK TRANSACTION"].map(|rollback| {
+        ("BEGIN", Messages::new().query(&format!("{rollback}; {PIECEWISE_RESET}")))
+    });
+    let other_forms = [
+        Messages::new()
+            .query("UNLISTEN*; SELECT /* pool */ pg_advisory_unlock_all (); DISCARD TEMP"),
+        PIECEWISE_RESET.split(';').fold(Messages::new(), Messages::run).sync(),
+    ];
+    let resets = list_resets().into_iter().chain(other_forms).map(|reset| ("", reset));
+    for (last_query, reset) in resets.chain(after_rollback) {
         run_scenario(async |cell| {
             let mut client = connect_with_session_state(&cell).await;
             client.query("SET lock_timeout = 100").await;
