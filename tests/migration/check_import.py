@@ -64,6 +64,10 @@ DIFFERENCES = [
     ("CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT length(to_tsvector($$a$$))'", "function_bodies"),
     ("CREATE FUNCTION f() RETURNS void LANGUAGE plpgsql AS 'BEGIN CREATE TABLE t (); END'", "function_bodies"),
     (TRIGGER.format("missing_function"), "function_bodies"),
+    ("CREATE TABLE information_schema.rates AS SELECT 1 AS rate", "system_schema_objects"),
+    ("CREATE FUNCTION pg_catalog.get_rate() RETURNS int RETURN 1", "system_schema_objects"),
+    ('ALTER DATABASE :"DBNAME" SET client_encoding = latin1', "omitted_settings"),
+    ('ALTER DATABASE :"DBNAME" SET application_name = billing', "omitted_settings"),
     ("CREATE FUNCTION f() RETURNS void LANGUAGE plpgsql AS 'BEGIN DELETE FROM missing; END'", "function_bodies"),
     (f"{PAYMENTS} GRANT SELECT ON payments TO PUBLIC", "privileges"),
     ('ALTER DATABASE :"DBNAME" SET plpgsql.variable_conflict = use_column', "plpgsql.variable_conflict"),
@@ -92,7 +96,16 @@ RESTRICTIONS = {
     "CREATE SCHEMA audit; GRANT USAGE ON SCHEMA audit TO {role}": "CREATE on schema audit",
     "CREATE FUNCTION f() RETURNS int RETURN 1; REVOKE ALL ON FUNCTION f FROM PUBLIC": "EXECUTE on public.f()",
     "CREATE SEQUENCE ids; GRANT SELECT ON ids TO {role}": "UPDATE on public.ids",
-    "CREATE TABLE t (); GRANT ALL ON t TO {role}": "ALTER and DROP on public.f(), public.ids, public.t",
+    "CREATE TABLE t (); GRANT ALL ON t TO {role}": (
+        "ALTER and DROP on public.f(), public.ids, public.t, schema audit"
+    ),
+    "REVOKE TRIGGER ON payments FROM {role}": "TRIGGER on public.payments",
+    "REVOKE ALL ON FUNCTION pg_sleep FROM PUBLIC": "EXECUTE on pg_sleep(double precision), public.f()",
+    "REVOKE ALL ON pg_stat_activity FROM PUBLIC": "SELECT on pg_stat_activity",
+    'REVOKE CREATE ON DATABASE :"DBNAME" FROM {role}': "CREATE on schema audit, the database",
+    "CREATE TYPE state AS ENUM (); REVOKE ALL ON TYPE state FROM PUBLIC": (
+        "USAGE on public.ids, type public.state"
+    ),
 }
 
 

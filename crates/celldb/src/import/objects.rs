@@ -12,11 +12,13 @@ const OMITTED_OBJECTS: &str = include_str!("omitted_objects.sql");
 const PRIVILEGES: &str = include_str!("privileges.sql");
 
 /// The summaries of the names that those two queries return.
-const DIFFERENCES: [(&str, &str); 6] = [
+const DIFFERENCES: [(&str, &str); 8] = [
     ("disabled_constraints", "the source has disabled the triggers of these, and celldb cannot"),
     ("invalid_indexes", "these invalid indexes reject duplicates, and are not copied"),
     ("public_schema", "the source has dropped or renamed this schema, and celldb cannot"),
     ("large_objects", "large objects are not copied"),
+    ("system_schema_objects", "these are in pg_catalog or information_schema, and are not copied"),
+    ("omitted_settings", "these settings of the database or of the role are not copied"),
     ("subscriptions", "these are not copied, so their tables receive no more rows"),
     ("privileges", "the copy's URL has every privilege, but in the source"),
 ];

@@ -12,6 +12,23 @@ UNION ALL
 SELECT 'large_objects', count(*) || ' in pg_largeobject_metadata'
 FROM pg_largeobject_metadata HAVING count(*) > 0
 UNION ALL
+SELECT 'system_schema_objects', pg_describe_object(classid, objid, 0) FROM (
+    SELECT tableoid, oid, relnamespace FROM pg_class WHERE relkind <> 'i'
+    UNION ALL SELECT tableoid, oid, pronamespace FROM pg_proc
+    UNION ALL SELECT tableoid, oid, oprnamespace FROM pg_operator
+    UNION ALL SELECT tableoid, oid, typnamespace FROM pg_type WHERE typtype IN ('d', 'e', 'r')
+) AS objects (classid, objid, namespace)
+-- initdb assigns the OIDs below 16384.
+WHERE objid >= 16384 AND namespace::regnamespace::text IN ('pg_catalog', 'information_schema')
+    AND (classid, objid) NOT IN (SELECT classid, objid FROM pg_depend WHERE deptype = 'e')
+UNION ALL
+SELECT DISTINCT 'omitted_settings', assignment FROM pg_db_role_setting, unnest(setconfig) assignment
+WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+    AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
+    AND assignment !~* '^client_encoding=(utf-?8|unicode)$'
+    AND split_part(assignment, '=', 1) IN ('application_name', 'backslash_quote',
+        'check_function_bodies', 'client_encoding', 'default_transaction_deferrable')
+UNION ALL
 SELECT 'publications', quote_ident(pubname) FROM pg_publication
 UNION ALL
 SELECT 'subscriptions', quote_ident(subname) FROM pg_subscription
