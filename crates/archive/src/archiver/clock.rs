@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use celldb_protocol::CellMap;
-use celldb_protocol::clock::{ClockTrust, MAX_CLOCK_ERROR};
+use celldb_protocol::clock::{ClockReport, ClockTrust, MAX_CLOCK_ERROR};
 use celldb_transport::Network;
 use jiff::Timestamp;
 use tokio::sync::Mutex;
@@ -47,16 +47,11 @@ impl CellClock {
     async fn request_time(&self, map: &CellMap) -> Option<ClockReading> {
         let is_sufficient = |replies: &[_]| is_median_certain(replies, compute_majority(map));
         let replies = self.client.collect_replies(map, is_sufficient).await?;
-        let (local_time, instant) = (self.node_clock.read_report().unix_time, Instant::now());
-        let mut time = select_time(&replies, local_time, instant);
-        // Once a future time is in the archive, no time up to it can be restored.
-        if let Some(store_time) = self.node_clock.find_conflicting_store_time() {
-            let is_confirmed =
-                |reply: &&PeerReply| reply.status.clock.trust == ClockTrust::Confirmed;
-            if replies.iter().filter(is_confirmed).count() <= replies.len() / 2 {
-                time = time.min(store_time);
-            }
-        }
+        let (local_clock, instant) = (self.node_clock.read_report(), Instant::now());
+        let time = select_time(&replies, local_clock.unix_time, instant);
+        let trusts = Vec::from_iter(replies.iter().map(|reply| reply.status.clock.trust));
+        let store_time = self.node_clock.find_conflicting_store_time();
+        let time = time.min(find_max_time(&trusts, local_clock, store_time).unwrap_or(time));
         Some(ClockReading { time: Timestamp::UNIX_EPOCH.checked_add(time).ok()?, instant })
     }
 }
@@ -71,6 +66,23 @@ impl ClockReading {
     pub fn get_current_time(&self) -> Timestamp {
         self.convert_instant(Instant::now())
     }
+}
+
+/// Returns a bound for the median of clocks with `trusts`, because no time up to an archived future time
+/// can be restored. `store_time` is the store's time, if it contradicts `local_clock`.
+fn find_max_time(
+    trusts: &[ClockTrust],
+    local_clock: ClockReport,
+    store_time: Option<Duration>,
+) -> Option<Duration> {
+    let count_clocks = |trust| trusts.iter().filter(|&&other| other == trust).count();
+    if count_clocks(ClockTrust::Confirmed) > trusts.len() / 2 {
+        return None;
+    }
+    // After a correction, each peer reports the earlier offset until its own next comparison.
+    let is_corrected =
+        local_clock.trust == ClockTrust::Confirmed && count_clocks(ClockTrust::Doubtful) > 0;
+    store_time.or(is_corrected.then_some(local_clock.unix_time + MAX_CLOCK_ERROR))
 }
 
 /// Returns whether the replies that are still missing could hardly change the median. The first ones
@@ -105,7 +117,6 @@ fn list_time_bounds(replies: &[PeerReply], now: Instant) -> [Vec<Duration>; 2] {
 #[cfg(test)]
 mod tests {
     use celldb_protocol::archive::ArchiverStatus;
-    use celldb_protocol::clock::ClockReport;
 
     use super::*;
 
@@ -142,5 +153,14 @@ mod tests {
             let time = select_time(&replies, seconds(local_time), receive_time);
             assert_eq!(time, seconds(expected_time));
         }
+    }
+
+    #[test]
+    fn bounds_doubtful_majority_by_confirmed_local_clock() {
+        use ClockTrust::{Confirmed, Doubtful};
+        let clock = ClockReport { unix_time: Duration::from_secs(100), trust: Confirmed };
+        let max_time = find_max_time(&[Confirmed, Doubtful, Doubtful], clock, None);
+        assert_eq!(max_time, Some(Duration::from_secs(101)));
+        assert_eq!(find_max_time(&[Confirmed, Confirmed, Doubtful], clock, None), None);
     }
 }
