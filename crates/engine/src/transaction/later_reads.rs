@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use celldb_sql::catalog::Oid;
 use celldb_sql::{ColumnMask, RowId, RowProbe, ScanKind, TableScan, TableWrite};
 use celldb_sql_types::SqlResult;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::create_serialization_error;
@@ -24,6 +24,7 @@ const MAX_LOOKUP_ROW_COUNT: usize = 256;
 #[derive(Default)]
 struct LaterRows {
     by_rowid: FxHashMap<i64, ColumnMask>,
+    inserted_rowids: FxHashSet<i64>,
     in_any_row: ColumnMask,
     /// Whether a pinned commit, which does not record its rows, has written the table.
     has_unknown_rows: bool,
@@ -60,6 +61,9 @@ impl LaterReads {
                     let later_rows = self.later_rows.entry(row.table_id).or_default();
                     *later_rows.by_rowid.entry(row.rowid).or_default() |= columns;
                     later_rows.in_any_row |= columns;
+                    later_rows
+                        .inserted_rowids
+                        .extend((index < *inserted_count).then_some(row.rowid));
                 }
             }
             WrittenRows::Tables(table_ids) => {
@@ -105,8 +109,16 @@ impl LaterReads {
     }
 
     /// Returns the rows in which a later commit has changed a column of `scan`, as ranges.
-    fn list_later_rowids(&self, scan: &TableScan) -> Vec<RangeInclusive<i64>> {
-        let rows = self.later_rows.get(&scan.table_id).into_iter().flat_map(|rows| &rows.by_rowid);
+    fn list_later_rowids(
+        &self,
+        scan: &TableScan,
+        includes_inserts: bool,
+    ) -> Vec<RangeInclusive<i64>> {
+        let rows = self.later_rows.get(&scan.table_id).into_iter().flat_map(|rows| {
+            rows.by_rowid
+                .iter()
+                .filter(move |(rowid, _)| includes_inserts || !rows.inserted_rowids.contains(rowid))
+        });
         let rows = rows.filter(|(_, columns)| columns.intersects(scan.columns));
         let mut rowids = Vec::from_iter(rows.map(|(&rowid, _)| rowid));
         rowids.sort_unstable();
@@ -159,14 +171,32 @@ impl Run<'_> {
             rowids.into_iter().for_each(|rowid| self.check_row(scan, rowid));
             return Ok(());
         }
-        let ranges = match is_unknown {
-            true => vec![ALL_ROWIDS],
-            false => self.transaction.ordered_values.borrow().later_reads.list_later_rowids(scan),
+        let mut finds_later_row = |includes_inserts| {
+            let ranges = match is_unknown {
+                true => vec![ALL_ROWIDS],
+                false => self
+                    .transaction
+                    .ordered_values
+                    .borrow()
+                    .later_reads
+                    .list_later_rowids(scan, includes_inserts),
+            };
+            for range in ranges {
+                if probe(range, 1)?.is_none_or(|rowids| !rowids.is_empty()) {
+                    return Ok(true);
+                }
+            }
+            SqlResult::Ok(false)
         };
-        for range in ranges {
-            if probe(range, 1)?.is_none_or(|rowids| !rowids.is_empty()) {
-                self.add_later_read(scan);
-                break;
+        if finds_later_row(true)? {
+            self.add_later_read(scan);
+            // A later update may have taken a row out of those that the search would have locked.
+            if scan.kind == ScanKind::Candidates
+                && scan.is_locking
+                && self.is_original()
+                && finds_later_row(false)?
+            {
+                self.add_later_read(&TableScan { kind: ScanKind::Search, ..*scan });
             }
         }
         Ok(())

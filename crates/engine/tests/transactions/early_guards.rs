@@ -349,3 +349,25 @@ fn rejects_guard_whose_subquery_locks_the_row() {
         assert_eq!(result, "40001", "{source:?}, {uses_literal}");
     }
 }
+
+#[test]
+fn rejects_use_of_a_later_commit_through_a_search_or_a_changed_key() {
+    compare_with_postgres();
+    for (assignment, statements) in [
+        ("version = 2", "SELECT id FROM wallets WHERE owner = 7 AND version < 1 FOR UPDATE"),
+        ("version = 2", "UPDATE wallets SET balance = 1 WHERE owner = 7 AND version < 1"),
+        ("version = 2", "UPDATE wallets SET id = 10 WHERE id = 1; SELECT version FROM wallets"),
+        ("number = 9", "INSERT INTO wallets VALUES (3, 9) ON CONFLICT DO NOTHING"),
+    ] {
+        run_test(move |fixture| {
+            fixture.connect().run_all(
+                "CREATE TABLE wallets (id int PRIMARY KEY, number int UNIQUE, owner int, balance int, version int);
+                 INSERT INTO wallets VALUES (1, 1, 7, 0, 0); CREATE SEQUENCE up",
+            );
+            let [client] = fixture.begin("BEGIN; SELECT nextval('up')");
+            fixture.connect().run_all(&format!("UPDATE wallets SET {assignment}"));
+            client.run_all(statements);
+            assert_eq!(client.run("COMMIT"), "40001", "{statements}");
+        });
+    }
+}

@@ -126,7 +126,10 @@ impl Analysis<'_> {
 
         // Assigning a column counts as reading it, except in an increment.
         let mut used_columns = ColumnMask::default();
-        if has_trigger && search.is_some() {
+        // A new rowid makes the row the transaction's own, whose later uses are not checked.
+        let changes_rowid =
+            assignments.iter().any(|assignment| table.rowid_column_id == Some(get_id(assignment)));
+        if changes_rowid || (has_trigger && search.is_some()) {
             used_columns = ColumnMask::ALL;
         }
         let filter = search.and_then(|search| search.filter.as_ref());
@@ -153,13 +156,20 @@ impl Analysis<'_> {
         if has_arbiter {
             let used_columns = self.uses[&SourceId::TARGET].used_columns;
             self.add_conflict_lookup(
-                table_id,
+                table,
                 if assignments.is_empty() { ColumnMask::default() } else { used_columns },
             );
         }
     }
 
-    fn add_conflict_lookup(&mut self, table_id: Oid, used_columns: ColumnMask) {
+    fn add_conflict_lookup(&mut self, table: &Table, mut used_columns: ColumnMask) {
+        for index in table.indexes.iter().filter(|index| index.is_unique) {
+            let key_columns: Option<ColumnMask> =
+                index.keys.iter().map(|key| key.get_column_id()).collect();
+            used_columns |=
+                key_columns.filter(|_| index.predicate.is_none()).unwrap_or(ColumnMask::ALL);
+        }
+        let table_id = table.id;
         let scan = TableScan {
             table_id,
             kind: ScanKind::Lookup,

@@ -23,7 +23,7 @@ fn update_is_blind_only_if_concurrent_updates_cannot_change_its_result() {
     for (assignments, expected_mode) in [
         ("balance = balance + 1 WHERE id = 2", BlindUpdate),
         ("balance = balance - -1, visits = visits - 1 WHERE id = 2 RETURNING id", BlindUpdate),
-        ("visits = 3 WHERE id = 2", BlindUpdate),
+        ("visits = 3 WHERE id = 2", NoKeyUpdate),
         ("balance = balance - 1 WHERE id = 2", NoKeyUpdate),
         ("balance = balance + 1 WHERE id = 2 RETURNING balance", NoKeyUpdate),
         ("balance = balance + 1 WHERE id = 2 AND balance > 0", NoKeyUpdate),
