@@ -236,7 +236,7 @@ mod tests {
                 checkpoint_lsn: Lsn::ZERO,
                 is_disk_full,
                 max_commit_mib: MAX_COMMIT_MIB,
-                max_freeing_commit_mib: MAX_COMMIT_MIB,
+                max_freeing_commit_mib: if is_disk_full { 0 } else { MAX_COMMIT_MIB },
             };
             for node in NODES {
                 writer.handle_reply(node, LogBody::AppendReply(reply.clone()), &mut outbox);

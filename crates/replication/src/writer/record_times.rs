@@ -26,14 +26,14 @@ impl Writer {
     /// Appends a time marker if the log is idle, and `clock` has another trust than at the last record
     /// or has passed a multiple of `interval`. The markers of all groups thus share a disk flush.
     ///
-    /// Full disks get none, because markers would use up the space that takeovers and reads need.
+    /// They may use the reserve, like commits that free pages, but not the space that reads need.
     pub fn append_due_time_marker(&mut self, clock: ClockReport, interval: Duration) {
         let get_period =
             |clock: ClockReport| (clock.unix_time.as_micros() / interval.as_micros(), clock.trust);
         let is_idle = self.get_commit_lsn() == self.tail.get_last_lsn();
         if is_idle
             && self.clock.map(get_period) != Some(get_period(clock))
-            && self.has_disk_space(0)
+            && (self.has_disk_space(0) || self.has_reserve_space(1))
         {
             self.set_clock(clock);
             self.push_record(RecordKind::TimeMarker, Bytes::new());
