@@ -116,6 +116,11 @@ pub(crate) struct Cell<'a> {
     pub first_overflow_page: Option<PageId>,
 }
 
+/// Returns whether `page` is likely to have children. A page outside the trees can look like one.
+pub fn is_interior_page(page: &Page) -> bool {
+    NodeType::decode(page[0]).is_some_and(|node_type| !node_type.is_leaf)
+}
+
 /// Returns the space that `cell` and its pointer take in a page.
 pub(crate) fn get_cell_space(cell: &[u8]) -> usize {
     cell.len().max(MIN_CELL_SIZE) + POINTER_SIZE

@@ -1,33 +1,30 @@
 //! One tenant's database during one ownership epoch.
 
 use std::cell::{Cell, RefCell};
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_protocol::session::RequestPoint;
 use celldb_protocol::{DatabaseId, Lsn};
 use celldb_quota::Account;
-use celldb_sql::catalog::Sequence;
+use celldb_sql_catalog::Sequence;
 use celldb_sql_types::{SqlError, SqlResult, SqlState};
+use celldb_transaction::TransactionManager;
 use tokio::sync::OnceCell;
 
-use crate::connection::{Connection, SchemaFingerprint};
 use crate::engine::EngineState;
 use crate::follower::PublishingLog;
 use crate::header::{Header, Position, SequenceMove};
 use crate::interrupt::Interrupt;
-use crate::locks::LockTable;
 use crate::memory::{MemoryBudget, open_memory_account};
 use crate::migration::MigrationBarrier;
-use crate::ordered_commits::OrderedCommits;
-use crate::pages::PageStore;
-use crate::recent_commits::RecentCommits;
-use crate::row_watch::RowWatch;
+use crate::pages::{EncodedHeader, PageStore};
 use crate::scheduler::Tenant;
 use crate::session_table::SessionTable;
-use crate::{DatabaseLog, LogError, Receipt, ReceiptStatus, Session, SessionContext, receipts};
+use crate::storage::{DatabaseStorage, Schema};
+use crate::{DatabaseLog, LogError, ReceiptStatus, Session, SessionContext};
 
-/// A cloneable handle. An idle database holds no connection, and its pages are evictable.
+/// A cloneable handle. The pages of an idle database are evictable.
 #[derive(Clone)]
 pub struct Database(pub(crate) Rc<DatabaseState>);
 
@@ -39,12 +36,11 @@ pub(crate) struct DatabaseState {
     pub store_log: Rc<PublishingLog>,
     pub tenant: Rc<Tenant>,
     pub memory: Rc<MemoryBudget>,
-    transactions: Account,
+    pub transaction_slots: Account,
     pub sessions: SessionTable,
-    pub locks: LockTable,
-    pub recent_commits: RefCell<RecentCommits>,
-    pub ordered_commits: RefCell<OrderedCommits>,
-    pub row_watch: RefCell<Weak<RowWatch>>,
+    pub transactions: Rc<TransactionManager>,
+    /// Usually that of `header`.
+    pub schema: RefCell<Option<Rc<Schema>>>,
     pub header: RefCell<Header>,
     /// The last record of this database, be it a transaction or a sequence reservation.
     pub last_lsn: Cell<Lsn>,
@@ -67,14 +63,12 @@ impl Database {
             store_log,
             tenant: Rc::new(Tenant::new(engine.scheduler.clone(), id, memory.clone())),
             memory: MemoryBudget::new(max_memory_bytes, &memory),
-            transactions: engine.pool.transaction_quota.open_account(),
+            transaction_slots: engine.transaction_slots.open_account(),
+transactions: Rc::new(TransactionManager::new(engine.options.escalation.limits)),
             engine,
             log,
             sessions: SessionTable::default(),
-            locks: LockTable::default(),
-            recent_commits: RefCell::default(),
-            ordered_commits: RefCell::default(),
-            row_watch: RefCell::default(),
+schema: RefCell::default(),
             header: RefCell::default(),
             last_lsn: Cell::default(),
             header_lsn: Cell::default(),
@@ -131,7 +125,7 @@ impl Database {
     }
 
     /// Blocks to look up whether request `sequence` of `session` has committed. `sent_after` is an
-    /// LSN that was committed before the request was first sent, plus [`Receipt::lsn_offset`].
+    /// LSN that was committed before the request was first sent, plus [`Receipt::lsn_offset`](crate::Receipt::lsn_offset).
     ///
     /// The caller must first make sure that the request can no longer commit, and must wait for
     /// [`get_last_lsn`](Self::get_last_lsn) to reach a quorum before it reports the answer.
@@ -141,17 +135,8 @@ impl Database {
         sequence: u64,
         sent_after: Lsn,
     ) -> SqlResult<ReceiptStatus> {
-        // A refusal would turn a known outcome into an unknown one, so no connection limit applies.
         let interrupt = Rc::new(Interrupt::new(self.0.tenant.clone()));
-        self.0.wait_for_connection(&interrupt)?;
-        let connection = self.0.take_connection(interrupt)?;
-        let status = match connection.schema == Some(SchemaFingerprint::default()) {
-            true => Ok(ReceiptStatus::NotCommitted),
-            false => connection
-                .use_sqlite(|sqlite| receipts::find_receipt(sqlite, session, sequence, sent_after)),
-        };
-        self.0.release_connection(connection);
-        status
+        DatabaseStorage::new(self.0.clone(), interrupt, Rc::default()).find_receipt(session, sequence, sent_after)
     }
 
     /// Returns the last position at which an attempt of the request of `point` may have called
@@ -174,9 +159,11 @@ impl DatabaseState {
             // The header is empty if the first transaction has staged pages and has not committed.
             let header = self.store.load().await.inspect_err(close_if_fenced)?;
             if let Some(bytes) = header.filter(|bytes| !bytes.is_empty()) {
-                self.header.replace(Header::decode(&bytes)?);
-                let roots = self.engine.pool.find_root_pages(self.header.borrow().schema);
-                self.store.adapt_initial_fetch(roots.as_deref());
+let mut header = Header::decode(&bytes)?;
+let extensions = self.store.fetch_extension_pages(&header.extension_pages).await;
+for page in extensions.inspect_err(close_if_fenced)? { header.add_extension(&page)?; }
+self.header.replace(header);
+self.store.adapt_initial_fetch(self.find_newest_schema().map(|schema| schema.directory.get_last_root()));
                 self.start_session_restoration();
             }
             self.store.resume_reclamation(&self.tenant);
@@ -185,99 +172,18 @@ impl DatabaseState {
         self.loaded.get_or_try_init(load_header).await.copied()
     }
 
-    /// Returns a connection that shows the newest version.
-    pub fn acquire_connection(
-        self: &Rc<Self>,
-        interrupt: Rc<Interrupt>,
-    ) -> SqlResult<Box<Connection>> {
-        self.wait_for_connection(&interrupt)?;
-        let transaction_slot = self.transactions.charge(1)?;
-        let mut connection = self.take_connection(interrupt)?;
-        if let Err(error) = connection.add_charges(transaction_slot, &self.memory) {
-            self.release_connection(connection);
-            return Err(error);
-        }
-        Ok(connection)
+    /// Makes [`load`](Self::load) do nothing, in a follower, which gets its pages from updates.
+    pub fn mark_loaded(&self) {
+        self.loaded.set(()).ok();
     }
 
-    fn wait_for_connection(self: &Rc<Self>, interrupt: &Interrupt) -> SqlResult<()> {
+    /// Blocks until a transaction may begin.
+    pub fn wait_until_usable(self: &Rc<Self>, interrupt: &Interrupt) -> SqlResult<()> {
         if !self.loaded.initialized() {
             interrupt.wait_for_pages(self.load())??;
         }
         self.migration.wait_until_open(interrupt)?;
-        interrupt.wait_for_share()?;
-        let (pool, get_schema) = (&self.engine.pool, || self.header.borrow().schema);
-        if !pool.has_idle_connection(get_schema()) {
-            let _waiter_token = self.tenant.register_waiter();
-            interrupt.wait(pool.wait_for_connection(get_schema()))?;
-        }
-        Ok(())
-    }
-
-    fn take_connection(&self, interrupt: Rc<Interrupt>) -> SqlResult<Box<Connection>> {
-        let schema = self.header.borrow().schema;
-        self.engine
-            .pool
-            .acquire_connection(self.store.open_snapshot(), schema, interrupt)
-            .inspect(|connection| connection.get_view().charge_pages_to(&self.memory))
-    }
-
-    /// Rolls back and pools `connection`. It never blocks.
-    pub fn release_connection(&self, mut connection: Box<Connection>) {
-        connection.release_charges();
-        self.engine.pool.release_connection(connection);
-        if self.store.get_oldest_snapshot_lsn().is_none() {
-            self.recent_commits.borrow_mut().forget_commits(self.store.get_head().lsn);
-        }
-    }
-
-    /// Appends the writes of `connection`, and leaves it without a snapshot. Returns `None` if that
-    /// snapshot is no longer the head, or if `confirm` returns `false`. Nothing yields after `confirm`,
-    /// whose argument is the result of [`PageStore::is_freeing`].
-    pub fn try_commit(
-        &self,
-        connection: &Connection,
-        receipt: Option<&Receipt>,
-        interrupt: &Interrupt,
-        confirm: impl FnOnce(bool) -> SqlResult<bool>,
-    ) -> SqlResult<Option<Lsn>> {
-        connection.begin_writing()?;
-        let mut new_schema = None;
-        // The first transaction of every database runs DDL.
-        if connection.schema.is_none() {
-            connection.use_sqlite(receipts::create_table)?;
-            new_schema = Some(connection.compute_fingerprint()?);
-        }
-        if let Some(receipt) = receipt {
-            connection.use_sqlite(|sqlite| {
-                receipts::write_receipt(sqlite, receipt, self.log.get_next_lsn())
-            })?;
-        }
-        let (overlay, snapshot) = connection.finish_writing()?;
-        if !snapshot.is_head() {
-            return Ok(None);
-        }
-        let overlay = snapshot.encode_overlay(overlay, interrupt)?;
-        let replaced = snapshot.fetch_replaced_pages(&overlay, interrupt)?;
-
-        // Nothing below yields.
-        interrupt.check_cancellation()?;
-        if !snapshot.is_head() || !confirm(self.store.is_freeing(&overlay))? {
-            return Ok(None);
-        }
-        drop(snapshot);
-        let header =
-            new_schema.map(|schema| self.header.borrow().with_schema(schema, &connection.catalog));
-        let encoded_header = header.as_ref().map(Header::encode);
-        let lsn = self.store.commit_overlay(overlay, replaced, encoded_header.as_deref())?;
-        if let Some(header) = header {
-            self.header.replace(header);
-            self.header_lsn.set(lsn);
-        }
-        self.last_lsn.set(lsn);
-        self.engine.commit_count.update(|count| count + 1);
-        self.store.start_due_reclamation(&self.tenant);
-        Ok(Some(lsn))
+        interrupt.wait_for_share()
     }
 
     pub fn get_sequence_position(&self, sequence: &Sequence) -> SqlResult<Position> {
@@ -312,7 +218,7 @@ impl DatabaseState {
         header.set_sequence_position(sequence, position, |header| self.append_header(header))
     }
 
-    fn append_header(&self, header: &[u8]) -> SqlResult<()> {
+    fn append_header(&self, header: &EncodedHeader) -> SqlResult<()> {
         self.tenant.cancellation.check()?;
         let lsn = self.store.commit_header(header)?;
         self.last_lsn.set(lsn);

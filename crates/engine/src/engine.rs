@@ -6,13 +6,21 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_protocol::{DatabaseId, PAGE_SIZE};
-use celldb_quota::Pool;
+use celldb_quota::{Pool, Refusal};
+use celldb_sql_types::SqlState;
+use celldb_transaction::Limits;
 
 use crate::memory::create_memory_pool;
 use crate::pages::{PageCache, SpillSpace};
-use crate::pool::ConnectionPool;
 use crate::scheduler::Scheduler;
+use crate::storage::SchemaCache;
 use crate::{Database, DatabaseLog};
+
+const TRANSACTION_REFUSAL: Refusal = Refusal {
+    state: SqlState::TOO_MANY_CONNECTIONS,
+    message: "the database has too many open transactions",
+    unit: "transactions",
+};
 
 #[derive(Clone, Debug)]
 pub struct EngineOptions {
@@ -24,7 +32,7 @@ pub struct EngineOptions {
     /// Limit on the changed pages that one transaction holds in memory, and separately on its buffered
     /// results. Staged pages do not count.
     pub max_transaction_bytes: usize,
-    /// Limit on the changed pages, histories and buffered results of all transactions of one database.
+    /// Limit on the changed pages, write sets and buffered results of all transactions of one database.
     pub max_database_memory_bytes: usize,
     /// Memory that all databases share for their transactions and running statements.
     pub working_memory_bytes: usize,
@@ -33,10 +41,8 @@ pub struct EngineOptions {
     pub temporary_directory: PathBuf,
     /// Limit on the spill files of one transaction. The size of its database applies if that is larger.
     pub max_temporary_bytes: u64,
-    /// Limit on open transactions, each of which holds a SQLite connection. One database may have
-    /// half of those that the others leave.
-    pub max_active_connections: usize,
-    pub max_idle_connections: usize,
+    /// Limit on open transactions. One database may have half of those that the others leave.
+    pub max_open_transactions: usize,
     /// How long a statement runs before it lets other work use the thread. With `Duration::ZERO` or
     /// `Duration::MAX` the engine is deterministic: no clock and no worker thread affects the order.
     pub time_slice: Duration,
@@ -48,18 +54,8 @@ pub struct EngineOptions {
 /// When a writer replaces its row locks with locks on whole tables. No answer depends on these values.
 #[derive(Clone, Copy, Debug)]
 pub struct EscalationThresholds {
-    /// The number of its row, key and advisory locks.
-    pub lock_count: usize,
-    /// With this many locks, about 200 bytes each, it also waits for the tables.
-    pub max_lock_count: usize,
-    /// The size of its changed pages. At most a sixteenth of `max_transaction_bytes` applies.
-    pub overlay_bytes: usize,
-    /// The size of its history.
-    pub history_bytes: usize,
-    /// The total size of the histories that it has replayed. Otherwise a long transaction would do
-    /// quadratic work on a busy database.
-    pub replay_bytes: usize,
-    /// How often it is overtaken in one statement or commit before it delays the other commits.
+    pub limits: Limits,
+    /// How often its commit is overtaken before it delays the other commits.
     pub attempt_count: u32,
     /// Once it is pinned, it stages new pages in batches of this size. The default is half of the
     /// log's window, so that one batch is replicated while the next is written.
@@ -69,11 +65,7 @@ pub struct EscalationThresholds {
 impl Default for EscalationThresholds {
     fn default() -> Self {
         Self {
-            lock_count: 20_000,
-            max_lock_count: 1_000_000,
-            overlay_bytes: 64 << 20,
-            history_bytes: 4 << 20,
-            replay_bytes: 16 << 20,
+limits: Limits::default(),
             attempt_count: 4,
             staging_batch_page_count: (1 << 20) / PAGE_SIZE,
         }
@@ -91,8 +83,7 @@ impl Default for EngineOptions {
             max_database_bytes: 1 << 40,
             temporary_directory: std::env::temp_dir(),
             max_temporary_bytes: 16 << 30,
-            max_active_connections: 8192,
-            max_idle_connections: 512,
+max_open_transactions: 8192,
             time_slice: Duration::from_micros(500),
             table_lock_timeout: Duration::from_secs(60),
             escalation: EscalationThresholds::default(),
@@ -104,14 +95,13 @@ impl Default for EngineOptions {
 pub struct EngineStatistics {
     pub page_cache_bytes: usize,
     pub snapshot_bytes: usize,
-    pub active_connection_count: usize,
-    pub idle_connection_count: usize,
+    pub open_transaction_count: usize,
     pub commit_count: u64,
-    /// How often a transaction has run its statements or row changes again on a newer snapshot.
-    pub replay_count: u64,
+    /// How often a commit has been overtaken, and has applied its rows again.
+    pub repeated_commit_count: u64,
 }
 
-/// A cloneable handle on the page cache, the connection pool and the scheduler of one thread.
+/// A cloneable handle on the page cache, the schemas and the scheduler of one thread.
 #[derive(Clone)]
 pub struct Engine(pub(crate) Rc<EngineState>);
 
@@ -119,11 +109,12 @@ pub(crate) struct EngineState {
     pub options: Rc<EngineOptions>,
     pub page_cache: Rc<PageCache>,
     pub spill_space: Rc<SpillSpace>,
-    pub pool: ConnectionPool,
+    pub schemas: SchemaCache,
+    pub transaction_slots: Pool,
     pub memory: Pool,
     pub scheduler: Rc<Scheduler>,
     pub commit_count: Cell<u64>,
-    pub replay_count: Cell<u64>,
+    pub repeated_commit_count: Cell<u64>,
 }
 
 impl Engine {
@@ -136,12 +127,13 @@ impl Engine {
         Self(Rc::new(EngineState {
             page_cache: Rc::new(PageCache::new(options.page_cache_bytes, options.snapshot_bytes)),
             spill_space,
-            pool: ConnectionPool::new(options.clone()),
+            schemas: SchemaCache::new(),
+transaction_slots: Pool::new(options.max_open_transactions, TRANSACTION_REFUSAL),
             memory: create_memory_pool(options.working_memory_bytes),
             scheduler: Rc::new(Scheduler::new(options.time_slice)),
             options,
             commit_count: Cell::new(0),
-            replay_count: Cell::new(0),
+            repeated_commit_count: Cell::new(0),
         }))
     }
 
@@ -152,14 +144,13 @@ impl Engine {
     }
 
     pub fn get_statistics(&self) -> EngineStatistics {
-        let EngineState { page_cache, pool, commit_count, replay_count, .. } = &*self.0;
+        let EngineState { page_cache, transaction_slots, commit_count, repeated_commit_count, .. } = &*self.0;
         EngineStatistics {
             page_cache_bytes: page_cache.get_used_bytes(),
             snapshot_bytes: page_cache.get_preserved_page_count() * PAGE_SIZE,
-            active_connection_count: pool.get_active_count(),
-            idle_connection_count: pool.get_idle_count(),
+open_transaction_count: transaction_slots.get_used(),
             commit_count: commit_count.get(),
-            replay_count: replay_count.get(),
+            repeated_commit_count: repeated_commit_count.get(),
         }
     }
 }

@@ -1,26 +1,40 @@
 //! The state of a database that is logged but is outside its snapshots: the fingerprint of the
 //! schema, and the positions of sequences.
+//!
+//! The header pages hold about a thousand positions. A database that has ever had more keeps all of
+//! them in *extension pages*, in the order of their ids, and logs only the page that has changed.
 
 mod setval_marks;
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::sync::Arc;
 
-use celldb_sql::catalog::{Catalog, MAX_SEQUENCE_COUNT, Sequence};
+use celldb_protocol::page::PAGE_CONTENT_SIZE;
+use celldb_protocol::{Page, PageNumber};
+use celldb_sql_catalog::{Catalog, MAX_SEQUENCE_COUNT, Sequence};
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 use serde::{Deserialize, Serialize};
 
 use self::setval_marks::SetvalMarks;
-use crate::connection::SchemaFingerprint;
 use crate::migration::MigrationMarker;
-use crate::pages::MAX_HEADER_SIZE;
+use crate::pages::{EncodedHeader, MAX_HEADER_SIZE};
+use crate::storage::SchemaFingerprint;
 
 const FORMAT_VERSION: u8 = 1;
+/// The list of extension pages follows the version, and the header has no sequence itself.
+const EXTENDED_FORMAT_VERSION: u8 = 2;
 /// Bounds the sequences that one transaction creates or restarts.
-const MAX_UNCOMMITTED_COUNT: usize = 10 * MAX_SEQUENCE_COUNT;
-const MAX_RETIRED_COUNT: usize = 4 * MAX_SEQUENCE_COUNT;
-// A sequence takes at most 16 bytes, and the other fields fewer than 64 without `setval` marks.
-const _: () = assert!((MAX_SEQUENCE_COUNT + 1) * 16 + 64 <= MAX_HEADER_SIZE);
+const MAX_UNCOMMITTED_COUNT: usize = MAX_SEQUENCE_COUNT;
+const MAX_RETIRED_COUNT: usize = 4000;
+const MAX_INLINE_SEQUENCE_COUNT: usize = 1001;
+const SEQUENCES_PER_EXTENSION: usize = 250;
+// A sequence takes at most 16 bytes, a page number 5, and the other fields fewer than 64 without
+// `setval` marks.
+const _: () = assert!(
+    MAX_INLINE_SEQUENCE_COUNT * 16 + 64 <= MAX_HEADER_SIZE
+        && SEQUENCES_PER_EXTENSION * 16 + 2 <= PAGE_CONTENT_SIZE
+        && (MAX_SEQUENCE_COUNT / SEQUENCES_PER_EXTENSION + 2) * 5 + 64 <= MAX_HEADER_SIZE
+);
 /// A takeover skips the rest of a reservation. The first is as large as PostgreSQL's, and later
 /// ones double so that a busy sequence seldom costs a record.
 const FIRST_RESERVATION: i64 = 32;
@@ -86,46 +100,47 @@ impl SequenceState {
     }
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct Header {
     pub schema: SchemaFingerprint,
     /// By `Sequence::state_id`.
     sequences: BTreeMap<u32, SequenceState>,
+    pub extension_pages: Vec<PageNumber>,
     /// The positions of new and restarted sequences. Only their transaction sees them, and a takeover
     /// ends it, so they are logged with its commit.
-    #[serde(skip)]
-    uncommitted_positions: Rc<BTreeMap<u32, Position>>,
-    /// The sequences of `schema`. Empty until this owner changes the schema, before which no
+    uncommitted_positions: BTreeMap<u32, Position>,
+    /// The catalog of `schema`. `None` until this owner changes the schema, before which no
     /// snapshot has other definitions.
-    #[serde(skip)]
-    sequence_definitions: Rc<[Sequence]>,
+    catalog: Option<Arc<Catalog>>,
     /// The last positions of dropped and restarted sequences, for older snapshots. Oldest first.
-    #[serde(skip)]
-    retired_positions: Rc<[(u32, Position)]>,
+    retired_positions: Box<[(u32, Position)]>,
     /// They follow the other fields. A release without them ignores the further bytes.
-    #[serde(skip)]
     pub setval_marks: SetvalMarks,
     /// It follows `setval_marks`, if it is present.
-    #[serde(skip)]
     pub migration: Option<MigrationMarker>,
 }
 
 impl Header {
+    /// The caller must then pass each of `extension_pages` to [`add_extension`](Self::add_extension).
     pub fn decode(bytes: &[u8]) -> SqlResult<Self> {
         match bytes.split_first() {
-            Some((&FORMAT_VERSION, fields)) => Self::decode_fields(fields).map_err(|error| {
-                sql_error!(DATA_CORRUPTED, "the database header is malformed: {error}")
-            }),
+            Some((&version @ (FORMAT_VERSION | EXTENDED_FORMAT_VERSION), fields)) => {
+                Self::decode_fields(version, fields).map_err(create_decoding_error)
+            }
             _ => Err(sql_error!(
                 DATA_CORRUPTED,
-                "the database has format version {}, but this release reads version {FORMAT_VERSION}",
+                "the database has format version {}, but this release reads up to version {EXTENDED_FORMAT_VERSION}",
                 bytes.first().unwrap_or(&0)
             )),
         }
     }
 
-    fn decode_fields(bytes: &[u8]) -> postcard::Result<Self> {
-        let (mut header, mut rest) = postcard::take_from_bytes::<Self>(bytes)?;
+    fn decode_fields(version: u8, mut rest: &[u8]) -> postcard::Result<Self> {
+        let mut header = Self::default();
+        if version == EXTENDED_FORMAT_VERSION {
+            (header.extension_pages, rest) = postcard::take_from_bytes(rest)?;
+        }
+        ((header.schema, header.sequences), rest) = postcard::take_from_bytes(rest)?;
         if !rest.is_empty() {
             (header.setval_marks, rest) = postcard::take_from_bytes(rest)?;
         }
@@ -135,19 +150,49 @@ impl Header {
         Ok(header)
     }
 
-    pub fn encode(&self) -> Vec<u8> {
-        let bytes = postcard::to_extend(self, vec![FORMAT_VERSION]).and_then(|bytes| {
-            let marker = self.migration.iter().try_fold(Vec::new(), |marker_bytes, marker| {
-                postcard::to_extend(marker, marker_bytes)
-            })?;
-            let marks = self.setval_marks.fit_into(MAX_HEADER_SIZE - bytes.len() - marker.len());
-            Ok([postcard::to_extend(&marks, bytes)?, marker].concat())
-        });
-        bytes.expect("a header is serializable")
+    pub fn add_extension(&mut self, page: &Page) -> SqlResult<()> {
+        let states: Vec<(u32, SequenceState)> = postcard::from_bytes(page).map_err(create_decoding_error)?;
+        self.sequences.extend(states);
+        Ok(())
+    }
+
+    /// Encodes everything but the extension pages.
+    pub fn encode(&self) -> EncodedHeader {
+        let mut bytes = match &self.extension_pages[..] {
+            [] => encode_fields(&(FORMAT_VERSION, self.schema, &self.sequences)),
+            pages => encode_fields(&(EXTENDED_FORMAT_VERSION, pages, self.schema, Self::default().sequences)),
+        };
+        let marker = self.migration.as_ref().map(encode_fields).unwrap_or_default();
+        let marks = self.setval_marks.fit_into(MAX_HEADER_SIZE - bytes.len() - marker.len());
+        bytes.extend(encode_fields(&marks).into_iter().chain(marker));
+        EncodedHeader { bytes, extensions: Vec::new() }
+    }
+
+    pub fn encode_with_extensions(&self) -> EncodedHeader {
+        let mut states = self.sequences.iter();
+        let extensions = self.extension_pages.iter().map(|&page| (page, encode_extension(&mut states)));
+        EncodedHeader { extensions: extensions.collect(), ..self.encode() }
+    }
+
+    /// Includes only the extension page that has `state_id`, if there is one.
+    fn encode_with_sequence(&self, state_id: u32) -> EncodedHeader {
+        let index = self.sequences.range(..state_id).count() / SEQUENCES_PER_EXTENSION;
+        let states = self.sequences.iter().skip(index * SEQUENCES_PER_EXTENSION);
+        let extension = self.extension_pages.get(index).map(|&page| (page, encode_extension(states)));
+        EncodedHeader { extensions: Vec::from_iter(extension), ..self.encode() }
+    }
+
+    /// Returns how many extension pages must be added for the sequences of `catalog`.
+    pub fn count_missing_extensions(&self, catalog: &Catalog) -> usize {
+        let sequence_count = catalog.get_sequences().chain([&TRANSACTION_IDS]).count();
+        match sequence_count <= MAX_INLINE_SEQUENCE_COUNT {
+            true => 0,
+            false => sequence_count.div_ceil(SEQUENCES_PER_EXTENSION).saturating_sub(self.extension_pages.len()),
+        }
     }
 
     /// Returns the header after a change of schema, without the sequences that `catalog` lacks.
-    pub fn with_schema(&self, schema: SchemaFingerprint, catalog: &Catalog) -> Self {
+    pub fn with_schema(&self, schema: SchemaFingerprint, catalog: &Arc<Catalog>, added_extension_pages: &[PageNumber]) -> Self {
         let state_ids = catalog.get_sequences().map(|sequence| sequence.state_id);
         let sequences: BTreeMap<_, _> = state_ids
             .chain([TRANSACTION_IDS.state_id])
@@ -158,23 +203,25 @@ impl Header {
             .map(|(&id, state)| (id, state.get_position()));
         let retired = Vec::from_iter(self.retired_positions.iter().copied().chain(retired));
         let retired_positions = retired[retired.len().saturating_sub(MAX_RETIRED_COUNT)..].into();
-        let sequence_definitions = catalog.get_sequences().cloned().collect();
-        let setval_marks = self.setval_marks.clone();
-        let uncommitted_positions = Rc::default();
         Self {
             schema,
             sequences,
-            uncommitted_positions,
-            sequence_definitions,
+            extension_pages: [&self.extension_pages, added_extension_pages].concat(),
+            // The commit that creates the first pages precedes that of the transaction with the DDL.
+            uncommitted_positions: match self.schema == SchemaFingerprint::default() {
+                true => self.uncommitted_positions.clone(),
+                false => BTreeMap::new(),
+            },
+            catalog: Some(catalog.clone()),
             retired_positions,
-            setval_marks,
+            setval_marks: self.setval_marks.clone(),
             migration: None,
         }
     }
 
     /// Returns whether `sequence`, from a snapshot with an older schema, is still defined that way.
     pub fn has_sequence_definition(&self, sequence: &Sequence) -> bool {
-        self.sequence_definitions.contains(sequence)
+        self.catalog.as_ref().and_then(|catalog| catalog.find_sequence(sequence.id)) == Some(sequence)
     }
 
     /// Returns `false` for a sequence that an open or a rolled-back transaction has created or restarted.
@@ -199,7 +246,7 @@ impl Header {
         &mut self,
         sequence: &Sequence,
         position: Position,
-        append: impl FnOnce(&[u8]) -> SqlResult<()>,
+        append: impl FnOnce(&EncodedHeader) -> SqlResult<()>,
     ) -> SqlResult<()> {
         if self.uncommitted_positions.len() >= MAX_UNCOMMITTED_COUNT
             && self.find_state_by_id(sequence.state_id).is_none()
@@ -220,7 +267,7 @@ impl Header {
     pub fn advance_sequence(
         &mut self,
         sequence: &Sequence,
-        append: impl FnOnce(&[u8]) -> SqlResult<()>,
+        append: impl FnOnce(&EncodedHeader) -> SqlResult<()>,
     ) -> SqlResult<SequenceMove> {
         let (state_id, state) = (sequence.state_id, self.find_state(sequence)?);
         let from = state.get_position();
@@ -263,7 +310,7 @@ impl Header {
     pub fn undo_sequence_move(
         &mut self,
         sequence_move: &SequenceMove,
-        append: impl FnOnce(&[u8]) -> SqlResult<()>,
+        append: impl FnOnce(&EncodedHeader) -> SqlResult<()>,
     ) -> SqlResult<()> {
         let SequenceMove { state_id, from, has_setval, .. } = *sequence_move;
         if !self.is_last_move(sequence_move) {
@@ -284,7 +331,7 @@ impl Header {
     /// Implements `txid_current`, as `nextval` of a sequence that no catalog lists.
     pub fn allocate_transaction_id(
         &mut self,
-        append: impl FnOnce(&[u8]) -> SqlResult<()>,
+        append: impl FnOnce(&EncodedHeader) -> SqlResult<()>,
     ) -> SqlResult<i64> {
         let logged = Position { value: TRANSACTION_IDS.start, is_called: false };
         self.sequences
@@ -314,16 +361,28 @@ impl Header {
         &mut self,
         state_id: u32,
         state: SequenceState,
-        append: impl FnOnce(&[u8]) -> SqlResult<()>,
+        append: impl FnOnce(&EncodedHeader) -> SqlResult<()>,
     ) -> SqlResult<()> {
         if !self.sequences.contains_key(&state_id) {
-            Rc::make_mut(&mut self.uncommitted_positions).insert(state_id, state.get_position());
+            self.uncommitted_positions.insert(state_id, state.get_position());
             return Ok(());
         }
-        let mut header = self.clone();
-        header.sequences.insert(state_id, state);
-        append(&header.encode()).map(|()| *self = header)
+        let previous_state = self.sequences.insert(state_id, state);
+        append(&self.encode_with_sequence(state_id))
+            .inspect_err(|_| self.sequences.extend(previous_state.map(|state| (state_id, state))))
     }
+}
+
+fn encode_fields(fields: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(fields).expect("a header is serializable")
+}
+
+fn encode_extension<'a>(states: impl Iterator<Item = (&'a u32, &'a SequenceState)>) -> Vec<u8> {
+    encode_fields(&Vec::from_iter(states.take(SEQUENCES_PER_EXTENSION)))
+}
+
+fn create_decoding_error(error: postcard::Error) -> SqlError {
+    sql_error!(DATA_CORRUPTED, "the database header is malformed: {error}")
 }
 
 fn compute_next_value(sequence: &Sequence, position: Position) -> SqlResult<i64> {
@@ -361,8 +420,8 @@ mod tests {
         let unmarked = [&[1][..], &[7; 32], &[1, 9, 10, 1]].concat();
         let header = Header::decode(&unmarked).unwrap();
         assert_eq!(header.sequences[&9].logged, Position { value: 5, is_called: true });
-        let marked = header.encode();
+        let marked = header.encode().bytes;
         assert!(marked.len() > unmarked.len() && marked.starts_with(&unmarked));
-        assert!(postcard::from_bytes::<Header>(&marked[1..]).is_ok());
+        assert_eq!(Header::decode(&marked).unwrap().encode().bytes, marked);
     }
 }

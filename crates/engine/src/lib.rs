@@ -1,4 +1,4 @@
-//! The SQL engine of a compute node: SQLite on a multi-version page cache, with concurrent
+//! The SQL engine of a compute node: B-trees on a multi-version page cache, with concurrent
 //! transactions whose commits are page deltas in a replicated log.
 //!
 //! An [`Engine`] serves many [`Database`]s on one thread, inside a tokio `LocalSet`. A [`Session`]
@@ -11,7 +11,6 @@
 
 mod advisory_locks;
 mod background_drop;
-mod connection;
 mod coroutine;
 mod database;
 mod engine;
@@ -25,7 +24,6 @@ mod migration;
 mod ordered_commits;
 mod page_pins;
 mod pages;
-mod pool;
 mod preemption;
 mod receipts;
 mod recent_commits;
@@ -34,9 +32,9 @@ mod scheduler;
 mod session;
 mod session_changes;
 mod session_table;
+mod storage;
 pub mod testing;
 mod transaction;
-mod vfs;
 mod workers;
 
 pub use async_trait::async_trait;

@@ -4,7 +4,7 @@
 //! until the removal of the marker is durable. A marker therefore proves that no lock has been granted,
 //! no notification sent and no temporary object dropped since it was written.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::OnceCell;
 use std::rc::Rc;
 
 use celldb_protocol::session::{MIGRATION_TIMEOUT, SavedLock, SavedLockKey, SessionKey};
@@ -42,8 +42,6 @@ enum BarrierState {
 pub(crate) struct MigrationBarrier {
     /// Empty until the first migration, which saves an idle database its allocation.
     state: OnceCell<watch::Sender<BarrierState>>,
-    /// A follower only reads, and cannot remove a marker.
-    pub is_disabled: Cell<bool>,
 }
 
 impl MigrationBarrier {
@@ -80,7 +78,7 @@ impl MigrationBarrier {
 impl DatabaseState {
     /// Closes the barrier if the header, which has just been loaded, has a marker.
     pub(crate) fn start_session_restoration(self: &Rc<Self>) {
-        let marker = self.header.borrow().migration.filter(|_| !self.migration.is_disabled.get());
+        let marker = self.header.borrow().migration;
         let Some(MigrationMarker { id, session_count }) = marker else { return };
         let restored_sessions = FxHashSet::default();
         self.migration.get_state().send_replace(BarrierState::Restoring { id, restored_sessions });

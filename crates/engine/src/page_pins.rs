@@ -1,6 +1,6 @@
 //! Keeps the pages that an open transaction has read in the cache.
 //!
-//! Its rebase reads them again. A fetch there lets other commits overtake it, until it stops them all
+//! Its commit reads them again. A fetch there lets other commits overtake it, until it stops them all
 //! for the length of a fetch. That delays other transactions, whose pages are then evicted too.
 
 use std::cell::RefCell;

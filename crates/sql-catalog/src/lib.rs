@@ -55,7 +55,7 @@ pub type Oid = u32;
 pub type ColumnId = i16;
 
 /// The positions of all sequences must fit into the header of a database.
-pub const MAX_SEQUENCE_COUNT: usize = 1000;
+pub const MAX_SEQUENCE_COUNT: usize = 500_000;
 
 #[derive(Clone, Debug)]
 pub struct Catalog {

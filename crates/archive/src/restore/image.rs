@@ -67,8 +67,7 @@ impl DatabaseImage {
         if self.page_count > HEADER_PAGE_COUNT {
             let file = self.sqlite_file.as_file();
             file.set_len(self.locate_page(self.page_count).1)?;
-            remove_receipts(self.sqlite_file.path())
-                .context("cannot remove the commit receipts")?;
+            remove_receipts(file).context("cannot remove the commit receipts")?;
             self.page_count =
                 HEADER_PAGE_COUNT + u32::try_from(file.metadata()?.len() / PAGE_SIZE as u64)?;
         }

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use celldb_protocol::{Lsn, PAGE_SIZE, Page, PageNumber};
 
 use crate::Database;
-use crate::connection::SchemaFingerprint;
 use crate::pages::Version;
+use crate::storage::SchemaFingerprint;
 
 /// With more changes than this between two updates, the follower drops its pages instead.
 const MAX_PENDING_BYTES: usize = 4 << 20;
@@ -87,7 +87,7 @@ impl Feed {
         let database = &self.database.0;
         let schema = database.header.borrow().schema;
         // A database that has not been loaded has the default fingerprint too.
-        (schema != SchemaFingerprint::default() && !database.locks.may_block_queries()).then(|| {
+        (schema != SchemaFingerprint::default() && !database.transactions.locks.may_block_queries()).then(|| {
             Update {
                 changes: self.pending.take().changes,
                 head: database.store.get_head(),

@@ -1,7 +1,7 @@
 //! Page buffers. With thousands of databases, a request's time is mostly CPU cache misses on them.
 
+use std::sync::Arc;
 use std::cell::RefCell;
-use std::rc::Rc;
 
 use celldb_protocol::Page;
 
@@ -10,32 +10,32 @@ const MAX_SPARE_PAGES: usize = 64;
 
 thread_local! {
     /// Replaced versions, which their commit has just read and which are still in the CPU cache.
-    static SPARE_PAGES: RefCell<Vec<Rc<Page>>> = const { RefCell::new(Vec::new()) };
+    static SPARE_PAGES: RefCell<Vec<Arc<Page>>> = const { RefCell::new(Vec::new()) };
 }
 
 /// Copies `bytes` to a shared page, or returns `None` if its length is not the page size.
-pub(crate) fn copy_page(bytes: &[u8]) -> Option<Rc<Page>> {
+pub(crate) fn copy_page(bytes: &[u8]) -> Option<Arc<Page>> {
     let content = <&Page>::try_from(bytes).ok()?;
     match SPARE_PAGES.with_borrow_mut(Vec::pop) {
         Some(mut page) => {
-            Rc::make_mut(&mut page).copy_from_slice(content);
+            Arc::make_mut(&mut page).copy_from_slice(content);
             Some(page)
         }
-        None => Rc::<[u8]>::from(bytes).try_into().ok(),
+        None => Arc::<[u8]>::from(bytes).try_into().ok(),
     }
 }
 
 /// Returns a shared page, all of which `fill` must overwrite.
-pub(super) fn create_page(fill: impl FnOnce(&mut Page)) -> Rc<Page> {
-    let mut page = SPARE_PAGES.with_borrow_mut(Vec::pop).unwrap_or_else(|| Rc::new([0; _]));
-    fill(Rc::make_mut(&mut page));
+pub(super) fn create_page(fill: impl FnOnce(&mut Page)) -> Arc<Page> {
+    let mut page = SPARE_PAGES.with_borrow_mut(Vec::pop).unwrap_or_else(|| Arc::new([0; _]));
+    fill(Arc::make_mut(&mut page));
     page
 }
 
 /// Keeps `page` for [`copy_page`], unless it is still in use.
-pub(super) fn recycle_page(page: Rc<Page>) {
+pub(super) fn recycle_page(page: Arc<Page>) {
     SPARE_PAGES.with_borrow_mut(|pages| {
-        if Rc::strong_count(&page) == 1 && pages.len() < MAX_SPARE_PAGES {
+        if Arc::strong_count(&page) == 1 && pages.len() < MAX_SPARE_PAGES {
             pages.push(page);
         }
     });

@@ -1,12 +1,13 @@
 //! The newest version of one page, and the record of its use.
 
-use std::rc::Rc;
+
+use std::sync::Arc;
 
 use celldb_protocol::{Lsn, PAGE_SIZE, Page};
 
 use super::buffer::recycle_page;
 use super::packed_page::PackedPage;
-use super::{BTreePage, PageCache};
+use super::PageCache;
 
 /// An unused page survives at most this many attempts to evict it.
 const MAX_USE_COUNT: u8 = 3;
@@ -16,7 +17,7 @@ const ENTRY_BYTES: usize = 72;
 const SIZE_CLASS_COUNT: usize = 4;
 
 enum Content {
-    Unpacked(Rc<Page>),
+    Unpacked(Arc<Page>),
     Packed(PackedPage),
 }
 
@@ -30,9 +31,9 @@ pub(super) struct CachedPage {
 }
 
 impl CachedPage {
-    pub fn new(page: Rc<Page>, lsn: Lsn) -> Self {
+    pub fn new(page: Arc<Page>, lsn: Lsn) -> Self {
         // An interior page serves many leaves, so it passes probation without a second use.
-        let use_count = BTreePage::parse(&page).is_some_and(|page| !page.is_leaf).into();
+        let use_count = celldb_btree::is_interior_page(&page).into();
         Self { content: Content::Unpacked(page), lsn, use_count, last_use_time: None }
     }
 
@@ -41,14 +42,14 @@ impl CachedPage {
     }
 
     /// Returns the page, as a copy if it is packed.
-    pub fn read_page(&self) -> Rc<Page> {
+    pub fn read_page(&self) -> Arc<Page> {
         match &self.content {
             Content::Unpacked(page) => page.clone(),
             Content::Packed(packed) => packed.unpack(),
         }
     }
 
-    pub fn set_page(&mut self, page: Rc<Page>) {
+    pub fn set_page(&mut self, page: Arc<Page>) {
         self.replace_content(Content::Unpacked(page));
     }
 

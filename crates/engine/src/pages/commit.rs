@@ -1,5 +1,6 @@
 //! Turns an overlay into a log record and into the newest version of the database.
 
+use std::sync::Arc;
 use std::rc::Rc;
 
 use celldb_protocol::commit::CommitEncoder;
@@ -8,10 +9,9 @@ use celldb_protocol::{Lsn, PAGE_SIZE, Page, PageNumber};
 use celldb_sql_types::SqlResult;
 
 use super::cached_page::CachedPage;
-use super::header::split_header;
 use super::sqlite_file::FIRST_PAGE_NUMBER;
 use super::store::MAX_PAGES_PER_FETCH;
-use super::{HEADER_PAGE_COUNT, Overlay, PageMap, PageStore, Snapshot, Version};
+use super::{EncodedHeader, HEADER_PAGE_COUNT, Overlay, PageMap, PageStore, Snapshot, Version};
 use crate::interrupt::Interrupt;
 
 /// Dropping a table writes one page of the free list for about 1,000 pages, and some of the catalog.
@@ -25,7 +25,7 @@ pub(crate) struct EncodedOverlay {
     encoder: CommitEncoder,
     page_count: u32,
     /// Each with the offset of its trailer in `encoder`.
-    pages: Vec<(PageNumber, Rc<Page>, usize)>,
+    pages: Vec<(PageNumber, Arc<Page>, usize)>,
 }
 
 impl Snapshot {
@@ -36,12 +36,13 @@ impl Snapshot {
         mut overlay: Overlay,
         interrupt: &Interrupt,
     ) -> SqlResult<EncodedOverlay> {
-        // SQLite does not write a page that it allocates and frees in one transaction.
-        for page_number in self.get_page_count()..overlay.page_count {
-            overlay.pages.entry(page_number).or_insert_with(|| Rc::new([0; PAGE_SIZE]));
+        // A commit must add every new page, also one that it only reserves or skips.
+        let new_pages = self.get_page_count()..overlay.page_count;
+        for page_number in new_pages.filter(|number| !overlay.extension_pages.contains(number)) {
+            overlay.pages.entry(page_number).or_insert_with(|| Arc::new([0; PAGE_SIZE]));
         }
         if let Some(page) = overlay.pages.get_mut(&FIRST_PAGE_NUMBER) {
-            self.store.reclaimer.update_first_page(Rc::make_mut(page));
+            self.store.reclaimer.update_first_page(Arc::make_mut(page));
         }
         let page_count = self.get_page_count().max(overlay.page_count);
         let mut pages: Vec<_> =
@@ -59,30 +60,27 @@ impl Snapshot {
             for (page_number, page, trailer_offset) in batch {
                 let before = cached_pages.get(page_number).map(CachedPage::read_page);
                 *trailer_offset =
-                    encoder.add_unstamped_page(*page_number, before.as_deref(), Rc::make_mut(page));
+                    encoder.add_unstamped_page(*page_number, before.as_deref(), Arc::make_mut(page));
             }
         }
         Ok(EncodedOverlay { encoder, page_count, pages })
     }
 
-    /// Returns this snapshot's version of every page that `overlay` replaces, if another reader may
-    /// need it. This blocks when such a page is not cached: it was evicted after SQLite read it, or
-    /// it is a free page, which SQLite overwrites unread but which an older snapshot still uses.
+    /// Returns this snapshot's version of every page that `overlay` replaces. This blocks when such a
+    /// page is not cached: it was evicted after it was read, or it is a free page, which is overwritten
+    /// unread but which an older snapshot still uses.
     pub fn fetch_replaced_pages(
-        self: &Rc<Self>,
+        &self,
         overlay: &EncodedOverlay,
         interrupt: &Interrupt,
     ) -> SqlResult<PageMap> {
-        if !self.has_other_reader_before(self.lsn.next()) {
-            return Ok(PageMap::default());
-        }
         let page_numbers = overlay.pages.iter().map(|(page_number, ..)| *page_number);
         let page_numbers = page_numbers.filter(|&number| number < self.get_page_count());
         let unused = self.store.list_unused_pages(page_numbers.clone());
         let mut replaced =
             self.read_pages(page_numbers.filter(|number| !unused.contains(number)), interrupt)?;
         // Nobody reads these, but a snapshot must still know that they have been replaced.
-        replaced.extend(unused.into_iter().map(|number| (number, Rc::new([0; PAGE_SIZE]))));
+        replaced.extend(unused.into_iter().map(|number| (number, Arc::new([0; PAGE_SIZE]))));
         Ok(replaced)
     }
 
@@ -124,7 +122,7 @@ impl PageStore {
         self: &Rc<Self>,
         overlay: EncodedOverlay,
         replaced: PageMap,
-        header: Option<&[u8]>,
+        header: Option<&EncodedHeader>,
     ) -> SqlResult<Lsn> {
         let lsn = self.append_overlay(overlay, replaced, header, self.get_head().lsn.next())?;
         self.head.update(|head| Version { lsn, ..head });
@@ -136,14 +134,14 @@ impl PageStore {
         self: &Rc<Self>,
         overlay: EncodedOverlay,
         replaced: PageMap,
-        header: Option<&[u8]>,
+        header: Option<&EncodedHeader>,
         end_lsn: Lsn,
     ) -> SqlResult<Lsn> {
         let is_freeing = self.is_freeing(&overlay);
         let EncodedOverlay { mut encoder, page_count, mut pages } = overlay;
         let first_lsn = self.log.get_next_lsn();
         for (page_number, page, trailer_offset) in &mut pages {
-            stamp_page(Rc::make_mut(page), self.database, *page_number, first_lsn);
+            stamp_page(Arc::make_mut(page), self.database, *page_number, first_lsn);
             encoder.set_trailer(*trailer_offset, page);
         }
         let lsn = self.append_with_header(encoder, header, is_freeing)?;
@@ -159,7 +157,7 @@ impl PageStore {
     }
 
     /// Appends a new header. The head does not change, so open transactions are not affected.
-    pub fn commit_header(&self, header: &[u8]) -> SqlResult<Lsn> {
+    pub fn commit_header(&self, header: &EncodedHeader) -> SqlResult<Lsn> {
         self.append_with_header(
             CommitEncoder::new(self.database, self.head.get().page_count),
             Some(header),
@@ -168,7 +166,7 @@ impl PageStore {
     }
 
     /// Like [`commit_header`](Self::commit_header), but nearly full disks accept it.
-    pub fn commit_header_on_full_disk(&self, header: &[u8]) -> SqlResult<Lsn> {
+    pub fn commit_header_on_full_disk(&self, header: &EncodedHeader) -> SqlResult<Lsn> {
         let encoder = CommitEncoder::new(self.database, self.head.get().page_count);
         self.append_with_header(encoder, Some(header), true)
     }
@@ -176,17 +174,16 @@ impl PageStore {
     fn append_with_header(
         &self,
         mut encoder: CommitEncoder,
-        header: Option<&[u8]>,
+        header: Option<&EncodedHeader>,
         is_freeing: bool,
     ) -> SqlResult<Lsn> {
-        let mut header_pages = header.map(split_header).unwrap_or_default();
-        if !self.has_header.get() {
-            let unused = header_pages.len() as u32..HEADER_PAGE_COUNT;
-            header_pages.extend(unused.map(|page_number| (page_number, Rc::new([0; PAGE_SIZE]))));
-        }
+        let min_page_count = if self.has_header.get() { 0 } else { HEADER_PAGE_COUNT };
+        let empty_header = EncodedHeader { bytes: Vec::new(), extensions: Vec::new() };
+        let header = header.or((min_page_count > 0).then_some(&empty_header));
+        let mut header_pages = header.map_or_else(Vec::new, |header| header.list_pages(min_page_count));
         let first_lsn = self.log.get_next_lsn();
         for (page_number, page) in &mut header_pages {
-            stamp_page(Rc::make_mut(page), self.database, *page_number, first_lsn);
+            stamp_page(page, self.database, *page_number, first_lsn);
             encoder.add_page(*page_number, None, page);
         }
         let lsn = match is_freeing {

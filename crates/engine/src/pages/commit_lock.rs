@@ -3,25 +3,18 @@
 //! Other transactions continue, and wait only to commit. The holder waits for nothing but pages and
 //! the log, so the lock takes no part in deadlocks.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::ptr::NonNull;
-use std::rc::Rc;
-use std::time::Duration;
 
 use celldb_sql_types::SqlResult;
 use tokio::sync::Notify;
 
 use crate::interrupt::Interrupt;
 
-/// How long a commit waits for a holder whose lock is revocable.
-const REVOCATION_TIMEOUT: Duration = Duration::from_secs(5);
-
 /// Sessions are identified by the address of their [`Interrupt`].
 #[derive(Default)]
 pub(crate) struct CommitLock {
     holder: Cell<Option<NonNull<Interrupt>>>,
-    /// Present if the holder's lock is revocable. A revocation sets it.
-    revocation_flag: RefCell<Option<Rc<Cell<bool>>>>,
     released: Notify,
 }
 
@@ -37,41 +30,24 @@ impl CommitLock {
 
     pub fn wait_until_allowed(&self, session: &Interrupt) -> SqlResult<()> {
         while !self.allows_commit(session) {
-            let holder = self.revocation_flag.borrow().clone();
-            let released = tokio::time::timeout(REVOCATION_TIMEOUT, self.released.notified());
-            if session.wait(released)?.is_err()
-                && let Some(is_revoked) = holder
-            {
-                is_revoked.set(true);
-                self.clear_holder();
-            }
+session.wait(self.released.notified())?;
         }
         Ok(())
     }
 
-    /// If there is a `revocation_flag`, a commit that has waited too long sets it and frees the lock.
-    pub fn acquire(
-        &self,
-        session: &Interrupt,
-        revocation_flag: Option<Rc<Cell<bool>>>,
-    ) -> SqlResult<()> {
+    pub fn acquire(&self, session: &Interrupt) -> SqlResult<()> {
         self.wait_until_allowed(session)?;
-        self.holder.set(Some(NonNull::from(session)));
-        self.revocation_flag.replace(revocation_flag);
-        metrics::counter!("celldb_compute_commit_locks_total").increment(1);
+        if self.holder.replace(Some(NonNull::from(session))).is_none() {
+            metrics::counter!("celldb_compute_commit_locks_total").increment(1);
+        }
         Ok(())
     }
 
     /// Does nothing unless `session` is the holder.
     pub fn release(&self, session: &Interrupt) {
         if self.is_held_by(session) {
-            self.clear_holder();
+            self.holder.set(None);
+            self.released.notify_waiters();
         }
-    }
-
-    fn clear_holder(&self) {
-        self.holder.set(None);
-        self.revocation_flag.take();
-        self.released.notify_waiters();
     }
 }

@@ -3,6 +3,7 @@
 //! A commit need not fetch such a page to overwrite it. All open transactions would otherwise wait
 //! for the same free page, and all but one would then start again with the next.
 
+use std::sync::Arc;
 use std::rc::Rc;
 
 use celldb_protocol::{Lsn, Page, PageNumber};
@@ -36,7 +37,7 @@ impl PageStore {
 
     /// Returns `None` unless each open snapshot has a trunk, and that is in memory. It also does while
     /// pages are reserved: staging may have replaced the trunk of that transaction's snapshot.
-    fn list_first_trunks(self: &Rc<Self>) -> Option<Vec<Rc<Page>>> {
+    fn list_first_trunks(self: &Rc<Self>) -> Option<Vec<Arc<Page>>> {
         let snapshots: Vec<_> = self.old_versions.borrow().list_snapshots().collect();
         let find_trunk = |lsn| {
             let state = AllocationState::decode(&*self.find_version(FIRST_PAGE_NUMBER, lsn)?);
@@ -44,11 +45,11 @@ impl PageStore {
             self.find_version(trunk, lsn)
         };
         let mut trunks: Vec<_> = snapshots.into_iter().map(find_trunk).collect::<Option<_>>()?;
-        trunks.dedup_by(|next, previous| Rc::ptr_eq(next, previous));
+        trunks.dedup_by(|next, previous| Arc::ptr_eq(next, previous));
         (trunks.len() <= MAX_TRUNK_VERSION_COUNT).then_some(trunks)
     }
 
-    fn find_version(self: &Rc<Self>, page_number: PageNumber, lsn: Lsn) -> Option<Rc<Page>> {
+    fn find_version(self: &Rc<Self>, page_number: PageNumber, lsn: Lsn) -> Option<Arc<Page>> {
         let old_versions = self.old_versions.borrow();
         let Ok(None) = old_versions.find_spill_file(lsn) else { return None };
         old_versions

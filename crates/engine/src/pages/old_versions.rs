@@ -3,6 +3,7 @@
 //! Each version is stored once, and belongs to the newest snapshot that sees it. The cost of a commit
 //! is therefore independent of the number of snapshots, which reaches hundreds during a backlog.
 
+use std::sync::Arc;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -20,7 +21,7 @@ const MAX_SPILL_FILE_COUNT: usize = 8;
 struct OldVersion {
     /// The snapshots after the owner of the previous version, up to this one, see `page`.
     owner: Lsn,
-    page: Rc<Page>,
+    page: Arc<Page>,
 }
 
 struct OpenSnapshot {
@@ -78,7 +79,7 @@ impl OldVersions {
     }
 
     /// Returns the page as of the snapshot at `lsn`, if it has been replaced since.
-    pub fn find_page(&self, page_number: PageNumber, lsn: Lsn) -> Option<&Rc<Page>> {
+    pub fn find_page(&self, page_number: PageNumber, lsn: Lsn) -> Option<&Arc<Page>> {
         let versions = self.versions.get(&page_number)?;
         let index = versions.partition_point(|version| version.owner < lsn);
         versions.get(index).map(|version| &version.page)
@@ -89,7 +90,7 @@ impl OldVersions {
     pub fn preserve_page(
         &mut self,
         page_number: PageNumber,
-        page: &Rc<Page>,
+        page: &Arc<Page>,
         end_lsn: Lsn,
     ) -> bool {
         let spill_files = self.evicted_snapshots.range(..end_lsn).flat_map(|(_, file)| file);
@@ -154,18 +155,18 @@ mod tests {
     fn keeps_exactly_the_versions_that_full_copies_would_hold() {
         let mut random = StdRng::seed_from_u64(1);
         let (mut old_versions, mut version_count) = (OldVersions::default(), 0);
-        let mut head = vec![Rc::new([0; PAGE_SIZE])];
-        let mut copies = Vec::<(Lsn, Vec<Rc<Page>>)>::new();
+        let mut head = vec![Arc::new([0; PAGE_SIZE])];
+        let mut copies = Vec::<(Lsn, Vec<Arc<Page>>)>::new();
         for lsn in (0..2000).map(Lsn) {
             if random.random() {
                 old_versions.add_snapshot(Version { lsn, page_count: head.len() as u32 });
                 copies.push((lsn, head.clone()));
             }
-            head.resize_with(1 + lsn.0 as usize / 100, || Rc::new([0; PAGE_SIZE]));
+            head.resize_with(1 + lsn.0 as usize / 100, || Arc::new([0; PAGE_SIZE]));
             let index = random.random_range(0..head.len());
             version_count +=
                 usize::from(old_versions.preserve_page(index as u32, &head[index], lsn.next()));
-            head[index] = Rc::new([0; PAGE_SIZE]);
+            head[index] = Arc::new([0; PAGE_SIZE]);
             if random.random_range(0..20) < copies.len() {
                 let (closed_lsn, _) = copies.remove(random.random_range(0..copies.len()));
                 version_count -= old_versions.remove_snapshot(closed_lsn);

@@ -1,6 +1,7 @@
 //! Pages without their free space. Roots, last leaves and small tables are mostly zeros.
 
-use std::rc::Rc;
+
+use std::sync::Arc;
 
 use celldb_protocol::{PAGE_SIZE, Page};
 
@@ -32,7 +33,7 @@ impl PackedPage {
         Self { block_mask, blocks: blocks.into() }
     }
 
-    pub fn unpack(&self) -> Rc<Page> {
+    pub fn unpack(&self) -> Arc<Page> {
         create_page(|page| {
             let mut blocks = self.blocks.iter();
             for (index, target) in page.as_chunks_mut().0.iter_mut().enumerate() {

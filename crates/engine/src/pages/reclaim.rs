@@ -1,6 +1,6 @@
 //! Returns the disk space of dropped data.
 //!
-//! A freed page keeps its content until SQLite uses it again. Once many have been freed, a background
+//! A freed page keeps its content until it is used again. Once many have been freed, a background
 //! pass overwrites them with zeros, which take almost no space in the log or in page files.
 //!
 //! - RECLAIM-1: a page is zeroed only if it was a leaf of the free list in the snapshot of the pass,
@@ -28,7 +28,7 @@ use crate::interrupt::Interrupt;
 use crate::scheduler::Tenant;
 use crate::{LogError, run_coroutine};
 
-/// Fewer freed pages (4 MiB) are left for SQLite to use again.
+/// Fewer freed pages (4 MiB) are left to be used again.
 pub(super) const MIN_FREED_PAGE_COUNT: u32 = 1024;
 /// Also spares a table that is emptied and filled again at once.
 const PASS_DELAY: Duration = Duration::from_secs(5);

@@ -9,6 +9,7 @@
 //!
 //! See `journal/table-locks.md`.
 
+use std::sync::Arc;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
@@ -20,9 +21,8 @@ use tokio::sync::oneshot;
 use super::reclaim::MIN_FREED_PAGE_COUNT;
 use super::sqlite_file::{
     AllocationState, FIRST_PAGE_NUMBER, LOCK_BYTE_PAGE_NUMBER, PageList, Trunk,
-    create_empty_database,
 };
-use super::{Overlay, PageStore, Snapshot};
+use super::{Overlay, PageMap, PageStore, Snapshot};
 use crate::interrupt::Interrupt;
 
 /// The search for free pages that satisfy RESERVE-2 passes at most this many trunks.
@@ -173,7 +173,7 @@ impl PageStore {
 struct ListChange<'a> {
     head: Rc<Snapshot>,
     interrupt: &'a Interrupt,
-    first_page: Rc<Page>,
+    first_page: Arc<Page>,
     state: AllocationState,
     overlay: Overlay,
 }
@@ -271,7 +271,7 @@ impl<'a> ListChange<'a> {
         overlay.write_page(FIRST_PAGE_NUMBER, state.encode(&first_page));
         overlay.page_count = state.end_page_number;
         let overlay = head.encode_overlay(overlay, interrupt)?;
-        let replaced = head.fetch_replaced_pages(&overlay, interrupt)?;
+let replaced = match head.has_other_reader_before(head.lsn.next()) { true => head.fetch_replaced_pages(&overlay, interrupt)?, false => PageMap::default() };
 
         // Nothing below yields.
         interrupt.check_cancellation()?;
@@ -285,7 +285,7 @@ impl<'a> ListChange<'a> {
 }
 
 /// Puts `pages` in front of the list that starts at `first_trunk`. Returns the new trunks.
-pub(super) fn prepend_trunks(
+fn prepend_trunks(
     pages: &[PageNumber],
     first_trunk: &mut Option<PageNumber>,
     overlay: &mut Overlay,
@@ -299,11 +299,10 @@ pub(super) fn prepend_trunks(
 }
 
 impl Snapshot {
-    /// SQLite accepts an empty file, but not one that starts with a page of zeros. So the first
-    /// reservation of a database writes the first page of an empty one.
-    pub(super) fn read_first_page(&self, interrupt: &Interrupt) -> SqlResult<Rc<Page>> {
+    /// A database without pages has the first page of one without trees.
+    pub(super) fn read_first_page(&self, interrupt: &Interrupt) -> SqlResult<Arc<Page>> {
         match self.get_page_count() {
-            FIRST_PAGE_NUMBER => Ok(create_empty_database()),
+            FIRST_PAGE_NUMBER => Ok(Arc::new(celldb_btree::create_first_page())),
             _ => self.read_page(FIRST_PAGE_NUMBER, interrupt),
         }
     }

@@ -1,5 +1,6 @@
 //! A read-only view of a database's pages at one version.
 
+use std::sync::Arc;
 use std::rc::Rc;
 
 use celldb_protocol::{Lsn, Page, PageNumber};
@@ -36,10 +37,6 @@ impl Snapshot {
         self.lsn == self.store.get_head().lsn
     }
 
-    pub fn open_head(&self) -> Rc<Self> {
-        self.store.open_snapshot()
-    }
-
     /// Returns whether a later commit has written or added the page.
     pub(super) fn is_replaced(&self, page_number: PageNumber) -> SqlResult<bool> {
         Ok(page_number >= self.page_count
@@ -48,7 +45,7 @@ impl Snapshot {
     }
 
     /// Returns the page if it is in memory.
-    pub fn find_page(&self, page_number: PageNumber) -> SqlResult<Option<Rc<Page>>> {
+    pub fn find_page(&self, page_number: PageNumber) -> SqlResult<Option<Arc<Page>>> {
         if let Some(file) = self.find_spill_file(page_number)? {
             return Ok(file.find_page(page_number));
         }
@@ -66,19 +63,10 @@ impl Snapshot {
         }
     }
 
-    /// Returns how many pages one fetch may request early, without evicting those of another.
-    pub fn get_max_prefetch_count(&self) -> usize {
-        self.store.cache.get_max_prefetch_count()
-    }
-
     /// Starts to fetch the missing pages among `page_numbers`.
     pub fn start_fetch(&self, page_numbers: impl IntoIterator<Item = PageNumber>) {
         self.store
             .start_fetch(page_numbers.into_iter().filter(|&number| number < self.get_page_count()));
-    }
-
-    pub fn is_fetching(&self, page_number: PageNumber) -> bool {
-        self.store.fetches.borrow().contains_key(&page_number)
     }
 
     /// Blocks to fetch a page that [`find_page`](Self::find_page) has just missed.
@@ -86,7 +74,7 @@ impl Snapshot {
         &self,
         page_number: PageNumber,
         interrupt: &Interrupt,
-    ) -> SqlResult<Rc<Page>> {
+    ) -> SqlResult<Arc<Page>> {
         let create_error = || {
             let database = self.store.database;
             sql_error!(DATA_CORRUPTED, "page {page_number} of database {database} does not exist")
@@ -121,11 +109,11 @@ impl Snapshot {
         &self,
         page_number: PageNumber,
         interrupt: &Interrupt,
-    ) -> SqlResult<Rc<Page>> {
+    ) -> SqlResult<Arc<Page>> {
         self.find_page(page_number)?.map_or_else(|| self.fetch_page(page_number, interrupt), Ok)
     }
 
-    fn find_preserved_page(&self, page_number: PageNumber) -> Option<Rc<Page>> {
+    fn find_preserved_page(&self, page_number: PageNumber) -> Option<Arc<Page>> {
         self.store.old_versions.borrow().find_page(page_number, self.lsn).cloned()
     }
 

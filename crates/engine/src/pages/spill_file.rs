@@ -48,7 +48,7 @@ pub(super) struct SpillFile {
     file: Option<Arc<File>>,
     pages: RefCell<FixedBitSet>,
     /// Those of `pages` that are not in the file yet. A task writes them while there is any.
-    backlog: RefCell<BTreeMap<PageNumber, Rc<Page>>>,
+    backlog: RefCell<BTreeMap<PageNumber, Arc<Page>>>,
     recently_read: RefCell<PageMap>,
     failure: RefCell<Option<SqlError>>,
 }
@@ -81,7 +81,7 @@ impl SpillFile {
     }
 
     /// Keeps `page`, unless an older version is already kept.
-    pub fn add_page(self: &Rc<Self>, page_number: PageNumber, page: &Rc<Page>) {
+    pub fn add_page(self: &Rc<Self>, page_number: PageNumber, page: &Arc<Page>) {
         if page_number >= self.page_count || self.contains(page_number) != Ok(false) {
             return;
         }
@@ -99,13 +99,13 @@ impl SpillFile {
     }
 
     /// Returns the page if it is in memory.
-    pub fn find_page(&self, page_number: PageNumber) -> Option<Rc<Page>> {
+    pub fn find_page(&self, page_number: PageNumber) -> Option<Arc<Page>> {
         let (backlog, recently_read) = (self.backlog.borrow(), self.recently_read.borrow());
         backlog.get(&page_number).or_else(|| recently_read.get(&page_number)).cloned()
     }
 
     /// Blocks to read a page that the file [`contains`](Self::contains).
-    pub fn read_page(&self, page_number: PageNumber, interrupt: &Interrupt) -> SqlResult<Rc<Page>> {
+    pub fn read_page(&self, page_number: PageNumber, interrupt: &Interrupt) -> SqlResult<Arc<Page>> {
         if let Some(page) = self.find_page(page_number) {
             return Ok(page);
         }
@@ -153,7 +153,7 @@ impl Drop for SpillFile {
 
 async fn write_backlog(spill: Weak<SpillFile>) {
     while let Some(spill) = spill.upgrade() {
-        let copy = |(&page_number, page): (_, &Rc<Page>)| (page_number, **page);
+        let copy = |(&page_number, page): (_, &Arc<Page>)| (page_number, **page);
         let batch: Vec<_> = spill.backlog.borrow().iter().take(PAGES_PER_WRITE).map(copy).collect();
         let write = spill.use_file(move |file| {
             let write_page = |(number, page): &(PageNumber, Page)| {

@@ -1,16 +1,17 @@
 //! The parts of [SQLite's file format](https://www.sqlite.org/fileformat.html) that tell which pages
 //! a database uses.
 
-use std::rc::Rc;
 
-use celldb_protocol::page::{PAGE_CONTENT_SIZE, PAGE_TRAILER_SIZE};
+use std::sync::Arc;
+
+use celldb_protocol::page::PAGE_CONTENT_SIZE;
 use celldb_protocol::{PAGE_SIZE, Page, PageNumber};
 
 use super::HEADER_PAGE_COUNT;
 
-/// SQLite's first page, which has the file header.
+/// The first page after the header pages, which has the file header.
 pub const FIRST_PAGE_NUMBER: PageNumber = HEADER_PAGE_COUNT;
-/// SQLite never uses the page at the offset 1 GiB, not even in its free list.
+/// The format never uses the page at the offset 1 GiB, not even in its free list.
 pub(super) const LOCK_BYTE_PAGE_NUMBER: PageNumber =
     FIRST_PAGE_NUMBER + (1 << 30) / PAGE_SIZE as PageNumber;
 
@@ -18,7 +19,7 @@ pub(super) const LOCK_BYTE_PAGE_NUMBER: PageNumber =
 const PAGE_COUNT_WORD: usize = 7;
 const FREE_LIST_WORDS: [usize; 2] = [8, 9];
 const SCHEMA_VERSION_WORD: usize = 10;
-/// SQLite sets these words to zero in a new database, and otherwise ignores them.
+/// The format leaves these words unused.
 const RESERVED_LIST_WORDS: [usize; 2] = [18, 19];
 const LAST_RESERVED_TRUNK_WORD: usize = 20;
 const ZEROED_PAGE_COUNT_WORD: usize = 21;
@@ -66,7 +67,7 @@ impl AllocationState {
     }
 
     /// Returns a copy of `first_page` with this state.
-    pub fn encode(self, first_page: &Page) -> Rc<Page> {
+    pub fn encode(self, first_page: &Page) -> Arc<Page> {
         let mut page = *first_page;
         write_word(&mut page, PAGE_COUNT_WORD, self.end_page_number - FIRST_PAGE_NUMBER);
         for ([trunk_word, count_word], list) in
@@ -76,11 +77,11 @@ impl AllocationState {
             write_word(&mut page, count_word, list.page_count);
         }
         write_page_number(&mut page, LAST_RESERVED_TRUNK_WORD, self.last_reserved_trunk);
-        Rc::new(page)
+        Arc::new(page)
     }
 }
 
-/// A page that lists unused pages. SQLite allocates its leaves, and then the trunk itself.
+/// A page that lists unused pages. Its leaves are allocated first, and then the trunk itself.
 #[derive(Clone, Default)]
 pub(super) struct Trunk {
     pub next_trunk: Option<PageNumber>,
@@ -88,7 +89,7 @@ pub(super) struct Trunk {
 }
 
 impl Trunk {
-    /// The number up to which SQLite fills a trunk.
+    /// The number up to which a trunk is filled.
     pub const MAX_LEAF_COUNT: usize = WORD_COUNT - 8;
 
     pub fn decode(page: &Page) -> Self {
@@ -99,14 +100,14 @@ impl Trunk {
         }
     }
 
-    pub fn encode(&self) -> Rc<Page> {
+    pub fn encode(&self) -> Arc<Page> {
         let mut page = [0; PAGE_SIZE];
         write_page_number(&mut page, NEXT_TRUNK_WORD, self.next_trunk);
         write_word(&mut page, LEAF_COUNT_WORD, self.leaves.len() as u32);
         for (index, &leaf) in (FIRST_LEAF_WORD..).zip(&self.leaves) {
             write_page_number(&mut page, index, Some(leaf));
         }
-        Rc::new(page)
+        Arc::new(page)
     }
 }
 
@@ -124,33 +125,6 @@ pub(super) fn has_schema(first_page: &Page) -> bool {
     read_word(first_page, SCHEMA_VERSION_WORD) != 0
 }
 
-/// Returns the only page of a database without tables.
-pub(super) fn create_empty_database() -> Rc<Page> {
-    const SCHEMA_TABLE_OFFSET: usize = 100;
-    const TABLE_LEAF_TYPE: u8 = 13;
-    const FORMAT_VERSIONS: [u8; 2] = [1, 1];
-    const PAYLOAD_FRACTIONS: [u8; 3] = [64, 32, 32];
-    let file_header: [&[u8]; _] = [
-        b"SQLite format 3\0",
-        &(PAGE_SIZE as u16).to_be_bytes(),
-        &FORMAT_VERSIONS,
-        &[PAGE_TRAILER_SIZE as u8],
-        &PAYLOAD_FRACTIONS,
-    ];
-    // The type, no free block, no cell, and the start of the cells.
-    let table_header: [&[u8]; _] =
-        [&[TABLE_LEAF_TYPE], &[0; 2], &[0; 2], &(PAGE_CONTENT_SIZE as u16).to_be_bytes()];
-    let mut page = [0; PAGE_SIZE];
-    for (offset, bytes) in [
-        (0, file_header.concat()),
-        (PAGE_COUNT_WORD * size_of::<u32>(), 1u32.to_be_bytes().to_vec()),
-        (SCHEMA_TABLE_OFFSET, table_header.concat()),
-    ] {
-        page[offset..][..bytes.len()].copy_from_slice(&bytes);
-    }
-    Rc::new(page)
-}
-
 fn read_word(page: &Page, index: usize) -> u32 {
     u32::from_be_bytes(page.as_chunks().0[index])
 }
@@ -159,7 +133,7 @@ fn write_word(page: &mut Page, index: usize, word: u32) {
     page.as_chunks_mut().0[index] = word.to_be_bytes();
 }
 
-/// SQLite numbers its pages from 1, and 0 means no page.
+/// The format numbers its pages from 1, and 0 means no page.
 fn read_page_number(page: &Page, word_index: usize) -> Option<PageNumber> {
     read_word(page, word_index).checked_sub(1)?.checked_add(FIRST_PAGE_NUMBER)
 }
@@ -168,17 +142,3 @@ fn write_page_number(page: &mut Page, word_index: usize, page_number: Option<Pag
     write_word(page, word_index, page_number.map_or(0, |number| number - FIRST_PAGE_NUMBER + 1));
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn sqlite_accepts_an_empty_database_with_abandoned_pages() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&file, [*create_empty_database(), [0xAB; PAGE_SIZE]].concat()).unwrap();
-        crate::remove_receipts(file.path()).unwrap();
-        let sqlite = rusqlite::Connection::open(&file).unwrap();
-        let result = sqlite.query_row("PRAGMA integrity_check", [], |row| row.get::<_, String>(0));
-        assert_eq!(result.unwrap(), "ok");
-    }
-}

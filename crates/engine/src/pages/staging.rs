@@ -5,24 +5,25 @@
 //! commit changes only the pages that lead to the staged ones.
 //!
 //! - STAGE-1: only a page of the transaction's [`Reservation`] is staged.
-//! - STAGE-2: staging never replaces a version that an open savepoint or an older snapshot needs.
+//! - STAGE-2: staging never replaces a version that a view of the draft or an older snapshot needs.
 //!
 //! See `journal/large-transactions.md`.
 
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
-use celldb_protocol::PAGE_SIZE;
+use celldb_protocol::{PAGE_SIZE, PageNumber};
 use celldb_sql_types::SqlResult;
+use fixedbitset::FixedBitSet;
 
-use super::overlay::StageablePage;
+use super::draft::DraftVersion;
 use super::reservation::Reservation;
-use super::{Overlay, PageMap, Snapshot};
+use super::{Overlay, PageMap, PageView, Snapshot};
 use crate::EngineOptions;
 use crate::interrupt::Interrupt;
 
 /// A smaller transaction is one commit.
-const MIN_OVERLAY_BATCH_COUNT: usize = 4;
-/// Each search for pages to stage reads the whole overlay, which must have grown by this part since.
+const MIN_DRAFT_BATCH_COUNT: usize = 4;
+/// Each search for pages to stage reads the whole draft, which must have grown by this part since.
 const GROWTH_DIVISOR: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,12 +36,14 @@ pub(crate) enum StagingScope {
 
 /// The progress of one transaction that may stage pages.
 pub(super) struct Stager {
-    /// The size of the overlay at which the next search is due.
+    /// The size of the draft at which the next search is due.
     due_page_count: usize,
     /// A page that changes after it was staged, such as a leaf of an index on random keys, is likely
     /// to change again. This many of them stay in the overlay.
     max_rewritten_page_count: usize,
     batch_page_count: usize,
+    /// Unlike those of a [`DraftVersion`], a rollback does not remove any.
+    staged_pages: FixedBitSet,
 }
 
 impl Stager {
@@ -49,35 +52,44 @@ impl Stager {
         let batch_page_count = options.escalation.staging_batch_page_count;
         Self {
             batch_page_count,
-            due_page_count: (MIN_OVERLAY_BATCH_COUNT * batch_page_count).min(max_page_count / 2),
+staged_pages: FixedBitSet::new(),
+            due_page_count: (MIN_DRAFT_BATCH_COUNT * batch_page_count).min(max_page_count / 2),
             max_rewritten_page_count: max_page_count / 8,
         }
     }
 
-    /// Stages pages of `overlay`, which lies on `snapshot`.
+    /// Stages pages of `draft`, which lies on `base`. Views have `published_versions` of it.
     pub fn stage_pages(
         &mut self,
         scope: StagingScope,
-        overlay: &mut Overlay,
+        draft: &mut DraftVersion,
+        published_versions: &[Weak<DraftVersion>],
         reservation: &Reservation,
-        snapshot: &Rc<Snapshot>,
-        interrupt: &Interrupt,
+        base: &PageView,
     ) -> SqlResult<()> {
         let due_page_count = match scope {
             StagingScope::Settled => self.due_page_count,
             StagingScope::All => self.batch_page_count,
         };
-        if overlay.pages.len() < due_page_count {
+        if draft.list_pages().len() < due_page_count {
             return Ok(());
         }
-        for batch in self.select_pages(scope, overlay, reservation).chunks(self.batch_page_count) {
+        let (snapshot, interrupt) = (&base.base.0, &base.reader.interrupt);
+        let views = Vec::from_iter(published_versions.iter().filter_map(Weak::upgrade));
+        for batch in self.select_pages(scope, draft, &views, reservation).chunks(self.batch_page_count) {
             interrupt.check()?;
             interrupt.wait(snapshot.store.log.wait_for_capacity())??;
-            snapshot.stage_batch(overlay.copy_for_staging(batch), reservation, interrupt)?;
-            overlay.mark_staged(batch);
+            let mut overlay = Overlay::default();
+            for &page_number in batch {
+                let page = draft.find_page(page_number).expect("a selected page is in memory");
+                overlay.write_page(page_number, page.clone());
+                self.staged_pages.grow_and_insert(page_number as usize);
+            }
+            snapshot.stage_batch(overlay, reservation, interrupt)?;
+            batch.iter().for_each(|&page_number| draft.mark_staged(page_number));
             metrics::counter!("celldb_compute_staged_pages_total").increment(batch.len() as u64);
         }
-        let page_count = overlay.pages.len();
+        let page_count = draft.list_pages().len();
         self.due_page_count = page_count + self.batch_page_count.max(page_count / GROWTH_DIVISOR);
         Ok(())
     }
@@ -86,12 +98,18 @@ impl Stager {
     fn select_pages(
         &self,
         scope: StagingScope,
-        overlay: &Overlay,
+        draft: &DraftVersion,
+        views: &[Rc<DraftVersion>],
         reservation: &Reservation,
-    ) -> Vec<StageablePage> {
-        let (rewritten, mut selected): (Vec<_>, Vec<_>) = overlay
-            .list_stageable_pages(|page_number| reservation.contains(page_number))
-            .partition(|page| overlay.is_staged(page.number));
+    ) -> Vec<PageNumber> {
+        let is_read_from_store = |page_number: PageNumber| {
+            let reads_page = |view: &Rc<DraftVersion>| view.is_staged(page_number) && view.find_page(page_number).is_none();
+            self.staged_pages.contains(page_number as usize) && views.iter().any(reads_page)
+        };
+        let (rewritten, mut selected): (Vec<_>, Vec<_>) = (draft.list_pages())
+            .map(|(page_number, _)| page_number)
+            .filter(|&number| reservation.contains(number) && !is_read_from_store(number))
+            .partition(|&page_number| draft.is_staged(page_number));
         if scope == StagingScope::All || rewritten.len() > self.max_rewritten_page_count {
             selected.extend(rewritten);
         }

@@ -1,11 +1,13 @@
 //! The newest version of one database's pages, fetched on demand.
 
+use std::sync::Arc;
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::hash_map::Entry;
 use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
+use celldb_btree::PageId;
 use celldb_protocol::moves::MovedTo;
 use celldb_protocol::page::MAX_FETCH_PAGE_COUNT;
 use celldb_protocol::{DatabaseId, Lsn, Page, PageNumber, Round};
@@ -21,12 +23,12 @@ use super::old_versions::OldVersions;
 use super::reclaim::Reclaimer;
 use super::sqlite_file::has_schema;
 use super::{
-    HEADER_PAGE_COUNT, PageCache, PageMap, RootPages, Snapshot, SpillSpace, Version, copy_page,
+    HEADER_PAGE_COUNT, PageCache, PageMap, Snapshot, SpillSpace, Version, copy_page,
 };
 use crate::log::{DatabaseLog, LogError};
 
-/// The SQLite pages that the first fetch may include. SQLite allocates the schema and the root of each
-/// table and index first, so they spare the first statements one serial fetch per B-tree.
+/// The pages of trees that the first fetch may include. The schema and the root of each table and index
+/// are allocated first, so they spare the first statements one serial fetch per B-tree.
 pub(super) const MAX_INITIAL_PAGE_COUNT: u32 = 16;
 
 /// A database that has this many hits in a row is cached, so that a prefetch would waste time.
@@ -111,7 +113,7 @@ impl PageStore {
             Some(header) => header,
             None => self.fetch_long_header().await?,
         };
-        // The header has the schema's fingerprint, under which databases share connections.
+        // The header has the schema's fingerprint, under which databases share catalogs.
         if header.is_empty() && pages.get(&HEADER_PAGE_COUNT).is_some_and(|page| has_schema(page)) {
             return Err(sql_error!(
                 DATA_CORRUPTED,
@@ -135,10 +137,10 @@ impl PageStore {
 
     /// Sizes the first fetch of the next database after this one, because the databases of a node
     /// tend to share a schema. Behind the roots of a large one lie leaves that it rarely needs.
-    pub fn adapt_initial_fetch(&self, roots: Option<&RootPages>) {
+    pub fn adapt_initial_fetch(&self, last_root: Option<PageId>) {
         let is_large = self.get_head().page_count > HEADER_PAGE_COUNT + 2 * MAX_INITIAL_PAGE_COUNT;
         let page_count =
-            roots.filter(|_| is_large).map_or(u32::MAX, RootPages::count_leading_pages);
+last_root.filter(|_| is_large).unwrap_or(u32::MAX);
         self.cache.initial_page_count.set(page_count.clamp(1, MAX_INITIAL_PAGE_COUNT));
     }
 
@@ -148,6 +150,18 @@ impl PageStore {
         join_header(&pages).ok_or_else(|| {
             sql_error!(DATA_CORRUPTED, "the header of database {} is truncated", self.database)
         })
+    }
+
+    /// Returns the content of the header's extension pages. It must precede any commit.
+    pub async fn fetch_extension_pages(&self, page_numbers: &[PageNumber]) -> SqlResult<Vec<Arc<Page>>> {
+        let mut extensions = Vec::new();
+        for batch in page_numbers.chunks(MAX_PAGES_PER_FETCH) {
+            extensions.extend(self.fetch_pages(batch.to_vec()).await?.1.into_values());
+        }
+        if extensions.len() < page_numbers.len() {
+            return Err(sql_error!(DATA_CORRUPTED, "database {} lacks a page of its sequences", self.database));
+        }
+        Ok(extensions)
     }
 
     pub fn get_head(&self) -> Version {
@@ -180,7 +194,7 @@ impl PageStore {
         self.old_versions.borrow().list_snapshots().next()
     }
 
-    pub(super) fn get_cached_page(self: &Rc<Self>, page_number: PageNumber) -> Option<Rc<Page>> {
+    pub(super) fn get_cached_page(self: &Rc<Self>, page_number: PageNumber) -> Option<Arc<Page>> {
         let mut pages = self.pages.borrow_mut();
         let cached = pages.get_mut(&page_number)?;
         cached.record_use(&self.cache);
@@ -201,7 +215,7 @@ impl PageStore {
         }
     }
 
-    pub(super) fn cache_page(self: &Rc<Self>, page_number: PageNumber, page: Rc<Page>, lsn: Lsn) {
+    pub(super) fn cache_page(self: &Rc<Self>, page_number: PageNumber, page: Arc<Page>, lsn: Lsn) {
         match self.pages.borrow_mut().entry(page_number) {
             Entry::Occupied(entry) => {
                 let cached = entry.into_mut();

@@ -1,5 +1,6 @@
 //! Tests of the invariants PAGE-1 to PAGE-4, without SQLite.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use celldb_protocol::page::MAX_FETCH_PAGE_COUNT;
@@ -51,7 +52,7 @@ impl Fixture {
     fn write_pages(&self, page_numbers: impl IntoIterator<Item = PageNumber>, byte: u8) {
         let mut overlay = Overlay::new(PAGES.end);
         for page_number in page_numbers {
-            overlay.write_page(page_number, Rc::new([byte; PAGE_SIZE]));
+            overlay.write_page(page_number, Arc::new([byte; PAGE_SIZE]));
         }
         let snapshot = self.store.open_snapshot();
         let overlay = snapshot.encode_overlay(overlay, &create_interrupt()).unwrap();
@@ -262,7 +263,7 @@ async fn preserves_page_that_staged_data_lists_like_a_trunk() {
     const STAGED_TRUNK: PageNumber = 60;
     const NEW_TRUNK: PageNumber = 61;
     run_test(|fixture| {
-        let build_overlay = |pages: Vec<(PageNumber, Rc<Page>)>| {
+        let build_overlay = |pages: Vec<(PageNumber, Arc<Page>)>| {
             let mut overlay = Overlay::new(PAGES.end);
             pages.into_iter().for_each(|(number, page)| overlay.write_page(number, page));
             fixture.store.open_snapshot().encode_overlay(overlay, &create_interrupt()).unwrap()

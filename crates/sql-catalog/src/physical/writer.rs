@@ -34,7 +34,7 @@ impl<P: PageSink> TreeWriter<P> {
         &self.pages
     }
 
-    /// The caller must not change the trees of tables and indexes.
+    /// After a change of a table or an index, the caller must call [`set_directory`](Self::set_directory).
     pub fn get_pages_mut(&mut self) -> &mut P {
         &mut self.pages
     }
@@ -45,6 +45,11 @@ impl<P: PageSink> TreeWriter<P> {
 
     pub fn get_directory(&self) -> &Arc<Directory> {
         &self.directory
+    }
+
+    /// Continues on another version of the pages, which stores `directory`.
+    pub fn set_directory(&mut self, directory: Arc<Directory>) {
+        (self.directory, self.appender) = (directory, None);
     }
 
     /// Inserts, replaces or, without a `definition`, deletes a row of the catalog.

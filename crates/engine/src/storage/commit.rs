@@ -1,0 +1,228 @@
+//! Applies the changes of a transaction to the head, and appends the changed pages to the log.
+//!
+//! An attempt that waits for a page may be overtaken. It is then discarded, and the next one finds the
+//! page cached. A commit that is large or has often been overtaken stops the others until it is done.
+
+use std::sync::Arc;
+
+use celldb_btree::PageSource;
+use celldb_protocol::PageNumber;
+use celldb_sql_catalog::Catalog;
+use celldb_sql_catalog::physical::{Directory, SystemTree, TreeWriter};
+use celldb_sql_types::{Context, SqlError, SqlResult, sql_error};
+use celldb_transaction::{Committer, Draft, RowWriter, TableChanges, TableId, TableSchema, Version};
+
+use super::draft::{StoredDraft, charge_pages, downcast_draft};
+use super::{DatabaseStorage, Schema, SchemaFingerprint};
+use crate::memory::MemoryCharge;
+use crate::pages::{CommitPages, StagingScope};
+use crate::{LogError, MAX_RECEIPT_RESULT_SIZE, Receipt, receipts};
+
+/// A commit yields after this many rows, so other commits would overtake it.
+const ROWS_PER_INTERRUPT_CHECK: usize = 128;
+
+pub(crate) struct StorageCommitter<'a> {
+    storage: &'a DatabaseStorage,
+    receipt: Option<&'a Receipt>,
+    attempt_count: u32,
+    /// An error does not apply to a commit that frees pages.
+    capacity: Result<(), LogError>,
+    ends_transaction: bool,
+}
+
+impl<'a> StorageCommitter<'a> {
+    pub fn new(storage: &'a DatabaseStorage, receipt: Option<&'a Receipt>) -> Self {
+        Self { storage, receipt, attempt_count: 0, capacity: Ok(()), ends_transaction: true }
+    }
+
+    /// Commits only the receipt, for a transaction that has written nothing.
+    pub fn commit_receipt(&mut self) -> SqlResult<()> {
+        loop {
+            self.begin_attempt()?;
+            if self.try_append(None, |_| Ok(()), &|| true)?.is_some() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Commits the first pages of a database, while the transaction continues.
+    pub(super) fn create_system_trees(mut self) -> SqlResult<()> {
+        self.ends_transaction = false;
+        self.commit_receipt()
+    }
+
+    fn stop_other_commits(&self) -> SqlResult<()> {
+        self.storage.database.store.commit_lock.acquire(&self.storage.reader.interrupt)
+    }
+
+    /// Fetches the paths to the entries of `changes`, with one round trip per level and batch.
+    fn prefetch_changes(&self, changes: &[TableChanges], context: &dyn Context) -> SqlResult<()> {
+        let (head, schema) = self.storage.open_head()?;
+        let rows = changes.iter().flat_map(|changes| changes.rows.iter().map(|row| (&*changes.table, row)));
+        for batch in Vec::from_iter(rows).chunks(head.pages.get_prefetch_limit().max(1)) {
+            self.storage.reader.interrupt.check()?;
+            self.storage.fetch_in_rounds(&schema, |head, page_ids| {
+                for (table, change) in batch {
+                    // The write reports the error, unless a change of the schema has caused it.
+                    page_ids.extend(head.list_missing_pages(table, change, context).unwrap_or_default());
+                }
+                if let Some((receipt, roots)) = self.receipt.zip(receipts::find_roots(&head.directory)) {
+                    page_ids.extend(receipts::list_missing_pages(&head.pages, roots, receipt.session));
+                }
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Implements [`Committer::try_commit`]. `write_rows` applies the changes that follow `draft`.
+    fn try_append(
+        &self,
+        draft: Option<&mut StoredDraft>,
+        write_rows: impl FnOnce(&mut TreeWriter<CommitPages>) -> SqlResult<()>,
+        is_valid: &dyn Fn() -> bool,
+    ) -> SqlResult<Option<Version>> {
+        let DatabaseStorage { database, reader, .. } = self.storage;
+        let (head, schema) = self.storage.open_head()?;
+        // The changes must not meet a version that they were not validated for.
+        if !is_valid() {
+            return Ok(None);
+        }
+        let pages = CommitPages::new(head.pages, database.engine.options.max_database_bytes);
+        let (mut writer, mut new_catalog) = (TreeWriter::new(pages, head.directory), None);
+        if let Some(draft) = draft {
+            draft.writer.get_pages().copy_to_commit(writer.get_pages_mut())?;
+            writer.set_directory(draft.writer.get_directory().clone());
+            if draft.has_changed_schema() {
+                new_catalog = Some(self.storage.load_catalog(&draft.create_stored_snapshot())?);
+            }
+        } else if schema.fingerprint == SchemaFingerprint::default() {
+            for tree in SystemTree::ALL {
+                writer.open_system_tree(tree)?;
+            }
+            new_catalog = Some(schema.catalog.clone());
+        }
+        write_rows(&mut writer)?;
+        self.write_receipt(&mut writer)?;
+        let new_schema = new_catalog.map(|catalog| self.finish_schema(&mut writer, catalog));
+        let new_schema = new_schema.transpose()?;
+        if !is_valid() {
+            return Ok(None);
+        }
+        let commit = writer.into_pages().prepare_commit()?;
+
+        // Nothing below yields.
+        reader.interrupt.check_cancellation()?;
+        if !commit.is_on_head() || !is_valid() {
+            return Ok(None);
+        }
+        self.capacity.or_else(|error| if commit.is_freeing() { Ok(()) } else { Err(error) })?;
+        let header = new_schema.as_ref().map(|(schema, extension_pages)| {
+            database.header.borrow().with_schema(schema.fingerprint, &schema.catalog, extension_pages)
+        });
+        let encoded_header = header.as_ref().map(|header| header.encode_with_extensions());
+        let lsn = commit.append_commit(encoded_header.as_ref(), self.ends_transaction)?;
+        if let Some((header, (schema, _))) = header.zip(new_schema) {
+            database.schema.replace(Some(database.engine.schemas.add_schema(schema)));
+            database.header.replace(header);
+            database.header_lsn.set(lsn);
+        }
+        database.last_lsn.set(lsn);
+        self.storage.observe_database();
+        database.engine.commit_count.update(|count| count + u64::from(self.ends_transaction));
+        database.store.start_due_reclamation(&database.tenant);
+        Ok(Some(lsn.0))
+    }
+
+    fn write_receipt(&self, writer: &mut TreeWriter<CommitPages>) -> SqlResult<()> {
+        let Some(receipt) = self.receipt else { return Ok(()) };
+        let size = receipt.result.len();
+        if size > MAX_RECEIPT_RESULT_SIZE {
+            let message = format!("receipt of {size} bytes exceeds {MAX_RECEIPT_RESULT_SIZE} bytes");
+            return Err(SqlError::internal(message));
+        }
+        let roots = receipts::find_roots(writer.get_directory())
+            .ok_or_else(|| sql_error!(DATA_CORRUPTED, "the database has no table of receipts"))?;
+        let lsn = self.storage.database.log.get_next_lsn();
+        receipts::write_receipt(writer.get_pages_mut(), roots, receipt, lsn)
+    }
+
+    /// Returns the schema that `writer` has produced, and the pages added for its sequences.
+    fn finish_schema(
+        &self,
+        writer: &mut TreeWriter<CommitPages>,
+        catalog: Arc<Catalog>,
+    ) -> SqlResult<(Schema, Vec<PageNumber>)> {
+        let page_count = self.storage.database.header.borrow().count_missing_extensions(&catalog);
+        let pages = (0..page_count).map(|_| writer.get_pages_mut().add_extension_page());
+        let pages = pages.collect::<SqlResult<_>>()?;
+        let hash = Directory::compute_fingerprint(writer.get_pages(), catalog.get_hash())?;
+        let directory = writer.get_directory().clone();
+        Ok((Schema { fingerprint: SchemaFingerprint(hash), catalog, directory }, pages))
+    }
+}
+
+impl Committer for StorageCommitter<'_> {
+    fn begin_attempt(&mut self) -> SqlResult<()> {
+        let DatabaseStorage { database, reader, .. } = self.storage;
+        if self.attempt_count == 0 {
+            self.storage.admit_transaction()?;
+            self.capacity = reader.interrupt.wait(database.log.wait_for_capacity())?;
+        } else {
+            database.engine.repeated_commit_count.update(|count| count + 1);
+        }
+        self.attempt_count += 1;
+        match self.attempt_count > database.engine.options.escalation.attempt_count {
+            true => self.stop_other_commits(),
+            false => database.store.commit_lock.wait_until_allowed(&reader.interrupt),
+        }
+    }
+
+    fn get_newest_schema(&mut self, table_id: TableId) -> SqlResult<Arc<TableSchema>> {
+        let catalog = &self.storage.open_head()?.1.catalog;
+        celldb_sql_executor::create_table_schema(catalog.get_table(table_id)?, catalog)
+    }
+
+    fn try_commit(
+        &mut self,
+        draft: Option<&mut dyn Draft>,
+        changes: &[TableChanges],
+        is_valid: &dyn Fn() -> bool,
+        context: &dyn Context,
+    ) -> SqlResult<Option<Version>> {
+        let DatabaseStorage { database, reader, .. } = self.storage;
+        let mut draft = draft.map(downcast_draft);
+        if let Some(draft) = &mut draft {
+            draft.writer.get_pages_mut().stage_pages(StagingScope::All)?;
+        }
+        if self.attempt_count == 1 && database.store.is_cold() {
+            self.prefetch_changes(changes, context)?;
+        }
+        let row_count: usize = changes.iter().map(|changes| changes.rows.len()).sum();
+        if draft.is_some() || row_count >= ROWS_PER_INTERRUPT_CHECK {
+            self.stop_other_commits()?;
+        }
+        let memory = MemoryCharge::new(&database.memory);
+        let write_rows = |writer: &mut TreeWriter<CommitPages>| {
+            let (draft_bytes, mut written_count) = (writer.get_pages().get_memory_bytes(), 0_usize);
+            for TableChanges { table, rows } in changes {
+                for change in rows {
+                    writer.write_row(table, change, context)?;
+                    charge_pages(database, &memory, writer.get_pages().get_memory_bytes() - draft_bytes)?;
+                    written_count += 1;
+                    if written_count.is_multiple_of(ROWS_PER_INTERRUPT_CHECK) {
+                        reader.interrupt.check()?;
+                    }
+                }
+            }
+            Ok(())
+        };
+        self.try_append(draft, write_rows, is_valid)
+    }
+}
+
+impl Drop for StorageCommitter<'_> {
+    fn drop(&mut self) {
+        self.storage.database.store.commit_lock.release(&self.storage.reader.interrupt);
+    }
+}

@@ -1,0 +1,140 @@
+//! The uncommitted trees of DDL or of a large transaction.
+
+use std::any::Any;
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use celldb_protocol::Lsn;
+use celldb_sql_catalog::Oid;
+use celldb_sql_catalog::physical::{Directory, TreeWriter};
+use celldb_sql_types::{Context, SqlResult, Value, sql_error};
+use celldb_transaction::{Draft, RowChange, RowId, RowWriter, SchemaChange, Snapshot, TableSchema};
+
+use super::{DatabaseStorage, StoredSnapshot, downcast_snapshot};
+use crate::database::DatabaseState;
+use crate::memory::MemoryCharge;
+use crate::pages::{DraftPages, StagingScope};
+
+pub(super) struct StoredDraft {
+    database: Rc<DatabaseState>,
+    visible_lsn: Rc<Cell<Lsn>>,
+    pub writer: TreeWriter<DraftPages>,
+    /// The writer has this allocation for as long as it has changed neither a layout nor the catalog.
+    committed_directory: Arc<Directory>,
+    memory: MemoryCharge,
+}
+
+pub(super) fn downcast_draft(draft: &mut dyn Draft) -> &mut StoredDraft {
+    (draft as &mut dyn Any).downcast_mut().expect("the engine has created the draft")
+}
+
+/// Inserts, replaces or, without a `definition`, deletes a row of the catalog.
+pub(crate) fn write_catalog_row(
+    draft: &mut dyn Draft,
+    id: Oid,
+    definition: Option<&[u8]>,
+) -> SqlResult<()> {
+    let draft = downcast_draft(draft);
+    if !draft.has_changed_schema() {
+        draft.writer.set_directory(Arc::new(Directory::clone(&draft.committed_directory)));
+    }
+    draft.writer.write_catalog_row(id, definition)?;
+    draft.limit_memory()
+}
+
+/// Charges `byte_count` bytes of changed pages to the transaction and to its database.
+pub(super) fn charge_pages(
+    database: &DatabaseState,
+    memory: &MemoryCharge,
+    byte_count: usize,
+) -> SqlResult<()> {
+    let max_bytes = database.engine.options.max_transaction_bytes;
+    if byte_count > max_bytes {
+        return Err(sql_error!(
+            PROGRAM_LIMIT_EXCEEDED,
+            "the transaction changes more than {max_bytes} bytes of existing pages"
+        )
+        .with_hint("Split the work into several transactions."));
+    }
+    memory.resize(byte_count)
+}
+
+impl StoredDraft {
+    pub fn open(storage: &DatabaseStorage) -> SqlResult<Self> {
+        let (database, (head, _)) = (storage.database.clone(), storage.open_head()?);
+        let pages = DraftPages::open(head.pages, &database.engine.options)?;
+        storage.observe_database();
+        Ok(Self {
+            memory: MemoryCharge::new(&database.memory),
+            database,
+            visible_lsn: storage.visible_lsn.clone(),
+            writer: TreeWriter::new(pages, head.directory.clone()),
+            committed_directory: head.directory,
+        })
+    }
+
+    pub fn has_changed_schema(&self) -> bool {
+        !Arc::ptr_eq(self.writer.get_directory(), &self.committed_directory)
+    }
+
+    pub fn create_stored_snapshot(&mut self) -> StoredSnapshot {
+        let pages = self.writer.get_pages_mut().create_view();
+        let directory = self.writer.get_directory().clone();
+        StoredSnapshot { version: pages.get_lsn().0, pages, directory }
+    }
+
+    fn limit_memory(&mut self) -> SqlResult<()> {
+        self.writer.get_pages_mut().stage_pages(StagingScope::Settled)?;
+        charge_pages(&self.database, &self.memory, self.writer.get_pages().get_memory_bytes())
+    }
+}
+
+impl RowWriter for StoredDraft {
+    fn write_row(
+        &mut self,
+        table: &TableSchema,
+        change: &RowChange,
+        context: &dyn Context,
+    ) -> SqlResult<()> {
+        self.writer.write_row(table, change, context)?;
+        self.limit_memory()
+    }
+}
+
+impl Draft for StoredDraft {
+    fn change_schema(&mut self, change: SchemaChange<'_>, context: &dyn Context) -> SqlResult<()> {
+        self.writer.change_schema(change, context)?;
+        self.limit_memory()
+    }
+
+    fn load_index_entry(
+        &mut self,
+        table: &TableSchema,
+        index_number: usize,
+        row_id: RowId,
+        row: &[Value],
+        context: &dyn Context,
+    ) -> SqlResult<bool> {
+        let is_unique = self.writer.load_index_entry(table, index_number, row_id, row, context)?;
+        self.limit_memory().map(|()| is_unique)
+    }
+
+    fn create_snapshot(&mut self) -> SqlResult<Rc<dyn Snapshot>> {
+        Ok(Rc::new(self.create_stored_snapshot()))
+    }
+
+    fn restore_snapshot(&mut self, snapshot: Option<&Rc<dyn Snapshot>>) -> SqlResult<()> {
+        let snapshot = snapshot.map(|snapshot| downcast_snapshot(&**snapshot));
+        let directory = snapshot.map_or(&self.committed_directory, |snapshot| &snapshot.directory);
+        self.writer.set_directory(directory.clone());
+        self.writer.get_pages_mut().restore_view(snapshot.map(|snapshot| &snapshot.pages));
+        self.memory.resize(self.writer.get_pages().get_memory_bytes())
+    }
+
+    fn advance_to_head(&mut self) -> SqlResult<()> {
+        self.writer.get_pages_mut().advance_to_head();
+        self.visible_lsn.set(self.database.last_lsn.get());
+        Ok(())
+    }
+}
