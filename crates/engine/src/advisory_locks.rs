@@ -3,11 +3,9 @@
 use std::collections::hash_map::Entry;
 use std::hash::Hash;
 
-use celldb_sql::AdvisoryKey;
 use celldb_sql_types::{SqlResult, sql_error};
+use celldb_transaction::locks::{AdvisoryKey, Lock, LockTarget, Mode};
 use rustc_hash::FxHashMap;
-
-use crate::locks::{Lock, LockTarget, Mode};
 
 const MAX_LOCK_COUNT: usize = 65_536;
 

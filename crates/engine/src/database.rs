@@ -8,7 +8,7 @@ use celldb_protocol::session::RequestPoint;
 use celldb_protocol::{DatabaseId, Lsn};
 use celldb_quota::Account;
 use celldb_sql_catalog::Sequence;
-use celldb_sql_types::{SqlError, SqlResult, SqlState};
+use celldb_sql_types::{SqlError, SqlResult, SqlState, Timestamp};
 use celldb_transaction::TransactionManager;
 use tokio::sync::OnceCell;
 
@@ -46,6 +46,8 @@ pub(crate) struct DatabaseState {
     pub last_lsn: Cell<Lsn>,
     /// The last record that has changed `header`.
     pub header_lsn: Cell<Lsn>,
+    /// The highest time that a committed transaction has obtained from this owner.
+    pub last_commit_time: Cell<Timestamp>,
     pub migration: MigrationBarrier,
     loaded: OnceCell<()>,
 }
@@ -72,6 +74,7 @@ schema: RefCell::default(),
             header: RefCell::default(),
             last_lsn: Cell::default(),
             header_lsn: Cell::default(),
+last_commit_time: Cell::new(Timestamp(i64::MIN)),
             migration: MigrationBarrier::default(),
             loaded: OnceCell::new(),
         }))

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use celldb_protocol::{DatabaseId, PAGE_SIZE};
 use celldb_quota::{Pool, Refusal};
+use celldb_sql_executor::{ExecutorState, PlanCache, WorkLimits, WorkSpace};
 use celldb_sql_types::SqlState;
 use celldb_transaction::Limits;
 
@@ -15,6 +16,9 @@ use crate::pages::{PageCache, SpillSpace};
 use crate::scheduler::Scheduler;
 use crate::storage::SchemaCache;
 use crate::{Database, DatabaseLog};
+
+/// The memory for the plans of the statements in functions and triggers.
+const FUNCTION_PLAN_BYTES: usize = 64 << 20;
 
 const TRANSACTION_REFUSAL: Refusal = Refusal {
     state: SqlState::TOO_MANY_CONNECTIONS,
@@ -110,11 +114,22 @@ pub(crate) struct EngineState {
     pub page_cache: Rc<PageCache>,
     pub spill_space: Rc<SpillSpace>,
     pub schemas: SchemaCache,
+pub function_plans: PlanCache,
     pub transaction_slots: Pool,
     pub memory: Pool,
     pub scheduler: Rc<Scheduler>,
     pub commit_count: Cell<u64>,
     pub repeated_commit_count: Cell<u64>,
+}
+
+impl EngineState {
+    pub fn create_executor_state(&self) -> ExecutorState {
+        ExecutorState::new(Rc::new(WorkSpace::new(WorkLimits {
+            max_temporary_bytes: self.options.max_temporary_bytes,
+            temporary_directory: Some(self.options.temporary_directory.clone()),
+            ..WorkLimits::default()
+        })))
+    }
 }
 
 impl Engine {
@@ -128,6 +143,7 @@ impl Engine {
             page_cache: Rc::new(PageCache::new(options.page_cache_bytes, options.snapshot_bytes)),
             spill_space,
             schemas: SchemaCache::new(),
+function_plans: PlanCache::new(FUNCTION_PLAN_BYTES),
 transaction_slots: Pool::new(options.max_open_transactions, TRANSACTION_REFUSAL),
             memory: create_memory_pool(options.working_memory_bytes),
             scheduler: Rc::new(Scheduler::new(options.time_slice)),
@@ -148,7 +164,7 @@ transaction_slots: Pool::new(options.max_open_transactions, TRANSACTION_REFUSAL)
         EngineStatistics {
             page_cache_bytes: page_cache.get_used_bytes(),
             snapshot_bytes: page_cache.get_preserved_page_count() * PAGE_SIZE,
-open_transaction_count: transaction_slots.get_used(),
+open_transaction_count: transaction_slots.get_used_amount(),
             commit_count: commit_count.get(),
             repeated_commit_count: repeated_commit_count.get(),
         }

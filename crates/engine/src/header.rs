@@ -219,9 +219,9 @@ impl Header {
         }
     }
 
-    /// Returns whether `sequence`, from a snapshot with an older schema, is still defined that way.
+    /// Returns whether the newest commit defines `sequence` that way.
     pub fn has_sequence_definition(&self, sequence: &Sequence) -> bool {
-        self.catalog.as_ref().and_then(|catalog| catalog.find_sequence(sequence.id)) == Some(sequence)
+        self.catalog.as_ref().is_none_or(|catalog| catalog.find_sequence(sequence.id) == Some(sequence))
     }
 
     /// Returns `false` for a sequence that an open or a rolled-back transaction has created or restarted.

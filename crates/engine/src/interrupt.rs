@@ -1,17 +1,20 @@
 //! Cancellation and time slices: the two reasons for which running code gives up the thread.
 
 use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use celldb_protocol::session::HOLD_TIMEOUT;
 use celldb_quota::Account;
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
+use celldb_transaction::locks::{LockOwner, LockWaiter};
 use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
 
 use crate::coroutine::block_on;
 use crate::scheduler::{SliceKind, Tenant};
-use crate::transaction::create_serialization_error;
 use crate::workers::WorkerSet;
 
 /// An error that stops all work that watches it.
@@ -50,10 +53,8 @@ pub(crate) struct Interrupt {
     tenant: Rc<Tenant>,
     slice_kind: Cell<SliceKind>,
     pub cancellation: Cancellation,
-    /// The number of calls of [`check`](Self::check), which is a measure of work that no clock affects.
-    check_count: Cell<u64>,
-    max_check_count: Cell<u64>,
     is_waiting_for_pages: Cell<bool>,
+creation_time: Instant,
 }
 
 impl Interrupt {
@@ -62,31 +63,13 @@ impl Interrupt {
             tenant,
             slice_kind: Cell::default(),
             cancellation: Cancellation::default(),
-            check_count: Cell::new(0),
-            max_check_count: Cell::new(u64::MAX),
             is_waiting_for_pages: Cell::new(false),
+creation_time: Instant::now(),
         }
-    }
-
-    pub fn get_check_count(&self) -> u64 {
-        self.check_count.get()
-    }
-
-    /// Calls `replay`, in which each [`check`](Self::check) after the first `check_count` fails.
-    pub fn limit_replay<T>(&self, check_count: u64, replay: impl FnOnce() -> T) -> T {
-        self.max_check_count.set(self.check_count.get() + check_count);
-        let result = replay();
-        self.max_check_count.set(u64::MAX);
-        result
     }
 
     /// Yields if the time slice has ended, and fails if the work is cancelled.
     pub fn check(&self) -> SqlResult<()> {
-        self.check_count.update(|count| count + 1);
-        if self.check_count.get() > self.max_check_count.get() {
-            return Err(create_serialization_error()
-                .with_detail("A statement takes much longer on the newest version than it did."));
-        }
         if self.tenant.check_time_slice(self.slice_kind.get()) {
             self.slice_kind.set(SliceKind::Short);
             self.wait(self.tenant.wait_for_turn())?;
@@ -102,7 +85,7 @@ impl Interrupt {
     }
 
     /// Yields if the database has used more than its share of the thread. This is for the start of a
-    /// transaction, where waiting holds no connection and causes no rebase.
+    /// transaction, where waiting holds no lock and no snapshot.
     pub fn wait_for_share(&self) -> SqlResult<()> {
         self.slice_kind.set(SliceKind::Full);
         self.yield_if_over_share()
@@ -136,7 +119,7 @@ impl Interrupt {
     /// Like [`wait`](Self::wait), but fails with 57P03 if the pages of `fetch` take too long.
     pub fn wait_for_pages<T>(&self, fetch: impl Future<Output = T>) -> SqlResult<T> {
         self.is_waiting_for_pages.set(true);
-        let result = self.wait(tokio::time::timeout(HOLD_TIMEOUT, fetch));
+        let result = self.wait(timeout(HOLD_TIMEOUT, fetch));
         self.is_waiting_for_pages.set(false);
         result?.map_err(|_| {
             sql_error!(CANNOT_CONNECT_NOW, "no page replica has answered within {HOLD_TIMEOUT:?}")
@@ -160,5 +143,15 @@ impl Interrupt {
                 error = self.cancellation.wait_for_error() => Err(error),
             }
         }))
+    }
+}
+
+impl LockWaiter for Interrupt {
+    fn get_monotonic_time(&self) -> Duration {
+        self.creation_time.elapsed()
+    }
+
+    fn suspend_session(&self, owner: &LockOwner, duration: Duration) -> SqlResult<()> {
+        self.wait(timeout(duration, poll_fn(|context| owner.poll_grant(context)))).map(drop)
     }
 }

@@ -17,17 +17,13 @@ mod engine;
 pub mod follower;
 mod header;
 mod interrupt;
-mod locks;
 mod log;
 mod memory;
 mod migration;
-mod ordered_commits;
 mod page_pins;
 mod pages;
 mod preemption;
 mod receipts;
-mod recent_commits;
-mod row_watch;
 mod scheduler;
 mod session;
 mod session_changes;
@@ -48,6 +44,6 @@ pub use preemption::is_running_sql_code;
 pub use receipts::{MAX_RECEIPT_RESULT_SIZE, Receipt, ReceiptStatus, remove_receipts};
 pub use session::{Session, SessionContext, SettingsRestorer};
 pub use transaction::{
-    Isolation, QueryReads, Savepoint, TableWatch, Transaction, TransactionOptions, read_clock,
+    Isolation, Savepoint, Transaction, TransactionOptions, read_clock,
 };
 pub use workers::{dedicate_thread, find_job_database, find_newest_job_database};

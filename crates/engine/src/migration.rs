@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use celldb_protocol::session::{MIGRATION_TIMEOUT, SavedLock, SavedLockKey, SessionKey};
 use celldb_protocol::{Lsn, Round};
-use celldb_sql::AdvisoryKey;
+use celldb_transaction::locks::{Acquisition, AdvisoryKey, Lock, LockTarget, Mode};
 use celldb_sql_types::SqlResult;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,6 @@ use tokio::sync::watch;
 use crate::advisory_locks::create_advisory_lock;
 use crate::database::DatabaseState;
 use crate::interrupt::Interrupt;
-use crate::locks::{Acquisition, Lock, LockTarget, Mode};
 use crate::{Database, LogError, Session};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -1,37 +1,28 @@
-//! Time slices and cancellation for code that has no [`Interrupt`]: the SQL compiler, the functions
-//! of the data types, and SQLite's compiler.
+//! Time slices and cancellation for code that has no [`Interrupt`]: the SQL compiler, the executor
+//! and the functions of the data types.
 //!
 //! Such code is interrupted only inside [`run_preemptible`], whose caller is prepared for a yield.
 
 use std::cell::Cell;
 use std::rc::Rc;
 
-use celldb_sql::{is_in_host, run_with_host_flag};
 use celldb_sql_types::{
-    Cost, SqlError, SqlResult, Workers, count_steps, reset_step_count, run_with_cost,
-    set_failure_handler, set_interrupt_handler, set_workers, sql_error,
+SqlError, SqlResult, Workers, reset_step_count, set_failure_handler, set_interrupt_handler, set_workers,
 };
 
 use crate::interrupt::Interrupt;
 use crate::workers::{WorkerSet, check_job_cancellation, find_job_account, is_worker_thread};
 
-/// Limits the sum of SQLite's allocations for one statement. It copies a subquery's output
-/// expression to each reference, so a short text can expand exponentially.
-const MAX_COMPILATION_BYTES: usize = 512 << 20;
-/// SQLite may search a list of all constants of the statement between two allocations.
-const STEPS_PER_ALLOCATION: usize = 16;
-
 struct Scope {
     interrupt: Rc<Interrupt>,
-    /// The first error. It is kept because SQLite's allocator and collations cannot return one.
+    /// The first error. It is kept because comparisons and clocks cannot return one.
     error: Option<SqlError>,
 }
 
 // Both belong to the running coroutine.
 thread_local! {
     static SCOPE: Cell<Option<Scope>> = const { Cell::new(None) };
-    /// `None` unless SQLite is compiling a statement.
-    static COMPILATION_BYTES: Cell<Option<usize>> = const { Cell::new(None) };
+    static IS_IN_HOST: Cell<bool> = const { Cell::new(false) };
 }
 
 thread_local! {
@@ -39,7 +30,7 @@ thread_local! {
     static WORKER_ERROR: Cell<Option<SqlError>> = const { Cell::new(None) };
 }
 
-/// Runs `function`, which yields in [`count_steps`] and waits for workers. If either has failed, so
+/// Runs `function`, which yields in [`count_steps`](celldb_sql_types::count_steps) and waits for workers. If either has failed, so
 /// does this.
 pub(crate) fn run_preemptible<T>(
     interrupt: &Rc<Interrupt>,
@@ -54,38 +45,33 @@ pub(crate) fn run_preemptible<T>(
 /// Returns whether the running coroutine is inside [`run_preemptible`], and not in a call from there
 /// back into the engine.
 pub fn is_running_sql_code() -> bool {
-    find_interrupt().is_some() && !is_in_host()
+    find_interrupt().is_some() && !IS_IN_HOST.get()
 }
 
-/// Runs `compile`, on a worker if `cost` is high. SQLite's allocations are limited and may yield.
-pub(crate) fn run_compilation(cost: Cost, compile: &mut (dyn FnMut() + Send)) {
-    let worker_error = run_with_cost(cost, || {
-        let outer_bytes = COMPILATION_BYTES.replace(Some(0));
-        compile();
-        COMPILATION_BYTES.set(outer_bytes);
-        WORKER_ERROR.take()
-    });
-    if let Some(error) = worker_error {
-        fail_statement(error);
-    }
+/// Runs `function`, which changes state that other sessions share, so that a panic must end the process.
+pub(crate) fn run_in_host<T>(function: impl FnOnce() -> T) -> T {
+    let was_in_host = IS_IN_HOST.replace(true);
+    let result = function();
+    IS_IN_HOST.set(was_in_host);
+    result
 }
 
 /// Hides the state of the running coroutine from those that run during `suspend`.
 pub(crate) fn suspend_scope<T>(suspend: impl FnOnce() -> T) -> T {
-    let (scope, compilation_bytes) = (SCOPE.take(), COMPILATION_BYTES.take());
-    let result = run_with_host_flag(false, suspend);
-    SCOPE.set(scope);
-    COMPILATION_BYTES.set(compilation_bytes);
+let (scope, is_in_host) = (SCOPE.take(), IS_IN_HOST.take());
+let result = suspend();
+SCOPE.set(scope);
+IS_IN_HOST.set(is_in_host);
     result
 }
 
 /// Discards the state of a coroutine that has returned or panicked.
 pub(crate) fn clear_scope() {
     SCOPE.set(None);
-    COMPILATION_BYTES.set(None);
+    IS_IN_HOST.set(false);
 }
 
-/// Connects [`count_steps`], the offloading of work and memory charges to the running statement.
+/// Connects [`count_steps`](celldb_sql_types::count_steps), the offloading of work and memory charges to the running statement.
 pub(crate) fn install_handlers() {
     set_interrupt_handler(|| check_job_cancellation().and_then(|()| check_running_scope()));
     set_failure_handler(fail_statement);
@@ -129,24 +115,6 @@ fn find_interrupt() -> Option<Rc<Interrupt>> {
     Some(interrupt)
 }
 
-/// Returns whether SQLite may allocate `byte_count` bytes.
-#[inline]
-pub(crate) fn admit_allocation(byte_count: usize) -> bool {
-    let Some(total_bytes) = COMPILATION_BYTES.get().map(|bytes| bytes + byte_count) else {
-        return true;
-    };
-    COMPILATION_BYTES.set(Some(total_bytes));
-    if total_bytes <= MAX_COMPILATION_BYTES {
-        // A long statement is compiled on a worker, where one such search can take a millisecond.
-        return check_job_cancellation().and_then(|()| count_steps(STEPS_PER_ALLOCATION)).is_ok();
-    }
-    fail_statement(sql_error!(
-        STATEMENT_TOO_COMPLEX,
-        "planning the statement takes more than {MAX_COMPILATION_BYTES} bytes of memory"
-    ));
-    false
-}
-
 /// Makes [`run_preemptible`] fail, for a caller that cannot return `error`.
 pub(crate) fn fail_statement(error: SqlError) {
     if is_worker_thread() {
@@ -154,6 +122,11 @@ pub(crate) fn fail_statement(error: SqlError) {
     } else {
         let _ = check_scope(|_| Err(error));
     }
+}
+
+/// Returns the error that will make [`run_preemptible`] fail, without yielding.
+pub(crate) fn check_scope_failure() -> SqlResult<()> {
+    check_scope(|_| Ok(()))
 }
 
 /// Yields even after an error, because code that cannot fail runs on to its end.

@@ -2,22 +2,25 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use celldb_protocol::Lsn;
 use celldb_protocol::sequence_values::SequenceValues;
 use celldb_protocol::session::{RequestPoint, SavedLockKey};
-use celldb_sql::{KeySearch, Plan, RaiseLevel, SessionActivity, SessionSignal, SettingDescription};
-use celldb_sql_types::{SqlError, SqlResult, StoredValue, TimeZone, Value};
+use celldb_sql_binder::{SessionActivity, SessionSignal, SettingDescription};
+use celldb_sql_executor::{ExecutorState, Plan, RaiseLevel};
+use celldb_sql_types::{SqlError, SqlResult, TimeZone, Value};
+use celldb_transaction::locks::{Acquisition, Lock, LockOwner, LockTable, LockTarget};
 
 use crate::advisory_locks::{AdvisoryLocks, LockScope};
 use crate::database::DatabaseState;
 use crate::interrupt::Interrupt;
-use crate::locks::{Acquisition, Lock, LockOwner};
 use crate::migration::save_lock_key;
 use crate::preemption::run_preemptible;
 use crate::session_changes::SessionChanges;
-use crate::transaction::LockSet;
+use crate::storage::DatabaseStorage;
+use crate::transaction::TransactionContext;
 use crate::{Receipt, Transaction, TransactionOptions};
 
 /// Restores the settings that a session had when this was created.
@@ -42,7 +45,7 @@ pub trait SessionContext {
     fn describe_settings(&self) -> Vec<SettingDescription>;
     /// Implements `set_config`, and returns the new value. A `value` of `None` resets the setting.
     fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String>;
-    /// Precedes the first `set_setting` of a run that may be discarded.
+    /// Precedes the first `set_setting` of a statement that may restart.
     fn save_settings(self: Rc<Self>) -> SettingsRestorer;
     /// Returns the session's row of `pg_stat_activity` without its lock wait, or `None` if it has ended.
     fn describe_activity(&self) -> Option<SessionActivity>;
@@ -100,24 +103,20 @@ pub(crate) struct SessionState {
     pub lock_owner: Rc<LockOwner>,
     pub advisory_locks: RefCell<AdvisoryLocks>,
     pub sequence_values: RefCell<SequenceValues>,
-    /// What the kept runs have changed since [`Session::set_restart_point`].
+    /// What statements have changed since [`Session::set_restart_point`].
     pub changes: RefCell<SessionChanges>,
-    /// Those of the open transaction.
-    pub transaction_locks: RefCell<Weak<LockSet>>,
+    pub transaction: RefCell<Weak<TransactionContext>>,
+    pub executor_state: ExecutorState,
     /// The advisory locks for which the transaction has waited since the restart point.
     awaited_locks: RefCell<Vec<Lock>>,
     /// The `awaited_locks` of the attempt before the last restart.
     retry_locks: RefCell<Vec<Lock>>,
-    /// The row locks of a transaction that has read a row with a later value, and runs again.
-    pub late_row_locks: RefCell<Vec<Lock>>,
-    /// The `late_row_locks` of the attempt before the last restart.
-    pub retry_row_locks: RefCell<Vec<Lock>>,
     /// See [`Session::take_lost_exclusion`].
     has_lost_exclusion: Cell<bool>,
     /// Whether a transaction has lost its tables to waiting writers. Its retry takes no database lock.
     pub has_stalled_writers: Cell<bool>,
     is_waiting_for_advisory_lock: Cell<bool>,
-    visible_lsn: Cell<Lsn>,
+    pub visible_lsn: Rc<Cell<Lsn>>,
     has_live_read: Cell<bool>,
 }
 
@@ -126,20 +125,19 @@ impl Session {
         let session = Rc::new(SessionState {
             interrupt: Rc::new(Interrupt::new(database.tenant.clone())),
             lock_owner: Rc::new(LockOwner::new(context.get_backend_pid())),
+executor_state: database.engine.create_executor_state(),
             database,
             context,
             advisory_locks: RefCell::default(),
             sequence_values: RefCell::default(),
             changes: RefCell::default(),
-            transaction_locks: RefCell::default(),
+            transaction: RefCell::default(),
             awaited_locks: RefCell::default(),
             retry_locks: RefCell::default(),
-            late_row_locks: RefCell::default(),
-            retry_row_locks: RefCell::default(),
             has_lost_exclusion: Cell::default(),
             has_stalled_writers: Cell::default(),
             is_waiting_for_advisory_lock: Cell::default(),
-            visible_lsn: Cell::default(),
+            visible_lsn: Rc::default(),
             has_live_read: Cell::default(),
         });
         session.database.sessions.add_session(&session);
@@ -157,9 +155,11 @@ impl Session {
     }
 
     /// Blocks to fetch the pages that `statements` will search, for all of them at once.
-    pub fn prefetch_pages(&self, statements: &[(Rc<Plan>, Vec<Value>)]) -> SqlResult<()> {
+    pub fn prefetch_pages(&self, statements: &[(Arc<Plan>, Vec<Value>)]) -> SqlResult<()> {
+        let SessionState { database, interrupt, .. } = &*self.0;
         let searches = statements.iter().flat_map(|(plan, values)| plan.list_key_searches(values));
-        self.0.prefetch_pages(searches)
+        let will_commit = statements.iter().any(|(plan, _)| plan.always_writes());
+        DatabaseStorage::new(database.clone(), interrupt.clone(), Rc::default()).prefetch_searches(&Vec::from_iter(searches), will_commit)
     }
 
     /// Fails the running statement with `error`, and every later one until
@@ -222,14 +222,14 @@ impl Session {
 
     /// Returns whether another session waits for one of this session's locks.
     pub fn holds_contended_lock(&self) -> bool {
-        self.0.database.locks.holds_contended_lock(&self.0.lock_owner)
+        self.0.get_locks().holds_contended_lock(&self.0.lock_owner)
     }
 
     /// Makes an [exclusive](TransactionOptions::is_exclusive) transaction an ordinary one. Must precede
     /// each wait for the client. Returns whether there was one.
     pub fn stop_excluding_writers(&self) -> bool {
-        let locks = self.0.transaction_locks.borrow().upgrade();
-        locks.is_some_and(|locks| locks.stop_excluding_writers())
+        let transaction = self.0.transaction.borrow().upgrade();
+transaction.is_some_and(|transaction| transaction.stop_excluding_writers())
     }
 
     /// Returns whether a transaction has stopped excluding writers since the last call, in order to
@@ -242,7 +242,6 @@ impl Session {
     pub fn set_restart_point(&self) {
         self.0.changes.take();
         self.0.awaited_locks.take();
-        self.0.late_row_locks.take();
     }
 
     /// Returns `false` if another session may have acted on a change since the restart point.
@@ -254,7 +253,6 @@ impl Session {
     /// [`can_restore_restart_point`](Self::can_restore_restart_point).
     pub fn restore_restart_point(&self) -> SqlResult<()> {
         self.0.retry_locks.replace(self.0.awaited_locks.take());
-        self.0.retry_row_locks.replace(self.0.late_row_locks.take());
         self.0.changes.take().undo(&self.0)
     }
 
@@ -272,16 +270,9 @@ impl Session {
 }
 
 impl SessionState {
-    pub fn prefetch_pages<'a>(
-        &self,
-        searches: impl Iterator<Item = KeySearch<StoredValue<'a>>>,
-    ) -> SqlResult<()> {
-        let DatabaseState { engine, store, header, .. } = &*self.database;
-        let Some(roots) = engine.pool.find_root_pages(header.borrow().schema) else {
-            return Ok(());
-        };
-        self.interrupt.wait_for_pages(store.prefetch_pages(&searches.collect::<Vec<_>>(), &roots))
-    }
+    pub fn get_locks(&self) -> &LockTable {
+ &self.database.transactions.locks
+ }
 
     /// Records that the session may have seen everything that the database has appended.
     pub fn observe_database(&self) {
@@ -306,55 +297,30 @@ impl SessionState {
         should_wait: bool,
         elapsed: Duration,
     ) -> SqlResult<Acquisition> {
-        let locks = &self.database.locks;
+        let locks = self.get_locks();
         let acquisition = locks.try_acquire(&self.lock_owner, lock);
         if acquisition != Acquisition::Blocked || !should_wait {
             return Ok(acquisition);
         }
-        self.release_commit_lock();
-        let default_timeout = self.database.engine.options.table_lock_timeout;
-        let default_timeout = lock.target.is_coarse().then_some(default_timeout);
-        let timeout = self.context.get_lock_timeout().or(default_timeout);
-        let timeout = timeout.map(|timeout| timeout.saturating_sub(elapsed));
-        locks.wait_for_lock(&self.lock_owner, lock, timeout, &self.interrupt)?;
+        let timeout = self.begin_lock_wait(lock.target).map(|timeout| timeout.saturating_sub(elapsed));
+        locks.wait_for_lock(&self.lock_owner, lock, timeout, &*self.interrupt)?;
         Ok(Acquisition::Granted)
     }
 
-    /// Requests `lock`, and releases it if the request has granted it.
-    pub fn probe_lock(&self, lock: Lock, should_wait: bool) -> SqlResult<Acquisition> {
-        if !self.database.locks.is_locked(lock.target) {
-            return Ok(Acquisition::Granted);
-        }
-        let acquisition = self.acquire_lock(lock, should_wait)?;
-        if acquisition == Acquisition::Granted {
-            self.release_lock(lock);
-        }
-        Ok(acquisition)
+    /// Precedes each wait for a lock on `target`, and returns its timeout.
+    pub fn begin_lock_wait(&self, target: LockTarget) -> Option<Duration> {
+        self.database.store.commit_lock.release(&self.interrupt);
+        let default_timeout = self.database.engine.options.table_lock_timeout;
+        self.context.get_lock_timeout().or(target.is_coarse().then_some(default_timeout))
     }
 
     /// Releases `lock`, or withdraws the request for it. Neither has to exist.
     pub fn release_lock(&self, lock: Lock) {
-        self.database.locks.release(&self.lock_owner, lock);
-    }
-
-    /// Implements LOCK-3. Returns whether all locks are held again, which they are if `should_wait`.
-    pub fn regain_revoked_locks(&self, should_wait: bool) -> SqlResult<bool> {
-        while let Some(lock) = self.lock_owner.find_revoked_lock() {
-            if self.acquire_lock(lock, should_wait)? == Acquisition::Blocked {
-                return Ok(false);
-            }
-            self.database.locks.forget_revocation(&self.lock_owner, lock);
-        }
-        Ok(true)
+        self.get_locks().release(&self.lock_owner, lock);
     }
 
     pub fn has_commit_lock(&self) -> bool {
         self.database.store.commit_lock.is_held_by(&self.interrupt)
-    }
-
-    /// Must precede each wait for another session, for the client or for a timer.
-    pub fn release_commit_lock(&self) {
-        self.database.store.commit_lock.release(&self.interrupt);
     }
 
     pub fn acquire_advisory_lock(
@@ -379,8 +345,8 @@ impl SessionState {
 
     /// Admits other writers beside an exclusive transaction, which may then have to run again.
     pub fn give_up_exclusion(&self) {
-        let locks = self.transaction_locks.borrow().upgrade();
-        if locks.is_some_and(|locks| locks.stop_excluding_writers()) {
+        let transaction = self.transaction.borrow().upgrade();
+if transaction.is_some_and(|transaction| transaction.stop_excluding_writers()) {
             self.has_lost_exclusion.set(true);
         }
     }
@@ -404,10 +370,18 @@ impl SessionState {
         let locks = self.retry_locks.borrow().clone();
         for lock in locks {
             if self.wait_for_advisory_lock(lock)? == Acquisition::Granted {
-                self.database.locks.make_optional(&self.lock_owner, lock);
+                self.get_locks().make_optional(&self.lock_owner, lock);
             }
         }
         Ok(())
+    }
+
+    /// Releases the locks of [`acquire_retry_locks`](Self::acquire_retry_locks) that are still unused.
+    pub fn release_retry_locks(&self) {
+        let retry_locks = self.retry_locks.borrow();
+        if !retry_locks.is_empty() {
+            self.get_locks().release_optional_locks(&self.lock_owner, |lock| retry_locks.contains(&lock));
+        }
     }
 
     pub fn release_advisory_lock(&self, lock: Lock, scope: LockScope) {

@@ -1,16 +1,16 @@
 //! The changes of a session that no rollback undoes: sequences and session-level advisory locks.
 //!
 //! The server undoes them when it discards work of which the client has seen nothing, which is one
-//! run of a statement or one attempt of a transaction.
+//! attempt of a statement or of a transaction.
 
 use celldb_protocol::sequence_values::SequenceValues;
 use celldb_sql_types::SqlResult;
+use celldb_transaction::locks::Lock;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::advisory_locks::{LockScope, decrement_count};
 use crate::header::SequenceMove;
-use crate::locks::Lock;
 use crate::session::SessionState;
 
 /// An undo log, whose size is bounded by the numbers of sequences and of held advisory locks.
@@ -86,7 +86,7 @@ impl SessionChanges {
 
     /// Undoes the changes. The values of `nextval` become a gap if another session has a later one.
     pub fn undo(self, session: &SessionState) -> SqlResult<()> {
-        assert!(self.is_reversible(session), "TXN-5 violated: discarded work has lasting effects");
+        assert!(self.is_reversible(session), "discarded work has lasting effects");
         let Self { previous_values, sequence_moves, acquired_locks, is_irreversible: _ } = self;
         if let Some(values) = previous_values {
             session.sequence_values.replace(values);
@@ -95,9 +95,5 @@ impl SessionChanges {
             (0..count).for_each(|_| session.release_advisory_lock(lock, LockScope::Session));
         }
         sequence_moves.iter().try_for_each(|last| session.database.undo_sequence_move(last))
-    }
-
-    pub fn list_acquired_locks(&self) -> impl Iterator<Item = Lock> {
-        self.acquired_locks.keys().copied()
     }
 }

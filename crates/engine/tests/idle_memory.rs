@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use celldb_engine::testing::{MemoryLog, TestContext};
 use celldb_engine::{Database, Engine, EngineOptions, TransactionOptions, run_coroutine};
 use celldb_protocol::DatabaseId;
-use celldb_sql::PlanCache;
+use celldb_sql_executor::PlanCache;
 use tokio::task::LocalSet;
 
 const DATABASE_COUNT: usize = 100;

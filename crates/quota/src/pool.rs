@@ -52,6 +52,10 @@ impl Pool {
         Self(Arc::new(PoolState { capacity, used_amount: AtomicUsize::new(0), refusal }))
     }
 
+    pub fn get_used_amount(&self) -> usize {
+        self.0.used_amount.load(Relaxed)
+    }
+
     pub fn open_account(&self) -> Account {
         self.open_limited_account(usize::MAX)
     }

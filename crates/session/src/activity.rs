@@ -1,7 +1,7 @@
 //! What `pg_stat_activity` shows of a session.
 
 use celldb_engine::read_clock;
-use celldb_sql::{ActivityState, SessionActivity};
+use celldb_sql_binder::{ActivityState, SessionActivity};
 
 /// PostgreSQL's default for `track_activity_query_size`, without the terminator.
 const MAX_QUERY_BYTES: usize = 1023;

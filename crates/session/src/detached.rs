@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use celldb_protocol::session::{CallAnswer, DetachedSession, GatewayCall, ToGateway};
-use celldb_sql::SessionActivity;
+use celldb_sql_binder::SessionActivity;
 use celldb_sql_types::SqlResult;
 
 use crate::activity::Activity;

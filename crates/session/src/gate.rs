@@ -6,7 +6,7 @@
 //!    owner had acknowledged a write before the request began.
 
 use celldb_protocol::{Lsn, Round};
-use celldb_sql::Plan;
+use celldb_sql_executor::Plan;
 
 /// What the log must confirm before pending output leaves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

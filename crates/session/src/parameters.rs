@@ -1,11 +1,11 @@
 //! The parameter values of a statement: those of a Bind, or the literals of a Query.
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use celldb_postgres_wire::Format;
 use celldb_postgres_wire::frontend::Bind;
-use celldb_sql::catalog::Catalog;
-use celldb_sql::{Plan, PlanCache};
+use celldb_sql_catalog::Catalog;
+use celldb_sql_executor::{Plan, PlanCache};
 use celldb_sql_types::{
     SqlResult, TimeContext, Type, Value, decode_utf8, parse_binary, parse_text,
 };
@@ -37,9 +37,9 @@ pub fn decode_parameters(
 pub fn prepare_simple_statement(
     plans: &PlanCache,
     text: &str,
-    catalog: &Rc<Catalog>,
+    catalog: &Arc<Catalog>,
     time_context: &dyn TimeContext,
-) -> SqlResult<(Rc<Plan>, Vec<Value>)> {
+) -> SqlResult<(Arc<Plan>, Vec<Value>)> {
     match plans.prepare_with_literals(text, catalog, time_context) {
         Some(query) => Ok(query),
         None => Ok((plans.prepare(text, &[], catalog)?, Vec::new())),

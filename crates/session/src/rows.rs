@@ -1,11 +1,12 @@
 //! Result rows and their descriptions in wire format.
 
 use std::rc::Rc;
+use std::sync::Arc;
 
 use celldb_postgres_wire::Format;
 use celldb_postgres_wire::backend::{self, FieldDescription};
 use celldb_postgres_wire::frontend::FormatCodes;
-use celldb_sql::{CursorPosition, Plan, ResultColumn, RowSink};
+use celldb_sql_executor::{Plan, ResultColumn, RowSink};
 use celldb_sql_types::{
     NO_TYPMOD, SqlResult, TimeZone, Type, Value, check_value_size, write_binary, write_text,
 };
@@ -17,13 +18,13 @@ use crate::spool::{SpoolReader, SpoolWriter};
 /// The columns of a statement that returns rows.
 #[derive(Clone)]
 pub enum Columns {
-    Planned(Rc<Plan>),
+    Planned(Arc<Plan>),
     Text(Rc<[ResultColumn]>),
 }
 
 impl Columns {
-    pub fn from_plan(plan: &Rc<Plan>) -> Option<Self> {
-        plan.returns_rows().then(|| Self::Planned(Rc::clone(plan)))
+    pub fn from_plan(plan: &Arc<Plan>) -> Option<Self> {
+        plan.returns_rows().then(|| Self::Planned(Arc::clone(plan)))
     }
 
     pub fn from_text_names(names: &[&str]) -> Self {
@@ -132,26 +133,16 @@ pub struct Destination {
 
 /// What happens to rows beyond the row limit.
 pub enum Overflow {
-    Spool {
-        writer: Box<SpoolWriter>,
-        position: CursorPosition,
-    },
+Spool(Box<SpoolWriter>),
     /// Nobody can fetch them, so the query ends at the limit.
     Stop,
 }
 
-pub struct UnfetchedRows {
-    pub reader: SpoolReader,
-    pub position: CursorPosition,
-}
-
 impl Overflow {
     /// Returns the spooled rows.
-    pub fn finish_spool(self) -> SqlResult<Option<Box<UnfetchedRows>>> {
+    pub fn finish_spool(self) -> SqlResult<Option<Box<SpoolReader>>> {
         match self {
-            Self::Spool { writer, position } => {
-                Ok(Some(Box::new(UnfetchedRows { reader: writer.finish()?, position })))
-            }
+Self::Spool(writer) => Ok(Some(Box::new(writer.finish()?))),
             Self::Stop => Ok(None),
         }
     }
@@ -198,7 +189,7 @@ impl RowSink for ClientSink<'_> {
         self.write_pending_description();
         let Some(remaining_count) = self.destination.remaining_count.checked_sub(1) else {
             return match &mut self.destination.overflow {
-                Overflow::Spool { writer, .. } => writer.write_row(row, self.columns),
+                Overflow::Spool(writer) => writer.write_row(row, self.columns),
                 Overflow::Stop => Ok(()),
             };
         };
@@ -210,24 +201,7 @@ impl RowSink for ClientSink<'_> {
         self.output.finish_row(row_offset)
     }
 
-    fn get_cursor_position(&self) -> Option<CursorPosition> {
-        if let Overflow::Spool { position, .. } = self.destination.overflow {
-            Some(position)
-        } else {
-            None
-        }
-    }
-
     fn get_fetch_limit(&self) -> u64 {
-        self.destination.remaining_count
-    }
-}
-
-/// The sink of a statement whose rows nobody reads.
-pub struct DiscardSink;
-
-impl RowSink for DiscardSink {
-    fn write_row(&mut self, _row: &[Value]) -> SqlResult<()> {
-        Ok(())
+        match self.destination.overflow { Overflow::Spool(_) => u64::MAX, Overflow::Stop => self.destination.remaining_count }
     }
 }

@@ -8,7 +8,7 @@ use std::io::{self, BufReader, Read, Seek, Write};
 use celldb_engine::drop_in_background;
 use celldb_postgres_wire::{Reader, backend};
 use celldb_quota::{Account, Charge, WorkingMemory};
-use celldb_sql::ResultColumn;
+use celldb_sql_executor::ResultColumn;
 use celldb_sql_types::{SqlError, SqlResult, Type, Value, parse_binary, sql_error, write_binary};
 use tempfile::SpooledTempFile;
 

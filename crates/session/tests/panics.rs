@@ -8,7 +8,7 @@ use celldb_engine::testing::{MemoryLog, TestContext};
 use celldb_engine::{Engine, EngineOptions, TransactionOptions, run_coroutine};
 use celldb_protocol::DatabaseId;
 use celldb_session::is_panic_confined;
-use celldb_sql::{PlanCache, run_with_host_flag};
+use celldb_sql_executor::{PlanCache, run_with_host_flag};
 use celldb_sql_types::{SqlResult, Value};
 use tokio::task::LocalSet;
 
@@ -35,7 +35,7 @@ fn classify_panic(cause_panic: impl FnOnce()) -> bool {
 /// Classifies a library's panic for each row of a running statement.
 struct ClassifyingSink(Vec<bool>);
 
-impl celldb_sql::RowSink for ClassifyingSink {
+impl celldb_sql_executor::RowSink for ClassifyingSink {
     fn write_row(&mut self, _: &[Value]) -> SqlResult<()> {
         self.0.push(classify_library_panic());
         Ok(())

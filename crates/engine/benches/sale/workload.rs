@@ -1,6 +1,7 @@
 //! The statements of the sale, run directly on the engine.
 
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use celldb_engine::testing::{MemoryLog, TestContext};
@@ -8,7 +9,7 @@ use celldb_engine::{
     Database, Engine, Receipt, Session, Transaction, TransactionOptions, block_on,
 };
 use celldb_protocol::DatabaseId;
-use celldb_sql::{Plan, PlanCache};
+use celldb_sql_executor::{Plan, PlanCache};
 use celldb_sql_types::{FixedTimeContext, SqlResult, Timestamp, Type, Value, parse_text};
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -48,12 +49,12 @@ pub struct Workload {
 }
 
 struct Statements {
-    lock_payer: Rc<Plan>,
-    insert_payment: Rc<Plan>,
-    insert_ledger: Rc<Plan>,
-    debit: Rc<Plan>,
-    credit: Rc<Plan>,
-    lookups: [Rc<Plan>; 3],
+    lock_payer: Arc<Plan>,
+    insert_payment: Arc<Plan>,
+    insert_ledger: Arc<Plan>,
+    debit: Arc<Plan>,
+    credit: Arc<Plan>,
+    lookups: [Arc<Plan>; 3],
 }
 
 #[derive(Clone, Copy)]
@@ -93,9 +94,9 @@ fn create_key(payment_number: u64) -> Value {
     Value::Text(format!("{hash:032x}"))
 }
 
-fn run(transaction: &mut Transaction, plan: &Rc<Plan>, parameters: &[Value]) -> SqlResult<u64> {
+fn run(transaction: &mut Transaction, plan: &Arc<Plan>, parameters: &[Value]) -> SqlResult<u64> {
     struct DiscardRows;
-    impl celldb_sql::RowSink for DiscardRows {
+    impl celldb_sql_executor::RowSink for DiscardRows {
         fn write_row(&mut self, _row: &[Value]) -> SqlResult<()> {
             Ok(())
         }
@@ -185,7 +186,7 @@ impl Workload {
     }
 
     /// Returns the statements of an interactive payment, with their parameters.
-    fn list_statements(&self, payment: &Payment) -> [(&Rc<Plan>, Vec<Value>); 5] {
+    fn list_statements(&self, payment: &Payment) -> [(&Arc<Plan>, Vec<Value>); 5] {
         let Statements { lock_payer, insert_payment, insert_ledger, debit, credit, .. } =
             &self.statements;
         let (payer, merchant) = (Value::Int(payment.payer), Value::Int(payment.merchant));

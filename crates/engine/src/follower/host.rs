@@ -2,18 +2,22 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
-use celldb_sql::catalog::Sequence;
-use celldb_sql::{
-    AdvisoryRequest, Host, IndexBuild, KeyId, LockMark, LockMode, RaiseLevel, RowId, SearchPath,
-    SettingDescription, TableHost, TableLock, TableLockMode, WaitPolicy,
-};
-use celldb_sql_types::{Cost, SqlError, SqlResult, TimeZone, Timestamp};
+use celldb_sql_binder::{ActivityHost, AdvisoryRequest, SessionHost, SettingDescription};
+use celldb_sql_catalog::{Catalog, CatalogWriter, Oid, SearchPath, Sequence};
+use celldb_sql_executor::{ExecutorState, Host, PlanCache, RaiseLevel};
+use celldb_sql_types::{SqlError, SqlResult, TimeZone, Timestamp};
+use celldb_transaction::locks::{LockOwner, LockTarget, LockWaiter};
+use celldb_transaction::{RowStore, Transaction, TransactionHost, TransactionOptions};
 use rand::RngCore;
 
 use super::create_declined_error;
+use crate::database::DatabaseState;
 use crate::interrupt::Interrupt;
+use crate::read_clock;
+use crate::storage::DatabaseStorage;
 
 /// All that a follower knows of the session whose query it runs.
 #[derive(Clone)]
@@ -26,12 +30,55 @@ pub struct QuerySettings {
 pub(super) struct FollowerHost {
     pub settings: QuerySettings,
     pub start_time: Timestamp,
-    pub interrupt: Rc<Interrupt>,
+    pub rows: Transaction,
+    pub catalog: Arc<Catalog>,
+    database: Rc<DatabaseState>,
+    executor_state: Rc<ExecutorState>,
     /// An error is not enough: some calls cannot fail, and a function can catch one.
-    pub is_declined: Cell<bool>,
+    is_declined: Cell<bool>,
+}
+
+/// A follower runs one query at a time, so no lock is ever contended.
+struct UncontendedLocks;
+
+impl LockWaiter for UncontendedLocks {
+    fn get_monotonic_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    fn suspend_session(&self, _: &LockOwner, _: Duration) -> SqlResult<()> {
+        Err(create_declined_error())
+    }
+}
+
+impl TransactionHost for UncontendedLocks {
+    fn get_lock_owner(&self) -> Rc<LockOwner> {
+        Rc::new(LockOwner::new(0))
+    }
+
+    fn begin_lock_wait(&self, _: LockTarget) -> Option<Duration> {
+        None
+    }
 }
 
 impl FollowerHost {
+    pub fn open(database: Rc<DatabaseState>, interrupt: &Rc<Interrupt>, executor_state: Rc<ExecutorState>, settings: QuerySettings) -> SqlResult<Self> {
+        let storage = Rc::new(DatabaseStorage::new(database.clone(), interrupt.clone(), Rc::default()));
+        let options = TransactionOptions { is_read_only: true, ..TransactionOptions::default() };
+        let rows = Transaction::new(database.transactions.clone(), storage.clone(), Rc::new(UncontendedLocks), options);
+        let catalog = storage.load_catalog(&*rows.get_catalog_snapshot()?)?;
+        executor_state.reset_transaction_state();
+        Ok(Self { settings, start_time: read_clock(), rows, catalog, database, executor_state, is_declined: Cell::new(false) })
+    }
+
+    /// Returns whether the query has done anything that only the database itself can do.
+    pub fn has_effects(&self) -> bool {
+        self.is_declined.get()
+            || !self.database.transactions.locks.list_locks().is_empty()
+            || self.database.transactions.locks.is_locked(LockTarget::Database)
+            || self.executor_state.get_transaction_state().count_channel_commands() > 0
+    }
+
     fn decline_query<T>(&self) -> SqlResult<T> {
         self.is_declined.set(true);
         Err(create_declined_error())
@@ -42,36 +89,31 @@ impl FollowerHost {
     }
 }
 
-impl TableHost for FollowerHost {
-    fn open_tables(&self, tables: &[TableLock], _is_self_contained: bool) -> SqlResult<()> {
-        match tables.iter().all(|table| table.mode == TableLockMode::AccessShare) {
-            true => Ok(()),
-            false => self.decline_query(),
-        }
-    }
+impl CatalogWriter for FollowerHost {
+    fn write_catalog_row(&self, _: Oid, _: &[u8]) -> SqlResult<()> { self.decline_query() }
 
-    fn lock_table_explicitly(&self, _: TableLock, _should_wait: bool) -> SqlResult<bool> {
-        self.decline_query()
-    }
-
-    fn begin_definition(&self) -> SqlResult<()> {
-        self.decline_query()
-    }
-
-    fn lock_table(&self, _: TableLock) -> SqlResult<()> {
-        self.decline_query()
-    }
-
-    fn build_concurrently(&self, _table_id: u32, _: &mut dyn IndexBuild) -> SqlResult<()> {
-        self.decline_query()
-    }
-
-    fn lock_database(&self) -> SqlResult<()> {
-        self.decline_query()
-    }
+    fn delete_catalog_row(&self, _: Oid) -> SqlResult<()> { self.decline_query() }
 }
 
 impl Host for FollowerHost {
+    fn get_row_store(&self) -> &dyn RowStore { &self.rows }
+
+    fn get_executor_state(&self) -> &ExecutorState { &self.executor_state }
+
+    fn get_plan_cache(&self) -> &PlanCache { &self.database.engine.function_plans }
+
+    fn load_catalog(&self) -> SqlResult<Arc<Catalog>> { Ok(self.catalog.clone()) }
+
+    fn get_catalog_writer(&self) -> &dyn CatalogWriter { self }
+
+    fn send_raised(&self, _: RaiseLevel, _: SqlError) { self.decline_with_default() }
+
+    fn measure_size(&self, _: Option<Oid>) -> SqlResult<i64> { self.decline_query() }
+
+    fn estimate_time(&self) -> Timestamp { self.start_time }
+}
+
+impl SessionHost for FollowerHost {
     fn get_transaction_time(&self) -> Timestamp {
         self.start_time
     }
@@ -81,31 +123,18 @@ impl Host for FollowerHost {
     }
 
     fn get_clock_time(&self) -> Timestamp {
-        super::read_clock()
+        read_clock()
     }
 
     fn fill_random(&self, buffer: &mut [u8]) {
         rand::rng().fill_bytes(buffer);
     }
 
-    fn check_interrupt(&self) -> SqlResult<()> {
-        self.interrupt.check()
-    }
-
-    fn run_compilation(&self, cost: Cost, compile: &mut (dyn FnMut() + Send)) {
-        crate::preemption::run_compilation(cost, compile);
-    }
-
     fn get_time_zone(&self) -> TimeZone {
         self.settings.time_zone.clone()
     }
 
-    /// No commit is applied while a query runs.
-    fn refresh_snapshot(&self) -> SqlResult<()> {
-        Ok(())
-    }
-
-    fn get_activity_host(&self) -> SqlResult<&dyn celldb_sql::ActivityHost> {
+    fn get_activity_host(&self) -> SqlResult<&dyn ActivityHost> {
         self.decline_query()
     }
 
@@ -145,10 +174,6 @@ impl Host for FollowerHost {
         self.decline_with_default()
     }
 
-    fn send_raised(&self, _: RaiseLevel, _: SqlError) {
-        self.decline_with_default()
-    }
-
     fn get_transaction_id(&self) -> SqlResult<i64> {
         self.decline_query()
     }
@@ -175,26 +200,6 @@ impl Host for FollowerHost {
 
     fn check_writable(&self, _: &str) -> SqlResult<()> {
         self.decline_query()
-    }
-
-    fn needs_locks(&self) -> bool {
-        self.decline_with_default()
-    }
-
-    fn lock_row(&self, _: RowId, _: LockMode, _: WaitPolicy) -> SqlResult<bool> {
-        self.decline_query()
-    }
-
-    fn lock_key(&self, _: KeyId) -> SqlResult<()> {
-        self.decline_query()
-    }
-
-    fn create_lock_mark(&self) -> LockMark {
-        self.decline_with_default()
-    }
-
-    fn release_later_locks(&self, _: LockMark) {
-        self.decline_with_default()
     }
 
     fn handle_advisory_request(&self, _: AdvisoryRequest) -> SqlResult<bool> {

@@ -1,6 +1,6 @@
 //! A read-only copy of a database, which answers short queries on another thread.
 //!
-//! The copy shares no mutable memory with the database. It has its own page cache and connections,
+//! The copy shares no mutable memory with the database. It has its own page cache and catalogs,
 //! and a [`Feed`] gives it the payloads of the database's log records.
 //!
 //! - FOLLOW-1: each page of a follower equals the database's at the time of the last [`Update`], and
@@ -16,21 +16,19 @@ mod host;
 mod miss_log;
 mod publishing_log;
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use celldb_protocol::{DatabaseId, PageNumber};
-use celldb_sql::catalog::Catalog;
-use celldb_sql::{CommandTag, Host, Plan, RowSink};
+use celldb_sql_catalog::Catalog;
+use celldb_sql_executor::{CommandTag, ExecutorState, Plan, RowSink, create_context, execute};
 use celldb_sql_types::{FixedTimeContext, SqlError, SqlResult, Value, sql_error};
 
-use crate::connection::{Connection, SchemaFingerprint};
 use crate::interrupt::Interrupt;
 use crate::preemption::run_preemptible;
-use crate::transaction::read_clock;
 use crate::{Database, Engine, EngineOptions, run_coroutine};
 use feed::Change;
 pub use feed::{Feed, Update};
@@ -47,12 +45,12 @@ pub struct Follower {
     engine: Engine,
     database: Database,
     log: Rc<MissLog>,
-    schema: SchemaFingerprint,
+    executor_state: Rc<ExecutorState>,
 }
 
 fn open_database(engine: &Engine, id: DatabaseId, log: &Rc<MissLog>) -> Database {
     let database = engine.open_database(id, log.clone());
-    database.0.migration.is_disabled.set(true);
+    database.0.mark_loaded();
     database
 }
 
@@ -61,7 +59,7 @@ impl Follower {
     pub fn new(id: DatabaseId, options: EngineOptions) -> Self {
         let (engine, log) = (Engine::new(options), Rc::<MissLog>::default());
         let database = open_database(&engine, id, &log);
-        Self { engine, database, log, schema: SchemaFingerprint::default() }
+        Self { executor_state: Rc::new(engine.0.create_executor_state()), engine, database, log }
     }
 
     pub fn apply_update(&mut self, update: Update) {
@@ -79,7 +77,7 @@ impl Follower {
             }
         }
         self.database.0.store.mirror_head(update.head);
-        self.schema = update.schema;
+        self.database.0.header.borrow_mut().schema = update.schema;
     }
 
     /// Returns the pages that queries have missed since the last call, for [`Feed::add_pages`].
@@ -93,27 +91,14 @@ impl Follower {
         settings: QuerySettings,
         function: impl FnOnce(&FollowerQuery) -> SqlResult<T> + 'static,
     ) -> Option<T> {
-        let (database, schema) = (self.database.0.clone(), self.schema);
+        let (database, executor_state) = (self.database.0.clone(), self.executor_state.clone());
         let interrupt = Rc::new(Interrupt::new(database.tenant.clone()));
-        let host = FollowerHost {
-            settings,
-            start_time: read_clock(),
-            interrupt: interrupt.clone(),
-            is_declined: Cell::new(false),
-        };
+        let query_interrupt = interrupt.clone();
         let mut coroutine = pin!(run_coroutine(move || {
-            let (pool, snapshot) = (&database.engine.pool, database.store.open_snapshot());
-            let connection = pool.acquire_connection(snapshot, schema, host.interrupt.clone());
-            let query = FollowerQuery { connection: connection.ok()?, host };
-            let result = run_preemptible(&query.host.interrupt, || function(&query));
-            let result = query.connection.check_result(result);
-            // Only the owner's thread can deliver notifications.
-            if !query.connection.sql.get_transaction_state().list_channel_commands().is_empty() {
-                query.connection.sql.restore_transaction_state(&Default::default());
-                query.host.is_declined.set(true);
-            }
-            pool.release_connection(query.connection);
-            result.ok().filter(|_| !query.host.is_declined.get())
+            let host = FollowerHost::open(database, &query_interrupt, executor_state, settings).ok()?;
+            let query = FollowerQuery { host };
+            let result = run_preemptible(&query_interrupt, || function(&query));
+            result.ok().filter(|_| !query.host.has_effects())
         }));
         let mut suspension_count = 0;
         poll_fn(|context| {
@@ -130,17 +115,16 @@ impl Follower {
 
 /// The handle through which one query reads a follower.
 pub struct FollowerQuery {
-    connection: Box<Connection>,
     host: FollowerHost,
 }
 
 impl FollowerQuery {
-    pub fn get_catalog(&self) -> Rc<Catalog> {
-        Rc::clone(&self.connection.catalog).with_search_path(&self.host.settings.search_path)
+    pub fn get_catalog(&self) -> Arc<Catalog> {
+ Arc::clone(&self.host.catalog).with_search_path(&self.host.settings.search_path)
     }
 
     pub fn get_time_context(&self) -> FixedTimeContext {
-        let time_zone = self.host.get_time_zone();
+        let time_zone = self.host.settings.time_zone.clone();
         FixedTimeContext { time_zone, transaction_time: self.host.start_time }
     }
 
@@ -150,12 +134,11 @@ impl FollowerQuery {
         parameters: &[Value],
         sink: &mut dyn RowSink,
     ) -> SqlResult<CommandTag> {
-        let Self { connection, host } = self;
+        let host = &self.host;
         if !plan.returns_rows() || !plan.is_read_only() {
             return Err(create_declined_error());
         }
-
-        celldb_sql::execute(plan, &connection.sql, parameters, host, sink)
+host.rows.run_statement(&create_context(&host.catalog, host), || { host.rows.forbid_restart(); execute(plan, parameters, host, sink) })
     }
 }
 

@@ -27,6 +27,10 @@ struct Fixture {
     store: Rc<PageStore>,
 }
 
+fn create_header(bytes: &[u8]) -> EncodedHeader {
+    EncodedHeader { bytes: bytes.to_vec(), extensions: Vec::new() }
+}
+
 fn create_interrupt() -> Interrupt {
     Interrupt::new(Rc::new(Tenant::new_unlimited(Rc::new(Scheduler::new(Duration::MAX)))))
 }
@@ -58,7 +62,7 @@ impl Fixture {
         let overlay = snapshot.encode_overlay(overlay, &create_interrupt()).unwrap();
         let replaced = snapshot.fetch_replaced_pages(&overlay, &create_interrupt()).unwrap();
         drop(snapshot);
-        self.store.commit_overlay(overlay, replaced, Some(b"header")).unwrap();
+        self.store.commit_overlay(overlay, replaced, Some(&create_header(b"header"))).unwrap();
     }
 
     /// Evicts everything that can be evicted.

@@ -24,6 +24,8 @@ const ROWS_PER_INTERRUPT_CHECK: usize = 128;
 pub(crate) struct StorageCommitter<'a> {
     storage: &'a DatabaseStorage,
     receipt: Option<&'a Receipt>,
+    /// Called directly before the append, which its error prevents. It must not block.
+    confirm: &'a dyn Fn() -> SqlResult<()>,
     attempt_count: u32,
     /// An error does not apply to a commit that frees pages.
     capacity: Result<(), LogError>,
@@ -31,8 +33,8 @@ pub(crate) struct StorageCommitter<'a> {
 }
 
 impl<'a> StorageCommitter<'a> {
-    pub fn new(storage: &'a DatabaseStorage, receipt: Option<&'a Receipt>) -> Self {
-        Self { storage, receipt, attempt_count: 0, capacity: Ok(()), ends_transaction: true }
+    pub fn new(storage: &'a DatabaseStorage, receipt: Option<&'a Receipt>, confirm: &'a dyn Fn() -> SqlResult<()>) -> Self {
+        Self { storage, receipt, confirm, attempt_count: 0, capacity: Ok(()), ends_transaction: true }
     }
 
     /// Commits only the receipt, for a transaction that has written nothing.
@@ -113,6 +115,7 @@ impl<'a> StorageCommitter<'a> {
 
         // Nothing below yields.
         reader.interrupt.check_cancellation()?;
+(self.confirm)()?;
         if !commit.is_on_head() || !is_valid() {
             return Ok(None);
         }

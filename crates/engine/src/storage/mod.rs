@@ -183,7 +183,7 @@ impl Storage for DatabaseStorage {
         self.admit_transaction()?;
         // A draft must be the only writer of the list of trees.
         if self.database.header.borrow().schema == SchemaFingerprint::default() {
-            StorageCommitter::new(self, None).create_system_trees()?;
+            StorageCommitter::new(self, None, &|| Ok(())).create_system_trees()?;
         }
         Ok(Box::new(StoredDraft::open(self)?))
     }

@@ -1,92 +1,60 @@
-//! The rows of one run. They reach the client only once the run is final.
+//! The rows of one attempt of a statement, which must not restart once the client has one.
 
-use std::hash::{Hash, Hasher};
+use celldb_sql_executor::RowSink;
+use celldb_sql_types::{SqlResult, Value};
 
-use celldb_sql::{CursorPosition, RowSink};
-use celldb_sql_types::{Cost, SqlResult, Value, run_with_cost, sql_error};
-use xxhash_rust::xxh3::Xxh3Default;
-
-use super::history::estimate_size;
-use super::run::Run;
-use crate::database::DatabaseState;
+use super::TransactionContext;
 use crate::memory::MemoryCharge;
 
-/// Holds the rows of a run that may be discarded.
-pub(super) struct RowBuffer {
-    rows: Vec<Vec<Value>>,
-    size: usize,
-    max_size: usize,
-    charge: MemoryCharge,
+/// A statement with a larger result gives up its restart.
+const MAX_BUFFERED_BYTES: usize = 16 << 20;
+
+pub(super) struct StatementOutput<'a> {
+    transaction: &'a TransactionContext,
+    client: &'a mut dyn RowSink,
+    /// Read before the first row, because the client's limit falls with each.
+    fetch_limit: u64,
+    /// `None` once rows go directly to the client.
+    rows: Option<Vec<Vec<Value>>>,
+    byte_count: usize,
+    memory: MemoryCharge,
 }
 
-impl RowBuffer {
-    pub fn new(database: &DatabaseState) -> Self {
-        let max_size = database.engine.options.max_transaction_bytes;
-        Self { rows: Vec::new(), size: 0, max_size, charge: MemoryCharge::new(&database.memory) }
-    }
-
-    fn add_row(&mut self, row: &[Value]) -> SqlResult<()> {
-        self.size += estimate_size(row);
-        if self.size > self.max_size {
-            return Err(sql_error!(
-                PROGRAM_LIMIT_EXCEEDED,
-                "the result of a statement that writes or locks rows exceeds {} bytes",
-                self.max_size
-            ));
+impl<'a> StatementOutput<'a> {
+    /// Only a statement that `may_lock_rows` can find a reason to restart after its first row.
+    pub fn new(transaction: &'a TransactionContext, client: &'a mut dyn RowSink, may_lock_rows: bool) -> Self {
+        Self {
+            transaction,
+            fetch_limit: client.get_fetch_limit(),
+            client,
+            rows: may_lock_rows.then(Vec::new),
+            byte_count: 0,
+            memory: MemoryCharge::new(&transaction.session.database.memory),
         }
-        self.charge.resize(self.size)?;
-        self.rows.write_row(row)
     }
 
-    pub fn send_rows(self, client: &mut dyn RowSink) -> SqlResult<()> {
-        self.rows.iter().try_for_each(|row| client.write_row(row))
-    }
-}
-
-/// Hashes the rows of a run, and streams or buffers them.
-pub(super) struct RunOutput<'a> {
-    run: &'a Run<'a>,
-    hasher: Xxh3Default,
-    row_count: u64,
-    /// `None` in a replay.
-    client: Option<&'a mut dyn RowSink>,
-}
-
-impl<'a> RunOutput<'a> {
-    pub fn new(run: &'a Run<'a>, client: Option<&'a mut dyn RowSink>) -> Self {
-        Self { run, hasher: Xxh3Default::new(), row_count: 0, client }
-    }
-
-    /// Returns the hash of the run's rows and notices.
-    pub fn finish_hash(&mut self) -> u64 {
-        self.run.effects.borrow().hash_notices(&mut self.hasher);
-        self.hasher.finish()
+    /// Sends the buffered rows.
+    pub fn flush_rows(&mut self) -> SqlResult<()> {
+        self.rows.take().iter().flatten().try_for_each(|row| self.write_row(row))
     }
 }
 
-impl RowSink for RunOutput<'_> {
+impl RowSink for StatementOutput<'_> {
     fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
-        run_with_cost(Cost::of_row(row), || row.hash(&mut self.hasher));
-        let (row_index, sink_failure) = (self.row_count, &self.run.inputs.sink_failure);
-        self.row_count += 1;
-        let Some(client) = &mut self.client else {
-            let failure = sink_failure.borrow().clone().filter(|(index, _)| *index == row_index);
-            return failure.map_or(Ok(()), |(_, error)| Err(error));
-        };
-        let has_buffered_rows = !self.run.effects.borrow().rows.rows.is_empty();
-        match !has_buffered_rows && self.run.try_finalize() {
-            true => client.write_row(row).inspect_err(|error| {
-                sink_failure.replace(Some((row_index, error.clone())));
-            }),
-            false => self.run.effects.borrow_mut().rows.add_row(row),
+        if let Some(rows) = &mut self.rows {
+            self.byte_count += size_of::<Vec<Value>>() + row.iter().map(Value::get_size).sum::<usize>();
+            if self.byte_count <= MAX_BUFFERED_BYTES {
+                self.memory.resize(self.byte_count)?;
+                return rows.write_row(row);
+            }
+            self.flush_rows()?;
         }
-    }
-
-    fn get_cursor_position(&self) -> Option<CursorPosition> {
-        self.run.inputs.cursor_position
+        self.transaction.stall_limit.check_pages_held()?;
+        self.transaction.rows.forbid_restart();
+        self.client.write_row(row)
     }
 
     fn get_fetch_limit(&self) -> u64 {
-        self.run.inputs.fetch_limit
+        self.fetch_limit
     }
 }

@@ -1,17 +1,17 @@
 //! Compiles the plans of a transaction again after a schema change.
 
 use std::cell::RefCell;
-use std::rc::Rc;
+use std::sync::Arc;
 
-use celldb_sql::Plan;
-use celldb_sql::catalog::Catalog;
+use celldb_sql_executor::Plan;
+use celldb_sql_catalog::Catalog;
 use celldb_sql_types::{SqlError, SqlResult};
 
 /// The arguments and the result of a call of [`Plan::recompile`].
 struct Recompilation {
-    old_plan: Rc<Plan>,
-    catalog: Rc<Catalog>,
-    new_plan: Rc<Plan>,
+    old_plan: Arc<Plan>,
+    catalog: Arc<Catalog>,
+    new_plan: Arc<Plan>,
 }
 
 /// Caches the last recompilation, so that consecutive statements that share a plan, such as the rows
@@ -23,13 +23,13 @@ pub(super) struct PlanUpdater {
 
 impl PlanUpdater {
     /// Compiles `plan` again if the schema has changed. The client must not notice the difference.
-    pub fn update_plan(&self, plan: &mut Rc<Plan>, catalog: &Rc<Catalog>) -> SqlResult<()> {
+    pub fn update_plan(&self, plan: &mut Arc<Plan>, catalog: &Arc<Catalog>) -> SqlResult<()> {
         if plan.get_catalog().get_hash() == catalog.get_hash() {
             return Ok(());
         }
         if let Some(cached) = &*self.last_recompilation.borrow()
-            && Rc::ptr_eq(&cached.old_plan, plan)
-            && Rc::ptr_eq(&cached.catalog, catalog)
+            && Arc::ptr_eq(&cached.old_plan, plan)
+            && Arc::ptr_eq(&cached.catalog, catalog)
         {
             *plan = cached.new_plan.clone();
             return Ok(());

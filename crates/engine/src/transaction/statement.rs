@@ -1,159 +1,94 @@
-//! Runs a statement until it has seen the newest version of all that it locks, and records it.
+//! Runs statements and portals.
 
-use std::rc::Rc;
+use std::sync::Arc;
 
-use celldb_sql::{CommandTag, Plan, RowSink};
-use celldb_sql_types::{SqlResult, Timestamp, Value};
+use celldb_sql_executor::{CommandTag, Plan, Portal, RowSink, create_context, execute, explain};
+use celldb_sql_parser::ast::Explain;
+use celldb_sql_planner::Explanation;
+use celldb_sql_types::{SqlResult, Value};
+use celldb_transaction::{CommandKind, RowStore};
 
-use super::attempts::Attempts;
-use super::history::{Outcome, RecordedStatement, SavepointCommand, Step};
-use super::host::read_clock;
-use super::inputs::Inputs;
-use super::lock_set::LockingMode;
-use super::run::{FinishedRun, Run, RunKind};
-use super::workspace::StatementTrace;
-use super::{Isolation, Transaction, TransactionContext, check_writable, is_transient};
+use super::output::StatementOutput;
+use super::{Transaction, TransactionContext, check_writable, read_clock};
 use crate::preemption::run_preemptible;
 
-/// The assumed size of a row image, for the decision whether to capture a statement's rows.
-const ROW_CHANGE_SIZE: usize = 200;
+impl TransactionContext {
+    /// Calls `attempt` until it needs no restart. An error undoes its writes.
+    pub(super) fn run_statement<T>(&self, attempt: impl FnMut() -> SqlResult<T>) -> SqlResult<T> {
+        let result = self.run_attempts(attempt);
+        self.effects.take().keep(&self.session);
+        result
+    }
+
+    /// Like [`run_statement`](Self::run_statement), but leaves the effects of the last attempt pending.
+    pub(super) fn run_attempts<T>(&self, mut attempt: impl FnMut() -> SqlResult<T>) -> SqlResult<T> {
+        self.prepare_access()?;
+        let (catalog, executor_state) = (self.read_catalog()?, &self.session.executor_state);
+        let (state, id) = (executor_state.get_transaction_state(), self.id.get());
+        let (transaction_time, mut is_restart) = (self.times.transaction_time.get(), false);
+        let result = run_preemptible(&self.session.interrupt, || {
+            self.rows.run_statement(&create_context(&catalog, self), || {
+                if std::mem::replace(&mut is_restart, true) {
+                    executor_state.restore_transaction_state(&state);
+                    self.id.set(id);
+                    self.times.transaction_time.set(transaction_time);
+                    self.effects.take().discard(&self.session)?;
+                }
+                attempt()
+            })
+        });
+        self.stall_limit.check_pages_held().and(result)
+    }
+
+    fn check_plan_writable(&self, plan: &Plan) -> SqlResult<()> {
+        let is_read_only = self.options.get().is_read_only
+            && !(self.session.context.is_owner() && plan.changes_only_temporary_tables());
+        match (plan.always_writes(), plan.locks_rows()) {
+            (true, _) => check_writable(is_read_only, plan.get_command()),
+            (false, true) => check_writable(is_read_only, "SELECT FOR UPDATE"),
+            (false, false) => Ok(()),
+        }
+    }
+}
 
 impl Transaction {
     /// Runs `plan`. After an error, only [`rollback_to_savepoint`](Self::rollback_to_savepoint)
     /// makes the transaction usable again.
-    pub fn execute(
-        &mut self,
-        plan: &Rc<Plan>,
-        parameters: &[Value],
-        sink: &mut dyn RowSink,
-    ) -> SqlResult<CommandTag> {
-        self.check_not_failed()?;
-        let result = self.execute_statement(plan.clone(), parameters, sink);
-        self.context.locks.release_retained_locks();
-        self.is_failed = result.is_err();
-        result
+    pub fn execute(&mut self, plan: &Arc<Plan>, parameters: &[Value], sink: &mut dyn RowSink) -> SqlResult<CommandTag> {
+        self.run_plan(plan, parameters, |context, plan| {
+            let may_lock_rows = !plan.is_read_only() || plan.may_run_functions();
+            let mut output = StatementOutput::new(context, sink, may_lock_rows);
+            let tag = execute(plan, parameters, context, &mut output)?;
+            output.flush_rows().map(|()| tag)
+        })
     }
 
     /// Implements `EXPLAIN`.
-    pub fn explain(&mut self, plan: &Rc<Plan>) -> SqlResult<celldb_sql::Explanation> {
-        let mut plan = plan.clone();
-        self.update_workspace()?;
-        let (context, workspace) = self.split_workspace();
-        context.plan_updater.update_plan(&mut plan, &workspace.connection.catalog)?;
-        let explain = |run: &Run| plan.explain(&workspace.connection.sql, run);
-        let inputs = context.create_inputs();
-        workspace.run_function(context, RunKind::Streamed, None, &inputs, explain).keep(context)?.0
+    pub fn explain(&mut self, plan: &Arc<Plan>, parameters: &[Value], request: &Explain) -> SqlResult<Explanation> {
+        if request.is_analyzed {
+            return self.run_plan(plan, parameters, |context, plan| explain(plan, parameters, request, context));
+        }
+        let (context, mut plan) = (&*self.context, plan.clone());
+        context.run_statement(|| {
+            context.plan_updater.update_plan(&mut plan, &context.read_catalog()?)?;
+            explain(&plan, parameters, request, context)
+        })
     }
 
-    fn execute_statement(
-        &mut self,
-        mut plan: Rc<Plan>,
-        parameters: &[Value],
-        sink: &mut dyn RowSink,
-    ) -> SqlResult<CommandTag> {
-        let is_first = !std::mem::replace(&mut self.has_run_statement, true);
-        let copy_time = self.copy_time.take().filter(|_| plan.is_row_insert());
-        let statement_time = copy_time.unwrap_or_else(|| {
-            if is_first {
-                self.context.ordered_values.borrow().get_transaction_time()
-            } else {
-                read_clock()
-            }
-        });
-        self.context.session.interrupt.check_cancellation()?;
-        self.context.locks.check_pages_held()?;
-        self.prefetch_pages(&plan, parameters)?;
-        self.acquire_statement_locks(&plan)?;
-
-        let mut attempts = Attempts::default();
-        let (run, trace, inputs) = loop {
-            if plan.is_ddl() || self.context.needs_pinning.take() {
-                self.pin_for_definition(plan.get_table_locks())?;
-            }
-            self.context.may_reader_continue.set(attempts.may_reader_continue());
-            self.update_workspace_for(Some(&plan))?;
-            let (context, workspace) = self.split_workspace();
-            context.plan_updater.update_plan(&mut plan, &workspace.connection.catalog)?;
-            let inputs = self.create_statement_inputs(&plan, statement_time, sink);
-            inputs.is_statement_time_fixed.set(copy_time.is_some());
-            let is_guarded = self.prepare_prefix(&plan)? || plan.only_validates_rows();
-            let kind = if is_guarded { RunKind::Guarded } else { select_run_kind(&plan) };
-            let depth = self.savepoints.len();
-            let (context, workspace) = self.split_workspace();
-            if is_guarded {
-                workspace.apply_savepoint_command(&SavepointCommand::Create)?;
-            }
-            workspace.connection.get_view().begin_statement(plan.find_row_limit(parameters));
-            let (run, trace) =
-                workspace.run_statement(context, kind, (&plan, parameters), &inputs, Some(sink));
-            if !run.is_stale(context) {
-                if is_guarded {
-                    workspace.apply_savepoint_command(&SavepointCommand::Release { depth })?;
-                }
-                break (run, trace, inputs);
-            }
-            match is_guarded {
-                true => self.discard_guarded_run(run, depth)?,
-                false => attempts.add_attempt(context, run.discard(context, workspace)?)?,
-            }
-        };
-        drop(attempts);
-        self.copy_time = plan.is_row_insert().then(|| inputs.statement_time.get());
-
-        let (context, workspace) = self.split_workspace();
-        let has_run_definition = workspace.runs_definition.take();
-        if has_run_definition {
-            workspace.connection.schema = None;
-        }
-        let (result, rows) = run.keep(context)?;
-        workspace.is_outdated = false;
-        workspace.has_changes |= trace.has_changes;
-        context.ordered_values.borrow_mut().finish_statement();
-        if has_run_definition && result.is_ok() {
-            context.session.database.engine.pool.load_catalog(&mut workspace.connection)?;
-        }
-        if trace.has_changes && result.is_ok() {
-            self.notify_table_watches(&trace.findings.written_table_ids);
-        }
-        if !result.as_ref().is_err_and(is_transient) {
-            self.record_statement(plan, parameters, inputs, &result, trace)?;
-        }
-        let tag = result?;
-        self.context.locks.check_pages_held()?;
-        self.context.locks.release_retained_locks();
-        run_preemptible(&self.context.session.interrupt, || rows.send_rows(sink)).map(|()| tag)
+    /// Takes the snapshot of a query, whose rows [`fetch_rows`](Self::fetch_rows) then computes. The
+    /// portal is valid until the transaction ends, or rolls back to an earlier savepoint.
+    pub fn open_portal(&mut self, plan: &Arc<Plan>, parameters: &[Value]) -> SqlResult<Portal> {
+        self.run_plan(plan, parameters, |context, plan| Portal::open(plan, parameters, context))
     }
 
-    fn create_statement_inputs(
-        &self,
-        plan: &Plan,
-        statement_time: Timestamp,
-        sink: &dyn RowSink,
-    ) -> Inputs {
-        let mut inputs = self.context.create_inputs();
-        inputs.statement_time.set(statement_time);
-        inputs.is_behind_head =
-            inputs.snapshot_lsn < self.context.session.database.store.get_head().lsn;
-        inputs.cursor_position = sink.get_cursor_position();
-        // Without a cursor, nobody can fetch the rows beyond the limit.
-        if plan.has_effects_per_row() || inputs.cursor_position.is_none() {
-            inputs.fetch_limit = sink.get_fetch_limit();
-        }
-        inputs
-    }
-
-    /// Undoes `run`, which began at the savepoint `depth`, and prepares a run that cannot become stale.
-    fn discard_guarded_run(&mut self, run: FinishedRun<CommandTag>, depth: usize) -> SqlResult<()> {
-        let (context, workspace) = self.split_workspace();
-        if workspace.runs_definition.take() {
-            workspace.connection.schema = None;
-        }
-        workspace.apply_savepoint_command(&SavepointCommand::RollBack { depth })?;
-        workspace.apply_savepoint_command(&SavepointCommand::Release { depth })?;
-        let result = run.discard(context, workspace);
-        workspace.is_valid = true;
-        result?;
-        if self.has_pending_prefix() { self.lock_and_apply_prefix() } else { Ok(()) }
+    /// Returns the number of rows, which is below the fetch limit of `sink` only at the end.
+    pub fn fetch_rows(&mut self, portal: &mut Portal, sink: &mut dyn RowSink) -> SqlResult<u64> {
+        self.run_top_level(false, |context| {
+            context.run_statement(|| {
+                context.rows.forbid_restart();
+                portal.fetch_rows(context, &mut StatementOutput::new(context, sink, false))
+            })
+        })
     }
 
     /// Takes the table locks with which `plan` begins, after which no other transaction can change
@@ -161,139 +96,57 @@ impl Transaction {
     /// `plan`. The caller otherwise compiles the statement again before it describes it, as
     /// PostgreSQL binds a table only once it is locked.
     pub fn lock_schema(&mut self, plan: &Plan) -> SqlResult<bool> {
-        let TransactionContext { options, locks, .. } = &self.context;
-        if !options.is_read_only {
-            self.acquire_database_lock(plan)?;
-        }
-        if plan.is_data_statement() && !locks.is_pinned() {
-            locks.tables.borrow_mut().step_index = self.history.steps.len();
-            for &table in plan.get_table_locks() {
-                locks.open_table(table, true)?;
+        let context = &*self.context;
+        let is_current = || Ok(context.read_catalog()?.get_hash() == plan.get_catalog().get_hash());
+        context.run_statement(|| {
+            if plan.is_data_statement() && context.check_plan_writable(plan).is_ok() && is_current()? {
+                // This kind of command leaves the shared increments as they are.
+                let (kind, locks) = (CommandKind::SharedIncrement, plan.get_table_locks());
+                context.rows.begin_command(kind, locks, &create_context(plan.get_catalog(), context))?;
             }
-        }
-        Ok(self.get_catalog()?.get_hash() == plan.get_catalog().get_hash())
+            is_current()
+        })
     }
 
-    fn acquire_database_lock(&self, plan: &Plan) -> SqlResult<()> {
-        let locks = &self.context.locks;
-        if locks.is_exclusive() && self.context.may_write() {
-            locks.lock_database_exclusively(true)?;
-        } else if plan.is_data_statement() && (plan.always_writes() || plan.locks_rows()) {
-            locks.begin_writing(true)?;
-        }
-        Ok(())
-    }
-
-    fn acquire_statement_locks(&mut self, plan: &Plan) -> SqlResult<()> {
-        let is_read_only = self.context.options.is_read_only
-            && !(self.context.session.context.is_owner() && plan.changes_only_temporary_tables());
-        if plan.always_writes() {
-            check_writable(is_read_only, plan.get_command())?;
-        } else if plan.locks_rows() {
-            check_writable(is_read_only, "SELECT FOR UPDATE")?;
-        }
-        self.acquire_database_lock(plan)?;
-        let TransactionContext { session, locks, .. } = &self.context;
-        if plan.always_writes() {
-            session.database.store.free_abandoned_pages(&session.interrupt)?;
-        }
-        if !plan.observes_only_keys()
-            && let Some(workspace) = &mut self.workspace
-        {
-            locks.upgrade_blind_locks(|lock| {
-                locks.hold_lock(lock, true)?;
-                workspace.is_valid &= !locks.is_stale(lock, workspace.get_snapshot_lsn());
-                Ok(())
-            })?;
-        }
-        Ok(())
-    }
-
-    /// A pinned transaction has mostly its own versions of the pages that it searches.
-    fn prefetch_pages(&self, plan: &Plan, parameters: &[Value]) -> SqlResult<()> {
-        let session = &self.context.session;
-        if session.database.store.is_cold()
-            && plan.count_key_searches() > 1
-            && !self.context.locks.is_pinned()
-        {
-            session.prefetch_pages(plan.list_key_searches(parameters))?;
-        }
-        Ok(())
-    }
-
-    fn record_statement(
+    /// Calls `attempt` with `plan`, or with its replacement for a newer catalog.
+    fn run_plan<T>(
         &mut self,
-        plan: Rc<Plan>,
+        plan: &Arc<Plan>,
         parameters: &[Value],
-        inputs: Inputs,
-        result: &SqlResult<CommandTag>,
-        trace: StatementTrace,
-    ) -> SqlResult<()> {
-        let StatementTrace { output_hash, ref writes, .. } = trace;
-        let size = self.history.get_size() + writes.len() * ROW_CHANGE_SIZE;
-        let step_index = self.history.steps.len();
-        let (context, workspace) = self.split_workspace();
-        if context.options.isolation == Isolation::Serializable {
-            context.locks.tables.borrow_mut().limit_prefix(0);
-        } else if !plan.is_data_statement() || workspace.connection.sql.has_pending_rows() {
-            // Later steps may depend on such a step even if they share no table with it.
-            context.locks.tables.borrow_mut().limit_prefix(step_index);
-        }
-        if size > context.session.database.engine.options.escalation.history_bytes {
-            context.locks.queue_for_pinning();
-        }
-        match context.options.isolation {
-            _ if context.locks.is_pinned() => {}
-            Isolation::Serializable if !inputs.is_exact() => {
-                workspace.inserted_rows.add_inserts(writes);
-                self.history.discard();
+        mut attempt: impl FnMut(&TransactionContext, &Arc<Plan>) -> SqlResult<T>,
+    ) -> SqlResult<T> {
+        self.run_top_level(plan.is_row_insert(), |context| {
+            let (store, mut plan) = (&context.session.database.store, plan.clone());
+            context.check_plan_writable(&plan)?;
+            context.prepare_access()?;
+            if plan.always_writes() {
+                store.free_abandoned_pages(&context.session.interrupt)?;
             }
-            Isolation::Serializable => {
-                let write_hash =
-                    if result.is_ok() { workspace.hash_hidden_writes(&trace)? } else { None };
-                workspace.inserted_rows.add_inserts(writes);
-                let read_set = trace.find_read_set(workspace.get_snapshot_lsn());
-                self.history.add_step(Step::Statement(Box::new(RecordedStatement {
-                    plan,
-                    parameters: parameters.to_vec(),
-                    inputs,
-                    outcome: Outcome { result: result.clone(), output_hash },
-                    write_hash,
-                    check_count: trace.check_count,
-                    read_set,
-                    is_rolled_back: false,
-                })));
+            if plan.is_ddl() {
+                context.start_stall_limit();
             }
-            Isolation::ReadCommitted if result.is_err() || writes.is_empty() => {}
-            Isolation::ReadCommitted => {
-                let changes = workspace.capture_changes(&trace)?;
-                self.history.add_step(Step::RowChanges(changes));
+            if store.is_cold()
+                && !plan.is_row_insert()
+                && let searches @ [_, _, ..] = &plan.list_key_searches(parameters)[..]
+            {
+                context.storage.prefetch_searches(searches, plan.always_writes())?;
             }
-        }
-        self.limit_history()
+            context.run_statement(|| {
+                context.plan_updater.update_plan(&mut plan, &context.read_catalog()?)?;
+                attempt(context, &plan)
+            })
+        })
     }
 
-    /// Bounds the history. A writer waits until it needs none, and a reader gives up on rebasing.
-    pub(super) fn limit_history(&mut self) -> SqlResult<()> {
-        let options = &self.context.session.database.engine.options;
-        let max_size = (options.max_transaction_bytes / 4).max(options.escalation.history_bytes);
-        if self.history.get_size() > max_size {
-            match (self.context.locks.get_mode(), self.context.options.isolation) {
-                (LockingMode::Reading, Isolation::Serializable) => self.history.discard(),
-                (LockingMode::Reading, Isolation::ReadCommitted) => {
-                    self.keep_only_open_savepoints()
-                }
-                _ => self.pin().map(|()| self.history.discard())?,
-            }
+    fn run_top_level<T>(&mut self, is_copy: bool, run: impl FnOnce(&TransactionContext) -> SqlResult<T>) -> SqlResult<T> {
+        self.check_not_failed()?;
+        let is_first = !std::mem::replace(&mut self.has_run_statement, true);
+        let continues_copy = std::mem::replace(&mut self.is_in_copy, is_copy) && is_copy;
+        if !is_first && !continues_copy {
+            self.context.times.statement_start_time.set(read_clock());
         }
-        let later_commit_bytes = self.context.ordered_values.borrow().get_size();
-        self.history_charge.resize(self.history.get_size() + later_commit_bytes)
-    }
-}
-
-pub(super) fn select_run_kind(plan: &Plan) -> RunKind {
-    match plan.returns_rows() && plan.is_read_only() && !plan.calls_locking_function() {
-        true => RunKind::Streamed,
-        false => RunKind::Original,
+        let result = self.context.session.interrupt.check_cancellation().and_then(|()| run(&self.context));
+        self.is_failed = result.is_err();
+        result
     }
 }

@@ -3,7 +3,7 @@
 use celldb_engine::testing::MemoryLog;
 use celldb_engine::{Engine, EngineOptions, TransactionOptions};
 use celldb_protocol::DatabaseId;
-use celldb_sql::PlanCache;
+use celldb_sql_executor::PlanCache;
 use celldb_sql_types::SqlState;
 
 use crate::harness::{open_session, run_test};

@@ -11,7 +11,7 @@ use celldb_engine::{
     Database, Engine, EngineOptions, Session, TransactionOptions, block_on, run_coroutine,
 };
 use celldb_protocol::DatabaseId;
-use celldb_sql::{PlanCache, RowSink};
+use celldb_sql_executor::{PlanCache, RowSink};
 use celldb_sql_types::{SqlError, SqlResult, SqlState, TimeZone, Value, sql_error, write_text};
 use rustix::time::ClockId;
 use tokio::task::{LocalSet, spawn_local, yield_now};

@@ -10,7 +10,7 @@ use celldb_engine::{
     TransactionOptions, block_on, run_coroutine,
 };
 use celldb_protocol::DatabaseId;
-use celldb_sql::PlanCache;
+use celldb_sql_executor::PlanCache;
 use celldb_sql_types::{SqlResult, TimeZone, Value, format_text};
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
 

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use celldb_engine::{EngineOptions, TransactionOptions};
-use celldb_sql::PlanCache;
+use celldb_sql_executor::PlanCache;
 use celldb_sql_types::{SqlState, sql_error};
 
 use crate::harness::{run_test, run_test_with_options};

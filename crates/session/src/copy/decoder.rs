@@ -6,7 +6,7 @@ use super::fields::{read_csv_field, read_text_field};
 use super::options::{CopyFormat, CopyOptions, Header};
 use super::{BINARY_SIGNATURE, BINARY_TRAILER, END_MARKER};
 use celldb_postgres_wire::{MAX_MESSAGE_BYTES, Reader};
-use celldb_sql::ResultColumn;
+use celldb_sql_executor::ResultColumn;
 use celldb_sql_types::{
     SqlError, SqlResult, TimeContext, Type, Value, decode_utf8, parse_binary, parse_text, sql_error,
 };

@@ -2,7 +2,7 @@
 
 use celldb_postgres_wire::Format;
 use celldb_postgres_wire::backend::{self, CopyResponse};
-use celldb_sql::{ResultColumn, RowSink};
+use celldb_sql_executor::{ResultColumn, RowSink};
 use celldb_sql_types::{
     Cost, SqlResult, TimeZone, Value, check_value_size, run_with_cost, write_text,
 };

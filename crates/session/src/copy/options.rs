@@ -2,7 +2,7 @@
 
 use celldb_postgres_wire::Format;
 use celldb_postgres_wire::backend::CopyResponse;
-use celldb_sql::ResultColumn;
+use celldb_sql_executor::ResultColumn;
 use celldb_sql_parser::ast::{CopyOption, CopyOptionValue};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 

@@ -7,7 +7,7 @@ use celldb_engine::follower::{FollowerQuery, QuerySettings, create_declined_erro
 use celldb_postgres_wire::backend::{self, EmptyMessage};
 use celldb_postgres_wire::frontend::{Bind, FrontendMessage, SYNC_MESSAGE};
 use celldb_postgres_wire::{Format, split_frame};
-use celldb_sql::{PlanCache, ResultColumn, RowSink, is_data_statement};
+use celldb_sql_executor::{PlanCache, ResultColumn, RowSink, is_data_statement};
 use celldb_sql_types::{SqlResult, TimeZone, Type, Value};
 
 use crate::output::{FULL_REPLY_BYTES, INITIAL_BUFFER_BYTES};

@@ -16,7 +16,7 @@ use std::time::Duration;
 use celldb_engine::follower::{Feed, Follower, Update};
 use celldb_engine::{Database, EngineOptions};
 use celldb_protocol::{DatabaseId, Lsn, PageNumber};
-use celldb_sql::PlanCache;
+use celldb_sql_executor::PlanCache;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::Instant;
 

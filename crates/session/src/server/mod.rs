@@ -568,7 +568,7 @@ pub fn is_panic_confined(location: &Location<'_>) -> bool {
     let crate_name =
         location.file().strip_prefix("crates/").and_then(|path| path.split('/').next());
     let is_sql_code = match crate_name {
-        Some("sql" | "sql-parser" | "sql-types") => celldb_engine::is_on_coroutine(),
+        Some(name) if name.starts_with("sql-") => celldb_engine::is_on_coroutine(),
         Some(_) => false,
         None => celldb_engine::is_running_sql_code(),
     };

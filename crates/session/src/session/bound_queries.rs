@@ -1,15 +1,31 @@
-//! Queries whose first fetch does not directly follow their Bind.
+//! Queries that compute each row when it is fetched, on the snapshot of their Bind or `DECLARE`.
 
-use std::rc::Rc;
+use std::sync::Arc;
 
-use celldb_engine::{QueryReads, TableWatch};
-use celldb_sql::Plan;
+use celldb_engine::SessionContext;
+use celldb_sql_executor::{Plan, RowSink};
 use celldb_sql_types::{SqlResult, Value};
 
 use super::Session;
-use super::commit::Completion;
-use super::portals::{Binding, EarlyRun, PortalState};
-use crate::rows::Destination;
+use super::execution::check_independent_of_time_zone;
+use super::portals::{Binding, PortalState, SuspendedQuery};
+use crate::rows::{ClientSink, Destination};
+
+/// Passes up to `row_limit` rows to `client`, or skips them if there is none.
+struct FetchSink<'a> {
+    client: Option<ClientSink<'a>>,
+    row_limit: u64,
+}
+
+impl RowSink for FetchSink<'_> {
+    fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
+        self.client.as_mut().map_or(Ok(()), |client| client.write_row(row))
+    }
+
+    fn get_fetch_limit(&self) -> u64 {
+        self.row_limit
+    }
+}
 
 impl Session {
     /// Precedes a statement that may change rows.
@@ -20,72 +36,52 @@ impl Session {
         Ok(())
     }
 
-    /// Keeps the bound query of the portal `name` from showing later changes. It runs now if it has no
-    /// side effects. Any other fails at its first fetch if its tables have changed by then.
+    /// Keeps the portal `name` from showing later changes, if it is bound to a query that writes no row.
     pub(super) fn preserve_snapshot(&mut self, name: &str) -> SqlResult<()> {
-        let watch = self.block.access_database(&mut self.output.gate)?.watch_tables()?;
         let portal = self.portals.get_portal("portal", name)?;
-        let Some(binding) = portal.take_binding() else { return Ok(()) };
-        if binding.plan.iter().any(|plan| plan.writes_rows() || plan.has_effects_per_row()) {
-            portal.state = PortalState::Bound(Binding { watch: Some(watch), ..binding });
-            return Ok(());
+        if portal.is_suspendable()
+            && let Some(binding) = portal.take_binding()
+        {
+            self.suspend_portal(name, &binding)?;
         }
-        let formats = portal.formats.clone();
-        let destination = self.create_spooling_destination(formats, 0);
-        let savepoint = self.block.access_database(&mut self.output.gate)?.create_savepoint()?;
-        let (result, reads) =
-            self.record_reads(|session| Ok(session.start_portal(name, &binding, destination)))?;
-        let transaction = self.block.access_database(&mut self.output.gate)?;
-        let error = transaction.finish_early_run(savepoint, result)?;
-        let portal = self.portals.get_portal("portal", name)?;
-        if error.is_some() {
-            portal.state = PortalState::Failed;
-        }
-        portal.early_run = Some(Box::new(EarlyRun { binding, watch, reads, error }));
         Ok(())
     }
 
-    /// Precedes each fetch. Binds the portal `name` again if its early run has outdated inputs, and
-    /// otherwise raises the error of that run.
-    pub(super) fn discard_outdated_run(&mut self, name: &str) -> SqlResult<()> {
-        let portal = self.portals.get_portal("cursor", name)?;
-        let Some(run) = portal.early_run.take() else { return Ok(()) };
-        // An error marks a running portal as failed.
-        let state = std::mem::replace(&mut portal.state, PortalState::Running);
+    /// [`Binding::is_suspendable`] must hold.
+    pub(super) fn suspend_portal(&mut self, name: &str, binding: &Binding) -> SqlResult<()> {
+        let plan = binding.plan.as_ref().expect("a suspendable binding has a plan");
+        let state = self.suspend_query(plan, &binding.parameters)?;
+        self.portals.get_portal("portal", name).map(|portal| portal.state = state)
+    }
+
+    pub(super) fn suspend_query(&mut self, plan: &Arc<Plan>, parameters: &[Value]) -> SqlResult<PortalState> {
         let transaction = self.block.access_database(&mut self.output.gate)?;
-        portal.state = match transaction.needs_second_run(&run.watch, &run.reads)? {
-            true => PortalState::Bound(run.binding),
-            false => run.error.map_or(Ok(state), Err)?,
+        self.output.gate.record_plan(plan);
+        let portal = transaction.open_portal(plan, parameters)?;
+        Ok(PortalState::Suspended(Box::new(SuspendedQuery { plan: plan.clone(), portal })))
+    }
+
+    /// Like [`fetch_rows`](Self::fetch_rows), for the `query` that the caller has taken from the portal.
+    pub(super) fn continue_query(
+        &mut self,
+        name: &str,
+        mut query: Box<SuspendedQuery>,
+        row_limit: Option<u64>,
+        destination: Option<&mut Destination>,
+    ) -> SqlResult<(&'static str, u64)> {
+        let (SuspendedQuery { plan, portal }, row_limit) = (&mut *query, row_limit.unwrap_or(u64::MAX));
+        let transaction = self.block.access_database(&mut self.output.gate)?;
+        self.output.gate.record_plan(plan);
+        let (columns, time_zone) = (Some(plan.get_columns()), self.context.get_time_zone());
+        let mut client = destination.map(|destination| destination.open_sink(&mut self.output, columns, time_zone));
+        client.iter_mut().for_each(ClientSink::write_pending_description);
+        let row_count = transaction.fetch_rows(portal, &mut FetchSink { client, row_limit })?;
+        if self.context.has_new_time_zone.take() { check_independent_of_time_zone(plan)?; }
+        let command = plan.get_command();
+        self.portals.get_portal("cursor", name)?.state = match row_count < row_limit {
+            true => PortalState::Open { command, rows: None },
+            false => PortalState::Suspended(query),
         };
-        Ok(())
-    }
-
-    /// Runs `plan`, and fails if it shows a change since the start of `watch`.
-    pub(super) fn run_watched_query(
-        &mut self,
-        (plan, parameters): (&Rc<Plan>, &[Value]),
-        watch: &TableWatch,
-        destination: &mut Destination,
-    ) -> SqlResult<Completion> {
-        self.preserve_snapshots()?;
-        // The copy does not learn of the query's own writes.
-        let watch = watch.clone();
-        let transaction = self.block.access_database(&mut self.output.gate)?;
-        transaction.check_snapshot_reads(&watch, &QueryReads::from_plan(plan))?;
-        let (tag, reads) =
-            self.record_reads(|session| session.run_plan(plan, parameters, destination))?;
-        self.block.access_database(&mut self.output.gate)?.check_snapshot_reads(&watch, &reads)?;
-        Ok(Completion::Command(tag))
-    }
-
-    /// Returns the result of `run_query` and the inputs of the query that it runs.
-    fn record_reads<T>(
-        &mut self,
-        run_query: impl FnOnce(&mut Self) -> SqlResult<T>,
-    ) -> SqlResult<(T, QueryReads)> {
-        self.block.access_database(&mut self.output.gate)?.start_recording_reads();
-        let result = run_query(self);
-        let reads = self.block.access_database(&mut self.output.gate)?.stop_recording_reads();
-        Ok((result?, reads))
+        Ok((command, row_count))
     }
 }

@@ -7,7 +7,7 @@ use celldb_postgres_wire::backend::{self, EmptyMessage, Severity};
 use celldb_protocol::session::{
     IsolationLevel, Phase, StateChange, TransactionModes, TransactionState,
 };
-use celldb_sql::CommandTag;
+use celldb_sql_executor::CommandTag;
 use celldb_sql_parser::ast::{self, ChannelCommand, TransactionStatement};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
@@ -274,7 +274,7 @@ impl Session {
         let channel_commands = self.commit_in_engine(receipt).inspect_err(|_| {
             self.output.roll_back(mark);
         })?;
-        // A replay may have run other commands, and it is too late to refuse them.
+        // A deferred trigger may have run other commands, and it is too late to refuse them.
         let _ = self.prepare_listener(&channel_commands);
         self.run_channel_commands(&channel_commands);
         Ok(())
@@ -290,22 +290,11 @@ impl Session {
             self.attachment.record_irreversible_effect();
         }
         match self.block.take_transaction() {
-            Some(mut transaction) => {
-                if self.can_restart_commit() {
-                    transaction.mark_repeatable();
-                }
+            Some(transaction) => {
                 Ok(transaction.commit(receipt.as_ref())?.list_channel_commands())
             }
             None => Ok(Vec::new()),
         }
-    }
-
-    /// Returns whether the session is certain to run the transaction again after 40001 at its commit.
-    fn can_restart_commit(&self) -> bool {
-        self.restart_point.as_ref().is_some_and(|point| self.output.can_roll_back(&point.output))
-            && !self.block.is_exclusive
-            && self.block.refusal.is_none()
-            && self.attachment.engine.can_restore_restart_point()
     }
 
     pub(super) fn roll_back_transaction(&mut self) {

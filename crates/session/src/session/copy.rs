@@ -1,6 +1,6 @@
 //! The message flow of `COPY`. The formats are in [`crate::copy`].
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use celldb_engine::SessionContext;
 use celldb_postgres_wire::Format;
@@ -8,7 +8,7 @@ use celldb_postgres_wire::backend::{self, CopyResponse};
 use celldb_postgres_wire::frontend::FrontendMessage;
 use celldb_protocol::session::{Phase, Progress};
 use celldb_quota::WorkingMemory;
-use celldb_sql::{CommandTag, Plan, compile_row_insert, compile_row_insert_completion};
+use celldb_sql_executor::{CommandTag, Plan, compile_row_insert, compile_row_insert_completion};
 use celldb_sql_parser::ast::{CopyOption, CopyTarget, Statement};
 use celldb_sql_types::{SqlResult, sql_error};
 
@@ -31,7 +31,7 @@ pub struct CopyIn {
 
 /// One run of a `COPY FROM`.
 pub(super) struct RowLoader {
-    pub plan: Rc<Plan>,
+    pub plan: Arc<Plan>,
     decoder: CopyDecoder,
     wire_format: Format,
     /// For the incomplete row that `decoder` keeps between requests.

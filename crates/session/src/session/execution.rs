@@ -3,11 +3,12 @@
 use std::borrow::Cow;
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use celldb_engine::SessionContext;
 use celldb_postgres_wire::backend::EmptyMessage;
-use celldb_sql::catalog::Catalog;
-use celldb_sql::{CommandTag, CursorPosition, Plan, PlanCache, ResultColumn, RowSink};
+use celldb_sql_catalog::Catalog;
+use celldb_sql_executor::{CommandTag, Plan, PlanCache, ResultColumn, RowSink};
 use celldb_sql_parser::ast::{SessionStatement, Statement};
 use celldb_sql_types::{SqlError, SqlResult, TimeContext, Type, Value, sql_error};
 
@@ -63,7 +64,7 @@ impl Session {
             || (command.accompanies_rollback() && self.block.status == Status::Explicit)
     }
 
-    pub(super) fn get_catalog(&mut self) -> SqlResult<Rc<Catalog>> {
+    pub(super) fn get_catalog(&mut self) -> SqlResult<Arc<Catalog>> {
         let catalog = self.block.access_database(&mut self.output.gate)?.get_catalog()?;
         let catalog = catalog.with_search_path(&self.context.get_search_path());
         self.track_temporary_objects(&catalog);
@@ -73,8 +74,8 @@ impl Session {
     /// Calls `compile`, and again if the schema has changed during the wait for the plan's lock.
     pub(super) fn compile_on_locked_schema(
         &mut self,
-        mut compile: impl FnMut(&Self, &Rc<Catalog>) -> SqlResult<Rc<Plan>>,
-    ) -> SqlResult<Rc<Plan>> {
+        mut compile: impl FnMut(&Self, &Arc<Catalog>) -> SqlResult<Arc<Plan>>,
+    ) -> SqlResult<Arc<Plan>> {
         loop {
             let catalog = self.get_catalog()?;
             let plan = compile(self, &catalog)?;
@@ -102,7 +103,7 @@ impl Session {
             let plan = plan.insert(self.compile_on_locked_schema(|session, catalog| {
                 session.prepare_plan(query_text, &parameter_types, catalog)
             })?);
-            let catalog = Rc::clone(plan.get_catalog());
+            let catalog = Arc::clone(plan.get_catalog());
             parameter_types = plan.get_described_types().to_vec();
             if matches!(command, Command::Data) && plan.has_implicit_conversions() {
                 let context = self.get_time_context();
@@ -137,8 +138,8 @@ impl Session {
         &self,
         text: &str,
         parameter_types: &[Type],
-        catalog: &Rc<Catalog>,
-    ) -> SqlResult<Rc<Plan>> {
+        catalog: &Arc<Catalog>,
+    ) -> SqlResult<Arc<Plan>> {
         self.attachment
             .engine
             .run_preemptible(|| self.shared.plans.prepare(text, parameter_types, catalog))
@@ -148,7 +149,7 @@ impl Session {
     pub(super) fn find_plan(
         &mut self,
         statement: &PreparedStatement,
-    ) -> SqlResult<Option<Rc<Plan>>> {
+    ) -> SqlResult<Option<Arc<Plan>>> {
         let Some(text) = statement.command.find_query_text(&statement.text) else {
             return Ok(None);
         };
@@ -168,7 +169,7 @@ impl Session {
         if hash_description(plan.get_columns()) != statement.description_hash {
             return Err(SqlError::changed_result_type());
         }
-        statement.plan.replace(Some(Rc::clone(&plan)));
+        statement.plan.replace(Some(Arc::clone(&plan)));
         Ok(Some(plan))
     }
 
@@ -232,7 +233,7 @@ impl Session {
     pub(super) fn run_command(
         &mut self,
         command: &Command,
-        query: Option<(&Rc<Plan>, &[Value])>,
+        query: Option<(&Arc<Plan>, &[Value])>,
         destination: &mut Destination,
     ) -> SqlResult<Completion> {
         // A portal shows the rows as of its Bind.
@@ -252,7 +253,7 @@ impl Session {
 
     pub(super) fn run_plan(
         &mut self,
-        plan: &Rc<Plan>,
+        plan: &Arc<Plan>,
         parameters: &[Value],
         destination: &mut Destination,
     ) -> SqlResult<CommandTag> {
@@ -284,10 +285,7 @@ impl Session {
         formats: Formats,
         row_limit: u64,
     ) -> Destination {
-        let position =
-            CursorPosition { cursor_id: self.portals.allocate_id(), fetched_count: row_limit };
-        let overflow =
-            Overflow::Spool { writer: Box::new(SpoolWriter::new(&self.accounts)), position };
+let overflow = Overflow::Spool(Box::new(SpoolWriter::new(&self.accounts)));
         Destination { formats, is_simple: false, remaining_count: row_limit, overflow }
     }
 
@@ -300,9 +298,10 @@ impl Session {
         destination: Option<&mut Destination>,
     ) -> SqlResult<(&'static str, u64)> {
         let portal = self.portals.get_portal("cursor", name)?;
-        if matches!(portal.state, PortalState::Stopped) {
-            return Err(create_partial_fetch_error());
-        }
+match std::mem::replace(&mut portal.state, PortalState::Running) {
+PortalState::Suspended(query) => return self.continue_query(name, query, row_limit, destination),
+state => portal.state = state,
+}
         let (PortalState::Open { command, rows }, Some(columns)) =
             (&mut portal.state, &portal.columns)
         else {
@@ -311,9 +310,6 @@ impl Session {
                 "portal \"{name}\" cannot be run"
             ));
         };
-        if let Some(rows) = rows {
-            self.block.check_unfetched_rows(rows.position)?;
-        }
         if portal.lifetime == Lifetime::Held {
             // The cursor moves outside the transaction.
             self.restart_point = None;
@@ -330,13 +326,12 @@ impl Session {
             && let Some(spool) = &mut rows
         {
             self.attachment.engine.check_interrupt()?;
-            match self.attachment.engine.run_preemptible(|| spool.reader.read_row(columns))? {
+            match self.attachment.engine.run_preemptible(|| spool.read_row(columns))? {
                 Some(row) => {
                     if let Some(sink) = &mut sink {
                         self.attachment.engine.run_preemptible(|| sink.write_row(&row))?;
                     }
                     row_count += 1;
-                    spool.position.fetched_count += 1;
                 }
                 None => rows = None,
             }
@@ -346,13 +341,9 @@ impl Session {
     }
 }
 
-pub(super) fn create_partial_fetch_error() -> SqlError {
-    SqlError::unsupported("fetching in several parts a query whose functions have side effects")
-}
-
 /// Rows are formatted in the time zone that the session had at the start of their statement, and
 /// literals are read in the current one. In PostgreSQL it is the reverse.
-fn check_independent_of_time_zone(plan: &Plan) -> SqlResult<()> {
+pub(super) fn check_independent_of_time_zone(plan: &Plan) -> SqlResult<()> {
     if plan.has_time_literals() {
         return Err(SqlError::unsupported(
             "a literal that depends on TimeZone in a statement that changes it",

@@ -1,15 +1,14 @@
 //! `EXPLAIN`.
 
-use std::rc::Rc;
-use std::time::Instant;
+use std::sync::Arc;
 
 use celldb_engine::SessionContext;
-use celldb_sql::{Plan, ResultColumn, RowSink};
+use celldb_sql_executor::{Plan, ResultColumn, RowSink};
 use celldb_sql_parser::ast::{Explain, ExplainTarget};
 use celldb_sql_types::{SqlError, SqlResult, Type, Value};
 
 use super::Session;
-use crate::rows::{Columns, Destination, DiscardSink};
+use crate::rows::{Columns, Destination};
 
 pub fn get_explain_columns(explain: &Explain) -> Columns {
     let data_type = if explain.is_json { Type::Json } else { Type::Text };
@@ -22,7 +21,7 @@ impl Session {
     pub(super) fn run_explain(
         &mut self,
         explain: &Explain,
-        query: Option<(&Rc<Plan>, &[Value])>,
+        query: Option<(&Arc<Plan>, &[Value])>,
         destination: &mut Destination,
     ) -> SqlResult<()> {
         let query = match &explain.target {
@@ -36,12 +35,7 @@ impl Session {
         };
         let (plan, parameters) = query.ok_or_else(|| SqlError::internal("EXPLAIN has no plan"))?;
         let transaction = self.block.access_database(&mut self.output.gate)?;
-        let mut explanation = transaction.explain(&plan)?;
-        if explain.is_analyzed {
-            let start_time = Instant::now();
-            let tag = transaction.execute(&plan, &parameters, &mut DiscardSink)?;
-            explanation.execution = Some((tag.row_count.unwrap_or_default(), start_time.elapsed()));
-        }
+        let explanation = transaction.explain(&plan, &parameters, explain)?;
         let (columns, time_zone) = (get_explain_columns(explain), self.context.get_time_zone());
         let mut sink = destination.open_sink(&mut self.output, Some(columns.as_slice()), time_zone);
         if explain.is_json {

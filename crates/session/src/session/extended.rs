@@ -5,7 +5,8 @@ use celldb_postgres_wire::Format;
 use celldb_postgres_wire::backend::{self, EmptyMessage};
 use celldb_postgres_wire::frontend::{Bind, Parse, Target};
 use celldb_protocol::session::{ByteRange, Phase, StateChange};
-use celldb_sql::{CommandTag, parse_object_name};
+use celldb_sql_executor::{CommandTag};
+use celldb_sql_binder::{parse_object_name};
 use celldb_sql_parser::ast::{SessionStatement, Statement};
 use celldb_sql_types::{SqlResult, Type, Value, sql_error};
 
@@ -85,7 +86,7 @@ impl Session {
         };
         let plan =
             statement.plan.borrow().clone().filter(|_| matches!(statement.command, Command::Data));
-        let state = PortalState::Bound(Binding { statement, plan, parameters, watch: None });
+        let state = PortalState::Bound(Binding { statement, plan, parameters });
         self.portals.insert(bind.portal, columns, formats, state, Lifetime::Transaction)?;
         backend::write_empty(&mut self.output.buffer, EmptyMessage::BindComplete);
         Ok(())
@@ -167,8 +168,7 @@ impl Session {
         let is_last = span.is_before_sync
             && !self.block.has_statements()
             && self.block.status == Status::Implicit;
-        self.discard_outdated_run(name)?;
-        let bound = self.portals.get_portal("portal", name)?.take_binding();
+        let mut bound = self.portals.get_portal("portal", name)?.take_binding();
         if let Some(Binding { statement, .. }) = &bound {
             self.report_statement(&statement.text);
             self.detect_reset(&statement.command);
@@ -179,6 +179,11 @@ impl Session {
         // As in PostgreSQL, such a statement commits without waiting for the Sync.
         let should_commit =
             bound.as_ref().is_some_and(|binding| binding.statement.command.is_non_transactional());
+        if let Some(binding) = bound.take_if(|binding| {
+            row_limit.is_some() && binding.is_suspendable() && !(is_last && binding.statement.is_plain_query())
+        }) {
+            self.suspend_portal(name, &binding)?;
+        }
         let completion = match bound {
             Some(binding) => {
                 let destination = match row_limit {
@@ -219,11 +224,10 @@ impl Session {
         )
     }
 
-    /// Runs the query of the portal `name` unless it has run, and keeps all its rows.
+    /// Starts the query of the portal `name` unless it has started. A modification keeps all its rows.
     pub(super) fn spool_portal(&mut self, name: &str) -> SqlResult<()> {
-        self.discard_outdated_run(name)?;
         let portal = self.portals.get_portal("cursor", name)?;
-        if portal.is_bound_to_query()
+ if portal.is_suspendable() { self.preserve_snapshot(name)?; } else if portal.is_bound_to_query()
             && let Some(binding) = portal.take_binding()
         {
             let formats = portal.formats.clone();
@@ -234,7 +238,7 @@ impl Session {
     }
 
     /// Once the client has the reply to the Bind of a query, that must not show a later commit.
-    pub(super) fn spool_bound_queries(&mut self) -> SqlResult<()> {
+    pub(super) fn suspend_bound_queries(&mut self) -> SqlResult<()> {
         while let Some(name) = self.portals.find_bound_query()
             && self.block.check_usable().is_ok()
         {
@@ -248,23 +252,18 @@ impl Session {
     pub(super) fn start_portal(
         &mut self,
         name: &str,
-        Binding { statement, plan, parameters, watch }: &Binding,
+        Binding { statement, plan, parameters }: &Binding,
         mut destination: Destination,
     ) -> SqlResult<Completion> {
-        let completion = match (plan, watch) {
-            (Some(plan), Some(watch)) => {
-                self.run_watched_query((plan, parameters), watch, &mut destination)
-            }
-            (Some(plan), None) => {
+        let completion = match plan {
+Some(plan) => {
                 self.run_command(&Command::Data, Some((plan, parameters)), &mut destination)
             }
-            (None, _) => self.run_prepared(statement, parameters, &mut destination),
+            None => self.run_prepared(statement, parameters, &mut destination),
         }?;
         let rows = destination.overflow.finish_spool()?;
-        let is_stopped = destination.remaining_count == 0 && self.has_effects_per_row(statement);
         if let Some(portal) = self.portals.find_portal(name) {
             portal.state = match (completion, &portal.columns) {
-                (_, Some(_)) if is_stopped => PortalState::Stopped,
                 (Completion::Command(tag), Some(_)) => {
                     PortalState::Open { command: tag.command, rows }
                 }
@@ -273,17 +272,6 @@ impl Session {
         }
         // Like PostgreSQL, suspend at the limit even if no row follows.
         Ok(if destination.remaining_count == 0 { SUSPENDED } else { completion })
-    }
-
-    fn has_effects_per_row(&self, statement: &PreparedStatement) -> bool {
-        if let Command::Utility(utility) = &statement.command
-            && let Statement::Session(SessionStatement::Execute { name, .. }) = &**utility
-        {
-            return self
-                .get_data_statement(name)
-                .is_ok_and(|target| self.has_effects_per_row(&target));
-        }
-        statement.plan.borrow().as_ref().is_some_and(|plan| plan.has_effects_per_row())
     }
 
     pub(super) fn handle_close(&mut self, target: Target<'_>) {
@@ -298,7 +286,7 @@ impl Session {
 
     pub(super) fn handle_sync(&mut self) -> SqlResult<()> {
         if self.block.status == Status::Explicit {
-            self.spool_bound_queries()?;
+            self.suspend_bound_queries()?;
         }
         // A retry that finds the commit's receipt runs this Sync again, to no effect but its reply.
         let next =

@@ -38,7 +38,8 @@ use celldb_protocol::session::{
 };
 use celldb_protocol::{DatabaseId, Round};
 use celldb_quota::{Account, Pool, WorkingMemory};
-use celldb_sql::{ActivityState, PlanCache};
+use celldb_sql_binder::{ActivityState};
+use celldb_sql_executor::{PlanCache};
 use celldb_sql_types::{SqlError, SqlResult, SqlState, Timestamp, sql_error};
 use rustc_hash::{FxHashMap, FxHashSet};
 

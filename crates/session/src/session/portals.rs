@@ -1,14 +1,15 @@
 //! Portals and cursors, which share one name space.
 
 use std::rc::Rc;
+use std::sync::Arc;
 
-use celldb_engine::{QueryReads, TableWatch};
 use celldb_quota::{Account, WorkingMemory};
-use celldb_sql::Plan;
-use celldb_sql_types::{SqlError, SqlResult, Value, sql_error};
+use celldb_sql_executor::Plan;
+use celldb_sql_types::{SqlResult, Value, sql_error};
 
 use super::statements::{Command, PreparedStatement};
-use crate::rows::{Columns, Formats, UnfetchedRows};
+use crate::rows::{Columns, Formats};
+use crate::spool::SpoolReader;
 
 const MAX_PORTAL_COUNT: usize = 256;
 
@@ -19,8 +20,6 @@ pub struct Portal {
     pub columns: Option<Columns>,
     pub formats: Formats,
     pub state: PortalState,
-    /// Present until the first fetch, if the query has run before it.
-    pub early_run: Option<Box<EarlyRun>>,
     pub lifetime: Lifetime,
     byte_count: usize,
 }
@@ -29,27 +28,29 @@ pub struct Portal {
 pub struct Binding {
     pub statement: Rc<PreparedStatement>,
     /// The statement's names mean what they meant at the Bind.
-    pub plan: Option<Rc<Plan>>,
+    pub plan: Option<Arc<Plan>>,
     pub parameters: Vec<Value>,
-    /// Present if the query has side effects, and rows may have changed since the Bind.
-    pub watch: Option<Rc<TableWatch>>,
 }
 
-/// A run of a bound query whose rows the client has not requested yet.
-pub struct EarlyRun {
-    pub binding: Binding,
-    pub watch: Rc<TableWatch>,
-    pub reads: QueryReads,
-    pub error: Option<SqlError>,
+impl Binding {
+    /// A modification takes its snapshot at the Execute, and runs to its end.
+    pub fn is_suspendable(&self) -> bool {
+        matches!(self.statement.command, Command::Data) && self.plan.as_ref().is_some_and(|plan| plan.is_suspendable())
+    }
+}
+
+pub struct SuspendedQuery {
+    pub plan: Arc<Plan>,
+    pub portal: celldb_sql_executor::Portal,
 }
 
 pub enum PortalState {
     /// The statement has not run.
     Bound(Binding),
     /// The statement has run. `command` begins its tag, and `rows` have not been fetched.
-    Open { command: &'static str, rows: Option<Box<UnfetchedRows>> },
-    /// The query has stopped at a row limit, because further rows would have side effects.
-    Stopped,
+    Open { command: &'static str, rows: Option<Box<SpoolReader>> },
+    /// The query has its snapshot, and computes each row when it is fetched.
+    Suspended(Box<SuspendedQuery>),
     /// The statement or a fetch is running.
     Running,
     /// The statement or a fetch has failed, and its rows are lost.
@@ -76,6 +77,10 @@ impl Portal {
     pub fn is_bound_to_query(&self) -> bool {
         matches!(&self.state, PortalState::Bound(binding) if matches!(binding.statement.command, Command::Data))
     }
+
+    pub fn is_suspendable(&self) -> bool {
+ matches!(&self.state, PortalState::Bound(binding) if binding.is_suspendable())
+ }
 
     /// Returns the binding if its statement has not run, and marks it as running.
     pub fn take_binding(&mut self) -> Option<Binding> {
@@ -134,7 +139,6 @@ impl PortalTable {
             columns,
             formats,
             state,
-            early_run: None,
             lifetime,
             byte_count,
         });
@@ -168,12 +172,9 @@ impl PortalTable {
         self.portals.iter().any(|portal| matches!(portal.state, PortalState::Bound(_)))
     }
 
-    /// Returns the name of a portal whose query has neither run nor a watch. A modification takes
-    /// its snapshot at the Execute.
+    /// Returns the name of a portal whose query has no snapshot yet.
     pub fn find_bound_query(&self) -> Option<Box<str>> {
-        let portal = self.portals.iter().filter(|portal| portal.is_bound_to_query()).find(|portal| {
-            matches!(&portal.state, PortalState::Bound(Binding { plan: Some(plan), watch: None, .. }) if !plan.always_writes())
-        });
+ let portal = self.portals.iter().find(|portal| portal.is_suspendable());
         portal.map(|portal| portal.name.clone())
     }
 
@@ -181,7 +182,7 @@ impl PortalTable {
         self.portals.iter().any(|portal| portal.lifetime == Lifetime::Held)
     }
 
-    pub fn allocate_id(&mut self) -> u64 {
+    fn allocate_id(&mut self) -> u64 {
         self.last_id += 1;
         self.last_id
     }

@@ -1,11 +1,12 @@
 //! Fetches the pages of a pipeline's statements together, before the first takes a lock.
 
 use std::rc::Rc;
+use std::sync::Arc;
 
 use celldb_postgres_wire::frontend::{Bind, FrontendMessage};
 use celldb_postgres_wire::split_frame;
 use celldb_protocol::session::Phase;
-use celldb_sql::Plan;
+use celldb_sql_executor::Plan;
 use celldb_sql_types::{SqlResult, Value};
 
 use super::Session;
@@ -62,7 +63,7 @@ impl Session {
         &mut self,
         statement: &PreparedStatement,
         bind: Bind<'_>,
-    ) -> Option<(Rc<Plan>, Vec<Value>)> {
+    ) -> Option<(Arc<Plan>, Vec<Value>)> {
         let plan = self.find_plan(statement).ok()??;
         let parameters = self.decode_parameters(bind, plan.get_parameter_types()).ok()?;
         Some((plan, parameters))

@@ -1,10 +1,10 @@
 //! The simple query protocol.
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use celldb_postgres_wire::Format;
 use celldb_protocol::session::Phase;
-use celldb_sql::{Plan, is_data_statement};
+use celldb_sql_executor::{Plan, is_data_statement};
 use celldb_sql_parser::{ParsedStatement, parse_statements};
 use celldb_sql_types::{SqlError, SqlResult, Value, count_steps, sql_error};
 
@@ -80,7 +80,7 @@ impl Session {
         self.run_command(command, query, &mut Destination::new(Formats::All(Format::Text), true))
     }
 
-    fn plan_unprepared(&mut self, text: &str) -> SqlResult<(Rc<Plan>, Vec<Value>)> {
+    fn plan_unprepared(&mut self, text: &str) -> SqlResult<(Arc<Plan>, Vec<Value>)> {
         let (time_context, mut parameters) = (self.get_time_context(), Vec::new());
         let plan = self.compile_on_locked_schema(|session, catalog| {
             session.attachment.engine.run_preemptible(|| {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use celldb_protocol::session::{SavedStatement, StateChange};
 use celldb_quota::{Account, WorkingMemory};
-use celldb_sql::{Plan, PlanCache, is_data_statement};
+use celldb_sql_executor::{Plan, PlanCache, is_data_statement};
 use celldb_sql_parser::ast::{
     DiscardTarget, Explain, ExplainTarget, SessionStatement, Statement, TransactionStatement,
 };
@@ -164,7 +164,7 @@ pub struct PreparedStatement {
     pub parameter_types: Vec<Type>,
     pub description_hash: u64,
     /// The last plan. It is current while the catalog does not change.
-    pub plan: RefCell<Option<Rc<Plan>>>,
+    pub plan: RefCell<Option<Arc<Plan>>>,
     /// The estimated size of a plan.
     pub plan_bytes: usize,
     pub backoff: Backoff,

@@ -4,7 +4,7 @@
 //! without running anything, as in a takeover, so each schema change drops those of ended sessions.
 
 use celldb_engine::SessionContext;
-use celldb_sql::catalog::{Catalog, parse_temporary_schema};
+use celldb_sql_catalog::{Catalog, parse_temporary_schema};
 use celldb_sql_parser::ast::{Definition, DropObjects, ObjectKind, QualifiedName, Statement};
 use celldb_sql_types::SqlResult;
 

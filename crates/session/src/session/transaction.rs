@@ -8,7 +8,6 @@ use celldb_postgres_wire::backend::TransactionStatus;
 use celldb_protocol::credentials::Access;
 use celldb_protocol::session::{IsolationLevel, TransactionModes, TransactionState};
 use celldb_quota::{Account, Charge};
-use celldb_sql::CursorPosition;
 use celldb_sql_parser::ast::ChannelCommand;
 use celldb_sql_types::{SqlError, SqlResult, SqlState, TimeContext, Timestamp, sql_error};
 
@@ -122,10 +121,7 @@ impl TransactionBlock {
         self.context.settings.borrow().get_transaction_modes()
     }
 
-    /// See [`Transaction::mark_limited_waits`]. A retry repeats a change before the first statement in time.
-    pub fn mark_limited_waits(&self) {
-        self.transaction.iter().for_each(Transaction::mark_limited_waits);
-    }
+
 
     pub fn get_wire_status(&self) -> TransactionStatus {
         match self.status {
@@ -273,12 +269,6 @@ impl TransactionBlock {
         if self.is_unused() && self.has_snapshot {
             self.take_transaction();
         }
-    }
-
-    /// See [`celldb_sql::TransactionState::check_unfetched_rows`].
-    pub fn check_unfetched_rows(&self, position: CursorPosition) -> SqlResult<()> {
-        let state = self.transaction.as_ref().map(Transaction::get_sql_state);
-        state.map_or(Ok(()), |state| state.check_unfetched_rows(position))
     }
 
     pub fn list_channel_commands(&self) -> Vec<Rc<ChannelCommand>> {

@@ -1,12 +1,12 @@
 //! Statements other than queries and row changes: DDL, settings, `PREPARE` and cursors.
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use celldb_engine::SessionContext;
 use celldb_postgres_wire::Format;
 use celldb_protocol::session::StateChange;
-use celldb_sql::{CommandTag, Plan, RowSink, compile};
+use celldb_sql_executor::{CommandTag, Plan, RowSink, compile};
 use celldb_sql_parser::ast::{
     self, CopyDirection, DiscardTarget, Expr, ExprKind, Literal, QualifiedName, QueryBody,
     SessionStatement, Statement, TypeName,
@@ -15,7 +15,6 @@ use celldb_sql_types::{CastContext, SqlError, SqlResult, Type, Value, find_cast,
 
 use super::Session;
 use super::commit::{Completion, merge_modes};
-use super::execution::create_partial_fetch_error;
 use super::portals::{Lifetime, PortalState};
 use super::simple::check_no_parameters;
 use super::statements::Command;
@@ -29,7 +28,7 @@ impl Session {
     pub(super) fn run_utility(
         &mut self,
         statement: &Statement,
-        query: Option<(&Rc<Plan>, &[Value])>,
+        query: Option<(&Arc<Plan>, &[Value])>,
         destination: &mut Destination,
     ) -> SqlResult<Completion> {
         match statement {
@@ -74,7 +73,7 @@ impl Session {
         Ok(Completion::Command(tag))
     }
 
-    pub(super) fn compile_statement(&mut self, statement: &Statement) -> SqlResult<Rc<Plan>> {
+    pub(super) fn compile_statement(&mut self, statement: &Statement) -> SqlResult<Arc<Plan>> {
         let plan = self.compile_on_locked_schema(|session, catalog| {
             session.attachment.engine.run_preemptible(|| compile(statement, &[], catalog))
         })?;
@@ -85,7 +84,7 @@ impl Session {
     fn run_session_statement(
         &mut self,
         statement: &SessionStatement,
-        query: Option<(&Rc<Plan>, &[Value])>,
+        query: Option<(&Arc<Plan>, &[Value])>,
         destination: &mut Destination,
     ) -> SqlResult<Completion> {
         let command = match statement {
@@ -99,7 +98,6 @@ impl Session {
                 self.set_setting(name, &[], false).map(|()| "RESET")?
             }
             SessionStatement::Reset(None) => {
-                self.block.mark_limited_waits();
                 self.context.settings.borrow_mut().reset_values().map(|()| "RESET")?
             }
             SessionStatement::Show(name) => {
@@ -171,8 +169,7 @@ impl Session {
             }
             (_, value) => {
                 if name.to_ascii_lowercase().ends_with("_timeout") {
-                    self.block.mark_limited_waits();
-                }
+                    }
                 return self.context.settings.borrow_mut().set_value(name, value, is_local);
             }
         }
@@ -348,7 +345,7 @@ impl Session {
         name: &str,
         is_binary: bool,
         is_holdable: bool,
-        (plan, parameters): (&Rc<Plan>, &[Value]),
+        (plan, parameters): (&Arc<Plan>, &[Value]),
     ) -> SqlResult<()> {
         if !is_holdable {
             self.require_block("DECLARE CURSOR")?;
@@ -359,11 +356,12 @@ impl Session {
                 "DECLARE CURSOR must not contain data-modifying statements in WITH"
             ));
         }
-        if plan.has_effects_per_row() {
-            return Err(create_partial_fetch_error());
-        }
         self.portals.check_new_name(name)?;
         let formats = Formats::All(if is_binary { Format::Binary } else { Format::Text });
+if !is_holdable && plan.is_suspendable() {
+let state = self.suspend_query(plan, parameters)?;
+return self.portals.insert(name, Columns::from_plan(plan), formats, state, Lifetime::Transaction);
+}
         let mut destination = self.create_spooling_destination(formats.clone(), 0);
         let CommandTag { command, .. } = self.run_plan(plan, parameters, &mut destination)?;
         let state = PortalState::Open { command, rows: destination.overflow.finish_spool()? };

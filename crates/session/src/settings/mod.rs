@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use celldb_postgres_wire::backend::{self, Severity};
 use celldb_protocol::session::{IsolationLevel, StateChange, TransactionModes};
-use celldb_sql::SettingDescription;
-use celldb_sql::settings::{
+use celldb_sql_binder::SettingDescription;
+use celldb_sql_binder::settings::{
     DEFINITIONS, ISOLATION_LEVEL_NAMES, find_definition, normalize_value, parse_timeout,
 };
-pub use celldb_sql::settings::{create_unknown_setting_error, format_bool, parse_bool};
+pub use celldb_sql_binder::settings::{create_unknown_setting_error, format_bool, parse_bool};
 use celldb_sql_types::{IntervalStyle, SqlResult, TimeZone, sql_error};
 
 /// The limit on the names and values that one session sets.

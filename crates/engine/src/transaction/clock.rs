@@ -1,0 +1,104 @@
+//! The times that a transaction can obtain.
+//!
+//! At `SERIALIZABLE`, the first one freezes the snapshot, and exceeds all times of the transactions in it.
+//! `now()` is therefore later than `BEGIN` if another transaction has committed a later time by then.
+
+use std::cell::Cell;
+use std::rc::{Rc, Weak};
+use std::time::SystemTime;
+
+use celldb_sql_types::{TimeContext, TimeZone, Timestamp};
+
+use super::{Isolation, Transaction, TransactionContext};
+use crate::preemption::fail_statement;
+
+pub fn read_clock() -> Timestamp {
+    let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Timestamp::from_unix_micros(unix_time.as_micros() as i64)
+}
+
+pub(super) struct Times {
+    begin_time: Cell<Timestamp>,
+    pub statement_start_time: Cell<Timestamp>,
+    /// The value of `now()`, once a time, a sequence value or the transaction id has been obtained.
+    pub transaction_time: Cell<Option<Timestamp>>,
+    /// The highest of the returned times.
+    pub last_time: Cell<Timestamp>,
+}
+
+impl Times {
+    pub fn new(begin_time: Timestamp) -> Self {
+        Self {
+            begin_time: Cell::new(begin_time),
+            statement_start_time: Cell::new(begin_time),
+            transaction_time: Cell::new(None),
+            last_time: Cell::new(Timestamp(i64::MIN)),
+        }
+    }
+
+    fn record_time(&self, time: Timestamp) -> Timestamp {
+        self.last_time.update(|last_time| last_time.max(time));
+        time
+    }
+}
+
+impl TransactionContext {
+    /// Precedes a value that grows with each call. Returns the transaction's time.
+    pub(super) fn freeze_snapshot(&self) -> Timestamp {
+        let times = &self.times;
+        times.transaction_time.get().unwrap_or_else(|| {
+            self.rows.freeze_snapshot().unwrap_or_else(fail_statement);
+            let earliest_time = Timestamp(self.session.database.last_commit_time.get().0 + 1);
+            let time = match self.options.get().isolation {
+                Isolation::Serializable => times.begin_time.get().max(earliest_time),
+                Isolation::ReadCommitted => times.begin_time.get(),
+            };
+            times.transaction_time.set(Some(time));
+            time
+        })
+    }
+
+    pub(super) fn obtain_transaction_time(&self) -> Timestamp {
+        self.times.record_time(self.freeze_snapshot())
+    }
+
+    pub(super) fn obtain_statement_time(&self) -> Timestamp {
+        self.times.record_time(self.freeze_snapshot().max(self.times.statement_start_time.get()))
+    }
+
+    pub(super) fn obtain_clock_time(&self) -> Timestamp {
+        self.times.record_time(self.freeze_snapshot().max(read_clock()))
+    }
+}
+
+struct InputContext {
+    time_zone: TimeZone,
+    transaction: Weak<TransactionContext>,
+    begin_time: Timestamp,
+}
+
+impl TimeContext for InputContext {
+    fn get_time_zone(&self) -> TimeZone {
+        self.time_zone.clone()
+    }
+
+    fn get_transaction_time(&self) -> Timestamp {
+        self.transaction.upgrade().map_or(self.begin_time, |context| context.obtain_transaction_time())
+    }
+}
+
+impl Transaction {
+    /// Returns the context for input that the session parses, in which `'now'` is a call of `now()`.
+    pub fn create_time_context(&self, time_zone: TimeZone) -> impl TimeContext + use<> {
+        InputContext { time_zone, transaction: Rc::downgrade(&self.context), begin_time: self.get_begin_time() }
+    }
+
+    pub fn get_begin_time(&self) -> Timestamp {
+        self.context.times.begin_time.get()
+    }
+
+    /// Makes an unused transaction continue a block that began at `time`, perhaps by another clock.
+    pub fn set_begin_time(&mut self, time: Timestamp) {
+        self.context.times.begin_time.update(|begin_time| begin_time.min(time));
+    }
+}

@@ -1,0 +1,65 @@
+//! The session, as the locks and the write set of its transaction see it.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use celldb_sql_types::SqlResult;
+use celldb_transaction::TransactionHost;
+use celldb_transaction::locks::{Lock, LockOwner, LockTarget, LockWaiter};
+
+use crate::advisory_locks::LockScope;
+use crate::memory::MemoryCharge;
+use crate::session::SessionState;
+
+/// A transaction with less memory is far from pinning a table.
+const LARGE_TRANSACTION_BYTES: usize = 16 << 10;
+
+pub(super) struct LockHost {
+    session: Rc<SessionState>,
+    memory: MemoryCharge,
+}
+
+impl LockHost {
+    pub fn new(session: Rc<SessionState>) -> Self {
+        Self { memory: MemoryCharge::new(&session.database.memory), session }
+    }
+}
+
+impl LockWaiter for LockHost {
+    fn get_monotonic_time(&self) -> Duration {
+        self.session.interrupt.get_monotonic_time()
+    }
+
+    fn suspend_session(&self, owner: &LockOwner, timeout: Duration) -> SqlResult<()> {
+        self.session.interrupt.suspend_session(owner, timeout)
+    }
+}
+
+impl TransactionHost for LockHost {
+    fn get_lock_owner(&self) -> Rc<LockOwner> {
+        self.session.lock_owner.clone()
+    }
+
+    fn begin_lock_wait(&self, target: LockTarget) -> Option<Duration> {
+        // All writers would otherwise wait for the holder too.
+        if target != LockTarget::Database {
+            self.session.give_up_exclusion();
+        }
+        self.session.begin_lock_wait(target)
+    }
+
+    fn end_advisory_lock(&self, lock: Lock) -> bool {
+        let advisory_locks = &mut *self.session.advisory_locks.borrow_mut();
+        advisory_locks.remove_lock(lock, LockScope::Transaction);
+        !advisory_locks.has_lock(lock)
+    }
+
+    fn set_memory_usage(&self, byte_count: usize) -> SqlResult<()> {
+        if byte_count >= LARGE_TRANSACTION_BYTES
+            && let Some(transaction) = self.session.transaction.borrow().upgrade()
+        {
+            transaction.start_stall_limit();
+        }
+        self.memory.resize(byte_count)
+    }
+}
