@@ -66,15 +66,15 @@ impl Database {
             tenant: Rc::new(Tenant::new(engine.scheduler.clone(), id, memory.clone())),
             memory: MemoryBudget::new(max_memory_bytes, &memory),
             transaction_slots: engine.transaction_slots.open_account(),
-transactions: Rc::new(TransactionManager::new(engine.options.escalation.limits)),
+            transactions: Rc::new(TransactionManager::new(engine.options.escalation.limits)),
             engine,
             log,
             sessions: SessionTable::default(),
-schema: RefCell::default(),
+            schema: RefCell::default(),
             header: RefCell::default(),
             last_lsn: Cell::default(),
             header_lsn: Cell::default(),
-last_commit_time: Cell::new(Timestamp(i64::MIN)),
+            last_commit_time: Cell::new(Timestamp(i64::MIN)),
             migration: MigrationBarrier::default(),
             loaded: OnceCell::new(),
         }))
@@ -139,7 +139,8 @@ last_commit_time: Cell::new(Timestamp(i64::MIN)),
         sent_after: Lsn,
     ) -> SqlResult<ReceiptStatus> {
         let interrupt = Rc::new(Interrupt::new(self.0.tenant.clone()));
-        DatabaseStorage::new(self.0.clone(), interrupt, Rc::default()).find_receipt(session, sequence, sent_after)
+        DatabaseStorage::new(self.0.clone(), interrupt, Rc::default())
+            .find_receipt(session, sequence, sent_after)
     }
 
     /// Returns the last position at which an attempt of the request of `point` may have called
@@ -162,11 +163,15 @@ impl DatabaseState {
             // The header is empty if the first transaction has staged pages and has not committed.
             let header = self.store.load().await.inspect_err(close_if_fenced)?;
             if let Some(bytes) = header.filter(|bytes| !bytes.is_empty()) {
-let mut header = Header::decode(&bytes)?;
-let extensions = self.store.fetch_extension_pages(&header.extension_pages).await;
-for page in extensions.inspect_err(close_if_fenced)? { header.add_extension(&page)?; }
-self.header.replace(header);
-self.store.adapt_initial_fetch(self.find_newest_schema().map(|schema| schema.directory.get_last_root()));
+                let mut header = Header::decode(&bytes)?;
+                let extensions = self.store.fetch_extension_pages(&header.extension_pages).await;
+                for page in extensions.inspect_err(close_if_fenced)? {
+                    header.add_extension(&page)?;
+                }
+                self.header.replace(header);
+                self.store.adapt_initial_fetch(
+                    self.find_newest_schema().map(|schema| schema.directory.get_last_root()),
+                );
                 self.start_session_restoration();
             }
             self.store.resume_reclamation(&self.tenant);

@@ -69,7 +69,7 @@ pub struct EscalationThresholds {
 impl Default for EscalationThresholds {
     fn default() -> Self {
         Self {
-limits: Limits::default(),
+            limits: Limits::default(),
             attempt_count: 4,
             staging_batch_page_count: (1 << 20) / PAGE_SIZE,
         }
@@ -87,7 +87,7 @@ impl Default for EngineOptions {
             max_database_bytes: 1 << 40,
             temporary_directory: std::env::temp_dir(),
             max_temporary_bytes: 16 << 30,
-max_open_transactions: 8192,
+            max_open_transactions: 8192,
             time_slice: Duration::from_micros(500),
             table_lock_timeout: Duration::from_secs(60),
             escalation: EscalationThresholds::default(),
@@ -114,7 +114,7 @@ pub(crate) struct EngineState {
     pub page_cache: Rc<PageCache>,
     pub spill_space: Rc<SpillSpace>,
     pub schemas: SchemaCache,
-pub function_plans: PlanCache,
+    pub function_plans: PlanCache,
     pub transaction_slots: Pool,
     pub memory: Pool,
     pub scheduler: Rc<Scheduler>,
@@ -143,8 +143,8 @@ impl Engine {
             page_cache: Rc::new(PageCache::new(options.page_cache_bytes, options.snapshot_bytes)),
             spill_space,
             schemas: SchemaCache::new(),
-function_plans: PlanCache::new(FUNCTION_PLAN_BYTES),
-transaction_slots: Pool::new(options.max_open_transactions, TRANSACTION_REFUSAL),
+            function_plans: PlanCache::new(FUNCTION_PLAN_BYTES),
+            transaction_slots: Pool::new(options.max_open_transactions, TRANSACTION_REFUSAL),
             memory: create_memory_pool(options.working_memory_bytes),
             scheduler: Rc::new(Scheduler::new(options.time_slice)),
             options,
@@ -160,11 +160,13 @@ transaction_slots: Pool::new(options.max_open_transactions, TRANSACTION_REFUSAL)
     }
 
     pub fn get_statistics(&self) -> EngineStatistics {
-        let EngineState { page_cache, transaction_slots, commit_count, repeated_commit_count, .. } = &*self.0;
+        let EngineState {
+            page_cache, transaction_slots, commit_count, repeated_commit_count, ..
+        } = &*self.0;
         EngineStatistics {
             page_cache_bytes: page_cache.get_used_bytes(),
             snapshot_bytes: page_cache.get_preserved_page_count() * PAGE_SIZE,
-open_transaction_count: transaction_slots.get_used_amount(),
+            open_transaction_count: transaction_slots.get_used_amount(),
             commit_count: commit_count.get(),
             repeated_commit_count: repeated_commit_count.get(),
         }

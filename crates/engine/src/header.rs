@@ -151,7 +151,8 @@ impl Header {
     }
 
     pub fn add_extension(&mut self, page: &Page) -> SqlResult<()> {
-        let states: Vec<(u32, SequenceState)> = postcard::from_bytes(page).map_err(create_decoding_error)?;
+        let states: Vec<(u32, SequenceState)> =
+            postcard::from_bytes(page).map_err(create_decoding_error)?;
         self.sequences.extend(states);
         Ok(())
     }
@@ -160,7 +161,12 @@ impl Header {
     pub fn encode(&self) -> EncodedHeader {
         let mut bytes = match &self.extension_pages[..] {
             [] => encode_fields(&(FORMAT_VERSION, self.schema, &self.sequences)),
-            pages => encode_fields(&(EXTENDED_FORMAT_VERSION, pages, self.schema, Self::default().sequences)),
+            pages => encode_fields(&(
+                EXTENDED_FORMAT_VERSION,
+                pages,
+                self.schema,
+                Self::default().sequences,
+            )),
         };
         let marker = self.migration.as_ref().map(encode_fields).unwrap_or_default();
         let marks = self.setval_marks.fit_into(MAX_HEADER_SIZE - bytes.len() - marker.len());
@@ -170,7 +176,8 @@ impl Header {
 
     pub fn encode_with_extensions(&self) -> EncodedHeader {
         let mut states = self.sequences.iter();
-        let extensions = self.extension_pages.iter().map(|&page| (page, encode_extension(&mut states)));
+        let extensions =
+            self.extension_pages.iter().map(|&page| (page, encode_extension(&mut states)));
         EncodedHeader { extensions: extensions.collect(), ..self.encode() }
     }
 
@@ -178,7 +185,8 @@ impl Header {
     fn encode_with_sequence(&self, state_id: u32) -> EncodedHeader {
         let index = self.sequences.range(..state_id).count() / SEQUENCES_PER_EXTENSION;
         let states = self.sequences.iter().skip(index * SEQUENCES_PER_EXTENSION);
-        let extension = self.extension_pages.get(index).map(|&page| (page, encode_extension(states)));
+        let extension =
+            self.extension_pages.get(index).map(|&page| (page, encode_extension(states)));
         EncodedHeader { extensions: Vec::from_iter(extension), ..self.encode() }
     }
 
@@ -187,12 +195,19 @@ impl Header {
         let sequence_count = catalog.get_sequences().chain([&TRANSACTION_IDS]).count();
         match sequence_count <= MAX_INLINE_SEQUENCE_COUNT {
             true => 0,
-            false => sequence_count.div_ceil(SEQUENCES_PER_EXTENSION).saturating_sub(self.extension_pages.len()),
+            false => sequence_count
+                .div_ceil(SEQUENCES_PER_EXTENSION)
+                .saturating_sub(self.extension_pages.len()),
         }
     }
 
     /// Returns the header after a change of schema, without the sequences that `catalog` lacks.
-    pub fn with_schema(&self, schema: SchemaFingerprint, catalog: &Arc<Catalog>, added_extension_pages: &[PageNumber]) -> Self {
+    pub fn with_schema(
+        &self,
+        schema: SchemaFingerprint,
+        catalog: &Arc<Catalog>,
+        added_extension_pages: &[PageNumber],
+    ) -> Self {
         let state_ids = catalog.get_sequences().map(|sequence| sequence.state_id);
         let sequences: BTreeMap<_, _> = state_ids
             .chain([TRANSACTION_IDS.state_id])
@@ -221,7 +236,9 @@ impl Header {
 
     /// Returns whether the newest commit defines `sequence` that way.
     pub fn has_sequence_definition(&self, sequence: &Sequence) -> bool {
-        self.catalog.as_ref().is_none_or(|catalog| catalog.find_sequence(sequence.id) == Some(sequence))
+        self.catalog
+            .as_ref()
+            .is_none_or(|catalog| catalog.find_sequence(sequence.id) == Some(sequence))
     }
 
     /// Returns `false` for a sequence that an open or a rolled-back transaction has created or restarted.

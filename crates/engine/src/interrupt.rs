@@ -54,7 +54,7 @@ pub(crate) struct Interrupt {
     slice_kind: Cell<SliceKind>,
     pub cancellation: Cancellation,
     is_waiting_for_pages: Cell<bool>,
-creation_time: Instant,
+    creation_time: Instant,
 }
 
 impl Interrupt {
@@ -64,7 +64,7 @@ impl Interrupt {
             slice_kind: Cell::default(),
             cancellation: Cancellation::default(),
             is_waiting_for_pages: Cell::new(false),
-creation_time: Instant::now(),
+            creation_time: Instant::now(),
         }
     }
 

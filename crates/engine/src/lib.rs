@@ -35,6 +35,7 @@ mod workers;
 
 pub use async_trait::async_trait;
 pub use background_drop::drop_in_background;
+pub use celldb_transaction::Limits;
 pub use coroutine::{block_on, count_coroutines, is_on_coroutine, run_coroutine};
 pub use database::Database;
 pub use engine::{Engine, EngineOptions, EngineStatistics, EscalationThresholds};
@@ -43,7 +44,5 @@ pub use pages::{FIRST_PAGE_NUMBER, HEADER_PAGE_COUNT, has_unreclaimed_pages};
 pub use preemption::is_running_sql_code;
 pub use receipts::{MAX_RECEIPT_RESULT_SIZE, Receipt, ReceiptStatus, remove_receipts};
 pub use session::{Session, SessionContext, SettingsRestorer};
-pub use transaction::{
-    Isolation, Savepoint, Transaction, TransactionOptions, read_clock,
-};
+pub use transaction::{Isolation, Savepoint, Transaction, TransactionOptions, read_clock};
 pub use workers::{dedicate_thread, find_job_database, find_newest_job_database};

@@ -9,8 +9,8 @@ use std::rc::Rc;
 
 use celldb_protocol::session::{MIGRATION_TIMEOUT, SavedLock, SavedLockKey, SessionKey};
 use celldb_protocol::{Lsn, Round};
-use celldb_transaction::locks::{Acquisition, AdvisoryKey, Lock, LockTarget, Mode};
 use celldb_sql_types::SqlResult;
+use celldb_transaction::locks::{Acquisition, AdvisoryKey, Lock, LockTarget, Mode};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;

@@ -7,7 +7,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use celldb_sql_types::{
-SqlError, SqlResult, Workers, reset_step_count, set_failure_handler, set_interrupt_handler, set_workers,
+    SqlError, SqlResult, Workers, reset_step_count, set_failure_handler, set_interrupt_handler,
+    set_workers,
 };
 
 use crate::interrupt::Interrupt;
@@ -58,10 +59,10 @@ pub(crate) fn run_in_host<T>(function: impl FnOnce() -> T) -> T {
 
 /// Hides the state of the running coroutine from those that run during `suspend`.
 pub(crate) fn suspend_scope<T>(suspend: impl FnOnce() -> T) -> T {
-let (scope, is_in_host) = (SCOPE.take(), IS_IN_HOST.take());
-let result = suspend();
-SCOPE.set(scope);
-IS_IN_HOST.set(is_in_host);
+    let (scope, is_in_host) = (SCOPE.take(), IS_IN_HOST.take());
+    let result = suspend();
+    SCOPE.set(scope);
+    IS_IN_HOST.set(is_in_host);
     result
 }
 

@@ -8,9 +8,9 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use celldb_btree::{
-    Cursor, Direction, Field, Key, PageId, PageSink, PageSource, Position, RecordReader, clear_tree,
-    compare_record, count_entries, delete_entry, encode_record, find_missing_page, put_entry,
-    read_last_integer,
+    Cursor, Direction, Field, Key, PageId, PageSink, PageSource, Position, RecordReader,
+    clear_tree, compare_record, count_entries, delete_entry, encode_record, find_missing_page,
+    put_entry, read_last_integer,
 };
 use celldb_protocol::Lsn;
 use celldb_sql_catalog::physical::{Directory, SystemTree};
@@ -72,7 +72,9 @@ impl<'a> ReceiptRow<'a> {
             [Blob(session), Integer(sequence), Integer(lsn), Integer(unix_time), Blob(result)] => {
                 Ok(Self { session, sequence, lsn, unix_time, result })
             }
-            [Blob(WATERMARK_SESSION), Null, Integer(lsn), Null, Null] => Ok(Self { lsn, ..Self::default() }),
+            [Blob(WATERMARK_SESSION), Null, Integer(lsn), Null, Null] => {
+                Ok(Self { lsn, ..Self::default() })
+            }
             _ => Err(sql_error!(DATA_CORRUPTED, "a commit receipt is malformed")),
         }
     }
@@ -97,7 +99,8 @@ pub fn remove_receipts(file: &File) -> SqlResult<()> {
 fn find_rowid(pages: &dyn PageSource, [_, index]: Roots, session: &[u8]) -> SqlResult<Option<i64>> {
     let (mut cursor, key) = (Cursor::new(index), [Field::Blob(session)]);
     cursor.seek(pages, Position::Before(Key::Prefix(&key, &[])), Direction::Forward)?;
-    let has_entry = cursor.advance(pages)? && compare_record(cursor.read_payload(pages)?, key, &[])?.is_eq();
+    let has_entry =
+        cursor.advance(pages)? && compare_record(cursor.read_payload(pages)?, key, &[])?.is_eq();
     has_entry.then(|| read_last_integer(cursor.get_payload())).transpose()
 }
 
@@ -126,13 +129,25 @@ fn get_last_rowid(pages: &dyn PageSource, [table, _]: Roots) -> SqlResult<i64> {
 }
 
 /// Returns the first pages for which [`write_receipt`] would block.
-pub(crate) fn list_missing_pages(pages: &dyn PageSource, roots: Roots, session: u128) -> impl Iterator<Item = PageId> {
-    let read_row = |pages: &dyn PageSource| read_session_row(pages, roots, &session.to_be_bytes(), |_| ());
-    find_missing_page(pages, read_row).into_iter().chain(find_missing_page(pages, |pages| get_last_rowid(pages, roots)))
+pub(crate) fn list_missing_pages(
+    pages: &dyn PageSource,
+    roots: Roots,
+    session: u128,
+) -> impl Iterator<Item = PageId> {
+    let read_row =
+        |pages: &dyn PageSource| read_session_row(pages, roots, &session.to_be_bytes(), |_| ());
+    find_missing_page(pages, read_row)
+        .into_iter()
+        .chain(find_missing_page(pages, |pages| get_last_rowid(pages, roots)))
 }
 
 /// `lsn` is any LSN that was not committed when the request arrived.
-pub(crate) fn write_receipt(pages: &mut dyn PageSink, roots: Roots, receipt: &Receipt, lsn: Lsn) -> SqlResult<()> {
+pub(crate) fn write_receipt(
+    pages: &mut dyn PageSink,
+    roots: Roots,
+    receipt: &Receipt,
+    lsn: Lsn,
+) -> SqlResult<()> {
     let row = ReceiptRow {
         session: &receipt.session.to_be_bytes(),
         sequence: receipt.sequence as i64,
@@ -150,8 +165,11 @@ pub(crate) fn write_receipt(pages: &mut dyn PageSink, roots: Roots, receipt: &Re
 /// Replaces the row of a session. Returns its rowid if that is new.
 fn put_row(pages: &mut dyn PageSink, roots: Roots, row: &ReceiptRow) -> SqlResult<Option<i64>> {
     use Field::{Blob, Integer};
-    let (old_rowid, last_rowid) = (find_rowid(pages, roots, row.session)?, get_last_rowid(pages, roots)?);
-    let kept_rowid = old_rowid.filter(|rowid| row.session == WATERMARK_SESSION || *rowid > last_rowid - MAX_ROWID_DISTANCE as i64);
+    let (old_rowid, last_rowid) =
+        (find_rowid(pages, roots, row.session)?, get_last_rowid(pages, roots)?);
+    let kept_rowid = old_rowid.filter(|rowid| {
+        row.session == WATERMARK_SESSION || *rowid > last_rowid - MAX_ROWID_DISTANCE as i64
+    });
     let (rowid, mut record) = (kept_rowid.unwrap_or(last_rowid + 1), Vec::new());
     if kept_rowid.is_none() {
         old_rowid.map_or(Ok(()), |old_rowid| delete_row(pages, roots, row.session, old_rowid))?;
@@ -161,19 +179,32 @@ fn put_row(pages: &mut dyn PageSink, roots: Roots, row: &ReceiptRow) -> SqlResul
         record.clear();
     }
     let ReceiptRow { session, sequence, lsn, unix_time, result } = *row;
-    encode_record(&[Blob(session), Integer(sequence), Integer(lsn), Integer(unix_time), Blob(result)], &mut record);
+    encode_record(
+        &[Blob(session), Integer(sequence), Integer(lsn), Integer(unix_time), Blob(result)],
+        &mut record,
+    );
     put_entry(pages, roots[0], Key::Rowid(rowid), &record)?;
     Ok(kept_rowid.is_none().then_some(rowid))
 }
 
-fn delete_row(pages: &mut dyn PageSink, [table, index]: Roots, session: &[u8], rowid: i64) -> SqlResult<()> {
+fn delete_row(
+    pages: &mut dyn PageSink,
+    [table, index]: Roots,
+    session: &[u8],
+    rowid: i64,
+) -> SqlResult<()> {
     delete_entry(pages, index, Key::Prefix(&[Field::Blob(session), Field::Integer(rowid)], &[]))?;
     delete_entry(pages, table, Key::Rowid(rowid)).map(drop)
 }
 
 /// Deletes the receipts from before `min_unix_time`, and the first ones beyond `max_count`. It runs
 /// inside a commit, so it reads only one batch of rows, and the index that counts them.
-fn evict_receipts(pages: &mut dyn PageSink, roots: Roots, min_unix_time: i64, max_count: usize) -> SqlResult<()> {
+fn evict_receipts(
+    pages: &mut dyn PageSink,
+    roots: Roots,
+    min_unix_time: i64,
+    max_count: usize,
+) -> SqlResult<()> {
     let watermark_count = find_rowid(pages, roots, WATERMARK_SESSION)?.iter().len();
     let excess_count = count_entries(pages, roots[1])?.saturating_sub(max_count + watermark_count);
     let (mut cursor, mut examined_count) = (Cursor::new(roots[0]), 0);
@@ -194,7 +225,11 @@ fn evict_receipts(pages: &mut dyn PageSink, roots: Roots, min_unix_time: i64, ma
     if evicted_rows.is_empty() {
         return Ok(());
     }
-    put_row(pages, roots, &ReceiptRow { session: WATERMARK_SESSION, lsn, ..ReceiptRow::default() })?;
+    put_row(
+        pages,
+        roots,
+        &ReceiptRow { session: WATERMARK_SESSION, lsn, ..ReceiptRow::default() },
+    )?;
     evicted_rows.iter().try_for_each(|(session, rowid)| delete_row(pages, roots, session, *rowid))
 }
 
@@ -244,7 +279,10 @@ mod tests {
         evict_receipts(pages, roots, 0, 2)?;
         assert_eq!(find_receipt(pages, roots, 2, 7, Lsn(19))?, ReceiptStatus::Unknown);
         assert_eq!(find_receipt(pages, roots, 2, 8, Lsn(20))?, ReceiptStatus::NotCommitted);
-        assert_eq!(find_receipt(pages, roots, 3, 7, Lsn(0))?, ReceiptStatus::Committed("done".into()));
+        assert_eq!(
+            find_receipt(pages, roots, 3, 7, Lsn(0))?,
+            ReceiptStatus::Committed("done".into())
+        );
         assert_eq!(find_receipt(pages, roots, 3, 8, Lsn(0))?, ReceiptStatus::NotCommitted);
         assert_eq!(find_receipt(pages, roots, 3, 6, Lsn(0))?, ReceiptStatus::Unknown);
 
@@ -270,10 +308,14 @@ mod tests {
         let (mut later_sessions, mut kept_count) = (HashSet::new(), 0);
         for (index, &session) in sessions.iter().enumerate().rev() {
             if later_sessions.insert(session) {
-                let status = find_receipt(pages, roots, session, index as u64 + 1, Lsn(index as u64))?;
+                let status =
+                    find_receipt(pages, roots, session, index as u64 + 1, Lsn(index as u64))?;
                 let is_kept = status == ReceiptStatus::Committed("done".into());
                 let may_be_evicted = later_sessions.len() > MAX_RECEIPT_COUNT;
-                assert!(is_kept || (may_be_evicted && status == ReceiptStatus::Unknown), "{session}");
+                assert!(
+                    is_kept || (may_be_evicted && status == ReceiptStatus::Unknown),
+                    "{session}"
+                );
                 kept_count += usize::from(is_kept);
             }
         }
@@ -289,7 +331,8 @@ mod tests {
     #[test]
     fn removes_the_receipts_of_a_file() -> SqlResult<()> {
         let (mut pages, roots) = create_trees();
-        let receipt = Receipt { session: 1, sequence: 7, lsn_offset: 0, result: vec![0; 9000].into() };
+        let receipt =
+            Receipt { session: 1, sequence: 7, lsn_offset: 0, result: vec![0; 9000].into() };
         write_receipt(&mut pages, roots, &receipt, Lsn(5))?;
         let mut file = tempfile::NamedTempFile::new().unwrap();
         file.write_all(&pages.to_bytes()).unwrap();

@@ -125,7 +125,7 @@ impl Session {
         let session = Rc::new(SessionState {
             interrupt: Rc::new(Interrupt::new(database.tenant.clone())),
             lock_owner: Rc::new(LockOwner::new(context.get_backend_pid())),
-executor_state: database.engine.create_executor_state(),
+            executor_state: database.engine.create_executor_state(),
             database,
             context,
             advisory_locks: RefCell::default(),
@@ -159,7 +159,8 @@ executor_state: database.engine.create_executor_state(),
         let SessionState { database, interrupt, .. } = &*self.0;
         let searches = statements.iter().flat_map(|(plan, values)| plan.list_key_searches(values));
         let will_commit = statements.iter().any(|(plan, _)| plan.always_writes());
-        DatabaseStorage::new(database.clone(), interrupt.clone(), Rc::default()).prefetch_searches(&Vec::from_iter(searches), will_commit)
+        DatabaseStorage::new(database.clone(), interrupt.clone(), Rc::default())
+            .prefetch_searches(&Vec::from_iter(searches), will_commit)
     }
 
     /// Fails the running statement with `error`, and every later one until
@@ -229,7 +230,7 @@ executor_state: database.engine.create_executor_state(),
     /// each wait for the client. Returns whether there was one.
     pub fn stop_excluding_writers(&self) -> bool {
         let transaction = self.0.transaction.borrow().upgrade();
-transaction.is_some_and(|transaction| transaction.stop_excluding_writers())
+        transaction.is_some_and(|transaction| transaction.stop_excluding_writers())
     }
 
     /// Returns whether a transaction has stopped excluding writers since the last call, in order to
@@ -271,8 +272,8 @@ transaction.is_some_and(|transaction| transaction.stop_excluding_writers())
 
 impl SessionState {
     pub fn get_locks(&self) -> &LockTable {
- &self.database.transactions.locks
- }
+        &self.database.transactions.locks
+    }
 
     /// Records that the session may have seen everything that the database has appended.
     pub fn observe_database(&self) {
@@ -302,7 +303,8 @@ impl SessionState {
         if acquisition != Acquisition::Blocked || !should_wait {
             return Ok(acquisition);
         }
-        let timeout = self.begin_lock_wait(lock.target).map(|timeout| timeout.saturating_sub(elapsed));
+        let timeout =
+            self.begin_lock_wait(lock.target).map(|timeout| timeout.saturating_sub(elapsed));
         locks.wait_for_lock(&self.lock_owner, lock, timeout, &*self.interrupt)?;
         Ok(Acquisition::Granted)
     }
@@ -346,7 +348,7 @@ impl SessionState {
     /// Admits other writers beside an exclusive transaction, which may then have to run again.
     pub fn give_up_exclusion(&self) {
         let transaction = self.transaction.borrow().upgrade();
-if transaction.is_some_and(|transaction| transaction.stop_excluding_writers()) {
+        if transaction.is_some_and(|transaction| transaction.stop_excluding_writers()) {
             self.has_lost_exclusion.set(true);
         }
     }
@@ -380,7 +382,8 @@ if transaction.is_some_and(|transaction| transaction.stop_excluding_writers()) {
     pub fn release_retry_locks(&self) {
         let retry_locks = self.retry_locks.borrow();
         if !retry_locks.is_empty() {
-            self.get_locks().release_optional_locks(&self.lock_owner, |lock| retry_locks.contains(&lock));
+            self.get_locks()
+                .release_optional_locks(&self.lock_owner, |lock| retry_locks.contains(&lock));
         }
     }
 

@@ -227,7 +227,7 @@ pub struct TestContext {
 }
 
 impl SessionContext for TestContext {
-    fn describe_settings(&self) -> Vec<celldb_sql::SettingDescription> {
+    fn describe_settings(&self) -> Vec<celldb_sql_binder::SettingDescription> {
         Vec::new()
     }
 
@@ -243,7 +243,7 @@ impl SessionContext for TestContext {
         "test".into()
     }
 
-    fn describe_activity(&self) -> Option<celldb_sql::SessionActivity> {
+    fn describe_activity(&self) -> Option<celldb_sql_binder::SessionActivity> {
         None
     }
 
@@ -251,7 +251,7 @@ impl SessionContext for TestContext {
         true
     }
 
-    fn handle_signal(&self, _: celldb_sql::SessionSignal) {}
+    fn handle_signal(&self, _: celldb_sql_binder::SessionSignal) {}
 
     fn get_session_key(&self) -> u128 {
         1
@@ -279,7 +279,7 @@ impl SessionContext for TestContext {
 
     fn send_notice(&self, _notice: SqlError) {}
 
-    fn send_raised(&self, _level: celldb_sql::RaiseLevel, message: SqlError) {
+    fn send_raised(&self, _level: celldb_sql_executor::RaiseLevel, message: SqlError) {
         self.notices.borrow_mut().push(message.message.clone());
     }
 }

@@ -9,9 +9,9 @@ use celldb_postgres_wire::backend::{self, Severity};
 use celldb_protocol::credentials::Access;
 use celldb_protocol::sequence_values::SequenceValues;
 use celldb_protocol::session::{RequestPoint, SavedLockKey, SessionKey, SessionState, StateChange};
-use celldb_sql_executor::{RaiseLevel};
-use celldb_sql_catalog::{SearchPath};
 use celldb_sql_binder::{SessionActivity, SessionSignal, SettingDescription};
+use celldb_sql_catalog::SearchPath;
+use celldb_sql_executor::RaiseLevel;
 use celldb_sql_types::{SqlError, SqlResult, SqlState, TimeZone};
 
 use crate::activity::Activity;

@@ -133,7 +133,7 @@ pub struct Destination {
 
 /// What happens to rows beyond the row limit.
 pub enum Overflow {
-Spool(Box<SpoolWriter>),
+    Spool(Box<SpoolWriter>),
     /// Nobody can fetch them, so the query ends at the limit.
     Stop,
 }
@@ -142,7 +142,7 @@ impl Overflow {
     /// Returns the spooled rows.
     pub fn finish_spool(self) -> SqlResult<Option<Box<SpoolReader>>> {
         match self {
-Self::Spool(writer) => Ok(Some(Box::new(writer.finish()?))),
+            Self::Spool(writer) => Ok(Some(Box::new(writer.finish()?))),
             Self::Stop => Ok(None),
         }
     }
@@ -202,6 +202,18 @@ impl RowSink for ClientSink<'_> {
     }
 
     fn get_fetch_limit(&self) -> u64 {
-        match self.destination.overflow { Overflow::Spool(_) => u64::MAX, Overflow::Stop => self.destination.remaining_count }
+        match self.destination.overflow {
+            Overflow::Spool(_) => u64::MAX,
+            Overflow::Stop => self.destination.remaining_count,
+        }
+    }
+}
+
+/// The sink of a statement whose rows nobody reads.
+pub struct DiscardSink;
+
+impl RowSink for DiscardSink {
+    fn write_row(&mut self, _row: &[Value]) -> SqlResult<()> {
+        Ok(())
     }
 }

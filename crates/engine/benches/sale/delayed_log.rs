@@ -11,8 +11,8 @@ use celldb_engine::testing::MemoryLog;
 use celldb_engine::{DatabaseLog, HEADER_PAGE_COUNT, LogError, async_trait, block_on};
 use celldb_protocol::page::FetchedPages;
 use celldb_protocol::{Lsn, PageNumber, Round};
-use celldb_sql_executor::SqlConnection;
 use celldb_sql_catalog::Catalog;
+use celldb_sql_executor::SqlConnection;
 
 pub const ROUND_TRIP: Duration = Duration::from_millis(1);
 

@@ -87,14 +87,13 @@ impl Feed {
         let database = &self.database.0;
         let schema = database.header.borrow().schema;
         // A database that has not been loaded has the default fingerprint too.
-        (schema != SchemaFingerprint::default() && !database.transactions.locks.may_block_queries()).then(|| {
-            Update {
+        (schema != SchemaFingerprint::default() && !database.transactions.locks.may_block_queries())
+            .then(|| Update {
                 changes: self.pending.take().changes,
                 head: database.store.get_head(),
                 schema,
                 visible_lsn: database.last_lsn.get(),
-            }
-        })
+            })
     }
 
     /// Adds those of `page_numbers` to the next update that are in the page cache.

@@ -62,13 +62,32 @@ impl TransactionHost for UncontendedLocks {
 }
 
 impl FollowerHost {
-    pub fn open(database: Rc<DatabaseState>, interrupt: &Rc<Interrupt>, executor_state: Rc<ExecutorState>, settings: QuerySettings) -> SqlResult<Self> {
-        let storage = Rc::new(DatabaseStorage::new(database.clone(), interrupt.clone(), Rc::default()));
+    pub fn open(
+        database: Rc<DatabaseState>,
+        interrupt: &Rc<Interrupt>,
+        executor_state: Rc<ExecutorState>,
+        settings: QuerySettings,
+    ) -> SqlResult<Self> {
+        let storage =
+            Rc::new(DatabaseStorage::new(database.clone(), interrupt.clone(), Rc::default()));
         let options = TransactionOptions { is_read_only: true, ..TransactionOptions::default() };
-        let rows = Transaction::new(database.transactions.clone(), storage.clone(), Rc::new(UncontendedLocks), options);
+        let rows = Transaction::new(
+            database.transactions.clone(),
+            storage.clone(),
+            Rc::new(UncontendedLocks),
+            options,
+        );
         let catalog = storage.load_catalog(&*rows.get_catalog_snapshot()?)?;
         executor_state.reset_transaction_state();
-        Ok(Self { settings, start_time: read_clock(), rows, catalog, database, executor_state, is_declined: Cell::new(false) })
+        Ok(Self {
+            settings,
+            start_time: read_clock(),
+            rows,
+            catalog,
+            database,
+            executor_state,
+            is_declined: Cell::new(false),
+        })
     }
 
     /// Returns whether the query has done anything that only the database itself can do.
@@ -90,27 +109,47 @@ impl FollowerHost {
 }
 
 impl CatalogWriter for FollowerHost {
-    fn write_catalog_row(&self, _: Oid, _: &[u8]) -> SqlResult<()> { self.decline_query() }
+    fn write_catalog_row(&self, _: Oid, _: &[u8]) -> SqlResult<()> {
+        self.decline_query()
+    }
 
-    fn delete_catalog_row(&self, _: Oid) -> SqlResult<()> { self.decline_query() }
+    fn delete_catalog_row(&self, _: Oid) -> SqlResult<()> {
+        self.decline_query()
+    }
 }
 
 impl Host for FollowerHost {
-    fn get_row_store(&self) -> &dyn RowStore { &self.rows }
+    fn get_row_store(&self) -> &dyn RowStore {
+        &self.rows
+    }
 
-    fn get_executor_state(&self) -> &ExecutorState { &self.executor_state }
+    fn get_executor_state(&self) -> &ExecutorState {
+        &self.executor_state
+    }
 
-    fn get_plan_cache(&self) -> &PlanCache { &self.database.engine.function_plans }
+    fn get_plan_cache(&self) -> &PlanCache {
+        &self.database.engine.function_plans
+    }
 
-    fn load_catalog(&self) -> SqlResult<Arc<Catalog>> { Ok(self.catalog.clone()) }
+    fn load_catalog(&self) -> SqlResult<Arc<Catalog>> {
+        Ok(self.catalog.clone())
+    }
 
-    fn get_catalog_writer(&self) -> &dyn CatalogWriter { self }
+    fn get_catalog_writer(&self) -> &dyn CatalogWriter {
+        self
+    }
 
-    fn send_raised(&self, _: RaiseLevel, _: SqlError) { self.decline_with_default() }
+    fn send_raised(&self, _: RaiseLevel, _: SqlError) {
+        self.decline_with_default()
+    }
 
-    fn measure_size(&self, _: Option<Oid>) -> SqlResult<i64> { self.decline_query() }
+    fn measure_size(&self, _: Option<Oid>) -> SqlResult<i64> {
+        self.decline_query()
+    }
 
-    fn estimate_time(&self) -> Timestamp { self.start_time }
+    fn estimate_time(&self) -> Timestamp {
+        self.start_time
+    }
 }
 
 impl SessionHost for FollowerHost {

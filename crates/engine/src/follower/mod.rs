@@ -95,7 +95,8 @@ impl Follower {
         let interrupt = Rc::new(Interrupt::new(database.tenant.clone()));
         let query_interrupt = interrupt.clone();
         let mut coroutine = pin!(run_coroutine(move || {
-            let host = FollowerHost::open(database, &query_interrupt, executor_state, settings).ok()?;
+            let host =
+                FollowerHost::open(database, &query_interrupt, executor_state, settings).ok()?;
             let query = FollowerQuery { host };
             let result = run_preemptible(&query_interrupt, || function(&query));
             result.ok().filter(|_| !query.host.has_effects())
@@ -120,7 +121,7 @@ pub struct FollowerQuery {
 
 impl FollowerQuery {
     pub fn get_catalog(&self) -> Arc<Catalog> {
- Arc::clone(&self.host.catalog).with_search_path(&self.host.settings.search_path)
+        Arc::clone(&self.host.catalog).with_search_path(&self.host.settings.search_path)
     }
 
     pub fn get_time_context(&self) -> FixedTimeContext {
@@ -138,7 +139,10 @@ impl FollowerQuery {
         if !plan.returns_rows() || !plan.is_read_only() {
             return Err(create_declined_error());
         }
-host.rows.run_statement(&create_context(&host.catalog, host), || { host.rows.forbid_restart(); execute(plan, parameters, host, sink) })
+        host.rows.run_statement(&create_context(&host.catalog, host), || {
+            host.rows.forbid_restart();
+            execute(plan, parameters, host, sink)
+        })
     }
 }
 

@@ -1,7 +1,7 @@
 //! Page buffers. With thousands of databases, a request's time is mostly CPU cache misses on them.
 
-use std::sync::Arc;
 use std::cell::RefCell;
+use std::sync::Arc;
 
 use celldb_protocol::Page;
 

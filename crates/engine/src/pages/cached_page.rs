@@ -1,13 +1,12 @@
 //! The newest version of one page, and the record of its use.
 
-
 use std::sync::Arc;
 
 use celldb_protocol::{Lsn, PAGE_SIZE, Page};
 
+use super::PageCache;
 use super::buffer::recycle_page;
 use super::packed_page::PackedPage;
-use super::PageCache;
 
 /// An unused page survives at most this many attempts to evict it.
 const MAX_USE_COUNT: u8 = 3;

@@ -1,7 +1,7 @@
 //! Turns an overlay into a log record and into the newest version of the database.
 
-use std::sync::Arc;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use celldb_protocol::commit::CommitEncoder;
 use celldb_protocol::page::stamp_page;
@@ -59,8 +59,11 @@ impl Snapshot {
             let cached_pages = self.store.pages.borrow();
             for (page_number, page, trailer_offset) in batch {
                 let before = cached_pages.get(page_number).map(CachedPage::read_page);
-                *trailer_offset =
-                    encoder.add_unstamped_page(*page_number, before.as_deref(), Arc::make_mut(page));
+                *trailer_offset = encoder.add_unstamped_page(
+                    *page_number,
+                    before.as_deref(),
+                    Arc::make_mut(page),
+                );
             }
         }
         Ok(EncodedOverlay { encoder, page_count, pages })
@@ -180,7 +183,8 @@ impl PageStore {
         let min_page_count = if self.has_header.get() { 0 } else { HEADER_PAGE_COUNT };
         let empty_header = EncodedHeader { bytes: Vec::new(), extensions: Vec::new() };
         let header = header.or((min_page_count > 0).then_some(&empty_header));
-        let mut header_pages = header.map_or_else(Vec::new, |header| header.list_pages(min_page_count));
+        let mut header_pages =
+            header.map_or_else(Vec::new, |header| header.list_pages(min_page_count));
         let first_lsn = self.log.get_next_lsn();
         for (page_number, page) in &mut header_pages {
             stamp_page(page, self.database, *page_number, first_lsn);

@@ -30,7 +30,7 @@ impl CommitLock {
 
     pub fn wait_until_allowed(&self, session: &Interrupt) -> SqlResult<()> {
         while !self.allows_commit(session) {
-session.wait(self.released.notified())?;
+            session.wait(self.released.notified())?;
         }
         Ok(())
     }

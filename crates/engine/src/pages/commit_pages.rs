@@ -1,7 +1,7 @@
 //! The head, with the writes of one attempt to commit on top.
 
-use std::sync::Arc;
 use std::collections::hash_map::Entry;
+use std::sync::Arc;
 
 use celldb_btree::{PageId, PageSink, PageSource, create_first_page, extend_file};
 use celldb_protocol::{Lsn, PAGE_SIZE, Page, PageNumber};
@@ -83,7 +83,8 @@ impl PreparedCommit {
         ends_transaction: bool,
     ) -> SqlResult<Lsn> {
         let Self { head: PageView { reader, .. }, overlay, replaced_pages } = self;
-        let lsn = reader.store.commit_overlay(overlay, replaced_pages.unwrap_or_default(), header)?;
+        let lsn =
+            reader.store.commit_overlay(overlay, replaced_pages.unwrap_or_default(), header)?;
         reader.has_committed.set(ends_transaction);
         Ok(lsn)
     }

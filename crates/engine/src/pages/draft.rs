@@ -5,9 +5,9 @@
 //! joined. Its copy of the first page has a free list of only the committed pages that it has freed.
 //! It does not reuse those, because it could not stage them.
 
-use std::sync::Arc;
 use std::ops::RangeInclusive;
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 
 use celldb_btree::{FIRST_PAGE, PageId, PageSink, PageSource, add_free_page};
 use celldb_protocol::{PAGE_SIZE, Page, PageNumber};
@@ -213,8 +213,10 @@ impl PageSink for DraftPages {
         }
         if self.version.last_free_trunk.is_none() {
             let first_page = self.read_page(FIRST_PAGE)?;
-            let state =
-                AllocationState { free: PageList::default(), ..AllocationState::decode(&first_page) };
+            let state = AllocationState {
+                free: PageList::default(),
+                ..AllocationState::decode(&first_page)
+            };
             self.put_page(FIRST_PAGE, state.encode(&first_page));
             self.version.last_free_trunk = Some(page_number);
         }

@@ -1,10 +1,10 @@
 //! The pages of a database in a file, such as a restore's copy.
 
-use std::sync::Arc;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 use celldb_btree::{PageId, PageSink, PageSource};
 use celldb_protocol::{PAGE_SIZE, Page};

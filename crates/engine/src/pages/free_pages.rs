@@ -3,8 +3,8 @@
 //! A commit need not fetch such a page to overwrite it. All open transactions would otherwise wait
 //! for the same free page, and all but one would then start again with the next.
 
-use std::sync::Arc;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use celldb_protocol::{Lsn, Page, PageNumber};
 

@@ -2,7 +2,6 @@
 //!
 //! The content areas of the header pages, concatenated, hold `length:u32le bytes`.
 
-
 use std::sync::Arc;
 
 use celldb_protocol::page::PAGE_CONTENT_SIZE;

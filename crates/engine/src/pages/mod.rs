@@ -35,7 +35,6 @@ mod store;
 #[cfg(test)]
 mod tests;
 
-
 use std::sync::Arc;
 
 use celldb_btree::PageId;

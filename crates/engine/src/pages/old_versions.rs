@@ -3,9 +3,9 @@
 //! Each version is stored once, and belongs to the newest snapshot that sees it. The cost of a commit
 //! is therefore independent of the number of snapshots, which reaches hundreds during a backlog.
 
-use std::sync::Arc;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use celldb_protocol::{Lsn, Page, PageNumber};
 use celldb_sql_types::SqlResult;
@@ -177,10 +177,10 @@ mod tests {
                 for (index, expected) in copy.iter().enumerate() {
                     let old_page = old_versions.find_page(index as u32, *snapshot_lsn);
                     assert!(
-                        Rc::ptr_eq(old_page.unwrap_or(&head[index]), expected),
+                        Arc::ptr_eq(old_page.unwrap_or(&head[index]), expected),
                         "page {index} at LSN {snapshot_lsn}"
                     );
-                    visible_versions.extend(old_page.map(Rc::as_ptr));
+                    visible_versions.extend(old_page.map(Arc::as_ptr));
                 }
             }
             assert_eq!(version_count, visible_versions.len());

@@ -1,6 +1,5 @@
 //! Pages without their free space. Roots, last leaves and small tables are mostly zeros.
 
-
 use std::sync::Arc;
 
 use celldb_protocol::{PAGE_SIZE, Page};

@@ -1,8 +1,8 @@
 //! The pages as the B-trees of one transaction read them.
 
-use std::sync::Arc;
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 
 use celldb_btree::{PageId, PageSource};
 use celldb_protocol::{Lsn, Page, PageNumber};
@@ -113,7 +113,7 @@ impl PageView {
         }
         if let Some(draft) = draft {
             if let Some(page) = draft.find_page(page_number) {
-reader.cached_read_count.update(|count| count + 1);
+                reader.cached_read_count.update(|count| count + 1);
                 return Ok(page.clone());
             } else if draft.is_staged(page_number) {
                 return reader.read_page(&reader.store.open_snapshot(), page_number);

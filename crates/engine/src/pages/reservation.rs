@@ -9,9 +9,9 @@
 //!
 //! See `journal/table-locks.md`.
 
-use std::sync::Arc;
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use celldb_protocol::{Lsn, PAGE_SIZE, Page, PageNumber};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
@@ -271,7 +271,10 @@ impl<'a> ListChange<'a> {
         overlay.write_page(FIRST_PAGE_NUMBER, state.encode(&first_page));
         overlay.page_count = state.end_page_number;
         let overlay = head.encode_overlay(overlay, interrupt)?;
-let replaced = match head.has_other_reader_before(head.lsn.next()) { true => head.fetch_replaced_pages(&overlay, interrupt)?, false => PageMap::default() };
+        let replaced = match head.has_other_reader_before(head.lsn.next()) {
+            true => head.fetch_replaced_pages(&overlay, interrupt)?,
+            false => PageMap::default(),
+        };
 
         // Nothing below yields.
         interrupt.check_cancellation()?;

@@ -1,7 +1,7 @@
 //! A read-only view of a database's pages at one version.
 
-use std::sync::Arc;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use celldb_protocol::{Lsn, Page, PageNumber};
 use celldb_sql_types::{SqlResult, sql_error};

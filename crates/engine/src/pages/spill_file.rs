@@ -105,11 +105,15 @@ impl SpillFile {
     }
 
     /// Blocks to read a page that the file [`contains`](Self::contains).
-    pub fn read_page(&self, page_number: PageNumber, interrupt: &Interrupt) -> SqlResult<Arc<Page>> {
+    pub fn read_page(
+        &self,
+        page_number: PageNumber,
+        interrupt: &Interrupt,
+    ) -> SqlResult<Arc<Page>> {
         if let Some(page) = self.find_page(page_number) {
             return Ok(page);
         }
-        let page = Rc::new(interrupt.wait(self.use_file(move |file| {
+        let page = Arc::new(interrupt.wait(self.use_file(move |file| {
             let mut page = [0; PAGE_SIZE];
             file.read_exact_at(&mut page, get_offset(page_number)).map(|()| page)
         }))??);

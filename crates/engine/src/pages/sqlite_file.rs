@@ -1,7 +1,6 @@
 //! The parts of [SQLite's file format](https://www.sqlite.org/fileformat.html) that tell which pages
 //! a database uses.
 
-
 use std::sync::Arc;
 
 use celldb_protocol::page::PAGE_CONTENT_SIZE;
@@ -141,4 +140,3 @@ fn read_page_number(page: &Page, word_index: usize) -> Option<PageNumber> {
 fn write_page_number(page: &mut Page, word_index: usize, page_number: Option<PageNumber>) {
     write_word(page, word_index, page_number.map_or(0, |number| number - FIRST_PAGE_NUMBER + 1));
 }
-

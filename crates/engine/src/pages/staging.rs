@@ -52,7 +52,7 @@ impl Stager {
         let batch_page_count = options.escalation.staging_batch_page_count;
         Self {
             batch_page_count,
-staged_pages: FixedBitSet::new(),
+            staged_pages: FixedBitSet::new(),
             due_page_count: (MIN_DRAFT_BATCH_COUNT * batch_page_count).min(max_page_count / 2),
             max_rewritten_page_count: max_page_count / 8,
         }
@@ -76,7 +76,9 @@ staged_pages: FixedBitSet::new(),
         }
         let (snapshot, interrupt) = (&base.base.0, &base.reader.interrupt);
         let views = Vec::from_iter(published_versions.iter().filter_map(Weak::upgrade));
-        for batch in self.select_pages(scope, draft, &views, reservation).chunks(self.batch_page_count) {
+        for batch in
+            self.select_pages(scope, draft, &views, reservation).chunks(self.batch_page_count)
+        {
             interrupt.check()?;
             interrupt.wait(snapshot.store.log.wait_for_capacity())??;
             let mut overlay = Overlay::default();
@@ -103,7 +105,9 @@ staged_pages: FixedBitSet::new(),
         reservation: &Reservation,
     ) -> Vec<PageNumber> {
         let is_read_from_store = |page_number: PageNumber| {
-            let reads_page = |view: &Rc<DraftVersion>| view.is_staged(page_number) && view.find_page(page_number).is_none();
+            let reads_page = |view: &Rc<DraftVersion>| {
+                view.is_staged(page_number) && view.find_page(page_number).is_none()
+            };
             self.staged_pages.contains(page_number as usize) && views.iter().any(reads_page)
         };
         let (rewritten, mut selected): (Vec<_>, Vec<_>) = (draft.list_pages())

@@ -1,10 +1,10 @@
 //! The newest version of one database's pages, fetched on demand.
 
-use std::sync::Arc;
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::hash_map::Entry;
 use std::pin::pin;
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use celldb_btree::PageId;
@@ -22,9 +22,7 @@ use super::header::join_header;
 use super::old_versions::OldVersions;
 use super::reclaim::Reclaimer;
 use super::sqlite_file::has_schema;
-use super::{
-    HEADER_PAGE_COUNT, PageCache, PageMap, Snapshot, SpillSpace, Version, copy_page,
-};
+use super::{HEADER_PAGE_COUNT, PageCache, PageMap, Snapshot, SpillSpace, Version, copy_page};
 use crate::log::{DatabaseLog, LogError};
 
 /// The pages of trees that the first fetch may include. The schema and the root of each table and index
@@ -139,8 +137,7 @@ impl PageStore {
     /// tend to share a schema. Behind the roots of a large one lie leaves that it rarely needs.
     pub fn adapt_initial_fetch(&self, last_root: Option<PageId>) {
         let is_large = self.get_head().page_count > HEADER_PAGE_COUNT + 2 * MAX_INITIAL_PAGE_COUNT;
-        let page_count =
-last_root.filter(|_| is_large).unwrap_or(u32::MAX);
+        let page_count = last_root.filter(|_| is_large).unwrap_or(u32::MAX);
         self.cache.initial_page_count.set(page_count.clamp(1, MAX_INITIAL_PAGE_COUNT));
     }
 
@@ -153,13 +150,20 @@ last_root.filter(|_| is_large).unwrap_or(u32::MAX);
     }
 
     /// Returns the content of the header's extension pages. It must precede any commit.
-    pub async fn fetch_extension_pages(&self, page_numbers: &[PageNumber]) -> SqlResult<Vec<Arc<Page>>> {
+    pub async fn fetch_extension_pages(
+        &self,
+        page_numbers: &[PageNumber],
+    ) -> SqlResult<Vec<Arc<Page>>> {
         let mut extensions = Vec::new();
         for batch in page_numbers.chunks(MAX_PAGES_PER_FETCH) {
             extensions.extend(self.fetch_pages(batch.to_vec()).await?.1.into_values());
         }
         if extensions.len() < page_numbers.len() {
-            return Err(sql_error!(DATA_CORRUPTED, "database {} lacks a page of its sequences", self.database));
+            return Err(sql_error!(
+                DATA_CORRUPTED,
+                "database {} lacks a page of its sequences",
+                self.database
+            ));
         }
         Ok(extensions)
     }

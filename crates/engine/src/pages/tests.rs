@@ -1,5 +1,6 @@
 //! Tests of the invariants PAGE-1 to PAGE-4, without SQLite.
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -269,7 +270,7 @@ async fn preserves_page_that_staged_data_lists_like_a_trunk() {
     run_test(|fixture| {
         let build_overlay = |pages: Vec<(PageNumber, Arc<Page>)>| {
             let mut overlay = Overlay::new(PAGES.end);
-            pages.into_iter().for_each(|(number, page)| overlay.write_page(number, page));
+            pages.into_iter().for_each(|(number, page)| _ = overlay.write_page(number, page));
             fixture.store.open_snapshot().encode_overlay(overlay, &create_interrupt()).unwrap()
         };
         let commit_pages = |pages| {

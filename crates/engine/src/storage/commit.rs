@@ -10,7 +10,9 @@ use celldb_protocol::PageNumber;
 use celldb_sql_catalog::Catalog;
 use celldb_sql_catalog::physical::{Directory, SystemTree, TreeWriter};
 use celldb_sql_types::{Context, SqlError, SqlResult, sql_error};
-use celldb_transaction::{Committer, Draft, RowWriter, TableChanges, TableId, TableSchema, Version};
+use celldb_transaction::{
+    Committer, Draft, RowWriter, TableChanges, TableId, TableSchema, Version,
+};
 
 use super::draft::{StoredDraft, charge_pages, downcast_draft};
 use super::{DatabaseStorage, Schema, SchemaFingerprint};
@@ -33,8 +35,19 @@ pub(crate) struct StorageCommitter<'a> {
 }
 
 impl<'a> StorageCommitter<'a> {
-    pub fn new(storage: &'a DatabaseStorage, receipt: Option<&'a Receipt>, confirm: &'a dyn Fn() -> SqlResult<()>) -> Self {
-        Self { storage, receipt, confirm, attempt_count: 0, capacity: Ok(()), ends_transaction: true }
+    pub fn new(
+        storage: &'a DatabaseStorage,
+        receipt: Option<&'a Receipt>,
+        confirm: &'a dyn Fn() -> SqlResult<()>,
+    ) -> Self {
+        Self {
+            storage,
+            receipt,
+            confirm,
+            attempt_count: 0,
+            capacity: Ok(()),
+            ends_transaction: true,
+        }
     }
 
     /// Commits only the receipt, for a transaction that has written nothing.
@@ -60,16 +73,26 @@ impl<'a> StorageCommitter<'a> {
     /// Fetches the paths to the entries of `changes`, with one round trip per level and batch.
     fn prefetch_changes(&self, changes: &[TableChanges], context: &dyn Context) -> SqlResult<()> {
         let (head, schema) = self.storage.open_head()?;
-        let rows = changes.iter().flat_map(|changes| changes.rows.iter().map(|row| (&*changes.table, row)));
+        let rows = changes
+            .iter()
+            .flat_map(|changes| changes.rows.iter().map(|row| (&*changes.table, row)));
         for batch in Vec::from_iter(rows).chunks(head.pages.get_prefetch_limit().max(1)) {
             self.storage.reader.interrupt.check()?;
             self.storage.fetch_in_rounds(&schema, |head, page_ids| {
                 for (table, change) in batch {
                     // The write reports the error, unless a change of the schema has caused it.
-                    page_ids.extend(head.list_missing_pages(table, change, context).unwrap_or_default());
+                    page_ids.extend(
+                        head.list_missing_pages(table, change, context).unwrap_or_default(),
+                    );
                 }
-                if let Some((receipt, roots)) = self.receipt.zip(receipts::find_roots(&head.directory)) {
-                    page_ids.extend(receipts::list_missing_pages(&head.pages, roots, receipt.session));
+                if let Some((receipt, roots)) =
+                    self.receipt.zip(receipts::find_roots(&head.directory))
+                {
+                    page_ids.extend(receipts::list_missing_pages(
+                        &head.pages,
+                        roots,
+                        receipt.session,
+                    ));
                 }
                 Ok(())
             })?;
@@ -115,13 +138,17 @@ impl<'a> StorageCommitter<'a> {
 
         // Nothing below yields.
         reader.interrupt.check_cancellation()?;
-(self.confirm)()?;
+        (self.confirm)()?;
         if !commit.is_on_head() || !is_valid() {
             return Ok(None);
         }
         self.capacity.or_else(|error| if commit.is_freeing() { Ok(()) } else { Err(error) })?;
         let header = new_schema.as_ref().map(|(schema, extension_pages)| {
-            database.header.borrow().with_schema(schema.fingerprint, &schema.catalog, extension_pages)
+            database.header.borrow().with_schema(
+                schema.fingerprint,
+                &schema.catalog,
+                extension_pages,
+            )
         });
         let encoded_header = header.as_ref().map(|header| header.encode_with_extensions());
         let lsn = commit.append_commit(encoded_header.as_ref(), self.ends_transaction)?;
@@ -141,7 +168,8 @@ impl<'a> StorageCommitter<'a> {
         let Some(receipt) = self.receipt else { return Ok(()) };
         let size = receipt.result.len();
         if size > MAX_RECEIPT_RESULT_SIZE {
-            let message = format!("receipt of {size} bytes exceeds {MAX_RECEIPT_RESULT_SIZE} bytes");
+            let message =
+                format!("receipt of {size} bytes exceeds {MAX_RECEIPT_RESULT_SIZE} bytes");
             return Err(SqlError::internal(message));
         }
         let roots = receipts::find_roots(writer.get_directory())
@@ -211,7 +239,11 @@ impl Committer for StorageCommitter<'_> {
             for TableChanges { table, rows } in changes {
                 for change in rows {
                     writer.write_row(table, change, context)?;
-                    charge_pages(database, &memory, writer.get_pages().get_memory_bytes() - draft_bytes)?;
+                    charge_pages(
+                        database,
+                        &memory,
+                        writer.get_pages().get_memory_bytes() - draft_bytes,
+                    )?;
                     written_count += 1;
                     if written_count.is_multiple_of(ROWS_PER_INTERRUPT_CHECK) {
                         reader.interrupt.check()?;

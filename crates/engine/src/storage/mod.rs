@@ -85,7 +85,11 @@ impl DatabaseStorage {
     }
 
     /// Returns the bytes of a table or an index, or without `relation_id` those of the database.
-    pub fn measure_size(&self, snapshot: &dyn Snapshot, relation_id: Option<Oid>) -> SqlResult<i64> {
+    pub fn measure_size(
+        &self,
+        snapshot: &dyn Snapshot,
+        relation_id: Option<Oid>,
+    ) -> SqlResult<i64> {
         let page_count = match relation_id {
             Some(id) => downcast_snapshot(snapshot).count_relation_pages(id)?,
             None => self.database.store.get_head().page_count as usize,

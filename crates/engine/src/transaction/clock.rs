@@ -83,14 +83,20 @@ impl TimeContext for InputContext {
     }
 
     fn get_transaction_time(&self) -> Timestamp {
-        self.transaction.upgrade().map_or(self.begin_time, |context| context.obtain_transaction_time())
+        self.transaction
+            .upgrade()
+            .map_or(self.begin_time, |context| context.obtain_transaction_time())
     }
 }
 
 impl Transaction {
     /// Returns the context for input that the session parses, in which `'now'` is a call of `now()`.
     pub fn create_time_context(&self, time_zone: TimeZone) -> impl TimeContext + use<> {
-        InputContext { time_zone, transaction: Rc::downgrade(&self.context), begin_time: self.get_begin_time() }
+        InputContext {
+            time_zone,
+            transaction: Rc::downgrade(&self.context),
+            begin_time: self.get_begin_time(),
+        }
     }
 
     pub fn get_begin_time(&self) -> Timestamp {

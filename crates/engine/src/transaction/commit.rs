@@ -20,11 +20,13 @@ impl Transaction {
         let context @ TransactionContext { session, .. } = &*self.context;
         if session.executor_state.has_deferred_events() {
             session.context.stop_statement_timer();
-            let result = context.run_attempts(|| run_deferred_constraints(&context.read_catalog()?, context));
+            let result = context
+                .run_attempts(|| run_deferred_constraints(&context.read_catalog()?, context));
             result.inspect_err(|_| context.effects.take().keep(session))?;
         }
         let effects = context.effects.take();
-        let receipt = receipt.map(|receipt| session.context.complete_receipt(receipt.clone(), &effects.notices));
+        let receipt = receipt
+            .map(|receipt| session.context.complete_receipt(receipt.clone(), &effects.notices));
         effects.keep(session);
         if self.has_run_statement || receipt.is_some() {
             context.append_writes(receipt.as_ref())?;

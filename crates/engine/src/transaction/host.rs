@@ -31,13 +31,24 @@ impl TransactionContext {
         if !self.session.database.header.borrow().has_sequence_definition(sequence) {
             // This restarts the statement if another transaction has changed the definition.
             let catalog = self.read_catalog()?;
-            self.rows.begin_command(CommandKind::Plain, &[lock], &create_context(&catalog, self))?;
+            self.rows.begin_command(
+                CommandKind::Plain,
+                &[lock],
+                &create_context(&catalog, self),
+            )?;
         }
         Ok(())
     }
 
-    fn acquire_advisory_lock(&self, lock: Lock, scope: LockScope, should_wait: bool) -> SqlResult<bool> {
-        if scope == LockScope::Transaction && self.session.advisory_locks.borrow().get_count(lock, scope) > 0 {
+    fn acquire_advisory_lock(
+        &self,
+        lock: Lock,
+        scope: LockScope,
+        should_wait: bool,
+    ) -> SqlResult<bool> {
+        if scope == LockScope::Transaction
+            && self.session.advisory_locks.borrow().get_count(lock, scope) > 0
+        {
             return Ok(true);
         }
         if !self.session.acquire_advisory_lock(lock, scope, should_wait)? {
@@ -78,15 +89,25 @@ impl CatalogWriter for TransactionContext {
 }
 
 impl Host for TransactionContext {
-    fn get_row_store(&self) -> &dyn RowStore { &self.rows }
+    fn get_row_store(&self) -> &dyn RowStore {
+        &self.rows
+    }
 
-    fn get_executor_state(&self) -> &ExecutorState { &self.session.executor_state }
+    fn get_executor_state(&self) -> &ExecutorState {
+        &self.session.executor_state
+    }
 
-    fn get_plan_cache(&self) -> &PlanCache { &self.session.database.engine.function_plans }
+    fn get_plan_cache(&self) -> &PlanCache {
+        &self.session.database.engine.function_plans
+    }
 
-    fn load_catalog(&self) -> SqlResult<Arc<Catalog>> { self.read_catalog() }
+    fn load_catalog(&self) -> SqlResult<Arc<Catalog>> {
+        self.read_catalog()
+    }
 
-    fn get_catalog_writer(&self) -> &dyn CatalogWriter { self }
+    fn get_catalog_writer(&self) -> &dyn CatalogWriter {
+        self
+    }
 
     fn send_raised(&self, level: RaiseLevel, message: SqlError) {
         self.effects.borrow_mut().add_notice(Some(level), message);
@@ -96,19 +117,31 @@ impl Host for TransactionContext {
         self.storage.measure_size(&*self.rows.get_catalog_snapshot()?, relation_id)
     }
 
-    fn estimate_time(&self) -> Timestamp { self.times.statement_start_time.get() }
+    fn estimate_time(&self) -> Timestamp {
+        self.times.statement_start_time.get()
+    }
 
-    fn count_page_reads(&self) -> PageReads { self.storage.count_page_reads() }
+    fn count_page_reads(&self) -> PageReads {
+        self.storage.count_page_reads()
+    }
 }
 
 impl SessionHost for TransactionContext {
-    fn get_transaction_time(&self) -> Timestamp { self.obtain_transaction_time() }
+    fn get_transaction_time(&self) -> Timestamp {
+        self.obtain_transaction_time()
+    }
 
-    fn get_statement_time(&self) -> Timestamp { self.obtain_statement_time() }
+    fn get_statement_time(&self) -> Timestamp {
+        self.obtain_statement_time()
+    }
 
-    fn get_clock_time(&self) -> Timestamp { self.obtain_clock_time() }
+    fn get_clock_time(&self) -> Timestamp {
+        self.obtain_clock_time()
+    }
 
-    fn fill_random(&self, buffer: &mut [u8]) { rand::rng().fill_bytes(buffer); }
+    fn fill_random(&self, buffer: &mut [u8]) {
+        rand::rng().fill_bytes(buffer);
+    }
 
     fn sleep(&self, duration: Duration) -> SqlResult<()> {
         // A block may be polling a table.
@@ -116,27 +149,46 @@ impl SessionHost for TransactionContext {
         self.session.interrupt.wait(tokio::time::sleep(duration))
     }
 
-    fn get_time_zone(&self) -> TimeZone { self.session.context.get_time_zone() }
+    fn get_time_zone(&self) -> TimeZone {
+        self.session.context.get_time_zone()
+    }
 
-    fn get_database_name(&self) -> String { self.session.context.get_database_name() }
+    fn get_database_name(&self) -> String {
+        self.session.context.get_database_name()
+    }
 
-    fn get_user_name(&self) -> String { self.session.context.get_user_name() }
+    fn get_user_name(&self) -> String {
+        self.session.context.get_user_name()
+    }
 
-    fn get_backend_pid(&self) -> i32 { self.session.context.get_backend_pid() }
+    fn get_backend_pid(&self) -> i32 {
+        self.session.context.get_backend_pid()
+    }
 
-    fn get_session_key(&self) -> u128 { self.session.context.get_session_key() }
+    fn get_session_key(&self) -> u128 {
+        self.session.context.get_session_key()
+    }
 
-    fn get_setting(&self, name: &str) -> Option<String> { self.session.context.get_setting(name) }
+    fn get_setting(&self, name: &str) -> Option<String> {
+        self.session.context.get_setting(name)
+    }
 
-    fn describe_settings(&self) -> Vec<SettingDescription> { self.session.context.describe_settings() }
+    fn describe_settings(&self) -> Vec<SettingDescription> {
+        self.session.context.describe_settings()
+    }
 
     fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String> {
         let context = &self.session.context;
-        self.effects.borrow_mut().restore_settings.get_or_insert_with(|| context.clone().save_settings());
+        self.effects
+            .borrow_mut()
+            .restore_settings
+            .get_or_insert_with(|| context.clone().save_settings());
         context.set_setting(name, value, is_local)
     }
 
-    fn send_notice(&self, notice: SqlError) { self.effects.borrow_mut().add_notice(None, notice); }
+    fn send_notice(&self, notice: SqlError) {
+        self.effects.borrow_mut().add_notice(None, notice);
+    }
 
     fn get_transaction_id(&self) -> SqlResult<i64> {
         if let Some(id) = self.id.get() {
@@ -176,7 +228,12 @@ impl SessionHost for TransactionContext {
         session.observe_database();
         let changes = &mut self.effects.borrow_mut().session_changes;
         if let Some(from) = previous_position {
-            changes.add_sequence_move(SequenceMove { state_id: sequence.state_id, from, to, has_setval: true });
+            changes.add_sequence_move(SequenceMove {
+                state_id: sequence.state_id,
+                from,
+                to,
+                has_setval: true,
+            });
         }
         if is_called {
             changes.update_values(session, |values| values.set_value(sequence.id, value));
@@ -188,7 +245,9 @@ impl SessionHost for TransactionContext {
         self.session.sequence_values.borrow().get_value(sequence.id)
     }
 
-    fn get_last_sequence_id(&self) -> Option<u32> { self.session.sequence_values.borrow().last_sequence_id }
+    fn get_last_sequence_id(&self) -> Option<u32> {
+        self.session.sequence_values.borrow().last_sequence_id
+    }
 
     /// A rollback frees ids, so any session may have a value from an earlier sequence with this one.
     fn clear_session_sequence_value(&self, sequence_id: u32) {
@@ -208,9 +267,13 @@ impl SessionHost for TransactionContext {
         Ok((position.value, position.is_called))
     }
 
-    fn get_activity_host(&self) -> SqlResult<&dyn ActivityHost> { Ok(self) }
+    fn get_activity_host(&self) -> SqlResult<&dyn ActivityHost> {
+        Ok(self)
+    }
 
-    fn check_writable(&self, command: &str) -> SqlResult<()> { check_writable(self.options.get().is_read_only, command) }
+    fn check_writable(&self, command: &str) -> SqlResult<()> {
+        check_writable(self.options.get().is_read_only, command)
+    }
 
     fn check_temporary_write(&self, command: &str) -> SqlResult<()> {
         if self.session.context.is_owner() { Ok(()) } else { self.check_writable(command) }
@@ -219,12 +282,16 @@ impl SessionHost for TransactionContext {
     fn handle_advisory_request(&self, request: AdvisoryRequest) -> SqlResult<bool> {
         run_in_host(|| match request {
             AdvisoryRequest::Lock { key, is_shared, is_transaction_scoped, should_wait } => {
-                let scope = if is_transaction_scoped { LockScope::Transaction } else { LockScope::Session };
+                let scope =
+                    if is_transaction_scoped { LockScope::Transaction } else { LockScope::Session };
                 self.acquire_advisory_lock(create_advisory_lock(key, is_shared), scope, should_wait)
             }
-            AdvisoryRequest::Unlock { key, is_shared } => Ok(self.release_advisory_lock(create_advisory_lock(key, is_shared))),
+            AdvisoryRequest::Unlock { key, is_shared } => {
+                Ok(self.release_advisory_lock(create_advisory_lock(key, is_shared)))
+            }
             AdvisoryRequest::UnlockAll => {
-                let locks = Vec::from_iter(self.session.advisory_locks.borrow().list_session_locks());
+                let locks =
+                    Vec::from_iter(self.session.advisory_locks.borrow().list_session_locks());
                 locks.into_iter().for_each(|lock| while self.release_advisory_lock(lock) {});
                 Ok(true)
             }

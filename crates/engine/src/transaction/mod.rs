@@ -62,9 +62,14 @@ pub(crate) struct TransactionContext {
 }
 
 impl TransactionContext {
-    fn new(session: Rc<SessionState>, options: TransactionOptions, begin_time: Timestamp) -> Rc<Self> {
+    fn new(
+        session: Rc<SessionState>,
+        options: TransactionOptions,
+        begin_time: Timestamp,
+    ) -> Rc<Self> {
         let SessionState { database, interrupt, visible_lsn, .. } = &*session;
-        let storage = Rc::new(DatabaseStorage::new(database.clone(), interrupt.clone(), visible_lsn.clone()));
+        let storage =
+            Rc::new(DatabaseStorage::new(database.clone(), interrupt.clone(), visible_lsn.clone()));
         let TransactionOptions { isolation, is_read_only, .. } = options;
         let context = Rc::new(Self {
             rows: celldb_transaction::Transaction::new(
@@ -201,4 +206,3 @@ fn check_writable(is_read_only: bool, command: &str) -> SqlResult<()> {
     }
     Ok(())
 }
-

@@ -22,7 +22,11 @@ pub(super) struct StatementOutput<'a> {
 
 impl<'a> StatementOutput<'a> {
     /// Only a statement that `may_lock_rows` can find a reason to restart after its first row.
-    pub fn new(transaction: &'a TransactionContext, client: &'a mut dyn RowSink, may_lock_rows: bool) -> Self {
+    pub fn new(
+        transaction: &'a TransactionContext,
+        client: &'a mut dyn RowSink,
+        may_lock_rows: bool,
+    ) -> Self {
         Self {
             transaction,
             fetch_limit: client.get_fetch_limit(),
@@ -42,7 +46,8 @@ impl<'a> StatementOutput<'a> {
 impl RowSink for StatementOutput<'_> {
     fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
         if let Some(rows) = &mut self.rows {
-            self.byte_count += size_of::<Vec<Value>>() + row.iter().map(Value::get_size).sum::<usize>();
+            self.byte_count +=
+                size_of::<Vec<Value>>() + row.iter().map(Value::get_size).sum::<usize>();
             if self.byte_count <= MAX_BUFFERED_BYTES {
                 self.memory.resize(self.byte_count)?;
                 return rows.write_row(row);

@@ -3,8 +3,8 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use celldb_sql_executor::Plan;
 use celldb_sql_catalog::Catalog;
+use celldb_sql_executor::Plan;
 use celldb_sql_types::{SqlError, SqlResult};
 
 /// The arguments and the result of a call of [`Plan::recompile`].

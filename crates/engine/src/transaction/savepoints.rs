@@ -74,7 +74,9 @@ impl Transaction {
 
     fn restore_options(&self, savepoint: Savepoint) -> SqlResult<()> {
         let &SavepointMark { is_read_only, .. } = (self.savepoints.get(savepoint.depth))
-            .ok_or_else(|| sql_error!(INVALID_SAVEPOINT_SPECIFICATION, "savepoint does not exist"))?;
+            .ok_or_else(|| {
+                sql_error!(INVALID_SAVEPOINT_SPECIFICATION, "savepoint does not exist")
+            })?;
         self.context.options.update(|options| TransactionOptions { is_read_only, ..options });
         Ok(())
     }

@@ -58,7 +58,8 @@ async fn limit_stall(transaction: Weak<TransactionContext>) {
         let start_time = tokio::time::Instant::now();
         tokio::time::sleep(SAMPLE_INTERVAL).await;
         let Some(transaction) = transaction.upgrade() else { return };
- let (session, has_lost_pages) = (&transaction.session, &transaction.stall_limit.has_lost_pages);
+        let (session, has_lost_pages) =
+            (&transaction.session, &transaction.stall_limit.has_lost_pages);
         if !is_warming_up(session) && !has_lost_pages.get() {
             return;
         }
@@ -81,10 +82,12 @@ async fn limit_stall(transaction: Weak<TransactionContext>) {
 fn list_stalling_locks(session: &SessionState) -> Vec<Lock> {
     let lock_owner = &session.lock_owner;
     let has_locked_table = |table_id| {
-        session.get_locks().list_holders(LockTarget::Table(table_id)).iter().any(|(holder, mode)| {
-            Rc::ptr_eq(holder, lock_owner)
-                && matches!(*mode, Mode::Table(mode) if mode >= TableLockMode::Share)
-        })
+        session.get_locks().list_holders(LockTarget::Table(table_id)).iter().any(
+            |(holder, mode)| {
+                Rc::ptr_eq(holder, lock_owner)
+                    && matches!(*mode, Mode::Table(mode) if mode >= TableLockMode::Share)
+            },
+        )
     };
     let mut locks = session.get_locks().list_contended_locks(lock_owner);
     locks.retain(|lock| match lock.target {

@@ -21,7 +21,10 @@ impl TransactionContext {
     }
 
     /// Like [`run_statement`](Self::run_statement), but leaves the effects of the last attempt pending.
-    pub(super) fn run_attempts<T>(&self, mut attempt: impl FnMut() -> SqlResult<T>) -> SqlResult<T> {
+    pub(super) fn run_attempts<T>(
+        &self,
+        mut attempt: impl FnMut() -> SqlResult<T>,
+    ) -> SqlResult<T> {
         self.prepare_access()?;
         let (catalog, executor_state) = (self.read_catalog()?, &self.session.executor_state);
         let (state, id) = (executor_state.get_transaction_state(), self.id.get());
@@ -54,7 +57,12 @@ impl TransactionContext {
 impl Transaction {
     /// Runs `plan`. After an error, only [`rollback_to_savepoint`](Self::rollback_to_savepoint)
     /// makes the transaction usable again.
-    pub fn execute(&mut self, plan: &Arc<Plan>, parameters: &[Value], sink: &mut dyn RowSink) -> SqlResult<CommandTag> {
+    pub fn execute(
+        &mut self,
+        plan: &Arc<Plan>,
+        parameters: &[Value],
+        sink: &mut dyn RowSink,
+    ) -> SqlResult<CommandTag> {
         self.run_plan(plan, parameters, |context, plan| {
             let may_lock_rows = !plan.is_read_only() || plan.may_run_functions();
             let mut output = StatementOutput::new(context, sink, may_lock_rows);
@@ -64,9 +72,16 @@ impl Transaction {
     }
 
     /// Implements `EXPLAIN`.
-    pub fn explain(&mut self, plan: &Arc<Plan>, parameters: &[Value], request: &Explain) -> SqlResult<Explanation> {
+    pub fn explain(
+        &mut self,
+        plan: &Arc<Plan>,
+        parameters: &[Value],
+        request: &Explain,
+    ) -> SqlResult<Explanation> {
         if request.is_analyzed {
-            return self.run_plan(plan, parameters, |context, plan| explain(plan, parameters, request, context));
+            return self.run_plan(plan, parameters, |context, plan| {
+                explain(plan, parameters, request, context)
+            });
         }
         let (context, mut plan) = (&*self.context, plan.clone());
         context.run_statement(|| {
@@ -99,10 +114,17 @@ impl Transaction {
         let context = &*self.context;
         let is_current = || Ok(context.read_catalog()?.get_hash() == plan.get_catalog().get_hash());
         context.run_statement(|| {
-            if plan.is_data_statement() && context.check_plan_writable(plan).is_ok() && is_current()? {
+            if plan.is_data_statement()
+                && context.check_plan_writable(plan).is_ok()
+                && is_current()?
+            {
                 // This kind of command leaves the shared increments as they are.
                 let (kind, locks) = (CommandKind::SharedIncrement, plan.get_table_locks());
-                context.rows.begin_command(kind, locks, &create_context(plan.get_catalog(), context))?;
+                context.rows.begin_command(
+                    kind,
+                    locks,
+                    &create_context(plan.get_catalog(), context),
+                )?;
             }
             is_current()
         })
@@ -138,14 +160,19 @@ impl Transaction {
         })
     }
 
-    fn run_top_level<T>(&mut self, is_copy: bool, run: impl FnOnce(&TransactionContext) -> SqlResult<T>) -> SqlResult<T> {
+    fn run_top_level<T>(
+        &mut self,
+        is_copy: bool,
+        run: impl FnOnce(&TransactionContext) -> SqlResult<T>,
+    ) -> SqlResult<T> {
         self.check_not_failed()?;
         let is_first = !std::mem::replace(&mut self.has_run_statement, true);
         let continues_copy = std::mem::replace(&mut self.is_in_copy, is_copy) && is_copy;
         if !is_first && !continues_copy {
             self.context.times.statement_start_time.set(read_clock());
         }
-        let result = self.context.session.interrupt.check_cancellation().and_then(|()| run(&self.context));
+        let result =
+            self.context.session.interrupt.check_cancellation().and_then(|()| run(&self.context));
         self.is_failed = result.is_err();
         result
     }

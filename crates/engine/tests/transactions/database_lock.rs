@@ -68,7 +68,7 @@ fn bulk_load_takes_database_lock() {
         let credit = fixture.connect().start_blocked(CREDIT);
         loader.run_all("COMMIT");
         assert_eq!(credit.finish(), "UPDATE 1");
-        assert_eq!(fixture.engine.get_statistics().replay_count, 0);
+        assert_eq!(fixture.engine.get_statistics().repeated_commit_count, 0);
     });
 }
 

@@ -45,7 +45,7 @@ fn full_disk_refuses_writes_but_not_reads() {
         fixture.log.set_disk_full(true);
         assert_eq!(fixture.run(CREDIT), "53100");
         assert_eq!(fixture.get_balances(), "100, 100, 100");
-        assert_eq!(fixture.engine.get_statistics().active_connection_count, 0);
+        assert_eq!(fixture.engine.get_statistics().open_transaction_count, 0);
     });
 }
 

@@ -125,7 +125,7 @@ fn keeps_a_snapshot_that_opens_while_a_large_commit_is_encoded() {
 
 #[test]
 fn limits_open_transactions_per_database_and_node_but_not_receipt_lookups() {
-    let options = EngineOptions { max_active_connections: 4, ..EngineOptions::default() };
+    let options = EngineOptions { max_open_transactions: 4, ..EngineOptions::default() };
     run_test_with_options(options, |fixture| {
         let query = "SELECT count(*) FROM accounts";
         let clients = fixture.begin::<3>("BEGIN");

@@ -238,7 +238,7 @@ fn read_committed_batch_is_not_rebased_for_each_statement() {
             other.run_all(CREDIT);
         }
         batch.run_all("COMMIT");
-        assert_eq!(fixture.engine.get_statistics().replay_count, 1);
+        assert_eq!(fixture.engine.get_statistics().repeated_commit_count, 1);
     });
 }
 

@@ -107,7 +107,7 @@ fn replays_with_recorded_times_sequences_and_random_values() {
         let event = client.run("INSERT INTO events DEFAULT VALUES RETURNING *");
         assert_eq!(fixture.run("INSERT INTO events DEFAULT VALUES RETURNING id"), "2");
         client.run_all("COMMIT");
-        assert_eq!(fixture.engine.get_statistics().replay_count, 1);
+        assert_eq!(fixture.engine.get_statistics().repeated_commit_count, 1);
         assert_eq!(fixture.run("SELECT * FROM events WHERE id = 1"), event);
         assert_eq!(client.run("SELECT lastval(), nextval('events_id_seq')"), "1|3");
     });
@@ -211,7 +211,7 @@ fn repeated_statement_shares_its_plan_after_unrelated_ddl() {
                 transaction.execute(&plan, &[], &mut Vec::new()).unwrap();
             }
             // Each compiled plan in the history holds a reference to the catalog.
-            let reference_count = Rc::strong_count(&transaction.get_catalog().unwrap());
+            let reference_count = Arc::strong_count(&transaction.get_catalog().unwrap());
             assert!(reference_count < BATCH_ROW_COUNT, "reference_count is {reference_count}");
         }
         let error = transaction.execute(&plan, &[], &mut Vec::new()).unwrap_err();

@@ -279,7 +279,7 @@ async fn run_scenario(scenario: &Scenario) {
         request_count as f64 / start_time.elapsed().as_secs_f64(),
         cpu_time.as_secs_f64() * 1e6 / request_count as f64,
         (log_after.fetch_count - log_before.fetch_count) as f64 / request_count as f64,
-        (engine_after.replay_count - engine_before.replay_count) as f64
+        (engine_after.repeated_commit_count - engine_before.repeated_commit_count) as f64
             / (engine_after.commit_count - engine_before.commit_count) as f64,
     );
 }

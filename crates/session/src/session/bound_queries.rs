@@ -54,7 +54,11 @@ impl Session {
         self.portals.get_portal("portal", name).map(|portal| portal.state = state)
     }
 
-    pub(super) fn suspend_query(&mut self, plan: &Arc<Plan>, parameters: &[Value]) -> SqlResult<PortalState> {
+    pub(super) fn suspend_query(
+        &mut self,
+        plan: &Arc<Plan>,
+        parameters: &[Value],
+    ) -> SqlResult<PortalState> {
         let transaction = self.block.access_database(&mut self.output.gate)?;
         self.output.gate.record_plan(plan);
         let portal = transaction.open_portal(plan, parameters)?;
@@ -69,14 +73,18 @@ impl Session {
         row_limit: Option<u64>,
         destination: Option<&mut Destination>,
     ) -> SqlResult<(&'static str, u64)> {
-        let (SuspendedQuery { plan, portal }, row_limit) = (&mut *query, row_limit.unwrap_or(u64::MAX));
+        let (SuspendedQuery { plan, portal }, row_limit) =
+            (&mut *query, row_limit.unwrap_or(u64::MAX));
         let transaction = self.block.access_database(&mut self.output.gate)?;
         self.output.gate.record_plan(plan);
         let (columns, time_zone) = (Some(plan.get_columns()), self.context.get_time_zone());
-        let mut client = destination.map(|destination| destination.open_sink(&mut self.output, columns, time_zone));
+        let mut client = destination
+            .map(|destination| destination.open_sink(&mut self.output, columns, time_zone));
         client.iter_mut().for_each(ClientSink::write_pending_description);
         let row_count = transaction.fetch_rows(portal, &mut FetchSink { client, row_limit })?;
-        if self.context.has_new_time_zone.take() { check_independent_of_time_zone(plan)?; }
+        if self.context.has_new_time_zone.take() {
+            check_independent_of_time_zone(plan)?;
+        }
         let command = plan.get_command();
         self.portals.get_portal("cursor", name)?.state = match row_count < row_limit {
             true => PortalState::Open { command, rows: None },

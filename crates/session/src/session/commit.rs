@@ -290,9 +290,7 @@ impl Session {
             self.attachment.record_irreversible_effect();
         }
         match self.block.take_transaction() {
-            Some(transaction) => {
-                Ok(transaction.commit(receipt.as_ref())?.list_channel_commands())
-            }
+            Some(transaction) => Ok(transaction.commit(receipt.as_ref())?.list_channel_commands()),
             None => Ok(Vec::new()),
         }
     }

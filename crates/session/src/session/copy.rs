@@ -173,7 +173,7 @@ impl Session {
     fn finish_rows(&mut self, loader: &mut RowLoader) -> SqlResult<Completion> {
         loader.decoder.end_input();
         self.insert_copied_rows(loader)?;
-        let final_checks = compile_row_insert_completion(loader.plan.get_catalog())?;
+        let final_checks = compile_row_insert_completion(&loader.plan)?;
         let transaction = self.block.access_database(&mut self.output.gate)?;
         transaction.execute(&final_checks, &[], &mut DiscardSink)?;
         Ok(Completion::Command(CommandTag { command: "COPY", row_count: Some(loader.row_count) }))

@@ -285,7 +285,7 @@ impl Session {
         formats: Formats,
         row_limit: u64,
     ) -> Destination {
-let overflow = Overflow::Spool(Box::new(SpoolWriter::new(&self.accounts)));
+        let overflow = Overflow::Spool(Box::new(SpoolWriter::new(&self.accounts)));
         Destination { formats, is_simple: false, remaining_count: row_limit, overflow }
     }
 
@@ -298,10 +298,12 @@ let overflow = Overflow::Spool(Box::new(SpoolWriter::new(&self.accounts)));
         destination: Option<&mut Destination>,
     ) -> SqlResult<(&'static str, u64)> {
         let portal = self.portals.get_portal("cursor", name)?;
-match std::mem::replace(&mut portal.state, PortalState::Running) {
-PortalState::Suspended(query) => return self.continue_query(name, query, row_limit, destination),
-state => portal.state = state,
-}
+        match std::mem::replace(&mut portal.state, PortalState::Running) {
+            PortalState::Suspended(query) => {
+                return self.continue_query(name, query, row_limit, destination);
+            }
+            state => portal.state = state,
+        }
         let (PortalState::Open { command, rows }, Some(columns)) =
             (&mut portal.state, &portal.columns)
         else {

@@ -5,8 +5,8 @@ use celldb_postgres_wire::Format;
 use celldb_postgres_wire::backend::{self, EmptyMessage};
 use celldb_postgres_wire::frontend::{Bind, Parse, Target};
 use celldb_protocol::session::{ByteRange, Phase, StateChange};
-use celldb_sql_executor::{CommandTag};
-use celldb_sql_binder::{parse_object_name};
+use celldb_sql_binder::system_catalog::parse_object_name;
+use celldb_sql_executor::CommandTag;
 use celldb_sql_parser::ast::{SessionStatement, Statement};
 use celldb_sql_types::{SqlResult, Type, Value, sql_error};
 
@@ -180,7 +180,9 @@ impl Session {
         let should_commit =
             bound.as_ref().is_some_and(|binding| binding.statement.command.is_non_transactional());
         if let Some(binding) = bound.take_if(|binding| {
-            row_limit.is_some() && binding.is_suspendable() && !(is_last && binding.statement.is_plain_query())
+            row_limit.is_some()
+                && binding.is_suspendable()
+                && !(is_last && binding.statement.is_plain_query())
         }) {
             self.suspend_portal(name, &binding)?;
         }
@@ -227,7 +229,9 @@ impl Session {
     /// Starts the query of the portal `name` unless it has started. A modification keeps all its rows.
     pub(super) fn spool_portal(&mut self, name: &str) -> SqlResult<()> {
         let portal = self.portals.get_portal("cursor", name)?;
- if portal.is_suspendable() { self.preserve_snapshot(name)?; } else if portal.is_bound_to_query()
+        if portal.is_suspendable() {
+            self.preserve_snapshot(name)?;
+        } else if portal.is_bound_to_query()
             && let Some(binding) = portal.take_binding()
         {
             let formats = portal.formats.clone();
@@ -256,7 +260,7 @@ impl Session {
         mut destination: Destination,
     ) -> SqlResult<Completion> {
         let completion = match plan {
-Some(plan) => {
+            Some(plan) => {
                 self.run_command(&Command::Data, Some((plan, parameters)), &mut destination)
             }
             None => self.run_prepared(statement, parameters, &mut destination),

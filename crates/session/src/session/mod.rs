@@ -38,8 +38,8 @@ use celldb_protocol::session::{
 };
 use celldb_protocol::{DatabaseId, Round};
 use celldb_quota::{Account, Pool, WorkingMemory};
-use celldb_sql_binder::{ActivityState};
-use celldb_sql_executor::{PlanCache};
+use celldb_sql_binder::ActivityState;
+use celldb_sql_executor::PlanCache;
 use celldb_sql_types::{SqlError, SqlResult, SqlState, Timestamp, sql_error};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -380,7 +380,7 @@ impl Session {
                 Ok(())
             }
             FrontendMessage::Sync => self.handle_sync(),
-            FrontendMessage::Flush => self.spool_bound_queries(),
+            FrontendMessage::Flush => self.suspend_bound_queries(),
             // The client may still be sending the data of a COPY that has failed.
             FrontendMessage::CopyData(_)
             | FrontendMessage::CopyDone

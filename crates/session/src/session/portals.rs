@@ -35,7 +35,8 @@ pub struct Binding {
 impl Binding {
     /// A modification takes its snapshot at the Execute, and runs to its end.
     pub fn is_suspendable(&self) -> bool {
-        matches!(self.statement.command, Command::Data) && self.plan.as_ref().is_some_and(|plan| plan.is_suspendable())
+        matches!(self.statement.command, Command::Data)
+            && self.plan.as_ref().is_some_and(|plan| plan.is_suspendable())
     }
 }
 
@@ -79,8 +80,8 @@ impl Portal {
     }
 
     pub fn is_suspendable(&self) -> bool {
- matches!(&self.state, PortalState::Bound(binding) if binding.is_suspendable())
- }
+        matches!(&self.state, PortalState::Bound(binding) if binding.is_suspendable())
+    }
 
     /// Returns the binding if its statement has not run, and marks it as running.
     pub fn take_binding(&mut self) -> Option<Binding> {
@@ -174,7 +175,7 @@ impl PortalTable {
 
     /// Returns the name of a portal whose query has no snapshot yet.
     pub fn find_bound_query(&self) -> Option<Box<str>> {
- let portal = self.portals.iter().find(|portal| portal.is_suspendable());
+        let portal = self.portals.iter().find(|portal| portal.is_suspendable());
         portal.map(|portal| portal.name.clone())
     }
 

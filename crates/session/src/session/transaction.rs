@@ -121,8 +121,6 @@ impl TransactionBlock {
         self.context.settings.borrow().get_transaction_modes()
     }
 
-
-
     pub fn get_wire_status(&self) -> TransactionStatus {
         match self.status {
             Status::Idle | Status::Implicit => TransactionStatus::Idle,

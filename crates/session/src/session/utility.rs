@@ -48,10 +48,6 @@ impl Session {
                 definition
                     .get_non_transactional_command()
                     .map_or(Ok(()), |command| self.forbid_block(command))?;
-                let is_alone = self.is_last_statement && !self.is_in_block();
-                if is_alone && matches!(**definition, ast::Definition::CreateTableAs(_)) {
-                    self.block.access_database(&mut self.output.gate)?.serialize_at_snapshot();
-                }
             }
             Statement::Channel(_)
             | Statement::Query(_)
@@ -168,8 +164,7 @@ impl Session {
                 modes.is_deferrable = parse_bool(value).ok_or_else(|| create_error(value))?
             }
             (_, value) => {
-                if name.to_ascii_lowercase().ends_with("_timeout") {
-                    }
+                if name.to_ascii_lowercase().ends_with("_timeout") {}
                 return self.context.settings.borrow_mut().set_value(name, value, is_local);
             }
         }
@@ -358,10 +353,16 @@ impl Session {
         }
         self.portals.check_new_name(name)?;
         let formats = Formats::All(if is_binary { Format::Binary } else { Format::Text });
-if !is_holdable && plan.is_suspendable() {
-let state = self.suspend_query(plan, parameters)?;
-return self.portals.insert(name, Columns::from_plan(plan), formats, state, Lifetime::Transaction);
-}
+        if !is_holdable && plan.is_suspendable() {
+            let state = self.suspend_query(plan, parameters)?;
+            return self.portals.insert(
+                name,
+                Columns::from_plan(plan),
+                formats,
+                state,
+                Lifetime::Transaction,
+            );
+        }
         let mut destination = self.create_spooling_destination(formats.clone(), 0);
         let CommandTag { command, .. } = self.run_plan(plan, parameters, &mut destination)?;
         let state = PortalState::Open { command, rows: destination.overflow.finish_spool()? };

@@ -68,7 +68,7 @@ fn is_history_index(table: &Table, index: &Index) -> bool {
 }
 
 /// Returns whether later rows are likely to have higher values.
-fn is_chronological(column: &Column) -> bool {
+pub fn is_chronological(column: &Column) -> bool {
     matches!(column.data_type, Type::Timestamptz | Type::Timestamp | Type::Date)
         || has_sequence(column)
 }

@@ -21,7 +21,7 @@ mod schema_change;
 mod snapshot;
 mod writer;
 
-pub use carried_columns::list_carried_columns;
+pub use carried_columns::{is_chronological, list_carried_columns};
 pub use directory::{Directory, SystemTree};
 pub use prefetch::KeySearch;
 pub use snapshot::TreeSnapshot;

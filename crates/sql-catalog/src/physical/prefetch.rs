@@ -6,7 +6,7 @@ use celldb_btree::{
     Cursor, Direction, Field, Key as TreeKey, PageId, PageSource, Position, compare_record,
     find_missing_page, read_last_integer,
 };
-use celldb_sql_types::{Context, SqlResult};
+use celldb_sql_types::{Context, SqlResult, StoredValue, Type, Value, encode_storage};
 use celldb_transaction::{AccessPath, Key, RowChange, TableSchema};
 
 use super::TreeSnapshot;
@@ -23,6 +23,17 @@ pub struct KeySearch {
     pub direction: Direction,
     /// Whether the row of that index entry is read from the table.
     pub needs_row: bool,
+}
+
+impl KeySearch {
+    /// Returns a field of `prefix`, or `None` if the statement will fail on `value`.
+    pub fn encode_field(
+        value: &Value,
+        data_type: Type,
+        context: &dyn Context,
+    ) -> Option<StoredValue<'static>> {
+        Field::from(&encode_storage(value, data_type, context).ok()?).to_owned_value().ok()
+    }
 }
 
 impl<P: PageSource> TreeSnapshot<P> {

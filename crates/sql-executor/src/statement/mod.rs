@@ -2,6 +2,7 @@
 
 mod cache;
 mod expressions;
+mod key_search;
 mod planning;
 mod run;
 mod statistics;
