@@ -50,7 +50,7 @@ pub fn is_running_sql_code() -> bool {
 }
 
 /// Runs `function`, which changes state that other sessions share, so that a panic must end the process.
-pub(crate) fn run_in_host<T>(function: impl FnOnce() -> T) -> T {
+pub fn run_in_host<T>(function: impl FnOnce() -> T) -> T {
     let was_in_host = IS_IN_HOST.replace(true);
     let result = function();
     IS_IN_HOST.set(was_in_host);

@@ -194,22 +194,18 @@ fn create_builder() -> thread::Builder {
 
 #[cfg(test)]
 mod tests {
-    use celldb_sql_types::Cost;
-
     use super::*;
     use crate::memory::create_memory_pool;
-    use crate::preemption::{admit_allocation, run_compilation};
 
     #[test]
-    fn cancelled_compilation_fails_at_its_next_allocation() {
+    fn cancelled_job_fails_at_its_next_check() {
         let workers = WorkerSet::new(DatabaseId(1), create_memory_pool(0).open_account());
         let cancellation = OnceLock::<Arc<OnceLock<SqlError>>>::new();
-        let mut compile = || {
-            assert!(admit_allocation(1));
+        let job = || {
+            assert!(check_job_cancellation().is_ok());
             cancellation.wait().get_or_init(|| sql_error!(QUERY_CANCELED, "statement timeout"));
-            assert!(!admit_allocation(1));
+            assert!(check_job_cancellation().is_err());
         };
-        let job = || run_compilation(Cost::default(), &mut compile);
         let (body, handle) = workers.prepare_job(job, None, false);
         cancellation.get_or_init(|| handle.cancellation);
         thread::scope(|scope| scope.spawn(body).join().unwrap());

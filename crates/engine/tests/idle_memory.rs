@@ -67,7 +67,7 @@ async fn idle_database_keeps_no_connection_and_little_memory() {
             .collect();
         databases.iter().for_each(|database| use_database(database, &plans));
         let statistics = engine.get_statistics();
-        assert_eq!((statistics.open_transaction_count, statistics.idle_connection_count), (0, 2));
+        assert_eq!(statistics.open_transaction_count, 0);
 
         let allocated_bytes = ALLOCATED_BYTES.load(Ordering::Relaxed);
         drop(databases);

@@ -8,7 +8,7 @@ use celldb_engine::testing::{MemoryLog, TestContext};
 use celldb_engine::{Engine, EngineOptions, TransactionOptions, run_coroutine};
 use celldb_protocol::DatabaseId;
 use celldb_session::is_panic_confined;
-use celldb_sql_executor::{PlanCache, run_with_host_flag};
+use celldb_sql_executor::PlanCache;
 use celldb_sql_types::{SqlResult, Value};
 use tokio::task::LocalSet;
 
@@ -51,7 +51,10 @@ async fn confines_library_panics_only_under_sql_code() {
         let run_as_sql_code = |classify: fn() -> bool| session.run_preemptible(|| Ok(classify()));
         assert!(!classify_library_panic());
         assert_eq!(run_as_sql_code(classify_library_panic), Ok(true));
-        assert_eq!(run_as_sql_code(|| run_with_host_flag(true, classify_library_panic)), Ok(false));
+        assert_eq!(
+            run_as_sql_code(|| celldb_engine::run_in_host(classify_library_panic)),
+            Ok(false)
+        );
         assert_eq!(run_as_sql_code(|| classify_panic(|| panic!("not in an SQL crate"))), Ok(false));
 
         // The flag of the host's methods is cleared again, also after a wait inside one.

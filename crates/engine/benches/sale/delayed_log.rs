@@ -12,7 +12,6 @@ use celldb_engine::{DatabaseLog, HEADER_PAGE_COUNT, LogError, async_trait, block
 use celldb_protocol::page::FetchedPages;
 use celldb_protocol::{Lsn, PageNumber, Round};
 use celldb_sql_catalog::Catalog;
-use celldb_sql_executor::SqlConnection;
 
 pub const ROUND_TRIP: Duration = Duration::from_millis(1);
 
@@ -39,9 +38,8 @@ impl DelayedLog {
         let indexes =
             catalog.get_indexes().map(|(_, index)| (format!("i{}", index.id), &index.name));
         let names: HashMap<_, _> = tables.chain(indexes).collect();
-        let connection = SqlConnection::new(rusqlite::Connection::open(&file).unwrap()).unwrap();
-        let mut query =
-            connection.get_sqlite().prepare("SELECT pageno, name, pagetype FROM dbstat").unwrap();
+        let connection = rusqlite::Connection::open(&file).unwrap();
+        let mut query = connection.prepare("SELECT pageno, name, pagetype FROM dbstat").unwrap();
         let rows = query.query_map([], |row| {
             let (number, name, page_type): (u32, String, String) = row.try_into()?;
             let name = names.get(&name).copied().unwrap_or(&name);

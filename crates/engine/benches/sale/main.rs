@@ -130,10 +130,9 @@ fn measure_takeover(mut node: Node) -> SqlResult<()> {
             (fetches + log.fetch_count, pages + log.fetched_page_count)
         });
     println!(
-        "{ORPHAN_COUNT} first payments: {elapsed:.0?}; per database {:.1} serial fetches of {:.1} pages in total; {} connections pooled",
+        "{ORPHAN_COUNT} first payments: {elapsed:.0?}; per database {:.1} serial fetches of {:.1} pages in total",
         fetch_count as f64 / ORPHAN_COUNT as f64,
         page_count as f64 / ORPHAN_COUNT as f64,
-        engine.get_statistics().idle_connection_count,
     );
     Ok(())
 }

@@ -275,7 +275,8 @@ fn read_committed_statement_without_a_rebase_sees_earlier_commits() {
 
 #[test]
 fn large_statement_fetches_the_pages_that_it_searches_before_it_is_pinned() {
-    let escalation = EscalationThresholds { lock_count: 20, ..EscalationThresholds::default() };
+    let limits = celldb_engine::Limits { pinning_lock_count: 20, ..Default::default() };
+    let escalation = EscalationThresholds { limits, ..EscalationThresholds::default() };
     let options =
         EngineOptions { time_slice: Duration::MAX, escalation, ..EngineOptions::default() };
     run_test_with_options(options, |fixture| {

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use celldb_engine::{
-    DatabaseLog, EngineOptions, EscalationThresholds, HEADER_PAGE_COUNT, block_on, run_coroutine,
+    DatabaseLog, EngineOptions, EscalationThresholds, HEADER_PAGE_COUNT, Limits, block_on,
+    run_coroutine,
 };
 use celldb_protocol::Lsn;
 use rand::rngs::StdRng;
@@ -44,7 +45,7 @@ fn start_statement(client: &Client, sql: &'static str) -> JoinHandle<String> {
 /// Statements yield as often as they can, and the table `notes` exceeds the cache.
 fn run_interleaved_test(test: impl FnOnce(Fixture) + 'static) {
     let escalation = EscalationThresholds {
-        lock_count: 100,
+        limits: Limits { pinning_lock_count: 100, ..Limits::default() },
         staging_batch_page_count: 4,
         ..EscalationThresholds::default()
     };

@@ -41,17 +41,21 @@ fn draw_options(seed: u64) -> EngineOptions {
     let mut random = StdRng::seed_from_u64(!seed);
     let mut choose = |choices: [usize; 3]| *choices.choose(&mut random).unwrap();
     let defaults = EscalationThresholds::default();
-    let lock_count = choose([3, 30, defaults.lock_count]);
+    let limits = defaults.limits;
+    let pinning_lock_count = choose([3, 30, limits.pinning_lock_count]);
+    let page_cache_bytes = choose([16 << 10, 128 << 10, 64 << 20]);
+    let read_count = choose([1, 4, limits.read_count]);
     EngineOptions {
-        page_cache_bytes: choose([16 << 10, 128 << 10, 64 << 20]),
-        max_idle_connections: choose([0, 2, 512]),
+        page_cache_bytes,
         time_slice: [Duration::ZERO, Duration::MAX][choose([0, 0, 1])],
         escalation: EscalationThresholds {
-            lock_count,
-            max_lock_count: lock_count * choose([2, 1000, 1000]),
-            overlay_bytes: choose([24 << 10, defaults.overlay_bytes, defaults.overlay_bytes]),
-            history_bytes: choose([500, 5000, defaults.history_bytes]),
-            replay_bytes: choose([1000, 20_000, defaults.replay_bytes]),
+            limits: celldb_engine::Limits {
+                pinning_lock_count,
+                read_count,
+                waiting_factor: choose([2, 1000, 1000]),
+                buffered_bytes: choose([500, 24 << 10, limits.buffered_bytes]),
+                history_bytes: choose([500, 5000, limits.history_bytes]),
+            },
             attempt_count: choose([1, 2, 4]) as u32,
             staging_batch_page_count: choose([1, 3, defaults.staging_batch_page_count]),
         },
