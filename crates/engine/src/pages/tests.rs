@@ -211,7 +211,7 @@ async fn expires_snapshot_beyond_memory_limit() {
 async fn loads_header_that_spans_pages() {
     run_test(|fixture| {
         let header: Vec<_> = (0..MAX_HEADER_SIZE).map(|index| index as u8).collect();
-        fixture.store.commit_header(&header).unwrap();
+        fixture.store.commit_header(&create_header(&header)).unwrap();
         assert_eq!(Fixture::open(fixture.log.take_over()).1, Some(header));
     })
     .await;
@@ -255,10 +255,10 @@ async fn ends_fetch_after_its_last_waiter() {
             reader_snapshot.fetch_page(COLD_PAGE, &reader_interrupt)
         }));
         block_on(tokio::time::sleep(Duration::from_secs(20)));
-        assert!(snapshot.is_fetching(COLD_PAGE));
+        assert!(snapshot.store.fetches.borrow().contains_key(&COLD_PAGE));
         interrupt.cancellation.trigger(SqlError::internal("cancelled"));
         block_on(tokio::time::sleep(Duration::from_secs(10)));
-        assert!(!snapshot.is_fetching(COLD_PAGE));
+        assert!(!snapshot.store.fetches.borrow().contains_key(&COLD_PAGE));
     })
     .await;
 }
@@ -293,7 +293,7 @@ async fn preserves_page_that_staged_data_lists_like_a_trunk() {
         commit_pages(vec![build_first_page(state), (NEW_TRUNK, trunk.clone())]);
         let staged = build_overlay(vec![(STAGED_TRUNK, trunk)]);
         fixture.store.append_overlay(staged, PageMap::default(), None, Lsn::ZERO).unwrap();
-        commit_pages(vec![(COLD_PAGE, Rc::new([2; PAGE_SIZE]))]);
+        commit_pages(vec![(COLD_PAGE, Arc::new([2; PAGE_SIZE]))]);
         assert_eq!(read_page(&pinned_snapshot, COLD_PAGE), Ok(1));
     })
     .await;

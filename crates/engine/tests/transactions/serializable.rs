@@ -1,6 +1,6 @@
 //! Snapshots, and replay at the default isolation level.
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use celldb_engine::{EngineOptions, TransactionOptions};
 use celldb_sql_executor::PlanCache;
