@@ -3,15 +3,17 @@
 use std::cell::{Cell, RefCell, RefMut};
 use std::ops::Deref;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use celldb_sql_planner::plan::Callee;
 use celldb_sql_types::{Context, SqlError, SqlResult, Value};
+use celldb_transaction::{LockOutcome, RowId, RowLockRequest, TableSchema};
 
 use crate::compiler::Compiler;
 use crate::environment::Environment;
 use crate::expression::ProgramHost;
 use crate::operator::{CommonTableNode, CommonTableRows, SubplanCall, SubplanNode, WorkTables};
-use crate::registers::RegisterLayout;
+use crate::registers::{RegisterLayout, RegisterMemory};
 use crate::rows::WorkSpace;
 use crate::write::EventQueue;
 
@@ -22,13 +24,17 @@ pub(crate) struct SharedNodes {
     pub common_tables: Box<[Option<CommonTableNode>]>,
 }
 
+#[derive(Default)]
 pub(crate) struct SharedState<'p> {
     subplans: Vec<Option<Box<dyn SubplanCall + 'p>>>,
     common_tables: Vec<Option<Box<dyn CommonTableRows + 'p>>>,
     work_tables: WorkTables,
+    pub register_memory: RegisterMemory,
     pub events: RefCell<EventQueue>,
     /// The rows that all scans have read, before their filters.
     pub read_row_count: Cell<u64>,
+    /// Another transaction has changed or deleted a row between its scan and its lock.
+    pub has_outdated_row: Cell<bool>,
 }
 
 pub(crate) struct Execution<'e> {
@@ -54,22 +60,16 @@ impl Compiler<'_> {
 }
 
 impl SharedNodes {
+    #[inline]
     pub fn create_state(&self) -> SharedState<'_> {
-        SharedState {
-            subplans: self
-                .subplans
-                .iter()
-                .map(|node| Some(node.as_ref()?.create_state()))
-                .collect(),
-            common_tables: self
-                .common_tables
-                .iter()
-                .map(|node| Some(node.as_ref()?.create_state()))
-                .collect(),
-            work_tables: WorkTables::default(),
-            events: RefCell::default(),
-            read_row_count: Cell::new(0),
+        let mut state = SharedState::default();
+        for node in &self.subplans {
+            state.subplans.push(node.as_ref().map(SubplanNode::create_state));
         }
+        for node in &self.common_tables {
+            state.common_tables.push(node.as_ref().map(CommonTableNode::create_state));
+        }
+        state
     }
 }
 
@@ -84,6 +84,21 @@ impl<'e> Deref for Execution<'e> {
 impl Execution<'_> {
     pub fn get_space(&self) -> &Rc<WorkSpace> {
         &self.state.space
+    }
+
+    /// Locks a row that a scan of this execution has returned.
+    pub fn lock_row(
+        &self,
+        table: &Arc<TableSchema>,
+        row_id: RowId,
+        request: RowLockRequest,
+    ) -> SqlResult<LockOutcome> {
+        let outcome =
+            self.store.lock_row(self.get_command()?, table, row_id, request, &self.environment)?;
+        if matches!(outcome, LockOutcome::Changed(_) | LockOutcome::Skipped) {
+            self.shared.has_outdated_row.set(true);
+        }
+        Ok(outcome)
     }
 
     pub fn get_work_tables(&self) -> &WorkTables {
@@ -104,6 +119,10 @@ impl ProgramHost for Execution<'_> {
     #[inline]
     fn call_routine(&self, callee: &Callee, arguments: &[Value]) -> SqlResult<Value> {
         callee.call(arguments, &self.environment)
+    }
+
+    fn record_large_value(&self, byte_count: usize, registers: &[Value]) -> SqlResult<()> {
+        self.shared.register_memory.record_large_value(byte_count, registers)
     }
 
     fn call_subplan(&self, index: usize, registers: &mut [Value]) -> SqlResult<Value> {

@@ -1,6 +1,8 @@
 //! Tests of the binder, the planner and the executor together, on a database in memory.
 
+mod binding;
 mod conformance;
 mod operators;
 mod portals;
+mod repeated_calls;
 mod resources;

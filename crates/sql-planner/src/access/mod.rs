@@ -4,6 +4,7 @@ mod implication;
 mod index_shape;
 mod index_union;
 mod key_ranges;
+mod local_time;
 mod scan_order;
 mod system_scan;
 
@@ -132,7 +133,7 @@ impl<'a> ScanPlanner<'a> {
             if shape.index_id.is_none()
                 || is_restricted
                 || plain.sorted_key_count > 0
-                || self.list_used_columns().is_empty()
+                || (self.list_used_columns().is_empty() && !self.locks_rows())
             {
                 candidates.push(plain);
             }
@@ -141,6 +142,11 @@ impl<'a> ScanPlanner<'a> {
             candidate.entry_count = self.estimate_entries(candidate);
         }
         Ok(candidates)
+    }
+
+    /// Only a lock reads the row id, and it fetches the whole row.
+    fn locks_rows(&self) -> bool {
+        self.planner.used_slots.contains(&self.scan.row_id)
     }
 
     fn list_used_columns(&self) -> Vec<usize> {
@@ -159,7 +165,10 @@ impl<'a> ScanPlanner<'a> {
                 && matched
                     .ranges
                     .list_scalars()
-                    .all(|value| !value.reads_slot(|_| true) && !value.may_read_tables());
+                    .all(|value| !value.reads_slot(|_| true) && !value.may_read_tables())
+                && self
+                    .planner
+                    .reserve_work(matched.ranges.list_scalars().map(Scalar::count_nodes).sum());
         let create_measure = || Measure::EntryCount {
             index_id: shape.index_id,
             ranges: matched.ranges.clone(),
@@ -223,20 +232,23 @@ impl<'a> ScanPlanner<'a> {
         used_columns: &[usize],
     ) -> f64 {
         const MIN_CLUSTERING: f64 = 0.85;
-        let Some(index_id) = shape.index_id else { return 1.0 };
-        if used_columns.is_empty() {
+        if shape.index_id.is_none() {
+            return 1.0;
+        }
+        if used_columns.is_empty() && !self.locks_rows() {
             return cost::INDEX_ENTRY / 2.0;
         }
         let has_column = |&index: &usize| {
             let slot = Some(self.scan.row.get_slot(index));
-            shape.keys.iter().chain(&self.shapes[0].keys).any(|key| key.value.as_slot() == slot)
+            shape.carried_columns.contains(&index)
+                || shape
+                    .keys
+                    .iter()
+                    .chain(&self.shapes[0].keys)
+                    .any(|key| key.value.as_slot() == slot)
         };
         let observe = |measure| self.planner.observe(self.table.id, || measure).unwrap_or(0.0);
-        if used_columns.iter().all(has_column)
-            || (!shape.is_unique
-                && observe(Measure::Covering { index_id, column_indexes: used_columns.to_vec() })
-                    > 0.0)
-        {
+        if used_columns.iter().all(has_column) && !self.locks_rows() {
             return cost::INDEX_ENTRY;
         }
         let first_column =
@@ -281,6 +293,7 @@ impl<'a> ScanPlanner<'a> {
             NodeKind::Scan(Box::new(scan.clone()))
         })
         .with_order(sorted_key_count)
+        .with_single_row(matched.is_unique)
     }
 
     /// Returns the cost for one entry. The conditions are assumed to be equally selective.

@@ -1,5 +1,7 @@
 //! Costs, in units of one row of a sequential scan.
 
+use std::borrow::Borrow;
+
 use crate::plan::{Estimate, Scalar, ScalarKind, SubplanKind};
 use crate::planner::Planner;
 
@@ -65,7 +67,7 @@ impl Estimate {
     /// Accounts for a condition that leaves `row_count` rows. The rejected rows may all come first, so
     /// a plan that counts on an early end pays for that risk.
     pub(crate) fn with_row_count(self, row_count: f64) -> Self {
-        const LATE_MATCH_PROBABILITY: f64 = 0.02;
+        const LATE_MATCH_PROBABILITY: f64 = 0.05;
         let rejected_fraction = (1.0 - row_count / self.row_count).max(0.0);
         let risk = self.get_run_cost() * rejected_fraction * LATE_MATCH_PROBABILITY;
         Self::new(row_count, self.startup_cost + risk, self.get_run_cost() - risk)
@@ -108,9 +110,9 @@ impl Planner<'_> {
     }
 
     /// Puts cheap conditions first. Those of equal cost keep their order.
-    pub fn order_conditions(&self, conditions: &mut [Scalar]) {
+    pub fn order_conditions(&self, conditions: &mut [impl Borrow<Scalar>]) {
         conditions.sort_by_cached_key(|condition| {
-            (2.0 * self.estimate_cost([condition]) / OPERATION).round() as u64
+            (2.0 * self.estimate_cost([condition.borrow()]) / OPERATION).round() as u64
         });
     }
 }

@@ -19,11 +19,12 @@ use celldb_sql_types::{SqlResult, count_steps};
 
 pub(crate) use combination::combine_paths;
 pub(crate) use join_graph::MAX_JOIN_MEMBER_COUNT;
+pub(crate) use join_methods::repeat_for_rows;
 pub(crate) use path::{Goal, Path, PathSet};
 
 use crate::estimate::cost;
 use crate::logical::{Logical, Operator};
-use crate::plan::{Estimate, Modification, NodeKind, PlanNode, Projection, SetCall, Slot};
+use crate::plan::{Estimate, Modification, NodeKind, PlanNode, Projection, SetCall, Slot, SortKey};
 use crate::planner::Planner;
 
 impl Planner<'_> {
@@ -66,6 +67,11 @@ impl Planner<'_> {
             Operator::Combine { kind, sources, columns } => {
                 self.plan_combination(inputs, *kind, sources, columns, goal)
             }
+            Operator::FunctionScan { ordinality: Some(slot), .. } => {
+                let sorted_key_count =
+                    goal.count_sorted_keys(&self.create_order(&[SortKey::from_slot(*slot)]));
+                Ok(PathSet::from_path(self.plan_leaf(&tree.operator).with_order(sorted_key_count)))
+            }
             Operator::Values { .. }
             | Operator::FunctionScan { .. }
             | Operator::CommonTableScan { .. }
@@ -79,7 +85,7 @@ impl Planner<'_> {
         }
     }
 
-    fn plan_leaf(&self, operator: &Operator) -> Path {
+    pub(crate) fn plan_leaf(&self, operator: &Operator) -> Path {
         let (row_count, kind) = match operator.clone() {
             Operator::Values { columns, rows } => {
                 (rows.len() as f64, NodeKind::Values { columns, rows })
@@ -146,16 +152,19 @@ impl Planner<'_> {
                     }))
                 })
             }
-            Operator::ResetCommonTables { indexes, bindings } => {
+            Operator::ResetCommonTables { mut indexes, bindings } => {
+                indexes.retain(|&index| self.definitions.common_tables[index].is_some());
                 let reset = path.add_operator(estimate, move |input| NodeKind::ResetCommonTables {
                     input,
                     indexes: indexes.clone(),
                 });
                 let (columns, row) = bindings.into_iter().unzip();
-                join_methods::prepend_row(
+                let sorted_key_count = reset.sorted_key_count;
+                repeat_for_rows(
                     self.plan_leaf(&Operator::Values { columns, rows: vec![row] }),
                     reset,
                 )
+                .with_order(sorted_key_count)
             }
             operator => unreachable!("{operator:?} has its own planning function"),
         }

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use crate::plan::{Estimate, NodeKind, OrderedScalar, PlanNode, Scalar};
+use crate::plan::{Estimate, NodeKind, OrderedScalar, PlanNode, Scalar, SortKey};
 
 /// A candidate plan, whose operators are built only if it is chosen.
 #[derive(Clone)]
@@ -10,16 +10,27 @@ pub(crate) struct Path {
     pub estimate: Estimate,
     /// The rows are sorted by this many keys of [`Goal::order`].
     pub sorted_key_count: usize,
+    /// There is certainly at most one row.
+    pub is_single_row: bool,
     build_kind: Rc<dyn Fn() -> NodeKind>,
 }
 
 impl Path {
     pub fn new(estimate: Estimate, build_kind: impl Fn() -> NodeKind + 'static) -> Self {
-        Self { estimate, sorted_key_count: 0, build_kind: Rc::new(build_kind) }
+        Self {
+            estimate,
+            sorted_key_count: 0,
+            is_single_row: false,
+            build_kind: Rc::new(build_kind),
+        }
     }
 
     pub fn with_order(self, sorted_key_count: usize) -> Self {
         Self { sorted_key_count, ..self }
+    }
+
+    pub fn with_single_row(self, is_single_row: bool) -> Self {
+        Self { is_single_row, ..self }
     }
 
     /// Adds an operator that keeps the order of the rows.
@@ -86,15 +97,22 @@ impl Goal {
         }
     }
 
+    /// Returns `order`, if all its keys are slots.
+    pub fn list_sort_keys(&self) -> Option<Vec<SortKey>> {
+        let convert = |&OrderedScalar { ref value, is_descending, is_nulls_first }| {
+            Some(SortKey { slot: value.as_slot()?, is_descending, is_nulls_first })
+        };
+        self.order.iter().map(convert).collect()
+    }
+
     /// Returns the [`Path::sorted_key_count`] of rows that have the order `actual`.
     pub fn count_sorted_keys(&self, actual: &[OrderedScalar]) -> usize {
         if !self.is_grouping {
-            return self
-                .order
-                .iter()
-                .zip(actual)
-                .take_while(|(expected, actual)| expected == actual)
-                .count();
+            let mut actual = actual.iter().peekable();
+            let is_sorted = |expected: &&OrderedScalar| {
+                actual.next_if_eq(expected).is_some() || !expected.value.reads_slot(|_| true)
+            };
+            return self.order.iter().take_while(is_sorted).count();
         }
         let leading_keys = &actual[..self.order.len().min(actual.len())];
         let includes = |all: &[OrderedScalar], some: &[OrderedScalar]| {
@@ -132,6 +150,12 @@ impl PathSet {
             });
             self.0.push(new_path);
         }
+    }
+
+    /// Returns the paths that cost less than `max_cost`, if there are any.
+    pub fn retain_cheaper(mut self, max_cost: f64) -> Option<Self> {
+        self.0.retain(|path| path.estimate.total_cost < max_cost);
+        (!self.0.is_empty()).then_some(self)
     }
 
     pub fn iter(&self) -> std::slice::Iter<'_, Path> {

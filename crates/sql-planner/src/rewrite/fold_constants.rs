@@ -8,8 +8,8 @@ use crate::plan::{Comparison, Scalar, ScalarKind};
 use crate::planner::Planner;
 use crate::scalar_analysis::negate_comparison;
 
-/// A larger result is computed at each execution, so that a short statement has a small plan.
-const MAX_CONSTANT_BYTES: usize = 16 << 10;
+/// A result that exceeds its operands by more is computed at each execution, so that a short statement has a small plan.
+const MAX_CONSTANT_BYTES: usize = 512;
 
 pub(crate) fn fold_scalar(scalar: &mut Scalar, planner: &Planner) -> SqlResult<()> {
     let data_type = scalar.data_type;
@@ -50,6 +50,7 @@ fn fold_operation(scalar: &mut Scalar, planner: &Planner) -> SqlResult<Option<Sc
     result?;
     let is_strict = match &scalar.kind {
         ScalarKind::Call { callee, .. } => callee.is_strict(),
+        ScalarKind::InList { operand, .. } => operand.is_null(),
         kind => matches!(kind, ScalarKind::Compare { .. }),
     };
     if has_null && is_strict {
@@ -137,6 +138,7 @@ fn fold_case(
         fold_scalar(&mut test, planner)?;
         let is_selected = match (&operand, test.as_constant()) {
             (None, Some(value)) => Some(*value == Value::Bool(true)),
+            (Some(operand), _) if operand.is_null() || test.is_null() => Some(false),
             (Some(operand), Some(_)) if operand.as_constant().is_some() => {
                 let equality =
                     Scalar::from_comparison(Comparison::Equal, (**operand).clone(), test.clone());

@@ -25,12 +25,9 @@ pub(crate) use push_down_filters::push_down_all_filters;
 pub(crate) use simplify_conditions::simplify_condition;
 
 use crate::logical::{Logical, Operator};
-use crate::plan::{Projection, Scalar};
+use crate::plan::{Conditions, Projection, Scalar};
 use crate::planner::Planner;
-use crate::scalar_analysis::Substitution;
-
-/// Bounds an expression that grows by substitution, which could otherwise double at each level.
-const MAX_SUBSTITUTED_NODE_COUNT: usize = 400;
+use crate::scalar_analysis::{MAX_COPIED_NODE_COUNT, Substitution};
 
 /// Rewrites a tree whose results are already in `planner.used_slots`.
 pub(crate) fn rewrite_tree(tree: &mut Logical, planner: &mut Planner) -> SqlResult<()> {
@@ -65,35 +62,50 @@ pub(crate) fn rewrite_tree(tree: &mut Logical, planner: &mut Planner) -> SqlResu
             push_down_filters::distribute_join_conditions(node);
         })?;
     }
-    prune_columns::prune_columns(tree, &mut planner.used_slots, planner.request.catalog);
+    let mut used_slots = std::mem::take(&mut planner.used_slots);
+    prune_columns::prune_columns(tree, &mut used_slots, planner);
+    planner.used_slots = used_slots;
     count_steps(1)
 }
 
 fn simplify_expressions(tree: &mut Logical, planner: &Planner) -> SqlResult<()> {
-    let mut result = Ok(());
-    tree.operator.visit_scalars_mut(&mut |scalar| {
-        if result.is_ok() {
-            result = fold_scalar(scalar, planner);
+    match &mut tree.operator {
+        Operator::Filter(conditions) | Operator::FullJoin(conditions) => {
+            simplify_filter(conditions, planner)?
         }
-    });
-    result?;
-    let lists = match &mut tree.operator {
-        Operator::Filter(conditions) | Operator::FullJoin(conditions) => vec![conditions],
         Operator::Join { members, conditions } => {
-            members.iter_mut().map(|member| &mut member.conditions).chain([conditions]).collect()
-        }
-        _ => Vec::new(),
-    };
-    for conditions in lists {
-        for mut condition in std::mem::take(conditions) {
-            if planner.request.options.enable_rewrites {
-                specialize_parameters::specialize_parameters(&mut condition, planner)?;
-                convert_keyset_conditions::convert_keyset_condition(&mut condition, planner);
+            for conditions in
+                members.iter_mut().map(|member| &mut member.conditions).chain([conditions])
+            {
+                simplify_filter(conditions, planner)?;
             }
-            simplify_condition(condition).append_conjuncts(conditions);
+        }
+        operator => {
+            let mut result = Ok(());
+            operator.visit_scalars_mut(&mut |scalar| {
+                if result.is_ok() {
+                    result = fold_scalar(scalar, planner);
+                }
+            });
+            result?;
         }
     }
     tree.inputs.iter_mut().try_for_each(|input| simplify_expressions(input, planner))
+}
+
+fn simplify_filter(conditions: &mut Conditions, planner: &Planner) -> SqlResult<()> {
+    let mut filter = Scalar::from_conjuncts(std::mem::take(conditions));
+    fold_scalar(&mut filter, planner)?;
+    let mut terms = Vec::new();
+    filter.append_conjuncts(&mut terms);
+    for mut term in terms {
+        if planner.request.options.enable_rewrites {
+            specialize_parameters::specialize_parameters(&mut term, planner)?;
+            convert_keyset_conditions::convert_keyset_condition(&mut term, planner);
+        }
+        simplify_condition(term).append_conjuncts(conditions);
+    }
+    Ok(())
 }
 
 fn apply_top_down(tree: &mut Logical, rule: &dyn Fn(&mut Logical)) -> SqlResult<()> {
@@ -117,7 +129,7 @@ fn can_substitute(scalar: &Scalar, substitution: &Substitution) -> bool {
     let (mut added_node_count, mut is_volatile) = (0, false);
     scalar.visit_slots(&mut |slot| {
         if let Some(value) = substitution.get(&slot)
-            && added_node_count <= MAX_SUBSTITUTED_NODE_COUNT
+            && added_node_count <= MAX_COPIED_NODE_COUNT
         {
             added_node_count += value.count_nodes() - 1;
             is_volatile |= value.is_volatile();
@@ -125,5 +137,5 @@ fn can_substitute(scalar: &Scalar, substitution: &Substitution) -> bool {
     });
     !is_volatile
         && (added_node_count == 0
-            || scalar.count_nodes() + added_node_count <= MAX_SUBSTITUTED_NODE_COUNT)
+            || scalar.count_nodes() + added_node_count <= MAX_COPIED_NODE_COUNT)
 }

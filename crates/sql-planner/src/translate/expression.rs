@@ -81,8 +81,11 @@ impl<'a> Translator<'a, '_> {
         self.translate_expression(operand).map(Box::new)
     }
 
-    pub(super) fn translate_list(&mut self, expressions: &'a [Expr]) -> SqlResult<Vec<Scalar>> {
-        expressions.iter().map(|expression| self.translate_expression(expression)).collect()
+    pub(super) fn translate_list(
+        &mut self,
+        expressions: impl IntoIterator<Item = &'a Expr>,
+    ) -> SqlResult<Vec<Scalar>> {
+        expressions.into_iter().map(|expression| self.translate_expression(expression)).collect()
     }
 
     pub(super) fn translate_optional(
@@ -142,6 +145,10 @@ impl<'a> Translator<'a, '_> {
         } else {
             Vec::new()
         };
+        if let Some(call) = self.share_subquery(query, &operands) {
+            return Ok(call);
+        }
+        let first_nested_index = self.planner.subqueries.len();
         let operand_slots = self.create_slots(operands.iter().map(|operand| operand.data_type));
         let ((root, kind, is_correlated), closure) = self.translate_closure(|translator| {
             let (mut root, columns) = translator.translate_query(query)?;
@@ -172,16 +179,11 @@ impl<'a> Translator<'a, '_> {
             };
             Ok((root, kind, is_correlated))
         })?;
-        let mut volatility = if let SubplanKind::Any { test } = &kind {
-            test.get_volatility()
-        } else {
-            Volatility::Stable
-        };
-        volatility = volatility.max(if root.is_volatile() {
-            Volatility::Volatile
-        } else {
-            Volatility::Stable
-        });
+        let has_volatile_test = matches!(&kind, SubplanKind::Any { test } if test.is_volatile());
+        let has_volatile_rows = root.is_volatile();
+        let mut nested = self.planner.subqueries[first_nested_index..].iter().flatten();
+        let has_effects =
+            has_volatile_test || has_volatile_rows || nested.any(|subquery| subquery.has_effects);
         let (parameters, arguments) =
             operand_slots.into_iter().zip(operands).chain(closure.bindings).unzip();
         self.planner.subqueries.push(Some(Subquery {
@@ -189,9 +191,19 @@ impl<'a> Translator<'a, '_> {
             root,
             kind,
             is_correlated,
-            volatility,
+            has_effects,
+            is_shared: false,
         }));
-        Ok(ScalarKind::Subplan { index: self.planner.subqueries.len() - 1, arguments, volatility })
+        // Whatever its side effects, a query that runs once gives all calls the same rows.
+        let volatility = if has_volatile_test || (has_volatile_rows && is_correlated) {
+            Volatility::Volatile
+        } else {
+            Volatility::Stable
+        };
+        let call =
+            ScalarKind::Subplan { index: self.planner.subqueries.len() - 1, arguments, volatility };
+        self.subplan_calls.insert(query, call.clone());
+        Ok(call)
     }
 }
 
