@@ -66,7 +66,9 @@ impl Database {
             tenant: Rc::new(Tenant::new(engine.scheduler.clone(), id, memory.clone())),
             memory: MemoryBudget::new(max_memory_bytes, &memory),
             transaction_slots: engine.transaction_slots.open_account(),
-            transactions: Rc::new(TransactionManager::new(engine.options.escalation.limits)),
+            transactions: Rc::new(TransactionManager::new(
+                engine.options.compute_transaction_limits(),
+            )),
             engine,
             log,
             sessions: SessionTable::default(),

@@ -76,6 +76,17 @@ impl Default for EscalationThresholds {
     }
 }
 
+impl EngineOptions {
+    /// Keeps the buffered writes to one table far below the limits on memory.
+    pub(crate) fn compute_transaction_limits(&self) -> Limits {
+        const MEMORY_DIVISOR: usize = 16;
+        let max_bytes =
+            self.max_transaction_bytes.min(self.working_memory_bytes / 2) / MEMORY_DIVISOR;
+        let limits = self.escalation.limits;
+        Limits { buffered_bytes: limits.buffered_bytes.min(max_bytes).max(1), ..limits }
+    }
+}
+
 impl Default for EngineOptions {
     fn default() -> Self {
         Self {

@@ -61,7 +61,10 @@ impl Fixture {
         }
         let snapshot = self.store.open_snapshot();
         let overlay = snapshot.encode_overlay(overlay, &create_interrupt()).unwrap();
-        let replaced = snapshot.fetch_replaced_pages(&overlay, &create_interrupt()).unwrap();
+        let replaced = match snapshot.has_other_reader_before(snapshot.lsn.next()) {
+            true => snapshot.fetch_replaced_pages(&overlay, &create_interrupt()).unwrap(),
+            false => PageMap::default(),
+        };
         drop(snapshot);
         self.store.commit_overlay(overlay, replaced, Some(&create_header(b"header"))).unwrap();
     }

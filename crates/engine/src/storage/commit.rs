@@ -237,7 +237,14 @@ impl Committer for StorageCommitter<'_> {
         let write_rows = |writer: &mut TreeWriter<CommitPages>| {
             let (draft_bytes, mut written_count) = (writer.get_pages().get_memory_bytes(), 0_usize);
             for TableChanges { table, rows } in changes {
-                for change in rows {
+                for (index, change) in rows.iter().enumerate() {
+                    // The cache may not have kept all pages of `prefetch_changes`.
+                    if row_count >= ROWS_PER_INTERRUPT_CHECK
+                        && index.is_multiple_of(ROWS_PER_INTERRUPT_CHECK)
+                    {
+                        let end = rows.len().min(index + ROWS_PER_INTERRUPT_CHECK);
+                        writer.prefetch_writes(table, &rows[index..end], context)?;
+                    }
                     writer.write_row(table, change, context)?;
                     charge_pages(
                         database,

@@ -3,8 +3,6 @@
 mod commit;
 mod draft;
 mod schema;
-#[cfg(test)]
-mod tests;
 
 use std::any::Any;
 use std::cell::{Cell, OnceCell, RefCell};

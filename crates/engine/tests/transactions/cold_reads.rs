@@ -74,7 +74,7 @@ fn fetches_leaves_of_all_indexes_together() {
 }
 
 #[test]
-fn fetches_siblings_of_full_leaf_together() {
+fn splits_a_full_leaf_without_fetching_its_siblings() {
     run_test(|fixture| {
         fixture.connect().run_all(
             "CREATE TABLE codes AS SELECT md5(n::text) AS code FROM generate_series(1, 5000) n;
@@ -85,7 +85,7 @@ fn fetches_siblings_of_full_leaf_together() {
             let insert = format!("INSERT INTO codes VALUES ('{}')", digit.repeat(32));
             count_fetches(&fixture, &vec![insert; 10].join(";"))
         });
-        assert_eq!(counts, (2, 3));
+        assert_eq!(counts, (1, 1));
     });
 }
 

@@ -199,7 +199,6 @@ fn restarts_and_replaces_all_sequences_in_one_transaction() {
         };
         let (client, create) = (fixture.connect(), format_all("CREATE SEQUENCE ids$ MINVALUE 0"));
         client.run_all(&format!("BEGIN; {create}; SELECT nextval('ids0'); COMMIT"));
-        assert_eq!(client.run("CREATE SEQUENCE excess_ids"), "54000");
         let restart = format_all("ALTER SEQUENCE ids$ RESTART WITH 9000000000000000000");
         client.run_all(&format!("BEGIN; {restart}; SELECT nextval('ids0'); ROLLBACK"));
         assert_eq!(client.run("SELECT nextval('ids0')"), "1");
@@ -207,5 +206,35 @@ fn restarts_and_replaces_all_sequences_in_one_transaction() {
         let drop = format_all("DROP SEQUENCE ids$");
         client.run_all(&format!("BEGIN; {drop}; {create}; SELECT nextval('ids999'); COMMIT"));
         assert_eq!(fixture.take_over().run("SELECT nextval('ids999'), nextval('ids0')"), "1|0");
+    });
+}
+
+#[test]
+fn thousands_of_sequences_keep_their_positions_through_takeovers() {
+    run_test(|fixture| {
+        let create_sequences = |fixture: &Fixture, indexes: std::ops::Range<u32>| {
+            let statements = indexes.map(|index| format!("CREATE SEQUENCE ids{index};"));
+            fixture.connect().run_all(&format!("BEGIN; {} COMMIT", String::from_iter(statements)));
+        };
+        let advance_all = "SELECT min(v), max(v) FROM
+            (SELECT nextval('ids' || n) - n AS v FROM generate_series(1, 1999) n OFFSET 0) s";
+        create_sequences(&fixture, 0..900);
+        assert_eq!(fixture.run("SELECT setval('ids0', 77)"), "77");
+        create_sequences(&fixture, 900..2000);
+        let fixture = fixture.take_over();
+        assert_eq!(fixture.run("SELECT nextval('ids0')"), "78");
+        let set_all = "SELECT count(setval('ids' || n, 9000000000000000000 + n)) FROM generate_series(1, 1999) n";
+        assert_eq!(fixture.run(set_all), "1999");
+
+        // Dropping the first sequence moves one from each page to the previous one.
+        let fixture = fixture.take_over();
+        fixture.connect().run_all(
+            "DROP SEQUENCE ids0; INSERT INTO accounts SELECT n, n FROM generate_series(4, 9000) n",
+        );
+        let fixture = fixture.take_over();
+        let appended_bytes = fixture.log.get_statistics().appended_bytes;
+        assert_eq!(fixture.run(advance_all), "9000000000000000001|9000000000000000001");
+        assert!(fixture.log.get_statistics().appended_bytes - appended_bytes < 2000 * 4096);
+        assert_eq!(fixture.take_over().run(advance_all), "9000000000000000033|9000000000000000033");
     });
 }

@@ -9,9 +9,9 @@ use celldb_btree::{
 use celldb_sql_types::{Context, SqlResult, StoredValue, Type, Value, encode_storage};
 use celldb_transaction::{AccessPath, Key, RowChange, TableSchema};
 
-use super::TreeSnapshot;
 use super::index_entry::{IndexCodec, RowImage, list_key_orders};
 use super::row_codec::{Fields, borrow_fields, encode_slots};
+use super::{Directory, TreeSnapshot, TreeWriter};
 
 /// A descent that a statement is likely to make. No answer depends on it.
 #[derive(Clone, Debug)]
@@ -71,34 +71,71 @@ impl<P: PageSource> TreeSnapshot<P> {
         change: &RowChange,
         context: &dyn Context,
     ) -> SqlResult<Vec<PageId>> {
-        let (layout, row_id) = (self.directory.get_table(table.id)?, change.row_id);
-        let find_page = |root, key: TreeKey| {
-            find_missing_page(&self.pages, |pages| {
-                Cursor::new(root).seek(pages, Position::Before(key), Direction::Forward)
-            })
-        };
-        let mut page_ids = Vec::from_iter(find_page(layout.tree.root, TreeKey::Rowid(row_id)));
-        let rows = [change.old_row.as_deref(), change.new_row.as_deref()];
-        let [old_values, new_values] =
-            rows.map(|row| encode_slots(table, layout, row.unwrap_or_default(), context));
-        let values = [old_values?, new_values?];
-        let slots = values.each_ref().map(|values| borrow_fields(values));
-        for index_number in 0..table.indexes.len() {
-            let codec = IndexCodec::new(table, layout, index_number)?;
-            let mut keys = [Key::new(), Key::new()];
-            let mut entries = [Fields::new(), Fields::new()];
-            for (index, (key, entry)) in keys.iter_mut().zip(&mut entries).enumerate() {
-                let row =
-                    rows[index].map(|values| RowImage { row_id, values, slots: &slots[index] });
-                codec.compute_entry(row, key, entry, context)?;
-            }
-            for entry in
-                entries.iter().filter(|entry| !entry.is_empty() && entries[0] != entries[1])
-            {
-                let key = TreeKey::Prefix(entry, &codec.orders);
-                page_ids.extend(find_page(codec.layout.tree.root, key));
-            }
-        }
-        Ok(page_ids)
+        list_missing_pages(&self.pages, &self.directory, table, change, context)
     }
+}
+
+impl<P: celldb_btree::PageSink> TreeWriter<P> {
+    /// Fetches the paths to the entries of `changes`, with one round trip per level.
+    pub fn prefetch_writes(
+        &self,
+        table: &TableSchema,
+        changes: &[RowChange],
+        context: &dyn Context,
+    ) -> SqlResult<()> {
+        /// Ends a prefetch whose pages are evicted as fast as they arrive.
+        const MAX_ROUND_TRIP_COUNT: usize = 4;
+        let mut changes = Vec::from_iter(changes.iter().take(self.pages.get_prefetch_limit()));
+        for _ in 0..MAX_ROUND_TRIP_COUNT {
+            let mut page_ids = Vec::new();
+            changes.retain(|change| {
+                // The write itself reports an error.
+                let missing =
+                    list_missing_pages(&self.pages, &self.directory, table, change, context)
+                        .unwrap_or_default();
+                page_ids.extend(&missing);
+                !missing.is_empty()
+            });
+            page_ids.sort_unstable();
+            page_ids.dedup();
+            self.pages.announce_pages(&page_ids);
+            page_ids.into_iter().try_for_each(|page_id| self.pages.read_page(page_id).map(drop))?;
+        }
+        Ok(())
+    }
+}
+
+fn list_missing_pages(
+    pages: &dyn PageSource,
+    directory: &Directory,
+    table: &TableSchema,
+    change: &RowChange,
+    context: &dyn Context,
+) -> SqlResult<Vec<PageId>> {
+    let (layout, row_id) = (directory.get_table(table.id)?, change.row_id);
+    let find_page = |root, key: TreeKey| {
+        find_missing_page(pages, |pages| {
+            Cursor::new(root).seek(pages, Position::Before(key), Direction::Forward)
+        })
+    };
+    let mut page_ids = Vec::from_iter(find_page(layout.tree.root, TreeKey::Rowid(row_id)));
+    let rows = [change.old_row.as_deref(), change.new_row.as_deref()];
+    let [old_values, new_values] =
+        rows.map(|row| encode_slots(table, layout, row.unwrap_or_default(), context));
+    let values = [old_values?, new_values?];
+    let slots = values.each_ref().map(|values| borrow_fields(values));
+    for index_number in 0..table.indexes.len() {
+        let codec = IndexCodec::new(table, layout, index_number)?;
+        let mut keys = [Key::new(), Key::new()];
+        let mut entries = [Fields::new(), Fields::new()];
+        for (index, (key, entry)) in keys.iter_mut().zip(&mut entries).enumerate() {
+            let row = rows[index].map(|values| RowImage { row_id, values, slots: &slots[index] });
+            codec.compute_entry(row, key, entry, context)?;
+        }
+        for entry in entries.iter().filter(|entry| !entry.is_empty() && entries[0] != entries[1]) {
+            let key = TreeKey::Prefix(entry, &codec.orders);
+            page_ids.extend(find_page(codec.layout.tree.root, key));
+        }
+    }
+    Ok(page_ids)
 }
