@@ -145,7 +145,7 @@ fn limits_open_transactions_per_database_and_node_but_not_receipt_lookups() {
 }
 
 #[test]
-fn charges_hash_joins_to_their_database_until_they_end() {
+fn spills_joins_and_charges_hash_tables_to_their_database_until_they_end() {
     let options = EngineOptions {
         working_memory_bytes: 8 << 20,
         time_slice: Duration::ZERO,
@@ -158,22 +158,30 @@ fn charges_hash_joins_to_their_database_until_they_end() {
                 .connect()
                 .run_all("CREATE TABLE numbers AS SELECT n FROM generate_series(1, 100000) n");
         }
-        // A hash table of all rows takes 2.5 MiB, and one database may hold 4 MiB.
+        // One database may hold 4 MiB, which is less than a hash table of all rows.
         let join = "SELECT count(b.n) FROM numbers a LEFT JOIN numbers b ON a.n = b.n";
         let two_joins = format!("{join} LEFT JOIN numbers c ON b.n = c.n");
-        assert_eq!(fixture.run(&two_joins), "53200");
-        assert_eq!([fixture.run(join), fixture.run(join)], ["100000", "100000"]);
+        assert_eq!(fixture.run(&two_joins), "100000");
+
+        // This hash table cannot spill. With 50,000 keys, it takes 2.4 MiB.
+        let format_query = |key_count: u32| {
+            format!(
+                "SELECT count(*) FROM numbers WHERE n NOT IN (SELECT generate_series(1, {key_count}))"
+            )
+        };
+        assert_eq!(fixture.run(&format_query(100_000)), "53200");
+        assert_eq!([(); 2].map(|()| fixture.run(&format_query(50_000))), ["50000", "50000"]);
 
         let run_concurrently = |databases: [&Fixture; 2]| {
             let tasks = databases.map(|database| {
                 let client = database.connect();
-                spawn_local(run_coroutine(move || client.run(join)))
+                spawn_local(run_coroutine(move || client.run(&format_query(50_000))))
             });
             tasks.map(|task| celldb_engine::block_on(task).unwrap())
         };
         let results = run_concurrently([&fixture, &fixture]);
         assert!(results.iter().any(|result| result == "53200"), "{results:?}");
-        assert_eq!(run_concurrently([&fixture, &neighbour]), ["100000", "100000"]);
+        assert_eq!(run_concurrently([&fixture, &neighbour]), ["50000", "50000"]);
     });
 }
 

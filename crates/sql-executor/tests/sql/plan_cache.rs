@@ -1,11 +1,11 @@
 //! The sharing of plans between statements and between databases.
 
-use std::rc::Rc;
+use std::sync::Arc;
 
-use celldb_sql::{Plan, PlanCache, is_data_statement};
-use celldb_sql_types::{FixedTimeContext, TimeZone, Timestamp, Type, Value};
-
-use crate::database::Database;
+use celldb_sql_catalog::Catalog;
+use celldb_sql_executor::testing::TestSession;
+use celldb_sql_executor::{Plan, PlanCache, execute, is_data_statement};
+use celldb_sql_types::{FixedTimeContext, SqlResult, TimeZone, Timestamp, Type, Value};
 
 const SCHEMA: &str = "
     CREATE TABLE t (id integer PRIMARY KEY, name varchar(9), amount numeric(6, 2));
@@ -13,11 +13,34 @@ const SCHEMA: &str = "
     CREATE INDEX ON jobs (state) WHERE state = 'ready';
     INSERT INTO t VALUES (1, 'b', 2), (2, 'a', 1)";
 
+struct Database {
+    session: TestSession,
+    catalog: Arc<Catalog>,
+}
+
+impl Database {
+    fn new(schema: &str) -> Self {
+        let mut session = TestSession::new(schema);
+        Self {
+            catalog: session.run_with_host(|_, catalog| Ok(Arc::clone(catalog))).unwrap(),
+            session,
+        }
+    }
+
+    fn execute(&self, plan: &Plan, parameters: &[Value]) -> SqlResult<Vec<String>> {
+        let mut rows = Vec::new();
+        self.session
+            .open_session()
+            .run_with_host(|host, _| execute(plan, parameters, host, &mut rows))?;
+        Ok(rows.iter().map(|row| self.session.format_row(row)).collect())
+    }
+}
+
 fn prepare_with_literals(
     cache: &PlanCache,
     database: &Database,
     sql: &str,
-) -> Option<(Rc<Plan>, Vec<Value>)> {
+) -> Option<(Arc<Plan>, Vec<Value>)> {
     let context =
         FixedTimeContext { time_zone: TimeZone::default(), transaction_time: Timestamp(0) };
     cache.prepare_with_literals(sql, &database.catalog, &context)
@@ -32,9 +55,9 @@ fn shares_plans_only_between_equal_schemas_and_types() {
             .unwrap()
     };
     let plan = prepare(SCHEMA, &[]);
-    assert!(Rc::ptr_eq(&plan, &prepare(SCHEMA, &[])));
-    assert!(!Rc::ptr_eq(&plan, &prepare(SCHEMA, &[Type::Int2])));
-    assert!(!Rc::ptr_eq(&plan, &prepare("CREATE TABLE t (id text)", &[])));
+    assert!(Arc::ptr_eq(&plan, &prepare(SCHEMA, &[])));
+    assert!(!Arc::ptr_eq(&plan, &prepare(SCHEMA, &[Type::Int2])));
+    assert!(!Arc::ptr_eq(&plan, &prepare("CREATE TABLE t (id text)", &[])));
 }
 
 #[test]
@@ -42,10 +65,10 @@ fn evicts_only_unused_plans() {
     let (cache, database) = (PlanCache::new(1 << 20), Database::new(SCHEMA));
     let prepare =
         |number| cache.prepare(&format!("SELECT {number}"), &[], &database.catalog).unwrap();
-    let (used_plan, unused_plan) = (prepare(0), Rc::downgrade(&prepare(1)));
+    let (used_plan, unused_plan) = (prepare(0), Arc::downgrade(&prepare(1)));
     for number in 2..1000 {
         prepare(number);
-        assert!(Rc::ptr_eq(&used_plan, &prepare(0)));
+        assert!(Arc::ptr_eq(&used_plan, &prepare(0)));
     }
     assert!(unused_plan.upgrade().is_none());
 }
@@ -57,7 +80,7 @@ fn statements_that_differ_in_literals_share_a_plan() {
     let [first, second] = ["1", "2"].map(|digit| {
         prepare_with_literals(&cache, &database, &template.replace('@', digit)).unwrap()
     });
-    assert!(Rc::ptr_eq(&first.0, &second.0));
+    assert!(Arc::ptr_eq(&first.0, &second.0));
     assert_eq!(database.execute(&first.0, &first.1).unwrap(), ["a,1.5,12"]);
     assert_eq!(database.execute(&second.0, &second.1).unwrap(), ["a,2.5,22"]);
 }
@@ -73,6 +96,7 @@ fn declines_if_literals_matter() {
         "SELECT * FROM t WHERE id = 'x'",
         "SELECT * FROM t WHERE id = $1",
         "SELECT 't'::regclass",
+        "SELECT 1 / 0 FROM jobs",
         "SELECT 1; SELECT 2",
         "CREATE TABLE u (n integer DEFAULT (1))",
     ] {
@@ -103,7 +127,7 @@ fn counts_the_views_and_the_catalogs_that_plans_keep() {
     let prepare = |number| {
         cache.prepare(&format!("TABLE ids /* {number} */"), &[], &database.catalog).unwrap()
     };
-    let first_plan = Rc::downgrade(&prepare(0));
+    let first_plan = Arc::downgrade(&prepare(0));
     (1..50).for_each(|number| drop(prepare(number)));
     assert!(first_plan.upgrade().is_none());
 
@@ -112,26 +136,30 @@ fn counts_the_views_and_the_catalogs_that_plans_keep() {
         let database = Database::new(&format!("{tables} CREATE TABLE v{number} ()"));
         cache.prepare("SELECT 1", &[], &database.catalog).unwrap()
     };
-    let first_plan = Rc::downgrade(&prepare(0));
+    let first_plan = Arc::downgrade(&prepare(0));
     (1..8).for_each(|number| drop(prepare(number)));
     assert!(first_plan.upgrade().is_none());
 }
 
 #[test]
-fn keeps_literals_that_may_remove_a_writing_call() {
-    let (cache, mut database) = (PlanCache::new(1 << 20), Database::new(SCHEMA));
+fn literals_remove_the_same_calls_from_a_shared_plan() {
     let definition = "CREATE FUNCTION add_job() RETURNS int LANGUAGE sql
         AS 'INSERT INTO jobs DEFAULT VALUES RETURNING 1'";
-    database.run(definition).unwrap();
-    for (sql, has_parameters) in [
-        ("SELECT add_job() * CASE WHEN 'USD' = 'EUR' THEN 2 END", false),
-        ("SELECT add_job() * CASE 2 WHEN 3 THEN 4 END", false),
-        ("SELECT add_job() * 2", true),
-        ("SELECT id * CASE 2 WHEN 3 THEN 4 END FROM t", true),
+    let (cache, mut database) =
+        (PlanCache::new(1 << 20), Database::new(&format!("{SCHEMA}; {definition}")));
+    for (factor, call_count) in [
+        ("CASE WHEN 'USD' = 'EUR' THEN 2 END", 0),
+        ("CASE 3 WHEN 3 THEN 4 END", 1),
+        ("CASE 2 WHEN 3 THEN 4 END", 0),
+        ("2", 1),
     ] {
+        let sql = &format!("SELECT add_job() * {factor}");
+        let (plan, values) = prepare_with_literals(&cache, &database, sql)
+            .unwrap_or_else(|| (cache.prepare(sql, &[], &database.catalog).unwrap(), Vec::new()));
+        database.execute(&plan, &values).unwrap();
         assert_eq!(
-            prepare_with_literals(&cache, &database, sql).is_some(),
-            has_parameters,
+            database.session.query_rows("DELETE FROM jobs RETURNING 1").len(),
+            call_count,
             "{sql}"
         );
     }
