@@ -67,6 +67,11 @@ impl Read {
         }
     }
 
+    /// Returns whether it is of a range of keys, and ignores none of its rows.
+    pub fn is_search(&self) -> bool {
+        (self.is_open || self.range == KeyRange::ALL) && self.claim.is_none()
+    }
+
     pub fn from_row(row_id: RowId, columns: ColumnSet, versions: ReadVersions) -> Self {
         let range = KeyRange::from_prefix(create_row_key(row_id));
         Self::new(AccessPath::Table, range, columns, versions)

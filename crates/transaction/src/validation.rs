@@ -120,13 +120,14 @@ impl TableReads {
         Ok(true)
     }
 
-    /// Returns whether one of `changes`, which are those of this table, conflicts with a read.
+    /// Returns whether one of `changes`, which are those of this table, conflicts with a selected read.
     pub fn is_affected_by(
         &self,
         changes: &[Rc<CommittedChange>],
+        is_selected: fn(&Read) -> bool,
         context: &dyn Context,
     ) -> SqlResult<bool> {
-        for (_, read) in &self.reads {
+        for (_, read) in self.reads.iter().filter(|(_, read)| is_selected(read)) {
             let tree = TreeImages::new(&self.table, read.path, changes, false, context)?;
             if tree.find_matches(read, 0..=Version::MAX, context).next().is_some() {
                 return Ok(true);

@@ -6,7 +6,7 @@ use celldb_sql_types::{Context, SqlResult};
 
 use super::Transaction;
 use crate::history::CommittedChange;
-use crate::read_set::TableReads;
+use crate::read_set::{Read, TableReads};
 use crate::write_set::{TableWrites, Write};
 use crate::{ColumnSet, Committer, Draft, LockMode, TableChanges, Version};
 
@@ -43,6 +43,7 @@ impl Transaction {
             }
             self.write_pending_increments(context)?;
             self.check_ignored_writers(context)?;
+            self.check_later_searches(context)?;
             let changes = self.list_changes(committer, context)?;
             let is_valid = || {
                 self.storage.get_head_version() == head_version
@@ -123,10 +124,52 @@ impl Transaction {
             if let Some(writes) = write_set.find_table(table_reads.table.id) {
                 let writes = writes.borrow();
                 let changes = create_history_changes(&writes, 0, Rc::default()).map(Rc::new);
-                is_affected |= table_reads.is_affected_by(&Vec::from_iter(changes), context)?;
+                is_affected |=
+                    table_reads.is_affected_by(&Vec::from_iter(changes), |_| true, context)?;
             }
             if is_affected {
                 return Err(self.create_conflict_error());
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails a frozen transaction that searches and writes a table, if a later commit has done so too
+    /// and has missed one of its rows. A search below the transaction's own id excludes exactly the
+    /// later rows, so validation finds no conflict.
+    fn check_later_searches(&self, context: &dyn Context) -> SqlResult<()> {
+        if !self.is_snapshot_frozen() {
+            return Ok(());
+        }
+        let reads = self.reads.borrow();
+        let version = self.get_committed_state()?.snapshot.get_version();
+        let has_search = |table: &&TableReads| table.reads.iter().any(|(_, read)| read.is_search());
+        for table_id in reads.tables.iter().filter(has_search).map(|reads| reads.table.id) {
+            let versions = self.get_table_versions(table_id);
+            if versions.any_row <= version {
+                continue;
+            }
+            let writes = self.writes.borrow().find_table(table_id);
+            if self.pinning.flushed_tables.borrow().contains_key(&table_id)
+                || (writes.is_some() && versions.unknown_rows > version)
+            {
+                return Err(self.create_conflict_error());
+            }
+            let Some(writes) = writes else { continue };
+            let changes = Vec::from_iter(
+                create_history_changes(&writes.borrow(), 0, Rc::default()).map(Rc::new),
+            );
+            let mut writers = Vec::from_iter(
+                (self.manager.history.borrow().list_changes(table_id, version))
+                    .map(|change| change.writer_reads.clone()),
+            );
+            writers.dedup_by(|left, right| Rc::ptr_eq(left, right));
+            for later_reads in writers.iter().flat_map(|reads| reads.iter()) {
+                if later_reads.table.id == table_id
+                    && later_reads.is_affected_by(&changes, Read::is_search, context)?
+                {
+                    return Err(self.create_conflict_error());
+                }
             }
         }
         Ok(())

@@ -133,7 +133,11 @@ impl Transaction {
         if protects_reads {
             self.pinning.protects_reads.set(true);
             let head = self.open_head()?;
-            if !self.validate_reads(head.get_version(), Some(&head), context)? {
+            let version = self.get_committed_state()?.snapshot.get_version();
+            let is_read = self.reads.borrow().tables.iter().any(|reads| reads.table.id == table.id);
+            if (is_read && self.get_table_versions(table.id).any_row > version)
+                || !self.validate_reads(head.get_version(), Some(&head), context)?
+            {
                 self.restart_on_newer_snapshot()?;
             }
         }

@@ -1,0 +1,6 @@
+//! Checks the isolation rules by running the real transactions in all interleavings.
+
+mod client;
+mod explorer;
+mod visibility;
+mod workloads;

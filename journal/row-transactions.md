@@ -1,0 +1,32 @@
+# Row-level transactions
+
+## Problem
+
+A transaction kept its writes in an overlay of pages, so any other commit made it run its statements again. That joined
+old ids and times with new rows, gave functions no snapshot of their own, and ran each interactive payment twice.
+`crates/transaction` keeps rows instead, and validates what was read. Its speed has not been measured yet.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Large transactions | Move one table's writes to a private draft of pages, and start a new write set. Open cursors and savepoints keep the old one | Running the statement again pinned, which is impossible once its rows have left. Pinning all tables, which needed a separate mechanism for the first few statements |
+| Row ids | Final at the insert, from a counter per table | Provisional ids, which would change beneath a cursor at that move |
+| Index keys | Callbacks in the table's schema | Keys passed with each write: increments, validation and concurrent index builds need keys outside any statement |
+| History overflow | Repeat the read in the snapshot and in the newest state | Conflicts per table, which fail a slow client that holds its row locks |
+| Schema changes after a freeze | Read only the redefined tables from the newer commit, and validate | 40001 for every payment that is open during a migration |
+| Readers | Keep their first snapshot until they lock something | Advancing whenever nothing conflicts, which is serializable but unlike `REPEATABLE READ` |
+
+## The model
+
+`crates/transaction/tests/rules` runs small programs on the real crate, in every order of their statements, commits and
+lock waits: about 31,000 schedules. A serializable one must equal a serial execution and keep the workload's invariant,
+also without a history and with every write pinning its table. It has no deferred triggers, filters or upserts.
+
+It confirmed one hole in the rule that the first id freezes the snapshot. A ledger that finds its newest entry with
+`id < $own` reads a range that excludes the later entry, so nothing conflicts: 30 of 70 schedules lost a posting. The
+later transaction, however, has read a range that contains the earlier one's row. A frozen transaction therefore also
+fails if it and a later commit have both searched and written a table, and that commit has missed one of its rows.
+Without the condition that both search, the producer of a job would fail whenever a worker has found the queue empty.
+
+`SKIP LOCKED` is not serializable in commit order, and its workload checks only the invariant.
