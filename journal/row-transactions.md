@@ -29,4 +29,7 @@ later transaction, however, has read a range that contains the earlier one's row
 fails if it and a later commit have both searched and written a table, and that commit has missed one of its rows.
 Without the condition that both search, the producer of a job would fail whenever a worker has found the queue empty.
 
+A simulated cell found a second fault. A waiter compared its row with the snapshot's version, so a credit and an equal
+debit caused no restart, but then failed validation. The lock now consults the same history as validation.
+
 `SKIP LOCKED` is not serializable in commit order, and its workload checks only the invariant.

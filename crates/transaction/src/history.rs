@@ -9,10 +9,12 @@ use rustc_hash::FxHashMap;
 use crate::read_set::TableReads;
 use crate::transaction::ChangedRows;
 use crate::write_set::get_row_size;
-use crate::{ColumnSet, RowChange, TableId, TableSchema, Version};
+use crate::{ColumnSet, RowChange, RowId, TableId, TableSchema, Version};
 
 /// The capacity that a queue keeps when it becomes empty.
 const IDLE_CAPACITY: usize = 16;
+/// Bounds the work for each locked row.
+const MAX_SEARCHED_CHANGE_COUNT: usize = 4096;
 /// The approximate memory of a change and of its share of `writer_reads`, without the values.
 const CHANGE_OVERHEAD_BYTES: usize = 512;
 
@@ -106,6 +108,26 @@ impl History {
         self.tables.get(&table_id).into_iter().flat_map(move |TableHistory { changes, .. }| {
             changes.range(changes.partition_point(|change| change.version <= version)..)
         })
+    }
+
+    /// Returns the columns of a row that any commit after `version` has changed, or `None` if those
+    /// commits are unknown or too many to search.
+    pub fn find_changed_columns(
+        &self,
+        table_id: TableId,
+        row_id: RowId,
+        version: Version,
+    ) -> Option<ColumnSet> {
+        let TableHistory { versions, changes } = self.tables.get(&table_id)?;
+        let changes = changes.range(changes.partition_point(|change| change.version <= version)..);
+        (versions.unknown_rows <= version && changes.len() <= MAX_SEARCHED_CHANGE_COUNT).then(
+            || {
+                let changes = changes.filter(|change| change.row.row_id == row_id);
+                changes
+                    .map(|change| change.updated_columns.unwrap_or(ColumnSet::ALL))
+                    .fold(ColumnSet::EMPTY, ColumnSet::union)
+            },
+        )
     }
 
     pub fn add_change(&mut self, change: CommittedChange) {

@@ -82,7 +82,15 @@ impl LockTable {
                 mode: target.get_table_mode(mode),
                 is_granted,
             };
-            locks.extend(queue.list_holders().map(|(owner, mode)| describe(owner, mode, true)));
+            // This lock on the pages only accompanies one on the table.
+            let is_hidden = |mode| {
+                matches!(
+                    (target, mode),
+                    (LockTarget::TablePages(_), Mode::Table(TableLockMode::RowShare))
+                )
+            };
+            let holders = queue.list_holders().filter(|&(_, mode)| !is_hidden(mode));
+            locks.extend(holders.map(|(owner, mode)| describe(owner, mode, true)));
             let requests = queue.list_awaited_requests();
             locks
                 .extend(requests.map(|request| describe(&request.owner, request.lock.mode, false)));

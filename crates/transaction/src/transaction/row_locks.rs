@@ -131,9 +131,18 @@ impl Transaction {
         {
             return Ok(NewestRow { values, change: known_change, version });
         }
-        let columns = match (snapshot.read_row(table, row_id, context)?, &values) {
-            (Some(old_row), Some(new_row)) => ColumnSet::from_difference(&old_row, new_row),
-            _ => ColumnSet::ALL,
+        // Validation also counts changes that cancel out, which a comparison would miss.
+        let known_columns = self.manager.history.borrow().find_changed_columns(
+            table.id,
+            row_id,
+            snapshot.get_version(),
+        );
+        let columns = match known_columns {
+            Some(columns) => columns,
+            None => match (snapshot.read_row(table, row_id, context)?, &values) {
+                (Some(old_row), Some(new_row)) => ColumnSet::from_difference(&old_row, new_row),
+                _ => ColumnSet::ALL,
+            },
         };
         let change = (!columns.is_empty()).then_some(NewerRow { version, columns });
         if let Some(change) = change.filter(|_| self.records_reads()) {

@@ -290,3 +290,14 @@ fn workers_that_skip_locked_rows_take_different_jobs_without_aborts() {
         assert_eq!((counts.with_wait, counts.with_abort, counts.with_anomaly), (0, 0, 0));
     }
 }
+
+#[test]
+fn waiter_does_not_abort_for_changes_that_cancel_out() {
+    const CREDIT: Program = |session, _| session.add_amount(0, 1).map(drop);
+    const DEBIT: Program = |session, _| session.add_amount(0, -1).map(drop);
+    const LOCK: Program =
+        |session, _| session.lock_accounts([0, 0]).and_then(|_| session.add_amount(1, 1)).map(drop);
+    let counts =
+        check_workload(&[CREDIT, DEBIT, LOCK], |[accounts, _], _| accounts[0][BALANCE] == 1);
+    assert_eq!(counts[0].with_abort, 0);
+}
