@@ -160,6 +160,16 @@ pub trait Draft: RowWriter + Any {
         context: &dyn Context,
     ) -> SqlResult<bool>;
 
+    /// Fetches together the pages that [`write_row`](RowWriter::write_row) needs for `changes`.
+    fn prefetch_writes(
+        &self,
+        _table: &TableSchema,
+        _changes: &[RowChange],
+        _context: &dyn Context,
+    ) -> SqlResult<()> {
+        Ok(())
+    }
+
     /// Returns the current state, which later changes of the draft do not affect.
     fn create_snapshot(&mut self) -> SqlResult<Rc<dyn Snapshot>>;
 

@@ -5,6 +5,7 @@
 //! joined. Its copy of the first page has a free list of only the committed pages that it has freed.
 //! It does not reuse those, because it could not stage them.
 
+use std::cell::RefCell;
 use std::ops::RangeInclusive;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
@@ -66,7 +67,7 @@ pub(crate) struct DraftPages {
     base: PageView,
     version: DraftVersion,
     /// The versions that views have.
-    published_versions: Vec<Weak<DraftVersion>>,
+    published_versions: Vec<Weak<RefCell<DraftVersion>>>,
     page_counter: Rc<()>,
     reservation: Reservation,
     taken_pages: Vec<PageNumber>,
@@ -92,7 +93,7 @@ impl DraftPages {
 
     /// Returns the current pages, which later writes do not affect.
     pub fn create_view(&mut self) -> PageView {
-        let version = Rc::new(self.version.clone());
+        let version = Rc::new(RefCell::new(self.version.clone()));
         if self.published_versions.len() == self.published_versions.capacity() {
             self.published_versions.retain(|version| version.strong_count() > 0);
             self.published_versions.reserve(self.published_versions.len());
@@ -103,7 +104,10 @@ impl DraftPages {
 
     /// Discards the writes since `view` was created, or all writes.
     pub fn restore_view(&mut self, view: Option<&PageView>) {
-        self.version = view.and_then(|view| view.draft.as_deref()).cloned().unwrap_or_default();
+        self.version = view
+            .and_then(|view| view.draft.as_ref())
+            .map(|draft| draft.borrow().clone())
+            .unwrap_or_default();
     }
 
     pub fn advance_to_head(&mut self) {

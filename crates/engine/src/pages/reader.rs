@@ -92,7 +92,7 @@ impl PageReader {
 pub(crate) struct PageView {
     pub(super) reader: Rc<PageReader>,
     pub(super) base: Rc<OwnSnapshot>,
-    pub(super) draft: Option<Rc<DraftVersion>>,
+    pub(super) draft: Option<Rc<RefCell<DraftVersion>>>,
 }
 
 impl PageView {
@@ -144,11 +144,11 @@ impl PageSource for PageView {
     }
 
     fn read_page(&self, page_id: PageId) -> SqlResult<Arc<Page>> {
-        self.read_draft_page(self.draft.as_deref(), page_id)
+        self.read_draft_page(self.draft.as_ref().map(|draft| draft.borrow()).as_deref(), page_id)
     }
 
     fn find_page(&self, page_id: PageId) -> Option<Arc<Page>> {
-        self.find_draft_page(self.draft.as_deref(), page_id)
+        self.find_draft_page(self.draft.as_ref().map(|draft| draft.borrow()).as_deref(), page_id)
     }
 
     fn get_prefetch_limit(&self) -> usize {

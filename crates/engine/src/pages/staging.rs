@@ -9,7 +9,9 @@
 //!
 //! See `journal/large-transactions.md`.
 
+use std::cell::RefCell;
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 
 use celldb_protocol::{PAGE_SIZE, PageNumber};
 use celldb_sql_types::SqlResult;
@@ -63,7 +65,7 @@ impl Stager {
         &mut self,
         scope: StagingScope,
         draft: &mut DraftVersion,
-        published_versions: &[Weak<DraftVersion>],
+        published_versions: &[Weak<RefCell<DraftVersion>>],
         reservation: &Reservation,
         base: &PageView,
     ) -> SqlResult<()> {
@@ -88,7 +90,16 @@ impl Stager {
                 self.staged_pages.grow_and_insert(page_number as usize);
             }
             snapshot.stage_batch(overlay, reservation, interrupt)?;
-            batch.iter().for_each(|&page_number| draft.mark_staged(page_number));
+            for &page_number in batch {
+                // A view with the same version would otherwise keep it in memory.
+                let address = draft.find_page(page_number).map(Arc::as_ptr);
+                for mut view in views.iter().map(|view| view.borrow_mut()) {
+                    if view.find_page(page_number).map(Arc::as_ptr) == address {
+                        view.mark_staged(page_number);
+                    }
+                }
+                draft.mark_staged(page_number);
+            }
             metrics::counter!("celldb_compute_staged_pages_total").increment(batch.len() as u64);
         }
         let page_count = draft.list_pages().len();
@@ -101,12 +112,13 @@ impl Stager {
         &self,
         scope: StagingScope,
         draft: &DraftVersion,
-        views: &[Rc<DraftVersion>],
+        views: &[Rc<RefCell<DraftVersion>>],
         reservation: &Reservation,
     ) -> Vec<PageNumber> {
         let is_read_from_store = |page_number: PageNumber| {
-            let reads_page = |view: &Rc<DraftVersion>| {
-                view.is_staged(page_number) && view.find_page(page_number).is_none()
+            let reads_page = |view: &Rc<RefCell<DraftVersion>>| {
+                view.borrow().is_staged(page_number)
+                    && view.borrow().find_page(page_number).is_none()
             };
             self.staged_pages.contains(page_number as usize) && views.iter().any(reads_page)
         };

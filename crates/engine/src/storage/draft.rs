@@ -120,6 +120,15 @@ impl Draft for StoredDraft {
         self.limit_memory().map(|()| is_unique)
     }
 
+    fn prefetch_writes(
+        &self,
+        table: &TableSchema,
+        changes: &[RowChange],
+        context: &dyn Context,
+    ) -> SqlResult<()> {
+        self.writer.prefetch_writes(table, changes, context)
+    }
+
     fn create_snapshot(&mut self) -> SqlResult<Rc<dyn Snapshot>> {
         Ok(Rc::new(self.create_stored_snapshot()))
     }

@@ -139,21 +139,21 @@ fn does_not_stage_pages_that_the_transaction_itself_has_freed() {
 }
 
 #[test]
-fn runs_a_load_again_if_it_was_overtaken_before_it_got_its_table() {
+fn a_load_waits_for_its_table_once_it_cannot_buffer_its_rows() {
     for begin in ["BEGIN", BEGIN_READ_COMMITTED] {
         run_large_test(move |fixture| {
             fixture.connect().run_all(CREATE_NOTES);
             let [loader, writer] = fixture.begin(begin);
             writer.run_all("UPDATE accounts SET balance = 1 WHERE id = 1; DELETE FROM notes");
             let load = spawn_local(run_coroutine(move || {
-                [format_insert(1, 10_000).as_str(), "COMMIT"].map(|sql| loader.run(sql))
+                [format_insert(1, 20_000).as_str(), "COMMIT"].map(|sql| loader.run(sql))
             }));
             sleep(Duration::from_millis(1));
             assert!(!load.is_finished());
             writer.run_all("COMMIT");
-            assert_eq!(block_on(load).unwrap(), ["INSERT 0 10000", "COMMIT"]);
+            assert_eq!(block_on(load).unwrap(), ["INSERT 0 20000", "COMMIT"]);
             let fixture = fixture.take_over();
-            assert_eq!(fixture.run(CHECK_NOTES), format_expected_check(10_000));
+            assert_eq!(fixture.run(CHECK_NOTES), format_expected_check(20_000));
             assert_eq!(fixture.get_balances(), "1, 100, 100");
         });
     }

@@ -113,12 +113,23 @@ fn keeps_a_snapshot_that_opens_while_a_large_commit_is_encoded() {
             "CREATE TABLE notes (body text);
             INSERT INTO notes SELECT repeat('a', 3000) FROM generate_series(1, 4000)",
         );
-        let [writer, reader] = fixture.begin("BEGIN");
+        let [writer] = fixture.begin("BEGIN");
         writer.run_all("UPDATE notes SET body = repeat('b', 3000)");
         let query = "SELECT count(*) FROM notes WHERE body LIKE 'b%'";
-        let task = spawn_local(run_coroutine(move || reader.run(query)));
-        writer.run_all("COMMIT");
-        assert_eq!(celldb_engine::block_on(task).unwrap(), "0");
+        let commit = spawn_local(run_coroutine(move || writer.run("COMMIT")));
+        // Each reader fixes its snapshot during the commit, and reads the table after it.
+        let mut readers = Vec::new();
+        loop {
+            celldb_engine::block_on(tokio::task::yield_now());
+            let [reader] = fixture.begin("BEGIN; SELECT id FROM accounts");
+            if commit.is_finished() {
+                break;
+            }
+            readers.push(reader);
+        }
+        assert_eq!(celldb_engine::block_on(commit).unwrap(), "COMMIT");
+        assert!(!readers.is_empty());
+        readers.iter().for_each(|reader| assert_eq!(reader.run(query), "0"));
         assert_eq!(fixture.take_over().run(query), "4000");
     });
 }

@@ -85,7 +85,10 @@ impl<P: celldb_btree::PageSink> TreeWriter<P> {
     ) -> SqlResult<()> {
         /// Ends a prefetch whose pages are evicted as fast as they arrive.
         const MAX_ROUND_TRIP_COUNT: usize = 4;
-        let mut changes = Vec::from_iter(changes.iter().take(self.pages.get_prefetch_limit()));
+        // The pages of old rows may have been evicted since a scan, although all recent reads were hits.
+        let is_cold = self.pages.get_prefetch_limit() > 0;
+        let mut changes =
+            Vec::from_iter(changes.iter().filter(|change| is_cold || change.old_row.is_some()));
         for _ in 0..MAX_ROUND_TRIP_COUNT {
             let mut page_ids = Vec::new();
             changes.retain(|change| {

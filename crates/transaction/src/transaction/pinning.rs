@@ -22,6 +22,7 @@ use crate::{Draft, RowId, RowStore, Snapshot, TableId, TableLock, TableLockMode,
 const LOCK_BYTES: usize = 160;
 /// The cost of writing one row to the draft, in the steps of [`count_steps`].
 const STEPS_PER_WRITE: usize = 16;
+const WRITES_PER_PREFETCH: usize = 128;
 
 /// The command that has last written each row that is now in the draft.
 pub(super) type FlushedWriters = FxHashMap<TableId, RangeInclusiveMap<RowId, CommandId>>;
@@ -186,13 +187,17 @@ impl Transaction {
         } else {
             *flushed_writers = None;
         }
-        for write in writes.list_final_writes() {
-            count_steps(STEPS_PER_WRITE)?;
-            if let Some(change) = write.create_change() {
-                draft.write_row(&writes.table, &change, context)?;
+        for batch in writes.list_final_writes().chunks(WRITES_PER_PREFETCH) {
+            let changes = Vec::from_iter(batch.iter().filter_map(|write| write.create_change()));
+            draft.prefetch_writes(&writes.table, &changes, context)?;
+            for change in &changes {
+                count_steps(STEPS_PER_WRITE)?;
+                draft.write_row(&writes.table, change, context)?;
             }
             if let Some(writers) = &mut writers {
-                writers.insert(write.row_id..=write.row_id, write.command_id);
+                writers.extend(
+                    batch.iter().map(|write| (write.row_id..=write.row_id, write.command_id)),
+                );
             }
         }
         let flush = (writes.table.clone(), self.next_write_number.get());
