@@ -26,7 +26,8 @@ The planner asks three questions: a table's size, the size of an index range, an
 - A sample reads a page per row, so each node keeps 16 MiB of them, until the size changes by 20% or for 5 minutes.
 
 A statement is first planned with default estimates. It asks nothing if that plan has only look-ups by unique keys,
-or one unfiltered range under a limit. If no table has over 200 rows, it asks only for sizes.
+or one unfiltered range under a limit. The same holds if there is nothing to choose. If no table has over 200 rows, it asks
+only for sizes. A table is not sampled if one of its index ranges is shorter than a sample.
 
 ## Who shares a plan
 

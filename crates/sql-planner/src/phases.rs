@@ -129,7 +129,7 @@ impl Dependencies {
         let mut default_root = None;
         if planner.scans.len() <= MAX_LOOKUP_COUNT {
             let root = self.optimize_all(tree, columns, planner)?;
-            if is_always_efficient(&root, planner) {
+            if !planner.has_choices.get() || is_always_efficient(&root, planner) {
                 return Ok(root);
             }
             default_root = Some(root);

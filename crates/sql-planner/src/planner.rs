@@ -4,7 +4,6 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use celldb_sql_binder::CompileContext;
-use celldb_sql_catalog::Oid;
 use celldb_sql_types::{SqlResult, Type, Value, Volatility, sql_error};
 use rustc_hash::FxHashMap;
 
@@ -44,6 +43,10 @@ pub(crate) struct Planner<'a> {
     pub index_shapes: RefCell<FxHashMap<Slot, Rc<[IndexShape]>>>,
     pub assumptions: RefCell<Assumptions>,
     pub uses_statistics: bool,
+    /// Some table has several access paths, or is joined.
+    pub has_choices: Cell<bool>,
+    /// The row ids of the scans that read fewer rows than a sample would.
+    pub short_scans: RefCell<SlotSet>,
     optional_work: Cell<usize>,
 }
 
@@ -71,6 +74,8 @@ impl<'a> Planner<'a> {
             index_shapes: RefCell::default(),
             assumptions: RefCell::default(),
             uses_statistics: false,
+            has_choices: Cell::new(false),
+            short_scans: RefCell::default(),
             optional_work: Cell::new(0),
         }
     }
@@ -161,8 +166,13 @@ impl<'a> Planner<'a> {
         Some(value)
     }
 
-    pub fn observe(&self, table_id: Oid, create_measure: impl FnOnce() -> Measure) -> Option<f64> {
-        self.uses_statistics.then(|| self.run_probe(Probe::Table(table_id, create_measure())))?
+    pub fn observe(&self, scan: &Scan, create_measure: impl FnOnce() -> Measure) -> Option<f64> {
+        let measure = self.uses_statistics.then(create_measure)?;
+        let needs_sample = !matches!(measure, Measure::RowCount | Measure::EntryCount { .. });
+        if needs_sample && self.short_scans.borrow().contains(&scan.row_id) {
+            return None;
+        }
+        self.run_probe(Probe::Table(scan.table_id, measure))
     }
 
     /// See [`Probe::Size`].

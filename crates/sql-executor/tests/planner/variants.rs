@@ -103,6 +103,7 @@ impl CachedStatement {
 fn plans_lookups_and_short_ranges_without_statistics() {
     for text in [
         "SELECT * FROM jobs WHERE id = $1",
+        "SELECT sum(queue) FROM jobs WHERE queue + state > $1",
         "UPDATE jobs SET state = (SELECT state FROM jobs WHERE id = 1) WHERE id = $1",
         "SELECT * FROM jobs a JOIN jobs b ON b.id = a.queue WHERE a.id = $1",
         "SELECT * FROM jobs WHERE queue = $1 ORDER BY id DESC LIMIT 20",

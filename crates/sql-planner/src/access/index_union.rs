@@ -49,6 +49,7 @@ impl<'a> ScanPlanner<'a> {
         {
             return Ok(None);
         }
+        self.planner.has_choices.set(true);
         let others = conditions[..index].iter().chain(&conditions[index + 1..]).copied();
         let (late_conditions, shared_conditions): (Vec<_>, Vec<_>) =
             others.partition(|condition| condition.is_volatile() || !condition.is_copyable());
@@ -67,7 +68,8 @@ impl<'a> ScanPlanner<'a> {
                 .iter()
                 .chain(shared_conditions.iter().copied())
                 .collect();
-            let paths = self.plan_single_scans(&conditions, goal)?;
+            let paths =
+                Self { is_whole_scan: false, ..*self }.plan_single_scans(&conditions, goal)?;
             let path = paths
                 .map(goal, |path| self.planner.limit_sorted_path(path, goal))
                 .get_cheapest()

@@ -44,6 +44,13 @@ impl<'a> IndexMatch<'a> {
         self.ranges.lower.is_some() || self.ranges.upper.is_some()
     }
 
+    /// Returns whether the ranges depend on other rows.
+    pub fn is_correlated(&self) -> bool {
+        self.ranges
+            .list_scalars()
+            .any(|value| value.reads_slot(|_| true) || value.may_read_tables())
+    }
+
     pub fn is_restricted(&self) -> bool {
         !self.key_conditions.is_empty()
     }

@@ -1,5 +1,6 @@
 //! Access paths: the ways to read the rows of one table that pass some conditions.
 
+mod entry_counts;
 mod expression_keys;
 mod implication;
 mod index_shape;
@@ -22,14 +23,13 @@ use crate::optimize::{Goal, Path, PathSet};
 use crate::plan::{Estimate, KeyValues, NodeKind, NullEntries, Scalar, TableScan};
 use crate::planner::Planner;
 
-/// Below this fraction of a table, the size of an index range is more exact than a sample.
-const MAX_RANGE_SELECTIVITY: f64 = 0.05;
-
 struct ScanPlanner<'a> {
     planner: &'a Planner<'a>,
     table: &'a Table,
     scan: &'a Scan,
     shapes: &'a [IndexShape],
+    /// False for one alternative of an `OR`.
+    is_whole_scan: bool,
 }
 
 /// A way to scan one tree.
@@ -51,7 +51,8 @@ impl Planner<'_> {
     ) -> SqlResult<PathSet> {
         let table = self.request.catalog.get_table(scan.table_id)?;
         let shapes = self.get_index_shapes(table, scan)?;
-        let scan_planner = ScanPlanner { planner: self, table, scan, shapes: &shapes };
+        let scan_planner =
+            ScanPlanner { planner: self, table, scan, shapes: &shapes, is_whole_scan: true };
         let conditions = expression_keys::substitute_keys(conditions, &shapes, self);
         let conditions = Vec::from_iter(conditions.iter());
         let mut paths = scan_planner.plan_single_scans(&conditions, goal)?;
@@ -140,10 +141,8 @@ impl<'a> ScanPlanner<'a> {
                 candidates.push(plain);
             }
         }
-        for candidate in &mut candidates {
-            candidate.entry_count = self.estimate_entries(candidate);
-        }
-        Ok(candidates)
+        self.planner.has_choices.update(|has_choices| has_choices || candidates.len() > 1);
+        Ok(self.estimate_entries(candidates))
     }
 
     /// Only a lock reads the row id, and it fetches the whole row.
@@ -155,77 +154,6 @@ impl<'a> ScanPlanner<'a> {
         let is_used =
             |&index: &usize| self.planner.used_slots.contains(&self.scan.row.get_slot(index));
         (0..self.scan.row.column_count).filter(is_used).collect()
-    }
-
-    fn estimate_entries(&self, Candidate { shape, matched, .. }: &Candidate) -> f64 {
-        let table_row_count = self.planner.estimate_table_rows(self.scan);
-        if !matched.is_restricted() && shape.predicate.is_empty() {
-            return table_row_count;
-        }
-        let is_measurable =
-            !matched.ranges.prefix.iter().any(|values| matches!(values, KeyValues::Each { .. }))
-                && matched
-                    .ranges
-                    .list_scalars()
-                    .all(|value| !value.reads_slot(|_| true) && !value.may_read_tables())
-                && self
-                    .planner
-                    .reserve_work(matched.ranges.list_scalars().map(Scalar::count_nodes).sum());
-        let create_measure = || Measure::EntryCount {
-            index_id: shape.index_id,
-            ranges: matched.ranges.clone(),
-            is_descending: shape
-                .keys
-                .get(matched.ranges.prefix.len())
-                .is_some_and(|key| key.is_descending),
-        };
-        if matched.has_unique_ranges {
-            return self.count_ranges(shape, matched).min(table_row_count);
-        }
-        let measured_count =
-            is_measurable.then(|| self.planner.observe(self.table.id, create_measure)).flatten();
-        let estimate = || {
-            let conditions: Vec<_> =
-                matched.key_conditions.iter().copied().chain(&shape.predicate).collect();
-            table_row_count * self.planner.estimate_scan_selectivity(self.scan, &conditions)
-        };
-        measured_count.unwrap_or_else(estimate).max(1.0)
-    }
-
-    fn count_ranges(&self, shape: &IndexShape, matched: &IndexMatch) -> f64 {
-        let counts =
-            matched.ranges.prefix.iter().zip(&shape.keys).map(|(values, key)| match values {
-                KeyValues::Equal(_) | KeyValues::NotDistinct(_) => 1.0,
-                KeyValues::List(list) => list.len() as f64,
-                KeyValues::Array(array) => self.planner.estimate_array_length(array),
-                // A sample misses rare values, and each value takes a second seek.
-                KeyValues::Each { .. } => {
-                    4.0 * self.planner.estimate_distinct_count(&[&key.value], 1.0)
-                }
-            });
-        counts.product()
-    }
-
-    fn estimate_rows(&self, candidates: &[Candidate], conditions: &[&Scalar]) -> f64 {
-        let narrowest =
-            candidates.iter().min_by(|left, right| left.entry_count.total_cmp(&right.entry_count));
-        let Some(narrowest) = narrowest.filter(|candidate| !candidate.matched.is_unique) else {
-            return 1.0;
-        };
-        let table_row_count = self.planner.estimate_table_rows(self.scan);
-        if narrowest.entry_count < table_row_count * MAX_RANGE_SELECTIVITY
-            || narrowest.matched.filter.is_empty()
-        {
-            let IndexMatch { filter, key_conditions, .. } = &narrowest.matched;
-            let is_independent = |condition: &&Scalar| {
-                !key_conditions.iter().any(|other| std::ptr::eq(*other, *condition))
-            };
-            let others: Vec<_> = filter.iter().copied().filter(is_independent).collect();
-            return narrowest.entry_count
-                * self.planner.estimate_scan_selectivity(self.scan, &others);
-        }
-        (table_row_count * self.planner.estimate_scan_selectivity(self.scan, conditions))
-            .min(narrowest.entry_count)
     }
 
     fn estimate_entry_cost(
@@ -249,7 +177,7 @@ impl<'a> ScanPlanner<'a> {
                     .chain(&self.shapes[0].keys)
                     .any(|key| key.value.as_slot() == slot)
         };
-        let observe = |measure| self.planner.observe(self.table.id, || measure).unwrap_or(0.0);
+        let observe = |measure| self.planner.observe(self.scan, || measure).unwrap_or(0.0);
         if used_columns.iter().all(has_column) && !self.locks_rows() {
             return cost::INDEX_ENTRY;
         }

@@ -22,7 +22,7 @@ const MIN_SAMPLED_SELECTIVITY: f64 = 2.5 / SAMPLE_ROW_COUNT as f64;
 
 impl Planner<'_> {
     pub fn estimate_table_rows(&self, scan: &Scan) -> f64 {
-        self.observe(scan.table_id, || Measure::RowCount).unwrap_or(DEFAULT_ROW_COUNT).max(1.0)
+        self.observe(scan, || Measure::RowCount).unwrap_or(DEFAULT_ROW_COUNT).max(1.0)
     }
 
     /// Tests the conditions together on the sample where possible, which captures their correlation.
@@ -41,11 +41,8 @@ impl Planner<'_> {
             Measure::Selectivity(condition)
         };
         let is_local = |scalar: &Scalar| scan.is_read_by(scalar);
-        let sampled = if testable.is_empty() {
-            Some(1.0)
-        } else {
-            self.observe(scan.table_id, create_measure)
-        };
+        let sampled =
+            if testable.is_empty() { Some(1.0) } else { self.observe(scan, create_measure) };
         let selectivity = match sampled {
             Some(sampled) if sampled >= MIN_SAMPLED_SELECTIVITY => sampled,
             Some(sampled) => {
@@ -176,7 +173,7 @@ impl Planner<'_> {
                 .collect(),
         };
         let default_count = DEFAULT_DISTINCT_COUNT * slots.len() as f64;
-        self.observe(scan.table_id, create_measure).unwrap_or(default_count).min(row_count)
+        self.observe(scan, create_measure).unwrap_or(default_count).min(row_count)
     }
 
     pub fn estimate_array_length(&self, array: &Scalar) -> f64 {

@@ -45,6 +45,9 @@ impl Planner<'_> {
     pub(crate) fn plan_tree(&self, tree: &Logical, goal: &Goal) -> SqlResult<PathSet> {
         count_steps(16)?;
         let inputs = &tree.inputs[..];
+        if matches!(tree.operator, Operator::Join { .. } | Operator::FullJoin(_)) {
+            self.has_choices.set(true);
+        }
         match &tree.operator {
             Operator::Scan(_) => self.plan_filter(tree, &[], goal),
             Operator::Filter(conditions) => self.plan_filter(&inputs[0], conditions, goal),
