@@ -1,11 +1,10 @@
 //! Which updates are increments, and for which operands their lock may be shared.
 
-use celldb_sql_binder::CompileContext;
 use celldb_sql_executor::testing::TestSession;
+use celldb_sql_planner::PlanOptions;
 use celldb_sql_planner::plan::{NodeKind, Scalar, ScalarKind, WriteAction};
-use celldb_sql_planner::{NoStatistics, PlanOptions, PlanRequest, plan_statement};
 
-use crate::variants::bind_statement;
+use crate::variants::plan_without_statistics;
 
 const SCHEMA: &str = "
     CREATE TABLE accounts (
@@ -21,12 +20,12 @@ const SCHEMA: &str = "
 
 /// Returns `None` for an ordinary update, and otherwise a summary of the conditions for sharing.
 fn describe_increment(session: &mut TestSession, clauses: &str) -> Option<String> {
-    let (catalog, statement) = &bind_statement(session, &format!("UPDATE accounts SET {clauses}"));
-    let (context, options) = (&CompileContext::new(catalog), PlanOptions::default());
-    let request =
-        PlanRequest { catalog, context, statistics: &NoStatistics, parameters: &[], options };
-    let NodeKind::Modify(modification) = plan_statement(statement, &request).unwrap().root.kind
-    else {
+    let (_, plan) = plan_without_statistics(
+        session,
+        &format!("UPDATE accounts SET {clauses}"),
+        PlanOptions::default(),
+    );
+    let NodeKind::Modify(modification) = plan.root.kind else {
         return None;
     };
     let WriteAction::Update { increment: Some(increment), .. } = modification.target.action else {

@@ -14,7 +14,7 @@ fn parse_number(line: &str, prefix: &str) -> Option<u64> {
 }
 
 /// A search that finds nothing counts as one row.
-fn count_read_rows(plan: &[String]) -> u64 {
+pub fn count_read_rows(plan: &[String]) -> u64 {
     let (mut total, mut scan_count) = (0, 0);
     for line in plan {
         if let Some((row_count, start_count)) =

@@ -9,9 +9,10 @@ use celldb_sql_binder::{Binder, CompileContext, Parameters};
 use celldb_sql_catalog::{Catalog, Oid, Table};
 use celldb_sql_executor::testing::TestSession;
 use celldb_sql_parser::parse_statements;
+use celldb_sql_planner::plan::PhysicalPlan;
 use celldb_sql_planner::{
-    ExplainOptions, PlanOptions, PlanRequest, PlanVariant, PlanVariants, SAMPLE_ROW_COUNT,
-    Statistics, explain_plan,
+    ExplainOptions, NoStatistics, PlanOptions, PlanRequest, PlanVariant, PlanVariants,
+    SAMPLE_ROW_COUNT, Statistics, explain_plan, plan_statement,
 };
 use celldb_sql_types::Value;
 use celldb_transaction::{KeyRange, Row};
@@ -22,7 +23,23 @@ const SCHEMA: &str = "
     CREATE INDEX by_shard ON jobs ((id % 1000));
     CREATE INDEX waiting ON jobs (id) WHERE state = 1";
 
-pub fn bind_statement(session: &mut TestSession, text: &str) -> (Arc<Catalog>, Statement) {
+pub fn plan_without_statistics(
+    session: &mut TestSession,
+    text: &str,
+    options: PlanOptions,
+) -> (Arc<Catalog>, PhysicalPlan) {
+    let (catalog, statement) = &bind_statement(session, text);
+    let request = PlanRequest {
+        catalog,
+        context: &CompileContext::new(catalog),
+        statistics: &NoStatistics,
+        parameters: &[],
+        options,
+    };
+    (catalog.clone(), plan_statement(statement, &request).unwrap())
+}
+
+fn bind_statement(session: &mut TestSession, text: &str) -> (Arc<Catalog>, Statement) {
     let catalog = session.run_with_host(|_, catalog| Ok(catalog.clone())).unwrap();
     let parsed = parse_statements(text).unwrap();
     let statement =

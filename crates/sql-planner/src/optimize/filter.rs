@@ -1,11 +1,14 @@
 //! Filters, and their use as keys of a look-up.
 
+use std::sync::Arc;
+
+use celldb_sql_binder::routine::internal;
 use celldb_sql_types::SqlResult;
 
 use super::{Goal, Path, PathSet};
 use crate::estimate::cost;
 use crate::logical::{Logical, Operator};
-use crate::plan::{Comparison, Conditions, Estimate, NodeKind, Scalar, ScalarKind, Slot};
+use crate::plan::{Callee, Conditions, Estimate, NodeKind, Scalar, ScalarKind, Slot};
 use crate::planner::Planner;
 use crate::scalar_analysis::SlotSet;
 
@@ -102,24 +105,23 @@ impl Planner<'_> {
         let (mut keys, mut values, mut early_conditions, mut late_conditions) =
             (vec![], vec![], vec![], vec![]);
         for condition in conditions {
-            let equality = condition.list_comparison_forms().find(|(key, operator, value)| {
-                *operator == Comparison::Equal
-                    && is_invariant(key)
-                    && is_correlated(value)
-                    && !value.reads_any(local_slots)
-            });
-            // A call could fail for a row that the equalities reject.
-            let has_call = condition.contains(&|node| {
+            // A call must not run for the rows that an earlier correlated condition rejects, where it could fail.
+            let is_unguarded = keys.is_empty() && late_conditions.is_empty();
+            let is_row_call = |node: &Scalar| {
                 matches!(node.kind, ScalarKind::Call { .. }) && node.reads_any(local_slots)
-            });
-            match equality {
-                Some((key, _, value)) => {
+            };
+            let is_early = |scalar: &Scalar| {
+                is_invariant(scalar) && (is_unguarded || !scalar.contains(&is_row_call))
+            };
+            let is_lookup = |(key, value): &(Scalar, Scalar)| {
+                is_early(key) && is_correlated(value) && !value.reads_any(local_slots)
+            };
+            match list_equal_pairs(condition).into_iter().flatten().find(is_lookup) {
+                Some((key, value)) => {
                     keys.push(key);
-                    values.push(value.clone());
+                    values.push(value);
                 }
-                None if is_invariant(condition) && (keys.is_empty() || !has_call) => {
-                    early_conditions.push(condition.clone())
-                }
+                None if is_early(condition) => early_conditions.push(condition.clone()),
                 None => late_conditions.push(condition.clone()),
             }
         }
@@ -149,7 +151,7 @@ impl Planner<'_> {
         if best.total_cost < source.estimate.total_cost {
             return Ok(None);
         }
-        let (source, keys) = self.project_keys(source, &keys);
+        let (source, keys) = self.project_keys(source, &Vec::from_iter(&keys));
         let startup_cost =
             source.estimate.add_row_cost(cost::HASH_INSERT).total_cost / REPEATED_START_COUNT;
         let estimate = Estimate::new(
@@ -177,4 +179,31 @@ impl Planner<'_> {
         }));
         (self.add_projection(path, projection.into()), slots)
     }
+}
+
+/// Returns, in both orders, two values that are equal exactly if `condition` holds.
+fn list_equal_pairs(condition: &Scalar) -> Option<[(Scalar, Scalar); 2]> {
+    // In arrays, null equals null.
+    let wrap_in_array = |value: &Scalar| {
+        let data_type = value
+            .data_type
+            .get_array_type()
+            .filter(|array| array.get_element_type() == Some(value.data_type))?;
+        let callee = Arc::new(Callee::from_builtin(
+            &internal::ARRAY,
+            vec![value.data_type],
+            vec![data_type],
+        ));
+        Some(Scalar {
+            kind: ScalarKind::Call { callee, arguments: vec![value.clone()] },
+            data_type,
+        })
+    };
+    let (left, right) = match &condition.kind {
+        ScalarKind::Not(test) if let ScalarKind::IsDistinct { left, right } = &test.kind => {
+            (wrap_in_array(left)?, wrap_in_array(right)?)
+        }
+        _ => condition.as_equality().map(|(left, right)| (left.clone(), right.clone()))?,
+    };
+    Some([(left.clone(), right.clone()), (right, left)])
 }
