@@ -7,9 +7,10 @@ const SCHEMA: &str = "
     INSERT INTO items VALUES (1, 2), (2, 1), (3, 2), (4, 0);
     CREATE TABLE calls (id serial, argument int);
     CREATE FUNCTION f(int) RETURNS int LANGUAGE plpgsql
-        AS 'BEGIN INSERT INTO calls (argument) VALUES ($1); RETURN $1; END'";
+        AS 'BEGIN INSERT INTO calls (argument) VALUES ($1); RETURN $1; END';
+    CREATE FUNCTION add(int, int) RETURNS int STRICT LANGUAGE plpgsql AS 'BEGIN RETURN $1 + $2; END'";
 
-/// Each statement, and the arguments of its calls in PostgreSQL 18.
+/// Each statement, and the arguments of its calls in PostgreSQL.
 const CASES: &[(&str, &str)] = &[
     ("SELECT f(id) FROM items ORDER BY kind, id LIMIT 2", "4 2"),
     ("SELECT f(id) FROM items ORDER BY id DESC LIMIT 1 OFFSET 1", "4 3"),
@@ -36,6 +37,8 @@ const CASES: &[(&str, &str)] = &[
     ("WITH c AS (SELECT f(id) FROM items) SELECT FROM c LIMIT 2", "1 2"),
     ("WITH c AS (SELECT f(id) FROM items) SELECT 1", ""),
     ("WITH c AS NOT MATERIALIZED (SELECT f(1)) SELECT FROM c, c d", "1"),
+    ("SELECT add(f(id), NULL) FROM items", ""),
+    ("SELECT a.id FROM items a LEFT JOIN items b ON b.id = a.kind AND f(b.id) > 1", ""),
     ("SELECT FROM items, f(7)", "7"),
     ("SELECT f(id), f(id) FROM items ORDER BY 2", "1 2 3 4"),
     ("SELECT 1 FROM (SELECT (SELECT f(7))) s", "7"),

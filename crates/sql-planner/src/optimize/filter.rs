@@ -106,6 +106,7 @@ impl Planner<'_> {
             (vec![], vec![], vec![], vec![]);
         for condition in conditions {
             // A call must not run for the rows that an earlier correlated condition rejects, where it could fail.
+            // Only the first key may, as in any hash join.
             let is_unguarded = keys.is_empty() && late_conditions.is_empty();
             let is_row_call = |node: &Scalar| {
                 matches!(node.kind, ScalarKind::Call { .. }) && node.reads_any(local_slots)
@@ -114,7 +115,9 @@ impl Planner<'_> {
                 is_invariant(scalar) && (is_unguarded || !scalar.contains(&is_row_call))
             };
             let is_lookup = |(key, value): &(Scalar, Scalar)| {
-                is_early(key) && is_correlated(value) && !value.reads_any(local_slots)
+                (is_early(key) || (keys.is_empty() && is_invariant(key)))
+                    && is_correlated(value)
+                    && !value.reads_any(local_slots)
             };
             match list_equal_pairs(condition).into_iter().flatten().find(is_lookup) {
                 Some((key, value)) => {

@@ -49,7 +49,12 @@ fn fold_operation(scalar: &mut Scalar, planner: &Planner) -> SqlResult<Option<Sc
     });
     result?;
     let is_strict = match &scalar.kind {
-        ScalarKind::Call { callee, .. } => callee.is_strict(),
+        ScalarKind::Call { callee, .. } => match callee.get_user_function_id() {
+            Some(id) => {
+                planner.request.catalog.get_function(id).is_ok_and(|function| function.is_strict)
+            }
+            None => callee.is_strict(),
+        },
         ScalarKind::InList { operand, .. } => operand.is_null(),
         kind => matches!(kind, ScalarKind::Compare { .. }),
     };

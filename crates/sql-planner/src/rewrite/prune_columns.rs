@@ -84,6 +84,7 @@ fn prune_operator(operator: &mut Operator, used_slots: &SlotSet, planner: &Plann
     false
 }
 
+/// As in PostgreSQL, the side effects of a removed member do not happen.
 fn is_removable(member: &Member, input: &Logical, used_slots: &SlotSet, planner: &Planner) -> bool {
     if member.kind != JoinKind::Left {
         return false;
@@ -92,5 +93,4 @@ fn is_removable(member: &Member, input: &Logical, used_slots: &SlotSet, planner:
     slots.is_disjoint(used_slots)
         && input
             .has_unique_key(list_fixed_slots(&member.conditions, &slots), planner.request.catalog)
-        && !input.is_volatile()
 }
