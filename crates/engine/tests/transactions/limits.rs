@@ -75,13 +75,13 @@ fn cancels_functions_of_quadratic_time() {
 }
 
 #[test]
-fn refuses_exponential_expansion_of_subqueries() {
+fn avoids_exponential_expansion_of_subqueries() {
     run_test(|fixture| {
         let create_query = |depth| {
             let (prefix, suffix) = ("(SELECT x + x AS x FROM ".repeat(depth), ") s".repeat(depth));
-            format!("SELECT max(x) FROM {prefix}(SELECT id AS x FROM accounts) s{suffix}")
+            format!("SELECT max(x) FROM {prefix}(SELECT id::bigint AS x FROM accounts) s{suffix}")
         };
-        assert_eq!(fixture.run(&create_query(40)), "54001");
+        assert_eq!(fixture.run(&create_query(40)), (3_i64 << 40).to_string());
         assert_eq!(fixture.run(&create_query(10)), "3072");
     });
 }

@@ -13,37 +13,39 @@ fn shows_the_scans_with_the_names_of_the_catalog() {
     let cases = [
         (
             "SELECT * FROM accounts WHERE id = 1",
-            "(Index Scan using accounts_pkey on accounts); (  Index Cond: (id=?))",
+            "(Index Scan using accounts_pkey on accounts); (  Index Cond: (id = $1))",
         ),
-        ("SELECT max(note) FROM payments", "(Seq Scan on payments)"),
-        ("SELECT max(name) FROM accounts", "(Seq Scan on accounts)"),
-        ("(COSTS OFF) SELECT * FROM accounts ORDER BY name", "(Seq Scan on accounts); (Sort)"),
+        ("SELECT max(note) FROM payments", "(Aggregate); (  ->  Seq Scan on payments)"),
+        ("SELECT max(name) FROM accounts", "(Aggregate); (  ->  Seq Scan on accounts)"),
         (
-            "VERBOSE SELECT day FROM payments WHERE account_id = 1 AND day > '2020-01-01'",
-            "(Index Only Scan using by_account on payments); (  Index Cond: (account_id=? AND day>?))",
+            "SELECT * FROM accounts ORDER BY name",
+            "(Sort); (  Sort Key: name); (  ->  Seq Scan on accounts)",
+        ),
+        (
+            "SELECT day FROM payments WHERE account_id = 1 AND day > '2020-01-01'",
+            "(Index Scan using by_account on payments); (  Index Cond: ((account_id = $1) AND (day > $2)))",
         ),
         (
             "DELETE FROM accounts WHERE NOT EXISTS (SELECT FROM payments WHERE key = name)",
-            "(Delete on accounts); (  ->  Seq Scan on accounts); (  ->  SubPlan); \
-             (        ->  Index Only Scan using payments_pkey on payments); \
-             (              Index Cond: (key=?))",
+            "(Delete on accounts); (  ->  Hash Anti Join); \
+             (        Hash Cond: (accounts.name = payments.key)); \
+             (        ->  Seq Scan on accounts); (        ->  Seq Scan on payments)",
         ),
         (
             "SELECT note, count(*) FROM payments GROUP BY 1",
-            "(HashAggregate); (  ->  Seq Scan on payments); (Subquery); (  ->  Function Scan); \
-             (Subquery Scan)",
+            "(HashAggregate); (  Group Key: note); (  ->  Seq Scan on payments)",
         ),
         (
             "SELECT key FROM accounts JOIN payments ON note = name",
-            "(Seq Scan on accounts); (Hash Probe); (InitPlan); (  ->  Seq Scan on payments); \
-             (Tid Scan on payments); (  Index Cond: (rowid=?))",
+            "(Hash Join); (  Hash Cond: (accounts.name = payments.note)); \
+             (  ->  Seq Scan on accounts); (  ->  Seq Scan on payments)",
         ),
     ];
     run_scenario(async |cell| {
         let mut client = Client::connect(&cell, 0).await;
         client.query(SCHEMA).await;
         for (statement, expected) in cases {
-            let summary = client.query(&format!("EXPLAIN {statement}")).await;
+            let summary = client.query(&format!("EXPLAIN (COSTS OFF) {statement}")).await;
             assert_eq!(summary, format!("<QUERY PLAN>; {expected}; EXPLAIN; idle"));
         }
     });
@@ -60,14 +62,14 @@ fn runs_the_statement_only_with_analyze() {
             let text = format!("EXPLAIN {options} DELETE FROM accounts WHERE id = $1");
             let summary =
                 client.send(Messages::new().parse("", &text).run_prepared("", &["2"]).sync()).await;
-            assert!(summary.contains("(Delete on accounts)"), "{summary}");
+            assert!(summary.contains("(Delete on accounts  (cost="), "{summary}");
             assert_eq!(summary.contains("(Rows: 1); (Execution Time: "), remaining_count == 1);
             let expected = format!("<count>; ({remaining_count}); SELECT 1; idle");
             assert_eq!(client.query("SELECT count(*) FROM accounts").await, expected);
         }
         client.query("PREPARE find AS SELECT * FROM accounts WHERE id = $1").await;
         let summary = client.query("EXPLAIN (VERBOSE, FORMAT JSON) EXECUTE find(NULL)").await;
-        assert_eq!(summary, "<QUERY PLAN>; (165 bytes); EXPLAIN; idle");
+        assert_eq!(summary, "<QUERY PLAN>; (300 bytes); EXPLAIN; idle");
         assert_eq!(client.query("EXPLAIN (FORMAT XML) SELECT 1").await, "ERROR 0A000; idle");
     });
 }
