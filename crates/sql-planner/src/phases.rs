@@ -225,7 +225,13 @@ fn optimize_subquery(subquery: &Subquery, planner: &Planner) -> SqlResult<Subpla
         }
         _ => kind.clone(),
     };
-    Ok(Subplan { parameters: parameters.clone(), root, kind, is_correlated: *is_correlated })
+    Ok(Subplan {
+        parameters: parameters.clone(),
+        root,
+        kind,
+        is_correlated: *is_correlated,
+        is_recheck: subquery.is_recheck,
+    })
 }
 
 /// Returns whether no distribution of the rows has a much better plan: all scans are look-ups by unique

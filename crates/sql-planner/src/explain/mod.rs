@@ -71,7 +71,7 @@ pub fn explain_plan(
     let tables =
         tables.map(|table| (format!("CTE {}", table.name), "InitPlan", &table.source.node));
     let subplans = plan.definitions.subplans.iter().enumerate().filter_map(|(index, subplan)| {
-        let subplan = subplan.as_ref()?;
+        let subplan = subplan.as_ref().filter(|subplan| !subplan.is_recheck)?;
         let kind = expression::get_subplan_kind(subplan);
         Some((format!("{kind} {}", index + 1), kind, &subplan.root))
     });

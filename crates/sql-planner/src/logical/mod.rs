@@ -136,6 +136,7 @@ pub(crate) struct Subquery {
     pub has_effects: bool,
     /// It has two calls from the start, so it cannot become a join.
     pub is_shared: bool,
+    pub is_recheck: bool,
 }
 
 /// The logical form of a [`CommonTable`](crate::plan::CommonTable).

@@ -64,6 +64,8 @@ pub struct Subplan {
     pub kind: SubplanKind,
     /// If false, `root` runs at most once, when its rows are first needed.
     pub is_correlated: bool,
+    /// It repeats a condition for a row that has changed before its lock, so `EXPLAIN` omits it.
+    pub is_recheck: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

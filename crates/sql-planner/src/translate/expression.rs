@@ -193,6 +193,7 @@ impl<'a> Translator<'a, '_> {
             is_correlated,
             has_effects,
             is_shared: false,
+            is_recheck: self.recheck_level.is_some(),
         }));
         // Whatever its side effects, a query that runs once gives all calls the same rows.
         let volatility = if has_volatile_test || (has_volatile_rows && is_correlated) {
