@@ -53,10 +53,12 @@ pub struct Plan {
     tables: TableUse,
     /// The locks on the relations that DDL or `LOCK TABLE` names.
     named_locks: Vec<TableLock>,
+    node_count: usize,
     returns_rows: bool,
     writes_rows: bool,
     locks_rows: bool,
     needs_literals: bool,
+    has_foldable_parameters: OnceLock<bool>,
     has_time_literals: bool,
     has_converted_arguments: bool,
     /// Computed by the first [`Plan::write_conversions`].
@@ -128,10 +130,12 @@ impl Plan {
             columns: Vec::new(),
             tables: TableUse::default(),
             named_locks: Vec::new(),
+            node_count: 0,
             returns_rows: false,
             writes_rows,
             locks_rows: false,
             needs_literals: false,
+            has_foldable_parameters: OnceLock::new(),
             has_time_literals: false,
             has_converted_arguments: false,
             recording: OnceLock::new(),
@@ -187,6 +191,7 @@ impl Plan {
         }
         let bound = binder.bind_statement(&statement)?;
         binder.check_parameter_domains()?;
+        let node_count = binder.get_node_count();
         let Binder { parameters, findings, .. } = binder;
         let (parameter_types, columns) =
             (parameters.get_types()?, bound.main.get_columns().to_vec());
@@ -198,6 +203,7 @@ impl Plan {
             returns_rows: matches!(*statement, Statement::Query(_)) || !columns.is_empty(),
             columns,
             tables: findings.tables,
+            node_count,
             locks_rows: findings.locks_rows,
             has_time_literals: findings.usage.has_time_literals,
             has_converted_arguments: findings.usage.has_converted_arguments,
@@ -339,7 +345,14 @@ impl Plan {
     }
 
     pub(crate) fn needs_literals(&self) -> bool {
-        self.needs_literals
+        let (PlanKind::Data(data), false) = (&self.kind, self.needs_literals) else { return true };
+        // Planning may yield to another session that prepares the same statement.
+        let is_foldable = self
+            .has_foldable_parameters
+            .get()
+            .copied()
+            .unwrap_or_else(|| data.has_foldable_parameters());
+        *self.has_foldable_parameters.get_or_init(|| is_foldable)
     }
 }
 

@@ -3,6 +3,7 @@
 mod cache;
 mod expressions;
 mod key_search;
+mod folding;
 mod planning;
 mod run;
 mod statistics;
