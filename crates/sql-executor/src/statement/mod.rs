@@ -2,8 +2,8 @@
 
 mod cache;
 mod expressions;
-mod key_search;
 mod folding;
+mod key_search;
 mod planning;
 mod run;
 mod statistics;
