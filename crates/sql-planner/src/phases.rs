@@ -129,7 +129,7 @@ impl Dependencies {
         let mut default_root = None;
         if planner.scans.len() <= MAX_LOOKUP_COUNT {
             let root = self.optimize_all(tree, columns, planner)?;
-            if is_always_efficient(&root, planner) {
+            if !planner.has_choices.get() || is_always_efficient(&root, planner) {
                 return Ok(root);
             }
             default_root = Some(root);
@@ -225,7 +225,13 @@ fn optimize_subquery(subquery: &Subquery, planner: &Planner) -> SqlResult<Subpla
         }
         _ => kind.clone(),
     };
-    Ok(Subplan { parameters: parameters.clone(), root, kind, is_correlated: *is_correlated })
+    Ok(Subplan {
+        parameters: parameters.clone(),
+        root,
+        kind,
+        is_correlated: *is_correlated,
+        is_recheck: subquery.is_recheck,
+    })
 }
 
 /// Returns whether no distribution of the rows has a much better plan: all scans are look-ups by unique
