@@ -290,7 +290,6 @@ fn workers_that_skip_locked_rows_take_different_jobs_without_aborts() {
         assert_eq!((counts.with_wait, counts.with_abort, counts.with_anomaly), (0, 0, 0));
     }
 }
-<<<<<<< HEAD
 
 #[test]
 fn waiter_does_not_abort_for_changes_that_cancel_out() {
@@ -302,5 +301,3 @@ fn waiter_does_not_abort_for_changes_that_cancel_out() {
         check_workload(&[CREDIT, DEBIT, LOCK], |[accounts, _], _| accounts[0][BALANCE] == 1);
     assert_eq!(counts[0].with_abort, 0);
 }
-=======
->>>>>>> cutover
