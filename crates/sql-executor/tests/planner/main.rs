@@ -3,6 +3,7 @@
 mod equivalence;
 mod explain;
 mod generator;
+mod grouping_sets;
 mod increments;
 mod index_use;
 mod large_statements;

@@ -172,7 +172,8 @@ fn create_grouping_mask(
     let create_mask = |mask| Scalar::from_constant(Value::Int(mask), Type::Int4);
     let Some(GroupingSets { sets, set_index }) = grouping_sets else { return create_mask(0) };
     let branches = sets.iter().enumerate().map(|(index, set)| {
-        let is_missing = |operand: &Expr| set.iter().all(|&key_index| keys[key_index] != *operand);
+        let is_missing =
+            |operand: &Expr| set.iter().all(|&key_index| keys.get(key_index) != Some(operand));
         let mask =
             operands.iter().fold(0, |mask, operand| mask << 1 | i64::from(is_missing(operand)));
         (Scalar::from_integer(index as i64), create_mask(mask))
