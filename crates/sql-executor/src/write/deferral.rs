@@ -2,6 +2,7 @@
 
 use std::cell::RefMut;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use celldb_sql_catalog::Oid;
 use celldb_sql_parser::ast::Deferral;
@@ -105,7 +106,9 @@ pub(crate) fn set_constraints(
 
 /// Runs the deferred checks and triggers, as a transaction must before it commits.
 pub(crate) fn fire_deferred_events(environment: &Environment) -> SqlResult<()> {
-    fire_due_events(true, environment)
+    let catalog =
+        &Arc::clone(environment.catalog).with_search_path(&environment.host.get_search_path());
+    fire_due_events(true, &Environment { catalog, ..*environment })
 }
 
 /// The statements of a deferred trigger can defer further events.

@@ -2,8 +2,10 @@
 
 use celldb_sql_binder::tree;
 use celldb_sql_parser::ast::TriggerOperation;
-use celldb_sql_planner::plan::{self, Assignment, RowSlots, Scalar, Slot};
-use celldb_sql_types::{SqlResult, Value, sql_error};
+use celldb_sql_planner::plan::{
+    self, Assignment, NodeKind, PlanNode, RowSlots, Scalar, ScalarKind, Slot, WriteAction,
+};
+use celldb_sql_types::{SqlResult, Value, Volatility, sql_error};
 use celldb_transaction::{AccessPath, KeyConflict, LockedRow, Row};
 
 use super::table_writer::TableWriter;
@@ -37,7 +39,34 @@ struct ConflictUpdate {
     change: RowChange,
 }
 
+/// PostgreSQL computes such a value while planning, so that its error consumes no sequence value.
+fn is_constant_call(value: &Scalar) -> bool {
+    matches!(value.kind, ScalarKind::Call { .. })
+        && value.get_volatility() == Volatility::Immutable
+        && !value.may_read_tables()
+        && !value.contains(&|node| node.as_slot().is_some())
+}
+
 impl TargetCompiler<'_, '_> {
+    /// Returns a program that raises the errors of the constants in a `VALUES` list, if computing its
+    /// earlier rows has side effects.
+    pub fn compile_constant_checks(&mut self, input: &PlanNode) -> Program {
+        let mut builder = self.compiler.create_builder();
+        if let (NodeKind::Values { rows, .. }, WriteAction::Insert { values, .. }) =
+            (&input.kind, &self.target.action)
+            && rows
+                .iter()
+                .flatten()
+                .chain(values.iter().map(|assignment| &assignment.value))
+                .any(Scalar::is_volatile)
+        {
+            for value in rows.iter().flatten().filter(|value| is_constant_call(value)) {
+                builder.add_value(value);
+            }
+        }
+        builder.finish()
+    }
+
     pub fn compile_insert(
         &mut self,
         values: &[Assignment],
@@ -45,7 +74,9 @@ impl TargetCompiler<'_, '_> {
         on_conflict: Option<&plan::OnConflict>,
     ) -> SqlResult<Insert> {
         let (row, mut builder) = (self.target.row, self.compiler.create_builder());
-        for Assignment { column_index, value } in values {
+        let (constants, others): (Vec<_>, Vec<_>) =
+            values.iter().partition(|assignment| is_constant_call(&assignment.value));
+        for Assignment { column_index, value } in constants.into_iter().chain(others) {
             builder.add_assignment(value, row.get_slot(*column_index).get_index());
         }
         Ok(Insert {

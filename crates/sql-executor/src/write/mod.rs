@@ -40,6 +40,7 @@ pub(crate) use self::trigger::run_with_truncate_triggers;
 
 use crate::compiler::Compiler;
 use crate::execution::Execution;
+use crate::expression::Program;
 use crate::operator::{BoxedNode, BoxedOperator, Node, Operator};
 
 /// The cost of handling one row, in the steps of [`count_steps`].
@@ -60,6 +61,7 @@ type WriteResult = SqlResult<Option<LockedRow>>;
 
 struct ModifyNode {
     input: BoxedNode,
+    constant_checks: Program,
     action: Box<dyn RowAction>,
     /// Those with statement triggers, in the order in which the `BEFORE` ones fire.
     trigger_sets: Vec<Arc<TriggerSet>>,
@@ -97,6 +99,7 @@ impl Compiler<'_> {
         let returning = compiler.compile_projection(&target.returning);
         Ok(Box::new(ModifyNode {
             input,
+            constant_checks: compiler.compile_constant_checks(&modification.input),
             action,
             trigger_sets: compiler.into_trigger_sets(),
             returning,
@@ -114,6 +117,7 @@ impl Operator for Modify<'_> {
     fn fetch_row(&mut self, registers: &mut [Value], execution: &Execution) -> SqlResult<bool> {
         let ModifyNode { action, trigger_sets, returning, .. } = self.node;
         if !std::mem::replace(&mut self.has_started, true) {
+            self.node.constant_checks.run(registers, execution)?;
             action.prepare_run(registers, execution)?;
 
             for triggers in trigger_sets {

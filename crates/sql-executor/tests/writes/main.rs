@@ -4,6 +4,7 @@ mod concurrency;
 mod copy;
 mod interleaving;
 mod large_statements;
+mod parameters;
 mod recorded;
 
 use celldb_sql_executor::testing::TestSession;
