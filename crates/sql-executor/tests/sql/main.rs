@@ -5,5 +5,6 @@ mod conformance;
 mod operators;
 mod plan_cache;
 mod portals;
+mod refusals;
 mod repeated_calls;
 mod resources;

@@ -1,0 +1,111 @@
+//! Statements that get an error instead of an answer that could differ from PostgreSQL's.
+
+use celldb_sql_executor::testing::TestSession;
+
+fn assert_unsupported(session: &mut TestSession, statement: &str) {
+    let result = session.run_sql(statement).map_err(|error| error.state.to_string());
+    assert_eq!(result, Err("0A000".to_owned()), "{statement}");
+}
+
+#[test]
+fn refuses_to_replace_array_of_domain_with_base_type() {
+    let mut session = TestSession::new(
+        "CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+         CREATE TABLE item (id int, amount positive)",
+    );
+    session.run_sql("SELECT pg_typeof(array_agg(id)) FROM item").unwrap();
+    assert_unsupported(&mut session, "SELECT pg_typeof(array_agg(amount)) FROM item");
+    assert_unsupported(&mut session, "CREATE TABLE copy AS SELECT ARRAY[amount] FROM item");
+}
+
+#[test]
+fn refuses_to_change_variadic_parameter_under_view() {
+    let format_function = |mode: &str| {
+        format!(
+            "CREATE OR REPLACE FUNCTION count_ids({mode} ids int[]) RETURNS int RETURN cardinality(ids)"
+        )
+    };
+    let mut session = TestSession::new(&format_function(""));
+    session.run_sql(&format_function("VARIADIC")).unwrap();
+    session.run_sql("CREATE VIEW id_count AS SELECT count_ids(1, 2)").unwrap();
+    assert_unsupported(&mut session, &format_function(""));
+    assert_eq!(session.run_sql("TABLE id_count").unwrap(), ["2"]);
+}
+
+#[test]
+fn refuses_to_group_records_whose_padding_may_differ() {
+    let mut session =
+        TestSession::new("CREATE TABLE code (free bpchar, short char(3), long char(5))");
+    session.run_sql("SELECT DISTINCT (short, 1) FROM code").unwrap();
+    for statement in [
+        "SELECT DISTINCT (free, 1) FROM code",
+        "SELECT FROM code GROUP BY ROW(ROW(free))",
+        "SELECT (short, 1) FROM code UNION SELECT (long, 1) FROM code",
+    ] {
+        assert_unsupported(&mut session, statement);
+    }
+}
+
+#[test]
+fn refuses_to_print_object_name_as_number() {
+    let mut session = TestSession::new("CREATE TABLE item (id int)");
+    assert_unsupported(&mut session, "SELECT array_agg(ROW('item'::regclass))");
+    assert_unsupported(&mut session, "SELECT to_json((SELECT ROW('item'::regclass)))");
+}
+
+#[test]
+fn refuses_array_dimensions_and_record_extremes() {
+    let mut session = TestSession::new("CREATE TYPE status AS ENUM ('open', 'held')");
+    for statement in [
+        "SELECT (ARRAY[5, 6, 7])[1:2][2]",
+        r#"SELECT * FROM jsonb_to_record('{"tags": [["a"], ["b"]]}') AS item (tags text[])"#,
+        "SELECT greatest(ROW('open'::status), ROW('held'::status))",
+        "SELECT FROM unnest('{held,open}'::status[]) AS state ORDER BY ROW(1, ROW(state))",
+        "WITH pairs AS (SELECT ROW('open'::status) AS pair) SELECT pair < pair FROM pairs",
+        "SELECT ROW() IN (SELECT)",
+        "SELECT (SELECT GROUPING(id)) FROM abs(1) AS id GROUP BY ROLLUP (id)",
+        "CREATE TABLE item (id int); CREATE VIEW whole_items AS SELECT item FROM item",
+    ] {
+        assert_unsupported(&mut session, statement);
+    }
+}
+
+#[test]
+fn refuses_settings_of_plpgsql() {
+    let normalize =
+        |value| celldb_sql_binder::settings::normalize_value("plpgsql.extra_errors", value, "test");
+    normalize("none").unwrap();
+    assert_eq!(normalize("too_many_rows").unwrap_err().state.as_str(), "0A000");
+}
+
+#[test]
+fn refuses_to_show_the_bounds_of_trigger_arguments() {
+    let format_function = |expression: &str| {
+        format!(
+            "CREATE OR REPLACE FUNCTION read_arguments() RETURNS trigger LANGUAGE plpgsql AS
+                 $$ BEGIN PERFORM {expression}; RETURN NULL; END $$"
+        )
+    };
+    let mut session = TestSession::new(&format_function("TG_ARGV[0] = ANY (TG_ARGV)"));
+    assert_unsupported(&mut session, &format_function("array_lower(TG_ARGV, 1)"));
+}
+
+#[test]
+fn refuses_arrays_of_rows_whose_text_exceeds_the_limit() {
+    let row = format!("{}'a b'{}", "ROW(".repeat(22), ")".repeat(22));
+    let mut session = TestSession::new("CREATE TABLE t (n integer)");
+    for (row_count, is_refused) in [(2, false), (64, true)] {
+        let rows = vec![row.as_str(); row_count].join(", ");
+        for array in [
+            format!("array_agg({row}) FROM generate_series(1, {row_count})"),
+            format!("ARRAY(SELECT {row} FROM generate_series(1, {row_count}))"),
+            format!("ARRAY[{rows}]"),
+        ] {
+            let result =
+                session.run_sql(&format!("SELECT cardinality(a) FROM (SELECT {array}) s (a)"));
+            let expected =
+                if is_refused { Err("54000".to_owned()) } else { Ok(vec!["2".to_owned()]) };
+            assert_eq!(result.map_err(|error| error.state.to_string()), expected, "{array:.40}");
+        }
+    }
+}
