@@ -247,7 +247,7 @@ impl Callee {
     #[inline]
     fn check_result_size(&self, result: Value) -> SqlResult<Value> {
         if self.result_types.first() == Some(&Type::RECORD_ARRAY) {
-            run_with_cost(Cost::of_value(&result), || result.check_text_size())?;
+            return check_row_array_size(result);
         }
         Ok(result)
     }
@@ -334,6 +334,16 @@ impl Callee {
 
 pub fn is_null(value: &Value) -> bool {
     matches!(value, Value::Null)
+}
+
+/// Returns `value`, unless it is an array of rows whose text would exceed the size limit of a value.
+pub fn check_row_array_size(value: Value) -> SqlResult<Value> {
+    if let Value::Array(elements) = &value
+        && let Some(Value::Record(_)) = elements.iter().find(|element| !element.is_null())
+    {
+        run_with_cost(Cost::of_value(&value), || value.check_text_size())?;
+    }
+    Ok(value)
 }
 
 pub fn has_null(values: &[Value]) -> bool {

@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 
 use celldb_quota::WorkingMemory;
+use celldb_sql_binder::routine::check_row_array_size;
 use celldb_sql_types::{
     Accumulator, AccumulatorFactory, Context, Cost, Function, Implementation, Numeric, SqlError,
     SqlResult, Type, Value, compare_values, drop_in_background, offload, run_with_context,
@@ -230,7 +231,7 @@ impl GeneralState {
             (accumulator.get_result(context), accumulator)
         };
         self.accumulator = Some(accumulator);
-        result
+        result.and_then(check_row_array_size)
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 
+use celldb_sql_binder::routine::check_row_array_size;
 use celldb_sql_planner::plan::{NodeKind, Subplan, SubplanKind};
 use celldb_sql_types::{SqlResult, Value, are_equal, check_element_count, count_steps, sql_error};
 
@@ -165,7 +166,7 @@ fn summarize_rows(
                 elements.push(registers[column].copy());
                 check_element_count(elements.len())?;
             }
-            return Ok(Value::Array(elements));
+            return check_row_array_size(Value::Array(elements));
         }
         Summary::Value(column) if root.fetch_row(registers, execution)? => registers[column].copy(),
         Summary::Value(_) => return Ok(Value::Null),

@@ -33,16 +33,24 @@ fn refuses_to_change_variadic_parameter_under_view() {
 }
 
 #[test]
-fn refuses_to_group_records_whose_padding_may_differ() {
-    let mut session =
-        TestSession::new("CREATE TABLE code (free bpchar, short char(3), long char(5))");
-    session.run_sql("SELECT DISTINCT (short, 1) FROM code").unwrap();
+fn ignores_the_padding_of_grouped_records_or_refuses_them() {
+    let mut session = TestSession::new(
+        "CREATE TABLE code (free bpchar, short char(3), long char(5));
+         INSERT INTO code VALUES ('a', 'a', 'a'), ('a ', 'a', 'a')",
+    );
     for statement in [
+        "SELECT DISTINCT (short, 1) FROM code",
         "SELECT DISTINCT (free, 1) FROM code",
         "SELECT FROM code GROUP BY ROW(ROW(free))",
         "SELECT (short, 1) FROM code UNION SELECT (long, 1) FROM code",
     ] {
-        assert_unsupported(&mut session, statement);
+        match session.run_sql(statement) {
+            Ok(rows) => assert_eq!(rows.len(), 1, "{statement}"),
+            Err(error) => assert!(
+                error.state.as_str() == "0A000" && !statement.contains("DISTINCT"),
+                "{statement}: {error}"
+            ),
+        }
     }
 }
 
