@@ -58,8 +58,13 @@ fn commit_with_early_value(
             (client, if uses_literal { format!("'{literal}'") } else { own_value.to_owned() })
         });
         for ((client, value), text) in [second, first].into_iter().zip(texts) {
-            client.run_all(&text.replace("$own", &value).replace("$old", &old_value));
-            output.replace(client.run("COMMIT"));
+            assert!(
+                ["", "COMMIT"].contains(&&**output.borrow()),
+                "the later transaction has failed"
+            );
+            output.replace(
+                client.commit_after(&text.replace("$own", &value).replace("$old", &old_value)),
+            );
         }
     });
     result.take()
@@ -224,8 +229,7 @@ fn rejects_guard_whose_equal_constants_are_separate_parameters() {
         let [client] = fixture.begin("BEGIN; SELECT nextval('up')");
         let credit = format!("{LOCK_WALLET}; SELECT credit(7, 7)");
         fixture.connect().run_all(&format!("BEGIN; SELECT nextval('up'); {credit}; COMMIT"));
-        client.run_all(&credit);
-        assert_eq!(client.run("COMMIT"), "40001");
+        assert_eq!(client.commit_after(&credit), "40001");
     });
 }
 

@@ -140,6 +140,13 @@ impl Client {
         }
     }
 
+    /// Runs `statements` and commits. Returns `COMMIT`, or the SQLSTATE of the first error.
+    pub fn commit_after(&self, statements: &str) -> String {
+        let error =
+            statements.split(';').chain(["COMMIT"]).find_map(|sql| self.try_run(sql.trim()).err());
+        error.map_or("COMMIT".to_owned(), |error| error.state.to_string())
+    }
+
     /// Starts a statement that must block.
     #[track_caller]
     pub fn start_blocked(&self, sql: &'static str) -> PendingStatement {

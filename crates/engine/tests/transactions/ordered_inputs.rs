@@ -472,8 +472,11 @@ fn an_early_value_counts_as_a_bound_and_in_the_serial_column_of_another_sequence
             let debit = "UPDATE accounts SET balance = balance - 1 WHERE id = 1";
             let [first, second] = fixture.begin("BEGIN; INSERT INTO requests DEFAULT VALUES");
             second.run_all(&format!("{debit}; {post}; COMMIT"));
-            first.run_all(&format!("{debit}; {statement}; {post}"));
-            assert_eq!(first.run("COMMIT"), expected, "{statement}");
+            assert_eq!(
+                first.commit_after(&format!("{debit}; {statement}; {post}")),
+                expected,
+                "{statement}"
+            );
         });
     }
 }
@@ -498,9 +501,10 @@ fn list_failing_payments(statements: &[&'static str]) -> Vec<&'static str> {
             let [first, second] = fixture.begin("BEGIN; INSERT INTO payments DEFAULT VALUES");
             let debit = "UPDATE wallets SET balance = greatest(balance - 1, 0) WHERE id = 1";
             second.run_all(&format!("{debit}; COMMIT"));
-            first.run_all(&format!("SELECT FROM wallets WHERE id = 1 FOR UPDATE; {statement}"));
-            first.run_all(debit);
-            failures.borrow_mut().extend((first.run("COMMIT") != "COMMIT").then_some(statement));
+            let result = first.commit_after(&format!(
+                "SELECT FROM wallets WHERE id = 1 FOR UPDATE; {statement}; {debit}"
+            ));
+            failures.borrow_mut().extend((result == "40001").then_some(statement));
         });
     }
     failures.take()
@@ -577,8 +581,7 @@ fn rejects_posting_that_orders_the_rows_whose_keys_a_subquery_has_found() {
             format!("SELECT FROM accounts FOR UPDATE; {CREDIT}; {}", format_posting(query, 1, -8));
         let [first, second] = fixture.begin("BEGIN; SELECT now()");
         second.run_all(&format!("{post}; COMMIT"));
-        first.run_all(&post);
-        assert_eq!(first.run("COMMIT"), "40001");
+        assert_eq!(first.commit_after(&post), "40001");
     });
 }
 
@@ -642,8 +645,7 @@ fn rejects_posting_that_orders_the_rows_whose_keys_another_row_stores() {
             );
             let [first, second] = fixture.begin("BEGIN; SELECT nextval('postings_position_seq')");
             second.run_all(&format!("{post}; COMMIT"));
-            first.run_all(&post);
-            assert_eq!(first.run("COMMIT"), "40001", "{rows}");
+            assert_eq!(first.commit_after(&post), "40001", "{rows}");
         });
     }
 }
@@ -657,8 +659,7 @@ fn commit_behind_later_transaction(
 ) -> String {
     let [first, second] = fixture.begin(&format!("BEGIN; {first_statement}"));
     second.run_all(&format!("{statements}; COMMIT"));
-    first.run_all(statements);
-    first.run("COMMIT")
+    first.commit_after(statements)
 }
 
 const DEBIT: &str = "UPDATE accounts SET balance = balance - 1 WHERE id = 1";

@@ -89,7 +89,8 @@ impl Transaction {
         if newest.change.is_some() && request.mode != LockMode::KeyShare {
             self.restart_on_newer_snapshot()?;
         }
-        if has_conflict {
+        // An earlier statement may have read the changed columns.
+        if has_conflict || (newest.change.is_some() && self.snapshot.has_conflict.get()) {
             self.handle_conflict()?;
         }
         self.record_row_read(command, table, row_id, request.used_columns, newest.version);
