@@ -1,4 +1,4 @@
-//! The SQL engine of a compute node: SQLite on a multi-version page cache, with concurrent
+//! The SQL engine of a compute node: B-trees on a multi-version page cache, with concurrent
 //! transactions whose commits are page deltas in a replicated log.
 //!
 //! An [`Engine`] serves many [`Database`]s on one thread, inside a tokio `LocalSet`. A [`Session`]
@@ -11,45 +11,38 @@
 
 mod advisory_locks;
 mod background_drop;
-mod connection;
 mod coroutine;
 mod database;
 mod engine;
 pub mod follower;
 mod header;
 mod interrupt;
-mod locks;
 mod log;
 mod memory;
 mod migration;
-mod ordered_commits;
 mod page_pins;
 mod pages;
-mod pool;
 mod preemption;
 mod receipts;
-mod recent_commits;
-mod row_watch;
 mod scheduler;
 mod session;
 mod session_changes;
 mod session_table;
+mod storage;
 pub mod testing;
 mod transaction;
-mod vfs;
 mod workers;
 
 pub use async_trait::async_trait;
 pub use background_drop::drop_in_background;
+pub use celldb_transaction::Limits;
 pub use coroutine::{block_on, count_coroutines, is_on_coroutine, run_coroutine};
 pub use database::Database;
 pub use engine::{Engine, EngineOptions, EngineStatistics, EscalationThresholds};
 pub use log::{DatabaseLog, LogError};
 pub use pages::{FIRST_PAGE_NUMBER, HEADER_PAGE_COUNT, has_unreclaimed_pages};
-pub use preemption::is_running_sql_code;
+pub use preemption::{is_running_sql_code, run_in_host};
 pub use receipts::{MAX_RECEIPT_RESULT_SIZE, Receipt, ReceiptStatus, remove_receipts};
 pub use session::{Session, SessionContext, SettingsRestorer};
-pub use transaction::{
-    Isolation, QueryReads, Savepoint, TableWatch, Transaction, TransactionOptions, read_clock,
-};
+pub use transaction::{Isolation, Savepoint, Transaction, TransactionOptions, read_clock};
 pub use workers::{dedicate_thread, find_job_database, find_newest_job_database};

@@ -4,13 +4,13 @@
 //! until the removal of the marker is durable. A marker therefore proves that no lock has been granted,
 //! no notification sent and no temporary object dropped since it was written.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::OnceCell;
 use std::rc::Rc;
 
 use celldb_protocol::session::{MIGRATION_TIMEOUT, SavedLock, SavedLockKey, SessionKey};
 use celldb_protocol::{Lsn, Round};
-use celldb_sql::AdvisoryKey;
 use celldb_sql_types::SqlResult;
+use celldb_transaction::locks::{Acquisition, AdvisoryKey, Lock, LockTarget, Mode};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -18,7 +18,6 @@ use tokio::sync::watch;
 use crate::advisory_locks::create_advisory_lock;
 use crate::database::DatabaseState;
 use crate::interrupt::Interrupt;
-use crate::locks::{Acquisition, Lock, LockTarget, Mode};
 use crate::{Database, LogError, Session};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -42,8 +41,6 @@ enum BarrierState {
 pub(crate) struct MigrationBarrier {
     /// Empty until the first migration, which saves an idle database its allocation.
     state: OnceCell<watch::Sender<BarrierState>>,
-    /// A follower only reads, and cannot remove a marker.
-    pub is_disabled: Cell<bool>,
 }
 
 impl MigrationBarrier {
@@ -80,7 +77,7 @@ impl MigrationBarrier {
 impl DatabaseState {
     /// Closes the barrier if the header, which has just been loaded, has a marker.
     pub(crate) fn start_session_restoration(self: &Rc<Self>) {
-        let marker = self.header.borrow().migration.filter(|_| !self.migration.is_disabled.get());
+        let marker = self.header.borrow().migration;
         let Some(MigrationMarker { id, session_count }) = marker else { return };
         let restored_sessions = FxHashSet::default();
         self.migration.get_state().send_replace(BarrierState::Restoring { id, restored_sessions });

@@ -1,5 +1,7 @@
 //! Tests of the invariants PAGE-1 to PAGE-4, without SQLite.
 
+use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use celldb_protocol::page::MAX_FETCH_PAGE_COUNT;
@@ -24,6 +26,10 @@ struct Fixture {
     log: Rc<MemoryLog>,
     cache: Rc<PageCache>,
     store: Rc<PageStore>,
+}
+
+fn create_header(bytes: &[u8]) -> EncodedHeader {
+    EncodedHeader { bytes: bytes.to_vec(), extensions: Vec::new() }
 }
 
 fn create_interrupt() -> Interrupt {
@@ -51,13 +57,16 @@ impl Fixture {
     fn write_pages(&self, page_numbers: impl IntoIterator<Item = PageNumber>, byte: u8) {
         let mut overlay = Overlay::new(PAGES.end);
         for page_number in page_numbers {
-            overlay.write_page(page_number, Rc::new([byte; PAGE_SIZE]));
+            overlay.write_page(page_number, Arc::new([byte; PAGE_SIZE]));
         }
         let snapshot = self.store.open_snapshot();
         let overlay = snapshot.encode_overlay(overlay, &create_interrupt()).unwrap();
-        let replaced = snapshot.fetch_replaced_pages(&overlay, &create_interrupt()).unwrap();
+        let replaced = match snapshot.has_other_reader_before(snapshot.lsn.next()) {
+            true => snapshot.fetch_replaced_pages(&overlay, &create_interrupt()).unwrap(),
+            false => PageMap::default(),
+        };
         drop(snapshot);
-        self.store.commit_overlay(overlay, replaced, Some(b"header")).unwrap();
+        self.store.commit_overlay(overlay, replaced, Some(&create_header(b"header"))).unwrap();
     }
 
     /// Evicts everything that can be evicted.
@@ -205,7 +214,7 @@ async fn expires_snapshot_beyond_memory_limit() {
 async fn loads_header_that_spans_pages() {
     run_test(|fixture| {
         let header: Vec<_> = (0..MAX_HEADER_SIZE).map(|index| index as u8).collect();
-        fixture.store.commit_header(&header).unwrap();
+        fixture.store.commit_header(&create_header(&header)).unwrap();
         assert_eq!(Fixture::open(fixture.log.take_over()).1, Some(header));
     })
     .await;
@@ -249,10 +258,10 @@ async fn ends_fetch_after_its_last_waiter() {
             reader_snapshot.fetch_page(COLD_PAGE, &reader_interrupt)
         }));
         block_on(tokio::time::sleep(Duration::from_secs(20)));
-        assert!(snapshot.is_fetching(COLD_PAGE));
+        assert!(snapshot.store.fetches.borrow().contains_key(&COLD_PAGE));
         interrupt.cancellation.trigger(SqlError::internal("cancelled"));
         block_on(tokio::time::sleep(Duration::from_secs(10)));
-        assert!(!snapshot.is_fetching(COLD_PAGE));
+        assert!(!snapshot.store.fetches.borrow().contains_key(&COLD_PAGE));
     })
     .await;
 }
@@ -262,9 +271,9 @@ async fn preserves_page_that_staged_data_lists_like_a_trunk() {
     const STAGED_TRUNK: PageNumber = 60;
     const NEW_TRUNK: PageNumber = 61;
     run_test(|fixture| {
-        let build_overlay = |pages: Vec<(PageNumber, Rc<Page>)>| {
+        let build_overlay = |pages: Vec<(PageNumber, Arc<Page>)>| {
             let mut overlay = Overlay::new(PAGES.end);
-            pages.into_iter().for_each(|(number, page)| overlay.write_page(number, page));
+            pages.into_iter().for_each(|(number, page)| _ = overlay.write_page(number, page));
             fixture.store.open_snapshot().encode_overlay(overlay, &create_interrupt()).unwrap()
         };
         let commit_pages = |pages| {
@@ -287,7 +296,7 @@ async fn preserves_page_that_staged_data_lists_like_a_trunk() {
         commit_pages(vec![build_first_page(state), (NEW_TRUNK, trunk.clone())]);
         let staged = build_overlay(vec![(STAGED_TRUNK, trunk)]);
         fixture.store.append_overlay(staged, PageMap::default(), None, Lsn::ZERO).unwrap();
-        commit_pages(vec![(COLD_PAGE, Rc::new([2; PAGE_SIZE]))]);
+        commit_pages(vec![(COLD_PAGE, Arc::new([2; PAGE_SIZE]))]);
         assert_eq!(read_page(&pinned_snapshot, COLD_PAGE), Ok(1));
     })
     .await;

@@ -3,19 +3,18 @@
 use celldb_engine::testing::MemoryLog;
 use celldb_engine::{Engine, EngineOptions, TransactionOptions};
 use celldb_protocol::DatabaseId;
-use celldb_sql::PlanCache;
+use celldb_sql_executor::PlanCache;
 use celldb_sql_types::SqlState;
 
 use crate::harness::{open_session, run_test};
 
 #[test]
 fn compilation_is_charged_and_its_refusal_is_not_cached() {
-    let sums: Vec<_> = (0..100).map(|index| format!("sum(g + {index})")).collect();
-    let keys = "CUBE (g, -g, g * 2, g * 3, g * 4, g * 5)";
+    let conditions: Vec<_> = (0..10_000).map(|index| format!("g <> {index}")).collect();
     let statements = [
         format!("DO $$ DECLARE x int; BEGIN {} END $$", "x := 1;".repeat(10_000)),
         format!("DO $$ DECLARE x int; BEGIN {} END $$", "x := 1;".repeat(50_000)),
-        format!("SELECT {} FROM generate_series(1, 2) g GROUP BY {keys}", sums.join(", ")),
+        format!("SELECT FROM generate_series(1, 2) g WHERE {}", conditions.join(" AND ")),
     ];
     run_test(move |fixture| {
         let options = EngineOptions { working_memory_bytes: 8 << 20, ..EngineOptions::default() };
@@ -33,29 +32,20 @@ fn compilation_is_charged_and_its_refusal_is_not_cached() {
 }
 
 #[test]
-fn refuses_only_more_compared_constants_than_the_limit() {
+fn runs_conditions_with_many_constants() {
     run_test(|fixture| {
-        fixture.run("CREATE TABLE items (id int)");
-        let session = open_session(&fixture.database);
-        let catalog = session.begin(TransactionOptions::default()).get_catalog().unwrap();
-        let refusal = Err(SqlState::STATEMENT_TOO_COMPLEX);
+        fixture.run("CREATE TABLE items AS SELECT unnest(ARRAY[-2, 0, 7, 50000, 60000]) AS id");
         for (count, template, separator, expected) in [
-            (32_768, "id <> $n", " AND ", Ok(())),
-            (32_769, "id <> $n", " AND ", refusal),
-            (100_000, "$n < id", " OR ", refusal),
-            (40_000, "id = $n AND id > 0", " OR ", Ok(())),
-            (40_000, "id NOT IN ($n, -1)", " AND ", Ok(())),
+            (32_769, "id <> $n", " AND ", "3"),
+            (100_000, "$n < id", " OR ", "3"),
+            (40_000, "id = $n AND id > 0", " OR ", "1"),
+            (40_000, "id NOT IN ($n, -1)", " AND ", "3"),
         ] {
             let conditions = Vec::from_iter(
                 (0..count).map(|number| template.replace("$n", &number.to_string())),
             );
-            let sql = format!("SELECT FROM items WHERE {}", conditions.join(separator));
-            let result = session.run_preemptible(|| PlanCache::new(0).prepare(&sql, &[], &catalog));
-            assert_eq!(
-                result.map(drop).map_err(|error| error.state),
-                expected,
-                "{count}: {template}"
-            );
+            let sql = format!("SELECT count(*) FROM items WHERE {}", conditions.join(separator));
+            assert_eq!(fixture.run(&sql), expected, "{count}: {template}");
         }
     });
 }

@@ -10,7 +10,7 @@ use celldb_engine::{
     TransactionOptions, block_on, run_coroutine,
 };
 use celldb_protocol::DatabaseId;
-use celldb_sql::PlanCache;
+use celldb_sql_executor::PlanCache;
 use celldb_sql_types::{SqlResult, SqlState, TimeZone, Value, format_text};
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
 
@@ -138,6 +138,13 @@ impl Client {
                 panic!("{sql}: {error}");
             }
         }
+    }
+
+    /// Runs `statements` and commits. Returns `COMMIT`, or the SQLSTATE of the first error.
+    pub fn commit_after(&self, statements: &str) -> String {
+        let error =
+            statements.split(';').chain(["COMMIT"]).find_map(|sql| self.try_run(sql.trim()).err());
+        error.map_or("COMMIT".to_owned(), |error| error.state.to_string())
     }
 
     /// Starts a statement that must block.

@@ -75,13 +75,13 @@ fn cancels_functions_of_quadratic_time() {
 }
 
 #[test]
-fn refuses_exponential_expansion_of_subqueries() {
+fn avoids_exponential_expansion_of_subqueries() {
     run_test(|fixture| {
         let create_query = |depth| {
             let (prefix, suffix) = ("(SELECT x + x AS x FROM ".repeat(depth), ") s".repeat(depth));
-            format!("SELECT max(x) FROM {prefix}(SELECT id AS x FROM accounts) s{suffix}")
+            format!("SELECT max(x) FROM {prefix}(SELECT id::bigint AS x FROM accounts) s{suffix}")
         };
-        assert_eq!(fixture.run(&create_query(40)), "54001");
+        assert_eq!(fixture.run(&create_query(40)), (3_i64 << 40).to_string());
         assert_eq!(fixture.run(&create_query(10)), "3072");
     });
 }
@@ -113,19 +113,30 @@ fn keeps_a_snapshot_that_opens_while_a_large_commit_is_encoded() {
             "CREATE TABLE notes (body text);
             INSERT INTO notes SELECT repeat('a', 3000) FROM generate_series(1, 4000)",
         );
-        let [writer, reader] = fixture.begin("BEGIN");
+        let [writer] = fixture.begin("BEGIN");
         writer.run_all("UPDATE notes SET body = repeat('b', 3000)");
         let query = "SELECT count(*) FROM notes WHERE body LIKE 'b%'";
-        let task = spawn_local(run_coroutine(move || reader.run(query)));
-        writer.run_all("COMMIT");
-        assert_eq!(celldb_engine::block_on(task).unwrap(), "0");
+        let commit = spawn_local(run_coroutine(move || writer.run("COMMIT")));
+        // Each reader fixes its snapshot during the commit, and reads the table after it.
+        let mut readers = Vec::new();
+        loop {
+            celldb_engine::block_on(tokio::task::yield_now());
+            let [reader] = fixture.begin("BEGIN; SELECT id FROM accounts");
+            if commit.is_finished() {
+                break;
+            }
+            readers.push(reader);
+        }
+        assert_eq!(celldb_engine::block_on(commit).unwrap(), "COMMIT");
+        assert!(!readers.is_empty());
+        readers.iter().for_each(|reader| assert_eq!(reader.run(query), "0"));
         assert_eq!(fixture.take_over().run(query), "4000");
     });
 }
 
 #[test]
 fn limits_open_transactions_per_database_and_node_but_not_receipt_lookups() {
-    let options = EngineOptions { max_active_connections: 4, ..EngineOptions::default() };
+    let options = EngineOptions { max_open_transactions: 4, ..EngineOptions::default() };
     run_test_with_options(options, |fixture| {
         let query = "SELECT count(*) FROM accounts";
         let clients = fixture.begin::<3>("BEGIN");
@@ -145,7 +156,7 @@ fn limits_open_transactions_per_database_and_node_but_not_receipt_lookups() {
 }
 
 #[test]
-fn charges_hash_joins_to_their_database_until_they_end() {
+fn spills_joins_and_charges_hash_tables_to_their_database_until_they_end() {
     let options = EngineOptions {
         working_memory_bytes: 8 << 20,
         time_slice: Duration::ZERO,
@@ -158,22 +169,30 @@ fn charges_hash_joins_to_their_database_until_they_end() {
                 .connect()
                 .run_all("CREATE TABLE numbers AS SELECT n FROM generate_series(1, 100000) n");
         }
-        // A hash table of all rows takes 2.5 MiB, and one database may hold 4 MiB.
+        // One database may hold 4 MiB, which is less than a hash table of all rows.
         let join = "SELECT count(b.n) FROM numbers a LEFT JOIN numbers b ON a.n = b.n";
         let two_joins = format!("{join} LEFT JOIN numbers c ON b.n = c.n");
-        assert_eq!(fixture.run(&two_joins), "53200");
-        assert_eq!([fixture.run(join), fixture.run(join)], ["100000", "100000"]);
+        assert_eq!(fixture.run(&two_joins), "100000");
+
+        // This hash table cannot spill. With 50,000 keys, it takes 2.4 MiB.
+        let format_query = |key_count: u32| {
+            format!(
+                "SELECT count(*) FROM numbers WHERE n NOT IN (SELECT generate_series(1, {key_count}))"
+            )
+        };
+        assert_eq!(fixture.run(&format_query(100_000)), "53200");
+        assert_eq!([(); 2].map(|()| fixture.run(&format_query(50_000))), ["50000", "50000"]);
 
         let run_concurrently = |databases: [&Fixture; 2]| {
             let tasks = databases.map(|database| {
                 let client = database.connect();
-                spawn_local(run_coroutine(move || client.run(join)))
+                spawn_local(run_coroutine(move || client.run(&format_query(50_000))))
             });
             tasks.map(|task| celldb_engine::block_on(task).unwrap())
         };
         let results = run_concurrently([&fixture, &fixture]);
         assert!(results.iter().any(|result| result == "53200"), "{results:?}");
-        assert_eq!(run_concurrently([&fixture, &neighbour]), ["100000", "100000"]);
+        assert_eq!(run_concurrently([&fixture, &neighbour]), ["50000", "50000"]);
     });
 }
 
@@ -199,7 +218,6 @@ fn restarts_and_replaces_all_sequences_in_one_transaction() {
         };
         let (client, create) = (fixture.connect(), format_all("CREATE SEQUENCE ids$ MINVALUE 0"));
         client.run_all(&format!("BEGIN; {create}; SELECT nextval('ids0'); COMMIT"));
-        assert_eq!(client.run("CREATE SEQUENCE excess_ids"), "54000");
         let restart = format_all("ALTER SEQUENCE ids$ RESTART WITH 9000000000000000000");
         client.run_all(&format!("BEGIN; {restart}; SELECT nextval('ids0'); ROLLBACK"));
         assert_eq!(client.run("SELECT nextval('ids0')"), "1");
@@ -207,5 +225,35 @@ fn restarts_and_replaces_all_sequences_in_one_transaction() {
         let drop = format_all("DROP SEQUENCE ids$");
         client.run_all(&format!("BEGIN; {drop}; {create}; SELECT nextval('ids999'); COMMIT"));
         assert_eq!(fixture.take_over().run("SELECT nextval('ids999'), nextval('ids0')"), "1|0");
+    });
+}
+
+#[test]
+fn thousands_of_sequences_keep_their_positions_through_takeovers() {
+    run_test(|fixture| {
+        let create_sequences = |fixture: &Fixture, indexes: std::ops::Range<u32>| {
+            let statements = indexes.map(|index| format!("CREATE SEQUENCE ids{index};"));
+            fixture.connect().run_all(&format!("BEGIN; {} COMMIT", String::from_iter(statements)));
+        };
+        let advance_all = "SELECT min(v), max(v) FROM
+            (SELECT nextval('ids' || n) - n AS v FROM generate_series(1, 1999) n OFFSET 0) s";
+        create_sequences(&fixture, 0..900);
+        assert_eq!(fixture.run("SELECT setval('ids0', 77)"), "77");
+        create_sequences(&fixture, 900..2000);
+        let fixture = fixture.take_over();
+        assert_eq!(fixture.run("SELECT nextval('ids0')"), "78");
+        let set_all = "SELECT count(setval('ids' || n, 9000000000000000000 + n)) FROM generate_series(1, 1999) n";
+        assert_eq!(fixture.run(set_all), "1999");
+
+        // Dropping the first sequence moves one from each page to the previous one.
+        let fixture = fixture.take_over();
+        fixture.connect().run_all(
+            "DROP SEQUENCE ids0; INSERT INTO accounts SELECT n, n FROM generate_series(4, 9000) n",
+        );
+        let fixture = fixture.take_over();
+        let appended_bytes = fixture.log.get_statistics().appended_bytes;
+        assert_eq!(fixture.run(advance_all), "9000000000000000001|9000000000000000001");
+        assert!(fixture.log.get_statistics().appended_bytes - appended_bytes < 2000 * 4096);
+        assert_eq!(fixture.take_over().run(advance_all), "9000000000000000033|9000000000000000033");
     });
 }

@@ -7,7 +7,7 @@ use celldb_postgres_wire::backend::{self, EmptyMessage, Severity};
 use celldb_protocol::session::{
     IsolationLevel, Phase, StateChange, TransactionModes, TransactionState,
 };
-use celldb_sql::CommandTag;
+use celldb_sql_executor::CommandTag;
 use celldb_sql_parser::ast::{self, ChannelCommand, TransactionStatement};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
@@ -274,7 +274,7 @@ impl Session {
         let channel_commands = self.commit_in_engine(receipt).inspect_err(|_| {
             self.output.roll_back(mark);
         })?;
-        // A replay may have run other commands, and it is too late to refuse them.
+        // A deferred trigger may have run other commands, and it is too late to refuse them.
         let _ = self.prepare_listener(&channel_commands);
         self.run_channel_commands(&channel_commands);
         Ok(())

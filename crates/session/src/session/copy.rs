@@ -1,6 +1,6 @@
 //! The message flow of `COPY`. The formats are in [`crate::copy`].
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use celldb_engine::SessionContext;
 use celldb_postgres_wire::Format;
@@ -8,7 +8,7 @@ use celldb_postgres_wire::backend::{self, CopyResponse};
 use celldb_postgres_wire::frontend::FrontendMessage;
 use celldb_protocol::session::{Phase, Progress};
 use celldb_quota::WorkingMemory;
-use celldb_sql::{CommandTag, Plan, compile_row_insert, compile_row_insert_completion};
+use celldb_sql_executor::{CommandTag, Plan, compile_row_insert, compile_row_insert_completion};
 use celldb_sql_parser::ast::{CopyOption, CopyTarget, Statement};
 use celldb_sql_types::{SqlResult, sql_error};
 
@@ -31,7 +31,7 @@ pub struct CopyIn {
 
 /// One run of a `COPY FROM`.
 pub(super) struct RowLoader {
-    pub plan: Rc<Plan>,
+    pub plan: Arc<Plan>,
     decoder: CopyDecoder,
     wire_format: Format,
     /// For the incomplete row that `decoder` keeps between requests.
@@ -173,7 +173,7 @@ impl Session {
     fn finish_rows(&mut self, loader: &mut RowLoader) -> SqlResult<Completion> {
         loader.decoder.end_input();
         self.insert_copied_rows(loader)?;
-        let final_checks = compile_row_insert_completion(loader.plan.get_catalog())?;
+        let final_checks = compile_row_insert_completion(&loader.plan)?;
         let transaction = self.block.access_database(&mut self.output.gate)?;
         transaction.execute(&final_checks, &[], &mut DiscardSink)?;
         Ok(Completion::Command(CommandTag { command: "COPY", row_count: Some(loader.row_count) }))

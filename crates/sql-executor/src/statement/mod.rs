@@ -3,6 +3,7 @@
 mod cache;
 mod expressions;
 mod folding;
+mod key_search;
 mod planning;
 mod run;
 mod statistics;
