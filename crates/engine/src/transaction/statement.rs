@@ -32,6 +32,7 @@ impl TransactionContext {
         let result = run_preemptible(&self.session.interrupt, || {
             self.rows.run_statement(&create_context(&catalog, self), || {
                 if std::mem::replace(&mut is_restart, true) {
+                    metrics::counter!("celldb_compute_discarded_runs_total").increment(1);
                     executor_state.restore_transaction_state(&state);
                     self.id.set(id);
                     self.times.transaction_time.set(transaction_time);

@@ -107,6 +107,8 @@ impl Transaction {
                 versions.retain(|_, version| *version > new_state.get_version());
                 row_ids
             });
+            metrics::counter!("celldb_compute_index_catch_up_rows_total")
+                .increment(row_ids.len() as u64);
             // A key may have moved between two rows, so all removals come first.
             for &row_id in &row_ids {
                 count_steps(STEPS_PER_ENTRY)?;

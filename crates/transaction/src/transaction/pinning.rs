@@ -131,6 +131,7 @@ impl Transaction {
         } else if !self.locks.try_hold_together(locks.into_iter()) {
             return Ok(false);
         }
+        metrics::counter!("celldb_compute_pinned_transactions_total").increment(1);
         if protects_reads {
             self.pinning.protects_reads.set(true);
             let head = self.open_head()?;

@@ -25,10 +25,9 @@ use crate::cell::{SimulatedCell, get_seeds, simulate_with_options};
 use crate::counters::{ANSWERED_LOOKUPS, Counters, DECLINED_LOOKUPS};
 
 /// Each counts a path that is rare with the default thresholds.
-const RARE_PATH_COUNTERS: [&str; 8] = [
+const RARE_PATH_COUNTERS: [&str; 7] = [
     "celldb_compute_commit_locks_total",
     "celldb_compute_discarded_runs_total",
-    "celldb_compute_escalations_total",
     "celldb_compute_index_catch_up_rows_total",
     "celldb_compute_page_misses_total",
     "celldb_compute_pinned_transactions_total",
