@@ -10,7 +10,7 @@ use celldb_protocol::map::Role;
 use celldb_transport::{get_certificate_name, read_expiry_time, read_pem_file};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use time::{Duration, OffsetDateTime};
 use x509_cert::Certificate;
@@ -97,8 +97,10 @@ fn get_files(config: &RegionConfig, name: &str) -> anyhow::Result<TlsFiles> {
     config.security.get_tls_files(name).context("the configuration does not set security.tls_dir")
 }
 
+/// Every login needs a signature, which costs many times as much on P-384, the library's default.
 fn create_key(path: &Path) -> anyhow::Result<()> {
-    Ok(write_private_file(path, KeyPair::generate()?.serialize_pem().as_bytes())?)
+    let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
+    Ok(write_private_file(path, key.serialize_pem().as_bytes())?)
 }
 
 fn read_key(path: &Path) -> anyhow::Result<KeyPair> {

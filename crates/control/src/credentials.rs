@@ -89,7 +89,8 @@ pub(crate) fn build_url(
 }
 
 /// Returns a URL that lists one gateway per zone. The first zone, and the gateway within each zone,
-/// rotate with `database`, which spreads the connections of many databases evenly.
+/// rotate with `database`, which spreads the connections of many databases evenly. So does the order
+/// of the other zones, so that the clients of a lost gateway spread over both.
 pub(crate) fn build_user_url(
     config: &RegionConfig,
     cell: &CellConfig,
@@ -106,6 +107,10 @@ pub(crate) fn build_user_url(
     };
     let mut hosts: Vec<_> = config.zones.iter().map(pick_gateway).collect();
     hosts.rotate_left(rotation % zone_count);
+    let gateways_per_zone = cell.list_nodes(Role::Gateway).count().div_ceil(zone_count);
+    if rotation / zone_count / gateways_per_zone % 2 == 1 {
+        hosts[1..].reverse();
+    }
     let password = derive_password(&config.control.secret, password.into());
     let (user, name) = (access.format_user_name(&entry.user), &entry.name);
     let tls_parameters = config.security.format_url_parameters();
@@ -146,6 +151,7 @@ fn to_array(hash: impl AsRef<[u8]>) -> [u8; 32] {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
     use std::path::Path;
 
     use celldb_config::LocalLayout;
@@ -154,20 +160,37 @@ mod tests {
     use super::*;
     use celldb_protocol::credentials::Credentials;
 
+    const SEED: PasswordSeed = PasswordSeed { number: 0, salt: [1; 16] };
+
+    fn create_entry(config: &RegionConfig) -> DatabaseEntry {
+        let credentials =
+            Credentials::new(compute_verifiers(&config.control.secret, &[SEED]).remove(0));
+        DatabaseEntry { name: "shop".into(), group: GroupId(1), user: "shop".into(), credentials }
+    }
+
+    #[test]
+    fn clients_of_each_gateway_fail_over_to_both_other_zones_equally() {
+        for gateways_per_zone in [1, 2, 3] {
+            let layout = LocalLayout { gateways_per_zone, ..LocalLayout::default() };
+            let config = layout.build_config(Path::new("data"), 7000);
+            let (entry, mut pair_counts) = (create_entry(&config), BTreeMap::<_, u32>::new());
+            for database in (1..=360).map(DatabaseId) {
+                let url = build_url(&config, &config.cells[0], database, &entry);
+                let first_hosts = url.split_once('@').unwrap().1.rsplit_once(',').unwrap().0;
+                *pair_counts.entry(first_hosts.to_owned()).or_default() += 1;
+            }
+            let pair_count = 6 * gateways_per_zone as usize;
+            let expected = vec![360 / pair_count as u32; pair_count];
+            assert_eq!(Vec::from_iter(pair_counts.into_values()), expected);
+        }
+    }
+
     #[test]
     fn rotates_zones_and_gateways_by_database() {
         let layout = LocalLayout { gateways_per_zone: 2, ..LocalLayout::default() };
         let config = layout.build_config(Path::new("data"), 7000);
-        let seed = PasswordSeed { number: 0, salt: [1; 16] };
-        let credentials =
-            Credentials::new(compute_verifiers(&config.control.secret, &[seed]).remove(0));
-        let password = derive_password(&config.control.secret, seed);
-        let entry = DatabaseEntry {
-            name: "shop".into(),
-            group: GroupId(1),
-            user: "shop".into(),
-            credentials,
-        };
+        let (entry, password) =
+            (create_entry(&config), derive_password(&config.control.secret, SEED));
         for (database, ports) in
             [(1, [7000, 7004, 7008]), (2, [7004, 7008, 7000]), (4, [7002, 7006, 7010])]
         {

@@ -10,6 +10,7 @@ use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_protocol::session::MIGRATION_TIMEOUT;
 use celldb_quota::WorkingMemory;
 use celldb_sql_types::{SqlError, sql_error};
+use celldb_transport::LoginSlot;
 use tokio::time::Instant;
 
 use crate::databases::create_deletion_error;
@@ -24,9 +25,10 @@ const COPY_DATA_TAG: u8 = b'd';
 pub async fn serve_connection(
     gateway: Rc<Gateway>,
     mut stream: ClientStream,
+    slot: LoginSlot,
     is_tls_required: bool,
 ) {
-    let outcome = run_session(&gateway, &mut stream, is_tls_required).await;
+    let outcome = run_session(&gateway, &mut stream, slot, is_tls_required).await;
     close_connection(stream, outcome).await;
 }
 
@@ -52,6 +54,7 @@ fn report_connection_error(error: &SqlError) -> Bytes {
 async fn run_session(
     gateway: &Gateway,
     stream: &mut ClientStream,
+    slot: LoginSlot,
     is_tls_required: bool,
 ) -> Result<Bytes, ConnectionEnd> {
     let handshake = authenticate_client(gateway, stream, is_tls_required);
@@ -59,6 +62,7 @@ async fn run_session(
         Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake)).await.map_err(|_| {
             sql_error!(CONNECTION_FAILURE, "authentication took longer than {HANDSHAKE_TIMEOUT:?}")
         })??;
+    drop(slot);
     let mut output = std::mem::take(&mut client.output);
     let connection = Connection { gateway, registration: gateway.register_client(client)? };
     let Registration { id, cancel_key: key, .. } = connection.registration;

@@ -15,7 +15,7 @@ use celldb_protocol::session::{
 use celldb_protocol::{CellMap, DatabaseId, GroupId, NodeId};
 use celldb_quota::Account;
 use celldb_sql_types::{SqlResult, SqlState};
-use celldb_transport::{ClientTls, Event, Sender, set_problem};
+use celldb_transport::{ClientTls, Event, LoginThread, Sender, set_problem};
 use tokio::sync::{Notify, watch};
 
 use crate::cancellation::PendingLookups;
@@ -45,6 +45,7 @@ pub struct Gateway {
     pub forwarder: Forwarder,
     pub databases: DatabaseIndex,
     pub tls: Option<ClientTls>,
+    pub login_thread: LoginThread,
     pub sender: Sender<SessionMessage>,
     pub peer_gateways: Vec<NodeId>,
     pub pending_lookups: PendingLookups,
@@ -63,12 +64,14 @@ impl Gateway {
         settings: &CellSettings,
         sender: Sender<SessionMessage>,
         tls: Option<ClientTls>,
+        login_thread: LoginThread,
         forwarder: Forwarder,
     ) -> Self {
         Self {
             forwarder,
             databases: DatabaseIndex::default(),
             tls,
+            login_thread,
             peer_gateways: options.peer_gateways.keys().copied().collect(),
             pending_lookups: PendingLookups::default(),
             is_isolated: watch::Sender::new(false),

@@ -100,7 +100,7 @@ async fn receive_startup(
                 }
                 Some(tls) => {
                     stream.write_output(b"S").await?;
-                    channel_binding = stream.start_tls(tls).await?;
+                    channel_binding = stream.start_tls(tls, &gateway.login_thread).await?;
                     has_tls = true;
                 }
                 None => stream.write_output(b"N").await?,

@@ -32,7 +32,9 @@ use celldb_protocol::BootId;
 use celldb_protocol::heartbeat::{HEARTBEAT_INTERVAL, OwnerHeartbeat};
 use celldb_protocol::map::Role;
 use celldb_protocol::session::{HOLD_TIMEOUT, SessionMessage, count_ticks};
-use celldb_transport::{Channel, ClientTls, MapSubscription, Network, Receiver, set_problem};
+use celldb_transport::{
+    Channel, ClientTls, LoginThread, MapSubscription, Network, Receiver, set_problem,
+};
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 use tokio::time::MissedTickBehavior;
@@ -74,7 +76,9 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     };
     let (sender, receiver) = network.open_channel(Channel::Session);
     let forwarder = Forwarder::new(Arc::clone(&config), node_name, &cell.settings);
-    let gateway = Rc::new(Gateway::new(options, &cell.settings, sender, tls, forwarder));
+    let login_thread = LoginThread::start()?;
+    let gateway =
+        Rc::new(Gateway::new(options, &cell.settings, sender, tls, login_thread, forwarder));
 
     let (owner_sender, owners) = mpsc::channel(HEARTBEAT_QUEUE_LENGTH);
     let heartbeat_network = network.clone();

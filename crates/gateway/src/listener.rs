@@ -11,7 +11,6 @@ use std::time::Duration;
 use celldb_config::Address;
 use celldb_transport::{
     ListenError, bind_listener, configure_client_socket, run_while_client_answers,
-    serve_connections,
 };
 use tokio::sync::Semaphore;
 
@@ -50,14 +49,18 @@ impl ClientPort {
         let mut isolation = gateway.is_isolated.subscribe();
         loop {
             tracing::info!(%address, "accepting clients");
-            let clients = serve_connections(listener, Arc::clone(&permits), |socket| {
-                configure_client_socket(&socket);
-                let (descriptor, stream) = (socket.as_raw_fd(), ClientStream::new(socket));
-                run_while_client_answers(
-                    descriptor,
-                    serve_connection(Rc::clone(&gateway), stream, is_tls_required),
-                )
-            });
+            let clients = gateway.login_thread.serve_clients(
+                listener,
+                Arc::clone(&permits),
+                |socket, slot| {
+                    configure_client_socket(&socket);
+                    let (descriptor, stream) = (socket.as_raw_fd(), ClientStream::new(socket));
+                    run_while_client_answers(
+                        descriptor,
+                        serve_connection(Rc::clone(&gateway), stream, slot, is_tls_required),
+                    )
+                },
+            );
             tokio::select! {
                 () = clients => return,
                 _ = isolation.wait_for(|is_isolated| *is_isolated) => {}

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use celldb_quota::{Account, Charge};
 use celldb_sql_types::{SqlError, SqlResult};
-use celldb_transport::ClientTls;
+use celldb_transport::{ClientTls, LoginThread};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::sync::Notify;
 
@@ -53,8 +53,8 @@ impl From<SqlError> for ConnectionEnd {
     }
 }
 
-pub trait Socket: AsyncRead + AsyncWrite + Unpin {}
-impl<S: AsyncRead + AsyncWrite + Unpin> Socket for S {}
+pub trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
+impl<S: AsyncRead + AsyncWrite + Unpin + Send> Socket for S {}
 
 pub struct ClientStream {
     socket: Box<dyn Socket>,
@@ -194,9 +194,15 @@ impl ClientStream {
     }
 
     /// Returns the data for channel binding, if the connection has any.
-    pub async fn start_tls(&mut self, tls: &ClientTls) -> io::Result<Option<Vec<u8>>> {
+    pub async fn start_tls(
+        &mut self,
+        tls: &ClientTls,
+        thread: &LoginThread,
+    ) -> io::Result<Option<Vec<u8>>> {
         let socket = std::mem::replace(&mut self.socket, Box::new(tokio::io::empty()));
-        let (socket, channel_binding) = tls.get_identity().accept(socket).await?;
+        let identity = tls.get_identity();
+        let handshake = Box::pin(async move { identity.accept(socket).await });
+        let (socket, channel_binding) = thread.run_handshake(handshake).await?;
         self.socket = Box::new(socket);
         Ok(channel_binding)
     }

@@ -22,7 +22,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use celldb_config::RegionConfig;
 use celldb_protocol::routing::RouterMessage;
-use celldb_transport::{Channel, ClientTls, Event, Network, bind_listener};
+use celldb_transport::{Channel, ClientTls, Event, LoginThread, Network, bind_listener};
 
 use crate::cell::CellProxy;
 use crate::resources::{ConnectionLimits, leave_cell_cpus, spawn_on_cpus};
@@ -55,7 +55,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         tokio::task::spawn_local(receive_routes(network.clone(), table));
     }
     celldb_transport::watch_event_loop();
-    shared_port.serve(listener).await;
+    shared_port.serve(listener, LoginThread::start()?).await;
     Ok(())
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use celldb_config::RegionConfig;
 use celldb_postgres_wire::startup::StartupPacket;
 use celldb_sql_types::{SqlError, sql_error};
-use celldb_transport::{ClientTls, serve_connections};
+use celldb_transport::{ClientTls, LoginSlot, LoginThread};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
@@ -51,17 +51,19 @@ impl SharedPort {
         })
     }
 
-    pub async fn serve(self: Rc<Self>, listener: TcpListener) {
-        serve_connections(listener, Arc::clone(&self.pending_permits), |socket| {
-            let port = Rc::clone(&self);
-            // A client that fails before it is routed concerns nobody else.
-            async move { drop(timeout(STARTUP_TIMEOUT, port.route_client(socket)).await) }
-        })
-        .await;
+    pub async fn serve(self: Rc<Self>, listener: TcpListener, login_thread: LoginThread) {
+        login_thread
+            .serve_clients(listener, Arc::clone(&self.pending_permits), |socket, slot| {
+                let port = Rc::clone(&self);
+                // A client that fails before it is routed concerns nobody else.
+                async move { drop(timeout(STARTUP_TIMEOUT, port.route_client(socket, slot)).await) }
+            })
+            .await;
     }
 
-    async fn route_client(&self, socket: TcpStream) -> io::Result<()> {
+    async fn route_client(&self, socket: TcpStream, slot: LoginSlot) -> io::Result<()> {
         let (packet, mut client) = receive_startup(socket, self.tls.as_ref()).await?;
+        drop(slot);
         let is_cancellation = matches!(packet, StartupPacket::CancelRequest { .. });
         let cell = match packet {
             StartupPacket::Startup(_) if self.is_tls_required && client.identity.is_none() => {

@@ -19,6 +19,8 @@ const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(3);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A client is unreachable after this many unanswered keepalive probes, or samples in a row.
 const MAX_UNANSWERED_COUNT: u32 = 5;
+/// Each sample is a system call, so all sockets of a full gateway would block its event loop.
+const SAMPLES_PER_TURN: usize = 256;
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
 
 thread_local! {
@@ -73,10 +75,13 @@ pub fn run_while_client_answers(
 async fn sample_sockets() {
     while !WATCHED_SOCKETS.with_borrow(Vec::is_empty) {
         tokio::time::sleep(SAMPLE_INTERVAL).await;
-        WATCHED_SOCKETS.with_borrow_mut(|sockets| {
-            sockets
-                .retain(|socket| socket.upgrade().inspect(|socket| socket.take_sample()).is_some());
-        });
+        let sockets = WATCHED_SOCKETS.with_borrow(Vec::clone);
+        for sockets in sockets.chunks(SAMPLES_PER_TURN) {
+            sockets.iter().filter_map(Weak::upgrade).for_each(|socket| socket.take_sample());
+            tokio::task::yield_now().await;
+        }
+        WATCHED_SOCKETS
+            .with_borrow_mut(|sockets| sockets.retain(|socket| socket.strong_count() > 0));
     }
 }
 

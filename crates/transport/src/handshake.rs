@@ -37,8 +37,8 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAGIC: [u8; 4] = *b"CELL";
 const READY: u8 = 1;
 
-pub trait ByteStream: AsyncRead + AsyncWrite + Unpin {}
-impl<T: AsyncRead + AsyncWrite + Unpin> ByteStream for T {}
+pub trait ByteStream: AsyncRead + AsyncWrite + Unpin + Send {}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> ByteStream for T {}
 pub type Stream = Box<dyn ByteStream>;
 
 type Nonce = [u8; 16];

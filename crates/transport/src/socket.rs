@@ -27,7 +27,7 @@ const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
 /// 1.4 s, and would next wait until 3 s; a new connection is faster from there on.
 const UNACKNOWLEDGED_DATA_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The pause after a failed `accept`, whose usual cause is a lack of file descriptors.
-const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
