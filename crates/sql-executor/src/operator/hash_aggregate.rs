@@ -1,4 +1,7 @@
 //! Hash aggregation. Grouping sets share one table, whose last key is the index of the set.
+//!
+//! A full table defers the rows of new groups to later passes. If the states of its own groups keep
+//! growing, it sorts their remaining rows by group, and adds them just before it returns each group.
 
 use celldb_sql_planner::plan::Aggregate;
 use celldb_sql_types::{SqlResult, Type, Value, count_steps};
@@ -9,7 +12,11 @@ use crate::aggregate::{Aggregates, CallState};
 use crate::compiler::Compiler;
 use crate::execution::Execution;
 use crate::registers::{Register, add_column, read_registers, to_registers, write_registers};
-use crate::rows::{KeyTable, MemoryBudget, hash_key};
+use crate::rows::{KeyTable, MemoryBudget, OrderKey, SortedRows, Sorter, hash_key};
+
+/// A late row is the index of its group, followed by the deferred columns.
+const LATE_ROW_ORDER: &[OrderKey] =
+    &[OrderKey { index: 0, data_type: Type::Int8, is_descending: false, is_nulls_first: false }];
 
 struct HashAggregateNode {
     input: BoxedNode,
@@ -32,6 +39,10 @@ struct HashAggregate<'p> {
     /// The states of all calls, group after group.
     states: Vec<CallState<'p>>,
     state_budget: MemoryBudget,
+    /// The rows of `groups` that arrive after their states have filled the memory.
+    late_rows: Option<Sorter<'p>>,
+    /// The same after the pass, with the row that has been fetched and not yet added.
+    sorted_late_rows: Option<(SortedRows<'p>, Vec<Value>)>,
     /// Absent before the first fetch.
     next_group_index: Option<usize>,
 }
@@ -77,6 +88,8 @@ impl Node for HashAggregateNode {
             groups: KeyTable::new(&self.key_types),
             states: Vec::new(),
             state_budget: MemoryBudget::default(),
+            late_rows: None,
+            sorted_late_rows: None,
             next_group_index: None,
         })
     }
@@ -85,7 +98,8 @@ impl Node for HashAggregateNode {
 impl HashAggregate<'_> {
     fn clear_groups(&mut self) {
         self.groups.clear();
-        (self.states, self.state_budget) = Default::default();
+        (self.states, self.state_budget, self.late_rows, self.sorted_late_rows) =
+            Default::default();
     }
 
     fn run_pass(&mut self, registers: &mut [Value], execution: &Execution) -> SqlResult<()> {
@@ -102,6 +116,11 @@ impl HashAggregate<'_> {
             for set_index in set_indexes {
                 self.add_row(set_index, registers, execution)?;
             }
+        }
+        if let Some(sorter) = self.late_rows.take() {
+            let mut rows = sorter.finish(&execution.environment)?;
+            let first_row = rows.fetch_row(&execution.environment)?.map(<[_]>::to_vec);
+            self.sorted_late_rows = first_row.map(|row| (rows, row));
         }
         if self.groups.len() == 0 {
             for &set_index in &node.empty_set_indexes {
@@ -145,6 +164,9 @@ impl HashAggregate<'_> {
                 self.add_group(hash, read_registers(registers, key))?
             }
         };
+        if !aggregates.has_fixed_size && self.try_postpone_row(group_index, registers, execution)? {
+            return Ok(());
+        }
         let call_count = aggregates.get_call_count();
         let states = &mut self.states[group_index * call_count..][..call_count];
         if aggregates.has_fixed_size {
@@ -154,6 +176,48 @@ impl HashAggregate<'_> {
         aggregates.add_row(states, registers, execution)?;
         self.state_budget.release_bytes(old_size);
         self.state_budget.charge_bytes(measure_states(states))
+    }
+
+    /// Makes the current row a late row if the states are too large. Returns whether it did.
+    fn try_postpone_row(
+        &mut self,
+        group_index: usize,
+        registers: &[Value],
+        execution: &Execution,
+    ) -> SqlResult<bool> {
+        let (columns, space) = (&self.node.deferred_columns, execution.get_space());
+        // The states may take twice the size at which new groups are deferred, so that a table of
+        // states that hardly grow needs no sort.
+        if self.late_rows.is_none()
+            && self.groups.len() > 1
+            && space.should_spill(self.state_budget.get_byte_count() / 2)
+        {
+            self.late_rows =
+                Some(Sorter::new(1 + columns.len(), LATE_ROW_ORDER, usize::MAX, space));
+        }
+        let Some(sorter) = &mut self.late_rows else { return Ok(false) };
+        let group = Value::Int(group_index as i64);
+        let get_value = |index| if index == 0 { &group } else { &registers[columns[index - 1]] };
+        sorter.push(get_value, &execution.environment).map(|()| true)
+    }
+
+    fn add_late_rows(
+        &mut self,
+        group_index: usize,
+        registers: &mut [Value],
+        execution: &Execution,
+    ) -> SqlResult<()> {
+        let Some((rows, next_row)) = &mut self.sorted_late_rows else { return Ok(()) };
+        let HashAggregateNode { aggregates, deferred_columns, .. } = self.node;
+        let states = &mut self.states[group_index * aggregates.get_call_count()..];
+        while next_row.first().and_then(Value::as_int) == Some(group_index as i64) {
+            write_registers(registers, deferred_columns, &next_row[1..]);
+            aggregates.add_row(states, registers, execution)?;
+            next_row.clear();
+            let row = rows.fetch_row(&execution.environment)?.unwrap_or_default();
+            next_row.extend(row.iter().map(Value::copy));
+        }
+        Ok(())
     }
 }
 
@@ -179,6 +243,7 @@ impl Operator for HashAggregate<'_> {
         };
         count_steps(1)?;
         self.next_group_index = Some(group_index + 1);
+        self.add_late_rows(group_index, registers, execution)?;
         let HashAggregateNode { key_outputs, aggregates, .. } = self.node;
         write_registers(registers, key_outputs, self.groups.get_key(group_index));
         let states = &mut self.states[group_index * aggregates.get_call_count()..];

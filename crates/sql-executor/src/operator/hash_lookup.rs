@@ -9,11 +9,12 @@ use super::{BoxedNode, BoxedOperator, Node, Operator};
 use crate::compiler::Compiler;
 use crate::execution::Execution;
 use crate::expression::Program;
-use crate::registers::{Register, to_registers};
+use crate::registers::{Register, add_column, read_registers, to_registers, write_registers};
+use crate::rows::{SpilledCursor, SpilledTable};
 
 struct HashLookupNode {
     input: BoxedNode,
-    columns: Box<[Register]>,
+    columns: Vec<Register>,
     keys: KeyColumns,
     /// Computes `probe`.
     program: Program,
@@ -22,8 +23,18 @@ struct HashLookupNode {
 
 struct HashLookup<'p> {
     node: &'p HashLookupNode,
-    table: Option<JoinTable<'p>>,
+    table: Option<LookupTable<'p>>,
     has_started: bool,
+}
+
+struct LookupTable<'p> {
+    /// The first rows of the input.
+    resident_rows: JoinTable<'p>,
+    /// The other rows, unless their keys have a null.
+    spilled_rows: Option<SpilledTable>,
+    /// The current search in `spilled_rows`.
+    cursor: Option<SpilledCursor>,
+    searched_key: Vec<Value>,
 }
 
 impl Compiler<'_> {
@@ -33,7 +44,8 @@ impl Compiler<'_> {
         keys: &[Slot],
         values: &[Scalar],
     ) -> SqlResult<BoxedNode> {
-        let (columns, keys) = (to_registers(&input.output), self.compile_keys(keys));
+        let (mut columns, keys) = (to_registers(&input.output).into_vec(), self.compile_keys(keys));
+        keys.registers.iter().for_each(|&register| _ = add_column(&mut columns, register));
         let input = self.compile_node(input)?;
         let mut builder = self.create_builder();
         let registers = values.iter().map(|value| builder.add_value(value)).collect();
@@ -53,13 +65,49 @@ impl HashLookupNode {
         &self,
         registers: &mut [Value],
         execution: &Execution,
-    ) -> SqlResult<JoinTable<'_>> {
-        let mut table = JoinTable::new(&self.keys, &self.columns, execution.get_space());
+    ) -> SqlResult<LookupTable<'_>> {
+        let (Self { keys, columns, .. }, space) = (self, execution.get_space());
+        let (mut resident_rows, mut spilled_rows) = (JoinTable::new(keys, columns, space), None);
         let mut input = self.input.create_operator();
         while input.fetch_row(registers, execution)? {
-            table.add_row(registers)?;
+            if spilled_rows.is_none() && space.should_spill(resident_rows.get_byte_count()) {
+                spilled_rows = Some(SpilledTable::new(columns.len(), space));
+            }
+            match &mut spilled_rows {
+                None => resident_rows.add_row(registers)?,
+                Some(_) if keys.has_null(registers) => {}
+                Some(rows) => {
+                    rows.push(keys.compute_hash(registers), read_registers(registers, columns))?
+                }
+            }
         }
-        Ok(table)
+        Ok(LookupTable { resident_rows, spilled_rows, cursor: None, searched_key: Vec::new() })
+    }
+}
+
+impl LookupTable<'_> {
+    fn search_key(&mut self, probe: &KeyColumns, registers: &[Value]) {
+        self.resident_rows.search_key(probe, registers);
+        if self.spilled_rows.is_some() {
+            self.cursor = Some(SpilledCursor::for_hash(probe.compute_hash(registers)));
+            probe.save_key(registers, &mut self.searched_key);
+        }
+    }
+
+    fn fetch_match(&mut self, node: &HashLookupNode, registers: &mut [Value]) -> SqlResult<bool> {
+        if self.resident_rows.fetch_match(registers)?.is_some() {
+            return Ok(true);
+        }
+        let (Some(rows), Some(cursor)) = (&self.spilled_rows, &mut self.cursor) else {
+            return Ok(false);
+        };
+        while let Some(row) = rows.fetch_row(cursor)? {
+            write_registers(registers, &node.columns, row);
+            if node.keys.is_equal_to(registers, &self.searched_key) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 
@@ -69,11 +117,13 @@ impl Operator for HashLookup<'_> {
             Some(table) => table,
             None => self.table.insert(self.node.build_table(registers, execution)?),
         };
-        if !std::mem::replace(&mut self.has_started, true) && table.get_row_count() > 0 {
+        if !std::mem::replace(&mut self.has_started, true)
+            && table.resident_rows.get_row_count() > 0
+        {
             self.node.program.run(registers, execution)?;
             table.search_key(&self.node.probe, registers);
         }
-        Ok(table.fetch_match(registers)?.is_some())
+        table.fetch_match(self.node, registers)
     }
 
     fn reset(&mut self) {

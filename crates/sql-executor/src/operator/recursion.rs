@@ -12,7 +12,7 @@ use super::{BoxedNode, BoxedOperator, Node, Operator};
 use crate::compiler::Compiler;
 use crate::execution::Execution;
 use crate::registers::{Register, to_registers, write_registers};
-use crate::rows::{KeyTable, RowSpool};
+use crate::rows::{KeySet, RowSpool};
 
 /// The rows of the previous iteration of each recursive query, by its id.
 #[derive(Default)]
@@ -34,7 +34,7 @@ struct Recursion<'p> {
     /// The rows of the current iteration.
     new_rows: Option<RowSpool>,
     /// Without `ALL`, every row so far.
-    seen_rows: KeyTable<'p>,
+    seen_rows: KeySet<'p>,
 }
 
 struct ScanNode {
@@ -78,7 +78,7 @@ impl Node for RecursionNode {
             recursive: self.recursive.create_operator(),
             is_recursing: false,
             new_rows: None,
-            seen_rows: KeyTable::new(&self.columns.types),
+            seen_rows: KeySet::new(&self.columns.types),
         })
     }
 }
@@ -93,7 +93,9 @@ impl Operator for Recursion<'_> {
                 execution.get_work_tables().0.borrow_mut().insert(*work_table_id, rows);
                 self.is_recursing = true;
                 self.recursive.reset();
-            } else if *is_all || self.seen_rows.add(columns.read_key(registers))? {
+            } else if *is_all
+                || self.seen_rows.add(columns.read_key(registers), execution.get_space())?
+            {
                 let create_spool = || RowSpool::new(columns.types.len(), execution.get_space());
                 self.new_rows.get_or_insert_with(create_spool).push(columns.read_key(registers))?;
                 return Ok(true);

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 
 use celldb_sql_binder::routine::check_row_array_size;
 use celldb_sql_planner::plan::{NodeKind, Subplan, SubplanKind};
-use celldb_sql_types::{SqlResult, Value, are_equal, check_element_count, count_steps, sql_error};
+use celldb_sql_types::{SqlResult, Value, are_equal, check_element_count, sql_error};
 
 use super::key_columns::KeyColumns;
 use super::read_ahead::is_repeatable;
@@ -15,7 +15,7 @@ use crate::compiler::Compiler;
 use crate::execution::{Execution, borrow_state};
 use crate::expression::Evaluation;
 use crate::registers::{Register, to_registers};
-use crate::rows::{KeyTable, MemoryBudget};
+use crate::rows::{KeySet, MemoryBudget};
 
 pub(crate) struct SubplanNode {
     root: BoxedNode,
@@ -199,8 +199,8 @@ fn test_rows(
 }
 
 struct HashedRows<'p> {
-    complete_rows: KeyTable<'p>,
-    rows_with_nulls: KeyTable<'p>,
+    complete_rows: KeySet<'p>,
+    rows_with_nulls: KeySet<'p>,
 }
 
 impl<'p> HashedRows<'p> {
@@ -211,11 +211,11 @@ impl<'p> HashedRows<'p> {
         execution: &Execution,
     ) -> SqlResult<Self> {
         let [mut complete_rows, mut rows_with_nulls] =
-            [(); 2].map(|()| KeyTable::new(&columns.types));
+            [(); 2].map(|()| KeySet::new(&columns.types));
         while root.fetch_row(registers, execution)? {
             let rows =
                 if columns.has_null(registers) { &mut rows_with_nulls } else { &mut complete_rows };
-            rows.add(columns.read_key(registers))?;
+            rows.add(columns.read_key(registers), execution.get_space())?;
         }
         Ok(Self { complete_rows, rows_with_nulls })
     }
@@ -223,27 +223,17 @@ impl<'p> HashedRows<'p> {
     /// The result is null if no row equals the key, but one differs from it only by nulls.
     fn search_key(&self, key: &KeyColumns, registers: &[Value]) -> SqlResult<Value> {
         let has_null = key.has_null(registers);
-        if !has_null
-            && self
-                .complete_rows
-                .find(key.compute_hash(registers), key.read_key(registers))
-                .is_some()
-        {
+        let values = key.read_key(registers);
+        if !has_null && self.complete_rows.contains(key.compute_hash(registers), values.clone())? {
             return Ok(Value::Bool(true));
         }
-        for rows in
-            [&self.rows_with_nulls].into_iter().chain(has_null.then_some(&self.complete_rows))
-        {
-            for index in 0..rows.len() {
-                count_steps(1)?;
-                let mut fields = key.read_key(registers).zip(rows.get_key(index)).zip(&key.types);
-                if fields.all(|((left, right), &data_type)| {
-                    left.is_null() || right.is_null() || are_equal(left, right, data_type)
-                }) {
-                    return Ok(Value::Null);
-                }
-            }
-        }
-        Ok(Value::Bool(false))
+        let may_be_equal = |row: &[Value]| {
+            values.clone().zip(row).zip(&key.types).all(|((left, right), &data_type)| {
+                left.is_null() || right.is_null() || are_equal(left, right, data_type)
+            })
+        };
+        let is_unknown = self.rows_with_nulls.has_match(may_be_equal)?
+            || (has_null && self.complete_rows.has_match(may_be_equal)?);
+        Ok(if is_unknown { Value::Null } else { Value::Bool(false) })
     }
 }

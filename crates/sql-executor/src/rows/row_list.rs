@@ -10,7 +10,7 @@ const MAX_BUFFERED_BYTES: usize = 1 << 30;
 /// Bounds the copy that adding a row can cause.
 const ROWS_PER_CHUNK: usize = 1024;
 /// Freeing more takes about a millisecond.
-const MAX_INLINE_DROP_BYTES: usize = 4 << 20;
+pub(crate) const MAX_INLINE_DROP_BYTES: usize = 4 << 20;
 
 /// A list of rows of one width.
 pub(crate) struct RowList {

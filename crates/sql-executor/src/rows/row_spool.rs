@@ -8,13 +8,12 @@ use super::spill_file::SpillFile;
 use super::{RowList, WorkSpace};
 
 /// The unit of reads and writes. Each partition and each run of a merge buffers one.
-const MAX_BLOCK_BYTES: usize = 16 << 10;
+pub(super) const MAX_BLOCK_BYTES: usize = 16 << 10;
 
 /// Rows can be appended and read by index, in any order.
 pub(crate) struct RowSpool {
     /// The first rows.
     resident_rows: RowList,
-
     space: Rc<WorkSpace>,
     row_count: usize,
     overflow: Option<Box<Overflow>>,
@@ -51,7 +50,6 @@ impl RowSpool {
     pub fn new(column_count: usize, space: &Rc<WorkSpace>) -> Self {
         Self {
             resident_rows: RowList::new(column_count),
-
             space: Rc::clone(space),
             row_count: 0,
             overflow: None,
@@ -130,6 +128,10 @@ impl Overflow {
 }
 
 impl SpoolReader {
+    pub(super) fn get_byte_count(&self) -> usize {
+        self.bytes.capacity()
+    }
+
     /// Returns the row that was last read from a file.
     pub(super) fn get_decoded_row(&self) -> &[Value] {
         &self.row

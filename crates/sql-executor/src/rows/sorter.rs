@@ -4,15 +4,22 @@ use std::cmp::Ordering;
 use std::ops::Range;
 use std::rc::Rc;
 
+use celldb_quota::get_available_bytes;
 use celldb_sql_types::{AbbreviatedKey, Context, SqlResult, Value, count_steps};
 
+use super::row_spool::MAX_BLOCK_BYTES;
 use super::spill_file::SpillFile;
-use super::{OrderKey, RowList, RowSpool, SpoolReader, WorkSpace, compare_keys, compare_rows};
+use super::{
+    MemoryBudget, OrderKey, RowList, RowSpool, SpoolReader, WorkSpace, compare_keys, compare_rows,
+};
 
 /// Rows of this total size are sorted without yielding, in about a millisecond.
 const BYTES_PER_SLICE: usize = 1 << 20;
 /// With a row limit, the surplus rows are discarded in batches of at least this many.
 const MIN_DISCARDED_ROW_COUNT: usize = 32;
+/// A merge buffers a block of each run. Runs that it has no memory for take another pass.
+const MIN_MERGED_RUN_COUNT: usize = 8;
+const MAX_MERGED_RUN_COUNT: usize = 1024;
 
 pub(crate) struct Sorter<'p> {
     keys: &'p [OrderKey],
@@ -78,18 +85,29 @@ impl<'p> Sorter<'p> {
         if self.runs.is_some() && self.rows.len() > 0 {
             self.write_run(context)?;
         }
-        let Some((spool, ranges)) = self.runs.take() else {
+        let Some((mut spool, mut ranges)) = self.runs.take() else {
             let entries = self.sort_rows(context)?.into_iter();
             return Ok(SortedRows(Output::Resident { rows: self.rows, entries }));
         };
-        let mut merge = Merge { keys: self.keys, spool, heap: Vec::new(), has_started: false };
-        for remaining in ranges {
-            let mut run = Box::new(Run { remaining, reader: SpoolReader::default() });
-            merge.spool.get_row(run.remaining.start, &mut run.reader)?;
-            merge.heap.push(run);
+        let run_count = (get_available_bytes() / (8 * MAX_BLOCK_BYTES))
+            .clamp(MIN_MERGED_RUN_COUNT, MAX_MERGED_RUN_COUNT);
+        while ranges.len() > run_count {
+            let file = SpillFile::new(&self.space);
+            let mut output = RowSpool::from_file(self.rows.get_column_count(), &file);
+            for inputs in std::mem::take(&mut ranges).chunks(run_count) {
+                let (mut merge, start) =
+                    (Merge::new(self.keys, spool, inputs, context)?, output.len());
+                while let Some(row) = merge.fetch_row(context)? {
+                    count_steps(1)?;
+                    output.push(row)?;
+                }
+                ranges.push(start..output.len());
+                spool = merge.spool;
+            }
+            spool = output;
         }
-        (0..merge.heap.len()).rev().for_each(|index| merge.sift_down(index, context));
-        Ok(SortedRows(Output::Merged(merge)))
+        Merge::new(self.keys, spool, &ranges, context)
+            .map(|merge| SortedRows(Output::Merged(merge)))
     }
 
     fn discard_surplus_rows(&mut self, context: &dyn Context) -> SqlResult<()> {
@@ -207,6 +225,8 @@ struct Merge<'p> {
     #[expect(clippy::vec_box, reason = "the heap swaps its elements for every row")]
     heap: Vec<Box<Run>>,
     has_started: bool,
+    /// The buffers of the runs.
+    budget: MemoryBudget,
 }
 
 struct Run {
@@ -215,7 +235,25 @@ struct Run {
     reader: SpoolReader,
 }
 
-impl Merge<'_> {
+impl<'p> Merge<'p> {
+    fn new(
+        keys: &'p [OrderKey],
+        spool: RowSpool,
+        ranges: &[Range<usize>],
+        context: &dyn Context,
+    ) -> SqlResult<Self> {
+        let budget = MemoryBudget::default();
+        let mut merge = Self { keys, spool, heap: Vec::new(), has_started: false, budget };
+        for remaining in ranges.iter().cloned() {
+            let mut run = Box::new(Run { remaining, reader: SpoolReader::default() });
+            merge.spool.get_row(run.remaining.start, &mut run.reader)?;
+            merge.budget.charge_bytes(run.reader.get_byte_count())?;
+            merge.heap.push(run);
+        }
+        (0..merge.heap.len()).rev().for_each(|index| merge.sift_down(index, context));
+        Ok(merge)
+    }
+
     fn fetch_row(&mut self, context: &dyn Context) -> SqlResult<Option<&[Value]>> {
         if std::mem::replace(&mut self.has_started, true)
             && let Some(run) = self.heap.first_mut()

@@ -1,0 +1,95 @@
+//! Statements whose intermediate rows are several times as large as their database's memory.
+
+use std::cell::RefCell;
+
+use celldb_quota::{Account, Pool, Refusal, set_account_source};
+use celldb_sql_executor::testing::TestSession;
+use celldb_sql_types::SqlState;
+
+const MEMORY_BYTES: usize = 4 << 20;
+
+thread_local! {
+    static ACCOUNT: RefCell<Option<Account>> = const { RefCell::new(None) };
+}
+
+/// Checks that `query` has `plan_step`, and returns the row `expected` within `MEMORY_BYTES`.
+#[track_caller]
+fn check_answer(query: &str, plan_step: &str, expected: &str) {
+    let mut session = TestSession::new(
+        "CREATE TABLE items AS SELECT i, i % 50000 AS k, md5(i::text) AS t FROM generate_series(1, 200000) i",
+    );
+    session.plan_options.enable_sort = plan_step != "HashAggregate";
+    let plan = session.query_rows(&format!("EXPLAIN {query}")).join("\n");
+    assert!(plan.contains(plan_step), "{plan}");
+    let refusal =
+        Refusal { state: SqlState::OUT_OF_MEMORY, message: "out of memory", unit: "bytes" };
+    set_account_source(|| ACCOUNT.with_borrow(Clone::clone));
+    ACCOUNT.set(Some(Pool::new(usize::MAX / 1024, refusal).open_limited_account(MEMORY_BYTES)));
+    assert_eq!(session.query_rows(query), [expected]);
+}
+
+#[test]
+fn spills_the_keys_of_a_hashed_subquery() {
+    check_answer(
+        "SELECT count(*) FILTER (WHERE is_found), count(*) FILTER (WHERE NOT is_found)
+        FROM (SELECT md5((2 * i)::text) IN (SELECT t FROM items) AS is_found FROM items) s",
+        "SubPlan",
+        "100000,100000",
+    );
+}
+
+#[test]
+fn compares_nulls_with_the_spilled_keys_of_a_hashed_subquery() {
+    check_answer(
+        "SELECT string_agg(coalesce(((a, b) IN (SELECT i, nullif(k, 49999) FROM items))::text, '?'), ' ')
+        FROM (VALUES (199998, 49998), (199998, 1), (199998, NULL), (199999, 1), (0, NULL)) v (a, b)",
+        "SubPlan",
+        "true false ? ? false",
+    );
+}
+
+#[test]
+fn spills_the_rows_of_a_recursive_union() {
+    check_answer(
+        "WITH RECURSIVE r (n) AS (SELECT k FROM items UNION SELECT (n + 40000) % 300000 FROM r)
+        SELECT count(*), sum(n) FROM r",
+        "Recursive",
+        "300000,44999850000",
+    );
+}
+
+#[test]
+fn spills_a_hash_lookup_and_keeps_the_order_of_its_rows() {
+    check_answer(
+        "SELECT count(*) FROM items a WHERE i < 50000
+        AND ARRAY(SELECT b.i FROM items b WHERE b.k = a.i) = ARRAY[i, i + 50000, i + 100000, i + 150000]",
+        "Hash Lookup",
+        "49999",
+    );
+}
+
+#[test]
+fn spills_the_rows_of_groups_whose_states_grow() {
+    for aggregate in ["string_agg(t, '')", "array_to_string(array_agg(t), '')"] {
+        check_answer(
+            &format!(
+                "SELECT count(*) FROM (SELECT i % 400 AS g, {aggregate} AS texts FROM items GROUP BY 1) s
+                WHERE texts = (SELECT string_agg(md5(n::text), '')
+                    FROM generate_series(coalesce(nullif(g, 0), 400), 200000, 400) n)"
+            ),
+            "HashAggregate",
+            "400",
+        );
+    }
+}
+
+#[test]
+fn merges_the_runs_of_a_sort_in_several_passes() {
+    check_answer(
+        "SELECT count(*) FILTER (WHERE k <> n - 1) FROM (SELECT k, row_number() OVER () n
+        FROM (SELECT i * 7919 % 100003 k, repeat(i::text, 700) FROM generate_series(0, 100002) i
+            ORDER BY 1, 2) s) t",
+        "Sort",
+        "0",
+    );
+}
