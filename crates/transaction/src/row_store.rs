@@ -17,13 +17,16 @@ use crate::{
 /// `context` supplies the ranks of enum labels, and is passed on to the callbacks.
 pub trait RowStore {
     /// Starts a query or a modification, after it has locked `tables`. The command sees the writes
-    /// that precede this call, and no later one. A stable function shares the command of its caller.
+    /// that precede this call, and no later one.
     fn begin_command(
         &self,
         kind: CommandKind,
         tables: &[TableLock],
         context: &dyn Context,
     ) -> SqlResult<Command>;
+
+    /// Locks the `tables` that a query of a stable function reads under its caller's `command`.
+    fn join_command(&self, command: &Command, tables: &[TableLock]) -> SqlResult<()>;
 
     /// Returns whether reads are validated. If not, [`open_cursor`](Self::open_cursor) needs no filter.
     fn records_reads(&self) -> bool;

@@ -129,7 +129,10 @@ impl<'p> PlanRun<'p> {
         let begin_command =
             || environment.store.begin_command(command_kind, &statement.table_locks, environment);
         let command = match environment.command {
-            Some(command) => Some(command.clone()),
+            Some(command) => {
+                environment.store.join_command(command, &statement.table_locks)?;
+                Some(command.clone())
+            }
             None if statement.may_run_functions => {
                 Some(statement.role.share_command(environment, begin_command)?)
             }

@@ -186,3 +186,15 @@ fn updates_the_rows_that_skip_locked_selects() {
         SELECT id FROM accounts WHERE visits = 1 ORDER BY id";
     assert_eq!(get_outcome(&mut other, text), "2 4");
 }
+
+#[test]
+fn locks_the_tables_of_a_stable_function() {
+    let function = "CREATE FUNCTION count_holds() RETURNS bigint STABLE LANGUAGE plpgsql
+        AS 'BEGIN RETURN (SELECT count(*) FROM holds); END'";
+    let (mut session, mut other) = open_sessions(function);
+    session.query_rows("BEGIN; UPDATE accounts SET visits = count_holds() WHERE id = 2");
+    assert_eq!(get_outcome(&mut other, "TRUNCATE holds"), BLOCKED);
+    session.query_rows("COMMIT");
+    other.query_rows("BEGIN; LOCK TABLE holds");
+    assert_eq!(get_outcome(&mut session, "SELECT count_holds()"), BLOCKED);
+}

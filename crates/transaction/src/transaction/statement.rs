@@ -179,12 +179,7 @@ impl Transaction {
             self.begin_writing()?;
         }
         let sees_head = matches!(kind, CommandKind::Constraint | CommandKind::Definition);
-        for &table in tables {
-            match self.is_writer.get() {
-                true => self.locks.open_table(table)?,
-                false => self.locks.wait_until_readable(table.table_id)?,
-            }
-        }
+        self.lock_used_tables(tables)?;
         if !sees_head {
             self.protect_read_tables(tables)?;
         }
@@ -206,6 +201,24 @@ impl Transaction {
             end_number: self.next_write_number.get(),
             _counter: self.command_counters[usize::from(kind != CommandKind::Plain)].clone(),
         })))
+    }
+
+    pub(super) fn add_command_tables(
+        &self,
+        command: &Command,
+        tables: &[TableLock],
+    ) -> SqlResult<()> {
+        self.lock_used_tables(tables)?;
+        self.protect_read_tables(tables)?;
+        let snapshot_version = command.0.snapshot_version;
+        tables.iter().try_for_each(|table| self.check_definition(table.table_id, snapshot_version))
+    }
+
+    fn lock_used_tables(&self, tables: &[TableLock]) -> SqlResult<()> {
+        tables.iter().try_for_each(|&table| match self.is_writer.get() {
+            true => self.locks.open_table(table),
+            false => self.locks.wait_until_readable(table.table_id),
+        })
     }
 
     pub(super) fn has_open_command(&self) -> bool {

@@ -22,6 +22,10 @@ impl RowStore for Transaction {
         self.start_command(kind, tables, context)
     }
 
+    fn join_command(&self, command: &Command, tables: &[TableLock]) -> SqlResult<()> {
+        self.add_command_tables(command, tables)
+    }
+
     fn records_reads(&self) -> bool {
         self.is_serializable() && !self.options.is_read_only
     }
