@@ -220,6 +220,9 @@ impl Binder<'_> {
                 "WITH TIES cannot be specified without ORDER BY clause"
             ));
         }
+        if query.has_ties {
+            check_ties(query)?;
+        }
         select.has_ties = query.has_ties;
         select.offset = query
             .offset
@@ -274,4 +277,20 @@ fn apply_set_operator(operator: SetOperator, is_all: bool, [left, right]: [Query
 fn is_key_output(select: &Select, index: usize) -> bool {
     select.order_by.iter().any(|key| key.output_index == index)
         || select.distinct.as_ref().is_some_and(|keys| keys.contains(&index))
+}
+
+fn check_ties(query: &ast::Query) -> SqlResult<()> {
+    if query.locking.iter().any(|locking| locking.wait_policy == ast::WaitPolicy::SkipLocked) {
+        return Err(sql_error!(
+            SYNTAX_ERROR,
+            "SKIP LOCKED and WITH TIES options cannot be used together"
+        ));
+    }
+    if query.limit.iter().any(|limit| limit.kind == ast::ExprKind::Literal(ast::Literal::Null)) {
+        return Err(sql_error!(
+            INVALID_ROW_COUNT_IN_LIMIT_CLAUSE,
+            "row count cannot be null in FETCH FIRST ... WITH TIES clause"
+        ));
+    }
+    Ok(())
 }

@@ -117,3 +117,14 @@ fn refuses_arrays_of_rows_whose_text_exceeds_the_limit() {
         }
     }
 }
+
+#[test]
+fn rejects_ties_with_skip_locked_or_a_null_count() {
+    let mut session = TestSession::new("CREATE TABLE t (id int)");
+    for (clauses, expected) in
+        [("1 ROW WITH TIES FOR UPDATE SKIP LOCKED", "42601"), ("NULL ROWS WITH TIES", "2201W")]
+    {
+        let result = session.run_sql(&format!("SELECT FROM t ORDER BY id FETCH FIRST {clauses}"));
+        assert_eq!(result.unwrap_err().state.to_string(), expected);
+    }
+}

@@ -66,3 +66,11 @@ fn declares_found_in_each_anonymous_block() {
     let block = "DO $$ BEGIN RAISE NOTICE '%', FOUND; PERFORM 1; RAISE NOTICE '%', FOUND; END $$;";
     assert_eq!(*TestSession::new(&block.repeat(2)).notices.borrow(), ["f", "t", "f", "t"]);
 }
+
+#[test]
+fn expands_a_set_before_distinct_on_unless_order_by_postpones_it() {
+    let query = "SELECT DISTINCT ON (a) a, generate_series(1, 3) FROM (VALUES (1), (1), (2)) t (a)";
+    let mut session = TestSession::new("");
+    assert_eq!(session.query_rows(query).len(), 2);
+    assert_eq!(session.query_rows(&format!("{query} ORDER BY a")).len(), 6);
+}

@@ -146,7 +146,10 @@ impl<'a> Translator<'a, '_> {
                 && !has_effects(output)
                 && !(is_expensive && postpones_expensive_outputs)
         };
-        self.compute_outputs(block, |index, output| is_key(index) || is_early(output))?;
+        // Only `ORDER BY` postpones them, and the sort of a bare `DISTINCT ON` does not.
+        self.compute_outputs(block, |index, output| {
+            is_key(index) || is_early(output) || (order_by.is_empty() && has_effects(output))
+        })?;
         for key_index in
             (0..outputs.len()).filter(|&index| is_key(index) && outputs[index].is_volatile())
         {
