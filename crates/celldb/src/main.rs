@@ -28,6 +28,7 @@ use std::process::ExitCode;
 use celldb_session::CountingAllocator;
 use clap::{Parser, Subcommand};
 use mimalloc::MiMalloc;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::Mode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 use tokio::task::LocalSet;
@@ -86,14 +87,19 @@ fn main() -> ExitCode {
         // The error must be the last line, although other threads may log until the process ends.
         std::mem::forget(io::stderr().lock());
         // A reader such as `head` may close standard output early.
-        if error
-            .downcast_ref::<io::Error>()
-            .is_none_or(|error| error.kind() != ErrorKind::BrokenPipe)
-        {
+        let is_broken_pipe = |error: &io::Error| error.kind() == ErrorKind::BrokenPipe;
+        if !(error.downcast_ref().is_some_and(is_broken_pipe) && is_output_closed()) {
             eprintln!("error: {error:#}");
         }
         ExitCode::FAILURE
     })
+}
+
+fn is_output_closed() -> bool {
+    let output = io::stdout();
+    let mut descriptors = [PollFd::new(&output, PollFlags::empty())];
+    // Only errors and hang-ups are reported without being requested.
+    poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|ready_count| ready_count > 0)
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
