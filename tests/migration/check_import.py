@@ -64,6 +64,8 @@ DIFFERENCES = [
     ("CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT length(to_tsvector($$a$$))'", "function_bodies"),
     ("CREATE FUNCTION f() RETURNS void LANGUAGE plpgsql AS 'BEGIN CREATE TABLE t (); END'", "function_bodies"),
     (TRIGGER.format("missing_function"), "function_bodies"),
+    ("CREATE FUNCTION f(code text) RETURNS bool RETURN code ~ 'a(?=b)'", "function_bodies"),
+    ("CREATE TABLE t (code text CHECK (code ~ 'a(?=b)'))", "refused_calls"),
     ("CREATE TABLE information_schema.rates AS SELECT 1 AS rate", "system_schema_objects"),
     ("CREATE FUNCTION pg_catalog.get_rate() RETURNS int RETURN 1", "system_schema_objects"),
     ('ALTER DATABASE :"DBNAME" SET client_encoding = latin1', "omitted_settings"),
@@ -249,6 +251,18 @@ def check_source_failures_leave_nothing(servers: Servers) -> None:
         assert "--dbname" in errors and "s3cret" not in errors, errors
 
 
+def check_exit_of_psql_is_reported(servers: Servers) -> None:
+    """The request after a dump meets a closed pipe, because pg_dump's wrapper has ended psql."""
+    script = 'kill -9 "$(cat "$0.psql_pid")"; "$PG_DUMP" --dbname "$SOURCE_URL" --section pre-data'
+    with create_migration(servers, "") as migration:
+        script = script.replace("$SOURCE_URL", migration.source_url)
+        with wrap_pg_dump(servers, script) as path:
+            psql = f"exec '{servers.postgres_bin}/psql' \"$@\""
+            (path / "psql").write_text(f"#!/bin/sh\necho $$ > '{path}/pg_dump.psql_pid'\n{psql}\n")
+            (path / "psql").chmod(0o700)
+            migration.check_refusal("psql has failed", programs=path)
+
+
 def check_retry_after_kill(servers: Servers) -> None:
     with create_migration(servers, PAYMENTS) as migration:
         with (
@@ -336,6 +350,7 @@ def main() -> int:
         check_late_refusal_leaves_nothing,
         check_changed_content_is_detected,
         check_source_failures_leave_nothing,
+        check_exit_of_psql_is_reported,
         check_retry_after_kill,
         check_one_snapshot_is_copied,
         check_answers_survive_import_and_export,

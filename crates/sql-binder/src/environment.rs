@@ -38,6 +38,9 @@ pub trait Environment: Context {
     fn check_function_support(&self, function: &Function) -> SqlResult<()>;
     /// Returns a message for each stored definition that a dump cannot reproduce.
     fn list_reload_failures(&self) -> SqlResult<Vec<String>>;
+    /// Returns a message for each definition, other than a function's body, that has a call whose
+    /// constant arguments are not supported.
+    fn list_refused_calls(&self) -> SqlResult<Vec<String>>;
     /// Implements `pg_notify`.
     fn send_notification(&self, channel: String, payload: String) -> SqlResult<()>;
     /// Returns the bytes of the table or index `relation_id`, or of the database if that is `None`.

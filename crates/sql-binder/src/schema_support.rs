@@ -75,6 +75,29 @@ pub fn bind_column_value(
     create_binder(catalog).coerce_to_column(bind_table_expression(expr, table, catalog)?, column)
 }
 
+/// Fails if a call in `expr` has a constant argument that is not supported.
+pub fn probe_expression(expr: &StoredExpr, table: &Table, catalog: &Catalog) -> SqlResult<()> {
+    probe_calls(catalog, |binder| {
+        binder.bindings = Arc::clone(&expr.bindings);
+        binder.bind_table_expression(&expr.expr, Some(table), Clause::Definition)
+    })
+}
+
+/// Like [`probe_expression`].
+pub fn probe_query(query: &ast::Query, catalog: &Catalog) -> SqlResult<()> {
+    probe_calls(catalog, |binder| binder.bind_typed_query(query))
+}
+
+fn probe_calls<T>(
+    catalog: &Catalog,
+    bind: impl FnOnce(&mut Binder) -> SqlResult<T>,
+) -> SqlResult<()> {
+    let mut binder = create_binder(catalog);
+    binder.probes_calls = true;
+    bind(&mut binder)?;
+    binder.findings.refused_call.map_or(Ok(()), Err)
+}
+
 fn record<T>(
     catalog: &Catalog,
     bind: impl FnOnce(&mut Binder) -> SqlResult<T>,

@@ -84,6 +84,10 @@ impl celldb_sql_binder::Environment for Environment<'_> {
         ddl::list_reload_failures(self)
     }
 
+    fn list_refused_calls(&self) -> SqlResult<Vec<String>> {
+        crate::refused_calls::list_refused_calls(self)
+    }
+
     fn send_notification(&self, channel: String, payload: String) -> SqlResult<()> {
         self.state.add_channel_command(ChannelCommand::Notify { channel, payload })
     }

@@ -16,6 +16,7 @@ mod notification;
 mod operator;
 mod plan;
 mod procedural;
+mod refused_calls;
 mod registers;
 mod rows;
 mod state;

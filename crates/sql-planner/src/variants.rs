@@ -36,6 +36,8 @@ pub struct PlanVariant<T> {
     assumptions: Assumptions,
     options: PlanOptions,
     cost: f64,
+    /// Its operators and the nodes of their expressions.
+    pub node_count: usize,
 }
 
 impl<T> Default for PlanVariants<T> {
@@ -62,13 +64,15 @@ impl<T> PlanVariants<T> {
             .chain([&plan.root])
             .map(|root| root.estimate.total_cost)
             .sum();
-        let variant_count = (MAX_TOTAL_NODE_COUNT / count_nodes(&plan)).clamp(2, MAX_VARIANT_COUNT);
+        let node_count = count_nodes(&plan);
+        let variant_count = (MAX_TOTAL_NODE_COUNT / node_count).clamp(2, MAX_VARIANT_COUNT);
         let assumptions = std::mem::take(&mut plan.assumptions);
         let variant = Arc::new(PlanVariant {
             plan: compile(plan)?,
             assumptions,
             options: request.options,
             cost,
+            node_count,
         });
         let mut variants = self.variants.write().unwrap_or_else(PoisonError::into_inner);
         *variants =

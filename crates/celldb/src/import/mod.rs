@@ -107,8 +107,8 @@ async fn copy_database(
 
     let load_settings = settings.format_load_settings(&differences);
     before_data.run_statements(target).await?;
-    let difference = objects::check_function_bodies(target, &after_data, &load_settings).await?;
-    check_acceptance(difference.as_slice(), accepted_names)?;
+    let differences = objects::check_definitions(target, &after_data, &load_settings).await?;
+    check_acceptance(&differences, accepted_names)?;
 
     target.batch_execute(&load_settings).await?;
     let digests = snapshot.copy_tables(source, target).await?;

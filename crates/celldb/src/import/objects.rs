@@ -51,7 +51,7 @@ pub async fn list_omitted_objects(source: &mut Source) -> anyhow::Result<Vec<Dif
     Ok(DIFFERENCES.into_iter().filter_map(describe).chain(notes).collect())
 }
 
-/// Names the functions whose statements [`check_function_bodies`] cannot see.
+/// Names the functions whose statements [`check_definitions`] cannot see.
 pub fn list_dynamic_functions(before_data: &Script) -> Option<Difference> {
     let functions = before_data.find_statements(|statement| {
         statement.starts_with("CREATE FUNCTION") && has_any_word(statement, &["execute"])
@@ -60,13 +60,13 @@ pub fn list_dynamic_functions(before_data: &Script) -> Option<Difference> {
     describe_list("dynamic_sql", summary, functions).map(Difference::into_note)
 }
 
-/// Compiles the functions of `target`, whose tables are still empty. That needs the keys and triggers
+/// Compiles the definitions of `target`, whose tables are still empty. That needs the keys and triggers
 /// of `after_data`, which are rolled back. `load_settings` gives the application's search path.
-pub async fn check_function_bodies(
+pub async fn check_definitions(
     target: &Client,
     after_data: &Script,
     load_settings: &str,
-) -> anyhow::Result<Option<Difference>> {
+) -> anyhow::Result<Vec<Difference>> {
     target.batch_execute("BEGIN").await?;
     after_data.run_statements(target).await?;
     let functions = target.query(FUNCTIONS, &[]).await?;
@@ -77,7 +77,16 @@ pub async fn check_function_bodies(
         let row = target.query_one("SELECT pg_catalog.celldb_check_function($1)", &[&oid]).await?;
         problems.extend(row.try_get::<_, Option<&str>>(0)?.map(|text| format!("{name}: {text}")));
     }
+    let calls =
+        target.query_one("SELECT pg_catalog.celldb_check_calls()", &[]).await?.try_get(0)?;
     target.batch_execute("ROLLBACK").await?;
-    let summary = "these functions have a statement that celldb cannot compile";
-    Ok(describe_list("function_bodies", summary, problems))
+    let differences = [
+        describe_list(
+            "function_bodies",
+            "these functions have a statement that celldb cannot run",
+            problems,
+        ),
+        describe_list("refused_calls", "these have a call that celldb refuses when it runs", calls),
+    ];
+    Ok(differences.into_iter().flatten().collect())
 }

@@ -265,6 +265,7 @@ impl Binder<'_> {
         {
             return Expr { kind: ExprKind::Constant(value), ..expr };
         }
+        self.probe_call(&expr);
         let is_input = |operand: &&Expr| {
             matches!(operand.skip_relabeling().kind, ExprKind::Constant(_) | ExprKind::Parameter(_))
         };

@@ -422,7 +422,9 @@ impl Binder<'_> {
         }
         let create_routine =
             if quantifier == Quantifier::Any { Routine::Any } else { Routine::All };
-        Ok(Expr::from_call(Callee::from_resolved(create_routine, resolved), operands))
+        let test = Expr::from_call(Callee::from_resolved(create_routine, resolved), operands);
+        self.probe_call(&test);
+        Ok(test)
     }
 
     pub(super) fn bind_quantified_query(

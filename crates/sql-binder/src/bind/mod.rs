@@ -2,6 +2,7 @@
 
 mod aggregate;
 mod call;
+mod call_probe;
 mod coercion;
 mod collation;
 mod common_table;
@@ -41,7 +42,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use celldb_sql_parser::ast::{self, Position};
-use celldb_sql_types::{SqlResult, Type};
+use celldb_sql_types::{SqlError, SqlResult, Type};
 
 pub use call::{find_built_in_signature, find_declared_signature};
 use common_table::VisibleTable;
@@ -75,6 +76,8 @@ pub struct Binder<'a> {
     pub bindings: Arc<Bindings>,
     /// The text is bound only to be printed, so the refusals of its comparisons do not apply.
     pub is_printing: bool,
+    /// Enables [`Findings::refused_call`].
+    pub probes_calls: bool,
     /// Nonzero inside an operand that a preceding constant may leave unevaluated.
     conditional_depth: usize,
     /// The number of enclosing subqueries that are part of an expression.
@@ -117,6 +120,8 @@ pub struct Findings {
     /// Calls on constants and parameters that may fail. PostgreSQL computes them while planning,
     /// so it raises their errors even if no row needs their values.
     pub eager_calls: Vec<Expr>,
+    /// The error of the first call whose constant arguments are not supported.
+    pub refused_call: Option<SqlError>,
 }
 
 /// The tables that a statement reads and writes, those behind views included.
@@ -180,6 +185,7 @@ impl<'a> Binder<'a> {
             size: TreeSize::default(),
             bindings: Arc::default(),
             is_printing: false,
+            probes_calls: false,
             conditional_depth: 0,
             subquery_depth: 0,
             marked_sources: Vec::new(),

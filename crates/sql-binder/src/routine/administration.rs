@@ -32,12 +32,23 @@ pub(super) static ADMINISTRATION_FUNCTIONS: &[SessionFunction] = &[
         Volatile,
         check_definitions,
     ),
+    define(
+        "celldb_check_calls",
+        NO_ARGUMENTS,
+        Text.get_array_type().unwrap(),
+        Volatile,
+        check_calls,
+    ),
 ];
 
 /// Returns a message for each stored definition that a dump cannot reproduce.
 fn check_definitions(_: &Callee, _: &[Value], environment: &dyn Environment) -> SqlResult<Value> {
     let messages = environment.list_reload_failures()?;
     Ok(Value::Array(messages.into_iter().map(Value::Text).collect()))
+}
+
+fn check_calls(_: &Callee, _: &[Value], environment: &dyn Environment) -> SqlResult<Value> {
+    Ok(Value::Array(environment.list_refused_calls()?.into_iter().map(Value::Text).collect()))
 }
 
 /// Returns the message of the first error in compiling the function, or null.

@@ -53,7 +53,6 @@ pub struct Plan {
     tables: TableUse,
     /// The locks on the relations that DDL or `LOCK TABLE` names.
     named_locks: Vec<TableLock>,
-    node_count: usize,
     returns_rows: bool,
     writes_rows: bool,
     locks_rows: bool,
@@ -130,7 +129,6 @@ impl Plan {
             columns: Vec::new(),
             tables: TableUse::default(),
             named_locks: Vec::new(),
-            node_count: 0,
             returns_rows: false,
             writes_rows,
             locks_rows: false,
@@ -191,11 +189,10 @@ impl Plan {
         }
         let bound = binder.bind_statement(&statement)?;
         binder.check_parameter_domains()?;
-        let node_count = binder.get_node_count();
-        let Binder { parameters, findings, .. } = binder;
         let (parameter_types, columns) =
-            (parameters.get_types()?, bound.main.get_columns().to_vec());
-        let data = Box::new(DataStatement::new(bound, &findings, catalog)?);
+            (binder.parameters.get_types()?, bound.main.get_columns().to_vec());
+        let data = Box::new(DataStatement::new(bound, &binder, catalog)?);
+        let Binder { parameters, findings, .. } = binder;
         let writes_rows = data.writes_rows() || findings.calls_writing_function;
         Ok(Self {
             parameter_types,
@@ -203,7 +200,6 @@ impl Plan {
             returns_rows: matches!(*statement, Statement::Query(_)) || !columns.is_empty(),
             columns,
             tables: findings.tables,
-            node_count,
             locks_rows: findings.locks_rows,
             has_time_literals: findings.usage.has_time_literals,
             has_converted_arguments: findings.usage.has_converted_arguments,
@@ -321,6 +317,10 @@ impl Plan {
     pub fn only_validates_rows(&self) -> bool {
         let is_validation = |action: &_| matches!(action, AlterAction::ValidateConstraint(_));
         matches!(self.find_definition(), Some(Definition::Alter { actions, .. }) if actions.iter().all(is_validation))
+    }
+
+    fn find_statement(&self) -> Option<&DataStatement> {
+        if let PlanKind::Data(statement) = &self.kind { Some(statement) } else { None }
     }
 
     fn find_definition(&self) -> Option<&Definition> {

@@ -12,10 +12,10 @@ use super::Interpreter;
 use crate::ResultColumn;
 use crate::environment::Environment;
 use celldb_sql_binder::bind::Shape;
-use celldb_sql_catalog::{Function, FunctionResult};
+use celldb_sql_catalog::{Function, FunctionResult, Trigger};
 
-/// Fails if a statement of `function` does not compile. A trigger function is checked for the
-/// table of each of its triggers.
+/// Fails if a statement of `function` does not compile, or has a call whose constant arguments are not
+/// supported. A trigger function is checked for the table of each of its triggers.
 pub(crate) fn check_function_support(
     function: &Function,
     environment: &Environment,
@@ -28,6 +28,15 @@ pub(crate) fn check_function_support(
     triggers.filter(|trigger| trigger.function_id == function.id).try_for_each(|trigger| {
         Interpreter::for_trigger(environment, function, trigger.table_id).check_block(block)
     })
+}
+
+/// Like [`check_function_support`], for the `WHEN` condition of `trigger`.
+pub(crate) fn check_trigger_condition(
+    trigger: &Trigger,
+    environment: &Environment,
+) -> SqlResult<()> {
+    let Some(condition) = &trigger.condition else { return Ok(()) };
+    Interpreter::for_condition(environment, trigger, condition).check_all(condition.find_query())
 }
 
 impl Interpreter<'_> {
@@ -141,6 +150,7 @@ impl Interpreter<'_> {
     /// Returns the columns of the statement, if there is one.
     fn check_optional(&self, embedded: Option<&Embedded>) -> SqlResult<Arc<[ResultColumn]>> {
         let Some(embedded) = embedded else { return Ok(Arc::default()) };
-        self.describe_embedded(embedded)
+        let columns = self.describe_embedded(embedded)?;
+        self.probe_calls(embedded).map(|()| columns)
     }
 }

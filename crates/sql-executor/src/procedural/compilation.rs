@@ -13,8 +13,7 @@ use celldb_sql_types::{CastContext, NO_TYPMOD, SqlError, SqlResult, Type, find_c
 use super::BodyKey;
 use super::{Interpreter, ResultKind};
 use crate::registers::RegisterFile;
-use crate::statement::StatementCache;
-use crate::statement::{CompiledExpressions, DataStatement};
+use crate::statement::{CacheEntry, CompiledExpressions, DataStatement, StatementCache};
 
 /// A body or a domain, and the id of a statement within it.
 type StatementKey = (Option<BodyKey>, usize);
@@ -33,6 +32,20 @@ pub(crate) struct Compiled {
     pub locks_rows: bool,
     /// The fields of the only output, if that is a record and they are known.
     pub fields: Arc<[ResultColumn]>,
+}
+
+impl CacheEntry for Compiled {
+    fn estimate_bytes(&self) -> usize {
+        self.statement.estimate_bytes() + size_of_val(&*self.variables)
+    }
+
+    fn find_catalog(&self) -> Option<&Catalog> {
+        self.statement.find_catalog()
+    }
+
+    fn find_statement(&self) -> Option<&DataStatement> {
+        Some(&self.statement)
+    }
 }
 
 /// Bounds the memory of an activation with a long body.
@@ -131,7 +144,7 @@ impl Interpreter<'_> {
             fields: find_output_fields(&binder, &bound),
             locks_rows: binder.findings.locks_rows,
             columns: bound.main.get_columns().into(),
-            statement: DataStatement::new(bound, &binder.findings, catalog)?,
+            statement: DataStatement::new(bound, &binder, catalog)?,
             tables: binder.findings.tables,
             search_path: Arc::clone(catalog.get_search_path()),
         })
@@ -183,6 +196,21 @@ impl Interpreter<'_> {
             Shape::Row { .. } => Type::Record,
         };
         self.frame.variables[..self.frame.numbered_count].iter().map(get_type).collect()
+    }
+
+    /// Fails if a call in `embedded` has a constant argument that is not supported.
+    pub(super) fn probe_calls(&self, embedded: &Embedded) -> SqlResult<()> {
+        if !is_data_statement(&embedded.statement) {
+            return Ok(());
+        }
+        let mut binder = Binder::new(self.get_catalog(), Parameters::new(&self.list_input_types()));
+        (binder.bindings, binder.probes_calls) = (self.bindings.clone().unwrap_or_default(), true);
+        binder.bind_with_variables(
+            &embedded.statement,
+            &self.frame.variables,
+            self.name_priority,
+        )?;
+        binder.findings.refused_call.map_or(Ok(()), Err)
     }
 
     pub(super) fn record_bindings(&self, query: &Embedded) -> SqlResult<Recording> {

@@ -30,7 +30,7 @@ use celldb_sql_parser::ast::procedural::Body;
 use celldb_sql_types::{RowIterator, SqlError, SqlResult, Type, Value, Volatility, sql_error};
 
 use self::activation::{Activation, CallKey, IdleActivations, run_call};
-pub(crate) use self::check::check_function_support;
+pub(crate) use self::check::{check_function_support, check_trigger_condition};
 pub(crate) use self::compilation::FunctionStatementCache;
 use self::control::Flow;
 use self::frame::Frame;

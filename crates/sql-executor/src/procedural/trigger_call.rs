@@ -6,7 +6,7 @@ use celldb_sql_parser::ast::TriggerOperation;
 use celldb_sql_types::{SqlResult, Type, Value};
 
 use celldb_sql_binder::bind::Shape;
-use celldb_sql_catalog::{Function, Oid, Table, Trigger};
+use celldb_sql_catalog::{Function, Oid, StoredBody, Table, Trigger};
 
 use super::activation::{CallKey, run_call};
 use super::{Interpreter, ResultKind};
@@ -51,6 +51,18 @@ impl<'a> Interpreter<'a> {
             }
         }
         interpreter.frame.declare_found();
+        interpreter
+    }
+
+    pub(super) fn for_condition(
+        caller: &'a Environment<'a>,
+        trigger: &Trigger,
+        condition: &StoredBody,
+    ) -> Self {
+        let mut interpreter =
+            Self::new(caller, &condition.tree, Some((trigger.id, trigger.table_id)));
+        interpreter.bindings = condition.bindings.clone();
+        interpreter.declare_rows(trigger.table_id);
         interpreter
     }
 
@@ -99,13 +111,7 @@ pub(crate) fn test_trigger_condition(
 ) -> SqlResult<bool> {
     let Some(condition) = &trigger.condition else { return Ok(true) };
     let Some(query) = condition.find_query() else { return Ok(true) };
-    let create = || {
-        let mut interpreter =
-            Interpreter::new(environment, &condition.tree, Some((trigger.id, trigger.table_id)));
-        interpreter.bindings = condition.bindings.clone();
-        interpreter.declare_rows(trigger.table_id);
-        interpreter
-    };
+    let create = || Interpreter::for_condition(environment, trigger, condition);
     run_call(CallKey::TriggerCondition(trigger.id), environment, create, |interpreter| {
         interpreter.assign_rows(event);
         interpreter.test(query)

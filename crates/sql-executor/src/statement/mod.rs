@@ -10,7 +10,7 @@ mod statistics;
 
 use std::sync::Arc;
 
-use celldb_sql_binder::Findings;
+use celldb_sql_binder::Binder;
 use celldb_sql_binder::tree::{self, Step};
 use celldb_sql_catalog::Catalog;
 use celldb_sql_planner::{PlanVariant, PlanVariants};
@@ -18,9 +18,9 @@ use celldb_sql_types::{SqlResult, Value};
 use celldb_transaction::{TableLock, TableLockMode, TableSchema};
 use self_cell::self_cell;
 
-pub(crate) use self::cache::StatementCache;
+use self::cache::VariantCharge;
+pub(crate) use self::cache::{CacheEntry, StatementCache, estimate_statement_bytes};
 pub(crate) use self::expressions::CompiledExpressions;
-
 pub(crate) use self::run::{CompiledPlan, PlanRun};
 use crate::environment::Environment;
 use crate::write::{EventQueue, StatementRole};
@@ -29,10 +29,12 @@ use crate::{RowSink, create_table_schema};
 /// It is planned when it first runs, and again for other statistics or parameters.
 pub(crate) struct DataStatement {
     tree: tree::Statement,
+    pub node_count: usize,
     catalog: Arc<Catalog>,
-    /// See [`Findings::eager_calls`]. An error from folding their constants is reported by each execution.
+    /// See [`Findings::eager_calls`](celldb_sql_binder::Findings::eager_calls). An error from folding their constants is reported by each execution.
     eager_calls: Option<SqlResult<CompiledExpressions>>,
     variants: PlanVariants<CompiledPlan>,
+    variant_charge: VariantCharge,
     schemas: Vec<Arc<TableSchema>>,
     pub table_locks: Vec<TableLock>,
     /// It calls a function of the user's, or writes a table that has a trigger.
@@ -50,11 +52,9 @@ self_cell!(
 );
 
 impl DataStatement {
-    pub fn new(
-        tree: tree::Statement,
-        findings: &Findings,
-        catalog: &Arc<Catalog>,
-    ) -> SqlResult<Self> {
+    /// `binder` has bound `tree`.
+    pub fn new(tree: tree::Statement, binder: &Binder, catalog: &Arc<Catalog>) -> SqlResult<Self> {
+        let findings = &binder.findings;
         let table_locks = tree
             .table_locks
             .iter()
@@ -72,7 +72,9 @@ impl DataStatement {
             catalog: Arc::clone(catalog),
             eager_calls: (!calls.is_empty())
                 .then(|| CompiledExpressions::new(calls, None, catalog)),
+            node_count: binder.get_node_count(),
             variants: PlanVariants::default(),
+            variant_charge: VariantCharge::default(),
             table_locks: table_locks.collect(),
             may_run_functions: findings.calls_user_function || has_trigger,
             role: StatementRole::Whole,

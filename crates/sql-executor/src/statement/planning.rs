@@ -18,10 +18,18 @@ impl DataStatement {
         parameters: &[Value],
         environment: &Environment,
     ) -> SqlResult<Arc<PlanVariant<CompiledPlan>>> {
-        self.run_planner(parameters, environment, |request| {
-            self.variants
-                .get_or_plan(&self.tree, request, |plan| CompiledPlan::new(&plan, self, None))
-        })
+        let mut is_new = false;
+        let variant = self.run_planner(parameters, environment, |request| {
+            self.variants.get_or_plan(&self.tree, request, |plan| {
+                is_new = true;
+                CompiledPlan::new(&plan, self, None)
+            })
+        })?;
+        if is_new {
+            let variants = self.variants.list_variants();
+            self.variant_charge.update(variants.iter().map(|variant| variant.node_count));
+        }
+        Ok(variant)
     }
 
     pub fn explain(

@@ -2,9 +2,11 @@
 
 mod binding;
 mod conformance;
+mod memory;
 mod operators;
 mod plan_cache;
 mod portals;
 mod refusals;
+mod refused_calls;
 mod repeated_calls;
 mod resources;

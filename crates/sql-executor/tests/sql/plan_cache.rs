@@ -142,6 +142,36 @@ fn counts_the_views_and_the_catalogs_that_plans_keep() {
 }
 
 #[test]
+fn counts_the_physical_plans_of_a_statement() {
+    // The 30 statements fit in one generation, but their 720 plans exceed both.
+    let (cache, database) = (PlanCache::new(1280 << 10), Database::new(SCHEMA));
+    let prepare = |number| {
+        let text = format!("TABLE jobs /* {number} */");
+        cache.prepare(&text, &[], &database.catalog).unwrap()
+    };
+    let plans = Vec::from_iter((0..30).map(prepare));
+    assert!(Arc::ptr_eq(&plans[0], &prepare(0)));
+    let first_plan = Arc::downgrade(&plans[0]);
+    for (number, plan) in plans.into_iter().enumerate().skip(1) {
+        // Each combination of options needs a physical plan of its own.
+        for bits in 0..24 {
+            let mut session = database.session.open_session();
+            let options = &mut session.plan_options;
+            [
+                options.enable_sort,
+                options.enable_hash_join,
+                options.enable_merge_join,
+                options.enable_nested_loop,
+                options.enable_index_scan,
+            ] = std::array::from_fn(|index| bits >> index & 1 == 0);
+            session.run_with_host(|host, _| execute(&plan, &[], host, &mut Vec::new())).unwrap();
+        }
+        prepare(number);
+    }
+    assert!(first_plan.upgrade().is_none());
+}
+
+#[test]
 fn literals_remove_the_same_calls_from_a_shared_plan() {
     let definition = "CREATE FUNCTION add_job() RETURNS int LANGUAGE sql
         AS 'INSERT INTO jobs DEFAULT VALUES RETURNING 1'";

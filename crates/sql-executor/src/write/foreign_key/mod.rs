@@ -42,12 +42,14 @@ struct Reference<'a> {
     constraint: &'a ForeignKey,
 }
 
+const OWN_CACHE_BYTES: usize = 16 << 20;
+
 /// Handles the events of foreign keys in one queue.
 #[derive(Default)]
 pub(super) struct KeyChecker {
     locked_keys: LockedKeys,
     /// Replaces the node's cache if the catalog is private.
-    own_statements: KeyStatementCache,
+    own_statements: Option<KeyStatementCache>,
 }
 
 /// For each constraint, the last key that it has found and locked. Rows that are written together often
@@ -80,7 +82,9 @@ impl KeyChecker {
             return Ok(());
         };
         let statements = match catalog.is_edited() {
-            true => &self.own_statements,
+            true => {
+                self.own_statements.get_or_insert_with(|| KeyStatementCache::new(OWN_CACHE_BYTES))
+            }
             false => &environment.host.get_plan_cache().key_statements,
         };
         let referenced_table = catalog.get_table(constraint.referenced_table_id)?;

@@ -93,7 +93,7 @@ impl Reference<'_> {
         let mut binder =
             Binder::new(catalog, Parameters::new(&self.list_parameter_types(purpose)?));
         let tree = binder.bind_statement(&parse_statements(&text)?[0].statement)?;
-        let mut statement = DataStatement::new(tree, &binder.findings, catalog)?;
+        let mut statement = DataStatement::new(tree, &binder, catalog)?;
         statement.role = StatementRole::Constraint;
         Ok(statement)
     }
