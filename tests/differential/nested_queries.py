@@ -1,4 +1,4 @@
-"""Generates deeply nested queries and writes on indexed tables, to test SQLite's optimizations.
+"""Generates deeply nested queries and writes on indexed tables, to test the planner.
 
 Every query sorts by all of its outputs, and no expression can fail, so two correct servers agree
 whatever plans they choose. Equal numerics may differ in scale, so outputs have a fixed scale.

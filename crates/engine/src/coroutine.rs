@@ -1,4 +1,4 @@
-//! Stackful coroutines that are driven as futures, so that SQLite can wait inside a callback.
+//! Stackful coroutines that are driven as futures, so that a statement can wait at any depth.
 
 use std::cell::{Cell, RefCell};
 use std::mem::ManuallyDrop;
@@ -11,8 +11,8 @@ use corosensei::{Coroutine, CoroutineResult, Yielder};
 
 use crate::preemption::{clear_scope, suspend_scope};
 
-/// Address space per coroutine. Only the touched part is resident: 8 KiB for a payment, and about
-/// 1.5 MiB at SQLite's nesting limits.
+/// Address space per coroutine. Only the touched part is resident: kilobytes for a payment, and
+/// megabytes at the limits on the nesting of statements and calls.
 pub(crate) const STACK_SIZE: usize = 8 << 20;
 /// Mapping a stack costs about 15 µs, and reusing one about 10 ns.
 const MAX_IDLE_STACKS: usize = 512;
@@ -32,8 +32,7 @@ thread_local! {
 
 /// Runs `function` on its own stack, where it may call [`block_on`].
 ///
-/// Poll the future to completion. Dropping it earlier leaks the stack and all that it owns,
-/// because unwinding through SQLite's C frames is undefined.
+/// Poll the future to completion. Dropping it earlier leaks the stack and all that it owns.
 ///
 /// # Panics
 /// Panics if the stack cannot be mapped, as any failed allocation does.

@@ -1,4 +1,4 @@
-//! Charges for code that has no handle on its database, such as a row buffer or SQLite's allocator.
+//! Charges for code that has no handle on its database, such as a row buffer.
 
 use std::sync::OnceLock;
 

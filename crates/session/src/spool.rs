@@ -1,7 +1,7 @@
 //! Rows that wait for a later Execute or `FETCH`.
 //!
 //! A cursor runs its query to completion at once and keeps the rows here. An idle cursor therefore
-//! holds no coroutine and no SQLite connection, and a bounded amount of memory.
+//! holds no coroutine, and a bounded amount of memory.
 
 use std::io::{self, BufReader, Read, Seek, Write};
 

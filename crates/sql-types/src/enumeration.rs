@@ -1,7 +1,7 @@
 //! Enum types.
 //!
-//! A label is stored as its rank, an integer that never changes, so SQLite sorts and indexes enum
-//! columns natively. Ranks leave gaps, so `ADD VALUE ... BEFORE` rewrites no row.
+//! A label is stored as its rank, an integer that never changes, so enum columns are sorted and
+//! indexed as integers. Ranks leave gaps, so `ADD VALUE ... BEFORE` rewrites no row.
 
 use serde::{Deserialize, Serialize};
 

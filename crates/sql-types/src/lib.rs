@@ -5,7 +5,7 @@
 //! randomness and enum definitions come from a [`Context`].
 //!
 //! - [`Type`] and [`Value`] are the data model.
-//! - `codec` converts values to and from the wire formats and the form that SQLite stores.
+//! - `codec` converts values to and from the wire formats and the stored form.
 //! - `cast` and `function` answer the binder's questions and hold the implementations.
 //! - `interrupt` and `offload` keep long computations from holding the event loop.
 //! - The other modules each implement one family of types and register its functions.

@@ -56,7 +56,7 @@ pub(crate) struct PageCache {
     admission_count: Cell<u32>,
     pub(super) store_count: Cell<usize>,
     pub(super) pins: Rc<RefCell<PinTable>>,
-    /// The SQLite pages that the first fetch of the next database includes.
+    /// The B-tree pages that the first fetch of the next database includes.
     pub(super) initial_page_count: Cell<u32>,
     pub(super) hit_counter: metrics::Counter,
     pub(super) miss_counter: metrics::Counter,

@@ -1,4 +1,4 @@
-//! Tests of the invariants PAGE-1 to PAGE-4, without SQLite.
+//! Tests of the invariants PAGE-1 to PAGE-4, without B-trees.
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -53,7 +53,7 @@ impl Fixture {
         (Self { log, cache, store }, header)
     }
 
-    /// Fills the pages with `byte` without reading them, as SQLite does with a free page.
+    /// Fills the pages with `byte` without reading them, as a B-tree does with a free page.
     fn write_pages(&self, page_numbers: impl IntoIterator<Item = PageNumber>, byte: u8) {
         let mut overlay = Overlay::new(PAGES.end);
         for page_number in page_numbers {

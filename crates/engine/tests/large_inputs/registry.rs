@@ -21,7 +21,7 @@ enum Syntax {
     Window,
 }
 
-/// No literal has the type `tid`, and only SQLite evaluates its operators.
+/// No literal has the type `tid`, and the executor evaluates its operators itself.
 fn list_callable_functions() -> impl Iterator<Item = &'static Function> {
     list_functions().iter().filter(|function| !function.parameter_types.contains(&Type::Tid))
 }

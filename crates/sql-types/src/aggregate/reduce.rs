@@ -132,7 +132,7 @@ fn combine_bits(left: &Value, right: &Value, combine: fn(i64, i64) -> i64) -> Sq
 }
 
 /// Keeps `state` only if it is on the `side` of `input`. Of equal values such as 1.0 and 1.00,
-/// PostgreSQL returns the last and SQLite's own `min` and `max` the first.
+/// PostgreSQL returns the last.
 fn select_extreme(state: &Value, input: &Value, side: Ordering) -> SqlResult<Value> {
     Ok(if compare_untyped(state, input) == side { state } else { input }.clone())
 }

@@ -1,4 +1,4 @@
-//! The SQLite collations under which stored values compare as they do in PostgreSQL.
+//! The collations under which stored values compare as they do in PostgreSQL.
 
 use std::cmp::Ordering;
 
@@ -9,7 +9,7 @@ use crate::{Cost, Interval, Jsonb, Type, numeric, run_with_cost};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Collation {
     Binary,
-    /// SQLite's own RTRIM, for `char(n)`.
+    /// Ignores trailing spaces, for `char(n)`.
     Rtrim,
     Numeric,
     Interval,

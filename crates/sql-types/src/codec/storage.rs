@@ -1,19 +1,18 @@
-//! The form in which SQLite holds values. Rows and indexes on disk depend on it: never change it.
+//! The form in which records hold values. Rows and indexes on disk depend on it: never change it.
 //!
 //! | Type | Storage class | Content |
 //! |---|---|---|
 //! | `bool`, integers | INTEGER | The value |
 //! | `date`, `time`, timestamps | INTEGER | Days or microseconds, as in the binary wire format |
 //! | enums | INTEGER | The rank of the label |
-//! | floats | REAL | The value. NaN, which SQLite turns into NULL, is an empty BLOB |
+//! | floats | REAL | The value. NaN, which the file format lacks, is an empty BLOB |
 //! | strings, `json` | TEXT | The value |
 //! | `numeric`, `jsonb` | TEXT | The text format |
 //! | `interval` | TEXT | Months, days and microseconds, separated by spaces |
 //! | arrays, records | TEXT | See [`super::composite`] |
 //! | `bytea`, `uuid` | BLOB | The bytes |
 //!
-//! Under the type's [`Collation`](crate::Collation), SQLite's comparison of stored values is
-//! PostgreSQL's. Columns must have no affinity, or SQLite would convert numeric text.
+//! Under the type's [`Collation`](crate::Collation), stored values have PostgreSQL's order.
 
 use std::borrow::Cow;
 

@@ -35,10 +35,9 @@ pub enum Implementation {
         function: SetFunction,
         columns: &'static [(&'static str, Type)],
     },
-    /// The SQLite operator or aggregate of the same name gives the right result under the
-    /// collation of the first argument: `= <> < <= > >=`, `count`, `min` and `max`.
+    /// The executor implements it for every type: `= <> < <= > >=`, `count`, `min` and `max`.
     Native,
-    /// The SQLite window function of the same name: `row_number`, `rank`, `lag` and so on.
+    /// A window function, which the executor implements: `row_number`, `rank`, `lag` and so on.
     Window,
 }
 

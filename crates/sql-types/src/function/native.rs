@@ -1,4 +1,4 @@
-//! Signatures of the comparisons, aggregates and window functions that SQLite evaluates.
+//! Signatures of the comparisons, aggregates and window functions that the executor implements.
 
 use super::registry::Registry;
 use crate::Implementation::{Native, Window};

@@ -85,7 +85,7 @@ pub fn scale_count(base_count: u64) -> u64 {
     base_count * read_number("CELLDB_TEST_SCALE", 1)
 }
 
-/// Compares non-null stored values as SQLite does under the collation of `data_type`.
+/// Compares non-null stored values as an index does under the collation of `data_type`.
 pub fn compare_stored(left: &StoredValue, right: &StoredValue, data_type: Type) -> Ordering {
     use StoredValue::*;
     match (left, right) {
