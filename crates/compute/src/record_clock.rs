@@ -1,10 +1,12 @@
-//! Dates the records of this node's groups by the clocks of their replicas.
+//! Dates the records of this node's groups by the clocks of their replicas, and corrects the clock
+//! of its SQL statements by those of all log nodes.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use bytes::Bytes;
 use celldb_config::CellConfig;
+use celldb_engine::set_clock_correction;
 use celldb_event_loop::{read_unix_time, read_uptime};
 use celldb_protocol::clock::{ClockReport, ClockTrust};
 use celldb_protocol::log::LogBody;
@@ -14,9 +16,13 @@ use celldb_replication::{Outbox, Owner, ReplicaClocks, Writer};
 
 /// The archive of an idle group is behind by up to this much more than that of a busy one.
 const MAX_MARKER_INTERVAL: Duration = Duration::from_secs(1);
+/// If reading both local clocks takes longer, the thread was preempted between them.
+const MAX_READING_TIME: Duration = Duration::from_micros(20);
 
 pub(crate) struct RecordClock {
     clocks: RefCell<ReplicaClocks>,
+    log_nodes: RefCell<Vec<NodeId>>,
+    correction_micros: Cell<i64>,
     /// `None` without an archive, the only reader of time markers.
     marker_interval: Option<Duration>,
 }
@@ -26,6 +32,8 @@ impl RecordClock {
         let interval = cell.settings.get_archive_interval().min(MAX_MARKER_INTERVAL);
         Self {
             clocks: RefCell::default(),
+            log_nodes: RefCell::default(),
+            correction_micros: Cell::new(0),
             marker_interval: cell.archive.as_ref().map(|_| interval),
         }
     }
@@ -34,7 +42,9 @@ impl RecordClock {
     /// Call it before each tick of `owner`, so that the readings precede the end of its first takeover.
     pub fn request_readings(&self, owner: &Owner, is_refresh_due: bool, outbox: &mut Outbox) {
         let sent_at = read_uptime();
-        for log_node in owner.get_map().list_nodes(Role::Log) {
+        self.log_nodes.replace(Vec::from_iter(owner.get_map().list_nodes(Role::Log)));
+        self.correct_sql_clock();
+        for &log_node in &*self.log_nodes.borrow() {
             if is_refresh_due || !self.clocks.borrow().has_reading(log_node) {
                 outbox.send_log(log_node, GroupId::MAP, LogBody::ClockRequest { sent_at });
             }
@@ -55,6 +65,31 @@ impl RecordClock {
 
     pub fn record_reply(&self, log_node: NodeId, report: ClockReport, sent_at: Duration) {
         self.clocks.borrow_mut().record_reply(log_node, report, sent_at, read_uptime());
+        self.correct_sql_clock();
+    }
+
+    /// Keeps the SQL clock inside the interval of the median. It stays while it is there, so that
+    /// network delays do not disturb it, and otherwise moves to the local clock or the nearest bound.
+    fn correct_sql_clock(&self) {
+        let (uptime, local_micros) = (read_uptime(), read_unix_time().as_micros() as i64);
+        if read_uptime() - uptime > MAX_READING_TIME {
+            return;
+        }
+        let find_correction = |correction: i64| {
+            let time = Duration::from_micros((local_micros + correction).max(0) as u64);
+            let log_nodes = self.log_nodes.borrow();
+            let median =
+                self.clocks.borrow().find_nearest_median(log_nodes.iter().copied(), uptime, time);
+            let median = median.filter(|median| median.trust != ClockTrust::Doubtful)?;
+            Some(median.unix_time.as_micros() as i64 - local_micros)
+        };
+        let previous = self.correction_micros.get();
+        let correction = match find_correction(previous) {
+            Some(correction) if correction != previous && find_correction(0) == Some(0) => 0,
+            correction => correction.unwrap_or(previous),
+        };
+        self.correction_micros.set(correction);
+        set_clock_correction(correction);
     }
 
     /// A commit never waits for a clock. Without a median, its time is doubtful.

@@ -22,7 +22,7 @@ use crate::pages::{EncodedHeader, PageStore};
 use crate::scheduler::Tenant;
 use crate::session_table::SessionTable;
 use crate::storage::{DatabaseStorage, Schema};
-use crate::{DatabaseLog, LogError, ReceiptStatus, Session, SessionContext};
+use crate::{DatabaseLog, LogError, ReceiptStatus, Session, SessionContext, read_clock};
 
 /// A cloneable handle. The pages of an idle database are evictable.
 #[derive(Clone)]
@@ -46,7 +46,8 @@ pub(crate) struct DatabaseState {
     pub last_lsn: Cell<Lsn>,
     /// The last record that has changed `header`.
     pub header_lsn: Cell<Lsn>,
-    /// The highest time that a committed transaction has obtained from this owner.
+    /// The highest time that a committed transaction has obtained. It starts as the time of opening,
+    /// which follows those of all earlier owners.
     pub last_commit_time: Cell<Timestamp>,
     pub migration: MigrationBarrier,
     loaded: OnceCell<()>,
@@ -76,7 +77,7 @@ impl Database {
             header: RefCell::default(),
             last_lsn: Cell::default(),
             header_lsn: Cell::default(),
-            last_commit_time: Cell::new(Timestamp(i64::MIN)),
+            last_commit_time: Cell::new(read_clock()),
             migration: MigrationBarrier::default(),
             loaded: OnceCell::new(),
         }))

@@ -41,8 +41,10 @@ pub use database::Database;
 pub use engine::{Engine, EngineOptions, EngineStatistics, EscalationThresholds};
 pub use log::{DatabaseLog, LogError};
 pub use pages::{FIRST_PAGE_NUMBER, HEADER_PAGE_COUNT, has_unreclaimed_pages};
-pub use preemption::{is_running_sql_code, run_in_host};
+pub use preemption::{is_in_host, is_running_sql_code, run_in_host};
 pub use receipts::{MAX_RECEIPT_RESULT_SIZE, Receipt, ReceiptStatus, remove_receipts};
 pub use session::{Session, SessionContext, SettingsRestorer};
-pub use transaction::{Isolation, Savepoint, Transaction, TransactionOptions, read_clock};
+pub use transaction::{
+    Isolation, Portal, Savepoint, Transaction, TransactionOptions, read_clock, set_clock_correction,
+};
 pub use workers::{dedicate_thread, find_job_database, find_newest_job_database};

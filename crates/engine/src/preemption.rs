@@ -10,6 +10,7 @@ use celldb_sql_types::{
     SqlError, SqlResult, Workers, reset_step_count, set_failure_handler, set_interrupt_handler,
     set_workers,
 };
+use celldb_transaction::SharedAccess;
 
 use crate::interrupt::Interrupt;
 use crate::workers::{WorkerSet, check_job_cancellation, find_job_account, is_worker_thread};
@@ -20,10 +21,9 @@ struct Scope {
     error: Option<SqlError>,
 }
 
-// Both belong to the running coroutine.
 thread_local! {
+    /// It belongs to the running coroutine.
     static SCOPE: Cell<Option<Scope>> = const { Cell::new(None) };
-    static IS_IN_HOST: Cell<bool> = const { Cell::new(false) };
 }
 
 thread_local! {
@@ -43,33 +43,33 @@ pub(crate) fn run_preemptible<T>(
     SCOPE.replace(outer_scope).and_then(|scope| scope.error).map_or(result, Err)
 }
 
-/// Returns whether the running coroutine is inside [`run_preemptible`], and not in a call from there
-/// back into the engine.
+/// Returns whether the running coroutine is inside [`run_preemptible`].
 pub fn is_running_sql_code() -> bool {
-    find_interrupt().is_some() && !IS_IN_HOST.get()
+    find_interrupt().is_some()
+}
+
+/// Returns whether the running code is under [`run_in_host`], or under a call of the row store.
+pub fn is_in_host() -> bool {
+    SharedAccess::is_active()
 }
 
 /// Runs `function`, which changes state that other sessions share, so that a panic must end the process.
 pub fn run_in_host<T>(function: impl FnOnce() -> T) -> T {
-    let was_in_host = IS_IN_HOST.replace(true);
-    let result = function();
-    IS_IN_HOST.set(was_in_host);
-    result
+    let _access = SharedAccess::begin();
+    function()
 }
 
 /// Hides the state of the running coroutine from those that run during `suspend`.
 pub(crate) fn suspend_scope<T>(suspend: impl FnOnce() -> T) -> T {
-    let (scope, is_in_host) = (SCOPE.take(), IS_IN_HOST.take());
+    let (scope, _suspension) = (SCOPE.take(), SharedAccess::suspend());
     let result = suspend();
     SCOPE.set(scope);
-    IS_IN_HOST.set(is_in_host);
     result
 }
 
 /// Discards the state of a coroutine that has returned or panicked.
 pub(crate) fn clear_scope() {
     SCOPE.set(None);
-    IS_IN_HOST.set(false);
 }
 
 /// Connects [`count_steps`](celldb_sql_types::count_steps), the offloading of work and memory charges to the running statement.

@@ -89,7 +89,7 @@ pub trait SessionContext {
     }
 }
 
-/// Bounds the advisory locks that a retry takes in advance.
+/// Bounds the locks that a retry takes in advance.
 const MAX_AWAITED_LOCK_COUNT: usize = 16;
 
 /// A cloneable handle. It runs one transaction at a time.
@@ -107,8 +107,11 @@ pub(crate) struct SessionState {
     pub changes: RefCell<SessionChanges>,
     pub transaction: RefCell<Weak<TransactionContext>>,
     pub executor_state: ExecutorState,
-    /// The advisory locks for which the transaction has waited since the restart point.
+    /// Since the restart point: the advisory locks for which the transaction has waited, and the locks
+    /// of the rows that had changed since its snapshot.
     awaited_locks: RefCell<Vec<Lock>>,
+    /// Whether the running attempt has failed on such a row. Otherwise its retry locks no row in advance.
+    has_changed_row: Cell<bool>,
     /// The `awaited_locks` of the attempt before the last restart.
     retry_locks: RefCell<Vec<Lock>>,
     /// See [`Session::take_lost_exclusion`].
@@ -133,6 +136,7 @@ impl Session {
             changes: RefCell::default(),
             transaction: RefCell::default(),
             awaited_locks: RefCell::default(),
+            has_changed_row: Cell::default(),
             retry_locks: RefCell::default(),
             has_lost_exclusion: Cell::default(),
             has_stalled_writers: Cell::default(),
@@ -243,6 +247,7 @@ impl Session {
     pub fn set_restart_point(&self) {
         self.0.changes.take();
         self.0.awaited_locks.take();
+        self.0.has_changed_row.set(false);
     }
 
     /// Returns `false` if another session may have acted on a change since the restart point.
@@ -253,7 +258,11 @@ impl Session {
     /// Undoes what a rollback does not. It requires
     /// [`can_restore_restart_point`](Self::can_restore_restart_point).
     pub fn restore_restart_point(&self) -> SqlResult<()> {
-        self.0.retry_locks.replace(self.0.awaited_locks.take());
+        let mut locks = self.0.awaited_locks.take();
+        if !self.0.has_changed_row.take() {
+            locks.retain(|lock| !is_row_lock(lock));
+        }
+        self.0.retry_locks.replace(locks);
         self.0.changes.take().undo(&self.0)
     }
 
@@ -358,20 +367,41 @@ impl SessionState {
         let elapsed = self.context.begin_advisory_wait(save_lock_key(lock));
         let result = self.continue_acquisition(lock, true, elapsed);
         self.is_waiting_for_advisory_lock.set(false);
-        let acquisition = result?;
+        result.inspect(|_| self.record_awaited_lock(lock))
+    }
+
+    /// Makes a retry take `lock` in advance, unless it could not honour `lock_timeout` there.
+    pub fn record_changed_row(&self, lock: Lock) {
+        if self.context.get_lock_timeout().is_none() {
+            self.has_changed_row.set(true);
+            self.record_awaited_lock(lock);
+        }
+    }
+
+    fn record_awaited_lock(&self, lock: Lock) {
         let awaited_locks = &mut *self.awaited_locks.borrow_mut();
         if awaited_locks.len() < MAX_AWAITED_LOCK_COUNT && !awaited_locks.contains(&lock) {
             awaited_locks.push(lock);
         }
-        Ok(acquisition)
     }
 
-    /// Queues a retry for the advisory locks of its previous attempt before it reads anything, so that
+    /// Returns whether the previous attempt has failed on a row that this one locks in advance.
+    pub fn has_retry_row_lock(&self) -> bool {
+        self.retry_locks.borrow().iter().any(is_row_lock)
+    }
+
+    /// Queues a retry for the awaited locks of its previous attempt before it reads anything, so that
     /// their other holders cannot make it fail again.
     pub fn acquire_retry_locks(&self) -> SqlResult<()> {
         let locks = self.retry_locks.borrow().clone();
         for lock in locks {
-            if self.wait_for_advisory_lock(lock)? == Acquisition::Granted {
+            let acquisition = match is_row_lock(&lock) {
+                true => {
+                    self.acquire_lock(lock, true).inspect(|_| self.record_awaited_lock(lock))?
+                }
+                false => self.wait_for_advisory_lock(lock)?,
+            };
+            if acquisition == Acquisition::Granted {
                 self.get_locks().make_optional(&self.lock_owner, lock);
             }
         }
@@ -402,6 +432,10 @@ impl SessionState {
             self.release_lock(lock);
         }
     }
+}
+
+fn is_row_lock(lock: &Lock) -> bool {
+    matches!(lock.target, LockTarget::Row(..))
 }
 
 impl Drop for SessionState {

@@ -22,6 +22,8 @@ pub(crate) struct SessionChanges {
     sequence_moves: SmallVec<[SequenceMove; 1]>,
     /// The acquisitions of advisory locks that have not been released.
     acquired_locks: FxHashMap<Lock, u64>,
+    /// The releases of earlier acquisitions. Another session may have taken such a lock since.
+    released_locks: FxHashMap<Lock, u64>,
     is_irreversible: bool,
 }
 
@@ -54,10 +56,15 @@ impl SessionChanges {
         self.acquired_locks.contains_key(&lock)
     }
 
-    /// Another session may take `lock` at once, so the release of an earlier acquisition is final.
     pub fn release_lock(&mut self, session: &SessionState, lock: Lock) {
-        self.is_irreversible |= !decrement_count(&mut self.acquired_locks, lock);
+        self.add_release(lock);
         session.release_advisory_lock(lock, LockScope::Session);
+    }
+
+    fn add_release(&mut self, lock: Lock) {
+        if !decrement_count(&mut self.acquired_locks, lock) {
+            *self.released_locks.entry(lock).or_default() += 1;
+        }
     }
 
     /// Records that `pg_cancel_backend` or `pg_terminate_backend` has taken effect.
@@ -66,11 +73,20 @@ impl SessionChanges {
     }
 
     pub fn append(&mut self, later: Self) {
-        let Self { previous_values, sequence_moves, acquired_locks, is_irreversible } = later;
+        let Self {
+            previous_values,
+            sequence_moves,
+            acquired_locks,
+            released_locks,
+            is_irreversible,
+        } = later;
         if self.previous_values.is_none() {
             self.previous_values = previous_values;
         }
         sequence_moves.into_iter().for_each(|next| self.add_sequence_move(next));
+        for (lock, count) in released_locks {
+            (0..count).for_each(|_| self.add_release(lock));
+        }
         for (lock, count) in acquired_locks {
             *self.acquired_locks.entry(lock).or_default() += count;
         }
@@ -81,13 +97,15 @@ impl SessionChanges {
     pub fn is_reversible(&self, session: &SessionState) -> bool {
         let header = session.database.header.borrow();
         let is_reversible = |last: &SequenceMove| !last.has_setval || header.is_last_move(last);
-        !self.is_irreversible && self.sequence_moves.iter().all(is_reversible)
+        !self.is_irreversible
+            && self.released_locks.is_empty()
+            && self.sequence_moves.iter().all(is_reversible)
     }
 
     /// Undoes the changes. The values of `nextval` become a gap if another session has a later one.
     pub fn undo(self, session: &SessionState) -> SqlResult<()> {
         assert!(self.is_reversible(session), "discarded work has lasting effects");
-        let Self { previous_values, sequence_moves, acquired_locks, is_irreversible: _ } = self;
+        let Self { previous_values, sequence_moves, acquired_locks, .. } = self;
         if let Some(values) = previous_values {
             session.sequence_values.replace(values);
         }

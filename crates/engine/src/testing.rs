@@ -1,6 +1,6 @@
 //! An in-memory log and a session context for tests and benchmarks.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
@@ -223,6 +223,8 @@ impl DatabaseLog for MemoryLog {
 #[derive(Default)]
 pub struct TestContext {
     pub lock_timeout: Cell<Option<Duration>>,
+    /// Called before each wait for a lock.
+    pub lock_wait_observer: OnceCell<Box<dyn Fn()>>,
     pub notices: RefCell<Vec<String>>,
 }
 
@@ -262,6 +264,7 @@ impl SessionContext for TestContext {
     }
 
     fn get_lock_timeout(&self) -> Option<Duration> {
+        self.lock_wait_observer.get().inspect(|observe| observe());
         self.lock_timeout.get()
     }
 

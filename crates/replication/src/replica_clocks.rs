@@ -51,6 +51,32 @@ impl ReplicaClocks {
         uptime: Duration,
         local_time: Duration,
     ) -> Option<ClockReport> {
+        let select_offset = |min_offset, max_offset| {
+            Some(local_time.saturating_sub(uptime))
+                .filter(|offset| (min_offset..=max_offset).contains(offset))
+                .unwrap_or(max_offset)
+        };
+        self.select_median(replicas, uptime, select_offset)
+    }
+
+    /// Like [`find_median`](Self::find_median), but returns the point that is nearest to `local_time`.
+    pub fn find_nearest_median(
+        &self,
+        replicas: impl ExactSizeIterator<Item = NodeId>,
+        uptime: Duration,
+        local_time: Duration,
+    ) -> Option<ClockReport> {
+        let offset = local_time.saturating_sub(uptime);
+        self.select_median(replicas, uptime, |min, max| offset.max(min).min(max))
+    }
+
+    /// `select_offset` gets the bounds of the median's offset from `uptime`.
+    fn select_median(
+        &self,
+        replicas: impl ExactSizeIterator<Item = NodeId>,
+        uptime: Duration,
+        select_offset: impl FnOnce(Duration, Duration) -> Duration,
+    ) -> Option<ClockReport> {
         let quorum = get_write_quorum(replicas.len());
         let readings = Vec::from_iter(replicas.filter_map(|node| self.0.get(&node)));
         if readings.len() < quorum {
@@ -61,9 +87,7 @@ impl ReplicaClocks {
             find_quorum_value(readings.iter().map(|reading| reading.min_offset), majority);
         let max_offsets = readings.iter().map(|reading| reading.max_offset);
         let max_offset = find_quorum_value(max_offsets, readings.len().div_ceil(2));
-        let offset = Some(local_time.saturating_sub(uptime))
-            .filter(|offset| (min_offset..=max_offset).contains(offset))
-            .unwrap_or(max_offset);
+        let offset = select_offset(min_offset, max_offset);
         let agreeing_readings = readings.iter().filter(|reading| {
             offset.clamp(reading.min_offset, reading.max_offset).abs_diff(offset) <= MAX_CLOCK_ERROR
         });

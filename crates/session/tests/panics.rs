@@ -1,15 +1,16 @@
 //! Which panics end only their session. The panic hook is global, so this is a process of its own.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::panic::{self, AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
+use std::time::Duration;
 
 use celldb_engine::testing::{MemoryLog, TestContext};
-use celldb_engine::{Engine, EngineOptions, TransactionOptions, run_coroutine};
+use celldb_engine::{Engine, EngineOptions, Session, TransactionOptions, run_coroutine};
 use celldb_protocol::DatabaseId;
 use celldb_session::is_panic_confined;
 use celldb_sql_executor::PlanCache;
-use celldb_sql_types::{SqlResult, Value};
+use celldb_sql_types::{SqlResult, SqlState, Value};
 use tokio::task::LocalSet;
 
 thread_local! {
@@ -64,6 +65,27 @@ async fn confines_library_panics_only_under_sql_code() {
         let mut sink = ClassifyingSink(Vec::new());
         transaction.execute(&plan, &[], &mut sink).unwrap();
         assert_eq!(sink.0, [true]);
+        drop(transaction);
+
+        // The row store asks for the lock timeout while it changes the table of locks.
+        let context = Rc::new(TestContext::default());
+        let (results, waiter) =
+            (Rc::new(RefCell::new(Vec::new())), database.open_session(context.clone()));
+        let observer_results = Rc::clone(&results);
+        context.lock_timeout.set(Some(Duration::from_millis(1)));
+        context.lock_wait_observer.get_or_init(|| {
+            Box::new(move || observer_results.borrow_mut().push(classify_library_panic()))
+        });
+        let run_statement = |session: &Session, text| {
+            let mut transaction = session.begin(TransactionOptions::default());
+            let plan = PlanCache::new(0).prepare(text, &[], &transaction.get_catalog()?)?;
+            transaction.execute(&plan, &[], &mut Vec::new()).map(|_| transaction)
+        };
+        let setup = run_statement(&session, "CREATE TABLE notes AS SELECT 1 AS id");
+        setup.unwrap().commit(None).unwrap();
+        let _holder = run_statement(&session, "DELETE FROM notes").unwrap();
+        let error = run_statement(&waiter, "DELETE FROM notes").err().unwrap();
+        assert_eq!((error.state, results.take()), (SqlState::LOCK_NOT_AVAILABLE, vec![false]));
     });
     LocalSet::new().run_until(test).await;
 }

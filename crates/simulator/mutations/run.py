@@ -31,7 +31,7 @@ class Rule:
     def get_test_selection(self) -> str:
         """Returns the package whose tests must notice the removal, and any filter for them."""
         crate = self.file.partition("/")[0]
-        if crate in ("engine", "sql"):
+        if crate in ("engine", "transaction"):
             return "celldb-session concurrency::"
         return "celldb-storage" if crate == "storage" else "celldb-simulator"
 

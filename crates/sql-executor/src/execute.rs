@@ -8,6 +8,7 @@ use celldb_sql_catalog::Catalog;
 use celldb_sql_parser::ast::{Definition, Explain};
 use celldb_sql_planner::Explanation;
 use celldb_sql_types::{SqlError, SqlResult, Type, Value, encode_storage, sql_error};
+use celldb_transaction::TableLockMode;
 
 use crate::environment::Environment;
 use crate::plan::{Plan, PlanKind};
@@ -106,10 +107,34 @@ impl Portal {
 
     /// Returns the number of rows, which is below the fetch limit of `sink` only at the end.
     pub fn fetch_rows(&mut self, host: &dyn Host, sink: &mut dyn RowSink) -> SqlResult<u64> {
-        let environment = &Environment::new(self.plan.get_catalog(), host);
+        let mut catalog = Arc::clone(self.plan.get_catalog());
+        if self.plan.locks_rows() {
+            self.check_locked_tables(&*host.load_catalog()?)?;
+        }
+        // A function must maintain the indexes and constraints that exist now.
+        if self.plan.may_run_functions() {
+            catalog = host.load_catalog()?.with_search_path(&host.get_search_path());
+        }
+        let environment = &Environment::new(&catalog, host);
         run_with_object_names(&self.plan, environment, sink, |sink| {
             self.query.fetch_rows(environment, sink)
         })
+    }
+
+    /// A lock reads the newest version of its row, which must have the columns of the plan.
+    fn check_locked_tables(&self, catalog: &Catalog) -> SqlResult<()> {
+        let locks = self.plan.get_table_locks().iter();
+        for lock in locks.filter(|lock| lock.mode == TableLockMode::RowShare) {
+            let Ok(table) = self.plan.get_catalog().get_table(lock.table_id) else { continue };
+            if !catalog.get_table(table.id).is_ok_and(|new| new.columns == table.columns) {
+                let name = &table.name;
+                return Err(sql_error!(
+                    OBJECT_IN_USE,
+                    "table \"{name}\" has been altered or dropped while a cursor was locking its rows"
+                ));
+            }
+        }
+        Ok(())
     }
 }
 

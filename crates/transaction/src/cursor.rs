@@ -12,7 +12,7 @@ use crate::read_set::{Claim, Read, ReadNumber, ReadSet, ReadVersions};
 use crate::write_set::SharedTableWrites;
 use crate::{
     AccessPath, ColumnSet, Command, Direction, Key, KeyOrder, KeyRange, Row, RowFilter, RowId,
-    ScanSpec, StoredCursor, TransactionManager,
+    ScanSpec, SharedAccess, StoredCursor, TransactionManager,
 };
 
 /// A scan of one tree. It borrows nothing, so a portal can keep it between statements.
@@ -132,6 +132,7 @@ impl Cursor {
         output: &mut [Value],
         context: &dyn Context,
     ) -> SqlResult<Option<RowId>> {
+        let _access = SharedAccess::begin();
         let stored_row_id = self.peek_stored_row().inspect_err(|_| self.abandon_scan())?;
         if self.written.is_some()
             && let Some(row_id) = self.fetch_written_row(stored_row_id, output, context)?
@@ -156,6 +157,7 @@ impl Cursor {
         ranges: impl IntoIterator<Item = KeyRange<&'a [Value]>>,
         context: &dyn Context,
     ) -> SqlResult<()> {
+        let _access = SharedAccess::begin();
         let ScanSpec { table, path, .. } = &*self.scan;
         let ranges = ranges.into_iter().map(|range| range.encode(table, *path, context));
         self.stored.prefetch_ranges(&ranges.collect::<SqlResult<Vec<_>>>()?)

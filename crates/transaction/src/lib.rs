@@ -22,6 +22,7 @@ mod read_set;
 mod rescan;
 mod row_store;
 mod schema;
+mod shared_access;
 mod storage;
 mod transaction;
 mod validation;
@@ -42,11 +43,12 @@ pub use schema::{
     ColumnSchema, ColumnSet, IndexSchema, KeySchema, KeySource, Row, RowExpression, RowId, TableId,
     TableSchema, Uniqueness,
 };
+pub use shared_access::SharedAccess;
 pub use storage::{
     CarriedColumn, Committer, Draft, RangeEstimate, RowChange, RowWriter, SchemaChange, Snapshot,
     Storage, StoredCursor, TableChanges, Version,
 };
 pub use transaction::{
     Isolation, Limits, Savepoint, Transaction, TransactionHost, TransactionManager,
-    TransactionOptions,
+    TransactionOptions, WriteMark,
 };

@@ -5,6 +5,7 @@
 
 use std::cell::Cell;
 use std::rc::{Rc, Weak};
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::SystemTime;
 
 use celldb_sql_types::{TimeContext, TimeZone, Timestamp};
@@ -12,9 +13,22 @@ use celldb_sql_types::{TimeContext, TimeZone, Timestamp};
 use super::{Isolation, Transaction, TransactionContext};
 use crate::preemption::fail_statement;
 
+/// A committed time that is further ahead of the clock has come from a wrong one.
+const MAX_LEAD_MICROS: i64 = 10_000_000;
+
+static CLOCK_CORRECTION_MICROS: AtomicI64 = AtomicI64::new(0);
+
+/// Returns the machine's time plus the correction.
 pub fn read_clock() -> Timestamp {
     let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    Timestamp::from_unix_micros(unix_time.as_micros() as i64)
+    let correction = CLOCK_CORRECTION_MICROS.load(Ordering::Relaxed);
+    Timestamp::from_unix_micros(unix_time.as_micros() as i64 + correction)
+}
+
+/// Sets the difference between the cell's time and this machine's, so that the times of successive
+/// owners increase whatever their own clocks are.
+pub fn set_clock_correction(micros: i64) {
+    CLOCK_CORRECTION_MICROS.store(micros, Ordering::Relaxed);
 }
 
 pub(super) struct Times {
@@ -48,14 +62,26 @@ impl TransactionContext {
         let times = &self.times;
         times.transaction_time.get().unwrap_or_else(|| {
             self.rows.freeze_snapshot().unwrap_or_else(fail_statement);
-            let earliest_time = Timestamp(self.session.database.last_commit_time.get().0 + 1);
             let time = match self.options.get().isolation {
-                Isolation::Serializable => times.begin_time.get().max(earliest_time),
+                Isolation::Serializable => self.follow_committed_times(times.begin_time.get()),
                 Isolation::ReadCommitted => times.begin_time.get(),
             };
             times.transaction_time.set(Some(time));
             time
         })
+    }
+
+    /// Raises `time` above the times of the committed transactions.
+    fn follow_committed_times(&self, time: Timestamp) -> Timestamp {
+        let last_commit_time = &self.session.database.last_commit_time;
+        if last_commit_time.get() < time {
+            return time;
+        }
+        let clock_time = read_clock();
+        if last_commit_time.get().0 - clock_time.0 > MAX_LEAD_MICROS {
+            last_commit_time.set(clock_time);
+        }
+        Timestamp(last_commit_time.get().0 + 1)
     }
 
     pub(super) fn obtain_transaction_time(&self) -> Timestamp {

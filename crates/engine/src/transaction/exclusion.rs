@@ -20,6 +20,7 @@ impl Transaction {
         // The transaction might have to wait for the tables of a pinned one.
         let has_pinned_transaction = || session.get_locks().is_locked(LockTarget::Maintenance);
         if session.has_stalled_writers.take()
+            || session.has_retry_row_lock()
             || has_pinned_transaction()
             || !rows.exclude_writers(Some(timeout))?
         {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use celldb_protocol::PAGE_SIZE;
 use celldb_sql_binder::{ActivityHost, AdvisoryRequest, SessionHost, SettingDescription};
 use celldb_sql_catalog::{Catalog, CatalogWriter, Oid, Sequence};
 use celldb_sql_executor::{ExecutorState, Host, PageReads, PlanCache, RaiseLevel, create_context};
@@ -114,7 +115,11 @@ impl Host for TransactionContext {
     }
 
     fn measure_size(&self, relation_id: Option<Oid>) -> SqlResult<i64> {
-        self.storage.measure_size(&*self.rows.get_catalog_snapshot()?, relation_id)
+        let buffered_bytes = relation_id.map_or(0, |id| self.rows.measure_buffered_inserts(id));
+        let stored_bytes = run_in_host(|| {
+            self.storage.measure_size(&*self.rows.get_catalog_snapshot()?, relation_id)
+        })?;
+        Ok(stored_bytes + (buffered_bytes / PAGE_SIZE * PAGE_SIZE) as i64)
     }
 
     fn estimate_time(&self) -> Timestamp {

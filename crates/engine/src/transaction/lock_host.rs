@@ -48,6 +48,10 @@ impl TransactionHost for LockHost {
         self.session.begin_lock_wait(target)
     }
 
+    fn record_changed_row(&self, lock: Lock) {
+        self.session.record_changed_row(lock);
+    }
+
     fn end_advisory_lock(&self, lock: Lock) -> bool {
         let advisory_locks = &mut *self.session.advisory_locks.borrow_mut();
         advisory_locks.remove_lock(lock, LockScope::Transaction);

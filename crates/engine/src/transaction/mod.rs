@@ -12,6 +12,7 @@ mod host;
 mod lock_host;
 mod output;
 mod plan_updater;
+mod portal;
 mod savepoints;
 mod stall_limit;
 mod statement;
@@ -24,13 +25,15 @@ use celldb_sql_catalog::Catalog;
 use celldb_sql_types::{SqlResult, Timestamp, sql_error};
 pub use celldb_transaction::Isolation;
 
-pub use self::clock::read_clock;
+pub use self::clock::{read_clock, set_clock_correction};
+use crate::preemption::run_in_host;
 use crate::session::SessionState;
 use crate::storage::DatabaseStorage;
 use clock::Times;
 use effects::Effects;
 use lock_host::LockHost;
 use plan_updater::PlanUpdater;
+pub use portal::Portal;
 pub use savepoints::Savepoint;
 use savepoints::SavepointMark;
 use stall_limit::StallLimit;
@@ -100,7 +103,7 @@ impl TransactionContext {
     }
 
     fn read_catalog(&self) -> SqlResult<Arc<Catalog>> {
-        self.storage.load_catalog(&*self.rows.get_catalog_snapshot()?)
+        run_in_host(|| self.storage.load_catalog(&*self.rows.get_catalog_snapshot()?))
     }
 }
 

@@ -1,8 +1,8 @@
-//! Runs statements and portals.
+//! Runs statements.
 
 use std::sync::Arc;
 
-use celldb_sql_executor::{CommandTag, Plan, Portal, RowSink, create_context, execute, explain};
+use celldb_sql_executor::{CommandTag, Plan, RowSink, create_context, execute, explain};
 use celldb_sql_parser::ast::Explain;
 use celldb_sql_planner::Explanation;
 use celldb_sql_types::{SqlResult, Value};
@@ -65,8 +65,7 @@ impl Transaction {
         sink: &mut dyn RowSink,
     ) -> SqlResult<CommandTag> {
         self.run_plan(plan, parameters, |context, plan| {
-            let may_lock_rows = !plan.is_read_only() || plan.may_run_functions();
-            let mut output = StatementOutput::new(context, sink, may_lock_rows);
+            let mut output = StatementOutput::new(context, sink, may_lock_rows(plan));
             let tag = execute(plan, parameters, context, &mut output)?;
             output.flush_rows().map(|()| tag)
         })
@@ -88,22 +87,6 @@ impl Transaction {
         context.run_statement(|| {
             context.plan_updater.update_plan(&mut plan, &context.read_catalog()?)?;
             explain(&plan, parameters, request, context)
-        })
-    }
-
-    /// Takes the snapshot of a query, whose rows [`fetch_rows`](Self::fetch_rows) then computes. The
-    /// portal is valid until the transaction ends, or rolls back to an earlier savepoint.
-    pub fn open_portal(&mut self, plan: &Arc<Plan>, parameters: &[Value]) -> SqlResult<Portal> {
-        self.run_plan(plan, parameters, |context, plan| Portal::open(plan, parameters, context))
-    }
-
-    /// Returns the number of rows, which is below the fetch limit of `sink` only at the end.
-    pub fn fetch_rows(&mut self, portal: &mut Portal, sink: &mut dyn RowSink) -> SqlResult<u64> {
-        self.run_top_level(false, |context| {
-            context.run_statement(|| {
-                context.rows.forbid_restart();
-                portal.fetch_rows(context, &mut StatementOutput::new(context, sink, false))
-            })
         })
     }
 
@@ -132,7 +115,7 @@ impl Transaction {
     }
 
     /// Calls `attempt` with `plan`, or with its replacement for a newer catalog.
-    fn run_plan<T>(
+    pub(super) fn run_plan<T>(
         &mut self,
         plan: &Arc<Plan>,
         parameters: &[Value],
@@ -161,7 +144,7 @@ impl Transaction {
         })
     }
 
-    fn run_top_level<T>(
+    pub(super) fn run_top_level<T>(
         &mut self,
         is_copy: bool,
         run: impl FnOnce(&TransactionContext) -> SqlResult<T>,
@@ -177,4 +160,8 @@ impl Transaction {
         self.is_failed = result.is_err();
         result
     }
+}
+
+pub(super) fn may_lock_rows(plan: &Plan) -> bool {
+    !plan.is_read_only() || plan.may_run_functions()
 }

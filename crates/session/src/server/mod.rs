@@ -562,7 +562,8 @@ impl SessionServer {
 
 /// Returns whether a panic at `location` may unwind and end only its session. That holds for the
 /// SQL compiler, the types and the workers, which change nothing that outlives the transaction. A
-/// panic in the engine or the log must end the process. One in a library counts as its caller's.
+/// panic in or under the engine's storage or the log must end the process. One in a library counts as
+/// its caller's.
 pub fn is_panic_confined(location: &Location<'_>) -> bool {
     // Cargo gives the compiler relative paths only for the members of the workspace.
     let crate_name =
@@ -572,7 +573,7 @@ pub fn is_panic_confined(location: &Location<'_>) -> bool {
         Some(_) => false,
         None => celldb_engine::is_running_sql_code(),
     };
-    is_sql_code || celldb_engine::find_job_database().is_some()
+    (is_sql_code && !celldb_engine::is_in_host()) || celldb_engine::find_job_database().is_some()
 }
 
 /// Ends the session of a request that has panicked. An earlier part of it may have committed.

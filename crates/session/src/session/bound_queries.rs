@@ -65,6 +65,18 @@ impl Session {
         Ok(PortalState::Suspended(Box::new(SuspendedQuery { plan: plan.clone(), portal })))
     }
 
+    /// Precedes a commit, and computes the remaining rows of its cursors `WITH HOLD`.
+    pub(super) fn spool_holdable_cursors(&mut self) -> SqlResult<()> {
+        while let Some(name) = self.portals.find_suspended_holdable_cursor() {
+            let formats = self.portals.get_portal("cursor", &name)?.formats.clone();
+            let mut destination = self.create_spooling_destination(formats, 0);
+            let (command, _) = self.fetch_rows(&name, None, Some(&mut destination))?;
+            let rows = destination.overflow.finish_spool()?;
+            self.portals.get_portal("cursor", &name)?.state = PortalState::Open { command, rows };
+        }
+        Ok(())
+    }
+
     /// Like [`fetch_rows`](Self::fetch_rows), for the `query` that the caller has taken from the portal.
     pub(super) fn continue_query(
         &mut self,

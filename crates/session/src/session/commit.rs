@@ -228,6 +228,8 @@ impl Session {
         chained_modes: Option<TransactionModes>,
     ) -> SqlResult<()> {
         self.block.check_not_lost()?;
+        self.spool_holdable_cursors()?;
+        self.context.write_notices(&mut self.output.buffer);
         let channel_commands = self.block.list_channel_commands();
         self.prepare_listener(&channel_commands)?;
         let is_notify = |command: &Rc<_>| matches!(**command, ChannelCommand::Notify { .. });

@@ -42,7 +42,7 @@ impl Binding {
 
 pub struct SuspendedQuery {
     pub plan: Arc<Plan>,
-    pub portal: celldb_sql_executor::Portal,
+    pub portal: celldb_engine::Portal,
 }
 
 pub enum PortalState {
@@ -179,6 +179,15 @@ impl PortalTable {
         portal.map(|portal| portal.name.clone())
     }
 
+    /// Returns the name of a cursor `WITH HOLD` that still depends on its transaction.
+    pub fn find_suspended_holdable_cursor(&self) -> Option<Box<str>> {
+        let is_selected = |portal: &&Portal| {
+            portal.lifetime == Lifetime::Holdable
+                && matches!(portal.state, PortalState::Suspended(_))
+        };
+        self.portals.iter().find(is_selected).map(|portal| portal.name.clone())
+    }
+
     pub fn has_held_cursor(&self) -> bool {
         self.portals.iter().any(|portal| portal.lifetime == Lifetime::Held)
     }
@@ -213,7 +222,11 @@ impl PortalTable {
     }
 
     pub fn commit(&mut self) {
-        self.retain(|portal| portal.lifetime != Lifetime::Transaction);
+        self.retain(|portal| match portal.lifetime {
+            Lifetime::Transaction => false,
+            Lifetime::Holdable => !matches!(portal.state, PortalState::Failed),
+            Lifetime::Held => true,
+        });
         self.portals.iter_mut().for_each(|portal| portal.lifetime = Lifetime::Held);
     }
 

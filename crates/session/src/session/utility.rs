@@ -15,7 +15,7 @@ use celldb_sql_types::{CastContext, SqlError, SqlResult, Type, Value, find_cast,
 
 use super::Session;
 use super::commit::{Completion, merge_modes};
-use super::portals::{Lifetime, PortalState};
+use super::portals::Lifetime;
 use super::simple::check_no_parameters;
 use super::statements::Command;
 use crate::rows::{Columns, Destination, Formats};
@@ -164,7 +164,6 @@ impl Session {
                 modes.is_deferrable = parse_bool(value).ok_or_else(|| create_error(value))?
             }
             (_, value) => {
-                if name.to_ascii_lowercase().ends_with("_timeout") {}
                 return self.context.settings.borrow_mut().set_value(name, value, is_local);
             }
         }
@@ -345,7 +344,7 @@ impl Session {
         if !is_holdable {
             self.require_block("DECLARE CURSOR")?;
         }
-        if plan.writes_rows() {
+        if plan.always_writes() {
             return Err(sql_error!(
                 FEATURE_NOT_SUPPORTED,
                 "DECLARE CURSOR must not contain data-modifying statements in WITH"
@@ -353,19 +352,7 @@ impl Session {
         }
         self.portals.check_new_name(name)?;
         let formats = Formats::All(if is_binary { Format::Binary } else { Format::Text });
-        if !is_holdable && plan.is_suspendable() {
-            let state = self.suspend_query(plan, parameters)?;
-            return self.portals.insert(
-                name,
-                Columns::from_plan(plan),
-                formats,
-                state,
-                Lifetime::Transaction,
-            );
-        }
-        let mut destination = self.create_spooling_destination(formats.clone(), 0);
-        let CommandTag { command, .. } = self.run_plan(plan, parameters, &mut destination)?;
-        let state = PortalState::Open { command, rows: destination.overflow.finish_spool()? };
+        let state = self.suspend_query(plan, parameters)?;
         let lifetime = if is_holdable { Lifetime::Holdable } else { Lifetime::Transaction };
         self.portals.insert(name, Columns::from_plan(plan), formats, state, lifetime)
     }

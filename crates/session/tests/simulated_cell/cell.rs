@@ -8,6 +8,7 @@ use std::rc::Rc;
 use std::task::ready;
 use std::time::Duration;
 
+use bytes::Bytes;
 use celldb_config::CellSettings;
 use celldb_engine::testing::MemoryLog;
 use celldb_engine::{Database, DatabaseLog, Engine, EngineOptions};
@@ -46,6 +47,8 @@ pub enum Mutation {
 pub struct Environment {
     random: RefCell<StdRng>,
     pub mutation: Option<Mutation>,
+    /// The records of all epochs that have reached a write quorum.
+    pub replicated_records: RefCell<Vec<Bytes>>,
 }
 
 impl Environment {
@@ -270,8 +273,11 @@ pub struct SimulatedCell {
 
 impl SimulatedCell {
     fn start(seed: u64, mutation: Option<Mutation>, options: EngineOptions) -> Rc<Self> {
-        let environment =
-            Rc::new(Environment { random: RefCell::new(StdRng::seed_from_u64(seed)), mutation });
+        let environment = Rc::new(Environment {
+            random: RefCell::new(StdRng::seed_from_u64(seed)),
+            mutation,
+            replicated_records: RefCell::default(),
+        });
         let network = Network::new(Rc::clone(&environment));
         let cell = Self {
             gateways: GATEWAYS.map(|node| Gateway::start(node, &network)),

@@ -190,6 +190,9 @@ impl Client {
             ),
             b'E' | b'N' => {
                 let fields: Vec<_> = (0..3).map(|_| &reader.read_string().unwrap()[1..]).collect();
+                if fields[2].starts_with("XX") {
+                    println!("internal error: {}", String::from_utf8_lossy(frame.body));
+                }
                 format!("{} {}", fields[0], fields[2])
             }
             b'S' => {

@@ -321,13 +321,14 @@ fn no_function_shows_that_a_copy_runs_row_by_row() {
     };
     let log_line = create_trigger("AFTER", "", "INSERT INTO log DEFAULT VALUES");
     let check_sum = "IF (SELECT sum(amount) FROM lines) <> 0 THEN RAISE 'unbalanced'; END IF";
+    // Each has PostgreSQL's values of `batch`.
     let cases = [
-        (set_default("STABLE", "lines"), "ERROR 0A000"),
-        (create_trigger("BEFORE", "STABLE", "NEW.batch := count(*) FROM lines"), "ERROR 0A000"),
-        (create_trigger("AFTER", "", check_sum), "ERROR 0A000"),
-        (format!("{}; {log_line}", set_default("", "log")), "ERROR 0A000"),
-        (set_default("", "lines"), "COPY 2"),
-        (log_line, "COPY 2"),
+        (set_default("STABLE", "lines"), "(0); (0)"),
+        (create_trigger("BEFORE", "STABLE", "NEW.batch := count(*) FROM lines"), "(0); (0)"),
+        (create_trigger("AFTER", "", check_sum), "(NULL); (NULL)"),
+        (format!("{}; {log_line}", set_default("", "log")), "(0); (0)"),
+        (set_default("", "lines"), "(0); (1)"),
+        (log_line, "(NULL); (NULL)"),
     ];
     for (definitions, expected) in cases {
         run_scenario(async |cell| {
@@ -337,7 +338,9 @@ fn no_function_shows_that_a_copy_runs_row_by_row() {
             assert!(!client.query(&format!("{tables}; {definitions}")).await.contains("ERROR"));
             client.query("COPY lines (amount) FROM STDIN").await;
             let answer = client.send(Messages::new().copy_data(b"5\n-5\n").copy_done()).await;
-            assert_eq!(answer, format!("{expected}; idle"), "{definitions}");
+            assert_eq!(answer, "COPY 2; idle", "{definitions}");
+            let answer = client.query("SELECT batch FROM lines ORDER BY amount DESC").await;
+            assert_eq!(answer, format!("<batch>; {expected}; SELECT 2; idle"), "{definitions}");
             let answer =
                 client.query("SELECT count(DISTINCT loaded_at) <= 1 AS ok FROM lines").await;
             assert_eq!(answer, "<ok>; (t); SELECT 1; idle");

@@ -32,9 +32,14 @@ fn check_guard(time_zone: &str, write: &str, later_value: &str, later_id: i32, e
         let later_write =
             format!("UPDATE wallets SET paid_at = {later_value} WHERE id = {later_id}");
         second.query(&format!("{INSERT_PAYMENT}; {later_write}")).await;
-        first.query("SELECT FROM wallets WHERE id = 1 FOR UPDATE").await;
-        first.query(write).await;
-        assert_eq!(first.query("COMMIT").await, expected, "{time_zone}, {later_value}, {write}");
+        let mut answer = String::new();
+        for statement in ["SELECT FROM wallets WHERE id = 1 FOR UPDATE", write, "COMMIT"] {
+            answer = first.query(statement).await;
+            if answer.contains("ERROR") {
+                break;
+            }
+        }
+        assert!(answer.contains(expected), "{time_zone}, {later_value}, {write}: {answer}");
     });
 }
 
@@ -45,7 +50,7 @@ fn rejects_guard_only_if_a_later_commit_has_changed_its_row() {
         for write in GUARDED_WRITES {
             for offset in ["0", "-1 minute", "15 minutes"] {
                 let later_value = format!("localtimestamp + interval '{offset}'");
-                check_guard(time_zone, write, &later_value, 1, "ERROR 40001; idle");
+                check_guard(time_zone, write, &later_value, 1, "ERROR 40001");
                 check_guard(time_zone, write, &later_value, 2, "COMMIT; idle");
             }
         }

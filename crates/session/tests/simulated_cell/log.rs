@@ -116,6 +116,7 @@ impl EpochLog {
 
     fn replicate_records(&self, record_count: usize) {
         for payload in self.tail.borrow_mut().drain(..record_count) {
+            self.environment.replicated_records.borrow_mut().push(payload.clone());
             self.replicas.append(payload).unwrap();
         }
     }

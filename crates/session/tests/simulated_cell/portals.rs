@@ -1,6 +1,6 @@
 //! What a prepared statement or a portal keeps from the time at which it was made, and row limits.
 
-use crate::cell::run_scenario;
+use crate::cell::{run_scenario, sleep_millis};
 use crate::client::{Client, Messages};
 use crate::failover::connect_with_table;
 
@@ -84,9 +84,8 @@ const LEDGER: &str = "CREATE TABLE accounts (id int PRIMARY KEY, balance int);
 const CHANGE_BALANCE: &str = "UPDATE accounts SET balance = 70";
 const CHANGE_AMOUNT: &str = "UPDATE payouts SET amount = 5";
 
-/// Binds `query` at READ COMMITTED, runs `statement`, and fetches. `expected` is PostgreSQL's value,
-/// or `None` for 0A000.
-fn check_late_fetch(query: &str, statement: &str, is_other_session: bool, expected: Option<&str>) {
+/// Binds `query` at READ COMMITTED, runs `statement`, and fetches. `expected` is PostgreSQL's value.
+fn check_late_fetch(query: &str, statement: &str, is_other_session: bool, expected: &str) {
     run_scenario(async |cell| {
         let (mut client, mut other) =
             (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
@@ -97,17 +96,7 @@ fn check_late_fetch(query: &str, statement: &str, is_other_session: bool, expect
         let answer = if is_other_session { &mut other } else { &mut client }.query(statement).await;
         assert!(!answer.contains("ERROR"), "{statement}: {answer}");
         let answer = client.send(Messages::new().execute("rows", 0).sync()).await;
-        match expected {
-            Some(value) => assert_eq!(
-                answer,
-                format!("({value}); SELECT 1; open"),
-                "{query} after {statement}"
-            ),
-            None => assert!(
-                answer.ends_with("ERROR 0A000; failed"),
-                "{query} after {statement}: {answer}"
-            ),
-        }
+        assert_eq!(answer, format!("({expected}); SELECT 1; open"), "{query} after {statement}");
     });
 }
 
@@ -116,18 +105,18 @@ fn a_portal_has_the_session_state_of_its_first_fetch() {
     let read_tenant = "SELECT current_setting('app.tenant') FROM payouts";
     let change_both = &format!("SET app.tenant = 2; {CHANGE_AMOUNT}");
     let cases = [
-        (read_tenant, "SET LOCAL app.tenant = 2", Some("2")),
-        (read_tenant, "SELECT set_config('app.tenant', '2', true)", Some("2")),
-        (read_tenant, CHANGE_AMOUNT, Some("1")),
-        ("SELECT current_setting('app.region')", "SET LOCAL app.region = 2", Some("2")),
-        (read_tenant, change_both, None),
-        ("SELECT amount FROM payouts", change_both, Some("40")),
-        ("SELECT amount + get_balance() FROM payouts", change_both, Some("140")),
-        ("SELECT currval('numbers')", "SELECT nextval('numbers')", Some("2")),
+        (read_tenant, "SET LOCAL app.tenant = 2", "2"),
+        (read_tenant, "SELECT set_config('app.tenant', '2', true)", "2"),
+        (read_tenant, CHANGE_AMOUNT, "1"),
+        ("SELECT current_setting('app.region')", "SET LOCAL app.region = 2", "2"),
+        (read_tenant, change_both, "2"),
+        ("SELECT amount FROM payouts", change_both, "40"),
+        ("SELECT amount + get_balance() FROM payouts", change_both, "140"),
+        ("SELECT currval('numbers')", "SELECT nextval('numbers')", "2"),
         (
             "SELECT extract(hour FROM to_timestamp(amount)) FROM payouts",
             "SET TimeZone = 'Asia/Tokyo'",
-            Some("9"),
+            "9",
         ),
     ];
     for (query, statement, expected) in cases {
@@ -138,25 +127,20 @@ fn a_portal_has_the_session_state_of_its_first_fetch() {
 #[test]
 fn only_the_volatile_functions_of_a_portal_see_changes_after_its_bind() {
     let cases = [
-        ("SELECT get_balance() FROM payouts", CHANGE_BALANCE, Some("70")),
-        ("SELECT get_amount()", CHANGE_AMOUNT, Some("40")),
-        ("SELECT get_limit()", CHANGE_BALANCE, Some("70")),
-        ("SELECT get_amount() + get_balance()", CHANGE_BALANCE, Some("110")),
-        ("SELECT get_amount() + get_balance()", CHANGE_AMOUNT, Some("140")),
-        ("SELECT 60 / (100 - get_balance())", CHANGE_BALANCE, Some("2")),
-        ("SELECT get_balance() + (SELECT amount FROM payouts)", CHANGE_AMOUNT, Some("140")),
-        ("SELECT pay(amount) FROM payouts", CHANGE_BALANCE, Some("30")),
-        (
-            "SELECT pay(amount) FROM payouts",
-            "UPDATE payouts SET amount = 5 WHERE false",
-            Some("60"),
-        ),
-        ("SELECT pay(get_amount())", "SELECT 1", Some("60")),
-        ("SELECT pay(amount) FROM payouts", CHANGE_AMOUNT, None),
-        ("SELECT pay(amount) FROM payouts", "DELETE FROM accounts", None),
-        ("SELECT pay(amount) FROM payouts", "TRUNCATE payouts", None),
-        ("SELECT pay(get_amount())", CHANGE_AMOUNT, None),
-        ("SELECT nextval('numbers') + amount FROM payouts", CHANGE_AMOUNT, None),
+        ("SELECT get_balance() FROM payouts", CHANGE_BALANCE, "70"),
+        ("SELECT get_amount()", CHANGE_AMOUNT, "40"),
+        ("SELECT get_limit()", CHANGE_BALANCE, "70"),
+        ("SELECT get_amount() + get_balance()", CHANGE_BALANCE, "110"),
+        ("SELECT get_amount() + get_balance()", CHANGE_AMOUNT, "140"),
+        ("SELECT 60 / (100 - get_balance())", CHANGE_BALANCE, "2"),
+        ("SELECT get_balance() + (SELECT amount FROM payouts)", CHANGE_AMOUNT, "140"),
+        ("SELECT pay(amount) FROM payouts", CHANGE_BALANCE, "30"),
+        ("SELECT pay(amount) FROM payouts", "UPDATE payouts SET amount = 5 WHERE false", "60"),
+        ("SELECT pay(get_amount())", "SELECT 1", "60"),
+        ("SELECT pay(amount) FROM payouts", CHANGE_AMOUNT, "60"),
+        ("SELECT pay(amount) FROM payouts", "DELETE FROM accounts", "NULL"),
+        ("SELECT pay(get_amount())", CHANGE_AMOUNT, "60"),
+        ("SELECT nextval('numbers') + amount FROM payouts", CHANGE_AMOUNT, "42"),
     ];
     for (query, statement, expected) in cases {
         for is_other_session in [false, true] {
@@ -164,9 +148,11 @@ fn only_the_volatile_functions_of_a_portal_see_changes_after_its_bind() {
         }
     }
     let query = "SELECT balance + get_balance() FROM accounts";
-    check_late_fetch(query, CHANGE_BALANCE, false, None);
+    check_late_fetch(query, CHANGE_BALANCE, false, "170");
     let query = "SELECT pay(amount) FROM payouts";
-    check_late_fetch(query, "CREATE TABLE notes (id int)", false, Some("60"));
+    // PostgreSQL refuses this TRUNCATE with 55006.
+    check_late_fetch(query, "TRUNCATE payouts", false, "60");
+    check_late_fetch(query, "CREATE TABLE notes (id int)", false, "60");
 }
 
 #[test]
@@ -255,6 +241,71 @@ fn closing_a_lost_cursor_of_pg_cursor_succeeds_or_ends_the_session() {
             cell.fail_over(true);
             let close = Messages::new().add_message(b'C', &[b"P", portal.as_bytes(), b"\0"]);
             assert_eq!(client.send(close.sync()).await, expected, "{text}");
+        });
+    }
+}
+
+#[test]
+fn portal_returns_no_locked_row_that_its_transaction_has_changed() {
+    for isolation in ["SERIALIZABLE", "READ COMMITTED"] {
+        run_scenario(async |cell| {
+            let (mut client, mut other) =
+                (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
+            client
+                .query(
+                    "CREATE TABLE jobs AS SELECT id FROM generate_series(1, 30) id;
+                CREATE TABLE events (id int)",
+                )
+                .await;
+            client.query(&format!("BEGIN ISOLATION LEVEL {isolation}")).await;
+            let parse = Messages::new().parse("", "TABLE jobs ORDER BY id FOR UPDATE");
+            client.send(parse.bind("pending", "", 0, &[]).execute("pending", 1).sync()).await;
+            for (deleted_id, expected_start) in [(1, "(2)"), (3, "(4)")] {
+                client.query(&format!("DELETE FROM jobs WHERE id = {deleted_id}")).await;
+                // The transaction's next statement may move it to a new snapshot.
+                other.query("INSERT INTO events VALUES (1)").await;
+                client.query("INSERT INTO events VALUES (2)").await;
+                let reply = client.send(Messages::new().execute("pending", 1).sync()).await;
+                assert!(reply.starts_with(expected_start), "{isolation}: {reply}");
+            }
+        });
+    }
+}
+
+/// asyncpg's `fetchrow` sets a row limit.
+#[test]
+fn the_first_fetch_restarts_after_a_wait_for_a_changed_row() {
+    run_scenario(async |cell| {
+        let (mut client, mut holder) =
+            (connect_with_table(&cell).await, Client::connect(&cell, 1).await);
+        client.query("INSERT INTO items VALUES (1); COMMIT; BEGIN").await;
+        holder.query("BEGIN; UPDATE items SET id = 2").await;
+        let bind =
+            Messages::new().parse("", "SELECT id FROM items FOR UPDATE").bind("", "", 0, &[]);
+        client.submit(bind.execute("", 1).sync());
+        sleep_millis(100).await;
+        holder.query("COMMIT").await;
+        assert_eq!(client.receive().await, "parsed; bound; (2); suspended; open");
+        assert_eq!(client.query("DELETE FROM items; COMMIT").await, "DELETE 1; COMMIT; idle");
+    });
+}
+
+/// PostgreSQL refuses the second statement with 55006 instead.
+#[test]
+fn a_cursor_locks_no_row_of_a_table_that_has_been_altered() {
+    for statement in ["ALTER TABLE items ALTER id TYPE text", "DROP TABLE items"] {
+        run_scenario(async |cell| {
+            let mut client = connect_with_table(&cell).await;
+            client.query("INSERT INTO items VALUES (1); COMMIT; BEGIN").await;
+            client.query("DECLARE plain CURSOR FOR TABLE items").await;
+            client.query("DECLARE locking CURSOR FOR TABLE items FOR UPDATE").await;
+            assert!(client.query(statement).await.ends_with("TABLE; open"));
+            client
+                .check_queries(&[
+                    ("FETCH ALL plain", "<id,name>; (1,NULL); FETCH 1; open"),
+                    ("FETCH ALL locking", "<id,name>; ERROR 55006; failed"),
+                ])
+                .await;
         });
     }
 }

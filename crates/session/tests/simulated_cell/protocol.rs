@@ -115,8 +115,10 @@ fn a_portal_has_side_effects_only_for_fetched_rows() {
         assert_eq!(
             client.send(messages.sync()).await,
             "CREATE SEQUENCE; idle; BEGIN; open; parsed; bound; (1); (2); suspended; \
-             <last_value>; (2); SELECT 1; open; ERROR 0A000; failed"
+             <last_value>; (2); SELECT 1; open; (3); suspended; open"
         );
+        let answer = client.query("SELECT last_value FROM numbers").await;
+        assert_eq!(answer, "<last_value>; (3); SELECT 1; open");
     });
 }
 

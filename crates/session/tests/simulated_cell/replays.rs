@@ -1,4 +1,4 @@
-//! What clients see of a transaction that the server replays or retries.
+//! What clients see of a transaction that the server runs again.
 
 use crate::cell::{run_scenario, sleep_millis};
 use crate::client::{Client, Messages};
@@ -7,37 +7,56 @@ const SCHEMA: &str = "CREATE TABLE prices (amount int); INSERT INTO prices VALUE
     CREATE TABLE orders (id int PRIMARY KEY, amount int); CREATE TABLE events (id int)";
 
 #[test]
-fn notifications_are_those_of_the_run_that_commits() {
+fn notifications_are_those_of_the_attempt_that_commits() {
     for last_statement in ["SELECT 1", "CREATE TABLE drafts (id int)"] {
-        run_scenario(async |cell| {
-            let (mut client, mut other) =
-                (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
-            client.query(SCHEMA).await;
-            other.query("LISTEN price_7; LISTEN price_100").await;
-            client.query("BEGIN; INSERT INTO events VALUES (1)").await;
-            client.query("SELECT pg_notify('price_' || amount, '') FROM prices").await;
-            other.query("UPDATE prices SET amount = 7").await;
-            client.query(last_statement).await;
-            assert_eq!(client.query("COMMIT").await, "COMMIT; idle");
-            sleep_millis(100).await;
-            let answer = other.query("SELECT 1").await;
-            assert!(answer.contains("price_7") && !answer.contains("price_100"), "{answer}");
-        });
+        for (is_interactive, expected) in [(false, "notification price_7; "), (true, "")] {
+            run_scenario(async |cell| {
+                let (mut client, mut other) =
+                    (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
+                client.query(SCHEMA).await;
+                other.query("LISTEN price_7; LISTEN price_100").await;
+                let start = "BEGIN; INSERT INTO events VALUES (1);
+                    SELECT pg_notify('price_' || amount, '') FROM prices";
+                let mut end = format!("SELECT pg_sleep(1); {last_statement}; COMMIT");
+                if is_interactive {
+                    client.query(start).await;
+                } else {
+                    end = format!("{start}; {end}");
+                }
+                client.submit(Messages::new().query(&end));
+                sleep_millis(100).await;
+                other.query("UPDATE prices SET amount = 7").await;
+                let answer = client.receive().await;
+                assert_eq!(answer.contains("ERROR 40001"), is_interactive, "{answer}");
+                sleep_millis(100).await;
+                let mut answer = other.query("SELECT 1").await;
+                if !answer.ends_with("idle") {
+                    answer = format!("{answer}; {}", other.receive().await);
+                }
+                assert_eq!(answer, format!("{expected}<?column?>; (1); SELECT 1; idle"));
+            });
+        }
     }
 }
 
 #[test]
-fn a_replay_fails_where_the_rows_of_its_statement_could_not_be_sent() {
+fn a_cursor_with_rows_that_cannot_be_spooled_fails_only_if_it_is_held() {
     run_scenario(async |cell| {
-        let (mut client, mut other) =
-            (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
+        let mut client = Client::connect(&cell, 0).await;
         client.query(SCHEMA).await;
-        client.query("BEGIN; INSERT INTO events VALUES (1); SAVEPOINT first").await;
-        let answer = client.query("DECLARE rows CURSOR FOR SELECT ROW(amount) FROM prices").await;
-        assert!(answer.starts_with("ERROR 0A000"), "{answer}");
-        client.query("ROLLBACK TO first").await;
-        other.query("UPDATE prices SET amount = amount").await;
-        assert_eq!(client.query("COMMIT").await, "COMMIT; idle");
+        let declare = "BEGIN; DECLARE rows CURSOR WITH HOLD FOR SELECT ROW(amount) FROM prices";
+        client
+            .check_queries(&[
+                (declare, "BEGIN; DECLARE CURSOR; open"),
+                (
+                    "FETCH ALL rows; COMMIT; CLOSE rows",
+                    "<row>; ((100)); FETCH 1; COMMIT; CLOSE CURSOR; idle",
+                ),
+                (declare, "BEGIN; DECLARE CURSOR; open"),
+                ("INSERT INTO events VALUES (1); COMMIT", "INSERT 0 1; ERROR 0A000; idle"),
+                ("TABLE events", "<id>; SELECT 0; idle"),
+            ])
+            .await;
     });
 }
 

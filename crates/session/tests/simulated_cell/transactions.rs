@@ -266,8 +266,8 @@ fn a_retry_does_not_queue_writers_behind_a_long_transaction() {
 }
 
 #[test]
-fn a_definition_locks_the_table_of_the_previous_statement_only_if_serializable() {
-    for (isolation, expected_reply_count) in [("SERIALIZABLE", 0), ("READ COMMITTED", 1)] {
+fn a_definition_delays_no_writer_of_the_table_of_the_previous_statement() {
+    for isolation in ["SERIALIZABLE", "READ COMMITTED"] {
         run_scenario(async |cell| {
             let (mut holder, mut writer) =
                 (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
@@ -276,7 +276,7 @@ fn a_definition_locks_the_table_of_the_previous_statement_only_if_serializable()
             holder.query("INSERT INTO counters VALUES (1); CREATE INDEX ON notes (id)").await;
             writer.submit(Messages::new().query("INSERT INTO counters VALUES (2)"));
             sleep_millis(100).await;
-            assert_eq!(writer.count_unread_replies(), expected_reply_count);
+            assert_eq!(writer.count_unread_replies(), 1);
             assert_eq!(holder.query("COMMIT").await, "COMMIT; idle");
             assert_eq!(writer.receive().await, "INSERT 0 1; idle");
             assert_eq!(

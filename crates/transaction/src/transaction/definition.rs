@@ -9,7 +9,9 @@ use rustc_hash::FxHashMap;
 use super::Transaction;
 use crate::history::History;
 use crate::locks::{Lock, LockTarget, Mode};
-use crate::{Draft, RowStore, SchemaChange, TableId, TableLock, TableLockMode, Version};
+use crate::{
+    Draft, RowStore, SchemaChange, SharedAccess, TableId, TableLock, TableLockMode, Version,
+};
 
 /// How long DDL keeps its tables locked while it waits for the maintenance lock. Without any wait,
 /// several statements could pass both locks to each other for ever.
@@ -36,6 +38,7 @@ impl Transaction {
         &self,
         change: impl FnOnce(&mut dyn Draft) -> SqlResult<T>,
     ) -> SqlResult<T> {
+        let _access = SharedAccess::begin();
         self.modify_draft(change)
     }
 

@@ -32,7 +32,7 @@ use increments::SharedIncrements;
 pub(crate) use index_build::ChangedRows;
 pub use manager::{Limits, TransactionManager};
 use pinning::PinningState;
-pub use savepoint::Savepoint;
+pub use savepoint::{Savepoint, WriteMark};
 use snapshot::SnapshotState;
 use statement::StatementState;
 
@@ -57,6 +57,10 @@ pub trait TransactionHost: LockWaiter {
 
     /// Precedes each wait for a lock on `target`, and returns its timeout.
     fn begin_lock_wait(&self, target: LockTarget) -> Option<Duration>;
+
+    /// Reports that the row of `lock` has changed since the snapshot. A retry of the transaction
+    /// avoids that conflict if it takes `lock` before its snapshot.
+    fn record_changed_row(&self, _lock: Lock) {}
 
     /// Ends the transaction's hold of a lock from [`Transaction::add_advisory_lock`]. Returns `false`
     /// if the session still holds it.
@@ -141,7 +145,7 @@ impl Transaction {
     }
 
     #[cold]
-    fn create_conflict_error(&self) -> SqlError {
+    pub fn create_conflict_error(&self) -> SqlError {
         let error = sql_error!(
             SERIALIZATION_FAILURE,
             "could not serialize access due to concurrent update"

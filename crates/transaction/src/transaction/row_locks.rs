@@ -91,6 +91,9 @@ impl Transaction {
         }
         // An earlier statement may have read the changed columns.
         if has_conflict || (newest.change.is_some() && self.snapshot.has_conflict.get()) {
+            if request.wait_policy == WaitPolicy::Wait && self.is_serializable() {
+                self.host.record_changed_row(lock);
+            }
             self.handle_conflict()?;
         }
         self.record_row_read(command, table, row_id, request.used_columns, newest.version);

@@ -20,7 +20,19 @@ pub struct Savepoint {
     pub(super) lock_count: usize,
 }
 
+/// Two marks of a transaction are equal only if it has written no row between them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct WriteMark {
+    next_write_number: WriteNumber,
+    increment_count: usize,
+}
+
 impl Transaction {
+    pub fn get_write_mark(&self) -> WriteMark {
+        let next_write_number = self.next_write_number.get();
+        WriteMark { next_write_number, increment_count: self.increments.get_counts().0 }
+    }
+
     pub(super) fn mark_savepoint(&self) -> Savepoint {
         Savepoint {
             writes: self.writes.borrow().clone(),

@@ -9,7 +9,7 @@ use super::Transaction;
 use crate::command::{CommittedState, RedefinedTables};
 use crate::history::TableVersions;
 use crate::validation::Validation;
-use crate::{RowStore, Snapshot, TableId, Version};
+use crate::{RowStore, SharedAccess, Snapshot, TableId, Version};
 
 #[derive(Default)]
 pub(super) struct SnapshotState {
@@ -30,6 +30,7 @@ impl Transaction {
     /// Must precede the first sequence value, time or transaction id. Only a restart of the running
     /// statement undoes it.
     pub fn freeze_snapshot(&self) -> SqlResult<()> {
+        let _access = SharedAccess::begin();
         if self.is_serializable() && !self.is_snapshot_frozen() {
             self.get_committed_state()?;
             self.snapshot.is_frozen.set(true);
@@ -48,6 +49,7 @@ impl Transaction {
 
     /// Returns the state whose catalog the running statement must use.
     pub fn get_catalog_snapshot(&self) -> SqlResult<Rc<dyn Snapshot>> {
+        let _access = SharedAccess::begin();
         self.publish_draft(None)?;
         match &self.writes.borrow().draft_snapshot {
             Some(snapshot) => Ok(snapshot.clone()),

@@ -9,7 +9,7 @@ use super::Transaction;
 use crate::command::CommandState;
 use crate::locks::{Lock, LockTarget, Mode};
 use crate::{
-    Command, CommandKind, RowStore, TableId, TableLock, TableLockMode, Version,
+    Command, CommandKind, RowStore, SharedAccess, TableId, TableLock, TableLockMode, Version,
     create_restart_error,
 };
 
@@ -36,9 +36,12 @@ impl Transaction {
         context: &dyn Context,
         mut attempt: impl FnMut() -> SqlResult<T>,
     ) -> SqlResult<T> {
+        let _access = SharedAccess::begin();
         let mut output = None;
-        let result =
-            self.run_attempts(context, &mut || attempt().map(|value| output = Some(value)));
+        let result = self.run_attempts(context, &mut || {
+            let _suspension = SharedAccess::suspend();
+            attempt().map(|value| output = Some(value))
+        });
         self.statement.is_restartable.set(false);
         self.statement.catalog_version.set(None);
         self.finish_definition();
@@ -66,7 +69,7 @@ impl Transaction {
                 is_restartable.set(true);
                 is_refreshable
                     .set(!was_frozen && has_advanced && restart_count < max_restart_count);
-                attempt()
+                attempt().and_then(|()| self.validate_newer_tables(context))
             });
             if !needs_restart.take() {
                 break result.and_then(|()| self.report_memory_usage());
@@ -90,6 +93,23 @@ impl Transaction {
             self.roll_back_to(&savepoint)?;
         }
         result
+    }
+
+    /// A redefined or flushed table is read at a later commit than the others. This fails a statement
+    /// whose result depends on the difference, which the commit would fail too.
+    fn validate_newer_tables(&self, context: &dyn Context) -> SqlResult<()> {
+        if !self.records_reads() || self.has_open_command() {
+            return Ok(());
+        }
+        let committed = self.get_committed_state()?;
+        let has_newer_table =
+            committed.redefined.is_some() || self.writes.borrow().draft_snapshot.is_some();
+        if has_newer_table
+            && !self.validate_reads(committed.snapshot.get_version(), None, context)?
+        {
+            return self.handle_conflict();
+        }
+        Ok(())
     }
 
     /// Returns the version of the snapshot.

@@ -1,14 +1,24 @@
 //! Estimates for the planner, which include the transaction's own inserts.
 
-use celldb_sql_types::{Context, SqlResult};
+use celldb_sql_types::{Context, SqlResult, Value};
 
 use super::Transaction;
-use crate::{AccessPath, Key, KeyOrder, KeyRange, RangeEstimate, Row, TableSchema};
+use crate::{AccessPath, Key, KeyOrder, KeyRange, RangeEstimate, Row, TableId, TableSchema};
 
 /// An estimate tests this many of the inserts.
 const SAMPLED_INSERT_COUNT: usize = 64;
 
 impl Transaction {
+    /// Returns the approximate size of the new rows of `table_id` that are not in the draft.
+    pub fn measure_buffered_inserts(&self, table_id: TableId) -> usize {
+        let Some(writes) = self.writes.borrow().find_table(table_id) else { return 0 };
+        let writes = writes.borrow();
+        let inserts =
+            writes.list_final_writes().into_iter().filter(|write| write.stored_row.is_none());
+        let rows = inserts.filter_map(|write| write.new_row.as_ref());
+        rows.flat_map(|row| row.iter()).map(Value::get_size).sum()
+    }
+
     pub(super) fn estimate_entries(
         &self,
         table: &TableSchema,

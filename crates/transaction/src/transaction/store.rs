@@ -9,7 +9,7 @@ use super::Transaction;
 use crate::{
     AccessPath, Command, CommandKind, Cursor, Increment, KeyConflict, KeyRange, LockOutcome,
     LockedRow, NewIndex, RangeEstimate, Row, RowFilter, RowId, RowLockRequest, RowStore, Savepoint,
-    ScanSpec, SchemaChange, TableId, TableLock, TableSchema, WriteOutcome,
+    ScanSpec, SchemaChange, SharedAccess, TableId, TableLock, TableSchema, WriteOutcome,
 };
 
 impl RowStore for Transaction {
@@ -19,6 +19,7 @@ impl RowStore for Transaction {
         tables: &[TableLock],
         context: &dyn Context,
     ) -> SqlResult<Command> {
+        let _access = SharedAccess::begin();
         self.start_command(kind, tables, context)
     }
 
@@ -36,6 +37,7 @@ impl RowStore for Transaction {
         scan: &Arc<ScanSpec>,
         filter: Option<Rc<dyn RowFilter>>,
     ) -> SqlResult<Cursor> {
+        let _access = SharedAccess::begin();
         self.check_definition(scan.table.id, command.0.snapshot_version)?;
         self.snapshot.has_opened_cursor.set(true);
         let mut cursor = Cursor::new(command, scan)?;
@@ -52,6 +54,7 @@ impl RowStore for Transaction {
         range: KeyRange<&[Value]>,
         context: &dyn Context,
     ) -> SqlResult<RangeEstimate> {
+        let _access = SharedAccess::begin();
         self.estimate_entries(table, path, &range.encode(table, path, context)?, context)
     }
 
@@ -61,6 +64,7 @@ impl RowStore for Transaction {
         row_count: usize,
         context: &dyn Context,
     ) -> SqlResult<Vec<Row>> {
+        let _access = SharedAccess::begin();
         self.sample_table(table, row_count, context)
     }
 
@@ -72,6 +76,7 @@ impl RowStore for Transaction {
         request: RowLockRequest,
         context: &dyn Context,
     ) -> SqlResult<LockOutcome> {
+        let _access = SharedAccess::begin();
         self.lock_existing_row(command, table, row_id, request, context)
     }
 
@@ -97,6 +102,7 @@ impl RowStore for Transaction {
         row: &Row,
         context: &dyn Context,
     ) -> SqlResult<WriteOutcome> {
+        let _access = SharedAccess::begin();
         self.write_row(command, table, None, row, context)
     }
 
@@ -108,6 +114,7 @@ impl RowStore for Transaction {
         new_row: &Row,
         context: &dyn Context,
     ) -> SqlResult<WriteOutcome> {
+        let _access = SharedAccess::begin();
         self.write_row(command, table, Some(old_row), new_row, context)
     }
 
@@ -118,6 +125,7 @@ impl RowStore for Transaction {
         old_row: &LockedRow,
         context: &dyn Context,
     ) -> SqlResult<()> {
+        let _access = SharedAccess::begin();
         self.remove_row(command, table, old_row, context)
     }
 
@@ -130,6 +138,7 @@ impl RowStore for Transaction {
         request: Option<RowLockRequest>,
         context: &dyn Context,
     ) -> SqlResult<Option<KeyConflict>> {
+        let _access = SharedAccess::begin();
         self.find_key_conflict(command, table, arbiter, row, request, context)
     }
 
@@ -141,14 +150,17 @@ impl RowStore for Transaction {
         increment: Rc<dyn Increment>,
         context: &dyn Context,
     ) -> SqlResult<bool> {
+        let _access = SharedAccess::begin();
         self.add_increment(command, table, row_id, increment, context)
     }
 
     fn create_savepoint(&self) -> SqlResult<Savepoint> {
+        let _access = SharedAccess::begin();
         self.publish_draft(None).map(|()| self.mark_savepoint())
     }
 
     fn roll_back_to(&self, savepoint: &Savepoint) -> SqlResult<()> {
+        let _access = SharedAccess::begin();
         self.convert_writes_to_reads(savepoint)?;
         self.undo_writes(savepoint)?;
         self.locks.release_later_locks(savepoint.lock_count);
@@ -156,22 +168,27 @@ impl RowStore for Transaction {
     }
 
     fn lock_table(&self, lock: TableLock, should_wait: bool) -> SqlResult<bool> {
+        let _access = SharedAccess::begin();
         self.lock_relation(lock, should_wait)
     }
 
     fn begin_definition(&self, table_locks: &[TableLock], is_temporary: bool) -> SqlResult<()> {
+        let _access = SharedAccess::begin();
         self.start_definition(table_locks, is_temporary)
     }
 
     fn lock_database(&self) -> SqlResult<()> {
+        let _access = SharedAccess::begin();
         self.lock_global_objects()
     }
 
     fn change_schema(&self, change: SchemaChange<'_>, context: &dyn Context) -> SqlResult<()> {
+        let _access = SharedAccess::begin();
         self.change_trees(change, context)
     }
 
     fn flush_all_writes(&self, context: &dyn Context) -> SqlResult<()> {
+        let _access = SharedAccess::begin();
         self.flush_tables(context)
     }
 
@@ -181,7 +198,12 @@ impl RowStore for Transaction {
         load_entries: &dyn Fn() -> SqlResult<bool>,
         context: &dyn Context,
     ) -> SqlResult<bool> {
-        self.build_index(index, load_entries, context)
+        let _access = SharedAccess::begin();
+        let load_entries = || {
+            let _suspension = SharedAccess::suspend();
+            load_entries()
+        };
+        self.build_index(index, &load_entries, context)
     }
 
     fn load_index_entry(
@@ -192,6 +214,7 @@ impl RowStore for Transaction {
         row: &[Value],
         context: &dyn Context,
     ) -> SqlResult<bool> {
+        let _access = SharedAccess::begin();
         self.modify_draft(|draft| draft.load_index_entry(table, index_number, row_id, row, context))
     }
 }

@@ -1,6 +1,6 @@
 //! Checks a history against the model.
 //!
-//! The table `commits` only proposes an order. The checker replays the commits in that order, and so
+//! The log only proposes an order. The checker replays the commits in that order, and so
 //! gets every version of the database. Each statement, also of a transaction that did not commit,
 //! must have the model's answer on a version that real time permits:
 //! - A serializable transaction has one version for all statements: the one that it commits on.
@@ -11,7 +11,7 @@ use std::ops::{Range, RangeInclusive};
 
 use super::history::{Answer, History, Statement, Transaction};
 use super::model::{Database, Execution, Key, Row, TransactionModel, Work, have_same_key};
-use super::operation::Operation;
+use super::operation::{Operation, Table};
 use super::table_locks::check_table_locks;
 
 /// A description, and the transaction that it is about.
@@ -175,24 +175,21 @@ impl Checker<'_> {
         is_next_commit: bool,
     ) -> RangeInclusive<usize> {
         let Statement { operation, time, .. } = &transaction.statements[statement_index];
-        if transaction.is_serializable && statement_index > 0 {
+        if transaction.is_serializable
+            && statement_index > 0
+            && !may_check_newer_version(transaction, statement_index)
+        {
             return previous_version..=previous_version;
         }
-        let commit_times = || {
-            self.history
-                .commit_order
-                .iter()
-                .map(|index| &self.history.transactions[*index].end_time)
-        };
         let end_time =
             if transaction.is_serializable { transaction.end_time.end } else { time.end };
         let newest = self.versions.len() - 1;
-        let first = commit_times()
-            .rposition(|commit| commit.end < time.start)
-            .map_or(0, |position| position + 1);
-        let last = commit_times().take_while(|commit| commit.start < end_time).count().min(newest);
+        let (first, last) = self.list_versions_during(time.start..end_time).into_inner();
         let is_on_newest = is_next_commit
             && (transaction.is_serializable || matches!(operation, Operation::Commit));
+        if transaction.is_serializable && statement_index > 0 {
+            return previous_version..=last;
+        }
         first.max(if is_on_newest { newest } else { previous_version })..=last
     }
 
@@ -211,6 +208,7 @@ impl Checker<'_> {
         let snapshot = &self.versions[version];
         let mut execution = Execution {
             snapshot,
+            key_versions: self.list_key_versions(index, statement_index, version),
             transaction: previous.model.clone(),
             statement_index,
             conflicts: Vec::new(),
@@ -237,7 +235,46 @@ impl Checker<'_> {
         conflicts.extend(
             (!execution.conflicts.is_empty()).then_some((statement_index, execution.conflicts)),
         );
+        let transaction = &self.history.transactions[index];
+        let version = match may_check_newer_version(transaction, statement_index) {
+            true => previous.version,
+            false => version,
+        };
         Ok(Explanation { model, version, conflicts })
+    }
+
+    /// As in PostgreSQL, each key is checked on the version that is the newest at that moment. That
+    /// must not make a difference to a serializable transaction that commits.
+    fn list_key_versions(
+        &self,
+        index: usize,
+        statement_index: usize,
+        version: usize,
+    ) -> &[Database] {
+        let transaction = &self.history.transactions[index];
+        let Statement { operation, answer, time } = &transaction.statements[statement_index];
+        let versions = self.list_versions_during(time.clone());
+        match (transaction.is_serializable, operation) {
+            (false, Operation::InsertItems { .. }) => {
+                &self.versions[version.min(*versions.start())..version]
+            }
+            (true, Operation::InsertItems { .. }) => &[],
+            (true, _) if answer.is_success() && !transaction.is_committed() => {
+                &self.versions[version..=version.max(*versions.end())]
+            }
+            _ => &[],
+        }
+    }
+
+    /// Returns the versions that can have been the newest at some moment of `time`.
+    fn list_versions_during(&self, time: Range<u64>) -> RangeInclusive<usize> {
+        let commit_times = || {
+            let indexes = self.history.commit_order.iter();
+            indexes.map(|index| &self.history.transactions[*index].end_time)
+        };
+        let first = commit_times().rposition(|commit| commit.end < time.start);
+        let last = commit_times().take_while(|commit| commit.start < time.end).count();
+        first.map_or(0, |position| position + 1)..=last.min(self.versions.len() - 1)
     }
 
     /// Returns whether a transaction other than `own_index` can have locked a job of `queue` in `time`.
@@ -257,6 +294,15 @@ impl Checker<'_> {
     }
 }
 
+/// As in PostgreSQL, a constraint is checked on the newest version. A serializable transaction in
+/// which that makes a difference must not commit.
+fn may_check_newer_version(transaction: &Transaction, statement_index: usize) -> bool {
+    transaction.is_serializable
+        && !transaction.is_committed()
+        && statement_index > 0
+        && transaction.statements[statement_index].answer == Answer::Violation
+}
+
 /// Returns a row for which `waiter` had to wait, although a statement of it began and ended while
 /// the committed transaction `holder` locked that row.
 fn find_missing_wait(
@@ -269,11 +315,10 @@ fn find_missing_wait(
             let locking = &holder.statements[*holder_index];
             locking.time.end < time.start
                 && time.end < holder.end_time.start
-                && !may_be_blind(holder, &locking.operation)
-                && !may_be_blind(waiter, operation)
-                // Only a replay may have reached the row.
-                && !locking.operation.has_hidden_writes()
-                && !operation.has_hidden_writes()
+                && !may_be_shared_increment(&locking.operation)
+                && !may_be_shared_increment(operation)
+                // The model's one row of `postings` stands for many.
+                && key.0 != Table::Postings
         })
     };
     let mut locks = explanation.model.work.locks.iter();
@@ -301,10 +346,9 @@ fn find_missing_wait(
     shared_lock.map(|(key, _)| *key).or(premature_conflict.map(|(_, keys)| keys[0]))
 }
 
-/// Blind updates do not exclude each other; see docs/transactions.md.
-fn may_be_blind(transaction: &Transaction, operation: &Operation) -> bool {
-    transaction.is_serializable
-        && matches!(operation, Operation::AddBalance { .. } | Operation::InsertEntry { .. })
+/// Another increment shares such a lock, and may then revoke it; see docs/transactions.md.
+fn may_be_shared_increment(operation: &Operation) -> bool {
+    matches!(operation, Operation::AddBalance { amount: 1.., .. } | Operation::InsertEntry { .. })
 }
 
 fn writes_cards(operation: &Operation) -> bool {

@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 
+use super::commit_order::read_commit_order;
 use super::index_builds::rebuild_indexes;
 use super::operation::{Operation, TABLES, Table};
 use crate::cell::{SimulatedCell, sleep_millis};
@@ -44,7 +45,7 @@ pub struct Transaction {
 pub struct History {
     /// The last one reads all tables after the others have ended.
     pub transactions: Vec<Transaction>,
-    /// The rows of the table `commits`.
+    /// The indexes of the transactions that have written, in the order of their log records.
     pub commit_order: Vec<usize>,
 }
 
@@ -156,8 +157,8 @@ pub async fn record_history(cell: &SimulatedCell, workload: Workload) -> History
     recorder.run_pipelined(&mut client, &mut audit, scans).await;
     let mut transactions = recorder.transactions.take();
     transactions.push(audit);
-    let summary = client.query("SELECT transaction_index FROM commits").await;
-    History { transactions, commit_order: summary.split(['(', ')']).flat_map(str::parse).collect() }
+    let commit_order = read_commit_order(environment.replicated_records.take()).await;
+    History { transactions, commit_order }
 }
 
 struct Recorder<'a> {

@@ -3,6 +3,7 @@
 //! `CELLDB_SEEDS=FIRST..END` selects other seeds. See docs/testing.md.
 
 mod checker;
+mod commit_order;
 mod history;
 mod index_builds;
 mod ledgers;
@@ -20,7 +21,8 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
-use self::history::{History, Workload, record_history};
+use self::history::{History, Statement, Workload, record_history};
+use self::operation::Operation;
 use crate::cell::{SimulatedCell, get_seeds, simulate_with_options};
 use crate::counters::{ANSWERED_LOOKUPS, Counters, DECLINED_LOOKUPS};
 
@@ -114,20 +116,20 @@ fn format_trace(history: &History, failed_index: usize) -> String {
 fn check_seeds(seeds: Range<u64>, workload: Workload, counter_names: &[&str]) {
     let counters = Counters::default();
     let (mut transaction_count, mut commit_count) = (0, 0);
+    let mut failures = Vec::new();
     for seed in get_seeds(seeds) {
         // The test harness shows this only after a failure, which may be a panic in the engine.
         println!("seed {seed}");
         let history = counters.record(|| run_seed(seed, workload));
         if let Err((description, index)) = checker::check_history(&history) {
-            panic!(
-                "seed {seed}, transaction {index}: {description}\n{}\n{:?}",
-                format_trace(&history, index),
-                draw_options(seed)
-            );
+            let (trace, options) = (format_trace(&history, index), draw_options(seed));
+            println!("seed {seed}, transaction {index}: {description}\n{trace}\n{options:?}");
+            failures.push(seed);
         }
         transaction_count += history.transactions.len();
         commit_count += history.commit_order.len();
     }
+    assert!(failures.is_empty(), "the seeds {failures:?} have failed");
     println!("{transaction_count} transactions, {commit_count} commits");
     counters.assert_reached(counter_names);
 }
@@ -145,6 +147,45 @@ fn passes_seeds_with_lookups_on_a_reader() {
 #[test]
 fn passes_seeds_with_writes_that_no_answer_shows() {
     check_seeds(120..180, Workload::HiddenWrites, &["celldb_compute_pinned_transactions_total"]);
+}
+
+#[test]
+fn reports_a_reversed_commit_order() {
+    let mut history = run_seed(0, Workload::Basic);
+    assert_eq!(checker::check_history(&history), Ok(()));
+    let last_index = history.commit_order.len() - 1;
+    history.commit_order.swap(last_index / 2, last_index);
+    let (description, _) = checker::check_history(&history).unwrap_err();
+    assert!(description.starts_with("no version explains"), "{description}");
+}
+
+/// Presents the transactions that have run at `READ COMMITTED` as serializable ones.
+#[test]
+fn reports_the_anomalies_of_a_weaker_isolation_level() {
+    let is_reported = |seed: u64| {
+        let mut history = run_seed(seed, Workload::Basic);
+        assert_eq!(checker::check_history(&history), Ok(()), "seed {seed}");
+        history.transactions.iter_mut().for_each(|transaction| transaction.is_serializable = true);
+        checker::check_history(&history).is_err()
+    };
+    assert!((0..20).any(is_reported));
+}
+
+#[test]
+fn reports_a_write_that_no_client_has_sent() {
+    let mut history = run_seed(0, Workload::Basic);
+    let is_upsert =
+        |statement: &Statement| matches!(statement.operation, Operation::UpsertAccount { .. });
+    let index = *(history.commit_order.iter())
+        .find(|&&index| {
+            let statements = &history.transactions[index].statements;
+            let is_savepoint =
+                |statement: &Statement| matches!(statement.operation, Operation::Savepoint);
+            statements.iter().any(is_upsert) && !statements.iter().any(is_savepoint)
+        })
+        .unwrap();
+    history.transactions[index].statements.retain(|statement| !is_upsert(statement));
+    assert!(checker::check_history(&history).is_err());
 }
 
 #[test]

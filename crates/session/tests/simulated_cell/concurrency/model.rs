@@ -20,6 +20,8 @@ pub struct Work {
     pub writes: BTreeMap<Key, Option<Row>>,
     /// The committed version of each locked row, and the index of the statement that locked it.
     pub locks: BTreeMap<Key, (Option<Row>, usize)>,
+    /// The rows that only shared increments have locked, and that other increments may change too.
+    incremented_keys: BTreeSet<Key>,
     /// The accounts for which `check_charges` is pending.
     unchecked_accounts: BTreeSet<i64>,
     are_constraints_immediate: bool,
@@ -36,6 +38,8 @@ pub struct TransactionModel {
 /// One statement on one snapshot.
 pub struct Execution<'a> {
     pub snapshot: &'a Database,
+    /// The other versions against which the statement may have checked a key.
+    pub key_versions: &'a [Database],
     pub transaction: TransactionModel,
     pub statement_index: usize,
     /// The committed rows whose unique keys have kept the statement from writing.
@@ -48,13 +52,29 @@ impl Execution<'_> {
     /// Returns the expected answer. `actual` supplies what the model cannot know: sequence values, and
     /// which rows other transactions have locked.
     pub fn run(&mut self, operation: &Operation, actual: &Answer) -> Answer {
+        self.rebase_increments();
         let answer = self.apply(operation, actual.get_rows());
+        // A rollback to a savepoint may have made a lock shared again.
+        self.rebase_increments();
         let is_due = self.transaction.work.are_constraints_immediate
             || matches!(operation, Operation::Commit);
         if self.check_immediate_constraints() && (!is_due || self.check_deferred_constraints()) {
             answer
         } else {
             Answer::Violation
+        }
+    }
+
+    /// Applies the shared increments to the rows of the snapshot.
+    fn rebase_increments(&mut self) {
+        let Work { writes, locks, incremented_keys, .. } = &mut self.transaction.work;
+        for key in &*incremented_keys {
+            if let (Some((Some(old), _)), Some(Some(row)), Some(&new)) =
+                (locks.get_mut(key), writes.get_mut(key), self.snapshot.get(key))
+            {
+                (*row, *old) =
+                    (std::array::from_fn(|index| new[index] + row[index] - old[index]), new);
+            }
         }
     }
 
@@ -80,9 +100,10 @@ impl Execution<'_> {
                 self.write_row((Accounts, id), Some([balance + amount, stamp, entry_count]));
                 Answer::from_rows([vec![balance + amount]])
             }
-            Operation::AddBalance { id, amount } => Answer::from_count(
-                self.update(Accounts, |key, _| key == id, |row| row[0] += amount).len(),
-            ),
+            // A debit can fail the check on the balance, so it shares no lock.
+            Operation::AddBalance { id, amount } => {
+                Answer::from_count(self.increment_account(id, [amount, 0, 0], amount > 0))
+            }
             Operation::StampAccount { id } => {
                 let stamp = actual_rows.first().map_or(0, |row| row[0]);
                 let rows = self.update(Accounts, |key, _| key == id, |row| row[1] = stamp);
@@ -125,7 +146,7 @@ impl Execution<'_> {
                 Answer::from_count(self.delete(Cards, |key, _| key == id).len())
             }
             Operation::InsertEntry { id, account } => {
-                self.update(Accounts, |key, _| key == account, |row| row[2] += 1);
+                self.increment_account(account, [0, 0, 1], true);
                 self.insert((Entries, id), [account, 0, 0])
             }
             Operation::InsertCharge { id, account, amount } => {
@@ -159,8 +180,10 @@ impl Execution<'_> {
                 }
             }
             Operation::InsertItems { ref ids } => {
-                let inserted =
-                    ids.clone().filter(|id| self.insert((Items, *id), [0; 3]) != Answer::Violation);
+                let inserted = ids.clone().filter(|&id| {
+                    (actual_rows.contains(&vec![id]) || !self.may_find_key((Items, id)))
+                        && self.insert((Items, id), [0; 3]) != Answer::Violation
+                });
                 Answer::from_rows(inserted.map(|id| vec![id]))
             }
             Operation::UpdateItems { ref ids } => {
@@ -195,6 +218,26 @@ impl Execution<'_> {
                 Answer::from_count(0)
             }
         }
+    }
+
+    /// Returns the number of changed rows.
+    fn increment_account(&mut self, id: i64, amounts: Row, may_share: bool) -> usize {
+        let (work, key) = (&self.transaction.work, (Accounts, id));
+        let is_shared =
+            may_share && (work.incremented_keys.contains(&key) || !work.locks.contains_key(&key));
+        let add_amounts =
+            |row: &mut Row| *row = std::array::from_fn(|index| row[index] + amounts[index]);
+        let row_count = self.update(Accounts, |key, _| key == id, add_amounts).len();
+        if is_shared && row_count > 0 {
+            self.transaction.work.incremented_keys.insert(key);
+        }
+        row_count
+    }
+
+    /// Returns whether a check of `key` may have found a row that the snapshot lacks.
+    fn may_find_key(&self, key: Key) -> bool {
+        !self.transaction.work.writes.contains_key(&key)
+            && self.key_versions.iter().any(|version| version.contains_key(&key))
     }
 
     fn apply_utility(&mut self, operation: &Operation) {
@@ -242,7 +285,9 @@ impl Execution<'_> {
 
     fn check_foreign_key(&self, table: Table) -> bool {
         self.select(table, |_, [account, ..]| {
-            account != 0 && self.find_row((Accounts, account)).is_none()
+            account != 0
+                && self.find_row((Accounts, account)).is_none()
+                && !self.may_find_key((Accounts, account))
         })
         .is_empty()
     }
@@ -303,6 +348,7 @@ impl Execution<'_> {
     }
 
     fn lock_key(&mut self, key: Key) {
+        self.transaction.work.incremented_keys.remove(&key);
         self.transaction
             .work
             .locks

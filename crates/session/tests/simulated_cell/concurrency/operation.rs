@@ -210,13 +210,8 @@ impl Operation {
     }
 
     pub const KINDS: RangeInclusive<u64> = 0..=26;
-    /// The kinds for which [`has_hidden_writes`](Self::has_hidden_writes) holds.
+    /// The kinds whose answers do not show what they have written.
     pub const HIDDEN_KINDS: [u64; 2] = [27, 28];
-
-    /// Returns whether a replay can write other rows or values and still give the same answer.
-    pub fn has_hidden_writes(&self) -> bool {
-        matches!(self, Self::RaiseItems { .. } | Self::InsertPosting { .. })
-    }
 
     /// Returns an operation whose writes the checker can infer without a serial order.
     pub fn adapt_to_read_committed(self) -> Self {

@@ -1,6 +1,6 @@
 CREATE SEQUENCE stamps;
 CREATE SEQUENCE tickets;
--- Each transaction that writes adds a row, so the rows are in commit order.
+-- Each transaction that writes adds a row, which identifies its commit in the log.
 CREATE TABLE commits (transaction_index int);
 
 CREATE TABLE accounts (

@@ -99,3 +99,8 @@ fn table_locks_delay_only_their_tables() {
 fn sessions_see_and_stop_each_other() {
     run_scripts(include_str!("activity.txt"));
 }
+
+#[test]
+fn cursors_compute_each_row_when_it_is_fetched() {
+    run_scripts(include_str!("cursors.txt"));
+}
