@@ -41,6 +41,9 @@ PLAN_VARIANTS = (
     "nestloop",
     "seqscan",
     "indexscan bitmapscan",
+    "hashjoin mergejoin memoize material",
+    "hashagg",
+    "sort",
 )
 TIME_ZONES = ("UTC", "America/New_York", "Asia/Kolkata")
 Answer = dict[str, object]

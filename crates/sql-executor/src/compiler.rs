@@ -75,7 +75,8 @@ impl<'a> Compiler<'a> {
 
     pub fn compile_conditions(&mut self, conditions: &[Scalar]) -> Program {
         let mut builder = self.create_builder();
-        conditions.iter().for_each(|condition| builder.add_condition(condition));
+        let terms = conditions.iter().flat_map(Scalar::get_conjuncts);
+        terms.for_each(|term| builder.add_condition(term));
         builder.finish()
     }
 

@@ -263,7 +263,7 @@ impl Scalar {
     }
 
     /// Returns the operands of `AND`, or else the expression itself.
-    pub(crate) fn get_conjuncts(&self) -> &[Scalar] {
+    pub fn get_conjuncts(&self) -> &[Scalar] {
         match &self.kind {
             ScalarKind::And(operands) => operands,
             _ => std::slice::from_ref(self),

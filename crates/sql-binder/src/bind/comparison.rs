@@ -6,11 +6,11 @@ use celldb_sql_types::{
     select_common_type, sql_error,
 };
 
-use super::call::{create_internal_call, get_types};
-use super::expression::{create_scalar_subquery, get_array_type};
+use super::call::{create_array, create_internal_call, get_types};
+use super::expression::get_array_type;
 use super::{Binder, Clause, row_identifier};
 use crate::routine::{Callee, Routine, internal};
-use crate::tree::{Comparison, Expr, ExprKind, Field, FromItem, Query, Select, SourceId};
+use crate::tree::{Comparison, Expr, ExprKind, Field, Query, Select, SourceId};
 
 fn is_native(resolved: &ResolvedCall) -> bool {
     matches!(resolved.function.implementation, Implementation::Native)
@@ -183,24 +183,30 @@ impl Binder<'_> {
     ) -> SqlResult<Expr> {
         let operator = Comparison::from_symbol(symbol)
             .ok_or_else(|| SqlError::unsupported(format!("the operator {symbol} between rows")))?;
-        let mut pairs = self.bind_pairs(symbol, left, right)?;
-        let is_volatile_query = matches!(right.kind, Syntax::Subquery(_))
-            && pairs.len() > 1
-            && pairs[0].1.is_volatile();
-        if !is_volatile_query {
-            return self.compare_pairs(operator, pairs);
+        let pairs = self.bind_pairs(symbol, left, right)?;
+        self.create_pair_test(pairs, right, |binder, pairs| binder.compare_pairs(operator, pairs))
+    }
+
+    /// If `right` is a volatile query, gives `create_test` the fields of one evaluation of it.
+    fn create_pair_test(
+        &mut self,
+        mut pairs: Vec<(Expr, Expr)>,
+        right: &ast::Expr,
+        create_test: impl FnOnce(&mut Self, Vec<(Expr, Expr)>) -> SqlResult<Expr>,
+    ) -> SqlResult<Expr> {
+        if !matches!(right.kind, Syntax::Subquery(_))
+            || pairs.len() == 1
+            || !pairs[0].1.is_volatile()
+        {
+            return create_test(self, pairs);
         }
-        // All fields must come from one evaluation of the query.
-        let (id, mut from) = (self.allocate_source_id(), Vec::new());
+        let (id, mut outputs) = (self.allocate_source_id(), Vec::new());
         for (_, field) in &mut pairs {
-            from = Vec::from_iter(extract_subquery(field, id));
+            outputs = Vec::from_iter(extract_subquery(field, id));
         }
-        let outputs = vec![self.compare_pairs(operator, pairs)?];
-        Ok(create_scalar_subquery(Query::from_select(Select {
-            outputs,
-            from,
-            ..Select::default()
-        })))
+        let query = Box::new(Query::from_select(Select { outputs, ..Select::default() }));
+        let test = Box::new(create_test(self, pairs)?);
+        Ok(Expr::from_condition(ExprKind::AnyRow { id, test, query }))
     }
 
     fn compare_pairs(
@@ -239,13 +245,15 @@ impl Binder<'_> {
             }
         }
         let pairs = self.bind_pairs("=", left, right)?;
-        let tests = self.create_equality_keys(pairs)?.into_iter().map(|(left, right)| {
-            Expr::from_condition(ExprKind::IsDistinct {
-                left: Box::new(left),
-                right: Box::new(right),
-            })
-        });
-        Ok(connect(ExprKind::Or, tests.collect()))
+        self.create_pair_test(pairs, right, |binder, pairs| {
+            let tests = binder.create_equality_keys(pairs)?.into_iter().map(|(left, right)| {
+                Expr::from_condition(ExprKind::IsDistinct {
+                    left: Box::new(left),
+                    right: Box::new(right),
+                })
+            });
+            Ok(connect(ExprKind::Or, tests.collect()))
+        })
     }
 
     pub(super) fn bind_between(
@@ -334,7 +342,9 @@ impl Binder<'_> {
         let has_column = |value: &Expr| value.references(|_| true);
 
         let mut tests = Vec::new();
-        if self.needs_pairs(&operand, &list) {
+        // It evaluates those values together, and `operand` again for each other one.
+        let has_effects = operand.is_volatile() || list.iter().any(Expr::is_volatile);
+        if has_effects || self.needs_pairs(&operand, &list) {
             let is_single = list.iter().filter(|value| !has_column(value)).count() == 1;
             for value in list.extract_if(.., |value| is_single || has_column(value)) {
                 tests.push(self.compare_copy(&operand, value)?);
@@ -342,10 +352,16 @@ impl Binder<'_> {
         }
         if !list.is_empty() {
             self.unify_for_equality(&mut operand, &mut list)?;
-            tests.insert(
-                0,
-                Expr::from_condition(ExprKind::InList { operand: Box::new(operand), list }),
-            );
+            let operand = Box::new(operand);
+            let kind = match list[0].data_type.get_array_type() {
+                Some(array_type)
+                    if list.iter().any(Expr::is_volatile) && array_type != list[0].data_type =>
+                {
+                    ExprKind::InArray { operand, array: Box::new(create_array(list, array_type)) }
+                }
+                _ => ExprKind::InList { operand, list },
+            };
+            tests.insert(0, Expr::from_condition(kind));
         }
         Ok(connect(ExprKind::Or, tests))
     }
@@ -507,15 +523,15 @@ impl Binder<'_> {
 }
 
 /// Replaces the scalar subquery in `expr` with the column of the `FROM` item `id`, and returns that.
-fn extract_subquery(expr: &mut Expr, id: SourceId) -> Option<FromItem> {
-    let Some(query) = expr.get_query().cloned() else {
+fn extract_subquery(expr: &mut Expr, id: SourceId) -> Option<Expr> {
+    if expr.get_query().is_none() {
         return expr
             .get_operands_mut()
             .into_iter()
             .find_map(|operand| extract_subquery(operand, id));
-    };
-    *expr = Expr::from_column(id, Field::Output(0), expr.data_type, true);
-    Some(FromItem::Subquery { id, query: Box::new(query) })
+    }
+    let column = Expr::from_column(id, Field::Output(0), expr.data_type, true);
+    Some(std::mem::replace(expr, column))
 }
 
 /// Returns `operand = ANY (array)`. A constant array becomes a list, because a stored definition has

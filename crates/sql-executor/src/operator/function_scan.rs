@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use celldb_sql_planner::plan::{Callee, PlanNode, SetCall, Slot};
+use celldb_sql_planner::plan::{Callee, PlanNode, Scalar, ScalarKind, SetCall, Slot};
 use celldb_sql_types::{RowIterator, SqlResult, Value, count_steps};
 
+use super::stored_input::{ReadPosition, StoredInput};
 use super::{BoxedNode, BoxedOperator, Node, Operator};
 use crate::compiler::Compiler;
 use crate::execution::Execution;
@@ -17,6 +18,17 @@ struct SetCallsNode {
     input: BoxedNode,
     calls: Box<[Call]>,
     ordinality: Option<Register>,
+}
+
+/// Volatile calls in `FROM` that read no outer row. They run once, however often their query starts.
+struct StoredCallsNode {
+    calls: SetCallsNode,
+    columns: Box<[Register]>,
+}
+
+struct StoredCalls<'p> {
+    rows: StoredInput<'p>,
+    position: ReadPosition,
 }
 
 struct Call {
@@ -58,8 +70,23 @@ impl Compiler<'_> {
                 is_in_select_list,
             }
         };
-        let calls = calls.iter().map(compile_call).collect();
-        Ok(Box::new(SetCallsNode { input, calls, ordinality: ordinality.map(Slot::get_index) }))
+        let ordinality = ordinality.map(Slot::get_index);
+        let node =
+            SetCallsNode { input, calls: calls.iter().map(compile_call).collect(), ordinality };
+        let is_variable =
+            |node: &Scalar| matches!(node.kind, ScalarKind::Slot(_) | ScalarKind::Subplan { .. });
+        let arguments = || calls.iter().flat_map(|call| &call.arguments);
+        let has_effects = calls.iter().any(|call| call.callee.is_volatile())
+            || arguments().any(Scalar::is_volatile);
+        if is_in_select_list
+            || !has_effects
+            || arguments().any(|argument| argument.contains(&is_variable))
+        {
+            return Ok(Box::new(node));
+        }
+        let columns =
+            node.calls.iter().flat_map(|call| &call.columns).copied().chain(ordinality).collect();
+        Ok(Box::new(StoredCallsNode { calls: node, columns }))
     }
 }
 
@@ -119,5 +146,22 @@ impl Operator for SetCalls<'_> {
         self.iterators.clear();
         self.row_count = 0;
         self.input.reset();
+    }
+}
+
+impl Node for StoredCallsNode {
+    fn create_operator(&self) -> BoxedOperator<'_> {
+        let rows = StoredInput::new(&self.calls, &self.columns);
+        Box::new(StoredCalls { rows, position: ReadPosition::default() })
+    }
+}
+
+impl Operator for StoredCalls<'_> {
+    fn fetch_row(&mut self, registers: &mut [Value], execution: &Execution) -> SqlResult<bool> {
+        self.rows.fetch_row(&mut self.position, registers, execution)
+    }
+
+    fn reset(&mut self) {
+        self.position = ReadPosition::default();
     }
 }

@@ -2,20 +2,27 @@
 
 use std::sync::Arc;
 
-use celldb_sql_planner::plan::{LockStrength, PlanNode, RowLock, Scalar, WaitPolicy};
+use celldb_sql_planner::plan::{LockStrength, PlanNode, RecheckStep, RowLock, WaitPolicy};
 use celldb_sql_types::{SqlResult, Value};
 use celldb_transaction::{LockMode, LockOutcome, RowLockRequest, TableSchema};
 
 use super::{BoxedNode, BoxedOperator, Node, Operator};
 use crate::compiler::Compiler;
 use crate::execution::Execution;
-use crate::expression::Program;
-use crate::registers::Register;
+use crate::expression::{Evaluation, Program};
+use crate::registers::{Register, to_registers};
 
 struct LockRowsNode {
     input: BoxedNode,
     locks: Box<[Lock]>,
-    recheck: Program,
+    recheck: Box<[Recheck]>,
+}
+
+/// See [`RecheckStep`].
+enum Recheck {
+    Test(Program),
+    Assign(Register, Evaluation),
+    Match(Box<[Register]>, Program),
 }
 
 struct Lock {
@@ -38,13 +45,26 @@ impl Compiler<'_> {
         &mut self,
         input: &PlanNode,
         locks: &[RowLock],
-        recheck: &[Scalar],
+        recheck: &[RecheckStep],
     ) -> SqlResult<BoxedNode> {
         Ok(Box::new(LockRowsNode {
             locks: locks.iter().map(|lock| self.compile_lock(lock)).collect::<SqlResult<_>>()?,
             input: self.compile_node(input)?,
-            recheck: self.compile_conditions(recheck),
+            recheck: recheck.iter().map(|step| self.compile_recheck(step)).collect(),
         }))
+    }
+
+    fn compile_recheck(&mut self, step: &RecheckStep) -> Recheck {
+        let conditions = std::slice::from_ref(step.get_scalar());
+        match step {
+            RecheckStep::Test(_) => Recheck::Test(self.compile_conditions(conditions)),
+            RecheckStep::Assign(slot, value) => {
+                Recheck::Assign(slot.get_index(), self.compile_value(value))
+            }
+            RecheckStep::Match(slots, _) => {
+                Recheck::Match(to_registers(slots), self.compile_conditions(conditions))
+            }
+        }
     }
 
     fn compile_lock(&mut self, lock: &RowLock) -> SqlResult<Lock> {
@@ -83,15 +103,38 @@ impl LockRows<'_> {
                 LockOutcome::Locked(_) => {}
                 LockOutcome::Changed(row) => {
                     for &(index, register) in columns {
-                        let old_value =
-                            std::mem::replace(&mut registers[register], row.values[index].copy());
-                        self.replaced_values.push((register, old_value));
+                        self.replace_value(register, row.values[index].copy(), registers);
                     }
                 }
                 LockOutcome::Skipped | LockOutcome::AlreadyModified { .. } => return Ok(false),
             }
         }
-        Ok(self.replaced_values.is_empty() || self.node.recheck.test(registers, execution)?)
+        Ok(self.replaced_values.is_empty() || self.recheck_row(registers, execution)?)
+    }
+
+    fn recheck_row(&mut self, registers: &mut [Value], execution: &Execution) -> SqlResult<bool> {
+        for step in &self.node.recheck {
+            match step {
+                Recheck::Test(condition) if !condition.test(registers, execution)? => {
+                    return Ok(false);
+                }
+                Recheck::Assign(register, value) => {
+                    let value = value.evaluate(registers, execution)?.copy();
+                    self.replace_value(*register, value, registers);
+                }
+                Recheck::Match(columns, condition) if !condition.test(registers, execution)? => {
+                    columns
+                        .iter()
+                        .for_each(|&column| self.replace_value(column, Value::Null, registers));
+                }
+                Recheck::Test(_) | Recheck::Match(..) => {}
+            }
+        }
+        Ok(true)
+    }
+
+    fn replace_value(&mut self, register: Register, value: Value, registers: &mut [Value]) {
+        self.replaced_values.push((register, std::mem::replace(&mut registers[register], value)));
     }
 }
 

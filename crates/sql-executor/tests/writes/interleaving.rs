@@ -41,11 +41,7 @@ const CASES: [(&str, &str); 12] = [
 ];
 const QUERY: &str = "TABLE item ORDER BY id";
 
-fn run_interleaved(
-    level: &str,
-    (text, inner_text): (&str, &'static str),
-    may_restart: bool,
-) -> String {
+fn create_interleaved_session(inner_text: &'static str, may_restart: bool) -> TestSession {
     let mut session = TestSession::new(SCHEMA);
     let other = Cell::new(Some(session.open_session()));
     session.raise_hook = Some(Box::new(move || {
@@ -54,6 +50,15 @@ fn run_interleaved(
         }
         may_restart
     }));
+    session
+}
+
+fn run_interleaved(
+    level: &str,
+    (text, inner_text): (&str, &'static str),
+    may_restart: bool,
+) -> String {
+    let mut session = create_interleaved_session(inner_text, may_restart);
     get_outcome(&mut session, &format!("BEGIN ISOLATION LEVEL {level}; {text}; COMMIT; {QUERY}"))
 }
 
@@ -84,5 +89,39 @@ fn read_committed_rechecks_the_row_if_it_cannot_restart() {
 fn serializable_fails_if_it_cannot_restart() {
     for case in CASES {
         assert_eq!(run_interleaved("SERIALIZABLE", case, false), "40001", "{case:?}");
+    }
+}
+
+/// Each query returns the first item before it locks the second, which has grown meanwhile.
+const LOCKING_QUERIES: [&str; 8] = [
+    "SELECT id FROM (SELECT * FROM item WHERE size = 10) small",
+    "SELECT id FROM (SELECT * FROM (SELECT id, size * 2 AS total FROM item) a WHERE total < 30) b",
+    "SELECT total FROM (SELECT id, size * 2 AS total FROM item) doubled",
+    "SELECT id FROM (SELECT item.id FROM item JOIN parent ON size = parent.id * 10) joined",
+    "SELECT size + 1, id FROM item ORDER BY 1, 2",
+    "SELECT item.id, parent.id FROM item LEFT JOIN parent ON size = parent.id * 10",
+    "SELECT item.id, flag FROM (SELECT id, true AS flag FROM parent) flagged RIGHT JOIN item ON size = 10",
+    "SELECT item.id FROM item LEFT JOIN parent ON size = 10 WHERE coalesce(parent.id, 0) = 1",
+];
+
+#[test]
+fn read_committed_repeats_the_conditions_and_outputs_above_a_changed_row() {
+    for query in LOCKING_QUERIES {
+        let target = if query.contains("FROM item LEFT") || query.contains("RIGHT") {
+            "OF item"
+        } else {
+            ""
+        };
+        let text = format!(
+            "CREATE TEMP TABLE seen (value text); DO $$ DECLARE found_row record; BEGIN
+                FOR found_row IN {query} FOR UPDATE {target} LOOP
+                    RAISE NOTICE 'paused'; INSERT INTO seen VALUES (found_row::text);
+                END LOOP; END $$"
+        );
+        let script =
+            format!("BEGIN ISOLATION LEVEL READ COMMITTED; {text}; COMMIT; TABLE seen ORDER BY 1");
+        let expected = TestSession::new(SCHEMA).query_rows(&format!("{GROWTH}; COMMIT; {script}"));
+        let mut session = create_interleaved_session(GROWTH, false);
+        assert_eq!(get_outcome(&mut session, &script), expected.join(" "), "{query}");
     }
 }

@@ -11,8 +11,8 @@ use celldb_sql_catalog::Oid;
 pub(crate) use properties::list_fixed_slots;
 
 use crate::plan::{
-    AggregateCall, Conditions, GroupKey, GroupingSets, JoinKind, Projection, RowLock, RowSlots,
-    Scalar, SetCall, Slot, SortKey, SubplanKind, WindowCall, WriteTarget,
+    AggregateCall, Conditions, GroupKey, GroupingSets, JoinKind, Projection, RecheckStep, RowLock,
+    RowSlots, Scalar, SetCall, Slot, SortKey, SubplanKind, WindowCall, WriteTarget,
 };
 
 #[derive(Clone, Debug)]
@@ -83,7 +83,7 @@ pub(crate) enum Operator {
     },
     LockRows {
         locks: Vec<RowLock>,
-        recheck: Conditions,
+        recheck: Vec<RecheckStep>,
     },
     Modify(Box<WriteTarget>),
 }

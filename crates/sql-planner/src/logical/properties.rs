@@ -72,8 +72,13 @@ impl Logical {
     pub fn has_unique_key(&self, mut slots: SlotSet, catalog: &Catalog) -> bool {
         match &self.operator {
             Operator::Scan(scan) => scan.has_unique_key(&slots, catalog),
-            // PostgreSQL does not see keys through such outputs, and so keeps their side effects.
+            // PostgreSQL does not see keys through these, and so keeps their side effects.
             Operator::Project(_) if self.operator.is_volatile() => false,
+            Operator::Sort(_) | Operator::Limit { .. } | Operator::Window { .. }
+                if self.is_volatile() =>
+            {
+                false
+            }
             Operator::Values { rows, .. } => rows.len() <= 1,
             Operator::Filter(conditions) => {
                 slots.extend(list_fixed_slots(conditions, &self.list_defined_slots()));

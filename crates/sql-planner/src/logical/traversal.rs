@@ -4,8 +4,8 @@ use celldb_sql_types::count_steps;
 
 use super::{Logical, Operator};
 use crate::plan::{
-    AggregateCall, FrameBound, MergeAction, Scalar, SetCall, SetClause, Slot, WindowCall,
-    WriteAction, WriteTarget,
+    AggregateCall, FrameBound, MergeAction, RecheckStep, Scalar, SetCall, SetClause, Slot,
+    WindowCall, WriteAction, WriteTarget,
 };
 
 /// Defines the visitors of top-level expressions, by shared or by mutable reference.
@@ -95,8 +95,13 @@ macro_rules! define_scalar_visitors {
                         calls.$iter().for_each(|call| call.$name(visit));
                     }
                     Self::Filter(conditions)
-                    | Self::FullJoin(conditions)
-                    | Self::LockRows { recheck: conditions, .. } => conditions.$iter().for_each(visit),
+                    | Self::FullJoin(conditions) => conditions.$iter().for_each(visit),
+                    Self::LockRows { recheck, .. } => {
+                        use RecheckStep::*;
+                        for Test(scalar) | Assign(_, scalar) | Match(_, scalar) in recheck {
+                            visit(scalar);
+                        }
+                    }
                     Self::Project(projection) | Self::ResetCommonTables { bindings: projection, .. } => {
                         projection.$iter().for_each(|(_, value)| visit(value));
                     }

@@ -8,7 +8,7 @@ use celldb_sql_types::SqlResult;
 use super::{Goal, Path, PathSet};
 use crate::estimate::cost;
 use crate::logical::{Logical, Operator};
-use crate::plan::{Callee, Conditions, Estimate, NodeKind, Scalar, ScalarKind, Slot};
+use crate::plan::{Callee, Conditions, Estimate, NodeKind, Scalar, ScalarKind, Slot, SubplanKind};
 use crate::planner::Planner;
 use crate::scalar_analysis::SlotSet;
 
@@ -23,10 +23,14 @@ impl Planner<'_> {
         goal: &Goal,
     ) -> SqlResult<PathSet> {
         let local_slots = input.list_defined_slots();
-        let (mut row_conditions, one_time_conditions): (Conditions, Conditions) = conditions
-            .iter()
-            .cloned()
-            .partition(|condition| condition.reads_any(&local_slots) || condition.is_volatile());
+        // PostgreSQL tests `HAVING 1 IN (query)` after the side effects of the input.
+        let is_grouped = matches!(input.operator, Operator::Aggregate(_));
+        let (mut row_conditions, one_time_conditions): (Conditions, Conditions) =
+            conditions.iter().cloned().partition(|condition| {
+                condition.reads_any(&local_slots)
+                    || condition.is_volatile()
+                    || (is_grouped && self.searches_subquery(condition))
+            });
         self.order_conditions(&mut row_conditions);
         let mut paths = self.plan_row_filter(input, &row_conditions, &local_slots, goal)?;
         if goal.is_repeated
@@ -41,6 +45,14 @@ impl Planner<'_> {
             paths.add(path, goal);
         }
         Ok(paths.map(goal, |path| self.add_one_time_filter(path, &one_time_conditions)))
+    }
+
+    fn searches_subquery(&self, condition: &Scalar) -> bool {
+        condition.contains(&|node| {
+            let ScalarKind::Subplan { index, .. } = node.kind else { return false };
+            let kind = self.definitions.subplans[index].as_ref().map(|subplan| &subplan.kind);
+            matches!(kind, Some(SubplanKind::Any { .. } | SubplanKind::HashedIn { .. }))
+        })
     }
 
     fn plan_row_filter(

@@ -265,9 +265,10 @@ impl JoinSearch<'_> {
     ) -> SqlResult<Option<PathSet>> {
         let input = &self.graph.inputs[index];
         let is_scan = matches!(input.tree.split_filter().0.operator, Operator::Scan(_));
+        let reads_input = |condition| self.graph.find_members(condition) & 1 << index != 0;
         let has_effects = input.is_volatile || conditions.iter().any(Scalar::is_volatile);
         if conditions.is_empty()
-            || (has_effects && !is_scan)
+            || (has_effects && !(is_scan && conditions.iter().all(reads_input)))
             || !self.planner.reserve_work(conditions.iter().map(Scalar::count_nodes).sum())
             || !self.planner.reserve_replanning(input.tree)
         {

@@ -131,12 +131,11 @@ pub enum NodeKind {
         work_table_id: usize,
         columns: Vec<Slot>,
     },
-    /// If a locked row has changed, its new values replace [`RowLock::columns`], and the row is
-    /// skipped unless `recheck` holds.
+    /// If a locked row has changed, its new values replace [`RowLock::columns`], and `recheck` runs.
     LockRows {
         input: Box<PlanNode>,
         locks: Vec<RowLock>,
-        recheck: Conditions,
+        recheck: Vec<RecheckStep>,
     },
     Modify(Box<Modification>),
 }
@@ -300,4 +299,22 @@ pub struct RowLock {
     pub wait_policy: WaitPolicy,
     /// The columns of the row that the query uses, by their index in the table.
     pub columns: Vec<(usize, Slot)>,
+}
+
+/// Repeats a part of a query, after a locked row has changed.
+#[derive(Clone, Debug, PartialEq)]
+pub enum RecheckStep {
+    /// Skips the row unless the condition holds.
+    Test(Scalar),
+    /// Computes a slot of the input again.
+    Assign(Slot, Scalar),
+    /// Sets the slots of an outer join's nullable side to null, unless its condition holds.
+    Match(Vec<Slot>, Scalar),
+}
+
+impl RecheckStep {
+    pub fn get_scalar(&self) -> &Scalar {
+        let (Self::Test(scalar) | Self::Assign(_, scalar) | Self::Match(_, scalar)) = self;
+        scalar
+    }
 }

@@ -70,8 +70,10 @@ impl NodeKind {
             Self::Filter { conditions: scalars, .. }
             | Self::OneTimeFilter { conditions: scalars, .. }
             | Self::HashLookup { values: scalars, .. }
-            | Self::Sort { limit_terms: scalars, .. }
-            | Self::LockRows { recheck: scalars, .. } => scalars.iter().for_each(visit),
+            | Self::Sort { limit_terms: scalars, .. } => scalars.iter().for_each(visit),
+            Self::LockRows { recheck, .. } => {
+                recheck.iter().for_each(|step| visit(step.get_scalar()))
+            }
             Self::Project { projection, .. } => {
                 projection.iter().for_each(|(_, value)| visit(value))
             }

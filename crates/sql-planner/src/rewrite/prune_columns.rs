@@ -2,7 +2,7 @@
 //! contribute neither values nor rows.
 
 use crate::logical::{CombineKind, Logical, Member, Operator, list_fixed_slots};
-use crate::plan::{JoinKind, Scalar, ScalarKind};
+use crate::plan::{JoinKind, RecheckStep, Scalar, ScalarKind};
 use crate::planner::Planner;
 use crate::scalar_analysis::SlotSet;
 
@@ -66,6 +66,7 @@ fn prune_operator(operator: &mut Operator, used_slots: &SlotSet, planner: &Plann
         Operator::FunctionScan { ordinality, .. } => {
             *ordinality = ordinality.filter(|slot| used_slots.contains(slot))
         }
+        Operator::LockRows { recheck, .. } => prune_recheck(recheck, used_slots.clone()),
         Operator::Filter(conditions) => return conditions.is_empty(),
         Operator::Aggregate(grouping) => {
             grouping.calls.retain(|call| {
@@ -82,6 +83,25 @@ fn prune_operator(operator: &mut Operator, used_slots: &SlotSet, planner: &Plann
         _ => {}
     }
     false
+}
+
+fn prune_recheck(steps: &mut Vec<RecheckStep>, mut used_slots: SlotSet) {
+    steps.reverse();
+    steps.retain_mut(|step| {
+        let is_used = match step {
+            RecheckStep::Test(_) => true,
+            RecheckStep::Assign(slot, _) => used_slots.contains(slot),
+            RecheckStep::Match(slots, _) => {
+                slots.retain(|slot| used_slots.contains(slot));
+                !slots.is_empty()
+            }
+        };
+        if is_used {
+            step.get_scalar().collect_slots(&mut used_slots);
+        }
+        is_used
+    });
+    steps.reverse();
 }
 
 /// As in PostgreSQL, the side effects of a removed member do not happen.

@@ -1,11 +1,11 @@
 //! Moves each condition to the lowest operator at which it has the same effect.
 
-use celldb_sql_types::SqlResult;
+use celldb_sql_types::{SqlResult, Volatility};
 
 use super::reduce_outer_joins::reduce_outer_joins;
 use super::{apply_top_down, can_substitute, create_substitution};
 use crate::logical::{CombineKind, Logical, Operator};
-use crate::plan::{Conditions, JoinKind, Scalar, ScalarKind, Slot};
+use crate::plan::{Conditions, JoinKind, RecheckStep, Scalar, ScalarKind, Slot};
 use crate::scalar_analysis::SlotSet;
 
 pub(crate) fn push_down_all_filters(tree: &mut Logical) -> SqlResult<()> {
@@ -67,7 +67,7 @@ fn push_through_operator(tree: &mut Logical, conditions: &mut Conditions) {
         Operator::Sort(_) | Operator::ResetCommonTables { .. } => extract(&|_| true),
         Operator::LockRows { recheck, .. } => {
             let moved = extract(&|condition| !condition.is_volatile());
-            recheck.extend(moved.iter().cloned());
+            recheck.extend(moved.iter().cloned().map(RecheckStep::Test));
             moved
         }
         Operator::Distinct { keys, .. } | Operator::Window { partition_keys: keys, .. } => {
@@ -91,6 +91,10 @@ fn push_through_operator(tree: &mut Logical, conditions: &mut Conditions) {
                 &inputs,
             )
         }
+        Operator::Combine {
+            kind: CombineKind::SetOperation { is_intersection: false, .. },
+            ..
+        } if tree.inputs.iter().any(Logical::is_volatile) => return,
         Operator::Combine {
             kind: CombineKind::Append | CombineKind::SetOperation { .. },
             sources,
@@ -121,7 +125,12 @@ pub(super) fn distribute_join_conditions(tree: &mut Logical) {
     for (index, member) in members.iter_mut().enumerate() {
         for condition in std::mem::take(&mut member.conditions) {
             let inputs = list_inputs(&condition);
-            if inputs == [index] || (inputs.is_empty() && !condition.is_volatile()) {
+            // As in PostgreSQL, only a constant keeps the input of a left join from running.
+            let is_gate = match member.kind {
+                JoinKind::Left => condition.get_volatility() == Volatility::Immutable,
+                _ => !condition.is_volatile(),
+            };
+            if inputs == [index] || (inputs.is_empty() && is_gate) {
                 tree.inputs[index].add_filter(vec![condition]);
             } else if member.kind == JoinKind::Semi && !inputs.contains(&index) {
                 conditions.push(condition);

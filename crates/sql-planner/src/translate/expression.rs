@@ -67,7 +67,7 @@ impl<'a> Translator<'a, '_> {
             | ExprKind::AnyRow { query, .. }
             | ExprKind::Exists(query)
             | ExprKind::Subquery(query)
-            | ExprKind::ArrayQuery(query) => self.translate_subquery(&expression.kind, query)?,
+            | ExprKind::ArrayQuery(query) => self.translate_subquery(expression, query)?,
             ExprKind::Aggregate(_) | ExprKind::Grouping(_) => {
                 return Err(SqlError::internal(
                     "an aggregate call is outside the query that computes it",
@@ -134,10 +134,9 @@ impl<'a> Translator<'a, '_> {
         slot.ok_or_else(|| SqlError::internal(format!("the statement does not define {column:?}")))
     }
 
-    /// `usage` is the expression that has `query`.
     fn translate_subquery(
         &mut self,
-        usage: &'a ExprKind,
+        &Expr { kind: ref usage, data_type, .. }: &'a Expr,
         query: &'a Query,
     ) -> SqlResult<ScalarKind> {
         let operands = if let ExprKind::InQuery { operands, .. } = usage {
@@ -203,6 +202,10 @@ impl<'a> Translator<'a, '_> {
         };
         let call =
             ScalarKind::Subplan { index: self.planner.subqueries.len() - 1, arguments, volatility };
+        let call = match usage {
+            ExprKind::InQuery { .. } | ExprKind::AnyRow { .. } => call,
+            _ => self.store_outer_subquery(Scalar { kind: call, data_type }).kind,
+        };
         self.subplan_calls.insert(query, call.clone());
         Ok(call)
     }

@@ -4,6 +4,7 @@ mod expression;
 mod from;
 mod grouping;
 mod modification;
+mod outer_subquery;
 mod query;
 mod recheck;
 mod select;
@@ -31,6 +32,7 @@ pub(crate) struct Translator<'a, 'p> {
     parameter_slots: SlotSet,
     /// The nodes of the current `SELECT` whose values an operator has already computed.
     computed_values: FxHashMap<*const Expr, ScopedSlot>,
+    select_scope: Option<SelectScope>,
     /// The latest translation of each subquery.
     subplan_calls: FxHashMap<*const tree::Query, ScalarKind>,
     /// The number of closures around the recheck that is being translated.
@@ -38,6 +40,17 @@ pub(crate) struct Translator<'a, 'p> {
     node_count: usize,
     /// An upper bound of the nodes that `NOT MATERIALIZED` adds.
     copied_node_count: usize,
+}
+
+/// The innermost `SELECT`.
+struct SelectScope {
+    /// Lower slots are outer ones.
+    first_slot: Slot,
+    /// The number of closures around it.
+    level: usize,
+    /// The common tables that it resets at each start, and their parameters.
+    indexes: Vec<usize>,
+    bindings: Projection,
 }
 
 /// The slots of a `FROM` item.
@@ -103,6 +116,7 @@ impl<'a, 'p> Translator<'a, 'p> {
             copied_node_count: 0,
             subplan_calls: FxHashMap::default(),
             recheck_level: None,
+            select_scope: None,
         }
     }
 

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use celldb_sql_binder::tree::{self, Expr, ExprKind, FromItem, Select};
+use celldb_sql_binder::tree::{self, Expr, ExprKind, Select};
 use celldb_sql_types::{SqlResult, Volatility};
 
-use super::{Relation, Translator};
+use super::{Relation, SelectScope, Translator};
 use crate::logical::{Logical, Operator};
 use crate::plan::{RowLock, SetCall, Slot, SortKey};
 
@@ -16,7 +16,7 @@ pub(super) struct Block<'a> {
     /// Lower slots are outer ones.
     pub first_slot: Slot,
     /// The slot of each output that has been computed.
-    outputs: Vec<Option<Slot>>,
+    pub outputs: Vec<Option<Slot>>,
 }
 
 impl Block<'_> {
@@ -33,6 +33,13 @@ impl<'a> Translator<'a, '_> {
     ) -> SqlResult<Relation> {
         let outer_values = std::mem::take(&mut self.computed_values);
         let first_slot = self.planner.get_next_slot();
+        let scope = SelectScope {
+            first_slot,
+            level: self.closures.len(),
+            indexes: Vec::new(),
+            bindings: Vec::new(),
+        };
+        let outer_scope = self.select_scope.replace(scope);
         let mut tree = self.translate_from(None, &select.from)?;
         tree.add_filter(self.translate_conditions(&select.filter)?);
         let mut block =
@@ -46,6 +53,12 @@ impl<'a> Translator<'a, '_> {
         self.compute_outputs(&mut block, |_, _| true)?;
         self.add_limit(&mut block)?;
         self.computed_values = outer_values;
+        if let Some(SelectScope { indexes, bindings, .. }) =
+            std::mem::replace(&mut self.select_scope, outer_scope)
+            && !indexes.is_empty()
+        {
+            block.tree.add_operator(Operator::ResetCommonTables { indexes, bindings });
+        }
         let columns = block.list_slots(0..column_count);
         Ok((block.tree, columns))
     }
@@ -184,7 +197,7 @@ impl<'a> Translator<'a, '_> {
     }
 
     fn add_locks(&mut self, block: &mut Block<'a>) -> SqlResult<()> {
-        let Select { locks, from, filter, .. } = block.select;
+        let locks = &block.select.locks;
         if locks.is_empty() {
             return Ok(());
         }
@@ -208,10 +221,7 @@ impl<'a> Translator<'a, '_> {
                 columns: columns.enumerate().collect(),
             }
         }));
-        let recheck = self.translate_recheck(
-            from.iter().flat_map(list_inner_conditions).chain(filter),
-            &mut block.tree,
-        )?;
+        let recheck = self.translate_lock_recheck(block)?;
         block.tree.add_operator(Operator::LockRows { locks, recheck });
         Ok(())
     }
@@ -226,20 +236,5 @@ impl<'a> Translator<'a, '_> {
             block.tree.add_operator(Operator::Limit { limit, offset, tie_keys });
         }
         Ok(())
-    }
-}
-
-/// Returns the join conditions that hold for every row of `item`.
-fn list_inner_conditions(item: &FromItem) -> Vec<&Expr> {
-    let FromItem::Join(join) = item else { return Vec::new() };
-    match join.kind {
-        tree::JoinKind::Inner => [&join.left, &join.right]
-            .into_iter()
-            .flat_map(list_inner_conditions)
-            .chain(&join.condition)
-            .collect(),
-        tree::JoinKind::Left => list_inner_conditions(&join.left),
-        tree::JoinKind::Right => list_inner_conditions(&join.right),
-        tree::JoinKind::Full => Vec::new(),
     }
 }

@@ -2,13 +2,13 @@
 
 use std::ops::Range;
 
-use celldb_sql_planner::plan::WindowCall;
-use celldb_sql_types::{SqlResult, Value, count_steps, sql_error};
+use celldb_sql_planner::plan::{Scalar, WindowCall};
+use celldb_sql_types::{SqlResult, Type, Value, count_steps, sql_error};
 
 use super::frame::{Frame, FrameState};
 use super::partition::PartitionRows;
 use crate::aggregate::{AggregateKind, AggregateState, find_aggregate_kind};
-use crate::expression::ProgramBuilder;
+use crate::expression::{Evaluation, ProgramBuilder};
 use crate::registers::{Register, add_column};
 use crate::rows::SpoolReader;
 
@@ -16,6 +16,8 @@ pub(super) struct Call {
     function: Function,
     /// Positions in a stored row.
     arguments: Range<usize>,
+    /// The first argument, if it is evaluated only for the rows that are read. It is then not stored.
+    deferred_argument: Option<Evaluation>,
     filter_index: Option<usize>,
     frame: Frame,
     output: Register,
@@ -49,11 +51,23 @@ pub(super) struct CallState<'p> {
     removal_reader: SpoolReader,
 }
 
+/// Returns the argument of a call that selects one row, if evaluating it for other rows could show.
+pub(super) fn find_deferred_argument(call: &WindowCall) -> Option<&Scalar> {
+    let selects_row = matches!(
+        call.callee.get_name(),
+        "lead" | "lag" | "first_value" | "nth_value" | "last_value"
+    );
+    call.arguments
+        .first()
+        .filter(|argument| selects_row && (argument.is_volatile() || argument.has_subplan()))
+}
+
 impl Call {
     /// Adds the values that the call needs of each row to `builder` and to the stored `columns`.
     pub fn new(
         call: &WindowCall,
         mut frame: Frame,
+        deferred_argument: Option<Evaluation>,
         builder: &mut ProgramBuilder,
         columns: &mut Vec<Register>,
     ) -> SqlResult<Self> {
@@ -72,7 +86,11 @@ impl Call {
         };
         frame.add_boundaries(&call.frame, builder, columns);
         let filter = call.filter.as_ref().map(|filter| builder.add_value(filter));
-        let registers = builder.add_guarded(filter, |builder| builder.add_values(&call.arguments));
+        let null = Scalar::from_constant(Value::Null, Type::Unknown);
+        let arguments = call.arguments.iter().enumerate().map(|(index, argument)| {
+            if index == 0 && deferred_argument.is_some() { &null } else { argument }
+        });
+        let registers = builder.add_guarded(filter, |builder| builder.add_values(arguments));
         let first_index = if registers.len() == 1 {
             add_column(columns, registers.start)
         } else {
@@ -81,6 +99,7 @@ impl Call {
         };
         Ok(Self {
             function,
+            deferred_argument,
             arguments: first_index..first_index + registers.len(),
             filter_index: filter.map(|filter| add_column(columns, filter)),
             frame,
@@ -187,8 +206,16 @@ impl<'p> CallState<'p> {
     }
 
     /// Returns the first argument in the row at `index`, or null.
-    fn read_argument(&mut self, index: Option<usize>, rows: &PartitionRows) -> SqlResult<Value> {
+    fn read_argument(
+        &mut self,
+        index: Option<usize>,
+        rows: &mut PartitionRows,
+    ) -> SqlResult<Value> {
         let Some(index) = index else { return Ok(Value::Null) };
+        if let Some(argument) = &self.call.deferred_argument {
+            rows.load_row(index)?;
+            return Ok(argument.evaluate(rows.registers, rows.execution)?.copy());
+        }
         Ok(rows.spool.get_row(index, &mut self.reader)?[self.call.arguments.start].copy())
     }
 

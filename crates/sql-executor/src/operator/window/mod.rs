@@ -7,7 +7,7 @@ mod partition;
 use celldb_sql_planner::plan::{PlanNode, Slot, SortKey, WindowCall};
 use celldb_sql_types::{SqlResult, Value};
 
-use self::function::{Call, CallState};
+use self::function::{Call, CallState, find_deferred_argument};
 use self::partition::Partition;
 use super::key_columns::KeyColumns;
 use super::{BoxedNode, BoxedOperator, Node, Operator};
@@ -52,11 +52,17 @@ impl Compiler<'_> {
         let mut columns = to_registers(&input.output).into_vec();
         let range_key = order_keys.first().map(|key| self.compile_order_key(key, &mut columns));
         let group_index = add_column(&mut columns, self.layout.allocate(1));
-        let frames: Vec<_> = calls.iter().map(|call| self.compile_frame(&call.frame)).collect();
+        let parts = Vec::from_iter(calls.iter().map(|call| {
+            let argument =
+                find_deferred_argument(call).map(|argument| self.compile_value(argument));
+            (self.compile_frame(&call.frame), argument)
+        }));
         let mut builder = self.create_builder();
-        let compile_call = |(call, frame)| Call::new(call, frame, &mut builder, &mut columns);
+        let compile_call = |(call, (frame, argument))| {
+            Call::new(call, frame, argument, &mut builder, &mut columns)
+        };
         Ok(Box::new(WindowNode {
-            calls: calls.iter().zip(frames).map(compile_call).collect::<SqlResult<_>>()?,
+            calls: calls.iter().zip(parts).map(compile_call).collect::<SqlResult<_>>()?,
             program: builder.finish(),
             input: self.compile_node(input)?,
             partition_keys: self.compile_keys(partition_keys),
