@@ -48,7 +48,7 @@ const CASES: &[(&str, &str)] = &[
     ("SELECT lag(f(id)) OVER (ORDER BY id) FROM items", "1 2 3"),
     ("SELECT count(*) FROM f(1) HAVING 9 IN (SELECT id FROM items)", "1"),
     ("SELECT FROM items LEFT JOIN f(1) ON 9 IN (SELECT id FROM items)", "1"),
-    ("SELECT (SELECT sum((SELECT f(a.id))) FROM items) FROM items a", "1 2 3 4"),
+    ("SELECT ARRAY(SELECT (SELECT f(a.id)) FROM items) FROM items a", "1 2 3 4"),
     ("SELECT (SELECT count(*) FROM f(7) WHERE a.id > 1) FROM items a", "7"),
     ("SELECT f(id), f(id) FROM items ORDER BY 2", "1 2 3 4"),
     ("SELECT 1 FROM (SELECT (SELECT f(7))) s", "7"),
