@@ -47,8 +47,10 @@ PLAN_VARIANTS = (
 )
 # Statements whose calls PostgreSQL 18 omits, with the join that has them. Version 15 keeps that join.
 CALL_FREE_STATEMENTS = {
-    "SELECT t2.id FROM pairs, (SELECT (3) AS id FROM pairs LEFT JOIN items t3 ON item_id = t3.id "
-    "AND (log_call(6, t3.id) > 1)) t2 WHERE EXISTS (SELECT FROM items)"
+    (
+        "SELECT t2.id FROM pairs, (SELECT (3) AS id FROM pairs LEFT JOIN items t3 ON item_id = t3.id "
+        "AND (log_call(6, t3.id) > 1)) t2 WHERE EXISTS (SELECT FROM items)"
+    )
 }
 TIME_ZONES = ("UTC", "America/New_York", "Asia/Kolkata")
 Answer = dict[str, object]

@@ -174,7 +174,6 @@ SELECT id > ANY (SELECT pay(id) FROM claim) FROM claim;
 
 SELECT lag(pay(id)) OVER () FROM claim;
 -- => 4
--- => celldb: 5
 
 SELECT DISTINCT pay(id) FROM claim LIMIT 1;
 -- => 5
@@ -287,7 +286,6 @@ SELECT 1 UNION ALL (SELECT pay(id) FROM claim ORDER BY 1);
 
 SELECT count(*) FROM pay(1) HAVING 9 IN (SELECT id FROM claim);
 -- => 1
--- => celldb: SELECT 0
 
 INSERT INTO claim VALUES (1) ON CONFLICT (id) DO UPDATE SET note = '' WHERE pay(1) > 0 AND claim.id > 1;
 -- => 1
