@@ -4,9 +4,11 @@ use std::cell::RefCell;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
+use celldb_sql_binder::bind::Shape;
 use celldb_sql_catalog::{Bindings, Catalog, Oid, ResultColumn, TypeDescriptor};
 use celldb_sql_parser::ast::procedural::NamePriority;
 use celldb_sql_types::{SqlError, SqlResult, Value};
+use rustc_hash::FxHashMap;
 
 use super::compilation::Prepared;
 use super::frame::Frame;
@@ -24,6 +26,8 @@ pub(super) struct Activation {
     pub cache_key: Option<BodyKey>,
     /// By the id of the statement, modulo the maximum length.
     pub prepared: Vec<Option<Prepared>>,
+    /// The types of the catalog that declarations name, by the address of the declaration.
+    pub declared_shapes: FxHashMap<usize, Shape>,
     pub name_priority: NamePriority,
     /// See [`StoredBody::bindings`](celldb_sql_catalog::StoredBody::bindings).
     pub bindings: Option<Arc<Bindings>>,

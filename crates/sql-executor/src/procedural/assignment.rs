@@ -21,19 +21,41 @@ impl Interpreter<'_> {
     pub(super) fn declare_variable(&mut self, declaration: &Declaration) -> SqlResult<()> {
         let Declaration { name, declared_type, is_constant, is_not_null, default } = declaration;
         // The default cannot see its own variable.
-        let result =
-            default.as_ref().map(|default| self.evaluate_with_fields(default)).transpose()?;
-        let (value, value_type, fields) =
-            result.unwrap_or((Value::Null, Type::Unknown.into(), Arc::default()));
-        let shape = self.resolve_shape(declared_type, value_type)?;
+        let result = default.as_ref().map(|default| self.evaluate(default)).transpose()?;
+        let (value, value_type) = result.unwrap_or((Value::Null, Type::Unknown.into()));
+        let fields = match (default, &value) {
+            (Some(default), Value::Record(_)) => {
+                Some(Arc::clone(&self.prepare_statement(default)?.compiled.fields))
+            }
+            _ => None,
+        };
+        let shape = match declared_type {
+            DeclaredType::Inferred | DeclaredType::Copied { table: None, .. } => {
+                self.resolve_shape(declared_type, value_type)?
+            }
+            _ => self.find_declared_shape(declaration)?,
+        };
         let index = self.frame.declare(name, shape);
         self.frame.variables[index].is_not_null = *is_not_null;
-        self.assign_result(
-            &Target { variable: name.clone(), field: None },
-            (value, value_type, fields),
-        )?;
+        match fields {
+            Some(fields) => {
+                let target = &Target { variable: name.clone(), field: None };
+                self.assign_result(target, (value, value_type, fields))?;
+            }
+            None => self.assign_variable(index, value, value_type)?,
+        }
         self.frame.variables[index].is_constant = *is_constant;
         Ok(())
+    }
+
+    fn find_declared_shape(&mut self, declaration: &Declaration) -> SqlResult<Shape> {
+        let address = std::ptr::from_ref(declaration).addr();
+        if let Some(shape) = self.declared_shapes.get(&address) {
+            return Ok(shape.clone());
+        }
+        let shape = self.resolve_shape(&declaration.declared_type, Type::Unknown.into())?;
+        self.declared_shapes.insert(address, shape.clone());
+        Ok(shape)
     }
 
     pub(super) fn resolve_shape(
@@ -88,6 +110,7 @@ impl Interpreter<'_> {
 
     /// Applies the assignment cast from `source`, or else converts `value` through its text. Then
     /// checks the domain of `target`.
+    #[inline]
     pub(super) fn convert(
         &self,
         value: Value,
@@ -95,13 +118,20 @@ impl Interpreter<'_> {
         target: TypeDescriptor,
     ) -> SqlResult<Value> {
         let is_unchanged = match (source.data_type, target.data_type) {
+            _ if value.is_null() => target.nominal_oid.is_none(),
             (Type::Unknown, _) => false,
             (Type::Int2 | Type::Int4, Type::Int8) => target.nominal_oid.is_none(),
             _ => source == target || target == source.data_type.into(),
         };
-        if is_unchanged {
-            return Ok(value);
-        }
+        if is_unchanged { Ok(value) } else { self.apply_conversion(value, source, target) }
+    }
+
+    fn apply_conversion(
+        &self,
+        value: Value,
+        source: TypeDescriptor,
+        target: TypeDescriptor,
+    ) -> SqlResult<Value> {
         let environment = &self.create_environment();
         let has_cast = (is_object_name(source.data_type)
             && target.data_type.get_category() == Category::String)
@@ -165,28 +195,31 @@ impl Interpreter<'_> {
         source: TypeDescriptor,
     ) -> SqlResult<()> {
         let Variable { name, shape, is_not_null, .. } = &self.frame.variables[index];
-        match (shape.clone(), value) {
+        match (shape, value) {
             (_, Value::Null) if *is_not_null => {
                 return Err(sql_error!(
                     NULL_VALUE_NOT_ALLOWED,
                     "variable \"{name}\" declared NOT NULL cannot be null"
                 ));
             }
-            (Shape::Scalar(target), value) => {
+            (&Shape::Scalar(target), value) => {
                 let value = self.convert(value, source, target)?;
                 self.frame.set_value(index, value);
             }
             (Shape::Row { relation_id: None, .. }, Value::Null) => {
                 self.frame.set_row(index, &Arc::default(), None)
             }
-            (Shape::Row { columns, .. }, Value::Null) => self.frame.set_row(index, &columns, None),
-            (Shape::Row { columns, relation_id: Some(id) }, record @ Value::Record(_)) => {
+            (Shape::Row { columns, .. }, Value::Null) => {
+                let columns = Arc::clone(columns);
+                self.frame.set_row(index, &columns, None)
+            }
+            (&Shape::Row { ref columns, relation_id: Some(id) }, record @ Value::Record(_)) => {
+                let columns = Arc::clone(columns);
                 let sources =
                     if source.nominal_oid == Some(get_row_type_oid(id)) { &*columns } else { &[] };
                 let fields = self.convert_row(into_field_values(record), sources, &columns)?;
                 self.frame.set_row(index, &columns, Some(fields));
             }
-
             (Shape::Row { .. }, _) => {
                 return Err(SqlError::unsupported(format!(
                     "assigning this expression to the row \"{name}\""

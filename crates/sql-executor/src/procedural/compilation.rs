@@ -153,11 +153,25 @@ impl Interpreter<'_> {
     pub(super) fn replace_catalog(&mut self, catalog: Option<Arc<Catalog>>) {
         self.new_catalog = catalog;
         self.prepared.clear();
+        self.declared_shapes.clear();
     }
 
     #[inline]
     pub(super) fn prepare_statement(&mut self, embedded: &Embedded) -> SqlResult<&mut Prepared> {
-        let (index, shape_version) = (embedded.id % MAX_PREPARED_COUNT, self.frame.shape_version);
+        let index = embedded.id % MAX_PREPARED_COUNT;
+        let is_current = |prepared: &Prepared| {
+            prepared.statement_id == embedded.id
+                && prepared.shape_version == self.frame.shape_version
+        };
+        if !self.prepared.get(index).and_then(Option::as_ref).is_some_and(is_current) {
+            self.replace_prepared(index, embedded)?;
+        }
+        Ok(self.prepared[index].as_mut().expect("the statement has been prepared"))
+    }
+
+    #[inline(never)]
+    fn replace_prepared(&mut self, index: usize, embedded: &Embedded) -> SqlResult<()> {
+        let shape_version = self.frame.shape_version;
         if self.prepared.len() <= index {
             self.prepared.resize_with(index + 1, || None);
         }
@@ -165,10 +179,7 @@ impl Interpreter<'_> {
             .take()
             .filter(|prepared| prepared.statement_id == embedded.id)
         {
-            Some(prepared)
-                if prepared.shape_version == shape_version
-                    || prepared.compiled.variables == self.frame.variables =>
-            {
+            Some(prepared) if prepared.compiled.variables == self.frame.variables => {
                 Prepared { shape_version, ..prepared }
             }
             _ => Prepared {
@@ -178,7 +189,8 @@ impl Interpreter<'_> {
                 registers: None,
             },
         };
-        Ok(self.prepared[index].insert(prepared))
+        self.prepared[index] = Some(prepared);
+        Ok(())
     }
 
     fn find_or_compile(&self, embedded: &Embedded) -> SqlResult<Arc<Compiled>> {

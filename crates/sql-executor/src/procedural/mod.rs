@@ -112,6 +112,7 @@ impl<'a> Interpreter<'a> {
     fn new(caller: &'a Environment<'a>, body: &Body, cache_key: Option<BodyKey>) -> Self {
         let activation = Activation {
             prepared: Vec::new(),
+            declared_shapes: Default::default(),
             new_catalog: None,
             cache_key,
             name_priority: body.name_priority,
@@ -199,7 +200,8 @@ impl<'a> Interpreter<'a> {
             .iter()
             .zip(arguments)
             .for_each(|(&index, value)| frame.set_value(index, value.copy()));
-        for (numbered_index, index, relation_id) in self.row_parameters.clone() {
+        for position in 0..self.row_parameters.len() {
+            let (numbered_index, index, relation_id) = self.row_parameters[position];
             let value = self.frame.get_value(numbered_index).clone();
             self.assign_variable(index, value, TypeDescriptor::from_relation(relation_id))?;
         }
@@ -227,7 +229,10 @@ impl<'a> Interpreter<'a> {
             }
             return self.convert(value, source, target);
         }
-        Ok(match self.run_function(function)?.into_rows().pop() {
+        if let Some(value) = self.run_function(function)? {
+            return Ok(value);
+        }
+        Ok(match std::mem::take(&mut self.result_rows).into_rows().pop() {
             Some(row) if function.returns_row() => Value::Record(
                 self.result_columns.iter().map(|column| column.name.clone()).zip(row).collect(),
             ),
@@ -235,7 +240,14 @@ impl<'a> Interpreter<'a> {
         })
     }
 
-    fn run_function(&mut self, function: &Function) -> SqlResult<RowBuffer> {
+    fn compute_rows(&mut self, function: &Function) -> SqlResult<RowBuffer> {
+        if let Some(value) = self.run_function(function)? {
+            self.result_rows.push(vec![value])?;
+        }
+        Ok(std::mem::take(&mut self.result_rows))
+    }
+
+    fn run_function(&mut self, function: &Function) -> SqlResult<Option<Value>> {
         let owner_id = &self.get_state().search_path_owner_id;
         let own_id = function.search_path.as_ref().map(|_| function.id);
         let outer_id = owner_id.replace(own_id.or(owner_id.get()));
@@ -244,13 +256,13 @@ impl<'a> Interpreter<'a> {
         result
     }
 
-    /// Returns the rows of the result. A null row is no row.
-    fn run_body(&mut self, body: &Body) -> SqlResult<RowBuffer> {
+    /// Returns the scalar value of `RETURN`. Any other result is in `result_rows`, where a null row is
+    /// no row.
+    fn run_body(&mut self, body: &Body) -> SqlResult<Option<Value>> {
         self.frame.set_found(false);
         let flow = self.run_block(&body.block)?;
         if let Some((value, source)) = self.returned_value.take() {
-            let value = self.convert(value, source, self.result_columns[0].get_type())?;
-            self.result_rows.push(vec![value])?;
+            return self.convert(value, source, self.result_columns[0].get_type()).map(Some);
         }
         if !self.is_sql && !self.returns_set {
             match (self.result_kind, flow) {
@@ -267,7 +279,7 @@ impl<'a> Interpreter<'a> {
                 }
             }
         }
-        Ok(std::mem::take(&mut self.result_rows))
+        Ok(None)
     }
 }
 
@@ -310,7 +322,7 @@ pub(crate) fn call_for_rows(
     environment: &Environment,
 ) -> SqlResult<RowIterator> {
     let rows = call_function(callee, &arguments, environment, |interpreter, function| {
-        interpreter.run_function(function)
+        interpreter.compute_rows(function)
     })?;
     let (mut rows, function) = (rows.unwrap_or_default(), get_function(callee, environment)?);
     if rows.get_rows().is_empty() && !function.returns_set {

@@ -27,7 +27,6 @@ pub(super) struct Outcome {
     pub rows: Vec<Vec<Value>>,
     pub row_count: u64,
     pub is_query: bool,
-
     /// The query of [`RowLimit::Cursor`], whose rows have yet to be fetched.
     pub query: Option<SuspendedQuery>,
 }
@@ -129,7 +128,7 @@ impl Interpreter<'_> {
     }
 
     /// Returns the value and the type of a query that is a [`Compiled::expression`].
-    #[inline]
+    #[inline(always)]
     pub(super) fn evaluate_directly(
         &mut self,
         query: &Embedded,
@@ -227,9 +226,14 @@ impl Interpreter<'_> {
 
     /// Returns the value and the type of an expression.
     pub(super) fn evaluate(&mut self, expression: &Embedded) -> SqlResult<(Value, TypeDescriptor)> {
-        if let Some(result) = self.evaluate_directly(expression)? {
-            return Ok(result);
+        match self.evaluate_directly(expression)? {
+            Some(result) => Ok(result),
+            None => self.evaluate_query(expression),
         }
+    }
+
+    #[inline(never)]
+    fn evaluate_query(&mut self, expression: &Embedded) -> SqlResult<(Value, TypeDescriptor)> {
         let Outcome { columns, mut rows, row_count, .. } =
             self.run_embedded(expression, RowLimit::Fetch(2))?;
         let [column] = &*columns else {

@@ -137,7 +137,7 @@ pub(crate) fn fire_trigger(
             }
         }
         let rows =
-            environment.state.procedural.enter_trigger(|| interpreter.run_function(function));
+            environment.state.procedural.enter_trigger(|| interpreter.compute_rows(function));
         Ok(rows?.into_rows().pop())
     })
 }

@@ -3,16 +3,17 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use celldb_sql_binder::routine::Callee;
 use celldb_sql_binder::tree::Expr;
 use celldb_sql_catalog::{Catalog, Table};
-use celldb_sql_types::{SqlResult, Value};
+use celldb_sql_types::{Context, SqlError, SqlResult, Value};
 
 use crate::compiler::Compiler;
 use crate::compiler::plan_expressions;
 use crate::environment::Environment;
 use crate::execution::{Execution, SharedNodes};
-use crate::expression::Program;
-use crate::registers::{Register, RegisterFile};
+use crate::expression::{Program, ProgramHost};
+use crate::registers::{Register, RegisterFile, RegisterMemory};
 
 pub(crate) struct CompiledExpressions {
     program: Program,
@@ -54,8 +55,8 @@ impl CompiledExpressions {
         Ok(self.run_program(&[], parameters, environment)?.0.swap_remove(self.results.start))
     }
 
-    /// Like [`evaluate_first`](Self::evaluate_first), but copies no parameter, and keeps its registers in
-    /// `saved_file` for the next call.
+    /// Like [`evaluate_first`](Self::evaluate_first) for expressions without a subquery. It copies no
+    /// parameter, and keeps its registers in `saved_file` for the next call.
     #[inline]
     pub fn evaluate_in_place(
         &self,
@@ -63,13 +64,18 @@ impl CompiledExpressions {
         parameters: &mut [Value],
         environment: &Environment,
     ) -> SqlResult<Value> {
-        let (layout, shared) = (&self.shared.layout, &self.shared.create_state());
+        let (layout, host) =
+            (&self.shared.layout, &CallHost { environment, memory: Default::default() });
         let registers = &mut saved_file.get_or_insert_with(|| layout.create_constant_file()).0[..];
         layout.swap_parameters(registers, parameters);
-        let result = self.program.run(registers, &Execution { environment: *environment, shared });
-        let result = result.map(|()| registers[self.results.start].copy());
+        let result =
+            self.program.run(registers, host).map(|()| match &registers[self.results.start] {
+                &Value::Int(integer) => Value::Int(integer),
+                &Value::Bool(is_true) => Value::Bool(is_true),
+                value => value.copy(),
+            });
         layout.swap_parameters(registers, parameters);
-        if shared.register_memory.has_large_values() {
+        if host.memory.has_large_values() {
             *saved_file = None;
         }
         result
@@ -87,5 +93,31 @@ impl CompiledExpressions {
             Execution { environment: *environment, shared: &self.shared.create_state() };
         self.program.run(&mut file.0, &execution)?;
         Ok(file)
+    }
+}
+
+/// Runs a program without the state of an [`Execution`], which takes longer to create than a short
+/// expression takes to run.
+struct CallHost<'e> {
+    environment: &'e Environment<'e>,
+    memory: RegisterMemory,
+}
+
+impl ProgramHost for CallHost<'_> {
+    fn get_context(&self) -> &dyn Context {
+        self.environment
+    }
+
+    #[inline]
+    fn call_routine(&self, callee: &Callee, arguments: &[Value]) -> SqlResult<Value> {
+        callee.call(arguments, self.environment)
+    }
+
+    fn record_large_value(&self, byte_count: usize, registers: &[Value]) -> SqlResult<()> {
+        self.memory.record_large_value(byte_count, registers)
+    }
+
+    fn call_subplan(&self, index: usize, _: &mut [Value]) -> SqlResult<Value> {
+        Err(SqlError::internal(format!("a simple expression has the subplan {index}")))
     }
 }
