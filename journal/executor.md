@@ -64,6 +64,32 @@ Earlier runs of the same benchmark, each on the loaded machine:
 - Keeping every compiled statement of a `DO` block. With 50,000 statements, the block held the thread for 16 ms.
 - Timing on the transaction crate's own memory store, whose 1.5 µs per row hid everything else.
 
+## Operators that cannot postpone a row
+
+`IN (query)`, `UNION` in a recursive query and a correlated look-up must answer each row at once, so later passes do not help them. They failed with 53200 where SQLite had spilled.
+
+| Option | Verdict |
+|---|---|
+| Plan a rescan or a join for large inputs | Not built. It trusts an estimate, and the rescan is quadratic |
+| A B-tree or an open hash table in a file | Not built. Each insert is a random write, and the files are append-only |
+| Rows in a `RowSpool`, and their hashes in memory | Not built. Memory still grows with the rows, and a hit decodes a block of 16 KiB |
+| Appended rows, and sorted runs of (hash, offset) that grow fourfold | Chosen. A look-up reads 2 KiB of each run, and memory is 16 bytes per 128 rows |
+
+A hash aggregate defers new groups, but `string_agg` over 400 resident groups still grew without a bound. Serializing each kind of state would need code in every aggregate. The remaining rows of resident groups now go to a stable sort by group, so only one state grows at a time.
+
+A merge of at most 64 runs doubled the disk space of a small sort in a test of the limit on temporary files. Its width now follows the available memory.
+
+## Calls of PL/pgSQL
+
+A profile showed three costs per expression or call: moving the prepared statement out of its slot and back, creating the state of a whole execution, and resolving each declared type by name. A scalar result also went through a list of rows. They were removed, and measured only together. These are the least of five runs, in ms of CPU time, on an overloaded machine and with only the executor fully optimized.
+
+| Statement | Before | After | PostgreSQL 18, one run |
+|---|---|---|---|
+| Loop of two million | 251 | 182 | 77 |
+| 300,000 calls with two variables | 348 | 197 | 112 |
+| 50,000 calls with a look-up | 115 | 93 | 115 |
+| Trigger of 50,000 updates, less the updates | 56 | 54 | 46 |
+
 ## Limits
 
-The hash tables of `IN (query)`, of `UNION` in a recursive query and the keys of a `HashLookup` are charged, but do not spill. SQL functions are not inlined into their callers.
+SQL functions are not inlined into their callers. The rows of a set-returning function of the user's stay in memory.

@@ -18,3 +18,5 @@
 **Large objects.** From version 17, `pg_dump` puts them in the data section, which the import does not read, so they vanished silently.
 
 **Tests.** `check_versions.py` and `check_import.py` in `tests/migration`.
+
+**Constants that are refused at run time.** A function with a look-ahead in a regular expression compiled, so the import exited with 0. A list of the refusing arguments would repeat what each function checks. The binder instead tries each call with its constants and two samples for the other arguments. One sample alone would blame `to_number(s, '999D99')` for its input, and without a control call `encode('a', s)` would be blamed for the sample. A refusal that depends on a row is still not found.

@@ -60,3 +60,14 @@ PostgreSQL. A generator also produced 800 schemas with foreign keys, triggers an
 transactions for each. Four schemas differed. In three, a `MERGE` failed with the error that the other order of its two
 rows gives. In the fourth, a statement and its `WITH` clause updated one table, and PostgreSQL's second update
 cancelled the `AFTER UPDATE OF` statement trigger of the first. celldb fires it.
+
+Fourteen recorded cases accept an outcome that none of those plans gave. A second model reviewed each. None loses a
+write or commits an overdraft that PostgreSQL prevents, so they stay.
+
+| Cases | Difference | Why it is valid |
+|---|---|---|
+| 5 | A balance check below `rank() OVER (ORDER BY id)` sees the previous debit, which prevents PostgreSQL's overdraft | The window reads no row in advance |
+| 4 | A function that is declared `STABLE` reads a setting that a trigger changes, beside `DISTINCT` or a sort | The function breaks its promise. PostgreSQL gives both outcomes for similar queries |
+| 2 | The order of tied rows, and of rows without `ORDER BY` | SQL leaves it open |
+| 2 | More calls of a volatile function: in an unused `LEFT JOIN`, and in two conditions of similar cost | SQL leaves it open |
+| 1 | A `FOR` loop in `DO` fetches one row at a time | PostgreSQL does so too outside a transaction block |

@@ -1,6 +1,6 @@
-"""A statement_timeout that expires during the compilation of 60,000 conditions takes effect late.
+"""A statement_timeout that expires during the compilation of 60,000 conditions takes effect in time.
 
-Only one phase of the compilation ignores it, so the timeout grows until it expires in that phase.
+The timeout grows until the query finishes, so that it expires in each phase of the compilation.
 With --control, the query has an IN list.
 """
 

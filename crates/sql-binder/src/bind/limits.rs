@@ -48,6 +48,11 @@ impl Binder<'_> {
         self.size.node_count
     }
 
+    /// Returns the memory that the binder has charged for those nodes.
+    pub fn get_charged_bytes(&self) -> usize {
+        self.size.node_count * BYTES_PER_NODE
+    }
+
     /// Runs `bind` one level deeper in the tree.
     pub(super) fn descend<T>(
         &mut self,

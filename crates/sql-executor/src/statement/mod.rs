@@ -30,6 +30,8 @@ use crate::{RowSink, create_table_schema};
 pub(crate) struct DataStatement {
     tree: tree::Statement,
     pub node_count: usize,
+    /// What an execution charges for its plan.
+    plan_bytes: usize,
     catalog: Arc<Catalog>,
     /// See [`Findings::eager_calls`](celldb_sql_binder::Findings::eager_calls). An error from folding their constants is reported by each execution.
     eager_calls: Option<SqlResult<CompiledExpressions>>,
@@ -73,6 +75,7 @@ impl DataStatement {
             eager_calls: (!calls.is_empty())
                 .then(|| CompiledExpressions::new(calls, None, catalog)),
             node_count: binder.get_node_count(),
+            plan_bytes: binder.get_charged_bytes(),
             variants: PlanVariants::default(),
             variant_charge: VariantCharge::default(),
             table_locks: table_locks.collect(),

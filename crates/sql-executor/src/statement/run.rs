@@ -1,5 +1,6 @@
 //! A physical plan in executable form, and one execution of it.
 
+use celldb_quota::WorkingMemory;
 use celldb_sql_planner::plan::{NodeKind, PhysicalPlan, PlanNode, Scalar, ScalarKind, WriteAction};
 use celldb_sql_types::{SqlResult, Value, Volatility};
 use celldb_transaction::{Command, CommandKind};
@@ -12,6 +13,9 @@ use crate::execution::{Execution, SharedNodes, SharedState};
 use crate::operator::{BoxedNode, BoxedOperator, Profile};
 use crate::registers::{Register, RegisterFile, copy_register};
 use crate::write::{EventQueue, SharingTest, StatementRole};
+
+/// A smaller plan is shared through a cache, which bounds its memory.
+const MIN_CHARGED_PLAN_BYTES: usize = 1 << 20;
 
 pub(crate) struct CompiledPlan {
     root: BoxedNode,
@@ -38,6 +42,7 @@ pub(crate) struct PlanRun<'p> {
     shared: SharedState<'p>,
     registers: RegisterFile,
     command: Option<Command>,
+    _plan_memory: WorkingMemory,
 }
 
 impl CompiledPlan {
@@ -117,6 +122,10 @@ impl<'p> PlanRun<'p> {
         parameters: &[Value],
         environment: &Environment,
     ) -> SqlResult<Self> {
+        let mut plan_memory = WorkingMemory::default();
+        if statement.plan_bytes >= MIN_CHARGED_PLAN_BYTES {
+            plan_memory.resize(statement.plan_bytes)?;
+        }
         let (mut registers, shared) =
             (plan.shared.layout.create_file(parameters), plan.shared.create_state());
         let execution = &Execution { environment: *environment, shared: &shared };
@@ -139,7 +148,14 @@ impl<'p> PlanRun<'p> {
             None if statement.table_locks.is_empty() => None,
             None => Some(begin_command()?),
         };
-        Ok(Self { plan, root: Some(plan.root.create_operator()), shared, registers, command })
+        Ok(Self {
+            plan,
+            root: Some(plan.root.create_operator()),
+            shared,
+            registers,
+            command,
+            _plan_memory: plan_memory,
+        })
     }
 
     /// See [`SharedState::has_outdated_row`].

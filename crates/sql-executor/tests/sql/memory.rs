@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 
 use celldb_quota::{Account, Pool, Refusal, set_account_source};
+use celldb_sql_executor::execute;
 use celldb_sql_executor::testing::TestSession;
 use celldb_sql_types::SqlState;
 
@@ -21,11 +22,15 @@ fn check_answer(query: &str, plan_step: &str, expected: &str) {
     session.plan_options.enable_sort = plan_step != "HashAggregate";
     let plan = session.query_rows(&format!("EXPLAIN {query}")).join("\n");
     assert!(plan.contains(plan_step), "{plan}");
+    limit_database_memory(MEMORY_BYTES);
+    assert_eq!(session.query_rows(query), [expected]);
+}
+
+fn limit_database_memory(max_bytes: usize) {
     let refusal =
         Refusal { state: SqlState::OUT_OF_MEMORY, message: "out of memory", unit: "bytes" };
     set_account_source(|| ACCOUNT.with_borrow(Clone::clone));
-    ACCOUNT.set(Some(Pool::new(usize::MAX / 1024, refusal).open_limited_account(MEMORY_BYTES)));
-    assert_eq!(session.query_rows(query), [expected]);
+    ACCOUNT.set(Some(Pool::new(usize::MAX / 1024, refusal).open_limited_account(max_bytes)));
 }
 
 #[test]
@@ -85,11 +90,28 @@ fn spills_the_rows_of_groups_whose_states_grow() {
 
 #[test]
 fn merges_the_runs_of_a_sort_in_several_passes() {
-    check_answer(
-        "SELECT count(*) FILTER (WHERE k <> n - 1) FROM (SELECT k, row_number() OVER () n
-        FROM (SELECT i * 7919 % 100003 k, repeat(i::text, 700) FROM generate_series(0, 100002) i
-            ORDER BY 1, 2) s) t",
-        "Sort",
-        "0",
+    let query = "SELECT count(*) FILTER (WHERE k <> n - 1), sum(size) FROM (
+        SELECT k, length(t) AS size, row_number() OVER () n FROM (
+            SELECT i * 7919 % 100003 k, lpad(i::text, 600) t FROM generate_series(0, 100002) i ORDER BY 1, 2
+        ) sorted) numbered";
+    limit_database_memory(3 << 19);
+    assert_eq!(TestSession::new("").query_rows(query), ["0,60001800"]);
+}
+
+#[test]
+fn charges_a_large_plan_while_it_runs() {
+    let conditions = Vec::from_iter((0..3000).map(|number| format!("i <> {number}")));
+    let query = format!(
+        "SELECT count(*) FROM generate_series(1, 3000) i WHERE {}",
+        conditions.join(" AND ")
     );
+    let mut session = TestSession::new("");
+    let plan = session
+        .run_with_host(|host, catalog| host.get_plan_cache().prepare(&query, &[], catalog))
+        .unwrap();
+    let mut run_plan =
+        || session.run_with_host(|host, _| execute(&plan, &[], host, &mut Vec::new()));
+    assert_eq!(run_plan().unwrap().row_count, Some(1));
+    limit_database_memory(1 << 20);
+    assert_eq!(run_plan().unwrap_err().state, SqlState::OUT_OF_MEMORY);
 }
