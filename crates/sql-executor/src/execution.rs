@@ -12,7 +12,9 @@ use celldb_transaction::{LockOutcome, RowId, RowLockRequest, TableSchema};
 use crate::compiler::Compiler;
 use crate::environment::Environment;
 use crate::expression::ProgramHost;
-use crate::operator::{CommonTableNode, CommonTableRows, SubplanCall, SubplanNode, WorkTables};
+use crate::operator::{
+    CommonTableNode, CommonTableRows, NarrowingFilters, SubplanCall, SubplanNode, WorkTables,
+};
 use crate::registers::{RegisterLayout, RegisterMemory};
 use crate::rows::WorkSpace;
 use crate::write::EventQueue;
@@ -29,6 +31,7 @@ pub(crate) struct SharedState<'p> {
     subplans: Vec<Option<Box<dyn SubplanCall + 'p>>>,
     common_tables: Vec<Option<Box<dyn CommonTableRows + 'p>>>,
     work_tables: WorkTables,
+    pub narrowing_filters: NarrowingFilters,
     pub register_memory: RegisterMemory,
     pub events: RefCell<EventQueue>,
     /// The rows that all scans have read, before their filters.

@@ -237,6 +237,11 @@ pub struct ScanColumn {
 pub trait RowFilter {
     /// `row` is a whole row. An error counts as a match.
     fn matches_row(&self, row: &[Value], context: &dyn Context) -> SqlResult<bool>;
+
+    /// Like [`matches_row`](Self::matches_row), for a new row version that a `SKIP LOCKED` scan has missed.
+    fn matches_late_row(&self, row: &[Value], context: &dyn Context) -> SqlResult<bool> {
+        self.matches_row(row, context)
+    }
 }
 
 /// The assignments of an increment, with their operands already evaluated.

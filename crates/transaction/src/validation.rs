@@ -15,7 +15,9 @@ use crate::history::{CommittedChange, History};
 use crate::key::create_row_key;
 use crate::read_set::{Claim, Read, ReadSet, ReadVersions, TableReads};
 use crate::rescan::{StatePair, has_equal_results};
-use crate::{AccessPath, Direction, Key, KeyOrder, KeyRange, Row, TableId, TableSchema, Version};
+use crate::{
+    AccessPath, Direction, Key, KeyOrder, KeyRange, Row, RowFilter, TableId, TableSchema, Version,
+};
 
 /// With more reads of a table, the changes are sorted and searched instead of scanned.
 const MAX_SCANNING_READ_COUNT: usize = 8;
@@ -50,10 +52,14 @@ pub(crate) struct Validation<'a> {
 }
 
 impl ReadSet {
-    /// Returns whether each read has the same result in the snapshot, in the state that it has
-    /// observed, and at `validation.version`.
-    pub fn validate_reads(&mut self, validation: &Validation) -> SqlResult<bool> {
-        for table_reads in &mut self.tables {
+    /// Returns whether each read of a selected table has the same result in the snapshot, in the
+    /// state that it has observed, and at `validation.version`.
+    pub fn validate_reads(
+        &mut self,
+        validation: &Validation,
+        is_selected: &dyn Fn(TableId) -> bool,
+    ) -> SqlResult<bool> {
+        for table_reads in self.tables.iter_mut().filter(|reads| is_selected(reads.table.id)) {
             if !table_reads.validate_reads(validation, &mut self.ignored_writers)? {
                 return Ok(false);
             }
@@ -205,9 +211,13 @@ impl<'a> TreeImages<'a> {
         }
         images.iter().filter(move |image| {
             let matches_row = |row: &Row| {
-                let filter = read.filter.as_ref();
+                let passes_filter =
+                    |filter: &Rc<dyn RowFilter>| match image.is_new && read.claim.is_some() {
+                        true => filter.matches_late_row(row, context).unwrap_or(true),
+                        false => filter.matches_row(row, context).unwrap_or(true),
+                    };
                 image.change.affects_columns(read.columns)
-                    && filter.is_none_or(|filter| filter.matches_row(row, context).unwrap_or(true))
+                    && read.filter.as_ref().is_none_or(passes_filter)
             };
             versions.contains(&image.change.version)
                 && locate_image(image).is_eq()
@@ -237,6 +247,10 @@ impl Claim {
         images.sort_by_key(|image| image.change.version);
         let skipped_rows = &mut *self.skipped_rows.borrow_mut();
         images.into_iter().all(|&Image { change, is_new, .. }| {
+            // An insert is another row, even if it has the id of a skipped one.
+            if change.row.old_row.is_none() {
+                skipped_rows.remove(&change.row.row_id);
+            }
             if skipped_rows.contains(&change.row.row_id) {
                 return true;
             }

@@ -8,6 +8,7 @@ use std::rc::{Rc, Weak};
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::SystemTime;
 
+use celldb_sql_executor::create_context;
 use celldb_sql_types::{TimeContext, TimeZone, Timestamp};
 
 use super::{Isolation, Transaction, TransactionContext};
@@ -61,6 +62,10 @@ impl TransactionContext {
     pub(super) fn freeze_snapshot(&self) -> Timestamp {
         let times = &self.times;
         times.transaction_time.get().unwrap_or_else(|| {
+            if self.rows.has_shared_increments() {
+                let prepare = |catalog| self.rows.prepare_freeze(&create_context(&catalog, self));
+                self.read_catalog().and_then(prepare).unwrap_or_else(fail_statement);
+            }
             self.rows.freeze_snapshot().unwrap_or_else(fail_statement);
             let time = match self.options.get().isolation {
                 Isolation::Serializable => self.follow_committed_times(times.begin_time.get()),

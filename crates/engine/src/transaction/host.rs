@@ -62,6 +62,9 @@ impl TransactionContext {
                 self.rows.allow_snapshot_advance();
             }
         }
+        if self.may_run_functions.get() {
+            self.rows.refresh_catalog()?;
+        }
         Ok(true)
     }
 

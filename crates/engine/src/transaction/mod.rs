@@ -60,6 +60,8 @@ pub(crate) struct TransactionContext {
     id: Cell<Option<i64>>,
     /// Those of the running attempt of a statement.
     effects: RefCell<Effects>,
+    /// Whether the running statement has functions, which may look up what another session has defined.
+    may_run_functions: Cell<bool>,
     plan_updater: PlanUpdater,
     stall_limit: StallLimit,
 }
@@ -88,6 +90,7 @@ impl TransactionContext {
             times: Times::new(begin_time),
             id: Cell::new(None),
             effects: RefCell::default(),
+            may_run_functions: Cell::new(false),
             plan_updater: PlanUpdater::default(),
             stall_limit: StallLimit::default(),
         });
@@ -169,6 +172,11 @@ impl Transaction {
     fn reset_context(&mut self) {
         let session = self.context.session.clone();
         self.context = TransactionContext::new(session, self.get_options(), self.get_begin_time());
+    }
+
+    /// Declares that the only statement is `CREATE TABLE AS`, which then stops no writer.
+    pub fn declare_table_copy(&mut self) {
+        self.context.rows.declare_table_copy();
     }
 
     /// Returns whether [`commit`](Self::commit) would append a record.

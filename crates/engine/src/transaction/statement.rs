@@ -41,7 +41,7 @@ impl TransactionContext {
                 attempt()
             })
         });
-        self.stall_limit.check_pages_held().and(result)
+        result.and_then(|output| self.stall_limit.check_pages_held().map(|()| output))
     }
 
     fn check_plan_writable(&self, plan: &Plan) -> SqlResult<()> {
@@ -139,6 +139,10 @@ impl Transaction {
             }
             context.run_statement(|| {
                 context.plan_updater.update_plan(&mut plan, &context.read_catalog()?)?;
+                context.may_run_functions.set(plan.may_run_functions());
+                if plan.only_validates_rows() {
+                    context.rows.declare_constraint_validation();
+                }
                 attempt(context, &plan)
             })
         })

@@ -27,11 +27,12 @@ fn writing_statement_that_reads_the_row_excludes_other_credits() {
     for statement in [
         "INSERT INTO ledger SELECT balance FROM accounts WHERE id = 1 RETURNING balance",
         "UPDATE accounts SET balance = 0 WHERE id = 1 AND balance > 110",
-        "DO $$ BEGIN END $$",
+        "DO $$ BEGIN PERFORM FROM ledger; END $$",
     ] {
         run_test(move |fixture| {
             fixture.connect().run_all("CREATE TABLE ledger (balance int)");
-            let [client] = fixture.begin(&format!("BEGIN; {CREDIT_FIRST}; {statement}"));
+            let [client] = fixture.begin(&format!("BEGIN; {CREDIT_FIRST}"));
+            client.try_run(statement).unwrap();
             let credit = fixture.connect().start_blocked(CREDIT_FIRST);
             client.run_all("COMMIT");
             assert_eq!(credit.finish(), "UPDATE 1");

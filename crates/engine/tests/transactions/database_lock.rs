@@ -158,7 +158,7 @@ fn read_only_transaction_is_never_exclusive() {
 }
 
 #[test]
-fn validation_whose_function_writes_runs_again_if_its_table_has_changed() {
+fn validation_whose_function_writes_checks_its_snapshot_once_and_stops_no_writer() {
     run_test(|fixture| {
         let create_function = "CREATE FUNCTION log_call(id int) RETURNS bool LANGUAGE sql AS $$
             SELECT pg_sleep(2 - id); INSERT INTO calls VALUES (id); SELECT true $$";
@@ -170,7 +170,8 @@ fn validation_whose_function_writes_runs_again_if_its_table_has_changed() {
         let validate = "ALTER TABLE accounts VALIDATE CONSTRAINT logged";
         let validation = fixture.connect().start_blocked(validate);
         fixture.connect().run_all("DELETE FROM accounts WHERE id = 3");
-        assert_eq!([validation.finish(), fixture.run("TABLE calls")], ["ALTER TABLE", "1, 2"]);
+        assert!(validation.is_blocked());
+        assert_eq!([validation.finish(), fixture.run("TABLE calls")], ["ALTER TABLE", "1, 2, 3"]);
     });
 }
 

@@ -176,17 +176,15 @@ fn rejects_maximum_that_a_later_commit_has_raised() {
         ("date", "'2004-01-01'", "'2004-02-02'"),
     ] {
         for write in GUARDED_WRITES {
-            let [later_write, own_write] = [higher_value, lower_value].map(|value| {
-                let write = write.replace("$own", value).replace("$old", value);
-                format!("{LOCK_WALLET}; {write}; INSERT INTO payments VALUES (1)")
-            });
+            let write = write.replace("$own", higher_value).replace("$old", lower_value);
+            let write = format!("{LOCK_WALLET}; {write}; INSERT INTO payments VALUES (1)");
             // The transactions obtain a time, and the values 3 and 4 of the sequence.
             let new_value = format!(
                 "CASE WHEN nextval('up') > 0 AND now() IS NOT NULL THEN {lower_value}::{data_type} END"
             );
             let source = (data_type, &*new_value.leak(), "");
-            let result = commit_with_early_value(source, false, &later_write, &own_write);
-            assert_eq!(result, "40001", "{data_type}, {own_write}");
+            let result = commit_with_early_value(source, false, &write, &write);
+            assert_eq!(result, "40001", "{data_type}, {write}");
         }
     }
 }
@@ -244,9 +242,11 @@ fn rejects_guard_with_a_transaction_time_bound() {
         ("timestamptz", "date_trunc('day', current_timestamp)"),
         ("timestamp", "date_trunc('day', localtimestamp)"),
     ] {
-        // The transactions obtain a time and a sequence value.
-        let new_value =
-            format!("CASE WHEN nextval('up') > 0 AND now() IS NOT NULL THEN {bound} END");
+        // The wallets get an older value, and the transactions obtain a time and a sequence value.
+        let new_value = format!(
+            "CASE WHEN nextval('up') > 2 AND now() IS NOT NULL THEN {bound}
+             ELSE {bound} - interval '2 days' END"
+        );
         let source = (data_type, &*new_value.leak(), bound);
         for write in &GUARDED_WRITES[..4] {
             let statements = format!("{LOCK_WALLET}; {write}; INSERT INTO payments VALUES (1)");
@@ -325,20 +325,38 @@ fn rejects_guard_whose_result_is_independent_of_the_order_of_the_values() {
         (time_source, false, "now() - wallets.version > interval '1 day'"),
         (time_source, false, "now() - wallets.version < interval '1 day'"),
         (time_source, false, "now() - wallets.version < (SELECT interval '1 day')"),
-        (time_source, false, "now() - wallets.version > interval '0' AND wallets.balance >= 900"),
         (time_source, false, "wallets.version = $old"),
-        (time_source, false, "wallets.balance >= 900"),
         (id_source, true, "wallets.version = $old"),
-        (id_source, true, "wallets.version = $own::int - 1"),
-        (id_source, true, "coalesce(wallets.version, 0) = 2"),
-        (id_source, true, "$own - wallets.version > 100"),
-        (id_source, true, "wallets.version - $own > 100"),
         (id_source, false, "$own - wallets.version < 100"),
     ] {
         for write in list_guarded_credits(guard) {
             let statements = format!("{LOCK_WALLET}; {write}; INSERT INTO payments VALUES (1)");
             let result = commit_with_early_value(source, uses_literal, later_write, &statements);
             assert_eq!(result, "40001", "{write}");
+        }
+    }
+}
+
+#[test]
+fn accepts_update_whose_guard_holds_for_neither_version_of_its_row() {
+    let later_write = "UPDATE wallets SET version = $own WHERE id = 1";
+    let assert_no_credit = "SELECT 1 / (balance = 100)::int FROM wallets WHERE id = 1";
+    let (id_source, time_source) = (SOURCES[1], SOURCES[3]);
+    for (source, uses_literal, guard) in [
+        (time_source, false, "now() - wallets.version > interval '0' AND wallets.balance >= 900"),
+        (time_source, false, "wallets.balance >= 900"),
+        (id_source, true, "wallets.version = $own::int - 1"),
+        (id_source, true, "coalesce(wallets.version, 0) = 2"),
+        (id_source, true, "$own - wallets.version > 100"),
+        (id_source, true, "wallets.version - $own > 100"),
+    ] {
+        // The upsert locks the row before it tests the guard.
+        for (write, expected) in list_guarded_credits(guard).iter().zip(["COMMIT", "40001"]) {
+            let statements = format!(
+                "{LOCK_WALLET}; {write}; INSERT INTO payments VALUES (1); {assert_no_credit}"
+            );
+            let result = commit_with_early_value(source, uses_literal, later_write, &statements);
+            assert_eq!(result, expected, "{write}");
         }
     }
 }
@@ -370,8 +388,7 @@ fn rejects_use_of_a_later_commit_through_a_search_or_a_changed_key() {
             );
             let [client] = fixture.begin("BEGIN; SELECT nextval('up')");
             fixture.connect().run_all(&format!("UPDATE wallets SET {assignment}"));
-            client.run_all(statements);
-            assert_eq!(client.run("COMMIT"), "40001", "{statements}");
+            assert_eq!(client.commit_after(statements), "40001", "{statements}");
         });
     }
 }

@@ -117,8 +117,10 @@ fn releases_locks_of_a_block_whose_error_is_caught() {
             assert_eq!(fixture.run("SELECT id FROM accounts FOR UPDATE SKIP LOCKED"), "2, 3");
             assert_eq!(fixture.run("SELECT pg_try_advisory_xact_lock(7)"), "t");
             assert_eq!(fixture.run("UPDATE accounts SET balance = 5 WHERE id > 1"), "UPDATE 2");
-            client.run_all("COMMIT");
-            assert_eq!(fixture.get_balances(), "1, 5, 5");
+            // The block has read the balance of the account 2, and its rollback keeps that read.
+            let expected =
+                if begin == "BEGIN" { ["40001", "100, 5, 5"] } else { ["COMMIT", "1, 5, 5"] };
+            assert_eq!([client.run("COMMIT"), fixture.get_balances()], expected);
         });
     }
 }
@@ -167,7 +169,7 @@ fn shows_a_function_the_writes_of_the_previous_holder_of_an_advisory_lock() {
 }
 
 #[test]
-fn refuses_a_read_committed_read_that_would_miss_a_commit_during_sleep() {
+fn read_committed_function_sees_a_commit_during_its_sleep() {
     run_test(|fixture| {
         create_function(
             &fixture,
@@ -178,7 +180,7 @@ fn refuses_a_read_committed_read_that_would_miss_a_commit_during_sleep() {
         let count = client.start_blocked("SELECT poll()");
         assert_eq!(fixture.run("DELETE FROM accounts WHERE id = 1"), "DELETE 1");
         sleep(Duration::from_secs(3600));
-        assert_eq!(count.finish(), "0A000");
+        assert_eq!(count.finish(), "2");
     });
 }
 

@@ -156,6 +156,10 @@ impl Client {
         pending
     }
 
+    pub fn has_writes(&self) -> bool {
+        self.block.borrow().as_ref().is_some_and(|block| block.transaction.has_writes())
+    }
+
     pub fn commit_with_receipt(&self, receipt: &Receipt) -> SqlResult<()> {
         self.block.take().unwrap().transaction.commit(Some(receipt)).map(drop)
     }

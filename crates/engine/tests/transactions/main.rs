@@ -13,6 +13,7 @@ mod functions;
 mod large_transactions;
 mod limits;
 mod locked_transfers;
+mod narrowed_reads;
 mod old_snapshots;
 mod ordered_inputs;
 mod postgres;

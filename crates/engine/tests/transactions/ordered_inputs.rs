@@ -1,4 +1,4 @@
-//! Rebases of transactions that have obtained a sequence value, a time or a transaction id.
+//! Transactions that have obtained a sequence value, a time or a transaction id.
 
 use crate::harness::{Fixture, run_test};
 use crate::postgres::compare_with_postgres;
@@ -18,7 +18,7 @@ fn create_ledger(fixture: &Fixture, position_expression: &str) {
 }
 
 #[test]
-fn rejects_replay_that_combines_an_old_position_with_a_newer_row() {
+fn rejects_posting_that_combines_an_old_position_with_a_newer_row() {
     for position_expression in [
         "nextval('positions')",
         "txid_current()",
@@ -44,7 +44,6 @@ fn compares_the_writes_of_functions_common_tables_and_earlier_statements() {
          INSERT INTO entries (balance) SELECT sum(balance) FROM moved",
         "INSERT INTO entries SELECT -1, sum(balance) FROM entries;
          UPDATE entries SET position = DEFAULT WHERE position = -1",
-        // The rebase that pins the transaction compares them too.
         "SELECT post_entry(); SAVEPOINT",
     ] {
         run_test(move |fixture| {
@@ -54,15 +53,16 @@ fn compares_the_writes_of_functions_common_tables_and_earlier_statements() {
             ));
             let [client] = fixture.begin(&format!("BEGIN; {statements}"));
             fixture.connect().run_all("INSERT INTO entries (balance) VALUES (7)");
-            let is_pinning = statements.ends_with("SAVEPOINT");
-            let last = if is_pinning { "CREATE TABLE drafts (id int)" } else { "COMMIT" };
-            assert_eq!(client.run(last), "40001", "{statements}");
+            if statements.ends_with("SAVEPOINT") {
+                client.run_all("CREATE TABLE drafts (id int)");
+            }
+            assert_eq!(client.run("COMMIT"), "40001", "{statements}");
         });
     }
 }
 
 #[test]
-fn accepts_replay_with_equal_writes_under_other_rowids() {
+fn accepts_a_concurrent_insert_that_no_filter_matches() {
     run_test(|fixture| {
         create_ledger(&fixture, "nextval('positions')");
         let posting = POST_ENTRY.replace("ORDER BY", "WHERE position = 0 ORDER BY");
@@ -78,14 +78,13 @@ fn accepts_replay_with_equal_writes_under_other_rowids() {
 }
 
 #[test]
-fn accepts_replay_with_other_writes_if_it_has_no_ordered_input() {
+fn rejects_a_changed_source_of_an_insert_without_an_ordered_input() {
     run_test(|fixture| {
         create_ledger(&fixture, "0");
         let [client] =
             fixture.begin("BEGIN; INSERT INTO entries SELECT 1, sum(balance) FROM accounts");
         fixture.connect().run_all(CREDIT);
-        client.run_all("COMMIT");
-        assert_eq!(fixture.run(LIST_BALANCES), "0, 310");
+        assert_eq!([client.run("COMMIT"), fixture.run(LIST_BALANCES)], ["40001", "0"]);
     });
 }
 
@@ -107,12 +106,12 @@ fn update_of_an_account_orders_its_later_sequence_values() {
 }
 
 #[test]
-fn rejects_the_replay_again_after_a_rollback_to_a_later_savepoint() {
+fn rejects_the_commit_again_after_a_rollback_to_a_later_savepoint() {
     run_test(|fixture| {
         create_ledger(&fixture, "nextval('positions')");
         let [client] = fixture.begin(&format!("BEGIN; {POST_ENTRY}; SAVEPOINT"));
         fixture.connect().run_all(&format!("{POST_ENTRY}; {CREDIT}"));
-        assert_eq!(client.run("DELETE FROM accounts WHERE id = 1"), "40001");
+        assert_eq!(client.run("DELETE FROM accounts WHERE id = 1 RETURNING balance"), "40001");
         client.run_all("ROLLBACK TO");
         assert_eq!(client.run("COMMIT"), "40001");
     });
@@ -171,24 +170,23 @@ fn rejects_posting_behind_later_ones_of_its_account_even_if_the_balance_is_equal
 }
 
 #[test]
-fn rejects_posting_whose_position_precedes_a_rebase() {
-    for rebasing_statement in ["DELETE FROM accounts WHERE id = 1", "CREATE TABLE drafts (id int)"]
-    {
+fn rejects_posting_whose_position_precedes_a_lock_or_ddl() {
+    for middle_statement in ["DELETE FROM accounts WHERE id = 1", "CREATE TABLE drafts (id int)"] {
         run_test(move |fixture| {
             create_postings(&fixture, "bigserial");
             let [client] = fixture.begin("BEGIN; SELECT nextval('postings_position_seq')");
             fixture
                 .connect()
                 .run_all(&format!("{}; {CREDIT}", format_posting(BALANCE_QUERIES[0], 1, 5)));
-            client.run_all(rebasing_statement);
+            client.run_all(middle_statement);
             client.run_all("INSERT INTO postings VALUES (lastval(), 1, get_balance(1) - 80)");
-            assert_eq!(client.run("COMMIT"), "40001", "{rebasing_statement}");
+            assert_eq!(client.run("COMMIT"), "40001", "{middle_statement}");
         });
     }
 }
 
 #[test]
-fn accepts_replay_in_which_an_insert_no_longer_reuses_a_deleted_rowid() {
+fn accepts_a_concurrent_insert_after_a_deletion_of_the_last_row() {
     run_test(|fixture| {
         create_ledger(&fixture, "nextval('positions')");
         let [client] = fixture.begin("BEGIN");
@@ -439,15 +437,19 @@ fn accepts_later_rows_that_a_lock_or_a_filter_has_not_reached() {
 }
 
 #[test]
-fn a_condition_that_is_too_large_to_copy_restricts_no_scan() {
-    for (value_count, expected) in [(100, "COMMIT"), (30_000, "40001")] {
+fn a_large_condition_restricts_its_scan() {
+    for (value_count, account, expected) in
+        [(100, 2, "COMMIT"), (30_000, 2, "COMMIT"), (30_000, 29_999, "40001")]
+    {
         run_test(move |fixture| {
             create_postings(&fixture, "bigserial");
             let values = Vec::from_iter((3..value_count).map(|value| value.to_string())).join(",");
             let query =
                 format!("SELECT max(balance) FROM all_postings WHERE account IN (1, {values})");
             let [client] = fixture.begin(&format!("BEGIN; {}", format_posting(&query, 1, 0)));
-            fixture.connect().run_all("INSERT INTO postings (account) VALUES (2)");
+            fixture.connect().run_all(&format!(
+                "INSERT INTO postings (account, balance) VALUES ({account}, 900)"
+            ));
             assert_eq!(client.run("COMMIT"), expected);
         });
     }
@@ -597,7 +599,12 @@ fn rejects_posting_whose_client_writes_its_position_as_a_constant_bound() {
             let [client] = fixture.begin("BEGIN");
             assert_eq!(client.run(insert), "3");
             client.run_all(query);
-            assert_eq!(fixture.run(insert), "4");
+            let [later] = fixture.begin("BEGIN");
+            assert_eq!(later.run(insert), "4");
+            later.run_all(&format!(
+                "{}; COMMIT",
+                query.replace("< 3", "< 4").replace("AND 2", "AND 3")
+            ));
             assert_eq!(client.run("COMMIT"), "40001", "{query}");
         });
     }
@@ -718,12 +725,7 @@ fn rejects_posting_below_a_checkpoint_that_has_replaced_the_later_ones() {
         fixture
             .connect()
             .run_all("UPDATE accounts SET balance = nextval('positions') WHERE id = 1");
-        let checkpoint = client.run("SELECT balance FROM accounts WHERE id = 1 FOR UPDATE");
-        client.run_all(&format!(
-            "SELECT sum(balance) FROM entries WHERE position > {checkpoint};
-             INSERT INTO entries VALUES (lastval(), -8)"
-        ));
-        assert_eq!(client.run("COMMIT"), "40001");
+        assert_eq!(client.run("SELECT balance FROM accounts WHERE id = 1 FOR UPDATE"), "40001");
     });
 }
 
@@ -912,7 +914,7 @@ fn create_holds(fixture: &Fixture) {
 }
 
 #[test]
-fn replay_keeps_its_time_and_takes_no_further_lock() {
+fn frozen_transaction_keeps_its_time_and_takes_no_further_lock() {
     compare_with_postgres();
     run_test(|fixture| {
         create_holds(&fixture);
@@ -925,7 +927,7 @@ fn replay_keeps_its_time_and_takes_no_further_lock() {
 }
 
 #[test]
-fn replay_neither_waits_nor_forgets_a_later_posting() {
+fn frozen_transaction_neither_waits_nor_forgets_a_later_posting() {
     run_test(|fixture| {
         create_holds(&fixture);
         let begin = format!("BEGIN; {DELETE_EXPIRED_HOLDS}; {RECORD_REQUEST}");
@@ -941,7 +943,7 @@ fn replay_neither_waits_nor_forgets_a_later_posting() {
 }
 
 #[test]
-fn replay_detects_later_postings_that_a_read_before_the_time_would_find() {
+fn commit_detects_later_postings_that_a_read_before_the_time_would_find() {
     run_test(|fixture| {
         create_holds(&fixture);
         let [client] = fixture.begin(&format!(
@@ -954,4 +956,68 @@ fn replay_detects_later_postings_that_a_read_before_the_time_would_find() {
         client.run_all(&format!("{DEBIT}; INSERT INTO postings (account, balance) VALUES (1, 20)"));
         assert_eq!(client.run("COMMIT"), "40001");
     });
+}
+
+#[test]
+fn frozen_transaction_sees_no_later_deletion() {
+    for first_statement in ["SELECT nextval('positions')", "SELECT now()", "SELECT txid_current()"]
+    {
+        for (statement, expected) in [
+            ("SELECT count(*) FROM accounts WHERE balance = 100", "3"),
+            ("SELECT id FROM accounts WHERE balance = 100 FOR UPDATE", "40001"),
+            ("SELECT id FROM accounts WHERE balance = 100 FOR UPDATE SKIP LOCKED", "40001"),
+            ("UPDATE accounts SET balance = balance + 1 WHERE id = 3", "40001"),
+            ("DELETE FROM accounts WHERE id = 3", "40001"),
+            ("INSERT INTO accounts VALUES (3, 0)", "40001"),
+            ("INSERT INTO accounts VALUES (3, 0) ON CONFLICT DO NOTHING", "40001"),
+            ("UPDATE accounts SET id = 3 WHERE id = 2", "40001"),
+        ] {
+            run_test(move |fixture| {
+                create_ledger(&fixture, "0");
+                let [client] = fixture.begin(&format!("BEGIN; {first_statement}"));
+                fixture.connect().run_all("DELETE FROM accounts WHERE id = 3");
+                client.run_all("INSERT INTO entries VALUES (1, 1); SAVEPOINT");
+                assert_eq!(client.run(statement), expected, "{first_statement}; {statement}");
+                client.run_all("ROLLBACK TO");
+                if expected != "40001" {
+                    assert_eq!(client.run("COMMIT"), "40001", "{first_statement}; {statement}");
+                }
+            });
+        }
+    }
+}
+
+#[test]
+fn transaction_that_has_locked_a_changed_row_returns_no_outdated_value() {
+    for (statement, expected) in [
+        ("SELECT balance FROM accounts WHERE id = 1", ["40001", "25P02"]),
+        ("SELECT balance FROM accounts WHERE id = 2", ["100", "COMMIT"]),
+        ("SELECT count(*) FROM entries", ["1", "40001"]),
+    ] {
+        run_test(move |fixture| {
+            create_ledger(&fixture, "0");
+            let [client] = fixture.begin("BEGIN; SELECT now()");
+            fixture.connect().run_all(&format!("BEGIN; {CREDIT}; {POST_ENTRY}; COMMIT"));
+            client.run_all("SELECT FROM accounts WHERE id = 1 FOR UPDATE");
+            assert_eq!([client.run(statement), client.run("COMMIT")], expected, "{statement}");
+        });
+    }
+}
+
+#[test]
+fn value_that_follows_an_increment_waits_for_the_previous_holder() {
+    for statement in
+        ["SELECT nextval('positions')", "DO $$ BEGIN PERFORM nextval('positions'); END $$"]
+    {
+        run_test(move |fixture| {
+            create_ledger(&fixture, "lastval()");
+            let [first, second] = fixture.begin(&format!("BEGIN; {CREDIT}"));
+            first.try_run(statement).unwrap();
+            let position = second.start_blocked(statement);
+            first.run_all(&format!("{POST_ENTRY}; COMMIT"));
+            position.finish();
+            second.run_all(&format!("{POST_ENTRY}; COMMIT"));
+            assert_eq!(fixture.run(LIST_BALANCES), "0, 1, 2");
+        });
+    }
 }

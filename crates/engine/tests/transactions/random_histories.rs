@@ -75,14 +75,31 @@ fn generate_statement(random: &mut StdRng) -> String {
 
 /// A committed transaction, with each statement and its result.
 struct CommittedTransaction {
-    /// A writer precedes the readers that see it.
-    position: (Lsn, bool),
+    /// The newest commit before its first statement.
+    begin_lsn: Lsn,
+    /// Its own commit, or the newest one that it can have seen.
+    end_lsn: Lsn,
+    is_writer: bool,
     statements: Vec<(String, String)>,
+}
+
+impl CommittedTransaction {
+    /// Runs the statements alone, and returns the first one with another result.
+    fn find_difference(&self, client: &Client) -> Option<String> {
+        client.run_all("BEGIN");
+        let difference = self.statements.iter().find_map(|(sql, expected)| {
+            let result = client.run(sql);
+            (result != *expected).then(|| format!("{sql} returns {result} instead of {expected}"))
+        });
+        client.run_all(if self.is_writer && difference.is_none() { "COMMIT" } else { "ROLLBACK" });
+        difference
+    }
 }
 
 fn run_random_transaction(client: &Client, random: &mut StdRng) -> Option<CommittedTransaction> {
     let mut statements = Vec::new();
-    client.run_all("BEGIN");
+    client.run_all("SELECT 1; BEGIN");
+    let begin_lsn = client.session.get_visible_lsn();
     for _ in 0..random.random_range(1..5) {
         let sql = generate_statement(random);
         client.run_all("SAVEPOINT");
@@ -97,12 +114,16 @@ fn run_random_transaction(client: &Client, random: &mut StdRng) -> Option<Commit
         let echo = |command: &str| (command.to_owned(), command.to_owned());
         statements.extend([echo("SAVEPOINT"), (sql, result), echo(ending)]);
     }
-    let snapshot_lsn = client.session.get_visible_lsn();
+    let is_writer = client.has_writes();
     let result = run_after_delay(client, random, "COMMIT");
     assert!(["COMMIT", "40001", "40P01"].contains(&&*result), "COMMIT returned {result}");
-    let lsn = client.session.get_visible_lsn();
-    (result == "COMMIT")
-        .then_some(CommittedTransaction { position: (lsn, lsn == snapshot_lsn), statements })
+    let end_lsn = client.session.get_visible_lsn();
+    (result == "COMMIT").then_some(CommittedTransaction {
+        begin_lsn,
+        end_lsn,
+        is_writer,
+        statements,
+    })
 }
 
 #[test]
@@ -114,16 +135,24 @@ fn random_transactions_equal_their_serial_execution() {
         |fixture, histories| {
             let mut transactions: Vec<_> = histories.into_iter().flatten().collect();
             assert!(transactions.len() > 500, "only {} transactions committed", transactions.len());
-            transactions.sort_by_key(|transaction| transaction.position);
+            transactions.sort_by_key(|transaction| transaction.end_lsn);
+            let (writers, mut readers): (Vec<_>, Vec<_>) =
+                transactions.into_iter().partition(|transaction| transaction.is_writer);
             let model = Fixture::create(&fixture.engine);
             let client = model.connect();
             client.run_all(SCHEMA);
-            for CommittedTransaction { position, statements } in transactions {
-                client.run_all("BEGIN");
-                for (sql, result) in statements {
-                    assert_eq!(client.run(&sql), result, "{sql} at {position:?}");
-                }
-                client.run_all("COMMIT");
+            // A writer takes effect at its commit, and a reader at any point while it is open.
+            for writer in writers.iter().map(Some).chain([None]) {
+                let is_before_writer = |lsn| writer.is_none_or(|writer| lsn < writer.end_lsn);
+                readers.retain(|reader| {
+                    if !is_before_writer(reader.begin_lsn) {
+                        return true;
+                    }
+                    let Some(difference) = reader.find_difference(&client) else { return false };
+                    assert!(!is_before_writer(reader.end_lsn), "{difference} in a reader");
+                    true
+                });
+                assert_eq!(writer.and_then(|writer| writer.find_difference(&client)), None);
             }
             for table in ["accounts", "items", "history"] {
                 let sql = format!("SELECT * FROM {table} ORDER BY 1, 2");

@@ -1,4 +1,4 @@
-//! Replays and repeated runs end, and delay other transactions only for a bounded time.
+//! Commits and restarted statements end, and delay other transactions only for a bounded time.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use celldb_engine::{EngineOptions, EscalationThresholds, block_on, run_coroutine};
 use tokio::task::{spawn_local, yield_now};
+use tokio::time::Instant;
 
 use crate::harness::{
     BEGIN_READ_COMMITTED, Client, Fixture, run_test, run_test_with_options, sleep,
@@ -57,7 +58,7 @@ fn run_beside(
 }
 
 #[test]
-fn replay_of_a_polling_loop_fails_instead_of_spinning() {
+fn commit_after_a_polling_loop_fails_instead_of_spinning() {
     run_interleaved_test(|fixture| {
         let body = "BEGIN WHILE (SELECT balance > 100 FROM accounts WHERE id = 1) LOOP
             BEGIN PERFORM pg_sleep(1); EXCEPTION WHEN OTHERS THEN END; END LOOP; END";
@@ -69,7 +70,7 @@ fn replay_of_a_polling_loop_fails_instead_of_spinning() {
 }
 
 #[test]
-fn replay_locks_a_row_that_skip_locked_has_found_free_at_last() {
+fn commits_with_a_row_that_skip_locked_has_found_free_at_last() {
     run_test(|fixture| {
         let body = "BEGIN LOOP PERFORM FROM accounts WHERE id = 2 FOR UPDATE SKIP LOCKED;
             EXIT WHEN FOUND; PERFORM pg_sleep(1); END LOOP; END";
@@ -115,7 +116,7 @@ fn commit_does_not_repeat_a_query_whose_tables_are_unchanged() {
 }
 
 #[test]
-fn replay_repeats_a_query_after_an_own_write_that_has_changed() {
+fn rejects_a_stored_sum_whose_rows_have_changed() {
     run_test(|fixture| {
         fixture.connect().run_all("CREATE TABLE totals (total bigint)");
         let [client] = fixture
@@ -126,62 +127,41 @@ fn replay_repeats_a_query_after_an_own_write_that_has_changed() {
 }
 
 #[test]
-fn slow_replay_loses_the_commit_lock() {
-    run_test(|fixture| {
-        fixture.connect().run_all(
-            "CREATE TABLE archive (id int PRIMARY KEY, content text);
-             INSERT INTO archive SELECT n, repeat('x', 1000) FROM generate_series(1, 2000) AS n",
-        );
-        let fixture = fixture.take_over();
-        let [client] = fixture.begin(&format!(
-            "BEGIN; {INSERT_MANY};
-             SELECT content FROM archive WHERE id = (SELECT balance FROM accounts WHERE id = 1)"
-        ));
-        fixture.connect().run_all("UPDATE accounts SET balance = 1500 WHERE id = 1");
-        fixture.log.set_fetches_paused(true);
-        let commit = client.start_blocked("COMMIT");
-        let credit = fixture.connect().start_blocked(CREDIT);
-        sleep(Duration::from_secs(6));
-        assert!(!credit.is_blocked());
-        fixture.log.set_fetches_paused(false);
-        assert_eq!(commit.finish(), "40001");
-    });
+fn commit_reports_a_conflict_without_fetching_a_page() {
+    for statement in ["SELECT content FROM archive", "UPDATE archive SET content = ''"] {
+        run_test(move |fixture| {
+            fixture.connect().run_all(
+                "CREATE TABLE archive (id int PRIMARY KEY, content text);
+                 INSERT INTO archive SELECT n, repeat('x', 1000) FROM generate_series(1, 2000) AS n",
+            );
+            let fixture = fixture.take_over();
+            let [client] = fixture.begin(&format!(
+                "BEGIN; {INSERT_MANY};
+                 {statement} WHERE id = (SELECT balance FROM accounts WHERE id = 1)"
+            ));
+            fixture.connect().run_all("UPDATE accounts SET balance = 1500 WHERE id = 1");
+            fixture.log.set_fetches_paused(true);
+            assert_eq!([client.run("COMMIT"), fixture.run(CREDIT)], ["40001", "UPDATE 1"]);
+            fixture.log.set_fetches_paused(false);
+            assert_eq!(fixture.run("SELECT id FROM archive WHERE content = ''"), "");
+        });
+    }
 }
 
 #[test]
-fn slow_replay_that_locks_its_reads_keeps_the_commit_lock() {
-    run_test(|fixture| {
-        fixture.connect().run_all(
-            "CREATE TABLE archive (id int PRIMARY KEY, content text);
-             INSERT INTO archive SELECT n, repeat('x', 1000) FROM generate_series(1, 2000) AS n",
-        );
-        let fixture = fixture.take_over();
-        let [client] = fixture.begin(&format!(
-            "BEGIN; {INSERT_MANY};
-             UPDATE archive SET content = '' WHERE id = (SELECT balance FROM accounts WHERE id = 1)"
-        ));
-        fixture.connect().run_all("UPDATE accounts SET balance = 1500 WHERE id = 1");
-        fixture.log.set_fetches_paused(true);
-        let commit = client.start_blocked("COMMIT");
-        let credit = fixture.connect().start_blocked(CREDIT);
-        sleep(Duration::from_secs(6));
-        fixture.log.set_fetches_paused(false);
-        assert_eq!([commit.finish(), credit.finish()], ["COMMIT", "UPDATE 1"]);
-        assert_eq!(fixture.run("SELECT id FROM archive WHERE content = ''"), "1500");
-    });
-}
-
-#[test]
-fn replay_that_locks_its_reads_may_do_more_work_than_its_first_run() {
-    run_test(|fixture| {
-        fixture.connect().run_all("CREATE TABLE archive (id int)");
-        let [client] = fixture.begin(&format!(
-            "BEGIN; {CREDIT}; DELETE FROM archive
-             WHERE (SELECT count(*) FROM generate_series(id, 2000)) = 0"
-        ));
-        fixture.connect().run_all("INSERT INTO archive SELECT generate_series(1, 2000)");
-        assert_eq!(client.run("COMMIT"), "COMMIT");
-    });
+fn commit_notices_new_rows_that_only_a_subquery_can_test() {
+    for (begin, expected) in [("BEGIN", "40001"), (BEGIN_READ_COMMITTED, "COMMIT")] {
+        run_test(move |fixture| {
+            fixture.connect().run_all("CREATE TABLE archive (id int)");
+            let [client] = fixture.begin(&format!(
+                "{begin}; {CREDIT}; DELETE FROM archive
+                 WHERE (SELECT count(*) FROM generate_series(id, 2000)) = 0"
+            ));
+            fixture.connect().run_all("INSERT INTO archive SELECT generate_series(1, 2001)");
+            assert_eq!(client.run("COMMIT"), expected);
+            assert_eq!(fixture.run("SELECT count(*) FROM archive"), "2001");
+        });
+    }
 }
 
 #[test]
@@ -194,7 +174,7 @@ fn reader_that_keeps_taking_new_locks_delays_no_commit() {
         let [reader] = fixture.begin(BEGIN_READ_COMMITTED);
         let (result, _, max_yield_count) =
             run_beside(&fixture, (&reader, "SELECT audit_sample()"), CREDIT);
-        assert_eq!(result, "0A000");
+        assert_eq!(result, "");
         assert!(max_yield_count < 50, "a credit has taken {max_yield_count} yields");
     });
 }
@@ -224,7 +204,7 @@ fn polling_block_does_not_delay_the_write_that_it_awaits() {
 }
 
 #[test]
-fn read_committed_batch_is_not_rebased_for_each_statement() {
+fn read_committed_batch_commits_at_its_first_attempt() {
     run_test(|fixture| {
         fixture.connect().run_all(&format!(
             "{INSERT_MANY}; CREATE TABLE notes (id int PRIMARY KEY, account_id int REFERENCES accounts)"
@@ -238,12 +218,13 @@ fn read_committed_batch_is_not_rebased_for_each_statement() {
             other.run_all(CREDIT);
         }
         batch.run_all("COMMIT");
-        assert_eq!(fixture.engine.get_statistics().repeated_commit_count, 1);
+        assert_eq!(fixture.engine.get_statistics().repeated_commit_count, 0);
+        assert_eq!(fixture.run("SELECT count(*) FROM notes"), "200");
     });
 }
 
 #[test]
-fn read_committed_statement_without_a_rebase_sees_earlier_commits() {
+fn read_committed_statement_sees_earlier_commits() {
     const NEW_ACCOUNT: &str = "INSERT INTO accounts VALUES (4, 4)";
     const DELETION: &str = "DELETE FROM accounts WHERE id = 1";
     for (other_commit, statement, expected) in [
@@ -274,7 +255,7 @@ fn read_committed_statement_without_a_rebase_sees_earlier_commits() {
 }
 
 #[test]
-fn large_statement_fetches_the_pages_that_it_searches_before_it_is_pinned() {
+fn large_statement_that_waits_for_pages_stops_writers_for_a_bounded_time() {
     let limits = celldb_engine::Limits { pinning_lock_count: 20, ..Default::default() };
     let escalation = EscalationThresholds { limits, ..EscalationThresholds::default() };
     let options =
@@ -288,13 +269,14 @@ fn large_statement_fetches_the_pages_that_it_searches_before_it_is_pinned() {
         let update = "UPDATE archive SET content = repeat('y', 1000) WHERE id = 1";
         fixture.connect().run_all(&format!("{update}; {CREDIT}"));
         fixture.log.set_fetches_paused(true);
-        let batch = fixture.connect().start_blocked(
+        let insert =
             "INSERT INTO accounts SELECT 10 + n, length(content) FROM generate_series(1, 100) AS n,
-             LATERAL (SELECT (SELECT content FROM archive WHERE id = greatest(1, (n - 50) * 150))) AS found (content)",
-        );
+             LATERAL (SELECT (SELECT content FROM archive WHERE id = greatest(1, (n - 50) * 150))) AS found (content)";
+        let (batch, start_time) = (fixture.connect().start_blocked(insert), Instant::now());
         assert_eq!(fixture.run(update), "UPDATE 1");
+        assert!(start_time.elapsed() < Duration::from_secs(11), "{:?}", start_time.elapsed());
         fixture.log.set_fetches_paused(false);
-        assert_eq!(batch.finish(), "INSERT 0 100");
+        assert_eq!([batch.finish(), fixture.run(insert)], ["40001", "INSERT 0 100"]);
     });
 }
 
@@ -311,16 +293,18 @@ fn report_whose_function_could_write_stays_a_reader() {
 }
 
 #[test]
-fn function_reads_after_a_sleep_unless_its_table_has_changed() {
-    for (other_commit, expected) in [("INSERT INTO events VALUES (1)", ""), (CREDIT, "0A000")] {
+fn function_reads_the_newest_commit_after_a_sleep() {
+    for (other_commit, expected) in [("INSERT INTO events VALUES (1)", "300"), (CREDIT, "301")] {
         run_test(move |fixture| {
             fixture.connect().run_all("CREATE TABLE events (id int)");
-            let body = "BEGIN PERFORM pg_sleep(1); PERFORM FROM accounts; END";
+            let body = "BEGIN PERFORM pg_sleep(1);
+                RAISE NOTICE '%', (SELECT sum(balance) FROM accounts); END";
             create_function(&fixture, "read_later", body);
             let [client] = fixture.begin(BEGIN_READ_COMMITTED);
             let query = client.start_blocked("SELECT read_later()");
             fixture.connect().run_all(other_commit);
-            assert_eq!(query.finish(), expected);
+            assert_eq!(query.finish(), "");
+            assert_eq!(*client.settings.notices.borrow(), [expected]);
         });
     }
 }

@@ -100,7 +100,7 @@ fn supports_nowait_and_lock_timeout() {
 }
 
 #[test]
-fn skips_locked_rows_also_in_replay() {
+fn skips_locked_rows() {
     run_at_both_levels(|fixture, begin| {
         let take_job = "DELETE FROM accounts WHERE id =
             (SELECT id FROM accounts ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id";
@@ -235,7 +235,7 @@ fn advisory_lock_holder_sees_work_of_previous_holder() {
 }
 
 #[test]
-fn counts_session_advisory_locks_once_despite_replay() {
+fn counts_session_advisory_locks_once_beside_another_commit() {
     run_test(|fixture| {
         let try_lock = "SELECT pg_try_advisory_lock(7)";
         let [client] = fixture.begin(&format!("BEGIN; {try_lock}; {try_lock}; {CREDIT}"));
@@ -249,7 +249,7 @@ fn counts_session_advisory_locks_once_despite_replay() {
 }
 
 #[test]
-fn rollback_to_savepoint_restores_constraint_timing_after_rebase() {
+fn rollback_to_savepoint_restores_constraint_timing_beside_another_commit() {
     run_at_both_levels(|fixture, begin| {
         fixture
             .connect()
@@ -374,6 +374,11 @@ fn claim_that_has_reached_its_limit_skips_an_older_row_unless_that_is_write_skew
         (
             format!("{claim}; INSERT INTO batches VALUES (2, false)"),
             "INSERT INTO accounts SELECT 0, 7 FROM batches WHERE id = 1 FOR SHARE",
+            "COMMIT",
+        ),
+        (
+            format!("{claim}; INSERT INTO batches VALUES (2, false)"),
+            "INSERT INTO accounts SELECT 0, 7 FROM batches WHERE id >= 1 FOR SHARE",
             "40001",
         ),
         (format!("{}; {claim}", format_claim(3)), add_row, "40001"),

@@ -1,4 +1,4 @@
-//! Snapshots, and replay at the default isolation level.
+//! Snapshots and validation at the default isolation level.
 
 use std::sync::Arc;
 
@@ -61,7 +61,7 @@ fn rejects_phantom_that_changes_row_count() {
 }
 
 #[test]
-fn replays_failed_statement() {
+fn validates_the_reads_of_a_failed_statement() {
     run_test(|fixture| {
         let [client] = fixture.begin("BEGIN; SAVEPOINT");
         assert_eq!(client.run("INSERT INTO accounts VALUES (3, 0)"), "23505");
@@ -73,7 +73,7 @@ fn replays_failed_statement() {
 }
 
 #[test]
-fn replays_rolled_back_statement() {
+fn validates_the_reads_of_a_rolled_back_statement() {
     run_test(|fixture| {
         let [client] = fixture.begin("BEGIN; SAVEPOINT");
         assert_eq!(client.run("DELETE FROM accounts WHERE id = 3 RETURNING balance"), "100");
@@ -84,7 +84,7 @@ fn replays_rolled_back_statement() {
 }
 
 #[test]
-fn replays_savepoints_and_errors_that_are_unchanged() {
+fn commits_after_savepoints_and_errors_beside_an_unrelated_commit() {
     run_test(|fixture| {
         let [client] =
             fixture.begin("BEGIN; SAVEPOINT; INSERT INTO accounts VALUES (4, 4); SAVEPOINT");
@@ -97,7 +97,7 @@ fn replays_savepoints_and_errors_that_are_unchanged() {
 }
 
 #[test]
-fn replays_with_recorded_times_sequences_and_random_values() {
+fn commits_the_returned_times_sequence_values_and_random_values() {
     run_test(|fixture| {
         fixture.connect().run_all(
             "CREATE TABLE events (id serial, token uuid DEFAULT gen_random_uuid(),
@@ -107,7 +107,6 @@ fn replays_with_recorded_times_sequences_and_random_values() {
         let event = client.run("INSERT INTO events DEFAULT VALUES RETURNING *");
         assert_eq!(fixture.run("INSERT INTO events DEFAULT VALUES RETURNING id"), "2");
         client.run_all("COMMIT");
-        assert_eq!(fixture.engine.get_statistics().repeated_commit_count, 1);
         assert_eq!(fixture.run("SELECT * FROM events WHERE id = 1"), event);
         assert_eq!(client.run("SELECT lastval(), nextval('events_id_seq')"), "1|3");
     });
@@ -174,7 +173,7 @@ fn report_reads_a_sequence_that_has_been_restarted_since_its_snapshot() {
 }
 
 #[test]
-fn replays_any_number_of_random_values() {
+fn random_values_take_no_transaction_memory() {
     let options = EngineOptions { max_transaction_bytes: 1 << 20, ..EngineOptions::default() };
     run_test_with_options(options, |fixture| {
         let [client] = fixture.begin("BEGIN; SELECT max(random()) FROM generate_series(1, 50000)");
@@ -183,15 +182,14 @@ fn replays_any_number_of_random_values() {
 }
 
 #[test]
-fn recording_of_long_setting_names_stays_within_the_memory_limit() {
+fn lookup_of_long_setting_names_stays_within_the_memory_limit() {
     let options = EngineOptions { max_database_memory_bytes: 4 << 20, ..EngineOptions::default() };
     run_test_with_options(options, |fixture| {
         let query = "SELECT count(current_setting(repeat('x', 100000) || number, true))
             FROM generate_series(1, 100) AS number";
         let [client] = fixture.begin(&format!("BEGIN; {query}; DELETE FROM accounts WHERE id = 1"));
         fixture.connect().run_all("DELETE FROM accounts WHERE id = 2");
-        // The 10 MB of names have not been kept, so the query cannot be replayed.
-        assert_eq!(client.run("COMMIT"), "40001");
+        assert_eq!([client.run("COMMIT"), fixture.run("SELECT id FROM accounts")], ["COMMIT", "3"]);
     });
 }
 

@@ -25,11 +25,10 @@ fn writer_that_has_failed_to_regain_a_table_does_not_commit_without_it() {
         let [loader] = fixture.begin(LOAD_NOTES);
         let [writer] = fixture.begin("BEGIN; DELETE FROM accounts WHERE id = 1; SAVEPOINT");
         let insert = writer.start_blocked("INSERT INTO notes VALUES (0)");
-        loader.run_all("UPDATE accounts SET balance = 2 WHERE id = 2");
+        assert_eq!(loader.run("SELECT sum(balance) FROM accounts"), "300");
         assert_eq!(insert.finish(), "55P03");
         writer.run_all("ROLLBACK TO");
-        assert_eq!(writer.start_blocked("DELETE FROM accounts WHERE id = 2").finish(), "55P03");
-        writer.run_all("ROLLBACK TO");
+        loader.run_all("UPDATE accounts SET balance = 2 WHERE id = 2");
         let commit = writer.start_blocked("COMMIT");
         loader.run_all("COMMIT");
         assert_eq!(commit.finish(), "COMMIT");

@@ -48,6 +48,10 @@ impl Session {
                 definition
                     .get_non_transactional_command()
                     .map_or(Ok(()), |command| self.forbid_block(command))?;
+                let is_alone = self.is_last_statement && !self.is_in_block();
+                if is_alone && matches!(**definition, ast::Definition::CreateTableAs(_)) {
+                    self.block.access_database(&mut self.output.gate)?.declare_table_copy();
+                }
             }
             Statement::Channel(_)
             | Statement::Query(_)

@@ -5,6 +5,7 @@ use celldb_sql_types::{SqlResult, Value};
 use super::BoxedOperator;
 use super::join::{JoinAlgorithm, JoinInput, JoinNode};
 use super::join_table::JoinTable;
+use super::key_tracking::KeyTracker;
 use crate::execution::Execution;
 use crate::registers::{read_registers, write_registers};
 use crate::rows::{Partition, PartitionWriter};
@@ -31,6 +32,9 @@ struct Side<'p> {
     partition: Option<Partition>,
     /// The next row is already in the registers.
     has_fetched_row: bool,
+    /// Narrows the reads of the other side.
+    tracker: KeyTracker,
+    has_ended: bool,
 }
 
 impl<'p> Side<'p> {
@@ -40,14 +44,22 @@ impl<'p> Side<'p> {
             operator: input.node.create_operator(),
             partition: None,
             has_fetched_row: false,
+            tracker: KeyTracker::default(),
+            has_ended: false,
         }
     }
 
     #[inline]
     fn fetch_row(&mut self, registers: &mut [Value], execution: &Execution) -> SqlResult<bool> {
         let Some(partition) = &mut self.partition else {
-            return Ok(std::mem::take(&mut self.has_fetched_row)
-                || self.operator.fetch_row(registers, execution)?);
+            if !std::mem::take(&mut self.has_fetched_row) {
+                if !self.operator.fetch_row(registers, execution)? {
+                    self.has_ended = true;
+                    return Ok(false);
+                }
+                self.tracker.add_key(&self.input.keys, registers);
+            }
+            return Ok(true);
         };
         let row = partition.fetch_row()?;
         Ok(row.map(|row| write_registers(registers, &self.input.columns, row)).is_some())
@@ -85,7 +97,7 @@ impl<'p> Side<'p> {
     }
 
     fn reset(&mut self) {
-        (self.partition, self.has_fetched_row) = (None, false);
+        (self.partition, self.has_fetched_row, self.has_ended) = (None, false, false);
         self.operator.reset();
     }
 }
@@ -109,6 +121,8 @@ impl<'p> HashJoin<'p> {
     fn start_join(&mut self, registers: &mut [Value], execution: &Execution) -> SqlResult<()> {
         let JoinNode { outer, inner, has_cheap_outer_start, .. } = self.node;
         self.has_started = true;
+        self.outer.tracker = KeyTracker::new(inner.key_sources.as_ref(), registers, execution);
+        self.inner.tracker = KeyTracker::new(outer.key_sources.as_ref(), registers, execution);
         if !inner.is_preserved && (outer.is_preserved || *has_cheap_outer_start) {
             self.outer.has_fetched_row = self.outer.fetch_row(registers, execution)?;
             if !self.outer.has_fetched_row {
@@ -116,6 +130,17 @@ impl<'p> HashJoin<'p> {
             }
         }
         self.build_table(registers, execution)
+    }
+
+    /// Narrows only one side, because a commit may add a matching row to each.
+    fn narrow_reads(&mut self) {
+        let trackers = [&mut self.outer, &mut self.inner].map(|side| {
+            let tracker = std::mem::take(&mut side.tracker);
+            Some((tracker.get_row_count().filter(|_| side.has_ended)?, tracker))
+        });
+        if let Some((_, tracker)) = trackers.into_iter().flatten().min_by_key(|(count, _)| *count) {
+            tracker.finish(&self.node.outer.keys);
+        }
     }
 
     fn build_table(&mut self, registers: &mut [Value], execution: &Execution) -> SqlResult<()> {
@@ -209,9 +234,16 @@ impl JoinAlgorithm for HashJoin<'_> {
     }
 
     fn reset(&mut self) {
+        self.narrow_reads();
         (self.has_started, self.table) = (false, None);
         self.pending.clear();
         self.outer.reset();
         self.inner.reset();
+    }
+}
+
+impl Drop for HashJoin<'_> {
+    fn drop(&mut self) {
+        self.narrow_reads();
     }
 }

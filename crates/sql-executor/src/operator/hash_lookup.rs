@@ -5,6 +5,8 @@ use celldb_sql_types::{SqlResult, Value};
 
 use super::join_table::JoinTable;
 use super::key_columns::KeyColumns;
+use super::key_tracking::KeyTracker;
+use super::read_narrowing::KeySources;
 use super::{BoxedNode, BoxedOperator, Node, Operator};
 use crate::compiler::Compiler;
 use crate::execution::Execution;
@@ -19,12 +21,14 @@ struct HashLookupNode {
     /// Computes `probe`.
     program: Program,
     probe: KeyColumns,
+    key_sources: Option<KeySources>,
 }
 
 struct HashLookup<'p> {
     node: &'p HashLookupNode,
     table: Option<LookupTable<'p>>,
     has_started: bool,
+    tracker: KeyTracker,
 }
 
 struct LookupTable<'p> {
@@ -44,19 +48,34 @@ impl Compiler<'_> {
         keys: &[Slot],
         values: &[Scalar],
     ) -> SqlResult<BoxedNode> {
+        // An empty table needs no probe, but its keys are computed for the tracker.
+        let has_effect = values.iter().any(|value| value.is_volatile() || value.has_subplan());
+        let key_sources = if has_effect { None } else { self.find_key_sources(input, keys) };
         let (mut columns, keys) = (to_registers(&input.output).into_vec(), self.compile_keys(keys));
         keys.registers.iter().for_each(|&register| _ = add_column(&mut columns, register));
         let input = self.compile_node(input)?;
         let mut builder = self.create_builder();
         let registers = values.iter().map(|value| builder.add_value(value)).collect();
         let probe = KeyColumns { registers, types: keys.types.clone() };
-        Ok(Box::new(HashLookupNode { input, columns, keys, program: builder.finish(), probe }))
+        Ok(Box::new(HashLookupNode {
+            input,
+            columns,
+            keys,
+            program: builder.finish(),
+            probe,
+            key_sources,
+        }))
     }
 }
 
 impl Node for HashLookupNode {
     fn create_operator(&self) -> BoxedOperator<'_> {
-        Box::new(HashLookup { node: self, table: None, has_started: false })
+        Box::new(HashLookup {
+            node: self,
+            table: None,
+            has_started: false,
+            tracker: KeyTracker::default(),
+        })
     }
 }
 
@@ -115,18 +134,35 @@ impl Operator for HashLookup<'_> {
     fn fetch_row(&mut self, registers: &mut [Value], execution: &Execution) -> SqlResult<bool> {
         let table = match &mut self.table {
             Some(table) => table,
-            None => self.table.insert(self.node.build_table(registers, execution)?),
+            None => {
+                let tracker = KeyTracker::new(self.node.key_sources.as_ref(), registers, execution);
+                let table = self.table.insert(self.node.build_table(registers, execution)?);
+                self.tracker = tracker;
+                table
+            }
         };
-        if !std::mem::replace(&mut self.has_started, true)
-            && table.resident_rows.get_row_count() > 0
-        {
-            self.node.program.run(registers, execution)?;
-            table.search_key(&self.node.probe, registers);
+        if !std::mem::replace(&mut self.has_started, true) {
+            let HashLookupNode { program, probe, .. } = self.node;
+            if table.resident_rows.get_row_count() > 0 {
+                program.run(registers, execution)?;
+                table.search_key(probe, registers);
+            } else if self.tracker.get_row_count().is_some()
+                && program.run(registers, execution).is_err()
+            {
+                self.tracker = KeyTracker::default();
+            }
+            self.tracker.add_key(probe, registers);
         }
         table.fetch_match(self.node, registers)
     }
 
     fn reset(&mut self) {
         self.has_started = false;
+    }
+}
+
+impl Drop for HashLookup<'_> {
+    fn drop(&mut self) {
+        std::mem::take(&mut self.tracker).finish(&self.node.probe);
     }
 }

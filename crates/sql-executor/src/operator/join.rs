@@ -8,6 +8,7 @@ use super::key_columns::KeyColumns;
 use super::merge_join::MergeJoin;
 use super::nested_loop::{MaterializedLoop, NestedLoop};
 use super::read_ahead::is_repeatable;
+use super::read_narrowing::KeySources;
 use super::{BoxedNode, BoxedOperator, Node, Operator};
 use crate::compiler::Compiler;
 use crate::execution::Execution;
@@ -31,6 +32,8 @@ pub(super) struct JoinInput {
     pub keys: KeyColumns,
     /// The rows without a match are in the result.
     pub is_preserved: bool,
+    /// Present if a row without a match has no effect, so that a commit may change it.
+    pub key_sources: Option<KeySources>,
 }
 
 /// Finds the candidates for each outer row.
@@ -83,19 +86,32 @@ impl Compiler<'_> {
             JoinMethod::Hash { keys } | JoinMethod::Merge { keys } => keys,
             JoinMethod::NestedLoop | JoinMethod::Materialized => &[],
         };
-        let outer = JoinInput {
+        let mut outer = JoinInput {
+            key_sources: None,
             node: self.compile_node(&join.outer)?,
             columns: to_registers(&join.outer.output),
             keys: self.compile_keys(keys.iter().map(|key| &key.outer)),
             is_preserved: matches!(join.kind, JoinKind::Left | JoinKind::Full | JoinKind::Anti),
         };
         let registers = to_registers(keys.iter().map(|key| &key.inner));
-        let inner = JoinInput {
+        let mut inner = JoinInput {
+            key_sources: None,
             node: self.compile_node(&join.inner)?,
             columns: to_registers(&join.inner.output),
             keys: KeyColumns { registers, types: outer.keys.types.clone() },
             is_preserved: matches!(join.kind, JoinKind::Right | JoinKind::Full),
         };
+        if matches!(join.method, JoinMethod::Hash { .. }) {
+            let (outer_keys, inner_keys): (Vec<_>, Vec<_>) =
+                keys.iter().map(|key| (key.outer, key.inner)).unzip();
+            for (input, plan, keys) in
+                [(&mut outer, &join.outer, outer_keys), (&mut inner, &join.inner, inner_keys)]
+            {
+                if !input.is_preserved {
+                    input.key_sources = self.find_key_sources(plan, &keys);
+                }
+            }
+        }
         Ok(Box::new(JoinNode {
             kind: join.kind,
             method: join.method.clone(),

@@ -5,6 +5,8 @@ use celldb_sql_planner::plan::{PlanNode, Scalar, Slot};
 use celldb_sql_types::{SqlResult, Value, sql_error};
 
 use super::key_columns::KeyColumns;
+use super::key_tracking::SortedInput;
+use super::read_narrowing::Narrowing;
 use super::{BoxedNode, BoxedOperator, Node, Operator};
 use crate::compiler::Compiler;
 use crate::execution::Execution;
@@ -17,6 +19,7 @@ struct LimitNode {
     tie_keys: Option<KeyColumns>,
     /// The tables that the input locks with `SKIP LOCKED`.
     skipping_table_ids: Vec<Oid>,
+    sorted_input: Option<SortedInput>,
 }
 
 struct Limit<'p> {
@@ -25,6 +28,7 @@ struct Limit<'p> {
     /// Absent before the first fetch.
     remaining_count: Option<i64>,
     last_key: Vec<Value>,
+    narrowing: Option<Narrowing>,
 }
 
 impl Compiler<'_> {
@@ -41,6 +45,7 @@ impl Compiler<'_> {
             limit: limit.map(|limit| self.compile_value(limit)),
             offset: offset.map(|offset| self.compile_value(offset)),
             tie_keys: (!tie_keys.is_empty()).then(|| self.compile_keys(tie_keys)),
+            sorted_input: tie_keys.is_empty().then(|| self.find_sorted_input(input)).flatten(),
             skipping_table_ids: self
                 .skipping_locks
                 .drain(other_lock_count..)
@@ -53,7 +58,13 @@ impl Compiler<'_> {
 impl Node for LimitNode {
     fn create_operator(&self) -> BoxedOperator<'_> {
         let input = self.input.create_operator();
-        Box::new(Limit { node: self, input, remaining_count: None, last_key: Vec::new() })
+        Box::new(Limit {
+            node: self,
+            input,
+            remaining_count: None,
+            last_key: Vec::new(),
+            narrowing: None,
+        })
     }
 }
 
@@ -91,7 +102,11 @@ impl Operator for Limit<'_> {
                 return Ok(has_row && keys.is_equal_to(registers, &self.last_key));
             }
             (Some(remaining_count), _) => (0, remaining_count),
-            (None, _) => node.evaluate_bounds(registers, execution)?,
+            (None, _) => {
+                self.narrowing = (node.sorted_input.as_ref())
+                    .and_then(|input| input.begin_narrowing(registers, execution));
+                node.evaluate_bounds(registers, execution)?
+            }
         };
         for _ in 0..=offset {
             if remaining_count == 0 || !self.input.fetch_row(registers, execution)? {
@@ -102,6 +117,9 @@ impl Operator for Limit<'_> {
         if remaining_count == 1 {
             if let Some(keys) = &node.tie_keys {
                 keys.save_key(registers, &mut self.last_key);
+            }
+            if let (Some(input), Some(narrowing)) = (&node.sorted_input, self.narrowing.take()) {
+                input.finish_narrowing(narrowing, registers);
             }
             for &table_id in &node.skipping_table_ids {
                 execution.store.record_limit_reached(execution.get_command()?, table_id);
@@ -124,7 +142,7 @@ impl Operator for Limit<'_> {
     }
 
     fn reset(&mut self) {
-        self.remaining_count = None;
+        (self.remaining_count, self.narrowing) = (None, None);
         self.input.reset();
     }
 }

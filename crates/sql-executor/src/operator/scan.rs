@@ -1,5 +1,6 @@
 //! Scans of tables and indexes.
 
+use std::rc::Rc;
 use std::sync::Arc;
 
 use celldb_sql_planner::plan::{Slot, TableScan};
@@ -7,7 +8,8 @@ use celldb_sql_types::{SqlResult, Value, count_steps};
 use celldb_transaction::{Cursor, KeyRange, ScanColumn, ScanSpec};
 
 use super::key_ranges::{RangeQueue, RangesNode};
-use super::read_filter::ReadFilter;
+use super::read_filter::{LateConditions, LateFilter, ScanExpression};
+use super::read_narrowing::{ScanId, add_condition};
 use super::{BoxedNode, BoxedOperator, Node, Operator};
 use crate::compiler::Compiler;
 use crate::execution::Execution;
@@ -20,7 +22,9 @@ struct ScanNode {
     row_id: Option<Register>,
     ranges: RangesNode,
     filter: Program,
-    read_filter: Option<ReadFilter>,
+    id: ScanId,
+    read_filter: Option<ScanExpression>,
+    late_conditions: Option<LateConditions>,
     is_unique: bool,
     skips_locked_rows: bool,
 }
@@ -30,6 +34,8 @@ struct Scan<'p> {
     cursor: Option<Cursor>,
     /// Absent if there is only one range.
     queue: Option<Box<RangeQueue>>,
+    /// Present until the first matching row.
+    late_filter: Option<Rc<LateFilter>>,
     phase: Phase,
     rejected_row_count: u64,
 }
@@ -55,7 +61,9 @@ impl Compiler<'_> {
             ranges: self.compile_ranges(scan, &spec),
             spec: Arc::new(spec),
             filter: self.compile_conditions(&scan.filter),
-            read_filter: ReadFilter::new(scan, self),
+            id: ScanId::new(scan),
+            read_filter: ScanExpression::from_filter(scan, self),
+            late_conditions: LateConditions::new(scan, self),
             is_unique: scan.is_unique,
             skips_locked_rows: self.skipping_locks.iter().any(|lock| Some(lock.1) == scan.row_id),
         }))
@@ -68,6 +76,7 @@ impl Node for ScanNode {
             node: self,
             cursor: None,
             queue: None,
+            late_filter: None,
             phase: Phase::Start,
             rejected_row_count: 0,
         })
@@ -114,10 +123,14 @@ impl Scan<'_> {
         let cursor = self.node.open_cursor(&mut self.cursor, execution)?;
         if self.phase == Phase::Start {
             ranges.program.run(registers, execution)?;
-            if let Some(filter) = read_filter
-                && execution.store.records_reads()
-            {
-                cursor.set_filter(Some(filter.bind_values(registers)));
+            if execution.store.records_reads() {
+                let mut filter =
+                    read_filter.as_ref().map(|filter| Rc::new(filter.bind_values(registers)) as _);
+                if self.node.late_conditions.is_some() {
+                    filter = add_condition(filter, self.late_filter.insert(Rc::default()).clone());
+                }
+                let filters = &execution.shared.narrowing_filters;
+                cursor.set_filter(filters.narrow_filter(self.node.id, filter));
             }
             if let Some(key) = ranges.equal_key.clone() {
                 let Some(range) = create_equal_range(&registers[key]) else { return Ok(false) };
@@ -156,6 +169,11 @@ impl Operator for Scan<'_> {
                         self.phase = Phase::BetweenRanges;
                     }
                     if is_match {
+                        if let Some(conditions) = &node.late_conditions
+                            && let Some(filter) = self.late_filter.take()
+                        {
+                            conditions.bind_filter(&filter, registers, execution)?;
+                        }
                         return Ok(true);
                     }
                     self.rejected_row_count += 1;

@@ -8,7 +8,7 @@ use super::Transaction;
 use crate::history::CommittedChange;
 use crate::read_set::{Read, TableReads};
 use crate::write_set::{TableWrites, Write};
-use crate::{ColumnSet, Committer, Draft, LockMode, TableChanges, Version};
+use crate::{ColumnSet, Committer, Draft, LockMode, TableChanges, TableSchema, Version};
 
 impl Transaction {
     /// Returns the new version, or `None` if the transaction has written nothing. Deferred checks and
@@ -22,7 +22,7 @@ impl Transaction {
         if !self.has_writes() {
             return self.validate_at_snapshot(context).map(|()| None);
         }
-        let is_serialized_at_commit = self.has_permanent_writes();
+        let is_serialized_at_commit = self.has_observable_writes();
         if !is_serialized_at_commit {
             self.validate_at_snapshot(context)?;
         }
@@ -73,21 +73,28 @@ impl Transaction {
             || self.increments.has_pending()
     }
 
-    fn has_permanent_writes(&self) -> bool {
+    fn has_observable_writes(&self) -> bool {
+        let is_copy = self.definition.is_table_copy.get();
+        let is_shared = |table: &TableSchema| {
+            !(table.is_temporary || (is_copy && self.has_redefined_table(table.id)))
+        };
         let mut tables = self.writes.borrow().list_tables().into_iter();
-        tables.any(|writes| !writes.borrow().table.is_temporary)
+        tables.any(|writes| is_shared(&writes.borrow().table))
             || self.increments.has_pending()
-            || self.definition.has_changed_permanent_object.get()
-            || self.pinning.flushed_tables.borrow().values().any(|(table, _)| !table.is_temporary)
+            || (self.definition.has_changed_permanent_object.get() && !is_copy)
+            || self.pinning.flushed_tables.borrow().values().any(|(table, _)| is_shared(table))
     }
 
-    /// Fails if the reads of a transaction that nobody can observe have seen different states.
+    /// Fails if the reads of a transaction that nobody can observe have seen different states. One
+    /// that has locked a changed row must follow the previous holder, as a writer does.
     fn validate_at_snapshot(&self, context: &dyn Context) -> SqlResult<()> {
         if self.reads.borrow().tables.is_empty() {
             return Ok(());
         }
-        let version = self.get_committed_state()?.snapshot.get_version();
-        match self.validate_reads(version, None, context)? {
+        let head = self.has_outdated_lock().then(|| self.open_head()).transpose()?;
+        let snapshot = self.get_committed_state()?.snapshot;
+        let version = head.as_ref().unwrap_or(&snapshot).get_version();
+        match self.validate_reads(version, head.as_ref(), context)? {
             true => Ok(()),
             false => Err(self.create_conflict_error()),
         }

@@ -27,6 +27,8 @@ pub(super) struct DefinitionState {
     has_changed_catalog: Cell<bool>,
     pub has_changed_permanent_object: Cell<bool>,
     has_changed_global_object: Cell<bool>,
+    /// See [`Transaction::declare_table_copy`].
+    pub is_table_copy: Cell<bool>,
     /// The tables whose trees have changed, and whether that has removed their rows.
     changed_tables: RefCell<FxHashMap<TableId, bool>>,
 }
@@ -40,6 +42,16 @@ impl Transaction {
     ) -> SqlResult<T> {
         let _access = SharedAccess::begin();
         self.modify_draft(change)
+    }
+
+    /// Declares that the transaction's only statement is `CREATE TABLE AS`. Nobody can read the new table
+    /// before the commit, so the transaction serializes at its snapshot, unless it writes another one.
+    pub fn declare_table_copy(&self) {
+        self.definition.is_table_copy.set(true);
+    }
+
+    pub(super) fn should_protect_reads(&self) -> bool {
+        self.records_reads() && !self.definition.is_table_copy.get()
     }
 
     /// Excludes all other writers, so that a retry of this transaction cannot conflict again. Returns
@@ -68,7 +80,7 @@ impl Transaction {
         self.definition.has_changed_catalog.set(true);
         if !is_temporary {
             self.definition.has_changed_permanent_object.set(true);
-            self.pinning.protects_reads.set(self.records_reads());
+            self.pinning.protects_reads.set(self.should_protect_reads());
         }
         self.check_catalog(self.manager.history.borrow().definition_version)
     }

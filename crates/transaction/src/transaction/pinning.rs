@@ -16,7 +16,7 @@ use super::Transaction;
 use crate::command::CommandId;
 use crate::locks::Lock;
 use crate::write_set::WriteNumber;
-use crate::{Draft, RowId, RowStore, Snapshot, TableId, TableLock, TableLockMode, TableSchema};
+use crate::{Draft, RowId, Snapshot, TableId, TableLock, TableLockMode, TableSchema};
 
 /// The approximate memory of a lock in the lock table and in the transaction.
 const LOCK_BYTES: usize = 160;
@@ -117,7 +117,7 @@ impl Transaction {
         if self.is_pinned(table.id) {
             return Ok(true);
         }
-        let protects_reads = self.records_reads() && !table.is_temporary;
+        let protects_reads = self.should_protect_reads() && !table.is_temporary;
         let mut locks = vec![create_page_lock(table.id, TableLockMode::Exclusive)];
         if protects_reads {
             let reads = self.reads.borrow();

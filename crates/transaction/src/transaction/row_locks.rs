@@ -88,6 +88,9 @@ impl Transaction {
         // `FOR KEY SHARE` does not keep the other columns from changing again.
         if newest.change.is_some() && request.mode != LockMode::KeyShare {
             self.restart_on_newer_snapshot()?;
+            if self.records_reads() {
+                self.record_outdated_lock(table.id);
+            }
         }
         // An earlier statement may have read the changed columns.
         if has_conflict || (newest.change.is_some() && self.snapshot.has_conflict.get()) {

@@ -24,6 +24,8 @@ pub(super) struct SnapshotState {
     pub has_opened_cursor: Cell<bool>,
     /// Whether the transaction has taken a lock. One that only reads keeps its first snapshot.
     may_advance: Cell<bool>,
+    /// The tables in which the transaction has locked a row that has changed since the snapshot.
+    outdated_table_ids: RefCell<Vec<TableId>>,
 }
 
 impl Transaction {
@@ -36,6 +38,20 @@ impl Transaction {
             self.snapshot.is_frozen.set(true);
         }
         Ok(())
+    }
+
+    /// Precedes the freeze, since an expression without a table begins no command. A value that follows
+    /// an increment must exceed those of the row's previous holders.
+    pub fn prepare_freeze(&self, context: &dyn Context) -> SqlResult<()> {
+        if self.has_open_locking_command() {
+            return Ok(());
+        }
+        self.apply_shared_increments(context)?;
+        self.advance_snapshot(context)
+    }
+
+    pub fn has_shared_increments(&self) -> bool {
+        self.increments.has_pending()
     }
 
     pub fn is_snapshot_frozen(&self) -> bool {
@@ -125,6 +141,7 @@ impl Transaction {
             committed.replace(Some(CommittedState::new(head)));
             if !self.has_open_command() {
                 self.reads.borrow_mut().newer_rows.clear();
+                self.snapshot.outdated_table_ids.take();
             }
         } else {
             // An open cursor may yet stop before the changed row.
@@ -150,12 +167,48 @@ impl Transaction {
         Ok(())
     }
 
+    /// Follows the lock of a row of `table_id` that has changed, but in no column used so far.
+    pub(super) fn record_outdated_lock(&self, table_id: TableId) {
+        let table_ids = &mut *self.snapshot.outdated_table_ids.borrow_mut();
+        if !table_ids.contains(&table_id) {
+            table_ids.push(table_id);
+        }
+    }
+
+    pub(super) fn has_outdated_lock(&self) -> bool {
+        !self.snapshot.outdated_table_ids.borrow().is_empty()
+    }
+
+    /// Follows a statement, and fails if it may have read the old version of a locked row.
+    pub(super) fn validate_locked_rows(&self, context: &dyn Context) -> SqlResult<()> {
+        if !self.has_outdated_lock() {
+            return Ok(());
+        }
+        let (head, table_ids) =
+            (self.open_head()?, self.snapshot.outdated_table_ids.borrow().clone());
+        let is_selected = |table_id| table_ids.contains(&table_id);
+        match self.validate_tables(head.get_version(), Some(&head), &is_selected, context)? {
+            true => Ok(()),
+            false => Err(self.create_conflict_error()),
+        }
+    }
+
     /// Returns whether no commit up to `version` conflicts with a read. `state` is the state at
     /// `version`, unless that is the snapshot.
     pub(super) fn validate_reads(
         &self,
         version: Version,
         state: Option<&Rc<dyn Snapshot>>,
+        context: &dyn Context,
+    ) -> SqlResult<bool> {
+        self.validate_tables(version, state, &|_| true, context)
+    }
+
+    fn validate_tables(
+        &self,
+        version: Version,
+        state: Option<&Rc<dyn Snapshot>>,
+        is_selected: &dyn Fn(TableId) -> bool,
         context: &dyn Context,
     ) -> SqlResult<bool> {
         let open_states = |table_id| {
@@ -167,6 +220,6 @@ impl Transaction {
         };
         let history = &self.manager.history;
         let validation = Validation { history, version, open_states: &open_states, context };
-        self.reads.borrow_mut().validate_reads(&validation)
+        self.reads.borrow_mut().validate_reads(&validation, is_selected)
     }
 }

@@ -24,6 +24,8 @@ pub(super) struct StatementState {
     /// Whether the next attempt would have a newer snapshot.
     is_refreshable: Cell<bool>,
     needs_restart: Cell<bool>,
+    /// See [`Transaction::declare_constraint_validation`].
+    validates_constraint: Cell<bool>,
     /// The commit whose catalog the statement uses, while it runs.
     catalog_version: Cell<Option<Version>>,
 }
@@ -43,6 +45,7 @@ impl Transaction {
             attempt().map(|value| output = Some(value))
         });
         self.statement.is_restartable.set(false);
+        self.statement.validates_constraint.set(false);
         self.statement.catalog_version.set(None);
         self.finish_definition();
         self.close_unneeded_snapshots();
@@ -72,6 +75,7 @@ impl Transaction {
                 attempt().and_then(|()| self.validate_newer_tables(context))
             });
             if !needs_restart.take() {
+                let result = result.and_then(|()| self.validate_locked_rows(context));
                 break result.and_then(|()| self.report_memory_usage());
             }
             if !is_restartable.get() {
@@ -126,6 +130,21 @@ impl Transaction {
     /// that leaves the server.
     pub fn forbid_restart(&self) {
         self.statement.is_restartable.set(false);
+    }
+
+    /// Declares that the queries of the running statement check a constraint which writers already obey.
+    /// They see the newest commit, are not validated, and stop no writer.
+    pub fn declare_constraint_validation(&self) {
+        self.statement.validates_constraint.set(true);
+    }
+
+    /// Restarts the statement, if possible, to give it the catalog of a later commit.
+    pub fn refresh_catalog(&self) -> SqlResult<()> {
+        let definition_version = self.manager.history.borrow().definition_version;
+        match self.statement.catalog_version.get() {
+            Some(version) if version < definition_version => self.restart_on_newer_snapshot(),
+            _ => Ok(()),
+        }
     }
 
     /// Fails with a restart if the statement's next attempt can see a newer snapshot.
@@ -191,6 +210,8 @@ impl Transaction {
         tables: &[TableLock],
         context: &dyn Context,
     ) -> SqlResult<Command> {
+        let is_validation = self.statement.validates_constraint.get() && !self.has_open_command();
+        let kind = if is_validation { CommandKind::Definition } else { kind };
         self.publish_draft(None)?;
         if kind != CommandKind::SharedIncrement {
             self.apply_shared_increments(context)?;

@@ -29,10 +29,15 @@ impl Transaction {
     pub(super) fn claim_key(&self, key: &UniqueKey) -> SqlResult<bool> {
         let is_taken = self.lock_or_find_key(key)?.is_some();
         if !self.agrees_with_snapshot(key, is_taken)? {
-            self.restart_on_newer_snapshot()?;
             // As in PostgreSQL, it is a duplicate unless the transaction has seen that it is free.
             let head = self.open_head()?;
-            if !is_taken || !self.validate_reads(head.get_version(), Some(&head), key.context)? {
+            let is_duplicate =
+                is_taken && self.validate_reads(head.get_version(), Some(&head), key.context)?;
+            // A handler of the error finds the other row only if the snapshot can advance.
+            if !is_duplicate || self.is_snapshot_frozen() {
+                self.restart_on_newer_snapshot()?;
+            }
+            if !is_duplicate {
                 return Err(self.create_conflict_error());
             }
         }
