@@ -173,7 +173,7 @@ impl DatabaseState {
                 }
                 self.header.replace(header);
                 self.store.adapt_initial_fetch(
-                    self.find_newest_schema().map(|schema| schema.directory.get_last_root()),
+                    self.find_newest_schema().map(|schema| schema.directory.roots.get_last_root()),
                 );
                 self.start_session_restoration();
             }

@@ -1,28 +1,33 @@
 //! The state of a database that is logged but is outside its snapshots: the fingerprint of the
-//! schema, and the positions of sequences.
+//! schema, the roots of its trees, and the positions of sequences.
 //!
 //! The header pages hold about a thousand positions. A database that has ever had more keeps all of
 //! them in *extension pages*, in the order of their ids, and logs only the page that has changed.
 
+mod sequence_states;
 mod setval_marks;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use celldb_protocol::page::PAGE_CONTENT_SIZE;
 use celldb_protocol::{Page, PageNumber};
+use celldb_sql_catalog::physical::TreeRoots;
 use celldb_sql_catalog::{Catalog, MAX_SEQUENCE_COUNT, Sequence};
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 use serde::{Deserialize, Serialize};
 
+use self::sequence_states::SequenceStates;
 use self::setval_marks::SetvalMarks;
 use crate::migration::MigrationMarker;
 use crate::pages::{EncodedHeader, MAX_HEADER_SIZE};
-use crate::storage::SchemaFingerprint;
+use crate::storage::{Schema, SchemaFingerprint};
 
 const FORMAT_VERSION: u8 = 1;
 /// The list of extension pages follows the version, and the header has no sequence itself.
 const EXTENDED_FORMAT_VERSION: u8 = 2;
+/// The roots follow the version, and then a header of another version.
+const ROOTS_FORMAT_VERSION: u8 = 3;
 /// Bounds the sequences that one transaction creates or restarts.
 const MAX_UNCOMMITTED_COUNT: usize = MAX_SEQUENCE_COUNT;
 const MAX_RETIRED_COUNT: usize = 4000;
@@ -37,8 +42,8 @@ const _: () = assert!(
 );
 /// A takeover skips the rest of a reservation. The first is as large as PostgreSQL's, and later
 /// ones double so that a busy sequence seldom costs a record.
-const FIRST_RESERVATION: i64 = 32;
-const MAX_RESERVATION: i64 = 1024;
+const FIRST_RESERVATION: i16 = 32;
+const MAX_RESERVATION: i16 = 1024;
 
 /// Its ids are below those of a user's objects. PostgreSQL reserves the transaction ids up to 2.
 static TRANSACTION_IDS: Sequence = Sequence {
@@ -90,7 +95,7 @@ struct SequenceState {
 #[derive(Clone, Copy, Debug)]
 struct Reservation {
     position: Position,
-    size: i64,
+    size: i16,
     is_ascending: bool,
 }
 
@@ -103,8 +108,9 @@ impl SequenceState {
 #[derive(Default)]
 pub(crate) struct Header {
     pub schema: SchemaFingerprint,
-    /// By `Sequence::state_id`.
-    sequences: BTreeMap<u32, SequenceState>,
+    /// A copy of those in the list of trees. It is logged if it fits.
+    pub roots: Option<Arc<TreeRoots>>,
+    sequences: SequenceStates,
     pub extension_pages: Vec<PageNumber>,
     /// The positions of new and restarted sequences. Only their transaction sees them, and a takeover
     /// ends it, so they are logged with its commit.
@@ -124,12 +130,23 @@ impl Header {
     /// The caller must then pass each of `extension_pages` to [`add_extension`](Self::add_extension).
     pub fn decode(bytes: &[u8]) -> SqlResult<Self> {
         match bytes.split_first() {
+            Some((&ROOTS_FORMAT_VERSION, fields)) => {
+                let (roots, rest) =
+                    postcard::take_from_bytes(fields).map_err(create_decoding_error)?;
+                Ok(Self { roots: Some(Arc::new(roots)), ..Self::decode_without_roots(rest)? })
+            }
+            _ => Self::decode_without_roots(bytes),
+        }
+    }
+
+    fn decode_without_roots(bytes: &[u8]) -> SqlResult<Self> {
+        match bytes.split_first() {
             Some((&version @ (FORMAT_VERSION | EXTENDED_FORMAT_VERSION), fields)) => {
                 Self::decode_fields(version, fields).map_err(create_decoding_error)
             }
             _ => Err(sql_error!(
                 DATA_CORRUPTED,
-                "the database has format version {}, but this release reads up to version {EXTENDED_FORMAT_VERSION}",
+                "the database has format version {}, but this release reads up to version {ROOTS_FORMAT_VERSION}",
                 bytes.first().unwrap_or(&0)
             )),
         }
@@ -151,9 +168,7 @@ impl Header {
     }
 
     pub fn add_extension(&mut self, page: &Page) -> SqlResult<()> {
-        let states: Vec<(u32, SequenceState)> =
-            postcard::from_bytes(page).map_err(create_decoding_error)?;
-        self.sequences.extend(states);
+        self.sequences.append(postcard::from_bytes(page).map_err(create_decoding_error)?);
         Ok(())
     }
 
@@ -171,28 +186,36 @@ impl Header {
         let marker = self.migration.as_ref().map(encode_fields).unwrap_or_default();
         let marks = self.setval_marks.fit_into(MAX_HEADER_SIZE - bytes.len() - marker.len());
         bytes.extend(encode_fields(&marks).into_iter().chain(marker));
+        if let Some(roots) = &self.roots
+            && let prefix = encode_fields(&(ROOTS_FORMAT_VERSION, &**roots))
+            && prefix.len() + bytes.len() <= MAX_HEADER_SIZE
+        {
+            bytes = [prefix, bytes].concat();
+        }
         EncodedHeader { bytes, extensions: Vec::new() }
     }
 
     pub fn encode_with_extensions(&self) -> EncodedHeader {
-        let mut states = self.sequences.iter();
         let extensions =
-            self.extension_pages.iter().map(|&page| (page, encode_extension(&mut states)));
+            (0..self.extension_pages.len()).filter_map(|index| self.encode_extension(index));
         EncodedHeader { extensions: extensions.collect(), ..self.encode() }
     }
 
     /// Includes only the extension page that has `state_id`, if there is one.
     fn encode_with_sequence(&self, state_id: u32) -> EncodedHeader {
-        let index = self.sequences.range(..state_id).count() / SEQUENCES_PER_EXTENSION;
-        let states = self.sequences.iter().skip(index * SEQUENCES_PER_EXTENSION);
-        let extension =
-            self.extension_pages.get(index).map(|&page| (page, encode_extension(states)));
-        EncodedHeader { extensions: Vec::from_iter(extension), ..self.encode() }
+        let index = self.sequences.count_before(state_id) / SEQUENCES_PER_EXTENSION;
+        EncodedHeader { extensions: Vec::from_iter(self.encode_extension(index)), ..self.encode() }
+    }
+
+    fn encode_extension(&self, index: usize) -> Option<(PageNumber, Vec<u8>)> {
+        let page_number = *self.extension_pages.get(index)?;
+        let states = self.sequences.get_all().chunks(SEQUENCES_PER_EXTENSION).nth(index);
+        Some((page_number, encode_fields(&states.unwrap_or_default())))
     }
 
     /// Returns how many extension pages must be added for the sequences of `catalog`.
     pub fn count_missing_extensions(&self, catalog: &Catalog) -> usize {
-        let sequence_count = catalog.get_sequences().chain([&TRANSACTION_IDS]).count();
+        let sequence_count = catalog.get_sequence_count() + 1;
         match sequence_count <= MAX_INLINE_SEQUENCE_COUNT {
             true => 0,
             false => sequence_count
@@ -202,24 +225,35 @@ impl Header {
     }
 
     /// Returns the header after a change of schema, without the sequences that `catalog` lacks.
-    pub fn with_schema(
-        &self,
-        schema: SchemaFingerprint,
-        catalog: &Arc<Catalog>,
-        added_extension_pages: &[PageNumber],
-    ) -> Self {
-        let state_ids = catalog.get_sequences().map(|sequence| sequence.state_id);
-        let sequences: BTreeMap<_, _> = state_ids
-            .chain([TRANSACTION_IDS.state_id])
-            .filter_map(|id| Some((id, self.find_state_by_id(id)?)))
-            .collect();
-        let retired = (self.sequences.iter())
-            .filter(|(id, _)| !sequences.contains_key(id))
-            .map(|(&id, state)| (id, state.get_position()));
+    pub fn with_schema(&self, schema: &Schema, added_extension_pages: &[PageNumber]) -> Self {
+        let catalog = &schema.catalog;
+        let list_state_ids = |catalog: &Catalog, ids: &[u32]| {
+            let sequences = ids.iter().filter_map(|&id| catalog.find_sequence(id));
+            BTreeSet::from_iter(sequences.map(|sequence| sequence.state_id))
+        };
+        let (old_ids, new_ids) = match &self.catalog {
+            Some(old_catalog) => {
+                let changed_ids = catalog.list_changed_ids(old_catalog);
+                (list_state_ids(old_catalog, &changed_ids), list_state_ids(catalog, &changed_ids))
+            }
+            None => (
+                (self.sequences.get_all().iter().map(|&(id, _)| id))
+                    .filter(|&id| id != TRANSACTION_IDS.state_id)
+                    .collect(),
+                catalog.get_sequences().map(|sequence| sequence.state_id).collect(),
+            ),
+        };
+        let added =
+            new_ids.difference(&old_ids).filter_map(|&id| Some((id, self.find_state_by_id(id)?)));
+        let removed_ids = &old_ids - &new_ids;
+        let sequences = self.sequences.replace_states(&removed_ids, added.collect());
+        let retired =
+            removed_ids.iter().filter_map(|&id| Some((id, self.sequences.get(id)?.get_position())));
         let retired = Vec::from_iter(self.retired_positions.iter().copied().chain(retired));
         let retired_positions = retired[retired.len().saturating_sub(MAX_RETIRED_COUNT)..].into();
         Self {
-            schema,
+            schema: schema.fingerprint,
+            roots: Some(schema.directory.roots.clone()),
             sequences,
             extension_pages: [&self.extension_pages, added_extension_pages].concat(),
             // The commit that creates the first pages precedes that of the transaction with the DDL.
@@ -243,7 +277,7 @@ impl Header {
 
     /// Returns `false` for a sequence that an open or a rolled-back transaction has created or restarted.
     pub fn is_sequence_committed(&self, sequence: &Sequence) -> bool {
-        self.sequences.contains_key(&sequence.state_id)
+        self.sequences.get(sequence.state_id).is_some()
     }
 
     pub fn get_sequence_position(&self, sequence: &Sequence) -> SqlResult<Position> {
@@ -333,8 +367,8 @@ impl Header {
         if !self.is_last_move(sequence_move) {
             return Ok(());
         }
-        let is_uncommitted = !self.sequences.contains_key(&state_id);
-        match self.sequences.get_mut(&state_id).and_then(|state| state.reservation.as_mut()) {
+        let is_uncommitted = self.sequences.get(state_id).is_none();
+        match self.sequences.get_mut(state_id).and_then(|state| state.reservation.as_mut()) {
             _ if has_setval || is_uncommitted => {
                 self.log_state(state_id, SequenceState { logged: from, reservation: None }, append)?
             }
@@ -351,14 +385,15 @@ impl Header {
         append: impl FnOnce(&EncodedHeader) -> SqlResult<()>,
     ) -> SqlResult<i64> {
         let logged = Position { value: TRANSACTION_IDS.start, is_called: false };
-        self.sequences
-            .entry(TRANSACTION_IDS.state_id)
-            .or_insert(SequenceState { logged, reservation: None });
+        if self.sequences.get(TRANSACTION_IDS.state_id).is_none() {
+            self.sequences
+                .insert(TRANSACTION_IDS.state_id, SequenceState { logged, reservation: None });
+        }
         Ok(self.advance_sequence(&TRANSACTION_IDS, append)?.to.value)
     }
 
     fn find_state_by_id(&self, state_id: u32) -> Option<SequenceState> {
-        self.sequences.get(&state_id).copied().or_else(|| {
+        self.sequences.get(state_id).copied().or_else(|| {
             let &logged = self.uncommitted_positions.get(&state_id)?;
             Some(SequenceState { logged, reservation: None })
         })
@@ -380,22 +415,18 @@ impl Header {
         state: SequenceState,
         append: impl FnOnce(&EncodedHeader) -> SqlResult<()>,
     ) -> SqlResult<()> {
-        if !self.sequences.contains_key(&state_id) {
+        let Some(&previous_state) = self.sequences.get(state_id) else {
             self.uncommitted_positions.insert(state_id, state.get_position());
             return Ok(());
-        }
-        let previous_state = self.sequences.insert(state_id, state);
+        };
+        self.sequences.insert(state_id, state);
         append(&self.encode_with_sequence(state_id))
-            .inspect_err(|_| self.sequences.extend(previous_state.map(|state| (state_id, state))))
+            .inspect_err(|_| self.sequences.insert(state_id, previous_state))
     }
 }
 
 fn encode_fields(fields: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(fields).expect("a header is serializable")
-}
-
-fn encode_extension<'a>(states: impl Iterator<Item = (&'a u32, &'a SequenceState)>) -> Vec<u8> {
-    encode_fields(&Vec::from_iter(states.take(SEQUENCES_PER_EXTENSION)))
 }
 
 fn create_decoding_error(error: postcard::Error) -> SqlError {
@@ -436,7 +467,7 @@ mod tests {
         // The version, a fingerprint, and sequence 9 at (5, true).
         let unmarked = [&[1][..], &[7; 32], &[1, 9, 10, 1]].concat();
         let header = Header::decode(&unmarked).unwrap();
-        assert_eq!(header.sequences[&9].logged, Position { value: 5, is_called: true });
+        assert_eq!(header.sequences.get(9).unwrap().logged, Position { value: 5, is_called: true });
         let marked = header.encode().bytes;
         assert!(marked.len() > unmarked.len() && marked.starts_with(&unmarked));
         assert_eq!(Header::decode(&marked).unwrap().encode().bytes, marked);

@@ -3,7 +3,7 @@
 use celldb_sql_types::Type;
 use serde::{Deserialize, Serialize};
 
-use super::{Bindings, Catalog, ColumnId, Object, Oid, Relation, Table, ValueType};
+use super::{Bindings, Catalog, ColumnId, Object, ObjectKey, Oid, Relation, Table, ValueType};
 
 /// Anything that can be dropped. All but `Object` belong to the object in their first field.
 ///
@@ -59,79 +59,87 @@ impl Catalog {
     }
 
     pub fn get_dependencies(&self) -> Vec<Dependency> {
-        let mut graph = GraphBuilder::default();
-        for object in self.get_objects() {
-            let item = Item::Object(object.get_id());
-            match object {
-                Object::Table(table) => {
-                    graph.add_columns(table);
-                    graph.add_indexes(table);
-                    graph.add_constraints(table);
-                }
-                Object::View(view) => graph.add_definition(item, &view.query.bindings),
-                Object::Sequence(sequence) => {
-                    let owner = sequence.owner.map(|o| Item::Column(o.table_id, o.column_id));
-                    graph.add(item, owner, true);
-                }
-                Object::Function(function) => {
-                    let types = function
-                        .parameters
-                        .iter()
-                        .map(|parameter| parameter.value_type)
-                        .chain(function.get_result_type());
-                    graph.add(
-                        item,
-                        types.filter_map(ValueType::get_object_id).map(Item::Object),
-                        false,
-                    );
-                    let defaults = function.parameters.iter().flat_map(|input| &input.default);
-                    for bindings in
-                        defaults.map(|default| &default.bindings).chain(&function.body.bindings)
-                    {
-                        graph.add_definition(item, bindings);
-                    }
-                }
-                Object::Domain(domain) => {
-                    graph.add(
-                        item,
-                        ValueType::Scalar(domain.data_type).get_object_id().map(Item::Object),
-                        false,
-                    );
-                    if let Some(default) = &domain.default {
-                        graph.add_definition(item, &default.bindings);
-                    }
-                    for check in &domain.checks {
-                        let check_item = Item::Check(domain.id, check.id);
-                        graph.add(check_item, [item], true);
-                        graph.add_definition(check_item, &check.condition.bindings);
-                    }
-                }
-                Object::Trigger(trigger) => {
-                    let columns =
-                        trigger.column_ids.iter().map(|&id| Item::Column(trigger.table_id, id));
-                    graph.add(item, columns.chain([Item::Object(trigger.function_id)]), false);
-                    for bindings in trigger.condition.iter().flat_map(|body| &body.bindings) {
-                        graph.add_definition(item, bindings);
-                    }
-                    graph.add(item, [Item::Object(trigger.table_id)], true);
-                }
-                Object::Schema(schema) => {
-                    schema
-                        .member_ids
-                        .iter()
-                        .for_each(|&id| graph.add(Item::Object(id), [item], false));
-                }
-                Object::Composite(composite) => {
-                    let types =
-                        composite.fields.iter().map(|field| ValueType::Scalar(field.data_type));
-                    graph.add(
-                        item,
-                        types.filter_map(ValueType::get_object_id).map(Item::Object),
-                        false,
-                    );
-                }
-                Object::Enum(_) | Object::Extension(_) | Object::Settings(_) => {}
+        self.get_objects().flat_map(Object::list_dependencies).collect()
+    }
+
+    /// Returns the dependencies on the object `id` and on its parts.
+    pub fn list_dependencies_on(&self, id: Oid) -> Vec<Dependency> {
+        let objects =
+            self.get_object(id).into_iter().chain(self.find_objects(ObjectKey::Referenced(id)));
+        let dependencies = objects.flat_map(Object::list_dependencies);
+        dependencies.filter(|dependency| dependency.referenced.get_object_id() == id).collect()
+    }
+}
+
+impl Object {
+    /// Returns the dependencies of this object and of its parts. Those of a schema are its members'.
+    pub fn list_dependencies(&self) -> Vec<Dependency> {
+        let (mut graph, item) = (GraphBuilder::default(), Item::Object(self.get_id()));
+        match self {
+            Object::Table(table) => {
+                graph.add_columns(table);
+                graph.add_indexes(table);
+                graph.add_constraints(table);
             }
+            Object::View(view) => graph.add_definition(item, &view.query.bindings),
+            Object::Sequence(sequence) => {
+                let owner = sequence.owner.map(|o| Item::Column(o.table_id, o.column_id));
+                graph.add(item, owner, true);
+            }
+            Object::Function(function) => {
+                let types = function
+                    .parameters
+                    .iter()
+                    .map(|parameter| parameter.value_type)
+                    .chain(function.get_result_type());
+                graph.add(
+                    item,
+                    types.filter_map(ValueType::get_object_id).map(Item::Object),
+                    false,
+                );
+                let defaults = function.parameters.iter().flat_map(|input| &input.default);
+                for bindings in
+                    defaults.map(|default| &default.bindings).chain(&function.body.bindings)
+                {
+                    graph.add_definition(item, bindings);
+                }
+            }
+            Object::Domain(domain) => {
+                graph.add(
+                    item,
+                    ValueType::Scalar(domain.data_type).get_object_id().map(Item::Object),
+                    false,
+                );
+                if let Some(default) = &domain.default {
+                    graph.add_definition(item, &default.bindings);
+                }
+                for check in &domain.checks {
+                    let check_item = Item::Check(domain.id, check.id);
+                    graph.add(check_item, [item], true);
+                    graph.add_definition(check_item, &check.condition.bindings);
+                }
+            }
+            Object::Trigger(trigger) => {
+                let columns =
+                    trigger.column_ids.iter().map(|&id| Item::Column(trigger.table_id, id));
+                graph.add(item, columns.chain([Item::Object(trigger.function_id)]), false);
+                for bindings in trigger.condition.iter().flat_map(|body| &body.bindings) {
+                    graph.add_definition(item, bindings);
+                }
+                graph.add(item, [Item::Object(trigger.table_id)], true);
+            }
+            Object::Schema(schema) => {
+                schema.member_ids.iter().for_each(|&id| graph.add(Item::Object(id), [item], false));
+            }
+            Object::Composite(composite) => {
+                let types = composite.fields.iter().map(|field| ValueType::Scalar(field.data_type));
+                graph.add(
+                    item,
+                    types.filter_map(ValueType::get_object_id).map(Item::Object),
+                    false,
+                );
+            }
+            Object::Enum(_) | Object::Extension(_) | Object::Settings(_) => {}
         }
         graph.dependencies
     }

@@ -4,9 +4,11 @@
 //! commits, rolls back and replicates with the data. It also has a search path, which is not stored.
 
 mod bindings;
+mod cache;
 mod composite;
 mod dependency;
 mod domain;
+mod id_map;
 mod legacy;
 mod object;
 mod object_index;
@@ -28,9 +30,11 @@ use celldb_sql_parser::ast::{QualifiedName, TypeName};
 use celldb_sql_types::{EnumType, FIRST_USER_OID, NO_TYPMOD, SqlError, SqlResult, Type, sql_error};
 
 pub use bindings::{ArgumentCasts, Bindings, BoundCall, BoundFields, BoundLiteral, BoundRange};
+pub use cache::CatalogCache;
 pub use composite::Composite;
 pub use dependency::{Dependency, Item};
 pub use domain::Domain;
+use id_map::IdMap;
 pub use legacy::{DefinitionBinder, LegacyConditionUsage, LegacyViewUsage};
 pub use object::{Enum, Object, Relation, Sequence, SequenceOwner, View, ViewColumn};
 use object_index::{ObjectIndex, ObjectKey};
@@ -44,7 +48,7 @@ pub use schema::{
 pub use search_path::SearchPath;
 pub use settings::{CASE_MAPPING_SETTING, DatabaseSettings};
 use storage::Entry;
-pub use storage::{CatalogCache, CatalogReader, CatalogWriter};
+pub use storage::{CatalogReader, CatalogWriter};
 pub use stored_text::{StoredExpr, StoredQuery};
 pub use table::{Check, Column, ColumnDefault, ForeignKey, Index, IndexKey, IndexKeyValue};
 pub use table::{Constraint, KeyConstraint, Table};
@@ -61,9 +65,10 @@ pub const MAX_SEQUENCE_COUNT: usize = 500_000;
 
 #[derive(Clone, Debug)]
 pub struct Catalog {
-    objects: Arc<BTreeMap<Oid, Arc<Entry>>>,
+    objects: Arc<IdMap<Entry>>,
     schemas: Arc<SchemaIndex>,
     index: Arc<ObjectIndex>,
+    sequence_count: usize,
     /// The existing schemas in which a name without one is looked up.
     search_path: Arc<[String]>,
     /// See [`Catalog::restrict_enum_labels`].
@@ -83,6 +88,7 @@ impl Default for Catalog {
             objects,
             schemas,
             index,
+            sequence_count: 0,
             search_path: [PUBLIC_SCHEMA.to_owned()].into(),
             restricted_enums,
             next_id: FIRST_USER_OID,
@@ -106,11 +112,29 @@ impl Catalog {
 
     /// Returns all objects in creation order, as do the other `get_` iterators.
     pub fn get_objects(&self) -> impl Iterator<Item = &Object> {
-        self.objects.values().map(|entry| &entry.object)
+        self.objects.iter().map(|(_, entry)| &entry.object)
+    }
+
+    pub fn count_objects(&self) -> usize {
+        self.objects.count_values()
+    }
+
+    pub fn get_sequence_count(&self) -> usize {
+        self.sequence_count
+    }
+
+    /// Returns at least the ids of the objects that differ in `other`, in ascending order.
+    pub fn list_changed_ids(&self, other: &Self) -> Vec<Oid> {
+        self.objects.list_changed_ids(&other.objects)
+    }
+
+    /// Returns the sequences that belong to a column of the table `table_id`.
+    pub fn get_owned_sequences(&self, table_id: Oid) -> impl Iterator<Item = &Sequence> {
+        self.find_objects(ObjectKey::Referenced(table_id)).filter_map(Object::as_sequence)
     }
 
     pub fn get_object(&self, id: Oid) -> Option<&Object> {
-        self.objects.get(&id).map(|entry| &entry.object)
+        self.objects.get(id).map(|entry| &entry.object)
     }
 
     pub fn get_tables(&self) -> impl Iterator<Item = &Table> {
@@ -252,7 +276,8 @@ impl Catalog {
     /// them, in creation order.
     pub fn get_referencing_keys(&self, table_id: Oid) -> Vec<(&Table, &ForeignKey)> {
         let mut keys: Vec<_> = self
-            .find_objects(ObjectKey::Table(table_id))
+            .find_objects(ObjectKey::Referenced(table_id))
+            .chain(self.get_object(table_id))
             .filter_map(Object::as_table)
             .flat_map(|table| table.foreign_keys.iter().map(move |key| (table, key)))
             .filter(|(_, key)| key.referenced_table_id == table_id)
@@ -273,17 +298,20 @@ impl Catalog {
     /// Adds `object`, or replaces the object with the same id.
     pub fn put_object(&mut self, object: Object) {
         self.is_edited = true;
-        self.put_entry(Arc::new(object.into()));
+        self.replace_entry(object.get_id(), Some(Arc::new(object.into())));
     }
 
-    fn put_entry(&mut self, entry: Arc<Entry>) {
-        let id = entry.object.get_id();
-        self.remove_entry(id);
-        if let Object::Schema(schema) = &entry.object {
-            Arc::make_mut(&mut self.schemas).insert(schema);
+    /// Inserts, replaces or, without an `entry`, removes the object `id`.
+    fn replace_entry(&mut self, id: Oid, entry: Option<Arc<Entry>>) {
+        let old_entry = Arc::make_mut(&mut self.objects).replace(id, entry.clone());
+        let objects = [&old_entry, &entry].map(|entry| entry.as_ref().map(|entry| &entry.object));
+        if let schemas @ ([Some(_), _] | [_, Some(_)]) = objects.map(|object| object?.as_schema()) {
+            Arc::make_mut(&mut self.schemas).replace(id, schemas);
         }
-        Arc::make_mut(&mut self.index).insert(&entry.object);
-        Arc::make_mut(&mut self.objects).insert(id, entry);
+        Arc::make_mut(&mut self.index).replace(id, objects);
+        let [old_count, new_count] =
+            objects.map(|object| usize::from(matches!(object, Some(Object::Sequence(_)))));
+        self.sequence_count = self.sequence_count + new_count - old_count;
     }
 
     /// Applies `change` to a copy of the table `id`, which then replaces the table.
@@ -297,14 +325,5 @@ impl Catalog {
         table.checks.sort_by(|left, right| left.name.cmp(&right.name));
         self.put_object(Object::Table(table));
         Ok(())
-    }
-
-    fn remove_entry(&mut self, id: Oid) {
-        if let Some(entry) = Arc::make_mut(&mut self.objects).remove(&id) {
-            if let Object::Schema(schema) = &entry.object {
-                Arc::make_mut(&mut self.schemas).remove(schema);
-            }
-            Arc::make_mut(&mut self.index).remove(&entry.object);
-        }
     }
 }

@@ -4,16 +4,20 @@ use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
+use rpds::RedBlackTreeSetSync;
+
 use super::{Catalog, Object, Oid, Relation};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum ObjectKey {
-    /// The hash of the name of a relation, a type or a function. An index belongs to its table.
+    /// The hash of the name of a relation, a type, a function or a constraint. An index belongs to its table.
     Name(u64),
     /// The id of an index or a constraint.
     Member(Oid),
-    /// The table of a trigger, or the one that a foreign key refers to.
+    /// The table of a trigger.
     Table(Oid),
+    /// Another object on which a part of this one depends. Membership in a schema does not count.
+    Referenced(Oid),
     /// The other keys stand for the kinds of which most catalogs have few objects.
     Composite,
     Domain,
@@ -33,33 +37,37 @@ impl ObjectKey {
 }
 
 #[derive(Clone, Debug, Default)]
-pub(crate) struct ObjectIndex(BTreeSet<(ObjectKey, Oid)>);
+pub(crate) struct ObjectIndex(RedBlackTreeSetSync<(ObjectKey, Oid)>);
 
 impl ObjectIndex {
-    pub fn insert(&mut self, object: &Object) {
-        self.0.extend(list_keys(object).into_iter().map(|key| (key, object.get_id())));
-    }
-
-    pub fn remove(&mut self, object: &Object) {
-        for key in list_keys(object) {
-            self.0.remove(&(key, object.get_id()));
+    /// Replaces one version of the object `id` with another.
+    pub fn replace(&mut self, id: Oid, versions: [Option<&Object>; 2]) {
+        let [old_keys, new_keys] = versions.map(|object| object.map(list_keys).unwrap_or_default());
+        for &key in old_keys.difference(&new_keys) {
+            self.0.remove_mut(&(key, id));
         }
+        new_keys.difference(&old_keys).for_each(|&key| self.0.insert_mut((key, id)));
     }
 }
 
-fn list_keys(object: &Object) -> Vec<ObjectKey> {
+fn list_keys(object: &Object) -> BTreeSet<ObjectKey> {
     let names = object.get_relations().map(Relation::get_name).chain(object.get_type_name());
-    let mut keys = Vec::from_iter(names.map(ObjectKey::from_name));
+    let mut keys = BTreeSet::from_iter(names.map(ObjectKey::from_name));
+    if object.as_schema().is_none() {
+        let ids =
+            object.list_dependencies().into_iter().map(|edge| edge.referenced.get_object_id());
+        keys.extend(ids.filter(|&id| id != object.get_id()).map(ObjectKey::Referenced));
+    }
     match object {
         Object::Table(table) => {
             keys.extend(table.indexes.iter().map(|index| ObjectKey::Member(index.id)));
             keys.extend(table.get_constraints().map(|member| ObjectKey::Member(member.get_id())));
             keys.extend(
-                table.foreign_keys.iter().map(|key| ObjectKey::Table(key.referenced_table_id)),
+                table.get_constraints().map(|member| ObjectKey::from_name(member.get_name())),
             );
         }
         Object::Domain(domain) => {
-            keys.push(ObjectKey::Domain);
+            keys.extend([ObjectKey::Domain]);
             keys.extend(domain.checks.iter().map(|check| ObjectKey::Member(check.id)))
         }
         Object::Function(function) => {
@@ -68,10 +76,10 @@ fn list_keys(object: &Object) -> Vec<ObjectKey> {
         Object::Trigger(trigger) => {
             keys.extend([ObjectKey::Trigger, ObjectKey::Table(trigger.table_id)])
         }
-        Object::Composite(_) => keys.push(ObjectKey::Composite),
-        Object::Schema(_) => keys.push(ObjectKey::Schema),
-        Object::Enum(_) => keys.push(ObjectKey::Enum),
-        Object::Extension(_) => keys.push(ObjectKey::Extension),
+        Object::Composite(_) => keys.extend([ObjectKey::Composite]),
+        Object::Schema(_) => keys.extend([ObjectKey::Schema]),
+        Object::Enum(_) => keys.extend([ObjectKey::Enum]),
+        Object::Extension(_) => keys.extend([ObjectKey::Extension]),
         _ => {}
     }
     keys
@@ -83,7 +91,7 @@ impl Catalog {
         self.index.0.range((key, 0)..=(key, Oid::MAX)).filter_map(|&(_, id)| self.get_object(id))
     }
 
-    /// Returns at least the objects that define a relation, a type or a function called `name`.
+    /// Returns at least the objects that define a relation, a type, a function or a constraint called `name`.
     pub fn find_named_objects<'a>(
         &'a self,
         name: &str,
@@ -99,8 +107,8 @@ impl Catalog {
     /// Returns a catalog with only the objects `ids`, whose references need not resolve.
     pub fn extract_objects(&self, ids: impl IntoIterator<Item = Oid>) -> Self {
         let mut subset = Self { is_edited: true, ..Self::default() };
-        for entry in ids.into_iter().filter_map(|id| self.objects.get(&id)) {
-            subset.put_entry(Arc::clone(entry));
+        for id in ids {
+            subset.replace_entry(id, self.objects.get(id).map(Arc::clone));
         }
         subset
     }

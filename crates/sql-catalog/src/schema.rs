@@ -1,10 +1,11 @@
 //! Schemas, and the look-up and printing of names through a catalog's search path.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use celldb_sql_parser::ast::QualifiedName;
 use celldb_sql_types::{SqlResult, sql_error};
+use rpds::HashTrieMapSync;
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, Function, Object, ObjectKey, Oid, Relation};
@@ -37,20 +38,30 @@ pub fn parse_temporary_schema(name: &str) -> Option<u128> {
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct SchemaIndex {
-    ids_by_name: HashMap<String, Oid>,
-    ids_by_member: HashMap<Oid, Oid>,
+    ids_by_name: HashTrieMapSync<String, Oid>,
+    ids_by_member: HashTrieMapSync<Oid, Oid>,
 }
 
 impl SchemaIndex {
-    pub fn insert(&mut self, schema: &Schema) {
-        self.ids_by_name.insert(schema.name.clone(), schema.id);
-        self.ids_by_member
-            .extend(schema.member_ids.iter().map(|&member_id| (member_id, schema.id)));
-    }
-
-    pub fn remove(&mut self, schema: &Schema) {
-        self.ids_by_name.remove(&schema.name);
-        self.ids_by_member.retain(|_, id| *id != schema.id);
+    /// Replaces one version of the schema `id` with another. An entry may have moved to another schema.
+    pub fn replace(&mut self, id: Oid, [old, new]: [Option<&Schema>; 2]) {
+        if let Some(old) = old.filter(|old| self.ids_by_name.get(&old.name) == Some(&id)) {
+            self.ids_by_name.remove_mut(&old.name);
+        }
+        if let Some(new) = new {
+            self.ids_by_name.insert_mut(new.name.clone(), id);
+        }
+        let no_ids = BTreeSet::new();
+        let [old_ids, new_ids] =
+            [old, new].map(|schema| schema.map_or(&no_ids, |schema| &schema.member_ids));
+        for member_id in old_ids.difference(new_ids) {
+            if self.ids_by_member.get(member_id) == Some(&id) {
+                self.ids_by_member.remove_mut(member_id);
+            }
+        }
+        for &member_id in new_ids.difference(old_ids) {
+            self.ids_by_member.insert_mut(member_id, id);
+        }
     }
 }
 
@@ -244,10 +255,10 @@ impl Catalog {
         if let Some(mut schema) = self.find_object_schema(id).cloned() {
             schema.member_ids.remove(&id);
             match schema.member_ids.is_empty() && self.is_temporary(id) {
-                true => self.remove_entry(schema.id),
+                true => self.replace_entry(schema.id, None),
                 false => self.put_object(Object::Schema(schema)),
             }
         }
-        self.remove_entry(id);
+        self.replace_entry(id, None);
     }
 }

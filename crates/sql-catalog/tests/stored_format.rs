@@ -40,7 +40,7 @@ fn save_table() -> SqlResult<(MemoryRows, Table)> {
     let table =
         Table { id: catalog.allocate_id()?, name: "account".into(), columns, ..Table::default() };
     catalog.put_object(Object::Table(table.clone()));
-    catalog.save(&Catalog::default(), &rows)?;
+    CatalogCache::new(|_| Ok(())).save(&catalog, &Catalog::default(), &rows)?;
     Ok((rows, table))
 }
 

@@ -1,7 +1,7 @@
 //! The interfaces through which a statement reaches its transaction, its session and its client.
 
 use celldb_sql_binder::SessionHost;
-use celldb_sql_catalog::{Catalog, CatalogWriter, Oid};
+use celldb_sql_catalog::{Catalog, Oid};
 pub use celldb_sql_parser::ast::procedural::RaiseLevel;
 use celldb_sql_planner::PlanOptions;
 use celldb_sql_types::{SqlError, SqlResult, Timestamp, Value};
@@ -20,8 +20,8 @@ pub trait Host: SessionHost {
 
     /// Returns the catalog with the transaction's changes, and the default search path.
     fn load_catalog(&self) -> SqlResult<Arc<Catalog>>;
-    /// The writer's changes belong to the row store's transaction and savepoints.
-    fn get_catalog_writer(&self) -> &dyn CatalogWriter;
+    /// Replaces `stored` with `edited`. The change belongs to the row store's transaction and savepoints.
+    fn save_catalog(&self, edited: &Catalog, stored: &Catalog) -> SqlResult<()>;
 
     /// Sends the `message` of `RAISE` to the client with the severity `level`.
     fn send_raised(&self, level: RaiseLevel, message: SqlError);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use celldb_sql_binder::{ActivityHost, AdvisoryRequest, SessionHost, SettingDescription};
-use celldb_sql_catalog::{Catalog, CatalogWriter, Oid, SearchPath, Sequence};
+use celldb_sql_catalog::{Catalog, Oid, SearchPath, Sequence};
 use celldb_sql_executor::{ExecutorState, Host, PlanCache, RaiseLevel};
 use celldb_sql_types::{SqlError, SqlResult, TimeZone, Timestamp};
 use celldb_transaction::locks::{LockOwner, LockTarget, LockWaiter};
@@ -108,16 +108,6 @@ impl FollowerHost {
     }
 }
 
-impl CatalogWriter for FollowerHost {
-    fn write_catalog_row(&self, _: Oid, _: &[u8]) -> SqlResult<()> {
-        self.decline_query()
-    }
-
-    fn delete_catalog_row(&self, _: Oid) -> SqlResult<()> {
-        self.decline_query()
-    }
-}
-
 impl Host for FollowerHost {
     fn get_row_store(&self) -> &dyn RowStore {
         &self.rows
@@ -135,8 +125,8 @@ impl Host for FollowerHost {
         Ok(self.catalog.clone())
     }
 
-    fn get_catalog_writer(&self) -> &dyn CatalogWriter {
-        self
+    fn save_catalog(&self, _: &Catalog, _: &Catalog) -> SqlResult<()> {
+        self.decline_query()
     }
 
     fn send_raised(&self, _: RaiseLevel, _: SqlError) {

@@ -3,12 +3,13 @@
 //! An attempt that waits for a page may be overtaken. It is then discarded, and the next one finds the
 //! page cached. A commit that is large or has often been overtaken stops the others until it is done.
 
+use std::rc::Rc;
 use std::sync::Arc;
 
 use celldb_btree::PageSource;
 use celldb_protocol::PageNumber;
 use celldb_sql_catalog::Catalog;
-use celldb_sql_catalog::physical::{Directory, SystemTree, TreeWriter};
+use celldb_sql_catalog::physical::{SystemTree, TreeWriter};
 use celldb_sql_types::{Context, SqlError, SqlResult, sql_error};
 use celldb_transaction::{
     Committer, Draft, RowWriter, TableChanges, TableId, TableSchema, Version,
@@ -144,16 +145,12 @@ impl<'a> StorageCommitter<'a> {
         }
         self.capacity.or_else(|error| if commit.is_freeing() { Ok(()) } else { Err(error) })?;
         let header = new_schema.as_ref().map(|(schema, extension_pages)| {
-            database.header.borrow().with_schema(
-                schema.fingerprint,
-                &schema.catalog,
-                extension_pages,
-            )
+            database.header.borrow().with_schema(schema, extension_pages)
         });
         let encoded_header = header.as_ref().map(|header| header.encode_with_extensions());
         let lsn = commit.append_commit(encoded_header.as_ref(), self.ends_transaction)?;
         if let Some((header, (schema, _))) = header.zip(new_schema) {
-            database.schema.replace(Some(database.engine.schemas.add_schema(schema)));
+            database.schema.replace(Some(schema));
             database.header.replace(header);
             database.header_lsn.set(lsn);
         }
@@ -183,13 +180,12 @@ impl<'a> StorageCommitter<'a> {
         &self,
         writer: &mut TreeWriter<CommitPages>,
         catalog: Arc<Catalog>,
-    ) -> SqlResult<(Schema, Vec<PageNumber>)> {
+    ) -> SqlResult<(Rc<Schema>, Vec<PageNumber>)> {
         let page_count = self.storage.database.header.borrow().count_missing_extensions(&catalog);
         let pages = (0..page_count).map(|_| writer.get_pages_mut().add_extension_page());
         let pages = pages.collect::<SqlResult<_>>()?;
-        let hash = Directory::compute_fingerprint(writer.get_pages(), catalog.get_hash())?;
-        let directory = writer.get_directory().clone();
-        Ok((Schema { fingerprint: SchemaFingerprint(hash), catalog, directory }, pages))
+        let schemas = &self.storage.database.engine.schemas;
+        Ok((schemas.add_schema(catalog, writer.get_directory(), None), pages))
     }
 }
 

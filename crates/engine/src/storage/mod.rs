@@ -13,7 +13,7 @@ use celldb_btree::{PageId, PageSource};
 use celldb_protocol::{Lsn, PAGE_SIZE};
 use celldb_quota::Charge;
 use celldb_sql_catalog::physical::{KeySearch, TreeSnapshot};
-use celldb_sql_catalog::{Catalog, Oid};
+use celldb_sql_catalog::{Catalog, CatalogWriter, Oid};
 use celldb_sql_executor::PageReads;
 use celldb_sql_types::SqlResult;
 use celldb_transaction::{Draft, Snapshot, Storage, Version};
@@ -45,6 +45,8 @@ pub(crate) struct DatabaseStorage {
     visible_lsn: Rc<Cell<Lsn>>,
     transaction_slot: OnceCell<Charge>,
     newest_snapshot: RefCell<Weak<StoredSnapshot>>,
+    /// Keeps the catalog of the draft in the cache.
+    saved_catalog: Cell<Option<Arc<Catalog>>>,
 }
 
 impl DatabaseStorage {
@@ -59,6 +61,7 @@ impl DatabaseStorage {
             visible_lsn,
             transaction_slot: OnceCell::new(),
             newest_snapshot: RefCell::default(),
+            saved_catalog: Cell::default(),
         }
     }
 
@@ -80,6 +83,18 @@ impl DatabaseStorage {
             Some(schema) => Ok(schema.catalog.clone()),
             None => self.database.engine.schemas.load_catalog(snapshot, &self.reader.interrupt),
         }
+    }
+
+    /// Replaces `stored` with `edited` through `writer`, which changes the draft.
+    pub fn save_catalog(
+        &self,
+        edited: &Catalog,
+        stored: &Catalog,
+        writer: &dyn CatalogWriter,
+    ) -> SqlResult<()> {
+        let catalog = self.database.engine.schemas.catalogs.save(edited, stored, writer)?;
+        self.saved_catalog.set(Some(catalog));
+        Ok(())
     }
 
     /// Returns the bytes of a table or an index, or without `relation_id` those of the database.

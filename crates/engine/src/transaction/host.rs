@@ -109,8 +109,8 @@ impl Host for TransactionContext {
         self.read_catalog()
     }
 
-    fn get_catalog_writer(&self) -> &dyn CatalogWriter {
-        self
+    fn save_catalog(&self, edited: &Catalog, stored: &Catalog) -> SqlResult<()> {
+        self.storage.save_catalog(edited, stored, self)
     }
 
     fn send_raised(&self, level: RaiseLevel, message: SqlError) {

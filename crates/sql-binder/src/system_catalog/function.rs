@@ -346,11 +346,8 @@ fn get_serial_sequence(
             "column \"{column_name}\" of relation \"{table_name}\" does not exist"
         )
     })?;
-    let sequence = catalog.get_sequences().find(|sequence| {
-        sequence
-            .owner
-            .is_some_and(|owner| (owner.table_id, owner.column_id) == (table_id, column.id))
-    });
+    let sequence = (catalog.get_owned_sequences(table_id))
+        .find(|sequence| sequence.owner.is_some_and(|owner| owner.column_id == column.id));
     Ok(sequence
         .map(|sequence| catalog.qualify_name(sequence.id, &sequence.name).quote())
         .into_value())

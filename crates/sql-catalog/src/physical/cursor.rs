@@ -63,8 +63,8 @@ impl<P: PageSource> TreeCursor<P> {
     pub fn open(snapshot: Rc<TreeSnapshot<P>>, scan: &ScanSpec) -> SqlResult<Box<Self>> {
         let layout = Arc::clone(snapshot.directory.get_table(scan.table.id)?);
         let mut cursor = Box::new(Self {
+            table_cursor: Cursor::new(snapshot.directory.get_root(layout.tree)),
             snapshot,
-            table_cursor: Cursor::new(layout.tree.root),
             layout,
             index_cursor: None,
             key_orders: list_key_orders(&scan.table, scan.path),
@@ -97,7 +97,7 @@ impl<P: PageSource> TreeCursor<P> {
             (index.keys.iter())
                 .position(|key| matches!(key.source, KeySource::Column(key) if key == column_index))
         };
-        self.index_cursor = Some(Cursor::new(layout.tree.root));
+        self.index_cursor = Some(Cursor::new(self.snapshot.directory.get_root(layout.tree)));
         self.has_row_id_order = scan.table.row_id_column.and_then(find_key).is_some()
             || layout
                 .carried_slots
@@ -159,7 +159,7 @@ impl<P: PageSource> TreeCursor<P> {
         if self.table_cursor.find_row(&self.snapshot.pages, self.row_id)? {
             return Ok(());
         }
-        let (row_id, root) = (self.row_id, self.layout.tree.root);
+        let (row_id, root) = (self.row_id, self.snapshot.directory.get_root(self.layout.tree));
         Err(sql_error!(DATA_CORRUPTED, "the table at page {root} lacks the indexed row {row_id}"))
     }
 
@@ -188,8 +188,12 @@ impl<P: PageSource> TreeCursor<P> {
     }
 
     fn prefetch_rows(&self, row_ids: &[RowId]) -> SqlResult<()> {
-        let locate_row =
-            |&row_id| (self.layout.tree.root, Position::Before(TreeKey::Rowid(row_id)));
+        let locate_row = |&row_id| {
+            (
+                self.snapshot.directory.get_root(self.layout.tree),
+                Position::Before(TreeKey::Rowid(row_id)),
+            )
+        };
         prefetch_positions(&self.snapshot.pages, &Vec::from_iter(row_ids.iter().map(locate_row)))
     }
 }

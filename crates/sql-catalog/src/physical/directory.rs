@@ -11,11 +11,11 @@ use celldb_btree::{
 };
 use celldb_sql_types::{SqlError, SqlResult, count_steps, sql_error};
 use celldb_transaction::TableId;
-use rustc_hash::FxHashMap;
-use sha2::{Digest, Sha256};
 
+use super::TreeRoots;
 use super::declaration::{parse_carried_slots, parse_table};
 use super::layout::{IndexLayout, TableLayout, Tree};
+use crate::id_map::{IdMap, Summary};
 
 /// A tree that belongs to no table of the catalog.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,121 +71,126 @@ impl<'a> TreeDescription<'a> {
         Some((Self { name, table_name, declaration: get_text(declaration) }, root.try_into().ok()?))
     }
 
-    pub fn write_row(self, pages: &mut dyn PageSink, tree: Tree) -> SqlResult<()> {
+    pub fn write_row(self, pages: &mut dyn PageSink, tree: Tree, root: PageId) -> SqlResult<()> {
         let kind = if self.get_kind() == TreeKind::Table { "table" } else { "index" };
         let to_field = |text: &'a str| Field::Text(text.as_bytes());
         let [kind, name, table_name] = [kind, self.name, self.table_name].map(to_field);
         let declaration = self.declaration.map_or(Field::Null, to_field);
-        let (root, mut record) = (Field::Integer(tree.root.into()), Vec::new());
+        let (root, mut record) = (Field::Integer(root.into()), Vec::new());
         encode_record(&[kind, name, table_name, root, declaration], &mut record);
-        put_entry(pages, FIRST_PAGE, Key::Rowid(tree.directory_row_id), &record).map(drop)
+        put_entry(pages, FIRST_PAGE, Key::Rowid(tree.into()), &record).map(drop)
     }
+}
+
+/// All of a directory but its roots. Databases with the same history of DDL share it.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Layouts {
+    tables: IdMap<TableLayout>,
+    system_trees: [Option<Tree>; SystemTree::ALL.len()],
 }
 
 /// The roots and layouts of one version of a database.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Directory {
-    pub(super) tables: FxHashMap<TableId, Arc<TableLayout>>,
-    pub(super) system_roots: [Option<PageId>; SystemTree::ALL.len()],
+    pub layouts: Arc<Layouts>,
+    pub roots: Arc<TreeRoots>,
 }
 
 impl Directory {
     pub fn load(pages: &dyn PageSource) -> SqlResult<Self> {
-        let mut directory = Self::default();
+        let (mut directory, mut cursor) = (Self::default(), Cursor::new(FIRST_PAGE));
+        if pages.get_page_count() > 0 {
+            cursor.seek(pages, Position::Start, Direction::Forward)?;
+        }
         // A new row gets the highest key, so each index follows its table.
-        visit_rows(pages, |row_id, record| {
-            directory.add_row(row_id, record).ok_or_else(|| {
+        while cursor.advance(pages)? {
+            count_steps(1)?;
+            let row_id = cursor.get_rowid();
+            directory.add_row(row_id, cursor.read_payload(pages)?).ok_or_else(|| {
                 sql_error!(DATA_CORRUPTED, "row {row_id} of the list of trees is malformed")
-            })
-        })?;
+            })?;
+        }
+        Arc::make_mut(&mut directory.roots).shrink_to_fit();
         Ok(directory)
     }
 
-    /// Returns a cryptographic hash of `catalog_hash` and of the directory that `pages` store.
-    pub fn compute_fingerprint(pages: &dyn PageSource, catalog_hash: u128) -> SqlResult<[u8; 32]> {
-        let mut hasher = Sha256::new_with_prefix(catalog_hash.to_le_bytes());
-        visit_rows(pages, |row_id, record| {
-            hasher.update(row_id.to_le_bytes());
-            hasher.update(record);
-            Ok(())
-        })?;
-        Ok(hasher.finalize().into())
+    /// Returns a cryptographic hash of `catalog_hash` and the layouts, and one of the roots.
+    pub fn compute_hashes(&self, catalog_hash: u128) -> [u128; 2] {
+        let Layouts { tables, system_trees } = &*self.layouts;
+        let hashes = [catalog_hash, tables.summarize(TableLayout::summarize).hash];
+        let mut content = hashes.map(u128::to_le_bytes).concat();
+        content.extend(system_trees.iter().flat_map(|tree| tree.unwrap_or(0).to_le_bytes()));
+        [content, self.roots.encode_plainly()].map(|bytes| Summary::from_bytes(&bytes).hash)
     }
 
-    fn add_row(&mut self, directory_row_id: i64, record: &[u8]) -> Option<()> {
+    fn add_row(&mut self, row_id: i64, record: &[u8]) -> Option<()> {
         let (TreeDescription { name, table_name, declaration }, root) =
             TreeDescription::decode_row(record)?;
+        let tree = row_id.try_into().ok()?;
+        Arc::make_mut(&mut self.roots).add_root(tree, root);
         let has_name = |tree: &SystemTree| tree.describe_tree().name == name;
-        if let Some(tree) = SystemTree::ALL.into_iter().find(has_name) {
-            self.system_roots[tree as usize] = Some(root);
+        if let Some(system_tree) = SystemTree::ALL.into_iter().find(has_name) {
+            self.set_system_tree(system_tree, tree);
             return Some(());
         }
-        let (tree, declaration) = (Tree { root, directory_row_id }, declaration?);
-        let table_id = table_name.strip_prefix('t')?.parse().ok()?;
+        let (table_id, declaration) = (table_name.strip_prefix('t')?.parse().ok()?, declaration?);
         if name == table_name {
-            self.tables.insert(table_id, Arc::new(parse_table(tree, declaration)?));
+            self.replace_table(table_id, Some(parse_table(tree, declaration)?));
             return Some(());
         }
-        let table = self.get_table_mut(table_id).ok()?;
+        let mut table = Arc::unwrap_or_clone(self.replace_table(table_id, None)?);
         if let Some(id) = name.strip_prefix('n') {
             let number = table.get_index_number(id.parse().ok()?).ok()?;
             table.indexes[number].null_tree = Some(tree);
         } else {
             let id = name.strip_prefix('i')?.parse().ok()?;
-            let carried_slots = parse_carried_slots(table, declaration)?;
+            let carried_slots = parse_carried_slots(&table, declaration)?;
             table.indexes.push(IndexLayout { id, tree, carried_slots, null_tree: None });
         }
+        self.replace_table(table_id, Some(table));
         Some(())
     }
 
     pub fn find_system_root(&self, tree: SystemTree) -> Option<PageId> {
-        self.system_roots[tree as usize]
+        self.layouts.system_trees[tree as usize].map(|tree| self.get_root(tree))
     }
 
     /// Returns the roots of a table without its indexes, or those of an index.
     pub fn list_relation_roots(&self, relation_id: u32) -> Vec<PageId> {
-        if let Some(table) = self.tables.get(&relation_id) {
-            return vec![table.tree.root];
+        if let Some(table) = self.layouts.tables.get(relation_id) {
+            return vec![self.get_root(table.tree)];
         }
-        let mut indexes = self.tables.values().flat_map(|table| &table.indexes);
+        let mut indexes = self.layouts.tables.iter().flat_map(|(_, table)| &table.indexes);
         let index = indexes.find(|index| index.id == relation_id);
-        index.into_iter().flat_map(IndexLayout::list_trees).map(|tree| tree.root).collect()
+        index
+            .into_iter()
+            .flat_map(IndexLayout::list_trees)
+            .map(|tree| self.get_root(tree))
+            .collect()
     }
 
-    /// Returns the highest root, or 0 if there is no tree.
-    pub fn get_last_root(&self) -> PageId {
-        let trees = self.tables.values().flat_map(|table| table.list_trees());
-        trees
-            .map(|tree| tree.root)
-            .chain(self.system_roots.into_iter().flatten())
-            .max()
-            .unwrap_or(0)
+    #[inline]
+    pub(super) fn get_root(&self, tree: Tree) -> PageId {
+        self.roots.get_root(tree)
     }
 
     #[inline]
     pub(super) fn get_table(&self, table_id: TableId) -> SqlResult<&Arc<TableLayout>> {
-        self.tables.get(&table_id).ok_or_else(|| create_missing_table_error(table_id))
+        self.layouts.tables.get(table_id).ok_or_else(|| create_missing_table_error(table_id))
     }
 
-    pub(super) fn get_table_mut(&mut self, table_id: TableId) -> SqlResult<&mut TableLayout> {
-        let table = self.tables.get_mut(&table_id);
-        table.map(Arc::make_mut).ok_or_else(|| create_missing_table_error(table_id))
+    /// Inserts, replaces or, without a `layout`, removes a table. Returns its old layout.
+    pub(super) fn replace_table(
+        &mut self,
+        table_id: TableId,
+        layout: Option<TableLayout>,
+    ) -> Option<Arc<TableLayout>> {
+        Arc::make_mut(&mut self.layouts).tables.replace(table_id, layout.map(Arc::new))
     }
-}
 
-fn visit_rows(
-    pages: &dyn PageSource,
-    mut visit: impl FnMut(i64, &[u8]) -> SqlResult<()>,
-) -> SqlResult<()> {
-    let mut cursor = Cursor::new(FIRST_PAGE);
-    if pages.get_page_count() > 0 {
-        cursor.seek(pages, Position::Start, Direction::Forward)?;
+    pub(super) fn set_system_tree(&mut self, system_tree: SystemTree, tree: Tree) {
+        Arc::make_mut(&mut self.layouts).system_trees[system_tree as usize] = Some(tree);
     }
-    while cursor.advance(pages)? {
-        count_steps(1)?;
-        visit(cursor.get_rowid(), cursor.read_payload(pages)?)?;
-    }
-    Ok(())
 }
 
 #[cold]

@@ -1,14 +1,12 @@
 //! Where a table and its indexes store each column.
 
-use celldb_btree::PageId;
+use celldb_btree::{Field, encode_record};
 use celldb_sql_types::{Collation, SqlResult, StoredValue, sql_error};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Tree {
-    pub root: PageId,
-    /// The key of the tree's row in the directory.
-    pub directory_row_id: i64,
-}
+use crate::id_map::Summary;
+
+/// The key of a tree's row in the directory. Unlike its root, it depends only on the history of DDL.
+pub(super) type Tree = u32;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct TableLayout {
@@ -59,6 +57,30 @@ impl TableLayout {
         self.indexes.iter().flat_map(IndexLayout::list_trees).chain([self.tree])
     }
 
+    pub fn summarize(&self) -> Summary {
+        let to_field = |number: usize| Field::Integer(number as i64);
+        let to_optional = |number: Option<usize>| number.map_or(Field::Null, to_field);
+        let mut fields = vec![
+            to_field(self.tree as usize),
+            to_optional(self.row_id_slot),
+            to_field(self.slots.len()),
+        ];
+        for Slot { column_id, collation, default } in &self.slots {
+            let collation = Field::Text(collation.get_name().as_bytes());
+            fields.extend([to_field(*column_id as usize), collation, default.into()]);
+        }
+        for IndexLayout { id, tree, carried_slots, null_tree } in &self.indexes {
+            fields.extend([*id as usize, *tree as usize, carried_slots.len()].map(to_field));
+            fields.push(to_optional(null_tree.map(|tree| tree as usize)));
+            for &CarriedSlot { slot_index, may_be_long } in carried_slots {
+                fields.extend([slot_index, may_be_long.into()].map(to_field));
+            }
+        }
+        let mut record = Vec::new();
+        encode_record(&fields, &mut record);
+        Summary::from_bytes(&record)
+    }
+
     #[inline]
     pub fn get_slot_index(&self, column_id: u32) -> SqlResult<usize> {
         let usual_index = (column_id as usize).wrapping_sub(1);
@@ -66,8 +88,8 @@ impl TableLayout {
             return Ok(usual_index);
         }
         self.slots.binary_search_by_key(&column_id, |slot| slot.column_id).map_err(|_| {
-            let root = self.tree.root;
-            sql_error!(DATA_CORRUPTED, "the table at page {root} does not store column {column_id}")
+            let tree = self.tree;
+            sql_error!(DATA_CORRUPTED, "tree {tree} does not store column {column_id}")
         })
     }
 

@@ -16,13 +16,15 @@ mod directory;
 mod index_entry;
 mod layout;
 mod prefetch;
+mod roots;
 mod row_codec;
 mod schema_change;
 mod snapshot;
 mod writer;
 
 pub use carried_columns::{is_chronological, list_carried_columns};
-pub use directory::{Directory, SystemTree};
+pub use directory::{Directory, Layouts, SystemTree};
 pub use prefetch::KeySearch;
+pub use roots::TreeRoots;
 pub use snapshot::TreeSnapshot;
 pub use writer::TreeWriter;

@@ -116,12 +116,16 @@ fn list_missing_pages(
     context: &dyn Context,
 ) -> SqlResult<Vec<PageId>> {
     let (layout, row_id) = (directory.get_table(table.id)?, change.row_id);
-    let find_page = |root, key: TreeKey| {
+    let find_page = |tree, key: TreeKey| {
         find_missing_page(pages, |pages| {
-            Cursor::new(root).seek(pages, Position::Before(key), Direction::Forward)
+            Cursor::new(directory.get_root(tree)).seek(
+                pages,
+                Position::Before(key),
+                Direction::Forward,
+            )
         })
     };
-    let mut page_ids = Vec::from_iter(find_page(layout.tree.root, TreeKey::Rowid(row_id)));
+    let mut page_ids = Vec::from_iter(find_page(layout.tree, TreeKey::Rowid(row_id)));
     let rows = [change.old_row.as_deref(), change.new_row.as_deref()];
     let [old_values, new_values] =
         rows.map(|row| encode_slots(table, layout, row.unwrap_or_default(), context));
@@ -137,7 +141,7 @@ fn list_missing_pages(
         }
         for entry in entries.iter().filter(|entry| !entry.is_empty() && entries[0] != entries[1]) {
             let key = TreeKey::Prefix(entry, &codec.orders);
-            page_ids.extend(find_page(codec.layout.tree.root, key));
+            page_ids.extend(find_page(codec.layout.tree, key));
         }
     }
     Ok(page_ids)

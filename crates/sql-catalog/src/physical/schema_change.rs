@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use celldb_btree::{
-    Cursor, Direction, FIRST_PAGE, Field, Key, PageId, PageSink, Position, clear_tree, create_tree,
-    delete_entry, drop_tree,
+    FIRST_PAGE, Field, Key, PageId, PageSink, clear_tree, create_tree, delete_entry, drop_tree,
 };
 use celldb_sql_types::{
-    Collation, Context, SqlError, SqlResult, StoredValue, Value, encode_storage,
+    Collation, Context, SqlError, SqlResult, StoredValue, Value, encode_storage, sql_error,
 };
 use celldb_transaction::{CarriedColumn, ColumnSchema, SchemaChange, TableId, TableSchema};
 
@@ -22,9 +21,9 @@ impl<P: PageSink> TreeWriter<P> {
         if let Some(root) = self.directory.find_system_root(tree) {
             return Ok(root);
         }
-        let root = self.add_tree(tree.describe_tree())?.root;
-        Arc::make_mut(&mut self.directory).system_roots[tree as usize] = Some(root);
-        Ok(root)
+        let new_tree = self.add_tree(tree.describe_tree())?;
+        Arc::make_mut(&mut self.directory).set_system_tree(tree, new_tree);
+        Ok(self.directory.get_root(new_tree))
     }
 
     pub fn change_schema(&mut self, change: SchemaChange, context: &dyn Context) -> SqlResult<()> {
@@ -33,11 +32,11 @@ impl<P: PageSink> TreeWriter<P> {
             SchemaChange::CreateTable(table) => self.create_table(table),
             SchemaChange::DropTable(table_id) => {
                 let trees = self.list_trees(table_id)?;
-                Arc::make_mut(&mut self.directory).tables.remove(&table_id);
+                Arc::make_mut(&mut self.directory).replace_table(table_id, None);
                 trees.into_iter().try_for_each(|tree| self.remove_tree(tree))
             }
             SchemaChange::TruncateTable(table_id) => (self.list_trees(table_id)?.into_iter())
-                .try_for_each(|tree| clear_tree(&mut self.pages, tree.root)),
+                .try_for_each(|tree| clear_tree(&mut self.pages, self.directory.get_root(tree))),
             SchemaChange::AddColumn { table, value } => self.add_column(table, value, context),
             // The slot stays, and each later write of a row sets it to null.
             SchemaChange::DropColumn { .. } => Ok(()),
@@ -48,8 +47,9 @@ impl<P: PageSink> TreeWriter<P> {
                 self.unload_index_entry(table, index_number, row_id, row, context)
             }
             SchemaChange::DropIndex { table_id, index_id } => {
-                let layout = self.modify_layout(table_id)?;
+                let mut layout = self.copy_layout(table_id)?;
                 let index = layout.indexes.remove(layout.get_index_number(index_id)?);
+                self.set_layout(table_id, layout);
                 index.list_trees().try_for_each(|tree| self.remove_tree(tree))
             }
         }
@@ -69,7 +69,7 @@ impl<P: PageSink> TreeWriter<P> {
         let declaration = Some(&*format_table(table.id, &slots, row_id_slot));
         let tree = self.add_tree(TreeDescription { name, table_name: name, declaration })?;
         let layout = TableLayout { tree, slots, row_id_slot, indexes: Vec::new() };
-        match Arc::make_mut(&mut self.directory).tables.insert(table.id, Arc::new(layout)) {
+        match Arc::make_mut(&mut self.directory).replace_table(table.id, Some(layout)) {
             Some(_) => Err(SqlError::internal(format!("table {} already has a tree", table.id))),
             None => Ok(()),
         }
@@ -81,7 +81,7 @@ impl<P: PageSink> TreeWriter<P> {
         value: &Value,
         context: &dyn Context,
     ) -> SqlResult<()> {
-        let layout = self.modify_layout(table.id)?;
+        let mut layout = self.copy_layout(table.id)?;
         let last_id = layout.slots.last().map(|slot| slot.column_id);
         let column = (table.columns.last().filter(|column| Some(column.id) > last_id))
             .ok_or_else(|| SqlError::internal(format!("table {} has no new column", table.id)))?;
@@ -90,7 +90,13 @@ impl<P: PageSink> TreeWriter<P> {
         layout.slots.push(Slot { default, ..create_slot(column) });
         let (name, tree) = (&format!("t{}", table.id), layout.tree);
         let declaration = Some(&*format_table(table.id, &layout.slots, layout.row_id_slot));
-        TreeDescription { name, table_name: name, declaration }.write_row(&mut self.pages, tree)
+        self.set_layout(table.id, layout);
+        let root = self.directory.get_root(tree);
+        TreeDescription { name, table_name: name, declaration }.write_row(
+            &mut self.pages,
+            tree,
+            root,
+        )
     }
 
     fn create_index(
@@ -99,7 +105,7 @@ impl<P: PageSink> TreeWriter<P> {
         index_number: usize,
         carried_columns: &[CarriedColumn],
     ) -> SqlResult<()> {
-        let (index, layout) = (&table.indexes[index_number], self.directory.get_table(table.id)?);
+        let (index, mut layout) = (&table.indexes[index_number], self.copy_layout(table.id)?);
         if layout.get_index(index.id).is_ok() {
             return Err(SqlError::internal(format!("index {} already has a tree", index.id)));
         }
@@ -111,14 +117,19 @@ impl<P: PageSink> TreeWriter<P> {
         let tree = self.add_tree(TreeDescription {
             name: &format!("i{}", index.id),
             table_name: &format!("t{}", table.id),
-            declaration: Some(&format_index(table, index, layout, &carried_slots)),
+            declaration: Some(&format_index(table, index, &layout, &carried_slots)),
         })?;
-        let layout = IndexLayout { id: index.id, tree, carried_slots, null_tree: None };
-        self.modify_layout(table.id).map(|table| table.indexes.push(layout))
+        layout.indexes.push(IndexLayout { id: index.id, tree, carried_slots, null_tree: None });
+        self.set_layout(table.id, layout);
+        Ok(())
     }
 
-    fn modify_layout(&mut self, table_id: TableId) -> SqlResult<&mut TableLayout> {
-        Arc::make_mut(&mut self.directory).get_table_mut(table_id)
+    fn copy_layout(&self, table_id: TableId) -> SqlResult<TableLayout> {
+        Ok(TableLayout::clone(self.directory.get_table(table_id)?))
+    }
+
+    fn set_layout(&mut self, table_id: TableId, layout: TableLayout) {
+        Arc::make_mut(&mut self.directory).replace_table(table_id, Some(layout));
     }
 
     fn list_trees(&self, table_id: TableId) -> SqlResult<Vec<Tree>> {
@@ -126,17 +137,18 @@ impl<P: PageSink> TreeWriter<P> {
     }
 
     fn add_tree(&mut self, description: TreeDescription) -> SqlResult<Tree> {
-        let mut cursor = Cursor::new(FIRST_PAGE);
-        cursor.seek(&self.pages, Position::End, Direction::Backward)?;
-        let last_row_id = if cursor.advance(&self.pages)? { cursor.get_rowid() } else { 0 };
+        let tree = self.directory.roots.get_last_tree().checked_add(1).ok_or_else(|| {
+            sql_error!(PROGRAM_LIMIT_EXCEEDED, "the database has used all tree numbers")
+        })?;
         let root = create_tree(&mut self.pages, description.get_kind())?;
-        let tree = Tree { root, directory_row_id: last_row_id.saturating_add(1) };
-        description.write_row(&mut self.pages, tree).map(|()| tree)
+        Arc::make_mut(&mut Arc::make_mut(&mut self.directory).roots).add_root(tree, root);
+        description.write_row(&mut self.pages, tree, root).map(|()| tree)
     }
 
     fn remove_tree(&mut self, tree: Tree) -> SqlResult<()> {
-        drop_tree(&mut self.pages, tree.root)?;
-        delete_entry(&mut self.pages, FIRST_PAGE, Key::Rowid(tree.directory_row_id)).map(drop)
+        drop_tree(&mut self.pages, self.directory.get_root(tree))?;
+        Arc::make_mut(&mut Arc::make_mut(&mut self.directory).roots).remove_root(tree);
+        delete_entry(&mut self.pages, FIRST_PAGE, Key::Rowid(tree.into())).map(drop)
     }
 }
 

@@ -38,10 +38,10 @@ impl<P: PageSource> TreeSnapshot<P> {
 
     pub(super) fn get_root(&self, table: &TableSchema, path: AccessPath) -> SqlResult<PageId> {
         let layout = self.directory.get_table(table.id)?;
-        Ok(match path {
-            AccessPath::Table => layout.tree.root,
-            AccessPath::Index(number) => layout.get_index(table.indexes[number].id)?.tree.root,
-        })
+        Ok(self.directory.get_root(match path {
+            AccessPath::Table => layout.tree,
+            AccessPath::Index(number) => layout.get_index(table.indexes[number].id)?.tree,
+        }))
     }
 
     /// Returns the ids of up to `row_count` rows from all over the table at `root`, in ascending order.
@@ -91,7 +91,7 @@ impl<P: PageSource + 'static> Snapshot for TreeSnapshot<P> {
         context: &dyn Context,
     ) -> SqlResult<Option<Row>> {
         let layout = self.directory.get_table(table.id)?;
-        let mut cursor = Cursor::new(layout.tree.root);
+        let mut cursor = Cursor::new(self.directory.get_root(layout.tree));
         if !cursor.find_row(&self.pages, row_id)? {
             return Ok(None);
         }

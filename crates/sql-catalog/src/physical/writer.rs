@@ -79,7 +79,7 @@ impl<P: PageSink> TreeWriter<P> {
         codec.compute_entry(Some(row), &mut computed_key, &mut entry, context)?;
         replace_entry(
             &mut self.pages,
-            codec.layout.tree.root,
+            self.directory.get_root(codec.layout.tree),
             &codec.orders,
             [&entry, &[]],
             &mut self.record,
@@ -108,7 +108,7 @@ impl<P: PageSink> TreeWriter<P> {
             Uniqueness::NullsDistinct => !key.contains(&Field::Null),
             Uniqueness::NullsNotDistinct => true,
         };
-        let (root, orders) = (codec.layout.tree.root, &codec.orders[..]);
+        let (root, orders) = (directory.get_root(codec.layout.tree), &codec.orders[..]);
         let compare = |record: &[u8], fields: &[Field]| {
             compare_record(record, fields.iter().copied(), orders)
         };
@@ -155,7 +155,7 @@ impl<P: PageSink> RowWriter for TreeWriter<P> {
         let Self { pages, directory, record, appender } = self;
         let RowChange { row_id, ref old_row, ref new_row } = *change;
         let layout = directory.get_table(table.id)?;
-        let (root, key) = (layout.tree.root, TreeKey::Rowid(row_id));
+        let (root, key) = (directory.get_root(layout.tree), TreeKey::Rowid(row_id));
         *appender = None;
         if table.indexes.len() != layout.indexes.len() {
             let message = format!("a write would not reach all indexes of table {}", table.id);
@@ -196,12 +196,18 @@ impl<P: PageSink> RowWriter for TreeWriter<P> {
             codec.compute_entry(old_row, &mut old_key, &mut old_entry, context)?;
             codec.compute_entry(new_row, &mut new_key, &mut new_entry, context)?;
             let entries = [&old_entry[..], &new_entry];
-            replace_entry(pages, codec.layout.tree.root, &codec.orders, entries, record)?;
+            replace_entry(
+                pages,
+                directory.get_root(codec.layout.tree),
+                &codec.orders,
+                entries,
+                record,
+            )?;
             if let Some(tree) = codec.layout.null_tree {
                 let [old, new] = entries.map(|entry| codec.convert_to_null_tree_entry(entry));
                 replace_entry(
                     pages,
-                    tree.root,
+                    directory.get_root(tree),
                     &codec.list_null_tree_orders(),
                     [&old, &new],
                     record,

@@ -123,7 +123,9 @@ impl SchemaEditor<'_> {
                 && !dependency.is_automatic
                 && matches!(dependency.dependent, Item::Object(_))
         };
-        if let Some(dependency) = self.catalog.get_dependencies().into_iter().find(is_definition) {
+        if let Some(dependency) =
+            self.catalog.list_dependencies_on(table.id).into_iter().find(is_definition)
+        {
             let user = self.describe_item(dependency.dependent);
             return Err(SqlError::unsupported(format!(
                 "changing the type of a column that {user} uses"

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use celldb_sql_binder::TableLockMode;
-use celldb_sql_catalog::{Composite, Dependency, Item, Object, Oid, Relation, Table};
+use celldb_sql_catalog::{Catalog, Composite, Dependency, Item, Object, Oid, Relation, Table};
 use celldb_sql_parser::ast::{DropObjects, ObjectKind, QualifiedName};
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 use celldb_transaction::SchemaChange;
@@ -61,10 +61,8 @@ impl SchemaEditor<'_> {
     /// Drops `items` and what depends on them. Without `is_cascade`, a dependent item that is not
     /// dropped automatically is 2BP01.
     pub(super) fn drop_items(&mut self, items: Vec<Item>, is_cascade: bool) -> SqlResult<()> {
-        let dependencies = self.catalog.get_dependencies();
-        let all_items = find_dependents(&items, dependencies.iter());
-        let automatic_items =
-            find_dependents(&items, dependencies.iter().filter(|d| d.is_automatic));
+        let all_items = find_dependents(&self.catalog, &items, |_| true);
+        let automatic_items = find_dependents(&self.catalog, &items, |edge| edge.is_automatic);
         let describe = |item: &Item| self.describe_item(*item);
         let cascaded_items: Vec<_> = all_items.difference(&automatic_items).map(describe).collect();
         if !is_cascade && !cascaded_items.is_empty() {
@@ -85,7 +83,9 @@ impl SchemaEditor<'_> {
                 && !items.contains(&item)
                 && schema.is_none_or(|schema| !items.contains(&Item::Object(schema.id)))
         };
-        if self.catalog.get_composites().any(loses_field) {
+        let objects =
+            all_items.iter().filter_map(|item| self.catalog.get_object(item.get_object_id()));
+        if objects.filter_map(Object::as_composite).any(loses_field) {
             return Err(SqlError::unsupported("dropping the type of a field of a composite type"));
         }
         for description in cascaded_items {
@@ -200,18 +200,23 @@ fn create_required_error(kind: ObjectKind, name: &QualifiedName, owner: &str) ->
     )
 }
 
-/// Returns `items` and everything that reaches them through `dependencies`.
-fn find_dependents<'a>(
+/// Returns `items` and everything that reaches them through the dependencies that `is_followed` accepts.
+fn find_dependents(
+    catalog: &Catalog,
     items: &[Item],
-    dependencies: impl Iterator<Item = &'a Dependency>,
+    is_followed: fn(&Dependency) -> bool,
 ) -> BTreeSet<Item> {
-    let mut dependents: BTreeMap<Item, Vec<Item>> = BTreeMap::new();
-    for dependency in dependencies {
-        dependents.entry(dependency.referenced).or_default().push(dependency.dependent);
-    }
+    let (mut dependents, mut object_ids) = (BTreeMap::<Item, Vec<Item>>::new(), BTreeSet::new());
     let (mut found_items, mut pending_items) = (BTreeSet::new(), items.to_vec());
     while let Some(item) = pending_items.pop() {
         found_items.insert(item);
+        if object_ids.insert(item.get_object_id()) {
+            for edge in
+                catalog.list_dependencies_on(item.get_object_id()).into_iter().filter(is_followed)
+            {
+                dependents.entry(edge.referenced).or_default().push(edge.dependent);
+            }
+        }
         pending_items.extend(dependents.remove(&item).unwrap_or_default());
     }
     found_items

@@ -98,7 +98,7 @@ impl SchemaEditor<'_> {
             function.get_inputs().any(|input| input.mode == ParameterMode::Variadic)
         };
         if is_variadic(old) != is_variadic(new)
-            && (self.catalog.get_dependencies().iter())
+            && (self.catalog.list_dependencies_on(old.id).iter())
                 .any(|dependency| dependency.referenced == Item::Object(old.id))
         {
             return Err(SqlError::unsupported(
@@ -119,7 +119,8 @@ impl SchemaEditor<'_> {
                 && (has_domain(function) || has_domain(other))
                 && other.get_inputs().count() == function.get_inputs().count()
         };
-        if self.catalog.get_functions().any(is_conflicting) {
+        let named_objects = self.catalog.find_named_objects(&function.name);
+        if named_objects.filter_map(Object::as_function).any(is_conflicting) {
             return Err(SqlError::unsupported(
                 "overloading a function that has a parameter of a domain",
             ));

@@ -91,12 +91,10 @@ pub(crate) fn list_explicit_locks(
             _ => return Err(sql_error!(WRONG_OBJECT_TYPE, "cannot lock relation \"{name}\"")),
         }
     }
-    let dependencies = std::cell::LazyCell::new(|| catalog.get_dependencies());
     let (mut listed_ids, mut index) = (BTreeSet::from_iter(table_ids.iter().copied()), 0);
     while let Some(&id) = table_ids.get(index) {
-        if let Some(Object::View(_)) = catalog.get_object(id) {
-            let used_ids = (dependencies.iter())
-                .filter(|dependency| dependency.dependent == Item::Object(id))
+        if let Some(view @ Object::View(_)) = catalog.get_object(id) {
+            let used_ids = (view.list_dependencies().into_iter())
                 .map(|dependency| dependency.referenced.get_object_id());
             table_ids.extend(used_ids.filter(|&id| is_lockable(id) && listed_ids.insert(id)));
         }
@@ -135,12 +133,12 @@ impl SchemaEditor<'_> {
         definition: &Definition,
         previous: &Catalog,
     ) -> SqlResult<()> {
-        let mode = select_mode(definition);
-        for object in previous.get_objects() {
+        let (mode, changed_ids) =
+            (select_mode(definition), self.catalog.list_changed_ids(previous));
+        for object in changed_ids.iter().filter_map(|&id| previous.get_object(id)) {
             let edited = self.catalog.get_object(object.get_id());
             match object {
-                _ if edited
-                    .is_some_and(|edited| std::ptr::eq(edited, object) || edited == object) => {}
+                _ if edited == Some(object) => {}
                 Object::Table(_) | Object::Sequence(_) => self.lock_table(object.get_id(), mode)?,
                 Object::Trigger(trigger) => self.lock_table(trigger.table_id, mode)?,
                 Object::Settings(_) | Object::Schema(_) => {}
@@ -150,7 +148,7 @@ impl SchemaEditor<'_> {
                 _ => self.store.lock_database()?,
             }
         }
-        (self.catalog.get_triggers())
+        (changed_ids.iter().filter_map(|&id| self.catalog.get_object(id)?.as_trigger()))
             .filter(|trigger| previous.get_object(trigger.id).is_none())
             .try_for_each(|trigger| self.lock_table(trigger.table_id, mode))
     }

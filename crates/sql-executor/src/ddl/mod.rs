@@ -167,7 +167,9 @@ pub(crate) fn execute(definition: &Definition, environment: &Environment) -> Sql
     }
     editor.lock_changed_objects(definition, catalog)?;
     editor.check_temporary_dependencies()?;
-    editor.catalog.save(catalog, environment.host.get_catalog_writer())?;
+    if editor.catalog.is_edited() {
+        environment.host.save_catalog(&editor.catalog, catalog)?;
+    }
     Ok(tag)
 }
 

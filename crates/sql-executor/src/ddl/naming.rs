@@ -1,6 +1,6 @@
 //! Checks the names of new objects, and generates those that a statement omits as PostgreSQL does.
 
-use celldb_sql_catalog::Table;
+use celldb_sql_catalog::{Object, Table};
 use celldb_sql_parser::ast::QualifiedName;
 use celldb_sql_parser::lexer::MAX_IDENTIFIER_BYTES;
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
@@ -48,8 +48,10 @@ impl SchemaEditor<'_> {
         let (catalog, table_name) = (&self.catalog, &table.name);
         let is_used = |name: &str| {
             let qualified_name = catalog.qualify_name(table.id, name);
-            let mut owners =
-                catalog.get_tables().filter(|other| other.find_constraint(name).is_some());
+            let mut owners = catalog
+                .find_named_objects(name)
+                .filter_map(Object::as_table)
+                .filter(|other| other.find_constraint(name).is_some());
             catalog.find_relation(&qualified_name).is_some()
                 || owners
                     .any(|owner| catalog.find_search_index(owner.id, &qualified_name).is_some())

@@ -100,11 +100,9 @@ impl SchemaEditor<'_> {
     pub(super) fn put_renamed_object(&mut self, object: Object) -> SqlResult<()> {
         let renamed_id = object.get_id();
         self.edit_catalog().put_object(object);
-        let dependencies = self.catalog.get_dependencies().into_iter();
-        let dependent_ids: BTreeSet<_> = dependencies
-            .filter(|dependency| dependency.referenced.get_object_id() == renamed_id)
-            .map(|dependency| dependency.dependent.get_object_id())
-            .collect();
+        let dependencies = self.catalog.list_dependencies_on(renamed_id).into_iter();
+        let dependent_ids: BTreeSet<_> =
+            dependencies.map(|dependency| dependency.dependent.get_object_id()).collect();
         for id in dependent_ids {
             let Some(mut dependent) = self.catalog.get_object(id).cloned() else { continue };
             for stored in dependent.get_expressions_mut() {

@@ -84,11 +84,14 @@ impl SchemaEditor<'_> {
 
     /// Checks that the end of the session can change no permanent object.
     pub(super) fn check_temporary_dependencies(&self) -> SqlResult<()> {
-        if self.catalog.find_temporary_schema().is_none() {
-            return Ok(());
-        }
+        let catalog = &*self.catalog;
+        let schema = catalog.find_temporary_schema().and_then(|name| catalog.find_schema(name));
+        let member_ids = schema.into_iter().flat_map(|schema| &schema.member_ids);
+        let dependencies = member_ids.filter_map(|&id| catalog.get_object(id)).flat_map(|member| {
+            [member.list_dependencies(), catalog.list_dependencies_on(member.get_id())].concat()
+        });
         let is_temporary = |item: Item| self.catalog.is_temporary(item.get_object_id());
-        for Dependency { dependent, referenced, .. } in self.catalog.get_dependencies() {
+        for Dependency { dependent, referenced, .. } in dependencies {
             match (dependent, is_temporary(dependent), is_temporary(referenced)) {
                 (Item::ForeignKey(..), true, false) | (Item::ForeignKey(..), false, true) => {
                     return Err(sql_error!(

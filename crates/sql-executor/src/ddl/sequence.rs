@@ -62,7 +62,7 @@ impl SchemaEditor<'_> {
         owner: Option<SequenceOwner>,
         options: &[SequenceOption],
     ) -> SqlResult<Oid> {
-        if self.catalog.get_sequences().count() >= MAX_SEQUENCE_COUNT {
+        if self.catalog.get_sequence_count() >= MAX_SEQUENCE_COUNT {
             return Err(sql_error!(
                 PROGRAM_LIMIT_EXCEEDED,
                 "a database can have at most {MAX_SEQUENCE_COUNT} sequences"

@@ -143,9 +143,8 @@ impl SchemaEditor<'_> {
                 .try_for_each(|&table_id| self.change_schema(SchemaChange::TruncateTable(table_id)))
         })?;
         if restarts_identity {
-            let owned_sequences = self.catalog.get_sequences().filter(|sequence| {
-                sequence.owner.is_some_and(|owner| table_ids.contains(&owner.table_id))
-            });
+            let owned_sequences =
+                table_ids.iter().flat_map(|&id| self.catalog.get_owned_sequences(id));
             for sequence in owned_sequences.cloned().collect::<Vec<_>>() {
                 let start = sequence.start;
                 self.restart_sequence(sequence, start)?;

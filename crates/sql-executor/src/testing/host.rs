@@ -105,8 +105,8 @@ impl Host for TestHost<'_> {
         self.session.database.catalogs.load(self)
     }
 
-    fn get_catalog_writer(&self) -> &dyn CatalogWriter {
-        self
+    fn save_catalog(&self, edited: &Catalog, stored: &Catalog) -> SqlResult<()> {
+        self.session.database.catalogs.save(edited, stored, self).map(drop)
     }
 
     fn send_raised(&self, _: RaiseLevel, message: SqlError) {
