@@ -215,10 +215,8 @@ async fn prepared_statements_and_portals_are_limited_per_database() {
     check_refusals(&statements, 55..65);
 
     let mut client = connect(&tenants.heavy_urls[1]).await.unwrap();
-    // A portal runs at its Sync, so one that returns its parameter holds that row too.
-    for (query, expected_range) in
-        [("SELECT length($1::text)", 25..40), ("SELECT $1::text", 16..25)]
-    {
+    // A portal holds its parameter, and computes no row before a fetch.
+    for query in ["SELECT length($1::text)", "SELECT $1::text"] {
         let transaction = client.transaction().await.unwrap();
         let (statement, mut portals) = (transaction.prepare(query).await.unwrap(), Vec::new());
         for _ in 0..100 {
@@ -227,7 +225,7 @@ async fn prepared_statements_and_portals_are_limited_per_database() {
                 break;
             }
         }
-        check_refusals(&portals, expected_range);
+        check_refusals(&portals, 25..40);
 
         tenants.neighbour.prepare(&sql).await.unwrap();
         assert_eq!(read_text(&clients[0], "SELECT 'small'").await.unwrap(), "small");
@@ -248,11 +246,12 @@ fn check_refusals<T>(results: &[Result<T, String>], expected_range: std::ops::Ra
 #[tokio::test]
 async fn idle_transactions_of_two_tenants_leave_room_for_a_third() {
     let tenants = Tenants::start(|settings| settings.compute_memory_limit_mib = Some(256)).await;
-    let begin =
-        async |client: &Client| client.batch_execute("BEGIN; SELECT 1").await.map_err(get_sqlstate);
+    let script = "BEGIN; INSERT INTO note VALUES (repeat('x', 128 * 1024))";
+    let begin = async |client: &Client| client.batch_execute(script).await.map_err(get_sqlstate);
     let mut idle_clients = Vec::new();
     for (url, expected_range) in tenants.heavy_urls.iter().zip([480..513, 240..273]) {
         let clients = idle_clients.push_mut(connect_clients(url, expected_range.end).await);
+        clients[0].batch_execute("CREATE TABLE note (body text)").await.unwrap();
         let results: Vec<_> = futures_util::stream::iter(&*clients).then(begin).collect().await;
         check_refusals(&results, expected_range);
     }

@@ -77,16 +77,16 @@ impl Default for EscalationThresholds {
 }
 
 impl EngineOptions {
-    /// Returns the lowest of the limits on the memory of one transaction.
-    pub(crate) fn get_transaction_memory_bytes(&self) -> usize {
-        (self.max_transaction_bytes.min(self.max_database_memory_bytes))
-            .min(self.working_memory_bytes / 2)
-    }
-
     /// Keeps the buffered writes to one table far below the limits on memory.
     pub(crate) fn compute_transaction_limits(&self) -> Limits {
         const MEMORY_DIVISOR: usize = 16;
-        let max_bytes = self.get_transaction_memory_bytes() / MEMORY_DIVISOR;
+        /// A flush locks its table, which a small limit of the database must not make common.
+        const MIN_DATABASE_SHARE_BYTES: usize = 4 << 20;
+        let database_share_bytes =
+            (self.max_database_memory_bytes / MEMORY_DIVISOR).max(MIN_DATABASE_SHARE_BYTES);
+        let max_bytes =
+            self.max_transaction_bytes.min(self.working_memory_bytes / 2) / MEMORY_DIVISOR;
+        let max_bytes = max_bytes.min(database_share_bytes);
         let limits = self.escalation.limits;
         Limits { buffered_bytes: limits.buffered_bytes.min(max_bytes).max(1), ..limits }
     }

@@ -168,7 +168,7 @@ impl Header {
     }
 
     pub fn add_extension(&mut self, page: &Page) -> SqlResult<()> {
-        self.sequences.append(postcard::from_bytes(page).map_err(create_decoding_error)?);
+        self.sequences.extend(postcard::from_bytes(page).map_err(create_decoding_error)?);
         Ok(())
     }
 

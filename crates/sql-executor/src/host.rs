@@ -1,6 +1,7 @@
 //! The interfaces through which a statement reaches its transaction, its session and its client.
 
 use celldb_sql_binder::SessionHost;
+use celldb_sql_catalog::physical::KeySearch;
 use celldb_sql_catalog::{Catalog, Oid};
 pub use celldb_sql_parser::ast::procedural::RaiseLevel;
 use celldb_sql_planner::PlanOptions;
@@ -22,6 +23,18 @@ pub trait Host: SessionHost {
     fn load_catalog(&self) -> SqlResult<Arc<Catalog>>;
     /// Replaces `stored` with `edited`. The change belongs to the row store's transaction and savepoints.
     fn save_catalog(&self, edited: &Catalog, stored: &Catalog) -> SqlResult<()>;
+
+    /// Returns `false` for the read-only user.
+    fn is_owner(&self) -> bool;
+
+    /// Returns whether [`prefetch_searches`](Self::prefetch_searches) is likely to find missing pages.
+    fn should_prefetch(&self) -> bool {
+        false
+    }
+    /// Blocks to fetch the pages of all `searches` together.
+    fn prefetch_searches(&self, _searches: &[KeySearch]) -> SqlResult<()> {
+        Ok(())
+    }
 
     /// Sends the `message` of `RAISE` to the client with the severity `level`.
     fn send_raised(&self, level: RaiseLevel, message: SqlError);

@@ -12,7 +12,7 @@ use crate::write_set::get_row_size;
 use crate::{ColumnSet, RowChange, RowId, TableId, TableSchema, Version};
 
 /// The capacity that a queue keeps when it becomes empty.
-const IDLE_CAPACITY: usize = 16;
+const IDLE_CAPACITY: usize = 8;
 /// Bounds the work for each locked row.
 const MAX_SEARCHED_CHANGE_COUNT: usize = 4096;
 /// The approximate memory of a change and of its share of `writer_reads`, without the values.
@@ -154,6 +154,13 @@ impl History {
 
     pub fn add_definition(&mut self, table_id: TableId, version: Version) {
         self.tables.entry(table_id).or_default().versions.definition = version;
+    }
+
+    /// No transaction must be open, so that each later snapshot includes all commits so far.
+    pub fn forget_tables_above(&mut self, max_table_count: usize) {
+        if self.tables.len() > max_table_count && self.change_order.is_empty() {
+            self.tables = FxHashMap::default();
+        }
     }
 
     /// Drops the changes that no reader needs, and then the oldest ones above `max_bytes`.

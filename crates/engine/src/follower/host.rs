@@ -129,6 +129,10 @@ impl Host for FollowerHost {
         self.decline_query()
     }
 
+    fn is_owner(&self) -> bool {
+        false
+    }
+
     fn send_raised(&self, _: RaiseLevel, _: SqlError) {
         self.decline_with_default()
     }

@@ -36,11 +36,8 @@ impl SequenceStates {
         }
     }
 
-    /// Adds `later_states`, whose ids are higher than those of `self`.
-    pub fn append(&mut self, later_states: Self) {
-        let mut states = std::mem::take(&mut self.0).into_vec();
-        states.extend(later_states.0);
-        self.0 = states.into();
+    pub fn extend(&mut self, other: Self) {
+        *self = self.replace_states(&BTreeSet::new(), other.0.into());
     }
 
     /// Returns a copy without `removed_ids`, and with `added_states` unless it has their ids.

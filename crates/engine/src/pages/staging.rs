@@ -56,7 +56,9 @@ impl Stager {
             batch_page_count,
             staged_pages: FixedBitSet::new(),
             due_page_count: (MIN_DRAFT_BATCH_COUNT * batch_page_count).min(max_page_count / 2),
-            max_rewritten_page_count: options.get_transaction_memory_bytes() / PAGE_SIZE / 8,
+            max_rewritten_page_count: max_page_count
+                .min(options.max_database_memory_bytes / PAGE_SIZE)
+                / 8,
         }
     }
 

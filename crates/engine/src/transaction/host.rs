@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use celldb_protocol::PAGE_SIZE;
 use celldb_sql_binder::{ActivityHost, AdvisoryRequest, SessionHost, SettingDescription};
+use celldb_sql_catalog::physical::KeySearch;
 use celldb_sql_catalog::{Catalog, CatalogWriter, Oid, Sequence};
 use celldb_sql_executor::{ExecutorState, Host, PageReads, PlanCache, RaiseLevel, create_context};
 use celldb_sql_types::{SqlError, SqlResult, TimeZone, Timestamp};
@@ -111,6 +112,18 @@ impl Host for TransactionContext {
 
     fn save_catalog(&self, edited: &Catalog, stored: &Catalog) -> SqlResult<()> {
         self.storage.save_catalog(edited, stored, self)
+    }
+
+    fn should_prefetch(&self) -> bool {
+        self.session.database.store.is_cold()
+    }
+
+    fn prefetch_searches(&self, searches: &[KeySearch]) -> SqlResult<()> {
+        self.storage.prefetch_searches(searches, false)
+    }
+
+    fn is_owner(&self) -> bool {
+        self.session.context.is_owner()
     }
 
     fn send_raised(&self, level: RaiseLevel, message: SqlError) {

@@ -227,3 +227,84 @@ fn cache_is_overcommitted_only_while_many_transactions_pin_and_fetch_pages() {
         assert!(is_overcommitted_during_fetches(850));
     });
 }
+
+#[test]
+fn fetches_the_keys_of_foreign_key_checks_together() {
+    run_test(|fixture| {
+        fixture.connect().run_all(&format!(
+            "{ENTRIES}; CREATE TABLE refunds (key text REFERENCES entries (key) ON DELETE CASCADE);
+            CREATE INDEX ON refunds (key); INSERT INTO refunds SELECT key FROM entries"
+        ));
+        // A check reads a leaf of two trees. A deleted row also announces its own leaf, without waiting.
+        for (statement, max_fetch_count) in [
+            ("INSERT INTO refunds SELECT md5(n::text) FROM generate_series(100, 5000, 100) n", 20),
+            ("DELETE FROM entries WHERE id <= 50", 50),
+        ] {
+            let (fetch_count, page_count) = count_fetches(&fixture.take_over(), statement);
+            assert!(page_count > 60, "{statement}: {page_count} pages");
+            assert!(fetch_count <= max_fetch_count, "{statement}: {fetch_count} fetches");
+        }
+    });
+}
+
+/// Returns the next owner of a table with `row_count` rows, whose values are in no order.
+fn create_items(fixture: &Fixture, index: &str, row_count: u32, padding_size: u32) -> Fixture {
+    fixture.connect().run_all(&format!(
+        "CREATE TABLE items (id int PRIMARY KEY, value int, padding text){index};
+        INSERT INTO items SELECT n, n * 7919 % 1000, repeat('x', {padding_size})
+        FROM generate_series(1, {row_count}) n"
+    ));
+    fixture.take_over()
+}
+
+#[test]
+fn opens_small_database_with_one_fetch() {
+    run_test(|fixture| {
+        let fixture = create_items(&fixture, "", 1000, 10);
+        assert_eq!(fixture.run("SELECT sum(value) FROM items"), "499500");
+        assert_eq!(fixture.log.get_statistics().fetch_count, 1);
+    });
+}
+
+#[test]
+fn reads_ahead_in_scan_but_not_in_lookup() {
+    run_test(|fixture| {
+        let fixture = create_items(&fixture, "", 2000, 3000);
+        assert_eq!(fixture.run("SELECT value FROM items WHERE id = 1501"), "419");
+        let statistics = fixture.log.get_statistics();
+        assert_eq!((statistics.fetch_count, statistics.fetched_page_count), (3, 19));
+        assert_eq!(fixture.run("SELECT sum(value) FROM items"), "999000");
+        assert!(fixture.log.get_statistics().fetch_count < 30);
+    });
+}
+
+#[test]
+fn reads_ahead_in_scattered_leaves_in_both_directions() {
+    run_test(|fixture| {
+        let fixture =
+            create_items(&fixture, "; CREATE INDEX ON items (value, padding)", 40_000, 40);
+        for direction in ["ASC", "DESC"] {
+            let scan = format!(
+                "SELECT sum(value) FROM (SELECT value FROM items ORDER BY value {direction} LIMIT 39000) s"
+            );
+            let (fetch_count, page_count) = count_fetches(&fixture.take_over(), &scan);
+            assert!(
+                fetch_count < 40 && (500..1000).contains(&page_count),
+                "{fetch_count} fetches of {page_count} pages"
+            );
+        }
+    });
+}
+
+#[test]
+fn closing_the_database_cancels_a_wait_for_a_page() {
+    run_test(|fixture| {
+        let fixture = create_items(&fixture, "", 100, 3000);
+        block_on(fixture.database.load()).unwrap();
+        fixture.log.set_fetches_paused(true);
+        let database = fixture.database.clone();
+        spawn_local(async move { database.close() });
+        let result = fixture.connect().try_run("SELECT sum(value) FROM items");
+        assert_eq!(result, Err(celldb_engine::LogError::Fenced.into()));
+    });
+}

@@ -110,6 +110,12 @@ pub(crate) fn lock_tables_explicitly(
     environment: &Environment,
 ) -> SqlResult<()> {
     for &lock in locks {
+        if lock.mode != TableLockMode::AccessShare && !environment.host.is_owner() {
+            return Err(sql_error!(
+                INSUFFICIENT_PRIVILEGE,
+                "a read-only user can lock a table only in ACCESS SHARE mode"
+            ));
+        }
         if !environment.store.lock_table(lock, should_wait)? {
             let relation = environment.catalog.find_relation_by_id(lock.table_id);
             let name = relation.map_or("", Relation::get_name);

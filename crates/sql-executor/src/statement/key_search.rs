@@ -196,7 +196,7 @@ impl SearchCollector<'_> {
     }
 }
 
-fn list_full_indexes(table: &Table) -> impl Iterator<Item = &Index> {
+pub(crate) fn list_full_indexes(table: &Table) -> impl Iterator<Item = &Index> {
     table.indexes.iter().filter(|index| index.is_built() && index.predicate.is_none())
 }
 
@@ -220,17 +220,20 @@ fn is_table_column(column: ColumnRef, source: SourceId, column_id: ColumnId) -> 
     column.source == source && matches!(column.field, Field::Table { id, .. } if id == column_id)
 }
 
+/// Returns whether a value has about the same stored form in both `types`.
+pub(crate) fn has_same_form(types: [Type; 2]) -> bool {
+    let is_string = |data_type: Type| data_type.get_category() == Category::String;
+    types[0] == types[1]
+        || types.into_iter().all(Type::is_integer)
+        || types.into_iter().all(is_string)
+}
+
 /// Returns the constant or the parameter that `expr` is, apart from casts that at most round it.
 fn find_operand(expr: &Expr) -> Option<&Expr> {
-    let is_string = |data_type: Type| data_type.get_category() == Category::String;
     match &expr.kind {
         ExprKind::Constant(_) | ExprKind::Parameter(_) => Some(expr),
         ExprKind::Cast { operand, .. } => {
-            let types = [operand.data_type, expr.data_type];
-            let keeps_form = types[0] == types[1]
-                || types.into_iter().all(Type::is_integer)
-                || types.into_iter().all(is_string);
-            find_operand(operand).filter(|_| keeps_form)
+            find_operand(operand).filter(|_| has_same_form([operand.data_type, expr.data_type]))
         }
         _ => None,
     }

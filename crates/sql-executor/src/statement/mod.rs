@@ -21,6 +21,7 @@ use self_cell::self_cell;
 use self::cache::VariantCharge;
 pub(crate) use self::cache::{CacheEntry, StatementCache, estimate_statement_bytes};
 pub(crate) use self::expressions::CompiledExpressions;
+pub(crate) use self::key_search::{has_same_form, list_full_indexes};
 pub(crate) use self::run::{CompiledPlan, PlanRun};
 use crate::environment::Environment;
 use crate::write::{EventQueue, StatementRole};

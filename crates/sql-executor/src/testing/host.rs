@@ -109,6 +109,10 @@ impl Host for TestHost<'_> {
         self.session.database.catalogs.save(edited, stored, self).map(drop)
     }
 
+    fn is_owner(&self) -> bool {
+        true
+    }
+
     fn send_raised(&self, _: RaiseLevel, message: SqlError) {
         if self.session.raise_hook.as_ref().is_some_and(|hook| !hook()) {
             self.block.transaction.forbid_restart();

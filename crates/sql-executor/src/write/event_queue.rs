@@ -12,7 +12,7 @@ use celldb_transaction::Command;
 
 use super::deferral::{ConstraintTiming, borrow_constraints, defer_event};
 use super::event_log::{Event, EventHeader, EventKind, EventLog, EventReader};
-use super::foreign_key::KeyChecker;
+use super::foreign_key::{KeyChecker, KeyPrefetcher};
 use super::trigger::fire_queued_trigger;
 use crate::environment::Environment;
 use crate::rows::WorkSpace;
@@ -131,6 +131,7 @@ impl EventQueue {
         environment: &Environment,
     ) -> SqlResult<()> {
         let (mut reader, mut key_checker) = (EventReader::default(), KeyChecker::default());
+        let mut key_prefetcher = KeyPrefetcher::default();
         while reader.position < self.log.get_end() {
             let (start, end) = (reader.position, self.log.get_end());
             let timing = (self.has_deferrable_event && !is_commit)
@@ -156,6 +157,7 @@ impl EventQueue {
                         fire_queued_trigger(&event, environment)?
                     }
                     EventKind::ReferencingKey | EventKind::ReferencedKey => {
+                        key_prefetcher.prefetch_batch(&self.log, event.position, environment)?;
                         key_checker.handle_event(&event, &mut self, environment)?
                     }
                 }

@@ -7,8 +7,10 @@ use crate::function::registry::Registry;
 use crate::{Context, Cost, SqlResult, Type, Value};
 
 struct OrderedSet {
-    /// The non-null inputs. The caller has sorted them in memory, and so limits their size.
+    /// The non-null inputs.
     values: Vec<Value>,
+    /// The memory of `values`, which the caller charges.
+    byte_count: usize,
     fraction: Value,
     /// Receives at least one value.
     select: fn(&[Value], f64) -> SqlResult<Value>,
@@ -16,14 +18,17 @@ struct OrderedSet {
 
 impl Accumulator for OrderedSet {
     fn estimate_cost(&self) -> Cost {
-        Cost::of_elements(self.values.len())
+        Cost::of_bytes(self.byte_count)
     }
 
     fn add_row(&mut self, arguments: &[Value], _: &dyn Context) -> SqlResult<()> {
         if let [fraction, _] = arguments {
             self.fraction = fraction.clone();
         }
-        self.values.extend(arguments.last().filter(|value| !value.is_null()).cloned());
+        if let Some(value) = arguments.last().filter(|value| !value.is_null()) {
+            self.byte_count += value.get_size();
+            self.values.push(value.clone());
+        }
         Ok(())
     }
 
@@ -76,7 +81,7 @@ fn select_mode(values: &[Value], _: f64) -> SqlResult<Value> {
 }
 
 fn create_ordered_set(select: fn(&[Value], f64) -> SqlResult<Value>) -> Box<dyn Accumulator> {
-    Box::new(OrderedSet { values: Vec::new(), fraction: Value::Float8(0.0), select })
+    Box::new(OrderedSet { values: Vec::new(), byte_count: 0, fraction: Value::Float8(0.0), select })
 }
 
 pub(super) fn register_functions(registry: &mut Registry) {

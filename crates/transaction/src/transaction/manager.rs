@@ -1,6 +1,6 @@
 //! The state that the transactions of one database share.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use celldb_sql_types::{SqlResult, sql_error};
 use rustc_hash::FxHashMap;
@@ -42,6 +42,7 @@ pub struct TransactionManager {
     pub(crate) history: RefCell<History>,
     pub(crate) limits: Limits,
     row_id_counters: RefCell<FxHashMap<TableId, RowIdCounter>>,
+    open_transaction_count: Cell<usize>,
 }
 
 /// Gives open inserts different row ids, and none that an open snapshot has for a deleted row.
@@ -54,6 +55,22 @@ struct RowIdCounter {
 impl TransactionManager {
     pub fn new(limits: Limits) -> Self {
         Self { limits, ..Self::default() }
+    }
+
+    pub(super) fn add_transaction(&self) {
+        self.open_transaction_count.update(|count| count + 1);
+    }
+
+    /// What is kept for each table only serves open transactions, so an idle database keeps little of it.
+    pub(super) fn remove_transaction(&self) {
+        const MAX_IDLE_TABLE_COUNT: usize = 28;
+        self.open_transaction_count.update(|count| count - 1);
+        if self.open_transaction_count.get() == 0 {
+            self.history.borrow_mut().forget_tables_above(MAX_IDLE_TABLE_COUNT);
+            if self.row_id_counters.borrow().len() > MAX_IDLE_TABLE_COUNT {
+                self.row_id_counters.take();
+            }
+        }
     }
 
     /// `find_max_row_id` returns the highest stored row id, and may block.

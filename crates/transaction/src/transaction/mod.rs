@@ -108,6 +108,7 @@ impl Transaction {
         host: Rc<dyn TransactionHost>,
         options: TransactionOptions,
     ) -> Self {
+        manager.add_transaction();
         Self {
             locks: LockSet::new(manager.clone(), host.clone()),
             reads: Rc::new(RefCell::new(ReadSet::new(manager.limits.read_count))),
@@ -165,5 +166,6 @@ impl Drop for Transaction {
     fn drop(&mut self) {
         self.stop_retaining_history();
         self.invalidate_row_id_counters();
+        self.manager.remove_transaction();
     }
 }

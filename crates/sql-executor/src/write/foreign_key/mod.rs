@@ -3,6 +3,7 @@
 //! As in PostgreSQL, writes queue events, and each event runs statements on the two tables. These see
 //! the newest commit, and lock the rows that they rely on `FOR KEY SHARE`.
 
+mod prefetch;
 mod row_moves;
 mod statement;
 mod watcher;
@@ -13,6 +14,7 @@ use celldb_sql_parser::ast::{ReferentialAction, TriggerOperation};
 use celldb_sql_types::{SqlError, SqlResult, Value, sql_error};
 use celldb_transaction::CommandKind;
 
+pub(super) use self::prefetch::KeyPrefetcher;
 pub(super) use self::row_moves::RowMoves;
 pub(crate) use self::statement::KeyStatementCache;
 use self::statement::Purpose;
