@@ -10,12 +10,12 @@ use celldb_btree::PageSource;
 use celldb_protocol::PageNumber;
 use celldb_sql_catalog::Catalog;
 use celldb_sql_catalog::physical::{SystemTree, TreeWriter};
-use celldb_sql_types::{Context, SqlError, SqlResult, sql_error};
+use celldb_sql_types::{Context, SqlError, SqlResult, Value, sql_error};
 use celldb_transaction::{
     Committer, Draft, RowWriter, TableChanges, TableId, TableSchema, Version,
 };
 
-use super::draft::{StoredDraft, charge_pages, downcast_draft};
+use super::draft::{StoredDraft, check_page_bytes, downcast_draft};
 use super::{DatabaseStorage, Schema, SchemaFingerprint};
 use crate::memory::MemoryCharge;
 use crate::pages::{CommitPages, StagingScope};
@@ -232,6 +232,7 @@ impl Committer for StorageCommitter<'_> {
         let memory = MemoryCharge::new(&database.memory);
         let write_rows = |writer: &mut TreeWriter<CommitPages>| {
             let (draft_bytes, mut written_count) = (writer.get_pages().get_memory_bytes(), 0_usize);
+            let mut row_bytes = 0;
             for TableChanges { table, rows } in changes {
                 for (index, change) in rows.iter().enumerate() {
                     // The cache may not have kept all pages of `prefetch_changes`.
@@ -242,11 +243,12 @@ impl Committer for StorageCommitter<'_> {
                         writer.prefetch_writes(table, &rows[index..end], context)?;
                     }
                     writer.write_row(table, change, context)?;
-                    charge_pages(
-                        database,
-                        &memory,
-                        writer.get_pages().get_memory_bytes() - draft_bytes,
-                    )?;
+                    let values = change.new_row.iter().flat_map(|row| row.iter());
+                    row_bytes += values.map(Value::get_size).sum::<usize>();
+                    let page_bytes = writer.get_pages().get_memory_bytes() - draft_bytes;
+                    check_page_bytes(database, page_bytes)?;
+                    // The write set has charged the rows that move to these pages.
+                    memory.resize(page_bytes.saturating_sub(row_bytes))?;
                     written_count += 1;
                     if written_count.is_multiple_of(ROWS_PER_INTERRUPT_CHECK) {
                         reader.interrupt.check()?;

@@ -43,12 +43,8 @@ pub(crate) fn write_catalog_row(
     draft.limit_memory()
 }
 
-/// Charges `byte_count` bytes of changed pages to the transaction and to its database.
-pub(super) fn charge_pages(
-    database: &DatabaseState,
-    memory: &MemoryCharge,
-    byte_count: usize,
-) -> SqlResult<()> {
+/// Fails if one transaction cannot hold `byte_count` bytes of changed pages.
+pub(super) fn check_page_bytes(database: &DatabaseState, byte_count: usize) -> SqlResult<()> {
     let max_bytes = database.engine.options.max_transaction_bytes;
     if byte_count > max_bytes {
         return Err(sql_error!(
@@ -57,7 +53,7 @@ pub(super) fn charge_pages(
         )
         .with_hint("Split the work into several transactions."));
     }
-    memory.resize(byte_count)
+    Ok(())
 }
 
 impl StoredDraft {
@@ -86,7 +82,9 @@ impl StoredDraft {
 
     fn limit_memory(&mut self) -> SqlResult<()> {
         self.writer.get_pages_mut().stage_pages(StagingScope::Settled)?;
-        charge_pages(&self.database, &self.memory, self.writer.get_pages().get_memory_bytes())
+        let byte_count = self.writer.get_pages().get_memory_bytes();
+        check_page_bytes(&self.database, byte_count)?;
+        self.memory.resize(byte_count)
     }
 }
 

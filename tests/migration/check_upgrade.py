@@ -20,22 +20,22 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import psycopg
-
-DIRECTORY = Path(__file__).resolve().parent
-sys.path.insert(0, str(DIRECTORY.parent / "migration"))
-
-from compare_migration import run_command  # noqa: E402
-from generated_schemas import PROBE_QUERIES, SETUP, ChangeGenerator, Connection, get_outcome  # noqa: E402
+from compare_migration import run_command
+from generated_schemas import PROBE_QUERIES, SETUP, ChangeGenerator, Connection, get_outcome
 
 # For each database, pairs of a statement and its outcome.
 Expectations = dict[str, list[tuple[str, str]]]
 
+DIRECTORY = Path(__file__).resolve().parent / "upgrade"
 TIMEOUT_SECONDS = 120
 GENERATED_CHANGE_COUNT = 60
 UNSUPPORTED_OUTCOMES = ("SQLSTATE 0A000", "SQLSTATE 42601")
 TABLES = ("typed", "ledger", "grown", "pairs", "rewritten", "entry", "merchant")
 INDEXED_QUERIES = (
-    *(f"SELECT id FROM typed ORDER BY {name}, id LIMIT 30" for name in "b s n f4 f8 t c y u d ts i m".split()),
+    *(
+        f"SELECT id FROM typed ORDER BY {name}, id LIMIT 30"
+        for name in ["b", "s", "n", "f4", "f8", "t", "c", "y", "u", "d", "ts", "i", "m"]
+    ),
     "SELECT id FROM typed WHERE s > 0 AND upper(t) < '2'",
     "SELECT * FROM ledger WHERE account = 1 ORDER BY id DESC LIMIT 20",
     "SELECT amount, memo FROM ledger WHERE account = 2",
@@ -59,7 +59,11 @@ INDEXED_CONDITIONS = (
 
 
 def read_statements(file_name: str) -> list[str]:
-    return [line for line in (DIRECTORY / file_name).read_text().splitlines() if not line.startswith("--")]
+    return [
+        line
+        for line in (DIRECTORY / file_name).read_text().splitlines()
+        if not line.startswith("--")
+    ]
 
 
 def connect(url: str) -> Connection:
@@ -73,10 +77,14 @@ class Region:
     def unpack_fixture(self, path: Path) -> None:
         run_command("tar", "-xJf", path, "-C", self.directory)
         config_path, ports = self.directory / "region.toml", itertools.count(self.base_port)
-        config_path.write_text(re.sub(r"(?<=127\.0\.0\.1:)\d+", lambda _: str(next(ports)), config_path.read_text()))
+        config_path.write_text(
+            re.sub(r"(?<=127\.0\.0\.1:)\d+", lambda _: str(next(ports)), config_path.read_text())
+        )
 
     def run_command(self, *arguments: str) -> str:
-        return run_command(self.celldb, *arguments, "--config", self.directory / "region.toml").strip()
+        return run_command(
+            self.celldb, *arguments, "--config", self.directory / "region.toml"
+        ).strip()
 
     @contextmanager
     def run_nodes(self) -> Iterator[None]:
@@ -88,7 +96,9 @@ class Region:
             try:
                 deadline = time.monotonic() + TIMEOUT_SECONDS
                 while not (self.directory / "nodes.json").exists():
-                    assert process.poll() is None and time.monotonic() < deadline, "no region started"
+                    assert process.poll() is None and time.monotonic() < deadline, (
+                        "no region started"
+                    )
                     time.sleep(0.1)
                 yield
             finally:
@@ -107,7 +117,10 @@ def record_cases(url: str) -> list[tuple[str, str]]:
 
         comparison = "SELECT (SELECT count(*) FROM merchant WHERE {0}) = (SELECT count(*) FROM all_rows WHERE {0})"
         comparisons = [
-            ("WITH all_rows AS MATERIALIZED (TABLE merchant) " + comparison.format(condition), "[(True,)]")
+            (
+                "WITH all_rows AS MATERIALIZED (TABLE merchant) " + comparison.format(condition),
+                "[(True,)]",
+            )
             for condition in INDEXED_CONDITIONS
         ]
         first_pairs = record(probes) + comparisons + record(read_statements("changes.sql"))
@@ -119,7 +132,10 @@ def record_generated_schema(url: str, postgres_url: str, seed: int) -> list[tupl
     with connect(postgres_url) as postgres:
         postgres.execute(b"DROP DATABASE IF EXISTS upgrade_history")
         postgres.execute(b"CREATE DATABASE upgrade_history")
-    with connect(postgres_url.rpartition("/")[0] + "/upgrade_history") as postgres, connect(url) as release:
+    with (
+        connect(postgres_url.rpartition("/")[0] + "/upgrade_history") as postgres,
+        connect(url) as release,
+    ):
         generator = ChangeGenerator(postgres, seed)
         for index in range(GENERATED_CHANGE_COUNT):
             statement = generator.generate_change() if index else SETUP
@@ -129,7 +145,9 @@ def record_generated_schema(url: str, postgres_url: str, seed: int) -> list[tupl
         def record_probes() -> list[tuple[str, str]]:
             probes = [row[0] for query in PROBE_QUERIES for row in postgres.execute(query.encode())]
             # The ids of new rows would differ, because a restart skips reserved sequence values.
-            return [(probe, get_outcome(postgres, probe)) for probe in probes if "INSERT" not in probe]
+            return [
+                (probe, get_outcome(postgres, probe)) for probe in probes if "INSERT" not in probe
+            ]
 
         pairs = record_probes()
         for _ in range(GENERATED_CHANGE_COUNT):
@@ -138,7 +156,9 @@ def record_generated_schema(url: str, postgres_url: str, seed: int) -> list[tupl
         return pairs + record_probes()
 
 
-def record_fixture(region: Region, path: Path, postgres_url: str | None, history_count: int) -> None:
+def record_fixture(
+    region: Region, path: Path, postgres_url: str | None, history_count: int
+) -> None:
     expectations: Expectations = {}
     with region.run_nodes():
         url = region.run_command("db", "create", "cases")
@@ -148,7 +168,9 @@ def record_fixture(region: Region, path: Path, postgres_url: str | None, history
                     print(f"skipped with {outcome}: {statement}")
         for seed in range(history_count if postgres_url else 0):
             history_url = region.run_command("db", "create", f"history{seed}")
-            expectations[f"history{seed}"] = record_generated_schema(history_url, postgres_url or "", seed)
+            expectations[f"history{seed}"] = record_generated_schema(
+                history_url, postgres_url or "", seed
+            )
     with tarfile.open(path, "w:xz") as archive:
         for file in sorted(region.directory.iterdir()):
             if file.name not in ("logs", "nodes.json") and file.suffix != ".log":
@@ -189,9 +211,13 @@ def check_fixture(region: Region, path: Path) -> int:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("celldb", type=Path)
-    parser.add_argument("fixtures", type=Path, nargs="*", default=sorted(DIRECTORY.glob("fixtures/*")))
+    parser.add_argument(
+        "fixtures", type=Path, nargs="*", default=sorted(DIRECTORY.glob("fixtures/*"))
+    )
     parser.add_argument("--base-port", type=int, required=True, help="the first of 200 free ports")
-    parser.add_argument("--record", action="store_true", help="write the fixture instead of checking it")
+    parser.add_argument(
+        "--record", action="store_true", help="write the fixture instead of checking it"
+    )
     parser.add_argument("--postgres-url", help="it must allow CREATE DATABASE")
     parser.add_argument("--histories", type=int, default=10, help="the number of generated schemas")
     arguments, difference_count = parser.parse_args(), 0
