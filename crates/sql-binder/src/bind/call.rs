@@ -164,6 +164,17 @@ impl Binder<'_> {
             {
                 self.bind_aggregate(call, resolved, arguments)
             }
+            // In PostgreSQL, `name(row)` is no cast, but means `(row).name`.
+            Resolution::Cast(_)
+                if arguments[0].data_type == Type::Record
+                    && self
+                        .find_record_fields(&arguments[0])
+                        .iter()
+                        .any(|field| field.0 == name) =>
+            {
+                Err(SqlError::unsupported(format!("selecting a field as {name}(row)"))
+                    .with_hint(format!("Write (row).{name}.")))
+            }
             resolution => {
                 check_plain_call(call)?;
                 self.apply_resolution(resolution, arguments)
