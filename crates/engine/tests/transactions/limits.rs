@@ -156,7 +156,7 @@ fn limits_open_transactions_per_database_and_node_but_not_receipt_lookups() {
 }
 
 #[test]
-fn spills_joins_and_charges_hash_tables_to_their_database_until_they_end() {
+fn spills_hash_tables_and_charges_function_results_to_their_database_until_they_end() {
     let options = EngineOptions {
         working_memory_bytes: 8 << 20,
         time_slice: Duration::ZERO,
@@ -165,20 +165,23 @@ fn spills_joins_and_charges_hash_tables_to_their_database_until_they_end() {
     run_test_with_options(options, |fixture| {
         let neighbour = Fixture::create(&fixture.engine);
         for database in [&fixture, &neighbour] {
-            database
-                .connect()
-                .run_all("CREATE TABLE numbers AS SELECT n FROM generate_series(1, 100000) n");
+            database.connect().run_all(
+                "CREATE TABLE numbers AS SELECT n FROM generate_series(1, 100000) n;
+                CREATE FUNCTION list_numbers(last int) RETURNS SETOF int LANGUAGE sql
+                    AS 'SELECT generate_series(1, last)'",
+            );
         }
         // One database may hold 4 MiB, which is less than a hash table of all rows.
         let join = "SELECT count(b.n) FROM numbers a LEFT JOIN numbers b ON a.n = b.n";
         let two_joins = format!("{join} LEFT JOIN numbers c ON b.n = c.n");
         assert_eq!(fixture.run(&two_joins), "100000");
+        let absent =
+            "SELECT count(*) FROM numbers WHERE n NOT IN (SELECT generate_series(2, 100000))";
+        assert_eq!(fixture.run(absent), "1");
 
-        // This hash table cannot spill. With 50,000 keys, it takes 2.4 MiB.
-        let format_query = |key_count: u32| {
-            format!(
-                "SELECT count(*) FROM numbers WHERE n NOT IN (SELECT generate_series(1, {key_count}))"
-            )
+        // The rows of a function cannot spill. 50,000 of them take 2.7 MiB.
+        let format_query = |row_count: u32| {
+            format!("SELECT count(*) FROM (SELECT list_numbers({row_count})) rows")
         };
         assert_eq!(fixture.run(&format_query(100_000)), "53200");
         assert_eq!([(); 2].map(|()| fixture.run(&format_query(50_000))), ["50000", "50000"]);
