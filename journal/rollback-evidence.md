@@ -39,3 +39,21 @@ Letting the recovery proceed is not enough. The absent zone returns with later e
 - An upgrade from 0.1.0 copies the pages that nothing confirms, if two replicas have later ones. Refusing them would stop most nodes of every upgrade under load. One later copy is not enough, since that may be the clone's.
 
 **Tests.** `rollbacks` and `restore::names` in the `operations` suite, `cold_starts` in the simulator, and `rejects_clone_whose_checkpoint_is_at_truncation`.
+
+## Evidence that expired
+
+Two rollbacks of a cell without an archive stayed healthy, because the compute nodes' counters had lost their meaning.
+
+- The compute nodes started 15 s late. The old disks' counters had passed the stored values by then.
+- The disks returned to the incarnation before an `accept-state`, whose counters the compute nodes had discarded. They now keep each incarnation's.
+
+| Option for the first | Verdict |
+|---|---|
+| No counter advances until a compute node has reported | Rejected. The counters also protect the map's log, and the first compute node may be an empty one |
+| Heartbeats and `disk-clocks` name the process that has published a value | Rejected. A log node would need the list of its earlier processes anyway, and every heartbeat grows |
+| Each process continues from the Unix time | Rejected. One wrong clock would disable the check for as long as it was ahead |
+| Each process skips a random range of up to 2^36 values, and stores its last 16 ranges | Chosen. A value of a lost history is then ahead or skipped, unless it hits the few values that the new history has used |
+
+The compute node must answer with its old value before it merges the new one.
+
+**Still open.** If the log disks are rolled back under running compute nodes, an owner continues its epoch, and every replica takes the lost records for a hole that a peer can fill. A replica could refuse a writer that does not know its incarnation and is ahead of its recovered log. That fails because a rolled-back replica announces the same incarnation numbers again.

@@ -11,11 +11,16 @@ pub struct AcceptStateArgs {
     /// The cell that continues from the disks of its running log nodes
     #[arg(long)]
     cell: String,
+    /// Another cell that is down, and to which no database of CELL has moved; can be repeated
+    #[arg(long = "ignore-cell", value_name = "OTHER")]
+    ignored_cells: Vec<String>,
 }
 
 pub async fn run(arguments: AcceptStateArgs) -> anyhow::Result<()> {
     let (config, cell) = (arguments.config.load()?, &arguments.cell);
-    let acceptance = celldb_control::accept_state(&config, config.get_cell(cell)?).await?;
+    let acceptance =
+        celldb_control::accept_state(&config, config.get_cell(cell)?, &arguments.ignored_cells)
+            .await?;
     for node in acceptance.excluded_nodes {
         eprintln!(
             "warning: the data_dir of {node} may have later commits, and is refused from now on; \
@@ -26,11 +31,6 @@ pub async fn run(arguments: AcceptStateArgs) -> anyhow::Result<()> {
         eprintln!(
             "warning: database {name:?} of {cell} refuses clients, because another cell holds that \
              name; see `celldb db delete --cell`"
-        );
-    }
-    for other in acceptance.unreachable_cells {
-        eprintln!(
-            "warning: {other} does not answer, so its names were not compared with those of {cell}"
         );
     }
     Ok(writeln!(stdout(), "{cell} continues from its present state")?)

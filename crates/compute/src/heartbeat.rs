@@ -90,9 +90,10 @@ impl Exchange {
     }
 
     fn report_clocks(&self, network: &Network, sender: &Sender<Heartbeat>) {
-        let (incarnation, clocks) = self.clocks.borrow().clone();
-        if incarnation == network.get_cell_incarnation() {
-            let report = Heartbeat::DiskClocks(clocks);
+        if let Some(incarnation) = network.get_cell_incarnation()
+            && let Some(clocks) = self.clocks.borrow().get(&incarnation)
+        {
+            let report = Heartbeat::DiskClocks(clocks.clone());
             network.list_peers(Role::Log).into_iter().for_each(|node| sender.send(node, &report));
         }
     }
@@ -108,18 +109,13 @@ impl Exchange {
                 sender.send(log_node, &Heartbeat::ProbeReply(sent_at))
             }
             Event::Message(peer, heartbeat) => {
-                self.clocks.send_modify(|witnessed| {
-                    if witnessed.0 != network.get_cell_incarnation() {
-                        *witnessed = (network.get_cell_incarnation(), Default::default());
-                    }
-                    witness_disk_clock(&mut witnessed.1, peer, &heartbeat);
-                });
-                // A node whose counter has gone back must learn that before a takeover begins.
-                if let Heartbeat::Log(log_heartbeat) = &heartbeat
-                    && let (_, clocks) = &*self.clocks.borrow()
-                    && clocks.get_clock(peer).get_value() > log_heartbeat.disk_clock.get_value()
-                {
-                    sender.send(peer, &Heartbeat::DiskClocks(clocks.clone()));
+                if let Some(incarnation) = network.get_cell_incarnation() {
+                    self.clocks.send_modify(|witnessed| {
+                        let clocks = witnessed.entry(incarnation).or_default();
+                        if let Some(reply) = witness_disk_clock(clocks, peer, &heartbeat) {
+                            sender.send(peer, &reply);
+                        }
+                    });
                 }
                 drop(self.received_heartbeats.try_send((peer, heartbeat)))
             }

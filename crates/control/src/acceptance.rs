@@ -17,6 +17,7 @@ use futures_util::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use crate::drain::POLL_INTERVAL;
+use crate::status::RegionStatus;
 use crate::{Membership, get_status};
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(4);
@@ -31,14 +32,18 @@ pub struct Acceptance {
     pub excluded_nodes: Vec<String>,
     /// The databases that refuse clients, because another cell holds their name.
     pub duplicate_names: BTreeSet<String>,
-    /// The other cells whose names could not be compared.
-    pub unreachable_cells: Vec<String>,
 }
 
 /// Makes `cell` serve its present state. It deletes nothing, on a disk or in the archive.
-pub async fn accept_state(config: &RegionConfig, cell: &CellConfig) -> anyhow::Result<Acceptance> {
+/// Every other cell must answer, except `ignored_cells`.
+pub async fn accept_state(
+    config: &RegionConfig,
+    cell: &CellConfig,
+    ignored_cells: &[String],
+) -> anyhow::Result<Acceptance> {
     let (nodes, mut acceptance) = (LogNodes { config, cell }, Acceptance::default());
     let status = get_status(config).await?;
+    check_other_cells(&status, cell, ignored_cells)?;
     let is_stopped =
         status.cells.iter().any(|other| other.name == cell.name && other.needs_acceptance());
     let all_nodes = cell.list_nodes(Role::Log).map(|node| node.id).collect();
@@ -63,18 +68,20 @@ pub async fn accept_state(config: &RegionConfig, cell: &CellConfig) -> anyhow::R
 
     let mut editor = Membership::connect(config, cell)?;
     let map = editor.change_map(MapChange::ReadVersion).await?;
-    ensure!(
-        change.is_some() || map.rollback.is_some() || !map.duplicate_databases.is_empty(),
-        "{} has found no rollback, and waits for no decision",
-        cell.name
-    );
     let status = get_status(config).await?;
+    check_other_cells(&status, cell, ignored_cells)?;
     let duplicates =
         status.duplicate_names.0.into_iter().filter(|(_, cells)| cells.contains(&cell.name));
     acceptance.duplicate_names = duplicates.map(|(name, _)| name).collect();
-    let unreachable_cells = status.cells.into_iter().filter(|other| other.map_version.is_none());
-    acceptance.unreachable_cells = unreachable_cells.map(|other| other.name).collect();
-    if !acceptance.unreachable_cells.is_empty() {
+    ensure!(
+        change.is_some()
+            || map.rollback.is_some()
+            || !map.duplicate_databases.is_empty()
+            || !acceptance.duplicate_names.is_empty(),
+        "{} has found no rollback, and waits for no decision",
+        cell.name
+    );
+    if status.cells.iter().any(|other| other.map_version.is_none()) {
         let known_names = map.duplicate_databases.iter().map(|id| map.databases[id].name.clone());
         acceptance.duplicate_names.extend(known_names);
     }
@@ -82,6 +89,25 @@ pub async fn accept_state(config: &RegionConfig, cell: &CellConfig) -> anyhow::R
     let map = editor.change_map(MapChange::AcceptState { duplicate_names }).await?;
     Network::connect(config, &cell.name)?.deliver_map(map.version).await;
     Ok(acceptance)
+}
+
+/// A cell that does not answer may hold the current copy of a database of `cell`.
+fn check_other_cells(
+    status: &RegionStatus,
+    cell: &CellConfig,
+    ignored_cells: &[String],
+) -> anyhow::Result<()> {
+    let other_cells = status.cells.iter().filter(|other| other.name != cell.name);
+    for other in other_cells.filter(|other| !ignored_cells.contains(&other.name)) {
+        ensure!(
+            other.map_version.is_some(),
+            "{0} does not answer, and may hold a database that has moved from {1}; start {0}, or add \
+             `--ignore-cell {0}` to let {1} serve its own copies",
+            other.name,
+            cell.name
+        );
+    }
+    Ok(())
 }
 
 /// Returns a change that only some of its nodes have stored.

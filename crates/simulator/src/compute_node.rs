@@ -111,8 +111,10 @@ impl ComputeProcess {
             self.accept_request(request, environment);
         }
         for (sender, message) in inbox.messages.drain(..) {
-            if let Message::Heartbeat(heartbeat) = &message {
-                witness_disk_clock(&mut self.clocks, sender, heartbeat);
+            if let Message::Heartbeat(heartbeat) = &message
+                && let Some(reply) = witness_disk_clock(&mut self.clocks, sender, heartbeat)
+            {
+                self.outbox.messages.push((sender, Message::Heartbeat(reply)));
             }
             match message {
                 Message::Map(MapMessage::Map(map)) => self.owner.update_map(map),

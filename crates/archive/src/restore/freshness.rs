@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::moves::ReplayedDatabase;
 use super::namesakes::ArchivedDatabase;
-use super::source::{Source, find_source};
+use super::source::{NoBaseYet, Source, find_source};
 use super::{RestoreRequest, RestoreTarget};
 use crate::archiver::{CellReader, get_time_tolerance};
 
@@ -34,7 +34,7 @@ pub(super) async fn find_current_source<'a>(
     config: &'a RegionConfig,
     request: &RestoreRequest,
 ) -> anyhow::Result<(Source<'a>, Option<ArchiveLag>)> {
-    let mut source = find_source(config, request).await?;
+    let mut source = wait_for_source(config, request).await?;
     while matches!(request.target, RestoreTarget::Latest) && !has_ended(&source.database) {
         let result = wait_for_archive(config, request, &source.database).await;
         let previous = std::mem::replace(&mut source, find_source(config, request).await?).database;
@@ -53,6 +53,23 @@ pub(super) async fn find_current_source<'a>(
         }
     }
     Ok((source, None))
+}
+
+/// Gives the archiver one round to notice a database that has just been created or moved.
+async fn wait_for_source<'a>(
+    config: &'a RegionConfig,
+    request: &RestoreRequest,
+) -> anyhow::Result<Source<'a>> {
+    let intervals = config.cells.iter().map(|cell| cell.settings.get_archive_interval());
+    let deadline = Instant::now() + intervals.max().unwrap_or_default() + ARCHIVE_TIMEOUT;
+    loop {
+        match find_source(config, request).await {
+            Err(error) if error.is::<NoBaseYet>() && Instant::now() < deadline => {
+                sleep(POLL_INTERVAL).await
+            }
+            result => return result,
+        }
+    }
 }
 
 /// Returns the lag of the restored state, or fails if `request` does not accept it. `lag` is that of

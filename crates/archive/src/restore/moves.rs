@@ -81,7 +81,7 @@ pub(super) async fn replay_destinations<'a>(
         else {
             break;
         };
-        let Some(database) = find_destination(config, request, &state.database).await else {
+        let Some(database) = find_destination(config, request, &state.database).await? else {
             break;
         };
         // The archive of a lost cell will never reach that time.

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use celldb_protocol::clock::MAX_CLOCK_ERROR;
 use celldb_protocol::commit::Commit;
 use celldb_protocol::moves::MovedTo;
 use celldb_protocol::{DatabaseId, Lsn, Record, RecordKind};
@@ -110,7 +109,7 @@ impl Replay {
         if header.end_time.max(header.start_time) > self.max_time {
             let has_doubtful_time = header.kind == BatchKind::Untimed
                 && records.first().is_some_and(|record| record.time.is_some());
-            let tolerance = if has_doubtful_time { MAX_CLOCK_ERROR } else { self.tolerance };
+            let tolerance = if has_doubtful_time { Duration::ZERO } else { self.tolerance };
             self.lower_limit(header, tolerance)?;
         }
         ensure!(!header.is_gap() || self.is_complete(), self.describe_gap());

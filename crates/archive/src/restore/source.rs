@@ -3,14 +3,14 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
 use celldb_config::{CellConfig, RegionConfig};
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::timeout;
 
-use super::catalog::{ArchivedGroup, list_archived_cells, read_catalog};
+use super::catalog::{ArchivedGroup, CellCatalog, list_archived_cells, read_catalog};
 use super::namesakes::{ArchivedDatabase, list_namesakes, select_newest};
 use super::successors::{find_possible_successor, read_expired_deletions};
 use super::{RestoreRequest, RestoreTarget};
@@ -25,6 +25,11 @@ pub(super) struct Source<'a> {
     /// Whether the database has moved to a cell that neither has it nor has archived it.
     pub is_destination_lost: bool,
 }
+
+/// The database of this name exists, and its cell has not archived it yet.
+#[derive(Debug, thiserror::Error)]
+#[error("database {0:?} has no base yet")]
+pub(super) struct NoBaseYet(String);
 
 /// Returns as soon as one archive has the answer, so that the others may be damaged or down.
 pub(super) async fn find_source<'a>(
@@ -97,7 +102,7 @@ pub(super) async fn find_source<'a>(
             )));
         }
         (_, Some(error)) => return Err(error),
-        _ if needs_live_database => bail!("database {name:?} has no base yet"),
+        _ if needs_live_database => bail!(NoBaseYet(name.clone())),
         _ if !is_known => bail!("no archive has a database named {name:?}"),
         (newest, None) => newest
             .with_context(|| format!("database {name:?} was not archived yet at that time"))?,
@@ -116,17 +121,30 @@ pub(super) async fn find_source<'a>(
     })
 }
 
-/// Returns the copy to which `database` has moved, if `request` may use its archive and can read it.
+/// Returns the copy to which `database` has moved. Without one, it fails unless `request` has a source
+/// cell, because the copy may have commits from before the target.
 pub(super) async fn find_destination<'a>(
     config: &'a RegionConfig,
     request: &RestoreRequest,
     database: &ArchivedDatabase<'a>,
-) -> Option<ArchivedDatabase<'a>> {
-    let (cell_name, _) = database.find_destination()?;
-    let mut cells = list_archived_cells(config, request.source_cell.as_deref()).ok()?.into_iter();
-    let cell = cells.find(|cell| cell.name == cell_name)?;
-    let groups = read_catalog(cell, &request.live_histories, None).await.groups;
-    list_namesakes(&groups, &request.name).find(|copy| database.has_moved_to(copy))
+) -> anyhow::Result<Option<ArchivedDatabase<'a>>> {
+    let Some((cell_name, _)) = database.find_destination() else { return Ok(None) };
+    let mut cells = list_archived_cells(config, request.source_cell.as_deref())?.into_iter();
+    let catalog = match cells.find(|cell| cell.name == cell_name) {
+        Some(cell) => read_catalog(cell, &request.live_histories, None).await,
+        None => CellCatalog { groups: Vec::new(), error: None },
+    };
+    let copy =
+        list_namesakes(&catalog.groups, &request.name).find(|copy| database.has_moved_to(copy));
+    if copy.is_none() && request.source_cell.is_none() {
+        let cause = catalog.error.unwrap_or_else(|| anyhow!("no archive of that cell has it yet"));
+        return Err(cause.context(format!(
+            "the database moved to {cell_name} before that time; an earlier --time, or --source-cell {}, \
+             restores a state before the move",
+            database.group.cell.name
+        )));
+    }
+    Ok(copy)
 }
 
 /// Returns the database of which `copy` is the destination, if its archive is readable.

@@ -313,7 +313,7 @@ impl LogServer {
             }
             Heartbeat::ProbeReply(sent_at) => self.peers.record_probe_reply(sender, sent_at, now),
             Heartbeat::DiskClocks(clocks) => {
-                drop(self.replicas.disk.clock.witnessed_clocks.insert(sender, clocks))
+                self.replicas.disk.clock.record_witnessed_clocks(sender, clocks)
             }
             Heartbeat::Gateway(_) => {}
         }

@@ -255,6 +255,30 @@ async fn recovers_database_that_lost_cell_had_not_archived_since_its_move() {
     assert!(error.contains("error: the database moved to cell2 "), "{error}");
 }
 
+#[tokio::test]
+async fn refuses_time_after_move_until_destination_has_archived_it() {
+    let (region, store) = MockS3::start_cells(2, |_| {}).await;
+    create_archived_database(&region, 1).await;
+    store.set_rule(deny_writes_of_cell2);
+    move_and_update(&region, "cell2", 2).await;
+    let time_option = format!("--time {}", celldb_archive::Timestamp::now());
+    wait_until_cell_is_current(&region.get_config().cells[0]).await;
+    let error = restore_value(&region, &time_option).await.unwrap_err();
+    assert!(error.contains("the database moved to cell2 "), "{error}");
+    store.set_rule(|_| Verdict::Serve);
+    wait_until_current(&region).await;
+    assert_eq!(restore_value(&region, &time_option).await, Ok(2));
+}
+
+#[tokio::test]
+async fn waits_for_archive_of_database_that_has_just_moved() {
+    let (region, _store) =
+        MockS3::start_cells(2, |settings| settings.archive_interval_ms = 3000).await;
+    create_archived_database(&region, 1).await;
+    move_and_update(&region, "cell2", 2).await;
+    assert_eq!(restore_value(&region, "").await, Ok(2));
+}
+
 async fn move_and_update(region: &TestRegion, cell: &str, value: i32) {
     let url = region.run(&format!("db move --cell {cell} shop")).await.unwrap();
     let client = connect(url.trim_end()).await.unwrap();

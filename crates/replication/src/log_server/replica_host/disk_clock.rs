@@ -2,14 +2,20 @@
 //!
 //! Each log node advances a counter on its disk while it writes, and its peers store the values
 //! that it publishes. A disk whose counter is behind a peer's copy is provably old.
+//!
+//! A rolled-back disk would catch up with such a copy within seconds. Each process therefore skips a
+//! random range of values once, and a copy that lies in a skipped range is of a lost history.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use celldb_protocol::disk_clock::{DiskClock, DiskClocks};
 use celldb_protocol::encoding::{DecodeError, decode, encode};
-use celldb_protocol::{GroupId, NodeId};
+use celldb_protocol::{BootId, GroupId, NodeId};
 use celldb_storage::{LogPosition, LogStore};
 use serde::{Deserialize, Serialize};
+
+use crate::clock_witness::MIN_SKIPPED_COUNT;
 
 /// The clocks are stored as the metadata of this group, which has no log.
 pub(super) const DISK_CLOCK_KEY: GroupId = GroupId(u16::MAX);
@@ -19,18 +25,27 @@ const MAX_DEFERRED_ADVANCE_COUNT: u32 = 10;
 /// For how many heartbeats a node reports that it was rolled back. Old disks that a cell has replaced
 /// one after another must not add up.
 const ROLLBACK_REPORT_COUNT: u32 = 100;
+/// A process skips fewer values than this plus [`MIN_SKIPPED_COUNT`], so 2^28 restarts fit in a counter.
+const SKIPPED_COUNT_RANGE: u64 = 1 << 36;
+/// For how many restarts of a log node a compute node can stay down, and still expose a rollback.
+const MAX_SKIPPED_RANGE_COUNT: usize = 16;
 
 /// The variant index is the format version.
 #[derive(Serialize, Deserialize)]
 enum StoredClocks {
     Version0(Vec<(NodeId, u64)>),
     Version1(DiskClocks),
+    Version2(DiskClocks, Vec<Range<u64>>),
 }
 
 #[derive(Debug)]
 pub struct DiskClockStore {
     node: NodeId,
     clocks: DiskClocks,
+    /// Values that this disk's counter has never had, oldest first.
+    skipped_ranges: Vec<Range<u64>>,
+    /// How many values this process has yet to skip.
+    pending_skipped_count: Option<u64>,
     /// What each compute node has last reported. It is not stored.
     pub witnessed_clocks: BTreeMap<NodeId, DiskClocks>,
     /// This node's counter according to the flush proofs of its earlier processes. It is not stored.
@@ -45,12 +60,15 @@ pub struct DiskClockStore {
 }
 
 impl DiskClockStore {
-    pub fn load(node: NodeId, store: &LogStore) -> Result<Self, DecodeError> {
-        let mut clocks = DiskClocks::default();
+    pub fn load(node: NodeId, boot: BootId, store: &LogStore) -> Result<Self, DecodeError> {
+        let (mut clocks, mut skipped_ranges) = (DiskClocks::default(), Vec::new());
         match store.get_metadata(DISK_CLOCK_KEY).map(|bytes| decode(&bytes)).transpose()? {
             Some(StoredClocks::Version0(values)) => (values.into_iter())
                 .for_each(|(node, value)| clocks.set_clock(node, DiskClock::from_value(value))),
             Some(StoredClocks::Version1(stored_clocks)) => clocks = stored_clocks,
+            Some(StoredClocks::Version2(stored_clocks, ranges)) => {
+                (clocks, skipped_ranges) = (stored_clocks, ranges)
+            }
             None => {}
         }
         Ok(Self {
@@ -58,6 +76,8 @@ impl DiskClockStore {
             durable_clock: clocks.get_clock(node).clone(),
             written_clock: clocks.get_clock(node).clone(),
             clocks,
+            skipped_ranges,
+            pending_skipped_count: Some(MIN_SKIPPED_COUNT + boot.0 % SKIPPED_COUNT_RANGE),
             witnessed_clocks: BTreeMap::new(),
             proven_clock: DiskClock::default(),
             remaining_report_count: 0,
@@ -97,6 +117,14 @@ impl DiskClockStore {
 
     pub fn record_peer_clock(&mut self, peer: NodeId, clock: &DiskClock) {
         self.has_unwritten_changes |= self.clocks.merge_clock(peer, clock);
+    }
+
+    pub fn record_witnessed_clocks(&mut self, compute_node: NodeId, clocks: DiskClocks) {
+        let value = clocks.get_clock(self.node).get_value();
+        if self.skipped_ranges.iter().any(|range| range.contains(&value)) {
+            self.remaining_report_count = ROLLBACK_REPORT_COUNT;
+        }
+        self.witnessed_clocks.insert(compute_node, clocks);
     }
 
     /// Returns whether a peer's `clocks` prove that this node's disk is old for some group.
@@ -156,15 +184,28 @@ impl DiskClockStore {
         } else if is_voting && is_due {
             let mut clock = self.clocks.get_clock(self.node).clone();
             clock.advance(recovering_groups);
+            if let Some(skipped_count) = self.pending_skipped_count.take() {
+                self.skip_values(&mut clock, skipped_count);
+            }
             clock.raise_value(witnessed_value);
             self.clocks.set_clock(self.node, clock);
             self.has_unwritten_changes = true;
         }
         if std::mem::take(&mut self.has_unwritten_changes) {
-            let stored_clocks = StoredClocks::Version1(self.clocks.clone());
+            let stored_clocks =
+                StoredClocks::Version2(self.clocks.clone(), self.skipped_ranges.clone());
             store.put_metadata(DISK_CLOCK_KEY, encode(&stored_clocks).into());
             self.written_clock.clone_from(self.clocks.get_clock(self.node));
             self.written_at = store.get_write_position();
         }
+    }
+
+    fn skip_values(&mut self, clock: &mut DiskClock, skipped_count: u64) {
+        let range = clock.get_value() + 1..clock.get_value() + 1 + skipped_count;
+        clock.raise_value(range.end);
+        if self.skipped_ranges.len() == MAX_SKIPPED_RANGE_COUNT {
+            self.skipped_ranges.remove(0);
+        }
+        self.skipped_ranges.push(range);
     }
 }

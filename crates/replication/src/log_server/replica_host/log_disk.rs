@@ -42,7 +42,7 @@ pub struct LogDisk {
 impl LogDisk {
     pub fn new(options: &LogServerOptions, store: LogStore) -> Result<Self, DecodeError> {
         Ok(Self {
-            clock: DiskClockStore::load(options.node, &store)?,
+            clock: DiskClockStore::load(options.node, options.boot, &store)?,
             flush_counter: FlushCounter::load(options.boot, &store)?,
             store,
             damaged_records: Vec::new(),
