@@ -117,6 +117,7 @@ impl Databases {
         verifiers: &[ScramVerifier],
         visibility: Visibility,
     ) -> anyhow::Result<()> {
+        self.refresh_stopped_cells().await;
         self.claim_term().await?;
         // Nothing yields until the names are pending and the terms have been read.
         self.check_new_names(names)?;

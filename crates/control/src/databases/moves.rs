@@ -37,6 +37,7 @@ impl Databases {
             "{destination} has not answered since control started"
         );
         let names = [name.to_owned()];
+        self.refresh_stopped_cells().await;
         self.refresh_locations(&names).await?;
         let Location { cell_index, id: database, .. } = self.locate_databases(&names)?.remove(0);
         let cell = &self.cells[cell_index];

@@ -35,6 +35,12 @@ impl Databases {
         join_all(refreshes).await.into_iter().flatten().collect()
     }
 
+    /// `celldb accept-state` bypasses control, so a cell that seems to refuse clients may serve again.
+    pub(super) async fn refresh_stopped_cells(&self) {
+        let cells = self.cells.iter().filter(|cell| cell.refuses_clients());
+        join_all(cells.map(|cell| cell.refresh_map(LOOKUP_TIMEOUT))).await;
+    }
+
     pub(super) async fn refresh_all_maps(&self) -> anyhow::Result<()> {
         self.require_maps(&self.list_cell_names()).await
     }
