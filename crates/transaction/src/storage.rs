@@ -19,6 +19,9 @@ pub trait Storage {
     /// Returns the state after the newest commit.
     fn open_snapshot(&self) -> SqlResult<Rc<dyn Snapshot>>;
 
+    /// Returns the schema of a table in the newest commit, after a concurrent change of its indexes.
+    fn get_newest_schema(&self, table_id: TableId) -> SqlResult<Arc<TableSchema>>;
+
     /// Returns a private copy of the newest commit, for DDL or a large transaction. The caller holds
     /// the maintenance lock, so a database has at most one.
     fn create_draft(&self) -> SqlResult<Box<dyn Draft>>;
@@ -118,9 +121,6 @@ pub trait Committer {
     fn begin_attempt(&mut self) -> SqlResult<()> {
         Ok(())
     }
-
-    /// Returns the schema of a table in the newest commit, after a concurrent change of its indexes.
-    fn get_newest_schema(&mut self, table_id: TableId) -> SqlResult<Arc<TableSchema>>;
 
     /// Commits `draft` and then `changes` on top of the newest commit, and returns the new version.
     ///

@@ -11,9 +11,7 @@ use celldb_protocol::PageNumber;
 use celldb_sql_catalog::Catalog;
 use celldb_sql_catalog::physical::{SystemTree, TreeWriter};
 use celldb_sql_types::{Context, SqlError, SqlResult, Value, sql_error};
-use celldb_transaction::{
-    Committer, Draft, RowWriter, TableChanges, TableId, TableSchema, Version,
-};
+use celldb_transaction::{Committer, Draft, RowWriter, TableChanges, Version};
 
 use super::draft::{StoredDraft, check_page_bytes, downcast_draft};
 use super::{DatabaseStorage, Schema, SchemaFingerprint};
@@ -203,11 +201,6 @@ impl Committer for StorageCommitter<'_> {
             true => self.stop_other_commits(),
             false => database.store.commit_lock.wait_until_allowed(&reader.interrupt),
         }
-    }
-
-    fn get_newest_schema(&mut self, table_id: TableId) -> SqlResult<Arc<TableSchema>> {
-        let catalog = &self.storage.open_head()?.1.catalog;
-        celldb_sql_executor::create_table_schema(catalog.get_table(table_id)?, catalog)
     }
 
     fn try_commit(

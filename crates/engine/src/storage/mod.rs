@@ -16,7 +16,7 @@ use celldb_sql_catalog::physical::{KeySearch, TreeSnapshot};
 use celldb_sql_catalog::{Catalog, CatalogWriter, Oid};
 use celldb_sql_executor::PageReads;
 use celldb_sql_types::SqlResult;
-use celldb_transaction::{Draft, Snapshot, Storage, Version};
+use celldb_transaction::{Draft, Snapshot, Storage, TableId, TableSchema, Version};
 
 pub(crate) use commit::StorageCommitter;
 use draft::StoredDraft;
@@ -194,6 +194,11 @@ impl Storage for DatabaseStorage {
         let snapshot = Rc::new(self.open_head()?.0);
         self.newest_snapshot.replace(Rc::downgrade(&snapshot));
         Ok(snapshot)
+    }
+
+    fn get_newest_schema(&self, table_id: TableId) -> SqlResult<Arc<TableSchema>> {
+        let catalog = &self.open_head()?.1.catalog;
+        celldb_sql_executor::create_table_schema(catalog.get_table(table_id)?, catalog)
     }
 
     fn create_draft(&self) -> SqlResult<Box<dyn Draft>> {

@@ -350,3 +350,27 @@ fn skip_locked_does_not_hide_a_phantom_from_a_serializable_transaction() {
         assert_eq!(closer.query("COMMIT").await, "ERROR 40001; idle");
     });
 }
+
+#[test]
+fn a_definition_adds_earlier_writes_to_an_index_that_was_built_meanwhile() {
+    run_scenario(async |cell| {
+        let mut clients = Vec::new();
+        for index in 0..3 {
+            clients.push(Client::connect(&cell, index % 2).await);
+        }
+        let [client, builder, earlier_writer] = &mut clients[..] else { unreachable!() };
+        client.query("CREATE TABLE notes (id int, code int)").await;
+        earlier_writer.query("BEGIN; INSERT INTO notes VALUES (1, 1)").await;
+        builder.submit(Messages::new().query("CREATE UNIQUE INDEX CONCURRENTLY ON notes (id)"));
+        sleep_millis(100).await;
+        client.query("BEGIN; INSERT INTO notes VALUES (2, 2)").await;
+        earlier_writer.query("COMMIT").await;
+        assert_eq!(builder.receive().await, "CREATE INDEX; idle");
+        client
+            .check_queries(&[
+                ("CREATE INDEX ON notes (code); COMMIT", "CREATE INDEX; COMMIT; idle"),
+                ("INSERT INTO notes VALUES (2, 3)", "ERROR 23505; idle"),
+            ])
+            .await;
+    });
+}

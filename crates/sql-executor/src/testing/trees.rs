@@ -25,6 +25,8 @@ type CommitLog = RefCell<BTreeMap<Version, (Vec<TableChanges>, ContextSnapshot)>
 pub(super) struct TreeDatabase {
     manager: Rc<TransactionManager>,
     head: RefCell<Rc<PageSnapshot>>,
+    /// That of the last commit.
+    catalog: RefCell<Arc<Catalog>>,
     draft_log: RefCell<Weak<CommitLog>>,
 }
 
@@ -47,6 +49,7 @@ impl TreeDatabase {
         Ok(Rc::new(Self {
             manager: Rc::default(),
             head: Rc::new(head).into(),
+            catalog: RefCell::default(),
             draft_log: RefCell::default(),
         }))
     }
@@ -97,6 +100,11 @@ impl Storage for TreeDatabase {
         Ok(self.get_head())
     }
 
+    fn get_newest_schema(&self, table_id: TableId) -> SqlResult<Arc<TableSchema>> {
+        let catalog = self.catalog.borrow();
+        crate::create_table_schema(catalog.get_table(table_id)?, &catalog)
+    }
+
     fn create_draft(&self) -> SqlResult<Box<dyn Draft>> {
         let (base, log) = (self.get_head(), Rc::default());
         self.draft_log.replace(Rc::downgrade(&log));
@@ -105,10 +113,6 @@ impl Storage for TreeDatabase {
 }
 
 impl Committer for TreeCommitter<'_> {
-    fn get_newest_schema(&mut self, table_id: TableId) -> SqlResult<Arc<TableSchema>> {
-        crate::create_table_schema(self.catalog.get_table(table_id)?, self.catalog)
-    }
-
     fn try_commit(
         &mut self,
         draft: Option<&mut dyn Draft>,
@@ -129,6 +133,7 @@ impl Committer for TreeCommitter<'_> {
         };
         apply_changes(&mut writer, changes, context)?;
         self.database.head.replace(copy_state(&writer, version));
+        self.database.catalog.replace(self.catalog.clone());
         if let Some(log) = self.database.draft_log.borrow().upgrade() {
             log.borrow_mut().insert(version, (changes.to_vec(), context.create_snapshot()));
         }

@@ -75,16 +75,16 @@ impl Storage for MemoryDatabase {
         Ok(self.head.borrow().clone())
     }
 
+    fn get_newest_schema(&self, table_id: TableId) -> SqlResult<Arc<TableSchema>> {
+        self.head.borrow().get_schema(table_id)
+    }
+
     fn create_draft(&self) -> SqlResult<Box<dyn Draft>> {
         Ok(Box::new(MemoryDraft { database: self.clone(), state: self.copy_head() }))
     }
 }
 
 impl Committer for MemoryDatabase {
-    fn get_newest_schema(&mut self, table_id: TableId) -> SqlResult<Arc<TableSchema>> {
-        self.head.borrow().get_schema(table_id)
-    }
-
     fn try_commit(
         &mut self,
         draft: Option<&mut dyn Draft>,

@@ -44,7 +44,7 @@ impl Transaction {
             self.write_pending_increments(context)?;
             self.check_ignored_writers(context)?;
             self.check_later_searches(context)?;
-            let changes = self.list_changes(committer, context)?;
+            let changes = self.list_changes(context)?;
             let is_valid = || {
                 self.storage.get_head_version() == head_version
                     && self.holds_increment_locks(total_count - applied_count)
@@ -101,20 +101,12 @@ impl Transaction {
     }
 
     /// Returns the final images, under the schemas of the newest commit.
-    fn list_changes(
-        &self,
-        committer: &mut dyn Committer,
-        context: &dyn Context,
-    ) -> SqlResult<Vec<TableChanges>> {
+    fn list_changes(&self, context: &dyn Context) -> SqlResult<Vec<TableChanges>> {
         let tables = self.writes.borrow().list_tables();
         let mut changes = Vec::with_capacity(tables.len());
         for writes in tables {
             let table_id = writes.borrow().table.id;
-            if self.get_table_versions(table_id).definition > self.first_write_version.get()
-                && !self.has_redefined_table(table_id)
-            {
-                self.adopt_schema(&committer.get_newest_schema(table_id)?, context)?;
-            }
+            self.adopt_newest_schema(table_id, context)?;
             let writes = writes.borrow();
             let rows = writes.list_final_writes().into_iter().filter_map(Write::create_change);
             changes.push(TableChanges { table: writes.table.clone(), rows: rows.collect() });

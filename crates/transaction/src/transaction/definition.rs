@@ -163,6 +163,7 @@ impl Transaction {
         context: &dyn Context,
     ) -> SqlResult<()> {
         let table_id = change.get_table_id();
+        self.adopt_newest_schema(table_id, context)?;
         let removes_rows =
             matches!(change, SchemaChange::DropTable(_) | SchemaChange::TruncateTable(_));
         *self.definition.changed_tables.borrow_mut().entry(table_id).or_default() |= removes_rows;

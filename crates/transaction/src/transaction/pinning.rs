@@ -165,6 +165,7 @@ impl Transaction {
         context: &dyn Context,
         change: impl FnOnce(&mut dyn Draft) -> SqlResult<T>,
     ) -> SqlResult<T> {
+        self.adopt_newest_schema(table_id, context)?;
         let is_in_draft = self.writes.borrow().find_draft_snapshot(table_id).is_some();
         let output = self.modify_draft(|draft| {
             if !is_in_draft {

@@ -13,7 +13,7 @@ use crate::key::IndexEntry;
 use crate::write_set::{Write, WriteNumber};
 use crate::{
     AccessPath, ColumnSet, Command, KeyOrder, LockMode, LockedRow, Row, RowChange, RowStore,
-    TableSchema, WriteOutcome,
+    TableId, TableSchema, WriteOutcome,
 };
 
 impl Transaction {
@@ -154,6 +154,22 @@ impl Transaction {
             new_row: change.new_row,
         };
         self.writes.borrow().open_table(table).borrow_mut().add_write(write);
+        Ok(())
+    }
+
+    /// Must precede the move of the writes to `table_id` into its trees, which a concurrent build may
+    /// have given another index.
+    pub(super) fn adopt_newest_schema(
+        &self,
+        table_id: TableId,
+        context: &dyn Context,
+    ) -> SqlResult<()> {
+        if self.get_table_versions(table_id).definition > self.first_write_version.get()
+            && !self.has_redefined_table(table_id)
+            && self.writes.borrow().find_table(table_id).is_some()
+        {
+            self.adopt_schema(&self.storage.get_newest_schema(table_id)?, context)?;
+        }
         Ok(())
     }
 

@@ -89,7 +89,8 @@ fn check_outcomes(history: &History) -> Result<(), Violation> {
                     .iter()
                     .any(|other| matches!(other.operation, Operation::DeleteAccount { .. })),
                 (_, Answer::Error(state)) if state == "40001" => {
-                    transaction.is_serializable && !transaction.is_pipelined && !is_reader
+                    transaction.may_be_lost
+                        || (transaction.is_serializable && !transaction.is_pipelined && !is_reader)
                 }
                 (_, Answer::Error(state)) => state == "40P01" && !is_reader,
                 (Operation::DrawTicket, _) => tickets.insert(answer.get_rows()),

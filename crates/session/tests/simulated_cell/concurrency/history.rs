@@ -3,6 +3,8 @@
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 
+use futures_util::future::{join_all, join3};
+
 use super::commit_order::read_commit_order;
 use super::index_builds::rebuild_indexes;
 use super::operation::{Operation, TABLES, Table};
@@ -36,6 +38,8 @@ pub struct Transaction {
     pub is_serializable: bool,
     /// Whether the client has sent all statements in one round trip.
     pub is_pipelined: bool,
+    /// Whether a takeover may have rolled it back while it was waiting for its client.
+    pub may_be_lost: bool,
     pub statements: Vec<Statement>,
     /// When the client sent what ended the transaction, and when it got the answer.
     pub end_time: Range<u64>,
@@ -115,6 +119,8 @@ pub enum Workload {
     Lookups,
     /// Serializable transactions also run [`Operation::HIDDEN_KINDS`], beside READ COMMITTED ones.
     HiddenWrites,
+    /// The owner fails at random times.
+    Failovers,
 }
 
 pub async fn record_history(cell: &SimulatedCell, workload: Workload) -> History {
@@ -130,6 +136,8 @@ pub async fn record_history(cell: &SimulatedCell, workload: Workload) -> History
         .filter(|_| environment.draw_number(1..=100) <= percent)
         .chain([3, 20])
         .chain(Operation::HIDDEN_KINDS.repeat(if has_hidden_writes { 2 } else { 0 }))
+        // A takeover ends a session that has a session-level lock.
+        .filter(|&kind| workload != Workload::Failovers || kind != Operation::SESSION_LOCK_KIND)
         .collect();
     if has_lookups {
         cell.start_readers();
@@ -144,12 +152,20 @@ pub async fn record_history(cell: &SimulatedCell, workload: Workload) -> History
             &[0, 50, 100]
         }),
         clock: Cell::new(0),
+        failover_count: Cell::new(0),
         transactions: RefCell::default(),
     };
     let clients = (0..environment.draw_number(2..=10)).map(|_| recorder.run_client());
     let has_index_builds = environment.choose(&[false, true]);
     let index_builds = rebuild_indexes(cell, || !has_index_builds || recorder.is_finished());
-    futures_util::future::join(futures_util::future::join_all(clients), index_builds).await;
+    let failovers = async {
+        while workload == Workload::Failovers && !recorder.is_finished() {
+            sleep_millis(environment.draw_number(50..=1500)).await;
+            cell.fail_over(environment.choose(&[false, true]));
+            recorder.failover_count.update(|count| count + 1);
+        }
+    };
+    join3(join_all(clients), index_builds, failovers).await;
 
     let tables = TABLES.into_iter().chain([Table::Postings]);
     let scans = tables.map(Operation::Scan).chain([Operation::Commit]).collect();
@@ -167,6 +183,7 @@ struct Recorder<'a> {
     kinds: Vec<u64>,
     serializable_percent: u64,
     clock: Cell<u64>,
+    failover_count: Cell<u64>,
     transactions: RefCell<Vec<Transaction>>,
 }
 
@@ -195,7 +212,9 @@ impl Recorder<'_> {
             let has_copy =
                 operations.iter().any(|operation| matches!(operation, Operation::CopyItems { .. }));
             if has_copy || environment.choose(&[false, true, true]) {
+                let failover_count = self.failover_count.get();
                 self.run_interactive(&mut client, &mut transaction, operations).await;
+                transaction.may_be_lost = self.failover_count.get() > failover_count;
             } else {
                 self.run_pipelined(&mut client, &mut transaction, operations).await;
             }
@@ -226,6 +245,7 @@ impl Recorder<'_> {
             self.transactions.borrow_mut().push(Transaction {
                 is_serializable: true,
                 is_pipelined: true,
+                may_be_lost: false,
                 statements,
                 end_time,
             });

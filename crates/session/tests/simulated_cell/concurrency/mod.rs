@@ -150,6 +150,11 @@ fn passes_seeds_with_writes_that_no_answer_shows() {
 }
 
 #[test]
+fn passes_seeds_with_failovers() {
+    check_seeds(180..220, Workload::Failovers, &["celldb_compute_resolved_requests_total"]);
+}
+
+#[test]
 fn reports_a_reversed_commit_order() {
     let mut history = run_seed(0, Workload::Basic);
     assert_eq!(checker::check_history(&history), Ok(()));

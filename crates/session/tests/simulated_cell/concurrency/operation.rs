@@ -176,7 +176,9 @@ impl Operation {
                 ignores_conflict: kind == 8,
             },
             10 => Self::RecodeCard { id, code },
-            11 => return vec![Self::ClearDefaultCard { account }, Self::ReadSession],
+            Self::SESSION_LOCK_KIND => {
+                return vec![Self::ClearDefaultCard { account }, Self::ReadSession];
+            }
             12 => Self::DeleteCard { id },
             13 => Self::InsertEntry { id: draw(1..=40), account },
             14 if flag => Self::InsertCharge { id: serial_number, account, amount },
@@ -210,6 +212,7 @@ impl Operation {
     }
 
     pub const KINDS: RangeInclusive<u64> = 0..=26;
+    pub const SESSION_LOCK_KIND: u64 = 11;
     /// The kinds whose answers do not show what they have written.
     pub const HIDDEN_KINDS: [u64; 2] = [27, 28];
 

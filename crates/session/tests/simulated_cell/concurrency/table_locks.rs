@@ -62,6 +62,9 @@ fn list_holding_statements(transaction: &Transaction) -> impl Iterator<Item = &S
 
 pub fn check_table_locks(history: &History) -> Result<(), Violation> {
     for (holder_index, holder) in history.transactions.iter().enumerate() {
+        if holder.may_be_lost && !holder.is_committed() {
+            continue;
+        }
         for holding in list_holding_statements(holder) {
             let Some((table, held_mode)) = find_lock(&holding.operation) else { continue };
             let has_passed_lock = |Statement { operation, answer, time }: &Statement| {
