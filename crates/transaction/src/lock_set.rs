@@ -95,7 +95,7 @@ impl LockSet {
 
     /// Queues for the maintenance lock and then for `locks`, without waiting. New conflicting requests
     /// wait behind these. Returns whether all have been granted, which makes them lasting.
-    pub fn try_hold_together(&self, locks: impl Iterator<Item = Lock>) -> bool {
+    pub fn try_hold_together(&self, locks: &[Lock]) -> bool {
         let queued_locks = &mut *self.queued_locks.borrow_mut();
         let mut enqueue = |lock| {
             let acquisition = self.manager.locks.enqueue(&self.owner, lock);
@@ -104,10 +104,12 @@ impl LockSet {
             }
             acquisition != Acquisition::Blocked
         };
-        if !enqueue(Lock::MAINTENANCE) || locks.filter(|&lock| !enqueue(lock)).count() > 0 {
+        if !enqueue(Lock::MAINTENANCE) || locks.iter().filter(|&&lock| !enqueue(lock)).count() > 0 {
             return false;
         }
-        self.lasting_locks.borrow_mut().extend(queued_locks.drain(..));
+        // The requests for another table may still be waiting.
+        let is_granted = |lock: &mut Lock| *lock == Lock::MAINTENANCE || locks.contains(lock);
+        self.lasting_locks.borrow_mut().extend(queued_locks.extract_if(.., is_granted));
         true
     }
 

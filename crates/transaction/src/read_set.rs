@@ -102,6 +102,8 @@ pub(crate) type ReadNumber = u64;
 /// The reads that have used one schema of a table.
 pub(crate) struct TableReads {
     pub table: Arc<TableSchema>,
+    /// The transaction's snapshot at the first read. A later one may have another schema.
+    pub first_version: Version,
     /// In ascending order of their numbers.
     pub reads: Vec<(ReadNumber, Read)>,
     /// Rows whose unique keys count as read. Validation computes the keys.
@@ -172,7 +174,14 @@ impl ReadSet {
     ) -> (ReadNumber, &mut TableReads) {
         let index = self.find_table(table).unwrap_or_else(|| {
             let (table, reads, probed_rows) = (table.clone(), Vec::new(), Vec::new());
-            self.tables.push(TableReads { table, reads, probed_rows, columns, versions });
+            self.tables.push(TableReads {
+                table,
+                first_version: versions.validated,
+                reads,
+                probed_rows,
+                columns,
+                versions,
+            });
             self.tables.len() - 1
         });
         let table_reads = &mut self.tables[index];

@@ -45,9 +45,9 @@ struct TreeImages<'a> {
 pub(crate) struct Validation<'a> {
     pub history: &'a RefCell<History>,
     pub version: Version,
-    /// Returns the transaction's snapshot and the state at `version`, if a table has the same
-    /// definition in both. They are compared where `history` lacks the changed rows.
-    pub open_states: &'a dyn Fn(TableId) -> SqlResult<Option<StatePair>>,
+    /// Returns the transaction's snapshot and the state at `version`, if a table has kept its
+    /// definition since the given version. They are compared where `history` lacks the changed rows.
+    pub open_states: &'a dyn Fn(TableId, Version) -> SqlResult<Option<StatePair>>,
     pub context: &'a dyn Context,
 }
 
@@ -108,10 +108,12 @@ impl TableReads {
             let unknown_version = unknown_rows_version.max(trees[index].unknown_key_version);
             let mut images = trees[index].find_matches(read, versions, context);
             let is_valid = match &read.claim {
-                _ if unknown_version > read.versions.validated => match open_states(table.id)? {
-                    Some(states) => has_equal_results(table, read, states, context)?,
-                    None => false,
-                },
+                _ if unknown_version > read.versions.validated => {
+                    match open_states(table.id, self.first_version)? {
+                        Some(states) => has_equal_results(table, read, states, context)?,
+                        None => false,
+                    }
+                }
                 Some(claim) => claim.ignore_images(images.collect(), ignored_writers),
                 None => images.next().is_none(),
             };

@@ -18,5 +18,5 @@ def build_library(directory):
 def set_offset(region, directory, seconds, pattern="-log-"):
     for name in region.list_nodes(pattern):
         descriptor = os.open(f"{directory}/{name}", os.O_WRONLY | os.O_CREAT)
-        os.write(descriptor, seconds.to_bytes(8, "little"))
+        os.write(descriptor, seconds.to_bytes(8, "little", signed=True))
         os.close(descriptor)

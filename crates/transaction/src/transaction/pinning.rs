@@ -128,7 +128,7 @@ impl Transaction {
         if should_wait {
             self.locks.hold_lasting_lock(Lock::MAINTENANCE)?;
             locks.into_iter().try_for_each(|lock| self.locks.hold_lasting_lock(lock))?;
-        } else if !self.locks.try_hold_together(locks.into_iter()) {
+        } else if !self.locks.try_hold_together(&locks) {
             return Ok(false);
         }
         metrics::counter!("celldb_compute_pinned_transactions_total").increment(1);

@@ -211,11 +211,11 @@ impl Transaction {
         is_selected: &dyn Fn(TableId) -> bool,
         context: &dyn Context,
     ) -> SqlResult<bool> {
-        let open_states = |table_id| {
+        let open_states = |table_id, first_version| {
             let snapshot = self.get_committed_state()?.snapshot;
             let state = state.cloned().map_or_else(|| self.open_head(), Ok)?;
             let is_redefined = self.has_redefined_table(table_id)
-                || self.get_table_versions(table_id).definition > snapshot.get_version();
+                || self.get_table_versions(table_id).definition > first_version;
             Ok((!is_redefined).then_some([snapshot, state]))
         };
         let history = &self.manager.history;

@@ -149,6 +149,9 @@ impl Checker<'_> {
                     }
                 }
             }
+            if successors.is_empty() && self.is_covered_by_later_credit(index, statement_index) {
+                break;
+            }
             if successors.is_empty() {
                 return Err((
                     format!("no version explains {statement:?}\n{}", expected_answers.join("\n")),
@@ -176,6 +179,14 @@ impl Checker<'_> {
         is_next_commit: bool,
     ) -> RangeInclusive<usize> {
         let Statement { operation, time, .. } = &transaction.statements[statement_index];
+        // A block that a takeover has rolled back accepts these, and fails its next statement.
+        if transaction.may_be_lost
+            && !transaction.is_committed()
+            && statement_index > 0
+            && matches!(operation, Operation::Savepoint | Operation::RollbackToSavepoint)
+        {
+            return previous_version..=previous_version;
+        }
         if transaction.is_serializable
             && statement_index > 0
             && !may_check_newer_version(transaction, statement_index)
@@ -207,9 +218,12 @@ impl Checker<'_> {
             return Ok(Explanation { version, ..previous.clone() });
         }
         let snapshot = &self.versions[version];
+        let [earlier_versions, later_versions] =
+            self.list_key_versions(index, statement_index, version);
         let mut execution = Execution {
             snapshot,
-            key_versions: self.list_key_versions(index, statement_index, version),
+            earlier_versions,
+            later_versions,
             transaction: previous.model.clone(),
             statement_index,
             conflicts: Vec::new(),
@@ -221,8 +235,9 @@ impl Checker<'_> {
         }
         let model =
             if answer.is_success() { execution.transaction } else { previous.model.clone() };
-        if let Some((key, _)) =
-            model.work.locks.iter().find(|(key, (row, _))| snapshot.get(key) != row.as_ref())
+        if answer.is_success()
+            && let Some((key, _)) =
+                model.work.locks.iter().find(|(key, (row, _))| snapshot.get(key) != row.as_ref())
         {
             return Err(format!("another transaction has changed the locked row {key:?}"));
         }
@@ -244,6 +259,23 @@ impl Checker<'_> {
         Ok(Explanation { model, version, conflicts })
     }
 
+    /// A debit is an increment, whose success may depend on a commit after the snapshot. The model cannot
+    /// follow such a transaction further, and accepts it only if it does not commit.
+    fn is_covered_by_later_credit(&self, index: usize, statement_index: usize) -> bool {
+        let transaction = &self.history.transactions[index];
+        let Statement { operation, answer, time } = &transaction.statements[statement_index];
+        let Operation::AddBalance { id, amount: amount @ ..0 } = *operation else { return false };
+        let is_covered = |version: usize| {
+            self.versions[version]
+                .get(&(Table::Accounts, id))
+                .is_some_and(|row| row[0] + amount >= 0)
+        };
+        transaction.is_serializable
+            && !transaction.is_committed()
+            && *answer == Answer::from_count(1)
+            && self.list_versions_during(time.clone()).any(is_covered)
+    }
+
     /// As in PostgreSQL, each key is checked on the version that is the newest at that moment. That
     /// must not make a difference to a serializable transaction that commits.
     fn list_key_versions(
@@ -251,19 +283,16 @@ impl Checker<'_> {
         index: usize,
         statement_index: usize,
         version: usize,
-    ) -> &[Database] {
+    ) -> [&[Database]; 2] {
         let transaction = &self.history.transactions[index];
-        let Statement { operation, answer, time } = &transaction.statements[statement_index];
-        let versions = self.list_versions_during(time.clone());
-        match (transaction.is_serializable, operation) {
-            (false, Operation::InsertItems { .. }) => {
-                &self.versions[version.min(*versions.start())..version]
+        let Statement { answer, time, .. } = &transaction.statements[statement_index];
+        let (first, last) = self.list_versions_during(time.clone()).into_inner();
+        match transaction.is_serializable {
+            false => [&self.versions[first.min(version)..version], &[]],
+            true if answer.is_success() && !transaction.is_committed() => {
+                [&[], &self.versions[version..=last.max(version)]]
             }
-            (true, Operation::InsertItems { .. }) => &[],
-            (true, _) if answer.is_success() && !transaction.is_committed() => {
-                &self.versions[version..=version.max(*versions.end())]
-            }
-            _ => &[],
+            true => [&[], &[]],
         }
     }
 

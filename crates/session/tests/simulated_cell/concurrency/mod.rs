@@ -7,6 +7,7 @@ mod commit_order;
 mod history;
 mod index_builds;
 mod ledgers;
+mod low_limits;
 mod model;
 mod operation;
 mod ordered_transfers;

@@ -38,8 +38,10 @@ pub struct TransactionModel {
 /// One statement on one snapshot.
 pub struct Execution<'a> {
     pub snapshot: &'a Database,
-    /// The other versions against which the statement may have checked a key.
-    pub key_versions: &'a [Database],
+    /// The earlier versions in which the statement may have found a unique key taken.
+    pub earlier_versions: &'a [Database],
+    /// The later versions in which a foreign key may have found its account.
+    pub later_versions: &'a [Database],
     pub transaction: TransactionModel,
     pub statement_index: usize,
     /// The committed rows whose unique keys have kept the statement from writing.
@@ -181,7 +183,8 @@ impl Execution<'_> {
             }
             Operation::InsertItems { ref ids } => {
                 let inserted = ids.clone().filter(|&id| {
-                    (actual_rows.contains(&vec![id]) || !self.may_find_key((Items, id)))
+                    (actual_rows.contains(&vec![id])
+                        || !self.may_find_key(self.earlier_versions, (Items, id)))
                         && self.insert((Items, id), [0; 3]) != Answer::Violation
                 });
                 Answer::from_rows(inserted.map(|id| vec![id]))
@@ -235,9 +238,9 @@ impl Execution<'_> {
     }
 
     /// Returns whether a check of `key` may have found a row that the snapshot lacks.
-    fn may_find_key(&self, key: Key) -> bool {
+    fn may_find_key(&self, versions: &[Database], key: Key) -> bool {
         !self.transaction.work.writes.contains_key(&key)
-            && self.key_versions.iter().any(|version| version.contains_key(&key))
+            && versions.iter().any(|version| version.contains_key(&key))
     }
 
     fn apply_utility(&mut self, operation: &Operation) {
@@ -287,7 +290,7 @@ impl Execution<'_> {
         self.select(table, |_, [account, ..]| {
             account != 0
                 && self.find_row((Accounts, account)).is_none()
-                && !self.may_find_key((Accounts, account))
+                && !self.may_find_key(self.later_versions, (Accounts, account))
         })
         .is_empty()
     }
