@@ -61,7 +61,7 @@ class LargeClient(Client):
             steps += map(self.generate_step, self.generate_change_kinds(mode))
             steps.append(Step("nextval", 0, "", delay_seconds=generator.uniform(0, 0.4)))
         elif generator.random() < 0.3:
-            # While this small write is open, a large one cannot get the lock, and must be rebased.
+            # While this small write is open, a large one cannot get the lock at once.
             mode, delay_seconds = (
                 "interactive",
                 generator.uniform(0, self.get_longest_pause_seconds()),

@@ -189,7 +189,7 @@ impl RowSink for ClientSink<'_> {
         self.write_pending_description();
         let Some(remaining_count) = self.destination.remaining_count.checked_sub(1) else {
             return match &mut self.destination.overflow {
-                Overflow::Spool(writer) => writer.write_row(row, self.columns),
+                Overflow::Spool(writer) => writer.write_row(row),
                 Overflow::Stop => Ok(()),
             };
         };

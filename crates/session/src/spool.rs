@@ -1,15 +1,16 @@
 //! Rows that wait for a later Execute or `FETCH`.
 //!
-//! A cursor runs its query to completion at once and keeps the rows here. An idle cursor therefore
-//! holds no coroutine, and a bounded amount of memory.
+//! A statement that cannot stay suspended, such as a write or a cursor `WITH HOLD` at its commit, runs
+//! to its end and keeps its rows here, in a bounded amount of memory.
 
 use std::io::{self, BufReader, Read, Seek, Write};
 
 use celldb_engine::drop_in_background;
-use celldb_postgres_wire::{Reader, backend};
+use celldb_postgres_wire::backend;
 use celldb_quota::{Account, Charge, WorkingMemory};
-use celldb_sql_executor::ResultColumn;
-use celldb_sql_types::{SqlError, SqlResult, Type, Value, parse_binary, sql_error, write_binary};
+use celldb_sql_types::{
+    Cost, SqlError, SqlResult, Value, read_spilled, run_with_cost, sql_error, write_spilled,
+};
 use tempfile::SpooledTempFile;
 
 use crate::quotas::Quotas;
@@ -61,11 +62,12 @@ impl SpoolWriter {
         }
     }
 
-    pub fn write_row(&mut self, row: &[Value], columns: &[ResultColumn]) -> SqlResult<()> {
+    pub fn write_row(&mut self, row: &[Value]) -> SqlResult<()> {
         backend::write_value(&mut self.buffer, |buffer| {
-            row.iter()
-                .zip(columns)
-                .try_for_each(|(value, column)| write_field(buffer, value, column.data_type))
+            run_with_cost(Cost::of_row(row), || {
+                row.iter().for_each(|value| write_spilled(value, buffer))
+            });
+            SqlResult::Ok(())
         })?;
         self.row_count += 1;
         if self.buffer.len() >= MEMORY_BYTES { self.flush() } else { Ok(()) }
@@ -96,48 +98,18 @@ impl SpoolWriter {
 }
 
 impl SpoolReader {
-    pub fn read_row(&mut self, columns: &[ResultColumn]) -> SqlResult<Option<Vec<Value>>> {
+    pub fn read_row(&mut self, column_count: usize) -> SqlResult<Option<Vec<Value>>> {
         let Some(row_count) = self.row_count.checked_sub(1) else { return Ok(None) };
         self.row_count = row_count;
         let mut length = [0; 4];
         self.file.read_exact(&mut length).map_err(convert_error)?;
         let mut row = vec![0; u32::from_be_bytes(length) as usize];
         self.file.read_exact(&mut row).map_err(convert_error)?;
-        let mut reader = Reader::new(&row);
-        columns
-            .iter()
-            .map(|column| read_field(&mut reader, column.data_type))
-            .collect::<SqlResult<_>>()
-            .map(Some)
+        let mut input = &row[..];
+        let read_values =
+            || (0..column_count).map(|_| read_spilled(&mut input)).collect::<SqlResult<_>>();
+        run_with_cost(Cost::of_bytes(row.len()), read_values).map(Some)
     }
-}
-
-/// How a field is stored. A value's representation does not follow from its type alone: a
-/// `regclass`, for example, may be its name.
-const NULL_TAG: u8 = 0;
-const TEXT_TAG: u8 = 1;
-const BINARY_TAG: u8 = 2;
-
-fn write_field(buffer: &mut Vec<u8>, value: &Value, data_type: Type) -> SqlResult<()> {
-    let (tag, data_type) = match value {
-        Value::Null => {
-            buffer.push(NULL_TAG);
-            return Ok(());
-        }
-        Value::Text(_) => (TEXT_TAG, Type::Text),
-        _ => (BINARY_TAG, data_type),
-    };
-    buffer.push(tag);
-    backend::write_value(buffer, |buffer| write_binary(value, data_type, buffer))
-}
-
-fn read_field(reader: &mut Reader<'_>, data_type: Type) -> SqlResult<Value> {
-    let data_type = match reader.read_array()? {
-        [NULL_TAG] => return Ok(Value::Null),
-        [TEXT_TAG] => Type::Text,
-        _ => data_type,
-    };
-    parse_binary(reader.read_value()?.unwrap_or_default(), data_type)
 }
 
 fn convert_error(error: io::Error) -> SqlError {

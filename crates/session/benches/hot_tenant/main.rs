@@ -274,7 +274,7 @@ async fn run_scenario(scenario: &Scenario) {
     gateway.wait_until_idle().await;
     let (engine_after, log_after) = (engine.get_statistics(), gateway.log.get_statistics());
     println!(
-        "{}: {:.0} requests/s, {:.1} µs and {:.2} fetches per request, {:.2} rebases per payment",
+        "{}: {:.0} requests/s, {:.1} µs and {:.2} fetches per request, {:.2} repeated commits per payment",
         scenario.name,
         request_count as f64 / start_time.elapsed().as_secs_f64(),
         cpu_time.as_secs_f64() * 1e6 / request_count as f64,

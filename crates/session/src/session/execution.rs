@@ -328,7 +328,7 @@ impl Session {
             && let Some(spool) = &mut rows
         {
             self.attachment.engine.check_interrupt()?;
-            match self.attachment.engine.run_preemptible(|| spool.read_row(columns))? {
+            match self.attachment.engine.run_preemptible(|| spool.read_row(columns.len()))? {
                 Some(row) => {
                     if let Some(sink) = &mut sink {
                         self.attachment.engine.run_preemptible(|| sink.write_row(&row))?;

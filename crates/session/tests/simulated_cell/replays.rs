@@ -40,7 +40,7 @@ fn notifications_are_those_of_the_attempt_that_commits() {
 }
 
 #[test]
-fn a_cursor_with_rows_that_cannot_be_spooled_fails_only_if_it_is_held() {
+fn a_held_cursor_keeps_records_and_its_error_rolls_back_the_commit() {
     run_scenario(async |cell| {
         let mut client = Client::connect(&cell, 0).await;
         client.query(SCHEMA).await;
@@ -53,7 +53,10 @@ fn a_cursor_with_rows_that_cannot_be_spooled_fails_only_if_it_is_held() {
                     "<row>; ((100)); FETCH 1; COMMIT; CLOSE CURSOR; idle",
                 ),
                 (declare, "BEGIN; DECLARE CURSOR; open"),
-                ("INSERT INTO events VALUES (1); COMMIT", "INSERT 0 1; ERROR 0A000; idle"),
+                ("COMMIT", "COMMIT; idle"),
+                ("FETCH ALL rows; CLOSE rows", "<row>; ((100)); FETCH 1; CLOSE CURSOR; idle"),
+                (&declare.replace("amount", "1 / (amount - 100)"), "BEGIN; DECLARE CURSOR; open"),
+                ("INSERT INTO events VALUES (1); COMMIT", "INSERT 0 1; ERROR 22012; idle"),
                 ("TABLE events", "<id>; SELECT 0; idle"),
             ])
             .await;
