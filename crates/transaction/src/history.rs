@@ -7,6 +7,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 
 use crate::read_set::TableReads;
+use crate::row_moves::RowMoves;
 use crate::transaction::ChangedRows;
 use crate::write_set::get_row_size;
 use crate::{ColumnSet, RowChange, RowId, TableId, TableSchema, Version};
@@ -68,6 +69,7 @@ pub(crate) struct History {
     pub global_definition_version: Version,
     /// Increases with each `SKIP LOCKED` scan, and so orders these scans and uncommitted writes.
     pub claim_clock: u64,
+    pub row_moves: RowMoves,
     /// Present during a concurrent index build.
     pub changed_rows: Option<ChangedRows>,
 }
@@ -158,6 +160,7 @@ impl History {
 
     /// No transaction must be open, so that each later snapshot includes all commits so far.
     pub fn forget_tables_above(&mut self, max_table_count: usize) {
+        self.row_moves = RowMoves::default();
         if self.tables.len() > max_table_count && self.change_order.is_empty() {
             self.tables = FxHashMap::default();
         }

@@ -20,6 +20,7 @@ pub mod locks;
 pub mod memory;
 mod read_set;
 mod rescan;
+mod row_moves;
 mod row_store;
 mod schema;
 mod shared_access;

@@ -24,6 +24,10 @@ def main():
         expected = 100
         for client, position in reversed(list(zip(clients, positions, strict=True))):
             query = "SELECT position, id, balance FROM slots WHERE id IN (1, 2) FOR UPDATE"
+            if state := client.run_query(query)[-1].state:
+                assert state == "40001" and not IS_CONTROL, f"the lock got {state}"
+                client.execute("ROLLBACK")
+                continue
             older, newer = sorted(read_rows(client, query))
             [(value,)] = read_rows(client, NEXT_POSITION) if IS_CONTROL else position
             client.execute(

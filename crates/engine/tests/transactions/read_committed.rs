@@ -75,3 +75,38 @@ fn moves_change_of_primary_key() {
         assert_eq!(fixture.run("SELECT * FROM accounts ORDER BY id"), "1|7, 3|100, 4|4, 9|100");
     });
 }
+
+#[test]
+fn statement_that_cannot_restart_follows_a_row_whose_key_has_changed() {
+    // The `setval` is visible to others, so the statement cannot be undone.
+    const DEBIT: &str = "UPDATE accounts SET balance = balance - 1
+        WHERE balance > 0 AND (SELECT setval('numbers', 5)) > 0 AND id < 9 RETURNING id";
+    for (other_statements, expected_ids, expected_rows) in [
+        ("UPDATE accounts SET id = 7 WHERE id = 1", "7, 2, 3", "2|99, 3|99, 7|99"),
+        ("UPDATE accounts SET id = 9 WHERE id = 1", "2, 3", "2|99, 3|99, 9|100"),
+        ("UPDATE accounts SET id = id - 1", "0, 1, 2", "0|99, 1|99, 2|99"),
+        (
+            "UPDATE accounts SET id = 7 WHERE id = 1; UPDATE accounts SET id = 1 WHERE id = 2;
+             UPDATE accounts SET id = 2, balance = 50 WHERE id = 7",
+            "2, 1, 3",
+            "1|99, 2|49, 3|99",
+        ),
+        (
+            "DELETE FROM accounts WHERE id = 1; SAVEPOINT; UPDATE accounts SET id = 7 WHERE id = 2;
+             ROLLBACK TO",
+            "2, 3",
+            "2|99, 3|99",
+        ),
+    ] {
+        run_test(move |fixture| {
+            fixture.connect().run_all("CREATE SEQUENCE numbers");
+            let [holder, waiter] = fixture.begin(BEGIN_READ_COMMITTED);
+            holder.run_all(other_statements);
+            let debit = waiter.start_blocked(DEBIT);
+            holder.run_all("COMMIT");
+            assert_eq!(debit.finish(), expected_ids, "{other_statements}");
+            waiter.run_all("COMMIT");
+            assert_eq!(fixture.run("SELECT * FROM accounts ORDER BY id"), expected_rows);
+        });
+    }
+}

@@ -196,6 +196,7 @@ impl Transaction {
         for &table_id in self.pinning.flushed_tables.borrow().keys() {
             history.add_unknown_changes(table_id, version);
         }
+        history.row_moves.append_commit(version, self.row_moves.take());
         self.publish_definitions(history, version);
         history.trim_changes(self.manager.limits.history_bytes);
     }

@@ -25,6 +25,7 @@ use crate::command::CommandId;
 use crate::lock_set::LockSet;
 use crate::locks::{Lock, LockOwner, LockTarget, LockWaiter};
 use crate::read_set::ReadSet;
+use crate::row_moves::RowMoves;
 use crate::write_set::{WriteNumber, WriteSet};
 use crate::{Draft, Storage, Version};
 use definition::DefinitionState;
@@ -88,6 +89,7 @@ pub struct Transaction {
     reads: Rc<RefCell<ReadSet>>,
     writes: RefCell<Rc<WriteSet>>,
     next_write_number: Cell<WriteNumber>,
+    row_moves: RefCell<RowMoves>,
     increments: SharedIncrements,
     pinning: PinningState,
     definition: DefinitionState,
@@ -122,6 +124,7 @@ impl Transaction {
             command_counters: Default::default(),
             writes: RefCell::default(),
             next_write_number: Cell::new(0),
+            row_moves: RefCell::default(),
             increments: SharedIncrements::default(),
             pinning: PinningState::default(),
             definition: DefinitionState::default(),

@@ -61,7 +61,49 @@ impl Transaction {
         })
     }
 
+    /// Returns the present id of a row that `command` has found. If that differs, the statement
+    /// restarts instead if it can.
+    fn follow_row(&self, command: &Command, table_id: TableId, row_id: RowId) -> SqlResult<RowId> {
+        if self.is_serializable() {
+            return Ok(row_id);
+        }
+        let version = command.0.select_snapshot(table_id).get_version();
+        let new_id = self.manager.history.borrow().row_moves.follow_row(table_id, row_id, version);
+        let is_own_row = |writes: SharedTableWrites| {
+            writes.borrow().find_write(row_id, command.0.end_number).is_some()
+        };
+        if new_id == Some(row_id) || command.0.writes.find_table(table_id).is_some_and(is_own_row) {
+            return Ok(row_id);
+        }
+        self.restart_on_newer_snapshot()?;
+        new_id.ok_or_else(|| self.create_conflict_error())
+    }
+
     pub(super) fn lock_existing_row(
+        &self,
+        command: &Command,
+        table: &Arc<TableSchema>,
+        found_id: RowId,
+        request: RowLockRequest,
+        context: &dyn Context,
+    ) -> SqlResult<LockOutcome> {
+        self.apply_shared_increments(context)?;
+        let mut row_id = self.follow_row(command, table.id, found_id)?;
+        loop {
+            let outcome = self.lock_row_id(command, table, row_id, request, context)?;
+            let locked_id = row_id;
+            row_id = self.follow_row(command, table.id, found_id)?;
+            match outcome {
+                _ if row_id != locked_id => {}
+                LockOutcome::Locked(row) if row_id != found_id => {
+                    return Ok(LockOutcome::Changed(row));
+                }
+                outcome => return Ok(outcome),
+            }
+        }
+    }
+
+    fn lock_row_id(
         &self,
         command: &Command,
         table: &Arc<TableSchema>,
@@ -69,7 +111,6 @@ impl Transaction {
         request: RowLockRequest,
         context: &dyn Context,
     ) -> SqlResult<LockOutcome> {
-        self.apply_shared_increments(context)?;
         if let Some(writer_id) = self.find_later_writer(command, table.id, row_id) {
             return Ok(LockOutcome::AlreadyModified { is_same_command: writer_id == command.0.id });
         }

@@ -47,6 +47,7 @@ impl Transaction {
         let current = self.writes.replace(savepoint.writes.clone());
         savepoint.writes.undo_writes(savepoint.next_write_number);
         self.pinning.flushed_writers.replace(savepoint.flushed_writers.clone());
+        self.row_moves.borrow_mut().undo_moves(savepoint.next_write_number);
         self.increments.restore_counts(savepoint.increment_counts);
         if Rc::ptr_eq(&current, &savepoint.writes) && !self.pinning.has_unpublished_change.get() {
             return Ok(());

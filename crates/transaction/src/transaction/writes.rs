@@ -10,6 +10,7 @@ use super::row_locks::create_row_lock;
 use super::unique_keys::{UniqueKey, create_key_lock};
 use crate::command::CommandId;
 use crate::key::IndexEntry;
+use crate::row_moves::RowMove;
 use crate::write_set::{Write, WriteNumber};
 use crate::{
     AccessPath, ColumnSet, Command, KeyOrder, LockMode, LockedRow, Row, RowChange, RowStore,
@@ -52,6 +53,9 @@ impl Transaction {
                 change.old_row = Some(old_row.values.clone())
             }
             Some(old_row) => {
+                let row_move =
+                    RowMove { table_id: table.id, old_row_id: old_row.row_id, new_row_id: row_id };
+                self.row_moves.borrow_mut().add_move(self.next_write_number.get(), row_move);
                 self.add_write(command.0.id, table, create_deletion(old_row), context)?
             }
             None => {}

@@ -85,12 +85,22 @@ pub struct Search {
     pub columns: &'static [usize],
     pub direction: Direction,
     pub limit: usize,
+    /// A condition on `columns`.
+    pub filter: Option<fn(&TestRow) -> bool>,
+}
+
+struct TestFilter(fn(&TestRow) -> bool);
+
+impl RowFilter for TestFilter {
+    fn matches_row(&self, row: &[Value], _: &dyn Context) -> SqlResult<bool> {
+        Ok(self.0(&decode_row(row)))
+    }
 }
 
 impl Search {
     pub fn new(table_id: TableId, key_column: usize, bounds: [i64; 2]) -> Self {
         let (columns, direction) = (&[ID, GROUP, CODE, BALANCE], Direction::Forward);
-        Self { table_id, key_column, bounds, columns, direction, limit: usize::MAX }
+        Self { table_id, key_column, bounds, columns, direction, limit: usize::MAX, filter: None }
     }
 
     pub fn from_id(table_id: TableId, id: i64) -> Self {
@@ -105,10 +115,20 @@ impl Search {
             .collect();
         let path = self.key_column.checked_sub(1).map_or(AccessPath::Table, AccessPath::Index);
         let scan = Arc::new(ScanSpec { table: get_table(self.table_id).clone(), path, columns });
-        let mut cursor = store.open_cursor(command, &scan, None)?;
+        let filter = self.filter.map(|filter| Rc::new(TestFilter(filter)) as _);
+        let mut cursor = store.open_cursor(command, &scan, filter)?;
         let [start, end] = self.bounds.map(|bound| [Value::Int(bound)]);
         let range = KeyRange { start: Bound::Included(&start[..]), end: Bound::Included(&end[..]) };
         cursor.seek(range, self.direction, &*CONTEXT).map(|()| cursor)
+    }
+
+    fn fetch_match(self, cursor: &mut Cursor) -> SqlResult<Option<(RowId, TestRow)>> {
+        loop {
+            match fetch_row(cursor)? {
+                Some((_, row)) if self.filter.is_some_and(|filter| !filter(&row)) => {}
+                found => return Ok(found),
+            }
+        }
     }
 }
 
@@ -158,7 +178,7 @@ pub fn select_rows(
     search: Search,
 ) -> SqlResult<Vec<TestRow>> {
     let mut cursor = search.open_cursor(store, &begin_query(store, kind, search.table_id)?)?;
-    let rows = std::iter::from_fn(|| fetch_row(&mut cursor).transpose());
+    let rows = std::iter::from_fn(|| search.fetch_match(&mut cursor).transpose());
     rows.take(search.limit).map(|row| Ok(row?.1)).collect()
 }
 
@@ -171,6 +191,29 @@ pub fn insert_row(
     let values = Row::from(row.map(Value::Int));
     check_outcome(store.insert_row(&command, get_table(table_id), &values, &*CONTEXT)?)?;
     Ok(vec![row])
+}
+
+/// Inserts `row`, or adds its balance to the row that has its code. Returns the written row.
+pub fn upsert_row(
+    store: &dyn RowStore,
+    table_id: TableId,
+    row: TestRow,
+) -> SqlResult<Vec<TestRow>> {
+    let (command, table) =
+        (begin_write(store, CommandKind::Locking, table_id)?, get_table(table_id));
+    let (mode, used_columns) = (LockMode::NoKeyUpdate, ColumnSet::ALL);
+    let request = Some(RowLockRequest { mode, wait_policy: WaitPolicy::Wait, used_columns });
+    let (values, arbiter) = (Row::from(row.map(Value::Int)), AccessPath::Index(CODE - 1));
+    let conflict = store.find_conflict(&command, table, arbiter, &values, request, &*CONTEXT)?;
+    let Some(locked) = conflict.and_then(|conflict| conflict.locked_row) else {
+        check_outcome(store.insert_row(&command, table, &values, &*CONTEXT)?)?;
+        return Ok(vec![row]);
+    };
+    let mut sum = decode_row(&locked.values);
+    sum[BALANCE] += row[BALANCE];
+    let values = Row::from(sum.map(Value::Int));
+    check_outcome(store.update_row(&command, table, &locked, &values, &*CONTEXT)?)?;
+    Ok(vec![sum])
 }
 
 #[derive(Clone, Copy)]
@@ -203,7 +246,7 @@ pub fn modify_rows(
         }
     }
     while rows.len() < search.limit {
-        let Some((row_id, _)) = fetch_row(&mut cursor)? else { return Ok(rows) };
+        let Some((row_id, _)) = search.fetch_match(&mut cursor)? else { return Ok(rows) };
         let locked = match store.lock_row(&command, table, row_id, request, &*CONTEXT)? {
             LockOutcome::Locked(locked) => locked,
             LockOutcome::Skipped => continue,

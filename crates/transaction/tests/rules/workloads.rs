@@ -13,28 +13,28 @@ type Rows = SqlResult<Vec<TestRow>>;
 const MERCHANT: i64 = 2;
 
 impl Session<'_> {
-    fn select_rows(&self, search: Search) -> Rows {
+    pub fn select_rows(&self, search: Search) -> Rows {
         self.run_statement(|store| select_rows(store, Plain, search))
     }
 
-    fn modify_account(&self, id: i64, action: Action) -> Rows {
+    pub fn modify_account(&self, id: i64, action: Action) -> Rows {
         let search = Search { columns: &[], ..Search::from_id(ACCOUNTS, id) };
         self.run_statement(|store| modify_rows(store, Locking, search, action))
     }
 
-    fn lock_accounts(&self, ids: [i64; 2]) -> Rows {
+    pub fn lock_accounts(&self, ids: [i64; 2]) -> Rows {
         let search = Search::new(ACCOUNTS, ID, ids);
         self.run_statement(|store| {
             modify_rows(store, Locking, search, Action::Lock(LockMode::NoKeyLock))
         })
     }
 
-    fn add_amount(&self, id: i64, amount: i64) -> Rows {
+    pub fn add_amount(&self, id: i64, amount: i64) -> Rows {
         self.run_statement(|store| increment_balance(store, id, amount))
     }
 
     /// The group of an entry is a foreign key to its account.
-    fn insert_entry(&self, row: TestRow) -> Rows {
+    pub fn insert_entry(&self, row: TestRow) -> Rows {
         let parent = Search { columns: &[], ..Search::from_id(ACCOUNTS, row[GROUP]) };
         self.run_statement(|store| {
             let rows = insert_row(store, ENTRIES, row)?;
@@ -56,7 +56,10 @@ fn catch_violation(result: Rows) -> SqlResult<bool> {
 
 /// Requires the invariant at `SERIALIZABLE`, also without a history and with every write pinning its
 /// table. Returns the counts under the default limits, at that level and at `READ COMMITTED`.
-fn check_workload(programs: &'static [Program], invariant: fn(&State, i64) -> bool) -> [Counts; 2] {
+pub fn check_workload(
+    programs: &'static [Program],
+    invariant: fn(&State, i64) -> bool,
+) -> [Counts; 2] {
     let (workload, default) = (Workload { programs, invariant }, Limits::default());
     let without_history = Limits { history_bytes: 0, ..default };
     let pinning =

@@ -1,0 +1,64 @@
+//! Updates that have changed a row's id, which is its primary key if that is one integer column.
+//!
+//! A `READ COMMITTED` statement that cannot restart follows them, as PostgreSQL follows a row's versions.
+
+use std::collections::VecDeque;
+
+use crate::{RowId, TableId};
+
+/// A statement that would need an older move fails with 40001.
+const MAX_MOVE_COUNT: usize = 16_384;
+
+#[derive(Clone, Copy)]
+pub(crate) struct RowMove {
+    pub table_id: TableId,
+    pub old_row_id: RowId,
+    pub new_row_id: RowId,
+}
+
+/// The latest moves in order, each with the version of its commit or the number of its write.
+#[derive(Default)]
+pub(crate) struct RowMoves {
+    moves: VecDeque<(u64, RowMove)>,
+    /// For each table with a discarded move, the position of the last one.
+    discarded: Vec<(TableId, u64)>,
+}
+
+impl RowMoves {
+    pub fn add_move(&mut self, position: u64, row_move: RowMove) {
+        self.moves.push_back((position, row_move));
+        if self.moves.len() > MAX_MOVE_COUNT
+            && let Some((position, oldest)) = self.moves.pop_front()
+        {
+            self.mark_discarded(oldest.table_id, position);
+        }
+    }
+
+    fn mark_discarded(&mut self, table_id: TableId, position: u64) {
+        self.discarded.retain(|(id, _)| *id != table_id);
+        self.discarded.push((table_id, position));
+    }
+
+    /// Removes the moves from `first_position` on.
+    pub fn undo_moves(&mut self, first_position: u64) {
+        while self.moves.pop_back_if(|(position, _)| *position >= first_position).is_some() {}
+    }
+
+    /// Adds the moves of a transaction that has committed as `version`.
+    pub fn append_commit(&mut self, version: u64, commit: Self) {
+        commit.moves.into_iter().for_each(|(_, row_move)| self.add_move(version, row_move));
+        commit.discarded.into_iter().for_each(|(id, _)| self.mark_discarded(id, version));
+    }
+
+    /// Returns the id after the moves that follow `position`, or `None` if some of them are unknown.
+    pub fn follow_row(&self, table_id: TableId, row_id: RowId, position: u64) -> Option<RowId> {
+        if self.discarded.iter().any(|&(id, last)| id == table_id && last > position) {
+            return None;
+        }
+        let moves = self.moves.range(self.moves.partition_point(|entry| entry.0 <= position)..);
+        Some(moves.fold(row_id, |row_id, (_, row_move)| {
+            let is_moved = (row_move.table_id, row_move.old_row_id) == (table_id, row_id);
+            if is_moved { row_move.new_row_id } else { row_id }
+        }))
+    }
+}
