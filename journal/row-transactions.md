@@ -33,3 +33,25 @@ A simulated cell found a second fault. A waiter compared its row with the snapsh
 debit caused no restart, but then failed validation. The lock now consults the same history as validation.
 
 `SKIP LOCKED` is not serializable in commit order, and its workload checks only the invariant.
+
+## Reads that cannot change a result
+
+Replay compared results, so it accepted any commit that left them unchanged. Validation of ranges and filters alone
+failed more transactions: ledgers that had locked their account first, and workers without an index on their order.
+
+| Shape | Now | Rejected |
+|---|---|---|
+| A hash join or a hashed look-up | The scan's filter gains the hashes of the keys that the other side had, up to 128 | Narrowing both sides, which misses a commit that adds a matching row to each |
+| A sort below `LIMIT` | It gains the last returned key | Ignoring new ties everywhere. A ledger test then accepted a posting behind an equal position, so only `SKIP LOCKED` ignores them |
+| A comparison with a subquery or a stable call | The operand is bound after the first matching row | Binding at the start, which evaluates, and so may fail or freeze, what the query would not |
+
+A filter matches all rows until its operator has finished, because a suspended scan can be validated. Merge joins,
+`min` and `max` without an index, and a search without any match are not narrowed in this way.
+
+## Faults that the engine's tests found
+
+- A frozen transaction could lock a row without using its changed column, read the old value under that lock, and commit
+  without writes. Serializable, but not what a lock promises. Its statements now validate that table at once.
+- `SELECT now()` begins no command, so it froze the snapshot before an earlier increment had become exclusive.
+- A skipped row stayed ignored after its deletion, also when another row got its id.
+- Waiting for the source of a table copy stays: without it the copy is safe, but fails under any load.
