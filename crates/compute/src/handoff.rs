@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_placement::balance::Balancer;
-use celldb_protocol::{CellMap, GroupId, NodeId};
+use celldb_protocol::{GroupId, NodeId};
 use celldb_session::{HoldScope, RequestHold, SessionServer};
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep};
@@ -101,7 +101,7 @@ pub(crate) async fn run_handoffs(
         if !client.borrow_owner().is_slow() {
             prepare_member_change(&mut change_schedule, &client, &directory, &sessions).await;
         }
-        let is_drained = is_drained(&client.get_map(), node);
+        let is_drained = client.borrow_owner().is_drained(node);
         let is_slow = client.borrow_owner().is_slow();
         let handoffs = list_handoffs(&balancer.borrow(), &client, is_drained || is_slow);
         let now = Instant::now();
@@ -198,7 +198,7 @@ fn list_handoffs(
         return due_handoffs.collect();
     }
     let returns = due_handoffs.filter(|(group, target)| {
-        map.groups[group].succession.iter().find(|node| !is_drained(map, **node)) == Some(target)
+        map.groups[group].succession.iter().find(|node| !owner.is_drained(**node)) == Some(target)
             && balancer.can_return_group(*group, *target)
     });
     // The loss of a zone also undoes recent handoffs, and must not stop the next ones.
@@ -210,10 +210,6 @@ fn list_handoffs(
         moves.any(|(id, _)| map.databases.get(&id).is_some_and(|entry| entry.group == *group))
     };
     returns.chain(shedding).filter(|(group, _)| !has_move(group)).collect()
-}
-
-fn is_drained(map: &CellMap, node: NodeId) -> bool {
-    map.nodes.get(&node).is_some_and(|entry| entry.is_drained)
 }
 
 #[cfg(test)]

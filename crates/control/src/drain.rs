@@ -49,7 +49,8 @@ pub async fn wait_for_handoff(
         }
         ensure!(
             Instant::now() < deadline,
-            "{} has not moved {remaining_count} groups after {HANDOFF_TIMEOUT:?}",
+            "{} has not moved {remaining_count} groups after {HANDOFF_TIMEOUT:?}; a drain is suspended while \
+             another zone has no healthy compute node",
             cell.name
         );
         if mem::replace(&mut reported_count, remaining_count) != remaining_count {

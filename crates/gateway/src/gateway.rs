@@ -146,6 +146,8 @@ impl Gateway {
                 format!("refuses the clients of {cut_off_count} groups that it cannot reach")
             }),
         );
+        let is_gray = self.multiplexer.borrow().is_in_gray_zone();
+        set_problem("gray_zone", is_gray.then(|| "is in a lossy or slow zone".to_owned()));
         let is_isolated = group_count == Some(cut_off_count);
         self.is_isolated
             .send_if_modified(|value| std::mem::replace(value, is_isolated) != is_isolated);

@@ -35,6 +35,7 @@ pub async fn authenticate_client(
 ) -> Result<AuthenticatedClient, ConnectionEnd> {
     let (startup, channel_binding) = receive_startup(gateway, stream, is_tls_required).await?;
     let (database, entry) = gateway.databases.find_database(&startup.database).await?;
+    gateway.update_multiplexer(|multiplexer| multiplexer.redirect_login(database))?;
     // Under a reconnect storm, a refusal must cost less than an exchange.
     gateway.check_admission(database, has_operator_name(&startup.settings))?;
 

@@ -127,7 +127,10 @@ async fn follow_cell(
                 let Some(heartbeat) = heartbeat else { return };
                 let claims = heartbeat.claims.iter().filter(|claim| claim.is_serving);
                 let claims = claims.map(|claim| (claim.group, claim.epoch));
-                gateway.update_multiplexer(|multiplexer| multiplexer.handle_claims(claims));
+                gateway.update_multiplexer(|multiplexer| {
+                    multiplexer.handle_claims(claims);
+                    multiplexer.handle_gray_zone(heartbeat.gray_zone);
+                });
             }
         }
     }

@@ -13,6 +13,7 @@ use crate::map::{GroupPlacement, GroupUsage};
 use crate::{BootId, Epoch, GroupId, LogSpace, Lsn, NodeId, ZoneId};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+pub const PROBE_WINDOW_LENGTH: u32 = u16::BITS;
 
 /// Returns the silence after which a whole zone counts as failed. Each of its nodes has then missed
 /// a heartbeat by at least half an interval.
@@ -42,6 +43,8 @@ pub struct OwnerHeartbeat {
     pub is_healthy: bool,
     /// Whether the node hands its groups off, because most log nodes that it hears call it slow.
     pub is_slow: bool,
+    /// The zone whose paths to both others are lossy or slow. Its gateways redirect their clients.
+    pub gray_zone: Option<ZoneId>,
     /// The groups whose writers on this node make progress.
     pub claims: Vec<GroupClaim>,
     /// The log nodes that would block or slow this node's commits. Where they leave a group no
@@ -101,6 +104,9 @@ pub struct LogHeartbeat {
     pub impeded_owners: Vec<NodeId>,
     /// The nodes that keep answering the sender's probes much later than others of their role.
     pub slow_nodes: Vec<NodeId>,
+    /// In how many of the last [`PROBE_WINDOW_LENGTH`] probe intervals each node has answered late.
+    /// Nodes that never did are omitted.
+    pub late_probe_counts: Vec<(NodeId, u8)>,
     /// The zone whose nodes fell silent together, while the sender went on hearing both others.
     pub silent_zone: Option<ZoneId>,
     /// The log nodes for which the sender's cold start would not wait.

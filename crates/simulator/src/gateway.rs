@@ -60,6 +60,7 @@ impl GatewayProcess {
                 self.heard_at.insert(sender, self.now);
                 let claims = heartbeat.claims.iter().filter(|claim| claim.is_serving);
                 self.multiplexer.handle_claims(claims.map(|claim| (claim.group, claim.epoch)));
+                self.multiplexer.handle_gray_zone(heartbeat.gray_zone);
             }
         }
         for (sender, message) in inbox.session_messages.drain(..) {

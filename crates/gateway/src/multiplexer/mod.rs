@@ -15,6 +15,7 @@ mod link;
 mod migration;
 mod moves;
 mod reachability;
+mod redirection;
 mod session;
 mod termination;
 
@@ -36,6 +37,7 @@ use rustc_hash::FxHashMap;
 
 use self::link::Link;
 pub use self::reachability::Reachability;
+use self::redirection::Redirection;
 pub use self::session::ExportedSession;
 use self::session::{Binding, Hold, PendingRequest, Session};
 pub use self::termination::UnansweredRequest;
@@ -105,6 +107,7 @@ pub struct Multiplexer {
     /// The sessions that have session-level advisory locks.
     lock_holders: BTreeSet<SessionId>,
     reachability: Reachability,
+    redirection: Option<Redirection>,
     last_session_id: u64,
     routes: FxHashMap<GroupId, Route>,
     links: BTreeMap<NodeId, Link>,
@@ -130,6 +133,7 @@ impl Multiplexer {
             database_sessions: BTreeSet::new(),
             busy_sessions: BTreeSet::new(),
             lock_holders: BTreeSet::new(),
+            redirection: None,
             last_session_id: 0,
             routes: FxHashMap::default(),
             offers: BTreeMap::new(),
@@ -188,6 +192,9 @@ impl Multiplexer {
     pub fn submit_request(&mut self, id: SessionId, data: Bytes) {
         let Some(session) = self.sessions.get_mut(&id) else { return };
         session.begin_request(data);
+        if self.redirect_session(id) {
+            return;
+        }
         self.busy_sessions.insert(id);
         self.add_retry_credits(1);
         self.dispatch_request(id);
@@ -284,6 +291,7 @@ impl Multiplexer {
     pub fn handle_tick(&mut self) -> usize {
         self.tick_links();
         self.reachability.handle_tick();
+        self.expire_redirection();
         self.end_cut_off_sessions();
         self.end_expired_migrations();
         self.end_sessions_with_lost_locks();

@@ -208,6 +208,15 @@ impl Session {
         UnansweredRequest::from_data(request.map(|request| &request.data[..]))
     }
 
+    /// Returns whether the session has logged in at this gateway, and holds nothing on its owner.
+    pub fn can_reconnect(&self) -> bool {
+        let state = &self.state;
+        self.is_idle()
+            && !(self.follows_flush || self.has_held_cursor || state.has_session_locks)
+            && state.migration.is_none()
+            && state.original_key.is_none()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.state.transaction == TransactionState::Idle
     }

@@ -28,6 +28,7 @@ impl Owner {
             boot: self.boot,
             is_healthy: self.is_available,
             is_slow: self.is_slow(),
+            gray_zone: self.health.get_gray_zone(),
             claims: claims.collect(),
             impaired_log_nodes: self.links.get_impaired_nodes().clone(),
             unreachable_log_nodes: self.links.list_unreachable_nodes(),

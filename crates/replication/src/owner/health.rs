@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use celldb_placement::retention::{find_hourly_load_limit, find_write_rate_limit};
 use celldb_protocol::heartbeat::{LogHeartbeat, Progress, ReplicaReport};
-use celldb_protocol::map::GroupPlacement;
-use celldb_protocol::{CellMap, Epoch, GroupId, LogSpace, NodeId, ZONE_COUNT};
+use celldb_protocol::map::{GroupPlacement, Role};
+use celldb_protocol::{CellMap, Epoch, GroupId, LogSpace, NodeId, ZONE_COUNT, ZoneId};
 
 use super::FailureDetector;
+use super::gray_zone::find_gray_zone;
+use super::stability::FlapHistory;
 use crate::quorum::{find_quorum_value, get_write_quorum, has_write_quorum};
-use crate::time::Tick;
+use crate::time::{HEARTBEAT_TICKS, Tick};
 
 #[derive(Debug)]
 pub(crate) struct HealthView {
@@ -18,8 +20,12 @@ pub(crate) struct HealthView {
     heartbeats: BTreeMap<NodeId, (LogHeartbeat, Tick)>,
     /// The owners that most log nodes hear from and that are not slow, and since when.
     healthy_owners: BTreeMap<NodeId, Tick>,
-    /// The nodes that most log nodes report as slow, and since when.
+    /// The nodes of the gray zone and those that most log nodes report as slow, and since when.
     slow_nodes: BTreeMap<NodeId, Tick>,
+    gray_zone: Option<ZoneId>,
+    /// The zone without a healthy compute node, if both others have one.
+    lost_zone: Option<ZoneId>,
+    flaps: FlapHistory,
 }
 
 impl HealthView {
@@ -29,6 +35,9 @@ impl HealthView {
             heartbeats: BTreeMap::new(),
             healthy_owners: BTreeMap::new(),
             slow_nodes: BTreeMap::new(),
+            gray_zone: None,
+            lost_zone: None,
+            flaps: FlapHistory::default(),
         }
     }
 
@@ -43,15 +52,77 @@ impl HealthView {
         self.detector.update(zone_reports, map, now);
         self.heartbeats
             .retain(|node, (_, received_at)| !self.detector.has_timed_out(*node, *received_at));
+        if self.gray_zone.is_some() || now.is_multiple_of(HEARTBEAT_TICKS) {
+            self.update_gray_zone(map);
+        }
+        let gray_nodes = map.nodes.keys().copied().filter(|node| self.is_gray(*node, map));
         self.slow_nodes = self
             .list_majority_votes(|heartbeat| &heartbeat.slow_nodes)
+            .chain(gray_nodes)
             .map(|node| (node, self.get_slow_since(node).unwrap_or(now)))
             .collect();
-        self.healthy_owners = self
+        let healthy_owners = self
             .list_majority_votes(|heartbeat| &heartbeat.healthy_owners)
             .filter(|owner| !self.slow_nodes.contains_key(owner))
             .map(|owner| (owner, self.get_healthy_since(owner).unwrap_or(now)))
             .collect();
+        for (owner, since) in std::mem::replace(&mut self.healthy_owners, healthy_owners) {
+            if !self.healthy_owners.contains_key(&owner) {
+                self.flaps.record_failure(owner, now - since);
+            }
+        }
+        self.lost_zone = self.find_lost_zone(map);
+    }
+
+    fn update_gray_zone(&mut self, map: &CellMap) {
+        let reports = (self.heartbeats.iter())
+            .map(|(node, (heartbeat, _))| (*node, heartbeat.late_probe_counts.as_slice()));
+        let zone = find_gray_zone(reports, self.gray_zone, map);
+        if std::mem::replace(&mut self.gray_zone, zone) != zone {
+            tracing::info!(gray_zone = ?zone.map(|zone| zone.0), "the gray zone has changed");
+        }
+    }
+
+    fn find_lost_zone(&self, map: &CellMap) -> Option<ZoneId> {
+        let mut has_owner = [false; ZONE_COUNT];
+        let entries = self.healthy_owners.keys().filter_map(|node| map.nodes.get(node));
+        for entry in entries.filter(|entry| entry.role == Role::Compute) {
+            has_owner[usize::from(entry.zone.0)] = true;
+        }
+        let mut zones = (0..).map(ZoneId).zip(has_owner).filter(|(_, has_owner)| !has_owner);
+        zones.next().filter(|_| zones.next().is_none()).map(|(zone, _)| zone)
+    }
+
+    pub fn get_gray_zone(&self) -> Option<ZoneId> {
+        self.gray_zone
+    }
+
+    pub fn is_gray(&self, node: NodeId, map: &CellMap) -> bool {
+        self.gray_zone.is_some_and(|zone| map.nodes.get(&node).is_some_and(|own| own.zone == zone))
+    }
+
+    /// A drain is suspended while another zone is lost, because the cell has spare capacity for only
+    /// one. A zone that is drained too does not count as lost.
+    pub fn is_drained(&self, node: NodeId, map: &CellMap) -> bool {
+        map.nodes.get(&node).is_some_and(|entry| {
+            entry.is_drained
+                && self
+                    .lost_zone
+                    .is_none_or(|zone| zone == entry.zone || is_zone_drained(zone, map))
+        })
+    }
+
+    /// Returns whether `node` belongs to a drained zone whose drain is suspended, and so has room.
+    pub fn is_in_reserve_zone(&self, node: NodeId, map: &CellMap) -> bool {
+        map.nodes.get(&node).is_some_and(|entry| {
+            entry.is_drained && !self.is_drained(node, map) && is_zone_drained(entry.zone, map)
+        })
+    }
+
+    /// Returns whether `node` has been healthy for long enough to get its groups back.
+    pub fn is_stable(&self, node: NodeId, now: Tick) -> bool {
+        self.get_healthy_since(node)
+            .is_some_and(|since| now - since >= self.flaps.get_required_ticks(node))
     }
 
     /// Iterates over the nodes that are in `get_votes` of more than half of the heartbeats.
@@ -205,4 +276,11 @@ impl HealthView {
     ) -> impl Iterator<Item = &ReplicaReport> {
         placement.members.iter().filter_map(move |member| self.get_report(member.node, group))
     }
+}
+
+fn is_zone_drained(zone: ZoneId, map: &CellMap) -> bool {
+    let entries = map.nodes.values();
+    entries
+        .filter(|entry| entry.zone == zone && entry.role == Role::Compute)
+        .all(|entry| entry.is_drained)
 }

@@ -7,10 +7,12 @@ mod claims;
 mod detector;
 mod fetcher;
 mod gateways;
+mod gray_zone;
 mod health;
 mod leases;
 mod links;
 mod reach;
+mod stability;
 mod succession;
 #[cfg(test)]
 mod tests;
@@ -313,13 +315,16 @@ impl Owner {
         self.succession.is_handoff_allowed(self.now)
     }
 
+    /// Returns whether `node` is drained, and no other zone's outage suspends that.
+    pub fn is_drained(&self, node: NodeId) -> bool {
+        self.health.is_drained(node, &self.map)
+    }
+
     /// Returns the other compute nodes that are not drained and have been healthy for some time.
     pub fn list_eligible_peers(&self) -> Vec<NodeId> {
         let peers = self.map.list_nodes(Role::Compute).filter(|node| *node != self.node);
         peers
-            .filter(|node| {
-                !self.map.nodes[node].is_drained && is_eligible(*node, &self.health, self.now)
-            })
+            .filter(|node| !self.is_drained(*node) && is_eligible(*node, &self.health, self.now))
             .collect()
     }
 

@@ -9,6 +9,7 @@ use celldb_protocol::map::GroupPlacement;
 use celldb_protocol::{CellMap, GroupId, NodeId};
 
 use super::HealthView;
+use super::stability::MIN_HEALTHY_TICKS;
 use crate::backoff::Backoff;
 use crate::quorum::has_write_quorum;
 use crate::time::{HEARTBEAT_TICKS, TICKS_PER_SECOND, Tick};
@@ -29,8 +30,7 @@ const PREEMPTION_DELAY_TICKS: Tick = 3 * TICKS_PER_SECOND / 2;
 const REPAIR_WAIT_TICKS: Tick = 4 * TICKS_PER_SECOND;
 /// For this long after its start a node assumes that its predecessors are starting too.
 const STARTUP_TICKS: Tick = TICKS_PER_SECOND;
-/// A node must have been healthy for this long before it gets groups back.
-const MIN_HYSTERESIS_TICKS: Tick = 5 * TICKS_PER_SECOND;
+const MIN_HYSTERESIS_TICKS: Tick = MIN_HEALTHY_TICKS;
 const MAX_HYSTERESIS_TICKS: Tick = 600 * TICKS_PER_SECOND;
 /// The requests that have waited for a takeover get this long before their group moves again.
 const MIN_OWNERSHIP_TICKS: Tick = TICKS_PER_SECOND;
@@ -39,7 +39,7 @@ const HANDOFF_PROBATION_TICKS: Tick = 60 * TICKS_PER_SECOND;
 
 /// Returns whether `node` has been healthy for long enough to receive groups by handoff.
 pub(super) fn is_eligible(node: NodeId, health: &HealthView, now: Tick) -> bool {
-    health.get_healthy_since(node).is_some_and(|since| now - since >= MIN_HYSTERESIS_TICKS)
+    health.get_healthy_since(node).is_some_and(|since| now - since >= MIN_HEALTHY_TICKS)
 }
 
 /// A group that this node could take over.
@@ -94,14 +94,23 @@ impl Succession {
         now: Tick,
     ) -> bool {
         let placement = &map.groups[&group];
-        let max_progress = (is_well_connected && !self.is_starved).then_some(Progress::Slow);
-        if !self.is_vacant(group, placement, max_progress, health)
+        let may_preempt = is_well_connected && !self.is_starved && !health.is_gray(self.node, map);
+        let is_unowned = |report: &ReplicaReport| {
+            report.owner_progress.is_none()
+                || (may_preempt && health.is_gray(report.promised.node, map))
+        };
+        let is_replaceable = |report: &ReplicaReport| {
+            is_unowned(report) || (may_preempt && report.owner_progress <= Some(Progress::Slow))
+        };
+        if !self.is_vacant(group, placement, is_replaceable, health)
             || self.awaits_reports(group, now)
         {
             self.vacancies.remove(&group);
             return false;
         }
-        let extra_delay = self.get_extra_delay(group, placement, is_well_connected, health);
+        let has_owner = !self.is_vacant(group, placement, is_unowned, health);
+        let extra_delay =
+            self.get_extra_delay(group, placement, is_well_connected, has_owner, health);
         let vacancy =
             self.vacancies.entry(group).or_insert(Vacancy { since: now, ranked_at: None });
         if vacancy.ranked_at.is_none() && now - vacancy.since < extra_delay {
@@ -116,7 +125,8 @@ impl Succession {
         let mut order = placement.succession.clone();
         let preferred_owners = self.preferred_owners.get(&group).map_or(&[][..], |nodes| nodes);
         order.sort_by_key(|node| {
-            preferred_owners.iter().position(|preferred| preferred == node).unwrap_or(usize::MAX)
+            let index = preferred_owners.iter().position(|preferred| preferred == node);
+            (index != Some(0), !health.is_in_reserve_zone(*node, map), index.unwrap_or(usize::MAX))
         });
         let predecessor_count = self
             .list_predecessors(&order, map, health)
@@ -137,10 +147,12 @@ impl Succession {
         health: &HealthView,
         now: Tick,
     ) -> Option<NodeId> {
+        let must_release = self.is_slow(health) || health.is_drained(self.node, map);
         self.list_predecessors(&placement.succession, map, health).find(|candidate| {
             self.is_handoff_allowed(now)
                 && now - self.last_takeover_at >= MIN_OWNERSHIP_TICKS
                 && is_eligible(*candidate, health, now)
+                && (must_release || health.is_stable(*candidate, now))
                 && health.can_serve(*candidate, placement)
         })
     }
@@ -202,7 +214,7 @@ impl Succession {
         health: &HealthView,
     ) -> impl Iterator<Item = NodeId> {
         let slow_node = self.is_slow(health).then_some(self.node);
-        let is_drained = |node: &NodeId| map.nodes.get(node).is_some_and(|entry| entry.is_drained);
+        let is_drained = |node: &NodeId| health.is_drained(*node, map);
         let nodes = order.iter().copied();
         let preferred_nodes =
             nodes.clone().filter(move |node| !is_drained(node) && Some(*node) != slow_node);
@@ -222,6 +234,7 @@ impl Succession {
         group: GroupId,
         placement: &GroupPlacement,
         is_well_connected: bool,
+        has_owner: bool,
         health: &HealthView,
     ) -> Tick {
         let healthy_nodes =
@@ -240,24 +253,24 @@ impl Succession {
             SLOW_NODE_DELAY_TICKS
         } else if is_repair_expected {
             REPAIR_WAIT_TICKS
-        } else if !self.is_vacant(group, placement, None, health) {
+        } else if has_owner {
             PREEMPTION_DELAY_TICKS
         } else {
             0
         }
     }
 
-    /// The pre-vote: a write quorum that this node can reach sees no owner, other than it, that does
-    /// better than `max_progress`.
+    /// The pre-vote: a write quorum that this node can reach sees no owner other than it, or one
+    /// that `is_replaceable`.
     fn is_vacant(
         &self,
         group: GroupId,
         placement: &GroupPlacement,
-        max_progress: Option<Progress>,
+        is_replaceable: impl Fn(&ReplicaReport) -> bool,
         health: &HealthView,
     ) -> bool {
         let is_vacancy = |report: &ReplicaReport| {
-            report.owner_progress <= max_progress
+            is_replaceable(report)
                 || report.promised.node == self.node
                 || report.promised.generation < placement.generation
         };

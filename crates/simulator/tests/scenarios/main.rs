@@ -2,6 +2,7 @@
 
 mod cold_starts;
 mod dark_zones;
+mod gray_zones;
 mod harness;
 mod incidents;
 mod known_mistakes;

@@ -18,6 +18,8 @@ struct PeerLatency {
     /// The longest round trip since the last update.
     round_trip: Option<Tick>,
     score: LatenessScore,
+    /// One bit per probe interval, the latest lowest, which is set for a late reply.
+    late_intervals: u16,
 }
 
 #[derive(Debug, Default)]
@@ -33,14 +35,23 @@ impl LatencyMonitor {
 
     /// Scores the round trips since the last call. A silent peer keeps its score.
     pub fn update_scores(&mut self, map: &CellMap) {
+        self.peers.values_mut().for_each(|peer| peer.late_intervals <<= 1);
         for role in [Role::Log, Role::Compute] {
             let take_sample = |node| Some((self.peers.get_mut(&node)?.round_trip.take()?, node));
             let samples: Vec<_> = map.list_nodes(role).filter_map(take_sample).collect();
             let threshold = find_late_threshold(samples.iter().map(|(round_trip, _)| *round_trip));
             for (round_trip, node) in samples {
-                self.peers.entry(node).or_default().score.record_sample(round_trip >= threshold);
+                let (peer, is_late) =
+                    (self.peers.entry(node).or_default(), round_trip >= threshold);
+                peer.score.record_sample(is_late);
+                peer.late_intervals |= u16::from(is_late);
             }
         }
+    }
+
+    pub fn count_late_probes(&self) -> Vec<(NodeId, u8)> {
+        let peers = self.peers.iter().filter(|(_, peer)| peer.late_intervals != 0);
+        peers.map(|(node, peer)| (*node, peer.late_intervals.count_ones() as u8)).collect()
     }
 
     pub fn list_slow_nodes(&self) -> Vec<NodeId> {

@@ -66,6 +66,10 @@ impl PeerHealth {
         self.latency.list_slow_nodes()
     }
 
+    pub fn count_late_probes(&self) -> Vec<(NodeId, u8)> {
+        self.latency.count_late_probes()
+    }
+
     /// Call it once per tick.
     pub fn send_due_probes(&mut self, map: &CellMap, environment: &mut Environment) {
         if environment.now.is_multiple_of(PROBE_TICKS) {
