@@ -3,6 +3,11 @@
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
+format_version=$(grep -oP 'const NEWEST: Self = Self\(\K\d+' crates/protocol/src/version.rs)
+if [[ ! -f crates/protocol/tests/released_formats/$format_version.txt ]]; then
+    echo "warning: before you publish this build, record format version $format_version (docs/upgrades.md)" >&2
+fi
+
 staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 

@@ -104,7 +104,12 @@ def send_payments(arguments: argparse.Namespace, url: str) -> Iterator[list[Inte
     """Runs pgbench until the context ends, and then fills the list with its payments."""
     payments: list[Interval] = []
     with tempfile.TemporaryDirectory() as directory:
-        command = [arguments.postgres_bin / "pgbench", "--no-vacuum", "--protocol=prepared", "--log"]
+        command = [
+            arguments.postgres_bin / "pgbench",
+            "--no-vacuum",
+            "--protocol=prepared",
+            "--log",
+        ]
         command += [f"--rate={arguments.rate}", f"--client={CONNECTION_COUNT}", "--time=86400"]
         for name, script in PGBENCH_SCRIPTS.items():
             Path(directory, name).write_text(script)

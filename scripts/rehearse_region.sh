@@ -3,6 +3,7 @@
 # network namespace. Needs nft, ip, unshare, and root or unprivileged user namespaces.
 #
 # Usage: rehearse_region.sh CELLDB CELLS DATABASES_PER_CELL RATE_PER_CELL SCENARIO [RUN OPTION...]
+# HAS_TLS=1 and HAS_ARCHIVE=1 turn those on.
 set -euo pipefail
 
 if [[ -z ${IS_IN_NAMESPACE:-} ]]; then
@@ -36,7 +37,8 @@ b = $(format_hosts 2 $((3 * cell_count)))
 c = $(format_hosts 3 $((3 * cell_count)))
 EOF
 run_step configure "$directory/hosts.toml" --cells "$cell_count" --data-directory "$directory/data" \
-    --databases-per-cell "$database_count" --rate-per-cell "$rate"
+    --databases-per-cell "$database_count" --rate-per-cell "$rate" \
+    ${HAS_TLS:+--tls} ${HAS_ARCHIVE:+--archive "$directory/archive"}
 trap 'run_step remove && rm -r "$directory"' EXIT
 run_step start
 run_step create

@@ -18,6 +18,7 @@ from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
 
+from comparison.system import run_command
 from multihost.host import Host
 from multihost.layout import LOADING_CONFIG_NAME, ROLES, Layout, place_region, plan_cell
 from multihost.network import ShellNetwork
@@ -44,6 +45,8 @@ def add_configure_arguments(parser: argparse.ArgumentParser) -> None:
     for role in ROLES:
         parser.add_argument(f"--{role}-nodes", type=int, help="per zone [default: celldb plan's]")
     parser.add_argument("--cold", action="store_true", help="needs `load` and `restart` once")
+    parser.add_argument("--tls", action="store_true", help="creates certificates in --directory")
+    parser.add_argument("--archive", help="s3://BUCKET/PREFIX, or a directory that hosts share")
     parser.add_argument("--base-port", type=int, default=7000)
     parser.add_argument("--data-directory", default="/var/tmp/celldb-region", help="on each host")
 
@@ -57,6 +60,8 @@ def add_run_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--phase-seconds", type=int, default=20)
     parser.add_argument("--rate-per-cell", type=int, help="[default: the configured peak]")
     parser.add_argument("--overload-factor", type=float, default=10)
+    parser.add_argument("--loss-percent", type=int, default=12, help="of lossy-zone")
+    parser.add_argument("--storm-clients", type=int, default=10_000, help="of each cell")
     parser.add_argument("--rounds", type=int, default=20, help=f"of each fault in {ISOLATION}")
     parser.add_argument("--seed", type=int, default=1, help="of the first cell")
     parser.add_argument("--bench-arguments", type=shlex.split, default=[], help="for celldb bench")
@@ -100,10 +105,12 @@ def configure_region(arguments: argparse.Namespace) -> None:
     zones, nodes, clients = place_region(
         arguments.hosts, arguments.cells, counts, arguments.base_port
     )
-    layout = Layout(
-        zones, nodes, clients, database_count, rate, arguments.data_directory, arguments.cold
-    )
+    options = (arguments.data_directory, arguments.cold, arguments.tls, arguments.archive)
+    layout = Layout(zones, nodes, clients, database_count, rate, *options)
     layout.save(arguments.directory, settings)
+    if arguments.tls:
+        config_option = f"--config={arguments.directory / 'region.toml'}"
+        run_command(arguments.celldb, "certs", "create", config_option)
     print(f"nodes per zone and cell: {counts}; hosts: {len(layout.list_hosts())}")
 
 
@@ -135,6 +142,8 @@ def run_local_step(arguments: argparse.Namespace, layout: Layout) -> None:
         round_count=arguments.rounds,
         seed=arguments.seed,
         bench_arguments=arguments.bench_arguments,
+        loss_percent=arguments.loss_percent,
+        storm_client_count=arguments.storm_clients,
     )
     commands = arguments.partition_commands
     results = run_host(host, run, ShellNetwork(*commands) if commands else None)

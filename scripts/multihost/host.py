@@ -52,6 +52,9 @@ class Host:
         """Starts the nodes that are not running. Control's host then waits for the whole region."""
         start_time = time.monotonic()
         Path(self.layout.data_directory).mkdir(parents=True, exist_ok=True)
+        if (archive := self.layout.archive) and not archive.startswith("s3://"):
+            for cell in self.layout.cells:
+                Path(archive, cell).mkdir(parents=True, exist_ok=True)
         for node in self.nodes:
             if not self.find_pid(node):
                 self.start_node(node, self.config_path)

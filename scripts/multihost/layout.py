@@ -58,6 +58,9 @@ class Layout:
     rate_per_cell: int
     data_directory: str
     is_cold: bool = False
+    has_tls: bool = False
+    archive: str | None = None
+    """The S3 prefix or the directory under which each cell has its archive."""
 
     @staticmethod
     def load(directory: Path) -> "Layout":
@@ -196,14 +199,18 @@ def format_config(layout: Layout, settings: str) -> str:
         return format_table(header, **values, data_dir=str(layout.get_data_directory(node)))
 
     [control] = layout.find_nodes(role="control")
+    security = {"tls_dir": "tls"} if layout.has_tls else {"allow_plaintext": True}
     tables = [
         f"zones = {json.dumps(layout.zones)}",
-        format_table("[security]", allow_plaintext=True),
+        format_table("[security]", **security),
         format_node("[control]", control, secret=secrets.token_hex(16)),
     ]
     tables += [format_node("[[routers]]", node, cell=node.cell) for node in layout.routers]
     for cell in layout.cells:
         tables += [format_table("[[cells]]", name=cell, secret=secrets.token_hex(16)), settings]
+        if layout.archive:
+            kind = "s3" if layout.archive.startswith("s3://") else "directory"
+            tables.append(format_table("[cells.archive]", **{kind: f"{layout.archive}/{cell}"}))
         for node_id, node in enumerate(layout.find_servers(cell=cell), start=1):
             tables.append(format_node("[[cells.nodes]]", node, id=node_id, role=node.role))
     return "\n\n".join(tables) + "\n"

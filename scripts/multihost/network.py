@@ -16,6 +16,9 @@ from .host import Host
 class Network(Protocol):
     def cut_off_host(self) -> None: ...
 
+    def drop_packets(self, sources: list[str], percent: int) -> None:
+        """Drops `percent` of the packets that arrive from the hosts `sources`."""
+
     def reconnect_host(self) -> None: ...
 
     def read_counters(self) -> dict[str, float]:
@@ -31,6 +34,9 @@ class ShellNetwork:
 
     def cut_off_host(self) -> None:
         subprocess.run(self.cut_command, shell=True, check=True, stdout=subprocess.DEVNULL)
+
+    def drop_packets(self, sources: list[str], percent: int) -> None:
+        raise ValueError(f"--partition-commands cannot drop {percent}% of the packets")
 
     def reconnect_host(self) -> None:
         subprocess.run(self.reconnect_command, shell=True, check=True, stdout=subprocess.DEVNULL)
@@ -83,6 +89,11 @@ class NftNetwork:
             f"add rule {self.table} input ip saddr {outside} ip daddr {own} {action};"
             f"add rule {self.table} output ip saddr {own} ip daddr {outside} {action}",
         )
+
+    def drop_packets(self, sources: list[str], percent: int) -> None:
+        addresses = f"ip saddr {format_addresses(sources)} ip daddr {self.own_address}"
+        action = f"ip protocol tcp numgen random mod 100 < {percent} drop"
+        run_command("nft", f"add rule {self.table} input {addresses} {action}")
 
     def reconnect_host(self) -> None:
         run_command("nft", f"flush chain {self.table} input; flush chain {self.table} output")

@@ -52,7 +52,7 @@ def format_seconds(seconds: int | None) -> str:
 def count_orphans(results: Results, cell: str, phase: Phase) -> int:
     """Returns the databases whose owner the phase's faults hit, as owned before the load."""
     layout, owners = results.layout, []
-    if Faults.cut_off_zone in phase.faults:
+    if Faults.cut_off_zone in phase.faults or Faults.drop_zone_packets in phase.faults:
         owners = layout.find_nodes(zone=get_dark_zone(layout))
     elif Faults.pause_owners in phase.faults:
         owners = list_victims(layout, "compute")
@@ -130,6 +130,8 @@ def list_violations(results: Results) -> list[str]:
         audit = report["audit"]
         for incidents in [report["wrong_answers"], audit["violations"], audit["failures"]]:
             violations += incidents["examples"]
+        if (storm := report.get("storm")) and storm["connected_count"] < storm["client_count"]:
+            violations.append(f"not every client of the storm logged in: {storm}")
     for cell in layout.cells[1:] if results.run.scenario == ISOLATION else layout.cells:
         total = Completions.merge(results.timelines[cell])
         stall_seconds = max(
@@ -161,6 +163,10 @@ def format_summary(results: Results) -> str:
         ]
         peak_mib = max(max(values, default=0) for values in sizes) / 2**20
         lines.append(f"Role {role}: {len(nodes)} nodes, each with at most {peak_mib:,.0f} MiB")
+    if storms := [report["storm"] for report in reports if report.get("storm")]:
+        client_count = sum(storm["connected_count"] for storm in storms)
+        seconds = max(storm["seconds"] for storm in storms)
+        lines.append(f"Storm: {client_count:,} clients logged in within {seconds:.1f} s")
     lines.append(f"Retries: {dict(retries)}")
     lines.append(f"Audited rows: {sum(report['audit']['row_count'] for report in reports):,}")
     return "\n".join(f"- {line}" for line in lines)

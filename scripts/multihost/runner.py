@@ -21,7 +21,7 @@ from comparison import cold_data
 from .host import Host
 from .layout import TenantSet
 from .network import Network, NftNetwork
-from .scenarios import ISOLATION, Faults, Run, get_dark_zone
+from .scenarios import ISOLATION, STORM, Faults, Run, get_dark_zone
 from .usage import describe_machine, take_sample
 
 # `celldb status` reads every cell's map, so it runs before the load.
@@ -90,6 +90,9 @@ def start_sale(host: Host, run: Run, tenant_set: TenantSet, rate: float) -> subp
     if run.has_dark_zone:
         gateways = layout.find_nodes(cell=cell, role="gateway", zone=get_dark_zone(layout))
         arguments += [f"--dark-gateway={node.client_address}" for node in gateways]
+    if run.scenario == STORM:
+        client_count = run.storm_client_count // len(layout.clients[cell])
+        arguments += [f"--storm-clients={client_count}", f"--storm-at={run.phases[1][1].start}"]
     return start_bench(host, run, tenant_set, arguments + run.bench_arguments)
 
 
@@ -174,7 +177,8 @@ def run_host(host: Host, run: Run, network: Network | None) -> dict[str, Any]:
             tasks["healthy_cells"] = pool.submit(list_healthy_cells, host, run)
         benches = start_benches(host, run, cell) if cell else {}
         tasks |= {key: pool.submit(wait_for_report, host, bench) for key, bench in benches.items()}
-        faults = Faults(host, network, benches.get("abuse"), cleanup.enter_context(ExitStack()))
+        fault_cleanup = cleanup.enter_context(ExitStack())
+        faults = Faults(host, network, benches.get("abuse"), fault_cleanup, run.loss_percent)
         try:
             run_phases(run, faults)
         finally:

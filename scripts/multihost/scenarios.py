@@ -17,6 +17,7 @@ from .layout import Layout, Node
 from .network import Network
 
 NO_FAULT, BASELINE, ISOLATION = "no fault", "baseline", "isolation"
+STORM = "reconnect-storm"
 RECONNECTING_CLIENTS_PER_CPU = 64
 
 
@@ -41,6 +42,7 @@ class Faults:
     abusive_bench: subprocess.Popen[str] | None
     """The load generator that overloads the first cell, on that cell's client hosts."""
     cleanup: ExitStack
+    loss_percent: int
 
     def list_own_victims(self, role: str) -> list[Node]:
         return [
@@ -59,6 +61,16 @@ class Faults:
     def cut_off_zone(self) -> None:
         if self.network and self.is_in_dark_zone():
             self.network.cut_off_host()
+
+    def drop_zone_packets(self) -> None:
+        """Both sides drop on input, because a sender notices a drop on output."""
+        layout = self.host.layout
+        inside = layout.list_server_hosts(zone=get_dark_zone(layout))
+        outside = [host for host in layout.list_server_hosts() if host not in inside]
+        if self.network and self.host.name in inside + outside:
+            sources = outside if self.is_in_dark_zone() else inside
+            self.network.drop_packets(sources, self.loss_percent)
+            self.cleanup.callback(self.network.reconnect_host)
 
     def reconnect_zone(self) -> None:
         if self.network and self.is_in_dark_zone():
@@ -157,6 +169,13 @@ SCENARIOS = {
         *[Phase("zone still dark", length=5)] * 5,
         Phase("zone back", (Faults.reconnect_zone,), length=6),
     ],
+    "lossy-zone": [
+        Phase(NO_FAULT),
+        Phase("zone lossy", (Faults.stop_control, Faults.drop_zone_packets), length=2),
+        Phase("zone back", (Faults.end_faults,)),
+    ],
+    # The load generators start the storm.
+    STORM: [Phase(NO_FAULT), Phase("reconnect storm")],
     "replace-disk": [
         Phase(NO_FAULT),
         Phase("disk replaced", (Faults.replace_log_disks,), length=2),
@@ -206,6 +225,8 @@ class Run:
     round_count: int
     seed: int
     bench_arguments: list[str]
+    loss_percent: int
+    storm_client_count: int
 
     @functools.cached_property
     def phases(self) -> list[tuple[Phase, range]]:
@@ -225,4 +246,5 @@ class Run:
 
     @property
     def has_dark_zone(self) -> bool:
-        return any(Faults.cut_off_zone in phase.faults for phase, _ in self.phases)
+        faults = {fault for phase, _ in self.phases for fault in phase.faults}
+        return not faults.isdisjoint([Faults.cut_off_zone, Faults.drop_zone_packets])

@@ -14,6 +14,7 @@ pub mod postgres;
 mod progress;
 mod runtime;
 pub mod sale;
+mod storm;
 mod table;
 
 pub use commands::bench::{BenchArgs, run_bench};

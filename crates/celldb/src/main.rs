@@ -11,6 +11,7 @@ mod definition_text;
 mod dev;
 mod drain;
 mod export;
+mod finish_upgrade;
 mod import;
 mod moves;
 mod node;
@@ -70,6 +71,8 @@ enum Command {
     Drain(drain::DrainArgs),
     /// Let drained compute nodes take their databases back
     Undrain(drain::DrainArgs),
+    /// Activate the formats of this release in a cell; the upgrade cannot be undone afterwards
+    FinishUpgrade(finish_upgrade::FinishUpgradeArgs),
     /// Move everything off nodes, and take them out of their cells
     Remove(remove::RemoveArgs),
     /// Check a configuration, or add its new nodes to the running cells
@@ -120,6 +123,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Status(arguments) => run_event_loop(status::run(arguments)),
         Command::Drain(arguments) => run_event_loop(drain::run(arguments, true)),
         Command::Undrain(arguments) => run_event_loop(drain::run(arguments, false)),
+        Command::FinishUpgrade(arguments) => run_event_loop(finish_upgrade::run(arguments)),
         Command::Remove(arguments) => run_event_loop(remove::run(arguments)),
         Command::Config(arguments) => run_event_loop(config::run(arguments)),
         Command::Plan(arguments) => plan::run(&arguments).map(|()| ExitCode::SUCCESS),

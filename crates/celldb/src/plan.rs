@@ -24,6 +24,9 @@ pub struct PlanArgs {
     /// Open client connections at peak [default: two per database]
     #[arg(long)]
     connections: Option<u32>,
+    /// Tables per database, counting a schema that tenants share once
+    #[arg(long, value_name = "N", default_value_t = CellSettings::default().planned_tables as u32)]
+    tables: u32,
     /// The most databases that one cell holds
     #[arg(long, value_name = "N", default_value_t = 4000, value_parser = value_parser!(u32).range(1..))]
     databases_per_cell: u32,
@@ -51,6 +54,7 @@ pub fn run(arguments: &PlanArgs) -> anyhow::Result<()> {
         requests_per_second: divide(arguments.requests_per_second),
         connection_count: arguments.connections.map_or(2.0, divide),
         size_mib: divide(arguments.data_gib) * 1024.0,
+        table_count: arguments.tables.into(),
     };
     let mut settings = CellSettings {
         disk_iops: arguments.disk_iops,
@@ -60,6 +64,7 @@ pub fn run(arguments: &PlanArgs) -> anyhow::Result<()> {
         planned_requests_per_second: demand.requests_per_second,
         planned_connections: demand.connection_count,
         planned_size_mib: demand.size_mib,
+        planned_tables: demand.table_count,
         ..CellSettings::default()
     };
     let pool = plan_pool(databases_per_cell, &demand, &get_node_resources(&settings))?;
@@ -91,20 +96,23 @@ pub fn run(arguments: &PlanArgs) -> anyhow::Result<()> {
     // A router relays the connections and bytes of one gateway.
     let routers_per_zone = pool.gateways[0];
     let router_count = routers_per_zone * 3 * cell_count;
-    let DatabaseDemand { requests_per_second, connection_count, size_mib } = demand;
+    let DatabaseDemand { requests_per_second, connection_count, size_mib, table_count } = demand;
     let (disk, outage_hours) = (DiskPlan::new(&settings, &pool), settings.planned_outage_hours);
     let [disk_gib, log_gib] =
         [disk.required_disk_bytes, disk.log_limit_bytes].map(|bytes| bytes.div_ceil(1 << 30));
+    let log_cache_mib = disk.log_cache_bytes >> 20;
     writeln!(
         stdout(),
         "Cells: {cell_count}, each with {databases_per_cell} databases. A log node needs two cores, any other node one.\n\n{table}\n\
          Each log node needs {disk_gib} GiB of disk, of which {log_gib} GiB hold the log of {outage_hours} hours without a zone.\n\
+         It needs {log_cache_mib} MiB of memory for its cache, which holds the indexes of its pages.\n\
          If clients use routers, give each cell its own: {routers_per_zone} per zone, {router_count} in total.\n\
          Put no two cells, or their routers, on one machine.\n\n\
          [cells.settings]\ncompute_cache_mib = {}\ndisk_iops = {}\npage_disk_mib = {}\n\
          planned_outage_hours = {outage_hours:?}\n\
          planned_requests_per_second = {requests_per_second:?}\n\
-         planned_connections = {connection_count:?}\nplanned_size_mib = {size_mib:?}",
+         planned_connections = {connection_count:?}\nplanned_size_mib = {size_mib:?}\n\
+         planned_tables = {table_count:?}",
         settings.compute_cache_mib,
         settings.disk_iops,
         settings.page_disk_mib

@@ -1,14 +1,15 @@
 //! Applies the retention policy to a cell's configuration.
 
-use celldb_placement::capacity::{Pool, compute_log_node_load};
+use celldb_placement::capacity::{Pool, compute_log_node_load, estimate_log_cache_mib};
 
 use crate::settings::MIB;
 use crate::{CellConfig, CellSettings, RegionConfig};
 
 /// Leaves room for bulk loads in a cell with a low planned request rate.
 pub(crate) const MIN_DEFAULT_LOG_LIMIT_MIB: u64 = 16 * 1024;
+const MIN_DEFAULT_LOG_CACHE_MIB: u64 = 32;
 
-/// The disk space of each log node of a cell.
+/// The disk space of each log node of a cell, and the memory that indexes it.
 #[derive(Clone, Copy, Debug)]
 pub struct DiskPlan {
     /// The size of the log at which writes are refused.
@@ -17,13 +18,17 @@ pub struct DiskPlan {
     pub required_log_bytes: u64,
     /// The space for the pages and the log; 0 if no outage is planned.
     pub required_disk_bytes: u64,
+    pub log_cache_bytes: u64,
 }
 
 impl DiskPlan {
     pub fn new(settings: &CellSettings, pool: &Pool) -> Self {
         let plan = &settings.build_capacity_plan();
-        let planned_bytes = compute_log_node_load(pool, &plan.into(), &plan.into())
-            .compute_log_limit_bytes(settings.planned_outage_hours);
+        let load = compute_log_node_load(pool, &plan.into(), &plan.into());
+        let default_cache_mib =
+            estimate_log_cache_mib(load.page_bytes).max(MIN_DEFAULT_LOG_CACHE_MIB);
+        let log_cache_bytes = settings.log_cache_mib.unwrap_or(default_cache_mib) * MIB;
+        let planned_bytes = load.compute_log_limit_bytes(settings.planned_outage_hours);
         let log_limit_bytes = match settings.log_disk_limit_mib {
             Some(limit_mib) => limit_mib * MIB,
             None => planned_bytes.max(MIN_DEFAULT_LOG_LIMIT_MIB * MIB),
@@ -31,7 +36,7 @@ impl DiskPlan {
         let disk_bytes = log_limit_bytes.saturating_add(settings.page_disk_mib * MIB);
         let (required_log_bytes, required_disk_bytes) =
             if settings.planned_outage_hours > 0.0 { (planned_bytes, disk_bytes) } else { (0, 0) };
-        Self { log_limit_bytes, required_log_bytes, required_disk_bytes }
+        Self { log_limit_bytes, required_log_bytes, required_disk_bytes, log_cache_bytes }
     }
 }
 

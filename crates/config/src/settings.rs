@@ -30,8 +30,8 @@ pub struct CellSettings {
     pub busy_cpu_percent: u32,
     /// Page cache size of each compute node.
     pub compute_cache_mib: u64,
-    /// Page cache size of each log node.
-    pub log_cache_mib: u64,
+    /// Memory of each log node for pages and their indexes. By default the planned indexes fit.
+    pub log_cache_mib: Option<u64>,
     /// Log size on each log node at which writes are refused. By default it follows from
     /// `planned_outage_hours`.
     pub log_disk_limit_mib: Option<u64>,
@@ -73,6 +73,8 @@ pub struct CellSettings {
     pub planned_connections: f64,
     /// For the capacity check: the size of an average database.
     pub planned_size_mib: f64,
+    /// For the capacity check: the tables per database, counting a schema that tenants share once.
+    pub planned_tables: f64,
 }
 
 impl Default for CellSettings {
@@ -84,7 +86,7 @@ impl Default for CellSettings {
             replace_delay_ms: 600_000,
             busy_cpu_percent: 95,
             compute_cache_mib: 1024,
-            log_cache_mib: 32,
+            log_cache_mib: None,
             log_disk_limit_mib: None,
             planned_outage_hours: 24.0,
             max_client_connections: 20_000,
@@ -105,6 +107,7 @@ impl Default for CellSettings {
             planned_requests_per_second: 1.0,
             planned_connections: 2.0,
             planned_size_mib: 10.0,
+            planned_tables: 10.0,
         }
     }
 }
@@ -145,10 +148,6 @@ impl CellSettings {
         self.compute_cache_mib * MIB
     }
 
-    pub fn get_log_cache_bytes(&self) -> u64 {
-        self.log_cache_mib * MIB
-    }
-
     pub fn get_max_database_memory_bytes(&self) -> u64 {
         self.max_database_memory_mib * MIB
     }
@@ -185,6 +184,8 @@ impl CellSettings {
             page_disk_mib: self.page_disk_mib,
             disk_iops: self.disk_iops,
             compute_cache_mib: self.compute_cache_mib,
+            table_count: get_total(self.planned_tables),
+            log_cache_mib: self.log_cache_mib,
         }
     }
 
@@ -196,7 +197,7 @@ impl CellSettings {
             ("replace_delay_ms", self.replace_delay_ms, 100..=7 * 86_400_000),
             ("busy_cpu_percent", self.busy_cpu_percent.into(), 1..=1000),
             ("compute_cache_mib", self.compute_cache_mib, 1..=1 << 24),
-            ("log_cache_mib", self.log_cache_mib, 1..=1 << 24),
+            ("log_cache_mib", self.log_cache_mib.unwrap_or(1), 1..=1 << 24),
             ("log_disk_limit_mib", self.log_disk_limit_mib.unwrap_or(16), 16..=1 << 30),
             ("max_database_connections", self.max_database_connections.into(), 1..=1_000_000),
             ("max_client_connections", self.max_client_connections.into(), 1..=1_000_000),
@@ -219,12 +220,13 @@ impl CellSettings {
     }
 
     /// Returns the name and value of each setting that may be any non-negative number.
-    pub(crate) fn list_averages(&self) -> [(&'static str, f64); 4] {
+    pub(crate) fn list_averages(&self) -> [(&'static str, f64); 5] {
         [
             ("planned_outage_hours", self.planned_outage_hours),
             ("planned_requests_per_second", self.planned_requests_per_second),
             ("planned_connections", self.planned_connections),
             ("planned_size_mib", self.planned_size_mib),
+            ("planned_tables", self.planned_tables),
         ]
     }
 }

@@ -22,6 +22,7 @@ mod quarantine;
 mod server;
 mod staging;
 pub mod status;
+mod upgrade;
 
 pub use acceptance::{Acceptance, accept_state};
 pub use api::{DatabaseListing, DatabaseLocation, MAX_NAMES_PER_REQUEST, Operation};
@@ -37,3 +38,4 @@ pub use quarantine::lift_quarantine;
 pub use server::run;
 pub use staging::{StagedDatabase, create_database_atomically};
 pub use status::get_status;
+pub use upgrade::finish_upgrade;

@@ -66,6 +66,10 @@ impl ClientTable {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.clients.is_empty()
+    }
+
     pub fn publish_usage(&self) {
         metrics::gauge!("celldb_gateway_connections").set(self.clients.len() as f64);
         celldb_transport::record_usage(self.clients.len() as u64, self.max_count.into());

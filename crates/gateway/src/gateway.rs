@@ -49,7 +49,7 @@ pub struct Gateway {
     pub sender: Sender<SessionMessage>,
     pub peer_gateways: Vec<NodeId>,
     pub pending_lookups: PendingLookups,
-    /// Whether the gateway is cut off from every group.
+    /// Whether the gateway is cut off from every group, or is shutting down.
     pub is_isolated: watch::Sender<bool>,
     /// Wakes the connections that wait for a reply, once per heartbeat interval.
     pub ticks: Notify,
@@ -136,6 +136,17 @@ impl Gateway {
         self.ticks.notify_waiters();
     }
 
+    /// Closes the client port, and returns once every session has ended between two transactions.
+    pub async fn shut_down(&self) {
+        self.update_multiplexer(Multiplexer::begin_shutdown);
+        self.publish_health();
+        while !self.clients.borrow().is_empty() {
+            self.ticks.notified().await;
+        }
+        // The connections' tasks write their last errors meanwhile.
+        self.ticks.notified().await;
+    }
+
     fn publish_health(&self) {
         let group_count = self.databases.get_map().map(|map| list_tenant_groups(&map).count());
         let cut_off_count = self.multiplexer.borrow().list_cut_off_groups().len();
@@ -148,7 +159,9 @@ impl Gateway {
         );
         let is_gray = self.multiplexer.borrow().is_in_gray_zone();
         set_problem("gray_zone", is_gray.then(|| "is in a lossy or slow zone".to_owned()));
-        let is_isolated = group_count == Some(cut_off_count);
+        let is_shutting_down = self.multiplexer.borrow().is_shutting_down();
+        set_problem("shutdown", is_shutting_down.then(|| "is shutting down".to_owned()));
+        let is_isolated = is_shutting_down || group_count == Some(cut_off_count);
         self.is_isolated
             .send_if_modified(|value| std::mem::replace(value, is_isolated) != is_isolated);
     }

@@ -25,6 +25,7 @@ mod throttle;
 
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use celldb_config::RegionConfig;
@@ -35,6 +36,7 @@ use celldb_protocol::session::{HOLD_TIMEOUT, SessionMessage, count_ticks};
 use celldb_transport::{
     Channel, ClientTls, LoginThread, MapSubscription, Network, Receiver, set_problem,
 };
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 use tokio::time::MissedTickBehavior;
@@ -46,9 +48,11 @@ use crate::multiplexer::MultiplexerOptions;
 
 /// Sockets beyond `max_client_connections`, so that a full gateway can still say that it is full.
 const SPARE_SOCKET_COUNT: usize = 1024;
+/// How long open transactions may delay the exit after SIGTERM.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 const HEARTBEAT_QUEUE_LENGTH: usize = 256;
 
-/// Runs the gateway named `node_name`. It must be called on a `LocalSet`.
+/// Runs the gateway named `node_name` until SIGTERM. It must be called on a `LocalSet`.
 pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<()> {
     let (cell, node) = config.get_node(node_name)?;
     let address = node
@@ -94,12 +98,19 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         serve_forwarded_stream(Rc::clone(&forward_gateway), stream)
     }));
 
+    let mut termination = signal(SignalKind::terminate())?;
+    let shutdown = async {
+        termination.recv().await;
+        tracing::info!("shutting down");
+        tokio::time::timeout(SHUTDOWN_TIMEOUT, gateway.shut_down()).await.ok();
+    };
     celldb_transport::watch_event_loop();
     // Each loop is a task of its own, so that a reply wakes only the loop that handles it.
     tokio::select! {
         result = spawn_local(receive_messages(Rc::clone(&gateway), receiver)) => result?,
-        result = spawn_local(follow_cell(gateway, maps, owners)) => result?,
+        result = spawn_local(follow_cell(Rc::clone(&gateway), maps, owners)) => result?,
         result = spawn_local(clients) => result?,
+        () = shutdown => return Ok(()),
     }
     anyhow::bail!("the heartbeat thread of gateway {node_name} stopped")
 }

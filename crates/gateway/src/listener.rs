@@ -65,7 +65,7 @@ impl ClientPort {
                 () = clients => return,
                 _ = isolation.wait_for(|is_isolated| *is_isolated) => {}
             }
-            tracing::warn!(%address, "refusing clients, because no group is reachable");
+            tracing::warn!(%address, "refusing clients, because no group is reachable or the gateway is stopping");
             isolation.wait_for(|is_isolated| !is_isolated).await.ok();
             listener = loop {
                 match bind_listener(&address) {

@@ -28,12 +28,17 @@ impl Spawner {
         Ok(Self { requests, kills_orphans, environment })
     }
 
-    /// Runs `argv` and appends its output to the file at `log_path`.
-    pub fn spawn_process(&self, argv: &[String], log_path: &Path) -> io::Result<Child> {
+    /// Runs `argv` with one more `variable`, and appends its output to the file at `log_path`.
+    pub fn spawn_process(
+        &self,
+        argv: &[String],
+        variable: Option<(&str, String)>,
+        log_path: &Path,
+    ) -> io::Result<Child> {
         let log = File::options().create(true).append(true).open(log_path)?;
         let mut command = Command::new(&argv[0]);
         command.args(&argv[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        command.envs(self.environment.iter().cloned());
+        command.envs(self.environment.iter().cloned()).envs(variable);
         if self.kills_orphans {
             let set_signal = || Ok(set_parent_process_death_signal(Some(Signal::KILL))?);
             // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.

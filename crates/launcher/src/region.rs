@@ -11,8 +11,9 @@ use anyhow::{Context, bail, ensure};
 use celldb_config::{Address, CellSettings, LocalLayout, PortReservation, RegionConfig};
 use celldb_control::get_status;
 use celldb_event_loop::run_on_event_loop;
+use celldb_protocol::FormatVersion;
 use celldb_protocol::map::Role;
-use celldb_transport::Network;
+use celldb_transport::{MAX_VERSION_VARIABLE, Network};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 
@@ -37,6 +38,8 @@ pub struct LaunchOptions {
     pub kills_orphans: bool,
     /// Variables that the nodes get besides those of this process.
     pub environment: Vec<(String, String)>,
+    /// Makes the nodes act as an older release, until [`LocalRegion::restart_node`] upgrades them.
+    pub format_version: Option<FormatVersion>,
 }
 
 impl LaunchOptions {
@@ -48,6 +51,7 @@ impl LaunchOptions {
             base_port: None,
             kills_orphans: true,
             environment: Vec::new(),
+            format_version: None,
         }
     }
 }
@@ -74,6 +78,8 @@ pub struct LocalRegion {
     config: RegionConfig,
     nodes: Vec<LocalNode>,
     children: Mutex<BTreeMap<String, Child>>,
+    /// Of the nodes that act as an older release.
+    format_versions: Mutex<BTreeMap<String, FormatVersion>>,
     spawner: Spawner,
     directory: RegionDirectory,
     _ports: Option<PortReservation>,
@@ -103,7 +109,10 @@ impl LocalRegion {
                 .with_context(|| format!("cannot start {user}: cannot listen on {address}"))?;
         }
         directory.write_config(&config, &directory.get_launch_config_path())?;
+        let format_versions = (config.list_processes())
+            .filter_map(|process| Some((process.name.to_owned(), options.format_version?)));
         let region = Self {
+            format_versions: Mutex::new(format_versions.collect()),
             nodes: describe_nodes(&config, &options.executable, &directory),
             config,
             children: Mutex::default(),
@@ -177,7 +186,9 @@ impl LocalRegion {
         let node = node.with_context(|| format!("the region has no node named {name:?}"))?;
         let mut children = self.lock_children();
         ensure!(!children.contains_key(name), "{name} is already running");
-        let child = self.spawner.spawn_process(&node.argv, &self.get_log_path(name));
+        let variable = (self.lock_format_versions().get(name))
+            .map(|version| (MAX_VERSION_VARIABLE, version.to_string()));
+        let child = self.spawner.spawn_process(&node.argv, variable, &self.get_log_path(name));
         children.insert(
             name.to_owned(),
             child.with_context(|| format!("cannot run {}", node.argv[0]))?,
@@ -191,6 +202,23 @@ impl LocalRegion {
         let child = self.lock_children().remove(name);
         child.map(|mut child| child.wait()).transpose()?;
         Ok(())
+    }
+
+    /// Sends SIGTERM to the node `name`, waits until it has exited, and starts it as a release whose
+    /// newest format is `version`.
+    pub async fn restart_node(&self, name: &str, version: FormatVersion) -> anyhow::Result<()> {
+        self.signal_node(name, Signal::TERM)?;
+        let is_running = || {
+            self.lock_children()
+                .get_mut(name)
+                .is_some_and(|child| matches!(child.try_wait(), Ok(None)))
+        };
+        while is_running() {
+            tokio::time::sleep(STARTUP_POLL_INTERVAL).await;
+        }
+        self.lock_children().remove(name);
+        self.lock_format_versions().insert(name.to_owned(), version);
+        self.start_node(name)
     }
 
     /// Sends SIGSTOP to the node `name`. Its sockets stay open.
@@ -236,13 +264,17 @@ impl LocalRegion {
         Ok(kill_process(Pid::from_child(child), signal)?)
     }
 
+    fn lock_format_versions(&self) -> MutexGuard<'_, BTreeMap<String, FormatVersion>> {
+        self.format_versions.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn lock_children(&self) -> MutexGuard<'_, BTreeMap<String, Child>> {
         self.children.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 impl Drop for LocalRegion {
-    /// Nodes have no shutdown procedure: whatever they have acknowledged is already durable.
+    /// Nodes need no shutdown procedure: whatever they have acknowledged is already durable.
     fn drop(&mut self) {
         let mut children = self.lock_children();
         children.values_mut().for_each(|child| drop(child.kill()));

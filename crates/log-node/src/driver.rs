@@ -188,6 +188,9 @@ impl Driver {
             self.server.set_min_unused_map_version(unix_time.as_millis() as u64);
             self.network.publish_map_members(self.server.list_map_members().collect());
         }
+        self.server
+            .get_map()
+            .inspect(|map| self.network.require_format_version(map.format_version));
         self.server.tick();
         if let Some(job) = self.server.start_maintenance() {
             self.maintenance_worker.submit_job(job);

@@ -41,12 +41,14 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     let mut initial_map =
         celldb_placement::create_map(config.build_node_entries(cell), settings.group_count);
     initial_map.capacity_plan = Some(settings.build_capacity_plan());
+    initial_map.format_version = celldb_transport::get_newest_format_version();
     let network = identity::join_cell(&config, node_name, &initial_map).await?;
     // A directory of another owner must not keep the node down.
     if let Err(error) = make_directory_private(&node.data_dir) {
         tracing::warn!("{error}");
     }
-    let DiskPlan { log_limit_bytes, required_disk_bytes, .. } = config.build_disk_plan(cell);
+    let DiskPlan { log_limit_bytes, required_disk_bytes, log_cache_bytes, .. } =
+        config.build_disk_plan(cell);
     let emergency_space = EmergencySpace::open(&find_emergency_directory(&node.data_dir));
     let emergency_space = Arc::new(emergency_space.context("cannot open the emergency space")?);
     let log_disk =
@@ -54,8 +56,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     let page_disk = WaitingDisk::open(&node.data_dir.join(PAGE_DIRECTORY), None)?;
     let (store, report) = LogStore::open(log_disk, LogOptions::from_limit(log_limit_bytes))
         .context("cannot open the log")?;
-    let page_options =
-        PageOptions::from_limits(settings.get_log_cache_bytes() as usize, log_limit_bytes);
+    let page_options = PageOptions::from_limits(log_cache_bytes as usize, log_limit_bytes);
     let mut pages = PageThread::start(page_disk, page_options)?;
     tracing::info!(is_empty = report.is_empty, is_damaged = report.is_damaged, "opened the log");
 

@@ -25,6 +25,19 @@ const HOT_SHARE: f64 = 0.01;
 const MIN_HOT_MIB: f64 = 32.0 / 1024.0;
 /// What a compute node keeps outside its page cache, for an idle database and for a connection.
 const SESSION_MEMORY_MIB: f64 = 32.0 / 1024.0;
+/// The same for each table of a schema, with its columns and indexes.
+const TABLE_MEMORY_MIB: f64 = 5.0 / 1024.0;
+/// A login with TLS costs this much on a gateway, and on a compute node.
+const GATEWAY_LOGIN_MICROSECONDS: f64 = 500.0;
+const COMPUTE_LOGIN_MICROSECONDS: f64 = 150.0;
+/// What each table adds to the opening of its database.
+const TABLE_LOAD_MICROSECONDS: f64 = 50.0;
+/// After a cold start without a zone, which takes 5 s, all clients are back within this time. Their
+/// requests return with them, so the mean rate is half of the peak.
+const RECONNECT_SECONDS: f64 = 10.0;
+/// A log node's cache holds the indexes of its pages if it is this share of them, plus a constant.
+const INDEX_CACHE_SHARE: f64 = 0.004;
+const BASE_LOG_CACHE_MIB: f64 = 16.0;
 /// What a request of the payment workload adds to the log of each replica, on average.
 const LOG_BYTES_PER_REQUEST: f64 = 800.0;
 /// Page files are larger than the databases in them.
@@ -41,6 +54,7 @@ pub struct DatabaseDemand {
     pub requests_per_second: f64,
     pub connection_count: f64,
     pub size_mib: f64,
+    pub table_count: f64,
 }
 
 /// What one node offers, besides one core.
@@ -51,6 +65,8 @@ pub struct NodeResources {
     pub page_disk_mib: f64,
     pub disk_iops: f64,
     pub compute_cache_mib: f64,
+    /// Infinite if the cache is sized to fit the pages.
+    pub log_cache_mib: f64,
 }
 
 /// The use of a resource by data that is in the compute nodes' caches, and by data that is not.
@@ -78,6 +94,9 @@ pub enum Resource {
     LogDisk,
     LogIo,
     ComputeCache,
+    GatewayLogins,
+    ComputeStartup,
+    LogCache,
 }
 
 /// How many databases one resource can hold.
@@ -99,7 +118,7 @@ pub fn list_database_limits(
     pool: &Pool,
     demand: &DatabaseDemand,
     node: &NodeResources,
-) -> [DatabaseLimit; 8] {
+) -> [DatabaseLimit; 11] {
     let (gateways, compute_nodes) =
         (count_survivors(pool.gateways), count_survivors(pool.compute_nodes));
     let log_nodes = pool.count_surviving_log_nodes();
@@ -107,6 +126,8 @@ pub fn list_database_limits(
     let session_count = demand.connection_count + 1.0;
     let cache_mib = compute_nodes * node.compute_cache_mib;
     let cached_database_count = cache_mib / demand.size_mib;
+    let startup_microseconds = demand.connection_count * COMPUTE_LOGIN_MICROSECONDS
+        + demand.table_count * TABLE_LOAD_MICROSECONDS;
     let mut limits = [
         (Resource::GatewayCpu, gateways * cpu, (GATEWAY_CPU_MICROSECONDS * rate).into()),
         (
@@ -118,7 +139,7 @@ pub fn list_database_limits(
         (
             Resource::ComputeMemory,
             compute_nodes * node.session_memory_mib,
-            (session_count * SESSION_MEMORY_MIB).into(),
+            (session_count * SESSION_MEMORY_MIB + demand.table_count * TABLE_MEMORY_MIB).into(),
         ),
         (Resource::ComputeCache, cache_mib, estimate_hot_mib(demand.size_mib).into()),
         (Resource::LogCpu, log_nodes * cpu, LOG_CPU_MICROSECONDS * rate),
@@ -128,6 +149,27 @@ pub fn list_database_limits(
             (demand.size_mib * DISK_OVERHEAD_FACTOR).into(),
         ),
         (Resource::LogIo, log_nodes * node.disk_iops * USABLE_SHARE, DEVICE_OPERATIONS * rate),
+        (
+            Resource::GatewayLogins,
+            gateways,
+            estimate_reconnect_cores(
+                demand.connection_count,
+                GATEWAY_CPU_MICROSECONDS * rate / 1e6,
+            )
+            .into(),
+        ),
+        (
+            Resource::ComputeStartup,
+            compute_nodes * 1e6,
+            (startup_microseconds / RECONNECT_SECONDS + COMPUTE_CPU_MICROSECONDS.cold * rate / 2.0)
+                .into(),
+        ),
+        (
+            Resource::LogCache,
+            // Databases without data need no index, even in a cache that has no room.
+            log_nodes * (node.log_cache_mib - BASE_LOG_CACHE_MIB).max(f64::MIN_POSITIVE),
+            (demand.size_mib * INDEX_CACHE_SHARE).into(),
+        ),
     ]
     .map(|(resource, supply, usage): (_, _, Usage)| DatabaseLimit {
         database_count: usage.count_databases(supply, cached_database_count) as usize,
@@ -135,6 +177,17 @@ pub fn list_database_limits(
     });
     limits.sort_unstable();
     limits
+}
+
+/// Returns the cores that gateways need while `connection_count` clients reconnect, whose requests
+/// need `request_cores` once they are all back.
+pub fn estimate_reconnect_cores(connection_count: f64, request_cores: f64) -> f64 {
+    connection_count * GATEWAY_LOGIN_MICROSECONDS / 1e6 / RECONNECT_SECONDS + request_cores / 2.0
+}
+
+/// Returns the cache in which a log node can keep the indexes of `page_bytes` of pages.
+pub fn estimate_log_cache_mib(page_bytes: f64) -> u64 {
+    (BASE_LOG_CACHE_MIB + INDEX_CACHE_SHARE * page_bytes / f64::from(1 << 20)).ceil() as u64
 }
 
 /// Returns the lowest limit of a cell with `nodes`.
@@ -282,6 +335,7 @@ impl From<&CapacityPlan> for DatabaseDemand {
             requests_per_second: get_average(plan.requests_per_second),
             connection_count: get_average(plan.connection_count),
             size_mib: get_average(plan.size_mib),
+            table_count: get_average(plan.table_count),
         }
     }
 }
@@ -294,6 +348,7 @@ impl From<&CapacityPlan> for NodeResources {
             page_disk_mib: plan.page_disk_mib as f64,
             disk_iops: plan.disk_iops as f64,
             compute_cache_mib: plan.compute_cache_mib as f64,
+            log_cache_mib: plan.log_cache_mib.map_or(f64::INFINITY, |size| size as f64),
         }
     }
 }
@@ -301,9 +356,11 @@ impl From<&CapacityPlan> for NodeResources {
 impl Resource {
     pub fn get_role(self) -> Role {
         match self {
-            Self::GatewayCpu | Self::GatewayConnections => Role::Gateway,
-            Self::ComputeCpu | Self::ComputeMemory | Self::ComputeCache => Role::Compute,
-            Self::LogCpu | Self::LogDisk | Self::LogIo => Role::Log,
+            Self::GatewayCpu | Self::GatewayConnections | Self::GatewayLogins => Role::Gateway,
+            Self::ComputeCpu | Self::ComputeMemory | Self::ComputeCache | Self::ComputeStartup => {
+                Role::Compute
+            }
+            Self::LogCpu | Self::LogDisk | Self::LogIo | Self::LogCache => Role::Log,
         }
     }
 }
@@ -315,7 +372,9 @@ impl fmt::Display for Resource {
             Self::GatewayConnections => "connections",
             Self::ComputeMemory => "memory",
             Self::LogDisk => "disk",
-            Self::ComputeCache => "cache",
+            Self::ComputeCache | Self::LogCache => "cache",
+            Self::GatewayLogins => "logins",
+            Self::ComputeStartup => "start-up",
             Self::LogIo => "I/O",
         };
         write!(formatter, "{} {name}", self.get_role())
@@ -342,12 +401,17 @@ mod tests {
         page_disk_mib: 1e6,
         disk_iops: 1e5,
         compute_cache_mib: 1e5,
+        log_cache_mib: f64::INFINITY,
     };
 
     #[test]
     fn assumes_loss_of_largest_zone() {
-        let demand =
-            DatabaseDemand { requests_per_second: 0.0, connection_count: 10.0, size_mib: 0.0 };
+        let demand = DatabaseDemand {
+            requests_per_second: 0.0,
+            connection_count: 10.0,
+            size_mib: 0.0,
+            table_count: 0.0,
+        };
         let [limit, ..] =
             list_database_limits(&Pool { gateways: [1, 9, 2], ..MIN_POOL }, &demand, &NODE);
         assert_eq!(
@@ -360,8 +424,12 @@ mod tests {
     fn counts_io_and_cache_only_for_data_that_is_not_cached() {
         let node = NodeResources { disk_iops: 2000.0, compute_cache_mib: 1024.0, ..NODE };
         let get_limit = |size_mib| {
-            let demand =
-                DatabaseDemand { requests_per_second: 10.0, connection_count: 1.0, size_mib };
+            let demand = DatabaseDemand {
+                requests_per_second: 10.0,
+                connection_count: 1.0,
+                size_mib,
+                table_count: 0.0,
+            };
             list_database_limits(&MIN_POOL, &demand, &node)[0]
         };
         let limits = [1.0, 100.0, 5000.0].map(get_limit);
@@ -371,9 +439,49 @@ mod tests {
     }
 
     #[test]
+    fn counts_logins_schemas_and_indexes() {
+        let idle = DatabaseDemand {
+            requests_per_second: 0.0,
+            connection_count: 0.0,
+            size_mib: 0.0,
+            table_count: 0.0,
+        };
+        let large_node =
+            NodeResources { gateway_connection_count: 1e6, session_memory_mib: 1e6, ..NODE };
+        let (many_tables, stored_data) = (
+            DatabaseDemand { table_count: 300.0, ..idle },
+            DatabaseDemand { size_mib: 70.0, ..idle },
+        );
+        for (demand, node, resource, database_count) in [
+            (
+                DatabaseDemand { connection_count: 30.0, ..idle },
+                large_node,
+                Resource::GatewayLogins,
+                1333,
+            ),
+            (
+                many_tables,
+                NodeResources { session_memory_mib: 512.0, ..NODE },
+                Resource::ComputeMemory,
+                684,
+            ),
+            (many_tables, large_node, Resource::ComputeStartup, 1333),
+            (stored_data, NodeResources { log_cache_mib: 32.0, ..NODE }, Resource::LogCache, 114),
+            (idle, NodeResources { log_cache_mib: 1.0, ..NODE }, Resource::ComputeMemory, 65_536),
+        ] {
+            let [limit, ..] = list_database_limits(&MIN_POOL, &demand, &node);
+            assert_eq!(limit, DatabaseLimit { database_count, resource });
+        }
+    }
+
+    #[test]
     fn plans_pool_from_which_no_node_can_be_removed() {
-        let demand =
-            DatabaseDemand { requests_per_second: 100.0, connection_count: 3.0, size_mib: 5000.0 };
+        let demand = DatabaseDemand {
+            requests_per_second: 100.0,
+            connection_count: 3.0,
+            size_mib: 5000.0,
+            table_count: 0.0,
+        };
         let pool = plan_pool(4000, &demand, &NODE).unwrap();
         let get_limit = |pool| list_database_limits(&pool, &demand, &NODE)[0].database_count;
         let shrink = |counts: [usize; ZONE_COUNT]| counts.map(|count| count - 1);

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use celldb_protocol::credentials::Credentials;
 use celldb_protocol::map::{DatabaseEntry, GroupPlacement, Member, NodeEntry, Role};
 use celldb_protocol::map_service::{MapChange, MapChangeError, NewDatabase};
-use celldb_protocol::{CellMap, DatabaseId, GroupId, NodeId, ZONE_COUNT, ZoneId};
+use celldb_protocol::{CellMap, DatabaseId, FormatVersion, GroupId, NodeId, ZONE_COUNT, ZoneId};
 
 use crate::MEMBERS_PER_ZONE;
 use crate::archive::record_removals;
@@ -76,6 +76,12 @@ pub fn apply_change(map: &CellMap, change: &MapChange) -> ChangeResult<CellMap> 
         MapChange::SetDrained { nodes, is_drained } => set_drained(&mut next, nodes, *is_drained)?,
         MapChange::RecordCrash { database, crash } => record_crash(&mut next, *database, *crash),
         MapChange::LiftQuarantine(database) => drop(next.crashes.remove(database)),
+        MapChange::ActivateFormat(version) => {
+            require(*version <= FormatVersion::NEWEST, || {
+                format!("the owner of the cell map lacks format version {version}")
+            })?;
+            next.format_version = map.format_version.max(*version);
+        }
         MapChange::SetCapacityPlan(plan) => next.capacity_plan = Some(*plan),
         MapChange::RecordUsage(usage) => next.group_usage.extend(usage),
         MapChange::StartGroups(groups) => next.unstarted_groups.retain(|id| !groups.contains(id)),

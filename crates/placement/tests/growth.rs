@@ -22,6 +22,8 @@ const MAX_TENANT_BYTES: f64 = 1e12;
 const REQUESTS_PER_SECOND: f64 = 40_000.0;
 const GROWTH_STEP_COUNT: u32 = 25;
 const PLAN: CapacityPlan = CapacityPlan {
+    table_count: 0,
+    log_cache_mib: None,
     disk_iops: 20_000,
     compute_cache_mib: 16 << 10,
     requests_per_second: 10_000_000,

@@ -323,6 +323,8 @@ fn finishes_local_move_at_and_above_database_limit() {
             (0..3).map(|zone| (NodeId(200 + u32::from(zone)), build_node(Role::Gateway, zone))),
         );
         map.capacity_plan = Some(CapacityPlan {
+            table_count: 0,
+            log_cache_mib: None,
             requests_per_second: 1,
             connection_count: 2_000_000,
             size_mib: 1,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::identity::{DirectoryOrigin, IncarnationChange};
-use crate::{DatabaseId, NodeId};
+use crate::{DatabaseId, FormatVersion, NodeId};
 
 pub const MAX_BUSIEST_DATABASE_COUNT: usize = 10;
 /// The kind of problem of a log node that is slow or unreachable for a compute node.
@@ -41,6 +41,7 @@ pub enum AdminMessage {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ProcessStatus {
     pub release: String,
+    pub newest_format_version: FormatVersion,
     pub uptime: Duration,
     /// CPU time of all threads during the last second, in percent of one core.
     pub cpu_percent: u32,

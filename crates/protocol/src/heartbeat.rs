@@ -10,10 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk_clock::{DiskClock, DiskClocks};
 use crate::map::{GroupPlacement, GroupUsage};
-use crate::{BootId, Epoch, GroupId, LogSpace, Lsn, NodeId, ZoneId};
+use crate::{BootId, Epoch, GroupId, LogSpace, Lsn, NodeId, Since, ZoneId};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-pub const PROBE_WINDOW_LENGTH: u32 = u16::BITS;
 
 /// Returns the silence after which a whole zone counts as failed. Each of its nodes has then missed
 /// a heartbeat by at least half an interval.
@@ -44,6 +43,7 @@ pub struct OwnerHeartbeat {
     /// Whether the node hands its groups off, because most log nodes that it hears call it slow.
     pub is_slow: bool,
     /// The zone whose paths to both others are lossy or slow. Its gateways redirect their clients.
+    #[serde(with = "Since::<6>")]
     pub gray_zone: Option<ZoneId>,
     /// The groups whose writers on this node make progress.
     pub claims: Vec<GroupClaim>,
@@ -104,9 +104,9 @@ pub struct LogHeartbeat {
     pub impeded_owners: Vec<NodeId>,
     /// The nodes that keep answering the sender's probes much later than others of their role.
     pub slow_nodes: Vec<NodeId>,
-    /// In how many of the last [`PROBE_WINDOW_LENGTH`] probe intervals each node has answered late.
-    /// Nodes that never did are omitted.
-    pub late_probe_counts: Vec<(NodeId, u8)>,
+    /// The last 16 probe intervals of each node that was late in any: a bit is set for a late reply.
+    #[serde(with = "Since::<6>")]
+    pub late_intervals: Vec<(NodeId, u16)>,
     /// The zone whose nodes fell silent together, while the sender went on hearing both others.
     pub silent_zone: Option<ZoneId>,
     /// The log nodes for which the sender's cold start would not wait.

@@ -5,10 +5,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::credentials::Credentials;
-use crate::encoding::{DecodeError, decode};
+use crate::encoding::DecodeError;
 use crate::map::{CapacityPlan, DatabaseEntry, ScramVerifier};
 use crate::moves::{Forward, IncomingMove, Moves};
-use crate::{CellMap, DatabaseId, GroupId};
+use crate::{CellMap, DatabaseId, FormatVersion, GroupId};
+
+/// No release that wrote one of these formats can share a cell with a later one, so there is no
+/// upgrade to undo.
+const ACTIVE_VERSION: FormatVersion = FormatVersion(6);
+
+/// Decodes parts that have not changed until version 5.
+fn decode<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    FormatVersion(5).decode(bytes)
+}
 
 /// A [`DatabaseEntry`] with only one password.
 type LegacyEntry = (String, GroupId, String, ScramVerifier);
@@ -28,6 +37,8 @@ fn convert_plan(fields: [u64; 6]) -> CapacityPlan {
         page_disk_mib: fields[5],
         disk_iops: u32::MAX.into(),
         compute_cache_mib: u32::MAX.into(),
+        table_count: 0,
+        log_cache_mib: None,
     }
 }
 
@@ -68,6 +79,7 @@ pub fn decode_format_2(bytes: &[u8]) -> Result<CellMap, DecodeError> {
         control_term,
         crashes,
         capacity_plan: Option::map(capacity_plan, convert_plan),
+        format_version: ACTIVE_VERSION,
         ..CellMap::default()
     }))
 }
@@ -91,13 +103,14 @@ pub fn decode_format_3(bytes: &[u8]) -> Result<CellMap, DecodeError> {
         capacity_plan,
         staged_databases,
         group_usage,
+        format_version: ACTIVE_VERSION,
         ..CellMap::default()
     }))
 }
 
 pub fn decode_format_4(bytes: &[u8]) -> Result<CellMap, DecodeError> {
-    // Format 5 adds two fields. A zero byte encodes each as empty.
-    decode(&[bytes, &[0; 2]].concat())
+    // Format 5 adds three fields. A zero byte encodes each as empty.
+    Ok(CellMap { format_version: ACTIVE_VERSION, ..decode(&[bytes, &[0; 3]].concat())? })
 }
 
 /// Formats 1 to 3 do not say which groups have started. One without a database may still wait for

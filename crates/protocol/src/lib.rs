@@ -28,6 +28,7 @@ pub mod routing;
 pub mod sequence_values;
 pub mod session;
 pub mod transfer;
+mod version;
 
 pub use identity::CellIncarnation;
 pub use ids::{BootId, DatabaseId, Epoch, GroupId, Lsn, NodeId, Round, ZONE_COUNT, ZoneId};
@@ -35,6 +36,4 @@ pub use log_space::LogSpace;
 pub use map::CellMap;
 pub use page::{PAGE_SIZE, Page, PageNumber};
 pub use record::{Record, RecordKind};
-
-/// Version of every message between nodes. The transport handshake refuses any other version.
-pub const WIRE_VERSION: u16 = 5;
+pub use version::{FormatVersion, Since};

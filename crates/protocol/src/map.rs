@@ -9,10 +9,7 @@ use crate::archive::ArchiveEntry;
 use crate::credentials::Credentials;
 use crate::moves::{IncomingMove, Moves};
 use crate::quarantine::{CrashCause, CrashRecord};
-use crate::{DatabaseId, GroupId, NodeId, ZoneId};
-
-/// Version of the stored encoding of [`CellMap`].
-pub const MAP_FORMAT_VERSION: u8 = 5;
+use crate::{DatabaseId, FormatVersion, GroupId, NodeId, Since, ZoneId};
 
 /// The replicas of the cell map in each zone. It has fewer only while log nodes are absent.
 pub const MAP_MEMBERS_PER_ZONE: usize = 3;
@@ -52,6 +49,8 @@ pub struct CellMap {
     pub rollback: Option<Rollback>,
     /// The databases whose name another cell had at the last acceptance. They refuse clients.
     pub duplicate_databases: BTreeSet<DatabaseId>,
+    /// The active version. Nodes store nothing in a newer format, and refuse peers that lack this one.
+    pub format_version: FormatVersion,
 }
 
 /// When a cell has discovered that it was rolled back or cloned, in ascending severity.
@@ -91,6 +90,11 @@ pub struct CapacityPlan {
     pub disk_iops: u64,
     /// Per compute node.
     pub compute_cache_mib: u64,
+    #[serde(with = "Since::<6>")]
+    pub table_count: u64,
+    /// Per log node, unless it is sized to fit the plan.
+    #[serde(with = "Since::<6>")]
+    pub log_cache_mib: Option<u64>,
 }
 
 impl CapacityPlan {

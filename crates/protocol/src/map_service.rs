@@ -13,7 +13,7 @@ use crate::log::ReplicaState;
 use crate::map::{CapacityPlan, GroupUsage, Member, NodeEntry, Rollback, ScramVerifier};
 use crate::moves::MoveChange;
 use crate::quarantine::Crash;
-use crate::{CellMap, DatabaseId, Epoch, GroupId, Lsn, NodeId};
+use crate::{CellMap, DatabaseId, Epoch, FormatVersion, GroupId, Lsn, NodeId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum MapMessage {
@@ -179,6 +179,8 @@ pub enum MapChange {
     AcceptState {
         duplicate_names: BTreeSet<String>,
     },
+    /// Raises `CellMap::format_version`. The sender has checked that every node has this version.
+    ActivateFormat(FormatVersion),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -29,9 +29,10 @@ impl<M: Message> Sender<M> {
     /// Queues `message` and dials `peer` if necessary. It never blocks; a queue that overflows
     /// resets the connection, so bulk senders check [`get_queued_bytes`](Self::get_queued_bytes).
     pub fn send(&self, peer: NodeId, message: &M) {
-        if let Some(link) = self.links.prepare_link(peer)
-            && let Err(error) = link.outbox.push(message, self.links.take_padded_size(&link))
-        {
+        let Some(link) = self.links.prepare_link(peer) else { return };
+        if self.links.is_outdated(&link) {
+            self.links.disconnect(peer, &link, &"the peer lacks the active format version", true);
+        } else if let Err(error) = link.outbox.push(message, self.links.take_padded_size(&link)) {
             self.links.disconnect(peer, &link, &error, true);
         }
     }

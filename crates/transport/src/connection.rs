@@ -8,14 +8,12 @@ use std::convert::Infallible;
 use std::{io, mem};
 
 use bytes::{Buf, BytesMut};
-use celldb_protocol::NodeId;
-use celldb_protocol::encoding::{decode, encode_into};
+use celldb_protocol::{FormatVersion, NodeId};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
-use crate::handshake::Stream;
 use crate::inbox::Inbox;
-use crate::{Event, Message};
+use crate::{Event, Message, Stream};
 
 /// The largest encoded message. Sending a larger one resets the connection.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
@@ -39,6 +37,8 @@ pub(crate) enum SendError {
 #[derive(Default)]
 pub(crate) struct Outbox {
     frames: RefCell<Vec<u8>>,
+    /// That of `frames`. It is the newest while there is no connection.
+    version: Cell<FormatVersion>,
     /// The remainder of the batch that the writer has taken from `frames`.
     unwritten_bytes: Cell<usize>,
     not_empty: Notify,
@@ -59,7 +59,7 @@ impl Outbox {
         let mut frames = self.frames.borrow_mut();
         let offset = frames.len();
         frames.extend_from_slice(&[0; HEADER_BYTES]);
-        encode_into(message, &mut frames);
+        self.get_version().encode_into(message, &mut frames);
         let length = (frames.len() - offset - HEADER_BYTES).max(min_bytes);
         frames.resize(offset + HEADER_BYTES + length, 0);
         if length > MAX_MESSAGE_BYTES {
@@ -78,7 +78,27 @@ impl Outbox {
 
     pub fn clear(&self) {
         self.frames.take();
+        self.version.take();
         self.unwritten_bytes.set(0);
+    }
+
+    pub fn get_version(&self) -> FormatVersion {
+        self.version.get()
+    }
+
+    /// Converts the frames that were queued before the handshake had chosen `version`.
+    fn set_version<M: Message>(&self, version: FormatVersion) -> io::Result<()> {
+        let previous_version = self.version.replace(version);
+        if previous_version == version {
+            return Ok(());
+        }
+        let mut frames = BytesMut::from(self.frames.take().as_slice());
+        let mut messages = Vec::<(M, usize)>::new();
+        decode_frames(&mut frames, previous_version, |message, length| {
+            messages.push((message, length))
+        })?;
+        let push_message = |(message, length): (M, usize)| self.push(&message, length);
+        messages.into_iter().try_for_each(push_message).map_err(io::Error::other)
     }
 }
 
@@ -89,11 +109,15 @@ pub(crate) async fn serve<M: Message>(
     outbox: &Outbox,
     inbox: &Inbox<M>,
 ) -> io::Error {
+    let version = stream.version;
+    if let Err(error) = outbox.set_version::<M>(version) {
+        return error;
+    }
     let (reader, writer) = tokio::io::split(stream);
     let Err(error) = tokio::select! {
         biased;
         result = write_frames(writer, outbox) => result,
-        result = read_frames(reader, peer, inbox) => result,
+        result = read_frames(reader, version, peer, inbox) => result,
     };
     error
 }
@@ -126,6 +150,7 @@ async fn write_frames(
 
 async fn read_frames<M: Message>(
     mut reader: impl AsyncRead + Unpin,
+    version: FormatVersion,
     peer: NodeId,
     inbox: &Inbox<M>,
 ) -> io::Result<Infallible> {
@@ -135,7 +160,9 @@ async fn read_frames<M: Message>(
         if reader.read_buf(&mut buffer).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        let missing_bytes = decode_frames(&mut buffer, peer, inbox)?;
+        let missing_bytes = decode_frames(&mut buffer, version, |message, length| {
+            inbox.push(Event::Message(peer, message), length)
+        })?;
         if buffer.is_empty() && buffer.try_reclaim(MAX_RETAINED_BYTES) {
             buffer = BytesMut::with_capacity(READ_BUFFER_BYTES);
         }
@@ -143,11 +170,12 @@ async fn read_frames<M: Message>(
     }
 }
 
-/// Moves the complete frames of `buffer` to `inbox`. Returns how many bytes the next frame lacks.
+/// Passes the complete frames of `buffer` to `deliver`, with their lengths. Returns how many bytes the
+/// next frame lacks.
 fn decode_frames<M: Message>(
     buffer: &mut BytesMut,
-    peer: NodeId,
-    inbox: &Inbox<M>,
+    version: FormatVersion,
+    mut deliver: impl FnMut(M, usize),
 ) -> io::Result<usize> {
     while let Some((header, rest)) = buffer.split_first_chunk() {
         let length = u32::from_le_bytes(*header) as usize;
@@ -158,10 +186,37 @@ fn decode_frames<M: Message>(
         let Some(body) = rest.get(..length) else {
             return Ok(length - rest.len());
         };
-        let message =
-            decode(body).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
-        inbox.push(Event::Message(peer, message), length);
+        let message = version
+            .decode(body)
+            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+        deliver(message, length);
         buffer.advance(HEADER_BYTES + length);
     }
     Ok(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use celldb_protocol::Since;
+    use serde::{Deserialize, Serialize};
+
+    use super::*;
+
+    #[derive(Serialize, Deserialize)]
+    struct NewMessage(#[serde(with = "Since::<6>")] u8, u8);
+
+    #[test]
+    fn older_peer_reads_messages_from_before_and_after_the_handshake() {
+        let (outbox, version) = (Outbox::default(), FormatVersion(5));
+        outbox.push(&NewMessage(9, 1), 100).unwrap();
+        outbox.set_version::<NewMessage>(version).unwrap();
+        outbox.push(&NewMessage(9, 2), 0).unwrap();
+        let (mut frames, mut messages) =
+            (BytesMut::from(outbox.frames.take().as_slice()), Vec::new());
+        decode_frames(&mut frames, version, |message: u8, length| messages.push((message, length)))
+            .unwrap();
+        assert_eq!(messages, [(1, 100), (2, 1)]);
+        outbox.clear();
+        assert_eq!(outbox.get_version(), FormatVersion::NEWEST);
+    }
 }

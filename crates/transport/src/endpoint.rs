@@ -10,6 +10,7 @@ use ring::hmac;
 
 use crate::incarnation::IncarnationState;
 use crate::tls::{TlsContext, TlsError};
+use crate::versions::ActiveVersion;
 
 /// The identifier of a router or of control, each of which is the only node of its realm.
 pub const SOLE_NODE_ID: NodeId = NodeId(0);
@@ -72,6 +73,7 @@ pub(crate) struct Endpoint {
     /// The source address of outgoing connections, so that packet filters can identify the node.
     pub source_ip: Option<IpAddr>,
     pub incarnation: IncarnationState,
+    pub active_version: ActiveVersion,
 }
 
 impl Endpoint {
@@ -79,6 +81,7 @@ impl Endpoint {
     pub fn load(config: &RegionConfig, realm: Realm, process_name: &str) -> Result<Self, TlsError> {
         let files = config.security.get_tls_files(process_name);
         let tls = files.as_ref().map(TlsContext::load).transpose()?;
-        Ok(Self { realm, tls, source_ip: None, incarnation: IncarnationState::default() })
+        let (incarnation, active_version) = Default::default();
+        Ok(Self { realm, tls, source_ip: None, incarnation, active_version })
     }
 }

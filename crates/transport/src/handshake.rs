@@ -2,10 +2,10 @@
 //!
 //! ```text
 //! dialer                                          acceptor
-//!   Preamble{magic, version, channel, tls} -->    listener thread picks the channel's thread
+//!   Preamble{magic, versions, channel, tls} -->   listener thread picks the channel's thread
 //!                                         <--     the acceptor's own Preamble
 //!   (TLS handshake, if enabled)
-//!   Hello{realm, incarnation, from, to, nonce} -->
+//!   Hello{version, realm, incarnation, from, to, nonce} -->
 //!                                         <--     Challenge{incarnation, nonce, proof} or a refusal
 //!   proof                                  -->
 //!                                         <--     ready byte, once no other connection competes
@@ -20,26 +20,23 @@ use std::time::Duration;
 
 use celldb_protocol::encoding::{DecodeError, decode, encode};
 use celldb_protocol::map::Role;
-use celldb_protocol::{CellIncarnation, NodeId, WIRE_VERSION};
+use celldb_protocol::{CellIncarnation, FormatVersion, NodeId};
 use ring::hmac;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::endpoint::{Endpoint, Peer};
 use crate::round_trip::RoundTrip;
-use crate::{Channel, socket};
+use crate::versions::{VersionMismatch, VersionRange};
+use crate::{Channel, Stream, socket};
 
 /// Bounds each side's handshake. A paused peer's kernel accepts connections that never answer.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
 const MAGIC: [u8; 4] = *b"CELL";
 const READY: u8 = 1;
-
-pub trait ByteStream: AsyncRead + AsyncWrite + Unpin + Send {}
-impl<T: AsyncRead + AsyncWrite + Unpin + Send> ByteStream for T {}
-pub type Stream = Box<dyn ByteStream>;
 
 type Nonce = [u8; 16];
 
@@ -53,8 +50,8 @@ pub(crate) enum HandshakeError {
     Timeout(#[from] tokio::time::error::Elapsed),
     #[error("the peer is not a celldb node")]
     Magic,
-    #[error("the peer has wire version {0}, but this release has version {WIRE_VERSION}")]
-    Version(u16),
+    #[error(transparent)]
+    Version(#[from] VersionMismatch),
     #[error("TLS is enabled on only one side")]
     TlsMismatch,
     #[error("{0}")]
@@ -76,40 +73,48 @@ impl HandshakeError {
     }
 }
 
-/// The first bytes in each direction. Their layout is the same in every wire version.
+/// The first bytes in each direction. Their layout is the same in every version.
 pub(crate) struct Preamble {
-    pub channel_index: u8,
+    channel_index: u8,
     has_tls: bool,
+    versions: VersionRange,
 }
 
 impl Preamble {
     pub fn new(endpoint: &Endpoint, channel_index: u8) -> Self {
-        Self { channel_index, has_tls: endpoint.tls.is_some() }
+        let versions = endpoint.active_version.get_accepted_range();
+        Self { channel_index, has_tls: endpoint.tls.is_some(), versions }
     }
 
-    /// Sends `self`, and returns the peer's preamble if it is compatible.
-    pub async fn exchange(self, stream: &mut TcpStream) -> Result<Self, HandshakeError> {
-        let flags = [self.channel_index, self.has_tls.into()];
-        stream.write_all(&[&MAGIC[..], &WIRE_VERSION.to_le_bytes(), &flags].concat()).await?;
+    /// Sends `self`, and returns the peer's channel index and the version that both will use.
+    pub async fn exchange(
+        self,
+        stream: &mut TcpStream,
+    ) -> Result<(u8, FormatVersion), HandshakeError> {
+        let VersionRange { oldest, newest } = self.versions;
+        let fields = [newest.0, oldest.0, self.channel_index, self.has_tls.into()];
+        stream.write_all(&[MAGIC, fields].concat()).await?;
 
         let mut bytes = [0; 8];
         stream.read_exact(&mut bytes).await?;
-        let [magic @ .., version_low, version_high, channel_index, has_tls] = bytes;
-        let version = u16::from_le_bytes([version_low, version_high]);
+        let [magic @ .., newest, oldest, channel_index, has_tls] = bytes;
         if magic != MAGIC {
-            Err(HandshakeError::Magic)
-        } else if version != WIRE_VERSION {
-            Err(HandshakeError::Version(version))
-        } else if has_tls != u8::from(self.has_tls) {
+            return Err(HandshakeError::Magic);
+        }
+        let [oldest, newest] = [oldest, newest].map(FormatVersion);
+        let version = self.versions.negotiate(VersionRange { oldest, newest })?;
+        if has_tls != u8::from(self.has_tls) {
             Err(HandshakeError::TlsMismatch)
         } else {
-            Ok(Self { channel_index, has_tls: self.has_tls })
+            Ok((channel_index, version))
         }
     }
 }
 
 #[derive(Serialize, Deserialize)]
 struct Hello {
+    /// The result of the preambles, which the proofs authenticate.
+    version: FormatVersion,
     realm: String,
     incarnation: Option<CellIncarnation>,
     /// `None` for a client, to which the acceptor assigns a temporary identifier.
@@ -147,13 +152,14 @@ pub(crate) async fn dial(
     if channel == Channel::Forward {
         socket::configure_relayed_socket(&socket)?;
     }
-    Preamble::new(endpoint, channel as u8).exchange(&mut socket).await?;
-    let mut stream: Stream = match &endpoint.tls {
-        Some(tls) => Box::new(tls.connect(&peer.name, socket).await?),
-        None => Box::new(socket),
+    let (_, version) = Preamble::new(endpoint, channel as u8).exchange(&mut socket).await?;
+    let mut stream = match &endpoint.tls {
+        Some(tls) => Stream::new(tls.connect(&peer.name, socket).await?, version),
+        None => Stream::new(socket, version),
     };
 
     let hello = Hello {
+        version,
         realm: endpoint.realm.name.clone(),
         incarnation: endpoint.incarnation.get_incarnation(),
         from,
@@ -186,11 +192,14 @@ pub(crate) async fn authenticate(
     local_id: NodeId,
     socket: TcpStream,
 ) -> Result<(Stream, Option<NodeId>), HandshakeError> {
-    let mut stream: Stream = match &endpoint.tls {
-        Some(tls) => Box::new(tls.get_acceptor().accept(socket).await?),
-        None => Box::new(socket),
+    let versions = endpoint.active_version.get_accepted_range();
+    let mut stream = match &endpoint.tls {
+        Some(tls) => Stream::new(tls.get_acceptor().accept(socket).await?, versions.oldest),
+        None => Stream::new(socket, versions.oldest),
     };
     let hello: Hello = read_step(&mut stream).await?;
+    stream.version =
+        versions.negotiate(VersionRange { oldest: hello.version, newest: hello.version })?;
     let realm = &endpoint.realm.name;
     if (&hello.realm, hello.to) != (realm, local_id) {
         let refusal = format!(

@@ -45,6 +45,7 @@ mod service_watchdog;
 mod socket;
 mod stream;
 mod tls;
+mod versions;
 
 pub use activity::{ActivityMeter, record_handoff, record_takeover};
 pub use cell_digests::can_dial_cell;
@@ -56,7 +57,6 @@ pub use connection::MAX_MESSAGE_BYTES;
 pub use credentials::{read_expiry_time, read_pem_file};
 pub use endpoint::SOLE_NODE_ID;
 pub use gateway_monitor::{GatewayMonitor, MonitoredGateway};
-pub use handshake::Stream;
 pub use health::set_problem;
 pub use http::{HttpResponse, answer_http_request};
 pub use inbox::Event;
@@ -73,7 +73,8 @@ pub use request::RequestError;
 pub use resolver::{load_host_cache, resolve_address};
 pub use service_watchdog::{start_service_watchdog, watch_event_loop};
 pub use socket::{ListenError, bind_listener, serve_connections};
-pub use stream::{read_message, write_message};
+pub use stream::{Stream, read_message, write_message};
 pub use tls::{
     TlsContext, TlsError, create_provider, get_certificate_name, load_gateway_client_tls,
 };
+pub use versions::{MAX_VERSION_VARIABLE, get_newest_format_version};

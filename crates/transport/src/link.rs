@@ -18,11 +18,11 @@ use tracing::{debug, warn};
 
 use crate::connection::{self, Outbox};
 use crate::endpoint::Endpoint;
-use crate::handshake::{self, HANDSHAKE_TIMEOUT, HandshakeError, Stream};
+use crate::handshake::{self, HANDSHAKE_TIMEOUT, HandshakeError};
 use crate::inbox::Inbox;
 use crate::round_trip::RoundTrip;
 use crate::socket::{CONNECT_TIMEOUT, measure_round_trip};
-use crate::{Channel, Event, Message};
+use crate::{Channel, Event, Message, Stream};
 
 /// The shortest time between the starts of two dials to one peer.
 const DIAL_INTERVAL: Duration = Duration::from_millis(100);
@@ -122,6 +122,11 @@ impl<M: Message> Links<M> {
             link.replace_task(LinkState::Dialing, Some(task.abort_handle()));
         }
         Some(link)
+    }
+
+    /// Returns whether the cell has activated a version that the connection of `link` lacks.
+    pub fn is_outdated(&self, link: &Link) -> bool {
+        link.outbox.get_version() < self.endpoint.active_version.get_oldest_accepted()
     }
 
     /// Returns the size to which the next message on `link` is padded.

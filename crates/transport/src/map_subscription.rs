@@ -96,6 +96,7 @@ async fn follow_map(
                 && map.version > known_version
             {
                 known_version = map.version;
+                network.require_format_version(map.format_version);
                 publisher.send_replace(Some(map));
                 network.map_versions.current.send_replace(known_version);
             }

@@ -7,8 +7,8 @@ use std::{array, io};
 
 use celldb_config::{ConfigError, RegionConfig};
 use celldb_event_loop::spawn_event_loop;
-use celldb_protocol::NodeId;
 use celldb_protocol::map::Role;
+use celldb_protocol::{FormatVersion, NodeId};
 use futures_util::future::join_all;
 use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -144,6 +144,11 @@ impl Network {
         open_channel(&self.endpoint, channel, None)
     }
 
+    /// Refuses the peers that lack `version` from now on, since they could not read what the cell stores.
+    pub fn require_format_version(&self, version: FormatVersion) {
+        self.endpoint.active_version.raise(version);
+    }
+
     /// Returns the configured nodes that have `role`, in ascending order.
     pub fn list_peers(&self, role: Role) -> Vec<NodeId> {
         let peers = self.endpoint.realm.peers.iter();
@@ -230,8 +235,9 @@ async fn dispatch(
         return Ok(timeout(HANDSHAKE_TIMEOUT, monitoring::answer_request(socket)).await??);
     }
     socket::configure_stream(&socket)?;
-    let preamble = timeout(HANDSHAKE_TIMEOUT, own_preamble.exchange(&mut socket)).await??;
-    if let Some(sender) = senders.get(usize::from(preamble.channel_index)) {
+    let (channel_index, _) =
+        timeout(HANDSHAKE_TIMEOUT, own_preamble.exchange(&mut socket)).await??;
+    if let Some(sender) = senders.get(usize::from(channel_index)) {
         // A full queue or a closed channel drops the socket, and the dialer retries.
         drop(sender.try_send(socket.into_std()?));
     }

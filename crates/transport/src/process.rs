@@ -71,6 +71,7 @@ impl ProcessMonitor {
     pub fn get_status(&self, realm: &Realm) -> ProcessStatus {
         ProcessStatus {
             release: env!("CARGO_PKG_VERSION").to_owned(),
+            newest_format_version: crate::get_newest_format_version(),
             uptime: self.start_time.elapsed(),
             cpu_percent: self.cpu_percent,
             resident_bytes: read_resident_bytes(),

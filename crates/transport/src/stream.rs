@@ -1,21 +1,68 @@
 //! Authenticated byte streams between nodes, for traffic that is relayed and not framed.
 
 use std::io;
+use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
-use celldb_protocol::NodeId;
-use celldb_protocol::encoding::{decode, encode};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use celldb_protocol::{FormatVersion, NodeId};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_local;
 use tokio::time::timeout;
 
 use crate::endpoint::Endpoint;
-use crate::handshake::{self, HANDSHAKE_TIMEOUT, HandshakeError, Stream};
+use crate::handshake::{self, HANDSHAKE_TIMEOUT, HandshakeError};
 use crate::round_trip::RoundTrip;
 use crate::{Channel, MAX_MESSAGE_BYTES, Message, Network, socket};
+
+trait ByteStream: AsyncRead + AsyncWrite + Unpin + Send {}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> ByteStream for T {}
+
+/// A connection to a peer, and the version of its messages.
+pub struct Stream {
+    socket: Box<dyn ByteStream>,
+    pub(crate) version: FormatVersion,
+}
+
+impl Stream {
+    pub(crate) fn new(
+        socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        version: FormatVersion,
+    ) -> Self {
+        Self { socket: Box::new(socket), version }
+    }
+}
+
+impl AsyncRead for Stream {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Stream {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write(context, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(context)
+    }
+}
 
 impl Network {
     /// Opens a stream of its own to `peer`, on [`Channel::Forward`].
@@ -71,7 +118,8 @@ async fn accept_stream(
 }
 
 pub async fn write_message(stream: &mut Stream, message: &impl Message) -> io::Result<()> {
-    let body = encode(message);
+    let mut body = Vec::new();
+    stream.version.encode_into(message, &mut body);
     stream.write_u32_le(body.len().try_into().map_err(io::Error::other)?).await?;
     stream.write_all(&body).await?;
     stream.flush().await
@@ -86,5 +134,5 @@ pub async fn read_message<M: Message>(stream: &mut Stream) -> io::Result<M> {
     // Memory is allocated only for bytes that have arrived.
     let mut body = Vec::new();
     stream.take(length.into()).read_to_end(&mut body).await?;
-    decode(&body).map_err(io::Error::other)
+    stream.version.decode(&body).map_err(io::Error::other)
 }

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use celldb_config::{LocalLayout, PortReservation, RegionConfig, Secret};
-use celldb_protocol::{CellIncarnation, NodeId};
+use celldb_protocol::{CellIncarnation, FormatVersion, NodeId};
 use celldb_transport::{Channel, Event, Message, Network, Receiver, Sender};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -194,10 +194,8 @@ fn answers_other_wire_version_with_its_own_and_closes() {
         socket.write_all(b"CELL\xff\xff\0\0").await.unwrap();
         let mut reply = Vec::new();
         socket.read_to_end(&mut reply).await.unwrap();
-        assert_eq!(
-            reply,
-            [&b"CELL"[..], &celldb_protocol::WIRE_VERSION.to_le_bytes(), &[0, 0]].concat()
-        );
+        let versions = [FormatVersion::NEWEST.0, FormatVersion::OLDEST.0];
+        assert_eq!(reply, [&b"CELL"[..], &versions, &[0, 0]].concat());
     });
 }
 

@@ -11,6 +11,7 @@ use crate::counters::{BlockDevice, Counters};
 use crate::cpu::ServerProcess;
 use crate::run_local;
 use crate::sale::{Observer, Sale, SaleOptions, SaleReport, Shard};
+use crate::storm::Storm;
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "The tables bench_accounts, bench_payments and bench_ledger are replaced \
@@ -37,6 +38,12 @@ pub struct BenchArgs {
     /// Start the load at this Unix time; fail if loading the databases takes longer
     #[arg(long, value_name = "SECONDS")]
     start_at: Option<u32>,
+    /// Let this many idle clients log in at once, as in a reconnect storm
+    #[arg(long, value_name = "COUNT", requires = "storm_at")]
+    storm_clients: Option<usize>,
+    /// Seconds from the start of the load until that storm
+    #[arg(long, value_name = "SECONDS", requires = "storm_clients")]
+    storm_at: Option<u32>,
     #[command(flatten, next_help_heading = "Workload")]
     options: SaleOptions,
     #[command(flatten, next_help_heading = "Several processes")]
@@ -69,12 +76,18 @@ pub fn run_bench(mut args: BenchArgs) -> anyhow::Result<ExitCode> {
     let device = args.device_of.as_deref().map(BlockDevice::find_by_file).transpose()?;
     let mut servers = Servers { processes: args.server_pid, device };
     let report = run_local(async {
-        let mut sale = Sale::prepare(args.options, urls, args.dark_gateway).await?;
+        let mut sale = Sale::prepare(args.options, urls.clone(), args.dark_gateway).await?;
         if let Some(unix_seconds) = args.start_at {
             wait_for_start(unix_seconds).await?;
         }
-        let load = sale.run_load(Instant::now(), &mut servers).await?;
-        Ok(SaleReport::new(load, sale.audit().await?))
+        let run_storm = async {
+            tokio::time::sleep(Duration::from_secs(args.storm_at?.into())).await;
+            Some(Storm::run(&urls, args.storm_clients?).await)
+        };
+        let (load, storm) = tokio::join!(sale.run_load(Instant::now(), &mut servers), run_storm);
+        let mut report = SaleReport::new(load?, sale.audit().await?);
+        storm.inspect(|storm| report.add_storm(storm.report));
+        Ok(report)
     })?;
     print_report(&report, args.json, report.passed)
 }

@@ -36,9 +36,9 @@ impl ColdCaches {
             .map(|count| ZONE_COUNT * u64::from(count));
         let compute_cache_mib =
             compute_cache_mib.unwrap_or((limit_mib * 3 / 4 / compute_count).max(1));
-        layout.settings.log_cache_mib = (limit_mib * 23 / 100 / log_count).max(1);
-        let node_total_mib =
-            compute_count * compute_cache_mib + log_count * layout.settings.log_cache_mib;
+        let log_cache_mib = (limit_mib * 23 / 100 / log_count).max(1);
+        layout.settings.log_cache_mib = Some(log_cache_mib);
+        let node_total_mib = compute_count * compute_cache_mib + log_count * log_cache_mib;
         Self { limit_mib, node_total_mib, compute_cache_mib, kernel_peak_mib: None }
     }
 

@@ -17,10 +17,11 @@ use super::print_report;
 use crate::counters::{BlockDevice, CacheCounters, Counters};
 use crate::cpu::ServerProcess;
 use crate::faults::{
-    LocalCell, PROMISED_RECOVERY_TIME, PacketFilter, count_new_epochs, list_hosts,
+    LocalCell, NodeVersions, PROMISED_RECOVERY_TIME, PacketFilter, count_new_epochs, list_hosts,
 };
 use crate::run_local;
 use crate::sale::{Observer, Sale, SaleOptions, SaleReport};
+use crate::storm::Storm;
 use crate::table::write_field;
 
 const MIN_DURATION: Duration = Duration::from_secs(3);
@@ -46,6 +47,12 @@ enum DemoFault {
     ZoneReturn,
     /// Freeze only one compute node of the zone
     Node,
+    /// Drop a share of the packets between the zone and the others; needs nftables
+    LossyZone,
+    /// Idle clients all log in at once
+    ReconnectStorm,
+    /// Restart every node with a newer format version, zone by zone, and activate that version
+    Upgrade,
     /// No fault, to measure cost and latency
     None,
 }
@@ -72,6 +79,12 @@ pub struct DemoArgs {
     /// Drop this share of all packets under load, in a private network namespace; needs nftables
     #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(1..100))]
     packet_loss: Option<u8>,
+    /// The share of packets that lossy-zone drops
+    #[arg(long, value_name = "PERCENT", default_value_t = 12, value_parser = clap::value_parser!(u8).range(1..100))]
+    zone_loss: u8,
+    /// The clients of reconnect-storm
+    #[arg(long, value_name = "COUNT", default_value_t = 10_000)]
+    storm_clients: usize,
     /// Print the result and the timeline as JSON
     #[arg(long)]
     json: bool,
@@ -168,11 +181,15 @@ pub fn run_demo(mut args: DemoArgs) -> anyhow::Result<ExitCode> {
     options.probe_period = options.probe_period.min(options.duration / 4);
     ensure!(options.duration >= MIN_DURATION, "--duration must be at least {MIN_DURATION:?}");
     options.validate()?;
-    let packet_filter = (args.fault == DemoFault::Partition || args.packet_loss.is_some())
-        .then(PacketFilter::create_namespace)
-        .transpose()?;
+    let packet_filter = (matches!(args.fault, DemoFault::Partition | DemoFault::LossyZone)
+        || args.packet_loss.is_some())
+    .then(PacketFilter::create_namespace)
+    .transpose()?;
     let mut cell_options = args.cell.build_options(database_count, packet_filter)?;
     cell_options.is_reused = options.reuse;
+    if args.fault == DemoFault::Upgrade {
+        cell_options.features.versions = NodeVersions::Oldest;
+    }
     let cold_caches = options.cold.then(|| {
         let payment_count = u64::from(options.history) * database_count as u64;
         ColdCaches::plan(payment_count, &mut cell_options.layout, args.cell.cache_mib)
@@ -232,8 +249,9 @@ impl Demo<'_> {
             self.cell.get_packet_filter()?.drop_packets(&hosts, &hosts, percent)?;
         }
         let (start, mut observer) = (Instant::now(), self);
+        let mut storm = None;
         let (load, events) = tokio::select! {
-            result = try_join(sale.run_load(start, &mut observer), self.inject_fault(start, &victims)) => result?,
+            result = try_join(sale.run_load(start, &mut observer), self.inject_fault(start, &victims, &mut storm)) => result?,
             never = self.cache_counters.keep_sampling(&caching_nodes) => match never {},
         };
         if let Some((caches, evictor)) = cold_caches.as_mut().zip(evictor) {
@@ -242,6 +260,12 @@ impl Demo<'_> {
         self.cell.check_no_crash()?;
         let status_after = self.cell.get_status().await?;
         let mut sale = SaleReport::new(load, sale.audit().await?);
+        storm.inspect(|storm| sale.add_storm(storm.report));
+        if self.args.fault == DemoFault::Upgrade {
+            let load_seconds = self.args.options.get_load_duration().as_secs_f64();
+            let end_seconds = events.last().map_or(0.0, |event| event.seconds);
+            ensure!(end_seconds < load_seconds, "the upgrade outlasted the load; raise --duration");
+        }
         let failover =
             events.first().map(|event| measure_failover(&sale, event, &status_before, &victims));
         sale.passed &= failover.as_ref().is_none_or(|failover| {
@@ -267,7 +291,7 @@ impl Demo<'_> {
     fn list_victims(&self) -> Vec<LocalNode> {
         let zone = self.cell.find_nodes(|node| node.zone == self.args.zone);
         match self.args.fault {
-            DemoFault::None => Vec::new(),
+            DemoFault::None | DemoFault::ReconnectStorm | DemoFault::Upgrade => Vec::new(),
             DemoFault::Node => {
                 zone.into_iter().filter(|node| node.role == Role::Compute).take(1).collect()
             }
@@ -279,6 +303,7 @@ impl Demo<'_> {
         &self,
         start: Instant,
         victims: &[LocalNode],
+        storm: &mut Option<Storm>,
     ) -> anyhow::Result<Vec<Event>> {
         let Self { cell, args: DemoArgs { zone, fault, options, .. }, .. } = self;
         let record_event = |description: String| {
@@ -301,6 +326,17 @@ impl Demo<'_> {
                 cell.get_packet_filter()?.drop_both_ways(&list_hosts(victims), &outside, 100)?;
                 format!("zone {zone} partitioned")
             }
+            DemoFault::LossyZone => {
+                let percent = self.args.zone_loss;
+                cell.get_packet_filter()?.drop_both_ways(
+                    &list_hosts(victims),
+                    &list_hosts(&others),
+                    percent,
+                )?;
+                format!("zone {zone} loses {percent}% of its packets")
+            }
+            DemoFault::ReconnectStorm => format!("{} clients log in", self.args.storm_clients),
+            DemoFault::Upgrade => "upgrade started".to_owned(),
             DemoFault::ZonePlusOne => {
                 let log_node: Vec<_> =
                     others.into_iter().filter(|node| node.role == Role::Log).take(1).collect();
@@ -310,11 +346,18 @@ impl Demo<'_> {
             }
         };
         let mut events = vec![record_event(description)];
-        if *fault == DemoFault::ZoneReturn {
-            tokio::time::sleep(options.duration / 3).await;
-            cell.heal()?;
-            events.push(record_event(format!("zone {zone} resumed")));
-        }
+        events.push(record_event(match fault {
+            DemoFault::ZoneReturn => {
+                tokio::time::sleep(options.duration / 3).await;
+                cell.heal().map(|()| format!("zone {zone} resumed"))?
+            }
+            DemoFault::ReconnectStorm => storm
+                .insert(Storm::run(&cell.urls, self.args.storm_clients).await)
+                .report
+                .to_string(),
+            DemoFault::Upgrade => cell.upgrade().await.map(|()| "upgrade finished".to_owned())?,
+            _ => return Ok(events),
+        }));
         Ok(events)
     }
 }

@@ -6,7 +6,7 @@ use anyhow::bail;
 use celldb_launcher::LocalLayout;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::faults::{CellOptions, LocalCell, PacketFilter};
+use crate::faults::{CellFeatures, CellOptions, LocalCell, NodeVersions, PacketFilter};
 
 #[derive(Debug, clap::Args)]
 #[command(next_help_heading = "Local cell")]
@@ -35,6 +35,15 @@ pub struct LocalCellArgs {
     /// The cell's `read_leases`: answer reads without a quorum round, trusting the clocks
     #[arg(long)]
     read_leases: bool,
+    /// Use TLS for clients and between nodes
+    #[arg(long)]
+    tls: bool,
+    /// Archive every commit to a directory beside the cell's data
+    #[arg(long)]
+    archive: bool,
+    /// Limit every second node to the oldest format version, as in the middle of an upgrade
+    #[arg(long)]
+    mixed_versions: bool,
 }
 
 impl LocalCellArgs {
@@ -89,6 +98,15 @@ impl LocalCellArgs {
             database_count,
             packet_filter,
             is_reused: false,
+            features: CellFeatures {
+                has_tls: self.tls,
+                has_archive: self.archive,
+                versions: if self.mixed_versions {
+                    NodeVersions::Mixed
+                } else {
+                    NodeVersions::Newest
+                },
+            },
         })
     }
 }

@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use celldb_config::write_private_file;
+use celldb_config::{ArchiveLocation, write_private_file};
 use celldb_control::status::RegionStatus;
 use celldb_launcher::{LaunchOptions, LocalLayout, LocalNode, LocalRegion};
+use celldb_protocol::FormatVersion;
 use celldb_protocol::map::Role;
 use tempfile::TempDir;
 
@@ -31,6 +32,24 @@ pub struct CellOptions {
     pub packet_filter: Option<PacketFilter>,
     /// Whether the cell has a fixed directory instead, which outlives it and is opened again.
     pub is_reused: bool,
+    pub features: CellFeatures,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CellFeatures {
+    pub has_tls: bool,
+    pub has_archive: bool,
+    pub versions: NodeVersions,
+}
+
+/// The newest format version of each node.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum NodeVersions {
+    #[default]
+    Newest,
+    Oldest,
+    /// As in the middle of an upgrade.
+    Mixed,
 }
 
 /// One cell whose control process has been killed, so that nothing can depend on it.
@@ -55,6 +74,7 @@ impl LocalCell {
             database_count,
             packet_filter,
             is_reused,
+            features,
         } = options;
         let temporary_directory = (!is_reused)
             .then(|| TempDir::with_prefix_in("celldb-", &parent_directory))
@@ -70,7 +90,10 @@ impl LocalCell {
         layout.has_distinct_addresses |= packet_filter.is_some() || is_reused;
         let (settings, node_count) =
             (layout.settings.clone(), layout.build_config(&path, 1).cells[0].nodes.len());
-        let launch_options = LaunchOptions { layout, ..LaunchOptions::new(executable, &path) };
+        let format_version =
+            (features.versions != NodeVersions::Newest).then_some(FormatVersion::OLDEST);
+        let launch_options =
+            LaunchOptions { layout, format_version, ..LaunchOptions::new(executable, &path) };
         let region = LocalRegion::spawn(launch_options, |config| {
             let cell = &mut config.cells[0];
             ensure!(
@@ -79,6 +102,13 @@ impl LocalCell {
                 path.display()
             );
             cell.settings = settings;
+            let directory = path.canonicalize()?;
+            cell.archive =
+                features.has_archive.then(|| ArchiveLocation::Directory(directory.join("archive")));
+            config.security.tls_dir = features.has_tls.then(|| directory.join("tls"));
+            if features.has_tls {
+                celldb_control::create_certificates(config)?;
+            }
             Ok(())
         })?;
         region.wait_until_serving().await?;
@@ -87,14 +117,18 @@ impl LocalCell {
             create_missing_databases(&region, &path.join(URL_FILE_NAME), database_count).await?;
         let urls = urls.iter().map(|url| url.parse()).collect::<Result<_, _>>()?;
         region.kill_node(&region.get_config().control.name)?;
-        Ok(Self {
+        let cell = Self {
             stopped_threads: RefCell::default(),
             region,
             urls,
             packet_filter,
             path,
             temporary_directory,
-        })
+        };
+        if features.versions == NodeVersions::Mixed {
+            cell.mix_versions().await?;
+        }
+        Ok(cell)
     }
 
     /// Keeps the logs and data after the cell is dropped, and returns their directory.

@@ -7,8 +7,9 @@ mod kind;
 mod network;
 mod scenario;
 mod thread;
+mod upgrade;
 
-pub use cell::{CellOptions, LocalCell};
+pub use cell::{CellFeatures, CellOptions, LocalCell, NodeVersions};
 pub use kind::FaultKind;
 pub use kind::list_hosts;
 pub use network::PacketFilter;

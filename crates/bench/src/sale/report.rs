@@ -10,6 +10,7 @@ use super::statistics::{LatencySummary, PerKind, Statistics};
 use super::worker::Plan;
 use super::{SaleOptions, TimelineInterval};
 use crate::counters::write_counters;
+use crate::storm::StormReport;
 use crate::table::{Incidents, write_counts, write_field};
 
 /// Longer than the default response timeout, after which the dark gateway's clients arrive with
@@ -132,13 +133,19 @@ pub struct SaleReport {
     #[serde(flatten)]
     pub load: LoadReport,
     pub audit: AuditReport,
+    pub storm: Option<StormReport>,
 }
 
 impl SaleReport {
     pub fn new(load: LoadReport, audit: AuditReport) -> Self {
-        let mut report = Self { passed: false, load, audit };
+        let mut report = Self { passed: false, load, audit, storm: None };
         report.passed = report.list_incidents().iter().all(|(_, incidents)| incidents.count == 0);
         report
+    }
+
+    pub(crate) fn add_storm(&mut self, storm: StormReport) {
+        self.passed &= storm.has_passed();
+        self.storm = Some(storm);
     }
 
     fn list_incidents(&self) -> [(&str, &Incidents); 4] {
@@ -176,6 +183,7 @@ impl fmt::Display for SaleReport {
         write_field(formatter, "client CPU per request", format!("{:.1} µs", load.client_cpu_us))?;
         write_counters(formatter, &load.counts_per_request)?;
         write_counts(formatter, "retries", &load.retries)?;
+        self.storm.iter().try_for_each(|storm| write_field(formatter, "reconnect storm", storm))?;
         write_field(formatter, "audited rows", self.audit.row_count)?;
         self.list_incidents()
             .iter()

@@ -13,7 +13,7 @@ const IMPAIRED: &str = "IMPAIRED";
 pub const ALARM_TEXTS: [&str; 3] = [NO, DOWN, IMPAIRED];
 
 pub const NODE_HEADER: [&str; 7] = ["NODE", "ROLE", "ZONE", "STATE", "CPU", "MEMORY", "DETAILS"];
-pub const ZONE_HEADER: [&str; 9] = [
+pub const ZONE_HEADER: [&str; 11] = [
     "ZONE",
     "NODES UP",
     "SURVIVES ITS LOSS",
@@ -23,6 +23,8 @@ pub const ZONE_HEADER: [&str; 9] = [
     "DISK",
     "I/O",
     "CACHE",
+    "LOGINS",
+    "INDEXES",
 ];
 pub const ACTIVITY_HEADER: [&str; 5] = ["COMPUTE NODE", "REQUESTS/S", "MEDIAN", "P99", "TAKEOVERS"];
 pub const DATABASE_HEADER: [&str; 2] = ["BUSIEST DATABASES", "REQUESTS/S"];
@@ -82,7 +84,7 @@ pub fn format_busiest_databases(cell: &CellStatus) -> impl Iterator<Item = [Stri
         .map(|database| [database.name.clone(), format!("{:.1}", database.requests_per_second)])
 }
 
-pub fn format_zone(zone: &ZoneStatus) -> [String; 9] {
+pub fn format_zone(zone: &ZoneStatus) -> [String; 11] {
     let format_percent =
         |value: Option<i64>| value.map(|percent| format!("{percent}%")).unwrap_or_default();
     [
@@ -95,6 +97,8 @@ pub fn format_zone(zone: &ZoneStatus) -> [String; 9] {
         format_percent(zone.disk_headroom_percent),
         format_percent(zone.io_headroom_percent),
         format_percent(zone.cache_headroom_percent),
+        format_percent(zone.login_headroom_percent),
+        format_percent(zone.index_headroom_percent),
     ]
 }
 

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use celldb_bench::faults::{CellOptions, LocalCell, PacketFilter};
+use celldb_bench::faults::{CellFeatures, CellOptions, LocalCell, PacketFilter};
 use celldb_bench::postgres::{Client, ClientOptions, Connection, DatabaseUrl, QueryError};
 use celldb_bench::run_local;
 use celldb_bench::sale::{LoadReport, Observer, Sale, SaleOptions, SaleReport};
@@ -30,7 +30,15 @@ pub fn run_with_cell(
     database_count: usize,
     test: impl AsyncFnOnce(&LocalCell) -> TestResult,
 ) -> TestResult {
-    run_with_packet_filter(layout, database_count, None, test)
+    run_with_packet_filter(layout, database_count, None, CellFeatures::default(), test)
+}
+
+pub fn run_with_features(
+    features: CellFeatures,
+    database_count: usize,
+    test: impl AsyncFnOnce(&LocalCell) -> TestResult,
+) -> TestResult {
+    run_with_packet_filter(create_layout(), database_count, None, features, test)
 }
 
 /// Like [`run_with_cell`], in a private network namespace where the test can drop packets.
@@ -44,7 +52,13 @@ pub fn run_with_private_network(
             eprintln!("skipped: {error:#}");
             Ok(())
         }
-        filter => run_with_packet_filter(layout, database_count, Some(filter?), test),
+        filter => run_with_packet_filter(
+            layout,
+            database_count,
+            Some(filter?),
+            CellFeatures::default(),
+            test,
+        ),
     }
 }
 
@@ -52,6 +66,7 @@ fn run_with_packet_filter(
     layout: LocalLayout,
     database_count: usize,
     packet_filter: Option<PacketFilter>,
+    features: CellFeatures,
     test: impl AsyncFnOnce(&LocalCell) -> TestResult,
 ) -> TestResult {
     let _cores = acquire_cores()?;
@@ -63,6 +78,7 @@ fn run_with_packet_filter(
             database_count,
             packet_filter,
             is_reused: false,
+            features,
         })
         .await?;
         let directory = cell.keep_directory().to_owned();

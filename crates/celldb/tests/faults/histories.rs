@@ -81,3 +81,9 @@ fn history_is_valid_and_ownership_settles_with_slow_and_stalled_nodes() -> TestR
     assert_ownership_settled(&verify_faults("stalled-owner,stalled-disk,slow-zone", &[])?);
     Ok(())
 }
+
+#[test]
+fn history_is_valid_with_mixed_versions() -> TestResult {
+    let faults = "kill-owner,kill-gateway,zone-plus-one,empty-disk,cold-start";
+    verify_faults(faults, &["--mixed-versions", "--tls", "--archive"]).map(drop)
+}

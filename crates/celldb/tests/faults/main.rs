@@ -13,3 +13,4 @@ mod harness;
 mod histories;
 mod partial_failures;
 mod unreachable_peers;
+mod upgrades;

@@ -106,7 +106,7 @@ impl ScaleModel {
             cell.settings.log_disk_limit_mib = Some(log_limit_mib);
             cell.settings.planned_outage_hours = planned_outage_hours;
             cell.settings.compute_cache_mib = 8;
-            cell.settings.log_cache_mib = 2;
+            cell.settings.log_cache_mib = Some(2);
             let log_nodes = cell.nodes.iter_mut().filter(|node| node.role == Role::Log);
             log_nodes.zip(&disks).for_each(|(node, disk)| node.data_dir = disk.get_path("node"));
         })

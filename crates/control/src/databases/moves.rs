@@ -48,6 +48,14 @@ impl Databases {
                 "{destination} has no archive, so the move would end the backups of database {name:?}"
             );
             if get_map()?.moves.find_active_move(database).is_none() {
+                let version = get_map()?.format_version;
+                let target = self.cells.iter().find(|other| other.config.name == destination);
+                ensure!(
+                    target
+                        .and_then(|cell| cell.get_map())
+                        .is_some_and(|map| map.format_version >= version),
+                    "{destination} has not activated format version {version}; run `celldb finish-upgrade`"
+                );
                 require_access(cell, destination_cell).await?;
                 self.choose_cells(Some(destination), 1)?;
             }

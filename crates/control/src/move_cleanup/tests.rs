@@ -50,6 +50,8 @@ fn build_empty_map() -> Arc<CellMap> {
         })
     });
     let capacity_plan = Some(CapacityPlan {
+        table_count: 0,
+        log_cache_mib: None,
         requests_per_second: 1,
         connection_count: 2 * CapacityPlan::DATABASE_COUNT as u64,
         size_mib: 1,

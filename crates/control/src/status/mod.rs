@@ -7,6 +7,7 @@ mod summarize;
 
 use std::fmt;
 
+use celldb_protocol::FormatVersion;
 use celldb_protocol::map::{Role, Rollback};
 pub use collect::get_status;
 pub(crate) use collect::{get_cell_status, observe_cell, query_role};
@@ -33,6 +34,8 @@ pub struct CellStatus {
     pub duplicate_databases: Vec<String>,
     /// `None` if no log node served the map.
     pub map_version: Option<u64>,
+    /// The active one.
+    pub format_version: Option<FormatVersion>,
     pub database_count: usize,
     /// How many databases the capacity check admits.
     pub database_limit: usize,
@@ -116,6 +119,10 @@ pub struct ZoneStatus {
     pub io_headroom_percent: Option<i64>,
     /// The part of the surviving compute nodes' caches that the stored data's hot pages leave.
     pub cache_headroom_percent: Option<i64>,
+    /// The part of the surviving gateways' CPU that would stay idle if all clients reconnected.
+    pub login_headroom_percent: Option<i64>,
+    /// The part of its cache that the indexes of the fullest surviving log node leave.
+    pub index_headroom_percent: Option<i64>,
 }
 
 #[derive(Debug, Serialize)]
@@ -146,6 +153,7 @@ pub struct NodeStatus {
     /// Whether the node cannot dial some configured node until it restarts with the current file.
     pub has_old_addresses: bool,
     pub release: Option<String>,
+    pub newest_format_version: Option<FormatVersion>,
     pub uptime_seconds: Option<u64>,
     pub cpu_percent: Option<u32>,
     pub resident_bytes: Option<u64>,

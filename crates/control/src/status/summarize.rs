@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use celldb_config::{CellConfig, NodeConfig, RegionConfig};
-use celldb_placement::capacity::{estimate_hot_mib, find_database_limit};
+use celldb_placement::capacity::{
+    estimate_hot_mib, estimate_log_cache_mib, estimate_reconnect_cores, find_database_limit,
+};
 use celldb_placement::is_group_oversized;
 use celldb_protocol::admin::{
     Activity, IMPEDES_OWNERS, MAX_BUSIEST_DATABASE_COUNT, ProcessStatus, UNVERIFIED_DISKS,
@@ -61,6 +63,7 @@ pub(super) fn add_cell(
             .flat_map(|map| map.duplicate_databases.iter().map(|id| map.databases[id].name.clone()))
             .collect(),
         map_version: report.map.as_ref().map(|map| map.version),
+        format_version: report.map.as_ref().map(|map| map.format_version),
         database_count: databases().count(),
         database_limit: stored_limit
             .unwrap_or_else(|| compute_database_limit(config, cell))
@@ -109,6 +112,7 @@ pub(super) fn summarize_process(
         is_drained: false,
         has_old_addresses: false,
         release: process.map(|process| process.release.clone()),
+        newest_format_version: process.map(|process| process.newest_format_version),
         uptime_seconds: process.map(|process| process.uptime.as_secs()),
         cpu_percent: process.map(|process| process.cpu_percent),
         resident_bytes: process.map(|process| process.resident_bytes),
@@ -230,7 +234,32 @@ impl Summarizer<'_> {
                 (process.device_operation_count * 100 / self.cell.settings.disk_iops) as u32
             }),
             cache_headroom_percent: self.estimate_cache_headroom(name),
+            login_headroom_percent: self.estimate_headroom(Role::Gateway, name, true, |process| {
+                let connection_count = f64::from(process.usage_percent) / 100.0
+                    * f64::from(self.cell.settings.max_client_connections);
+                let request_cores = f64::from(process.cpu_percent) / 100.0;
+                (100.0 * estimate_reconnect_cores(connection_count, request_cores)) as u32
+            }),
+            index_headroom_percent: self.estimate_index_headroom(name),
         }
+    }
+
+    fn estimate_index_headroom(&self, lost_zone: &str) -> Option<i64> {
+        let sum_page_bytes = |node: &NodeConfig| -> Option<u64> {
+            Some(
+                self.report
+                    .log_nodes
+                    .get(&node.id)?
+                    .replicas
+                    .iter()
+                    .map(|replica| replica.page_bytes)
+                    .sum(),
+            )
+        };
+        let page_bytes =
+            self.list_survivors(Role::Log, lost_zone).filter_map(sum_page_bytes).max()?;
+        let cache_mib = self.config.build_disk_plan(self.cell).log_cache_bytes >> 20;
+        Some(100 - (100 * estimate_log_cache_mib(page_bytes as f64) / cache_mib) as i64)
     }
 
     fn estimate_cache_headroom(&self, lost_zone: &str) -> Option<i64> {

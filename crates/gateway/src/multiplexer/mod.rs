@@ -17,6 +17,7 @@ mod moves;
 mod reachability;
 mod redirection;
 mod session;
+mod shutdown;
 mod termination;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -108,6 +109,8 @@ pub struct Multiplexer {
     lock_holders: BTreeSet<SessionId>,
     reachability: Reachability,
     redirection: Option<Redirection>,
+    /// The ticks since the start of a shutdown.
+    shutdown_tick_count: Option<u32>,
     last_session_id: u64,
     routes: FxHashMap<GroupId, Route>,
     links: BTreeMap<NodeId, Link>,
@@ -134,6 +137,7 @@ impl Multiplexer {
             busy_sessions: BTreeSet::new(),
             lock_holders: BTreeSet::new(),
             redirection: None,
+            shutdown_tick_count: None,
             last_session_id: 0,
             routes: FxHashMap::default(),
             offers: BTreeMap::new(),
@@ -292,6 +296,7 @@ impl Multiplexer {
         self.tick_links();
         self.reachability.handle_tick();
         self.expire_redirection();
+        self.end_idle_sessions_in_shutdown();
         self.end_cut_off_sessions();
         self.end_expired_migrations();
         self.end_sessions_with_lost_locks();

@@ -6,12 +6,12 @@
 
 use std::collections::BTreeMap;
 
-use celldb_postgres_wire::is_session_cleanup;
 use celldb_protocol::session::SessionId;
 use celldb_protocol::{DatabaseId, ZoneId};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::Multiplexer;
+use super::shutdown::create_shutdown_error;
 
 /// A report counts for this long, since the heartbeats that repeat it are delayed too.
 const REPORT_TICK_COUNT: u32 = 50;
@@ -53,20 +53,21 @@ impl Multiplexer {
         }
     }
 
-    /// Ends the session if it has just begun a request, and would lose nothing. Returns whether it did.
+    /// Ends a session that has just begun a request, if it should use another gateway and would lose
+    /// nothing. Returns whether it did.
     pub(super) fn redirect_session(&mut self, id: SessionId) -> bool {
-        let Some(redirection) = self.redirection.as_mut().filter(|state| id <= state.last_session)
-        else {
+        let is_shutting_down = self.is_shutting_down();
+        let redirection = self.redirection.as_mut().filter(|state| id <= state.last_session);
+        if !(is_shutting_down || redirection.is_some()) || !self.sessions[&id].can_reconnect() {
             return false;
-        };
-        let session = &self.sessions[&id];
-        let is_movable = session.can_reconnect()
-            && session.request.as_ref().is_some_and(|request| !is_session_cleanup(&request.data));
-        if is_movable {
-            *redirection.pending_refusal_counts.entry(session.database).or_default() += 1;
-            self.abort_session(id, create_redirection_error());
         }
-        is_movable
+        let error = redirection.map_or_else(create_shutdown_error, |redirection| {
+            *redirection.pending_refusal_counts.entry(self.sessions[&id].database).or_default() +=
+                1;
+            create_redirection_error()
+        });
+        self.abort_session(id, error);
+        true
     }
 
     pub(super) fn expire_redirection(&mut self) {

@@ -208,11 +208,13 @@ impl Session {
         UnansweredRequest::from_data(request.map(|request| &request.data[..]))
     }
 
-    /// Returns whether the session has logged in at this gateway, and holds nothing on its owner.
+    /// Returns whether the session has logged in at this gateway, holds nothing on its owner, and has
+    /// a request that can be refused without denying an earlier commit.
     pub fn can_reconnect(&self) -> bool {
         let state = &self.state;
         self.is_idle()
             && !(self.follows_flush || self.has_held_cursor || state.has_session_locks)
+            && self.get_unanswered_request() == UnansweredRequest::Other
             && state.migration.is_none()
             && state.original_key.is_none()
     }

@@ -29,7 +29,7 @@ use std::sync::Arc;
 use celldb_protocol::encoding::DecodeError;
 use celldb_protocol::heartbeat::{Heartbeat, Progress};
 use celldb_protocol::log::{LogBody, LogMessage};
-use celldb_protocol::map::{GroupPlacement, MAP_FORMAT_VERSION, Role};
+use celldb_protocol::map::{GroupPlacement, Role};
 use celldb_protocol::map_service::MapMessage;
 use celldb_protocol::transfer::TransferMessage;
 use celldb_protocol::{CellMap, GroupId, NodeId};
@@ -60,7 +60,8 @@ pub enum LogServerError {
     #[error("stored metadata has a format that this release does not read: {0}")]
     UnsupportedMetadata(#[from] DecodeError),
     #[error(
-        "the cell map has format version {0}, but this release reads version {MAP_FORMAT_VERSION}"
+        "the cell map has format version {0}, but this release reads up to version {newest}",
+        newest = celldb_protocol::FormatVersion::NEWEST
     )]
     UnsupportedMapVersion(u8),
 }

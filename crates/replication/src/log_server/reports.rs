@@ -56,7 +56,7 @@ impl LogServer {
             healthy_owners: witness.list_healthy_owners(),
             impeded_owners: witness.list_impeded_owners(self.environment.options.node),
             slow_nodes: self.peers.list_slow_nodes(),
-            late_probe_counts: self.peers.count_late_probes(),
+            late_intervals: self.peers.list_late_intervals(),
             silent_zone: self.peers.zones.get_silent_zone(),
             absent_nodes: self.peers.absences.get_absent_nodes().clone(),
             replicas: voters.map(|hosted| self.build_replica_report(hosted)).collect(),

@@ -40,6 +40,7 @@ impl Owner {
     pub(super) fn is_well_connected(&self, group: GroupId) -> bool {
         let impaired_nodes = self.links.get_impaired_nodes();
         !self.misses_clients
+            && !self.health.is_gray(self.node, &self.map)
             && !self.gateways.is_poorly_connected()
             && has_write_quorum(&self.map.groups[&group].members, |node| {
                 !impaired_nodes.contains(&node) && self.health.get_report(node, group).is_some()

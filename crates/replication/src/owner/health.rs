@@ -76,7 +76,7 @@ impl HealthView {
 
     fn update_gray_zone(&mut self, map: &CellMap) {
         let reports = (self.heartbeats.iter())
-            .map(|(node, (heartbeat, _))| (*node, heartbeat.late_probe_counts.as_slice()));
+            .map(|(node, (heartbeat, _))| (*node, heartbeat.late_intervals.as_slice()));
         let zone = find_gray_zone(reports, self.gray_zone, map);
         if std::mem::replace(&mut self.gray_zone, zone) != zone {
             tracing::info!(gray_zone = ?zone.map(|zone| zone.0), "the gray zone has changed");

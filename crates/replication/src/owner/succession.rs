@@ -94,7 +94,7 @@ impl Succession {
         now: Tick,
     ) -> bool {
         let placement = &map.groups[&group];
-        let may_preempt = is_well_connected && !self.is_starved && !health.is_gray(self.node, map);
+        let may_preempt = is_well_connected && !self.is_starved;
         let is_unowned = |report: &ReplicaReport| {
             report.owner_progress.is_none()
                 || (may_preempt && health.is_gray(report.promised.node, map))

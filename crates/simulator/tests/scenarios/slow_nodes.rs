@@ -38,7 +38,7 @@ fn owner_in_slow_zone_hands_off_once_and_gets_its_group_back_afterwards() -> Tes
 }
 
 #[test]
-fn zone_that_is_slow_again_and_again_gets_its_group_back_ever_more_rarely() -> TestResult {
+fn zone_that_is_slow_again_and_again_gets_its_group_back_only_once() -> TestResult {
     let mut cell = start_cell()?;
     cell.run_for(5 * SECOND)?;
     let mut takeover_counts = Vec::new();
@@ -50,7 +50,7 @@ fn zone_that_is_slow_again_and_again_gets_its_group_back_ever_more_rarely() -> T
         cell.end_fault(&delay);
         cell.run_for(9 * SECOND)?;
     }
-    assert_eq!(takeover_counts, [1, 1, 1, 0, 1, 0, 0, 0, 1, 0, 0, 0]);
+    assert_eq!(takeover_counts, [1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
     Ok(())
 }
 

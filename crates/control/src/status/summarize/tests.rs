@@ -45,6 +45,7 @@ fn build_report(config: &RegionConfig) -> CellReport {
         }
     }
     let process = ProcessStatus {
+        newest_format_version: Default::default(),
         release: String::new(),
         uptime: Duration::ZERO,
         cpu_percent: 0,

@@ -28,7 +28,7 @@ pub(super) enum LinkQuality {
 pub(super) struct Connectivity<'a> {
     pub health: &'a HealthView,
     own_heartbeat: OwnerHeartbeat,
-    /// Of each healthy compute node that this node hears.
+    /// Of each healthy compute node that this node hears. No repair would help one in a gray zone.
     compute_heartbeats: Vec<(NodeId, &'a OwnerHeartbeat)>,
     /// These have not read the map since their restart, so they could not be enlisted.
     unhealthy_nodes: BTreeSet<NodeId>,
@@ -50,6 +50,7 @@ impl<'a> Connectivity<'a> {
             compute_heartbeats: (witness.list_heartbeats())
                 .filter(|(node, _)| {
                     map.nodes.get(node).is_some_and(|entry| entry.role == Role::Compute)
+                        && !health.is_gray(*node, map)
                 })
                 .collect(),
             unhealthy_nodes: (map.list_nodes(Role::Log))

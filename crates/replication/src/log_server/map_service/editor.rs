@@ -6,7 +6,7 @@ use celldb_placement::apply_change;
 use celldb_protocol::map_service::{ChangeOutcome, MapChange, MapChangeError, MapMessage};
 use celldb_protocol::{CellMap, GroupId, Lsn, NodeId, Round};
 
-use super::pages::MapPages;
+use super::pages::{MapPages, reduce_to_active_format};
 use crate::log_server::LogServerError;
 use crate::{Outbox, Writer};
 
@@ -44,7 +44,8 @@ impl MapEditor {
     ) -> Result<Self, LogServerError> {
         let stored_map = pages.decode_map()?;
         let stored_version = stored_map.as_ref().map_or(0, |map| map.version);
-        let map = stored_map.map_or_else(|| initial_map.clone(), Arc::new);
+        let map = (stored_map.or_else(|| reduce_to_active_format(initial_map)))
+            .map_or_else(|| initial_map.clone(), Arc::new);
         // The previous owner may have stopped before it published its last change.
         let batch = (stored_version > 0).then(|| Batch {
             lsn: Lsn::ZERO,
@@ -73,6 +74,13 @@ impl MapEditor {
         }
         if *change != MapChange::ReadVersion {
             match apply_change(&self.map, change) {
+                Ok(map) if reduce_to_active_format(&map).is_some_and(|stored| stored != map) => {
+                    let reason = format!(
+                        "format version {} cannot store this change; run `celldb finish-upgrade`",
+                        map.format_version
+                    );
+                    return ChangeOutcome::Rejected(MapChangeError::Invalid { reason });
+                }
                 Ok(map) => self.map = Arc::new(map),
                 Err(error) => return ChangeOutcome::Rejected(error),
             }

@@ -3,15 +3,22 @@
 
 use bytes::Bytes;
 use celldb_protocol::commit::CommitEncoder;
-use celldb_protocol::encoding::{decode, encode_into};
 use celldb_protocol::legacy_map::{
     decode_format_1, decode_format_2, decode_format_3, decode_format_4,
 };
-use celldb_protocol::map::MAP_FORMAT_VERSION;
 use celldb_protocol::page::{PAGE_CONTENT_SIZE, stamp_page};
-use celldb_protocol::{CellMap, DatabaseId, Lsn, PAGE_SIZE, Page};
+use celldb_protocol::{CellMap, DatabaseId, FormatVersion, Lsn, PAGE_SIZE, Page};
 
 use crate::log_server::LogServerError;
+
+/// Returns what is left of `map` once it has been stored, unless its format is the newest.
+pub(super) fn reduce_to_active_format(map: &CellMap) -> Option<CellMap> {
+    (map.format_version < FormatVersion::NEWEST).then(|| {
+        let mut bytes = Vec::new();
+        map.format_version.encode_into(map, &mut bytes);
+        map.format_version.decode(&bytes).expect("an encoded map can be decoded")
+    })
+}
 
 #[derive(Debug, Default)]
 pub(super) struct MapPages(Vec<Page>);
@@ -27,7 +34,9 @@ impl MapPages {
             self.0.iter().map(|page| &page[..PAGE_CONTENT_SIZE]).collect::<Vec<_>>().concat();
         match content.split_first() {
             None => Ok(None),
-            Some((&MAP_FORMAT_VERSION, encoded_map)) => Ok(Some(decode(encoded_map)?)),
+            Some((&version @ 5.., encoded_map)) if version <= FormatVersion::NEWEST.0 => {
+                Ok(Some(FormatVersion(version).decode(encoded_map)?))
+            }
             Some((4, encoded_map)) => Ok(Some(decode_format_4(encoded_map)?)),
             Some((3, encoded_map)) => Ok(Some(decode_format_3(encoded_map)?)),
             Some((2, encoded_map)) => Ok(Some(decode_format_2(encoded_map)?)),
@@ -38,8 +47,8 @@ impl MapPages {
 
     /// Replaces the content with `map`, and returns the commit at `lsn` that does the same.
     pub fn store_map(&mut self, map: &CellMap, lsn: Lsn) -> Bytes {
-        let mut content = vec![MAP_FORMAT_VERSION];
-        encode_into(map, &mut content);
+        let mut content = vec![map.format_version.0];
+        map.format_version.encode_into(map, &mut content);
         let page_count = content.len().div_ceil(PAGE_CONTENT_SIZE).max(self.0.len());
         content.resize(page_count * PAGE_CONTENT_SIZE, 0);
         let mut encoder = CommitEncoder::new(DatabaseId::MAP, page_count as u32);

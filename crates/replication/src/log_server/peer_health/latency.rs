@@ -49,9 +49,9 @@ impl LatencyMonitor {
         }
     }
 
-    pub fn count_late_probes(&self) -> Vec<(NodeId, u8)> {
+    pub fn list_late_intervals(&self) -> Vec<(NodeId, u16)> {
         let peers = self.peers.iter().filter(|(_, peer)| peer.late_intervals != 0);
-        peers.map(|(node, peer)| (*node, peer.late_intervals.count_ones() as u8)).collect()
+        peers.map(|(node, peer)| (*node, peer.late_intervals)).collect()
     }
 
     pub fn list_slow_nodes(&self) -> Vec<NodeId> {

@@ -66,8 +66,8 @@ impl PeerHealth {
         self.latency.list_slow_nodes()
     }
 
-    pub fn count_late_probes(&self) -> Vec<(NodeId, u8)> {
-        self.latency.count_late_probes()
+    pub fn list_late_intervals(&self) -> Vec<(NodeId, u16)> {
+        self.latency.list_late_intervals()
     }
 
     /// Call it once per tick.
