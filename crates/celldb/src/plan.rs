@@ -110,9 +110,9 @@ pub fn run(arguments: &PlanArgs) -> anyhow::Result<()> {
          Put no two cells, or their routers, on one machine.\n\n\
          [cells.settings]\ncompute_cache_mib = {}\ndisk_iops = {}\npage_disk_mib = {}\n\
          planned_outage_hours = {outage_hours:?}\n\
+         planned_tables = {table_count:?}\n\
          planned_requests_per_second = {requests_per_second:?}\n\
-         planned_connections = {connection_count:?}\nplanned_size_mib = {size_mib:?}\n\
-         planned_tables = {table_count:?}",
+         planned_connections = {connection_count:?}\nplanned_size_mib = {size_mib:?}",
         settings.compute_cache_mib,
         settings.disk_iops,
         settings.page_disk_mib

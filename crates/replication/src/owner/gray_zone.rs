@@ -12,7 +12,10 @@ use celldb_protocol::{CellMap, NodeId, ZONE_COUNT, ZoneId};
 const INTERVAL_COUNT: u32 = u16::BITS;
 const MIN_REPORTERS_PER_ZONE: u32 = 2;
 /// About 1% of the replies are late at 1% packet loss, and 6% at 5%.
-const ENTRY: Criteria = Criteria { min_share: 0.04, min_contrast: 5.0 };
+const LOSSY: Criteria = Criteria { min_share: 0.04, min_contrast: 5.0 };
+/// For a zone whose own log nodes do not find the others late. Its nodes may merely lack CPU time
+/// for a moment, so it takes more.
+const SLOW: Criteria = Criteria { min_share: 0.3, min_contrast: 10.0 };
 /// For a zone that is gray already.
 const CONTINUATION: Criteria = Criteria { min_share: 0.02, min_contrast: 2.0 };
 
@@ -49,8 +52,15 @@ pub(super) fn find_gray_zone<'a>(
     let is_gray = |zone: &ZoneId| {
         let [own, first, second] =
             [0, 1, 2].map(|offset| (usize::from(zone.0) + offset) % ZONE_COUNT);
-        let Criteria { min_share, min_contrast } =
-            if previous == Some(*zone) { CONTINUATION } else { ENTRY };
+        let is_mutual = [first, second].iter().all(|other| {
+            find_median_shares(&[&observations[own]], &zone_nodes[*other]).1
+                >= LOSSY.min_share / 2.0
+        });
+        let Criteria { min_share, min_contrast } = match is_mutual {
+            _ if previous == Some(*zone) => CONTINUATION,
+            true => LOSSY,
+            false => SLOW,
+        };
         // Most nodes of the zone must be late, so that one faulty machine does not count as its zone.
         let (share, _) =
             find_median_shares(&[&observations[first], &observations[second]], &zone_nodes[own]);
@@ -138,6 +148,15 @@ mod tests {
         assert_eq!(find_zone(None, impair_zone(|_, peer| 1 << peer)), Some(1));
         assert_eq!(find_zone(None, impair_zone(|_, _| 0b101)), Some(1));
         assert_eq!(find_zone(None, impair_zone(|_, _| 0b100)), None);
+    }
+
+    #[test]
+    fn zone_that_is_late_only_for_the_others_must_be_so_often() {
+        for (intervals, expected) in [(0xf, None), (0xff, Some(1))] {
+            let get_intervals =
+                |reporter, peer| Some(intervals * u16::from(reporter / 4 != 1 && peer / 4 == 1));
+            assert_eq!(find_zone(None, get_intervals), expected);
+        }
     }
 
     #[test]
