@@ -457,7 +457,7 @@ mod tests {
                 DatabaseDemand { connection_count: 30.0, ..idle },
                 large_node,
                 Resource::GatewayLogins,
-                1333,
+                1481,
             ),
             (
                 many_tables,

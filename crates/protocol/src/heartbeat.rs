@@ -21,6 +21,7 @@ pub fn get_zone_timeout(failure_timeout: Duration) -> Duration {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "the largest variant is the most frequent")]
 pub enum Heartbeat {
     Owner(OwnerHeartbeat),
     Log(LogHeartbeat),

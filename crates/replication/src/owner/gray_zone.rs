@@ -10,6 +10,8 @@ use celldb_protocol::map::Role;
 use celldb_protocol::{CellMap, NodeId, ZONE_COUNT, ZoneId};
 
 const INTERVAL_COUNT: u32 = u16::BITS;
+/// A zone without a late reply in these intervals has recovered.
+const RECENT_INTERVALS: u16 = 0xff;
 const MIN_REPORTERS_PER_ZONE: u32 = 2;
 /// About 1% of the replies are late at 1% packet loss, and 6% at 5%.
 const LOSSY: Criteria = Criteria { min_share: 0.04, min_contrast: 5.0 };
@@ -31,6 +33,8 @@ struct Criteria {
 struct Observations {
     reporter_count: u32,
     late_counts: BTreeMap<NodeId, u32>,
+    /// Per zone.
+    has_recent_late_reply: [bool; ZONE_COUNT],
 }
 
 /// `reports` has each log node's `late_intervals`.
@@ -71,7 +75,9 @@ pub(super) fn find_gray_zone<'a>(
                 && find_shares(own).1 >= min_share / 2.0
                 && min_contrast * find_shares(other_zone).1 <= share
         };
-        share >= min_share && [(first, second), (second, first)].into_iter().all(is_confirmed)
+        share >= min_share
+            && [first, second].iter().any(|other| observations[*other].has_recent_late_reply[own])
+            && [(first, second), (second, first)].into_iter().all(is_confirmed)
     };
     (0..ZONE_COUNT as u8).map(ZoneId).find(is_gray)
 }
@@ -80,7 +86,7 @@ impl Observations {
     /// Skips one interval per zone in which most of its nodes were late, as after a single pause.
     fn add_report(&mut self, late_intervals: &[(NodeId, u16)], zone_nodes: &[Vec<NodeId>]) {
         self.reporter_count += 1;
-        for nodes in zone_nodes.iter().filter(|_| !late_intervals.is_empty()) {
+        for (zone, nodes) in zone_nodes.iter().enumerate().filter(|_| !late_intervals.is_empty()) {
             let entries =
                 Vec::from_iter(late_intervals.iter().filter(|(node, _)| nodes.contains(node)));
             let is_pause = |bit: &u16| {
@@ -88,6 +94,7 @@ impl Observations {
             };
             let pause = (0..INTERVAL_COUNT).map(|index| 1 << index).find(is_pause).unwrap_or(0);
             for (node, bits) in entries {
+                self.has_recent_late_reply[zone] |= bits & RECENT_INTERVALS != 0;
                 *self.late_counts.entry(*node).or_default() += (bits & !pause).count_ones();
             }
         }
@@ -164,7 +171,7 @@ mod tests {
         let get_intervals = impair_zone(|reporter, peer| u16::from(reporter % 4 == 0) << peer);
         assert_eq!(find_zone(None, &get_intervals), None);
         assert_eq!(find_zone(Some(1), &get_intervals), Some(1));
-        assert_eq!(find_zone(Some(1), |_, _| Some(0)), None);
+        assert_eq!(find_zone(Some(1), impair_zone(|_, _| !RECENT_INTERVALS)), None);
     }
 
     #[test]
