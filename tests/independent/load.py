@@ -37,6 +37,10 @@ PADDING = f"(decode(md5(id::text), 'hex') || substr({RANDOM_BYTES}, 1 + mod(id, 
 
 def insert_padding(connection: Connection, size_mib: int) -> None:
     connection.execute("CREATE TABLE IF NOT EXISTS padding (id int, content bytea)")
+    append_padding(connection, size_mib)
+
+
+def append_padding(connection: Connection, size_mib: int) -> None:
     connection.execute(f"""INSERT INTO padding SELECT id, {PADDING}
         FROM generate_series(1, {size_mib * ROWS_PER_MIB}) AS id""")
 
@@ -145,11 +149,28 @@ def exceed_connection_limit(fault: Fault) -> None:
     fault.region.record_measurement("accepted connections", connection_count, limit, limit)
 
 
+def fill_transaction_memory(url: str) -> int:
+    """Returns the MiB that open transactions write before the first 53200, and rolls them back.
+
+    Each is too small to move its rows from memory to the log.
+    """
+    size_mib = 0
+    with contextlib.suppress(psycopg.errors.OutOfMemory), contextlib.ExitStack() as stack:
+        while size_mib < 2 * MEMORY_LIMIT_MIB:
+            connection = stack.enter_context(connect(url))
+            stack.enter_context(connection.transaction(force_rollback=True))
+            append_padding(connection, 2)
+            size_mib += 2
+    return size_mib
+
+
 def exceed_memory_and_size_limits(fault: Fault) -> None:
     url, size_mib = create_database(fault), 0
     with connect(url) as connection, fault.expect_no_errors(fault.databases):
-        with contextlib.suppress(psycopg.errors.OutOfMemory):
-            insert_padding(connection, 2 * MEMORY_LIMIT_MIB)
+        insert_padding(connection, 0)
+        open_mib = fill_transaction_memory(url)
+        minimum_mib = MEMORY_LIMIT_MIB / 4
+        fault.region.record_measurement("open writes, MiB", open_mib, minimum_mib, MEMORY_LIMIT_MIB)
         expect_padding(fault.region, url, 0)
         with contextlib.suppress(psycopg.errors.DiskFull):
             while size_mib <= SIZE_LIMIT_MIB:
