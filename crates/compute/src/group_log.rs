@@ -14,9 +14,6 @@ use tokio::sync::oneshot;
 use crate::log_client::LogClient;
 use crate::moves::ChangeTracker;
 
-/// Per commit, so that a load continues while two replicas copy their pages.
-const MAX_PAGE_WAIT_TICKS: usize = 50;
-
 /// A task at the output gate. Dropping `sender` tells it that the epoch has ended.
 struct Waiter {
     lsn: Lsn,
@@ -119,10 +116,7 @@ impl GroupLog {
     /// Slows a bulk load to the rate at which the replicas apply it to their pages. A takeover waits
     /// for those pages, and must not take longer the more has been loaded.
     pub async fn wait_for_replica_pages(&self) -> Result<(), LogError> {
-        for _ in 0..MAX_PAGE_WAIT_TICKS {
-            if !self.use_writer(|writer| writer.has_lagging_pages())? {
-                break;
-            }
+        while self.use_writer(|writer| writer.has_lagging_pages())? {
             tokio::time::sleep(TICK_INTERVAL).await;
         }
         Ok(())

@@ -31,6 +31,8 @@ use crate::waiting_disk::WaitingDisk;
 
 const LOG_DIRECTORY: &str = "log";
 const PAGE_DIRECTORY: &str = "pages";
+/// The page service applies more than this in memory for waiting fetches, whatever its disk's speed.
+const MAX_PAGE_LAG_BYTES: usize = 48 << 20;
 
 /// Runs the log node named `node_name` on the current `LocalSet`. It returns only an error, which
 /// includes any failed write: after one, the content of the disk is unknown until it is reopened.
@@ -66,6 +68,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         failure_timeout: count_ticks(settings.get_failure_timeout()),
         replace_delay: count_ticks(settings.get_replace_delay()),
         log_limit_bytes,
+        max_page_lag_bytes: MAX_PAGE_LAG_BYTES,
         archive_retention: cell
             .archive
             .as_ref()

@@ -130,6 +130,7 @@ pub struct AppendReply {
     pub durable_lsn: Option<Lsn>,
     /// Whether the replica's pages are complete and close to the end of its log.
     pub has_current_pages: bool,
+    pub page_lag: PageLag,
     /// Position at which the replica's pages are durable; 0 for a tail replica.
     pub checkpoint_lsn: Lsn,
     pub is_disk_full: bool,
@@ -137,6 +138,19 @@ pub struct AppendReply {
     pub max_commit_mib: u32,
     /// The same for a commit that frees pages, which may use the reserve.
     pub max_freeing_commit_mib: u32,
+}
+
+/// Whether a replica applies records to its pages as fast as they are written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum PageLag {
+    /// The replica has no readable pages or cannot write them, so waiting for it would not help.
+    #[default]
+    NotApplying,
+    Low,
+    /// Bulk writes should wait.
+    High,
+    /// Any further commit would lengthen a takeover that depends on this replica.
+    Critical,
 }
 
 /// A replica's log as far as a takeover or a recovery needs it. Its size is bounded by the

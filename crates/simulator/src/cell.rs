@@ -265,6 +265,11 @@ impl Cell {
         }
     }
 
+    /// Lets the page service of `node` take records for one tick per `period`, and for fetches.
+    pub fn slow_down_pages(&mut self, node: NodeId, period: Step) {
+        self.nodes[node.0 as usize].machine.page_period = period;
+    }
+
     /// Tells the running log node `node` that its page service hangs.
     pub fn report_stalled_pages(&mut self, node: NodeId) {
         if let Process::Log(process) = &mut self.nodes[node.0 as usize].process {
@@ -365,9 +370,8 @@ impl Node {
                 }
             }
             Process::Log(process) => {
-                let is_stalled = self.machine.is_disk_stalled(environment.now);
                 let result =
-                    process.run_step(&mut inbox.messages, tick_count, is_stalled, environment);
+                    process.run_step(&mut inbox.messages, tick_count, &self.machine, environment);
                 if let Some(proof) = process.new_flush_proof.take() {
                     self.machine.flush_proof = Some(proof);
                     self.machine.is_log_disk_replaced = false;

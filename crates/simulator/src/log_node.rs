@@ -21,10 +21,12 @@ use rand::seq::SliceRandom;
 use crate::cell::Environment;
 use crate::database::get_group;
 use crate::recovery_check::RecoveryCheck;
-use crate::time::Step;
+use crate::time::{STEPS_PER_TICK, Step};
 
 /// The sender of the fetches with which the simulator inspects a replica.
 const INSPECTOR: NodeId = NodeId(u32::MAX);
+/// Four large writes.
+const MAX_PAGE_LAG_BYTES: usize = 1 << 20;
 
 /// What outlives a node's process.
 #[derive(Default)]
@@ -36,6 +38,8 @@ pub(crate) struct Machine {
     pub stall_count: i32,
     /// Unless it is 0, jobs complete only once in this many steps.
     pub job_duration: Step,
+    /// Unless it is 0, the page service has a backlog except for one tick in this many steps.
+    pub page_period: Step,
     pub has_injected_error: bool,
     /// It is in memory, so only a power loss removes it.
     pub flush_proof: Option<FlushProof>,
@@ -100,6 +104,7 @@ impl LogProcess {
             failure_timeout: environment.options.failure_timeout_ticks,
             replace_delay: environment.options.replace_delay_ticks,
             log_limit_bytes: environment.options.log_limit_bytes,
+            max_page_lag_bytes: MAX_PAGE_LAG_BYTES,
             archive_retention: 0,
             min_archive_retention: 0,
         };
@@ -133,9 +138,11 @@ impl LogProcess {
         &mut self,
         inbox: &mut Vec<(NodeId, Message)>,
         tick_count: Tick,
-        is_disk_stalled: bool,
+        machine: &Machine,
         environment: &mut Environment,
     ) -> Result<(), LogServerError> {
+        let is_disk_stalled = machine.is_disk_stalled(environment.now);
+        let are_pages_slow = environment.now % machine.page_period.max(1) >= STEPS_PER_TICK;
         for (sender, message) in inbox.drain(..) {
             self.server.handle_message(sender, message);
         }
@@ -145,7 +152,7 @@ impl LogProcess {
         if !is_disk_stalled {
             self.run_jobs(environment)?;
         }
-        self.server.set_page_backlog(is_disk_stalled || self.pages.has_backlog());
+        self.server.set_page_backlog(is_disk_stalled || are_pages_slow || self.pages.has_backlog());
         for _ in 0..tick_count {
             self.server.tick();
             self.maintenance_job =

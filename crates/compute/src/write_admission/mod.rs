@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use celldb_engine::LogError;
 use celldb_protocol::{DatabaseId, Round};
-use celldb_replication::{Capacity, Writer};
+use celldb_replication::{Capacity, TICK_INTERVAL, Writer};
 
 use self::load_budget::LoadBudget;
 pub(crate) use self::log_quota::LogQuota;
@@ -186,6 +186,7 @@ async fn wait_for_window(log: &GroupLog) -> Result<(), LogError> {
         match log.use_writer(|writer| (writer.get_capacity(), writer.get_commit_lsn()))? {
             (Capacity::Available, _) => return Ok(()),
             (Capacity::DiskFull, _) => return Err(record_refusal(log)),
+            (Capacity::PagesLagging, _) => tokio::time::sleep(TICK_INTERVAL).await,
             (Capacity::Exhausted, commit_lsn) => {
                 log.wait_for_quorum(commit_lsn.next(), Round(0)).await?
             }
@@ -233,6 +234,7 @@ mod tests {
                 incarnations: Default::default(),
                 durable_lsn: Some(last_lsn),
                 has_current_pages: true,
+                page_lag: Default::default(),
                 checkpoint_lsn: Lsn::ZERO,
                 is_disk_full,
                 max_commit_mib: MAX_COMMIT_MIB,

@@ -15,6 +15,8 @@ pub struct LogServerOptions {
     pub replace_delay: Tick,
     /// Size of the log at which owners refuse writes.
     pub log_limit_bytes: u64,
+    /// The unapplied records of all groups at which owners hold back commits.
+    pub max_page_lag_bytes: usize,
     /// How long records that the cell no longer needs stay readable until they are archived.
     pub archive_retention: Tick,
     /// How long such records stay readable if the disk has no space for an outage of the archive.

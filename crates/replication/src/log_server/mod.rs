@@ -199,6 +199,7 @@ impl LogServer {
 
         replicas.disk.tick(now);
         pages.tick(replicas, now);
+        pages.update_debts(replicas, !self.are_pages_stalled && !environment.space.is_disk_full());
         self.catch_up.tick(replicas, pages, map_service.get_health(), environment);
         if let Some(map) = &map {
             peers.send_due_probes(map, environment);

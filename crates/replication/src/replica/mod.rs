@@ -18,8 +18,8 @@ use std::collections::{BTreeMap, VecDeque};
 use celldb_protocol::disk_clock::{DiskClock, DiskClocks};
 use celldb_protocol::history::EpochHistory;
 use celldb_protocol::log::{
-    Append, AppendReply, Incarnation, Incarnations, LogBody, LogSummary, RecoveryRequestId,
-    ReplicaState,
+    Append, AppendReply, Incarnation, Incarnations, LogBody, LogSummary, PageLag,
+    RecoveryRequestId, ReplicaState,
 };
 use celldb_protocol::map::{GroupPlacement, Member};
 use celldb_protocol::{BootId, Epoch, GroupId, Lsn, NodeId, Record};
@@ -46,6 +46,7 @@ pub struct ReplicaContext<'a> {
     pub max_freeing_commit_mib: u32,
     pub checkpoint_lsn: Lsn,
     pub has_current_pages: bool,
+    pub page_lag: PageLag,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -326,6 +327,7 @@ impl Replica {
             incarnations: self.metadata.incarnations.clone(),
             durable_lsn: is_connected.then(|| repeated.map_or(self.get_last_lsn(), |(_, lsn)| lsn)),
             has_current_pages: context.has_current_pages,
+            page_lag: context.page_lag,
             checkpoint_lsn: context.checkpoint_lsn,
             is_disk_full: context.is_disk_full,
             max_commit_mib: context.max_commit_mib,

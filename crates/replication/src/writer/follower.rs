@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use celldb_protocol::log::PageLag;
 use celldb_protocol::map::Member;
 use celldb_protocol::{Lsn, NodeId, Round};
 
@@ -27,6 +28,7 @@ pub(super) struct Follower {
     is_suspected: bool,
     pub checkpoint_lsn: Lsn,
     pub has_current_pages: bool,
+    pub page_lag: PageLag,
     pub is_disk_full: bool,
     pub max_commit_mib: u32,
     pub max_freeing_commit_mib: u32,
@@ -45,6 +47,7 @@ impl Follower {
             is_suspected: false,
             checkpoint_lsn: Lsn::ZERO,
             has_current_pages: false,
+            page_lag: PageLag::NotApplying,
             is_disk_full: false,
             max_commit_mib: u32::MAX,
             max_freeing_commit_mib: u32::MAX,
@@ -73,6 +76,7 @@ impl Follower {
         self.durable_lsn = None;
         self.checkpoint_lsn = Lsn::ZERO;
         self.has_current_pages = false;
+        self.page_lag = PageLag::NotApplying;
     }
 }
 
@@ -85,14 +89,25 @@ impl Writer {
         }
     }
 
-    /// Returns whether the loss of a zone could leave only page replicas whose pages lag, so that
-    /// the next owner would have to wait for them. One lagging replica delays nobody.
+    /// Returns whether bulk writes should wait. They keep the pace of the slowest page replica, which
+    /// may be the only one after the loss of a zone and one more node.
     pub fn has_lagging_pages(&self) -> bool {
-        let is_lagging = |follower: &&Follower| {
+        self.count_page_replicas(&[PageLag::High, PageLag::Critical]) > 0
+    }
+
+    /// Returns whether every commit should wait, because the next owner could be left with only
+    /// replicas whose lag is critical. One slow disk beside another page replica delays no small commit.
+    pub(super) fn has_critical_page_lag(&self) -> bool {
+        self.count_page_replicas(&[PageLag::Low, PageLag::High])
+            < self.count_page_replicas(&[PageLag::Critical]).min(2)
+    }
+
+    fn count_page_replicas(&self, lags: &[PageLag]) -> usize {
+        let is_counted = |follower: &&Follower| {
             follower.member.keeps_pages
-                && !follower.has_current_pages
                 && follower.is_responsive(self.now)
+                && lags.contains(&follower.page_lag)
         };
-        self.followers.iter().filter(is_lagging).count() > 1
+        self.followers.iter().filter(is_counted).count()
     }
 }

@@ -39,6 +39,8 @@ pub enum Capacity {
     Available,
     /// The window is full until more records commit.
     Exhausted,
+    /// The replicas must first apply more records to their pages.
+    PagesLagging,
     /// No write quorum has free disk space.
     DiskFull,
 }
@@ -182,6 +184,8 @@ impl Writer {
             Capacity::DiskFull
         } else if self.tail.exceeds_window() {
             Capacity::Exhausted
+        } else if self.has_critical_page_lag() {
+            Capacity::PagesLagging
         } else {
             Capacity::Available
         }
@@ -440,6 +444,7 @@ impl Writer {
         follower.max_commit_mib = reply.max_commit_mib;
         follower.max_freeing_commit_mib = reply.max_freeing_commit_mib;
         follower.has_current_pages = reply.has_current_pages;
+        follower.page_lag = reply.page_lag;
         follower.durable_lsn = follower.durable_lsn.max(reply.durable_lsn);
         if reply.durable_lsn.is_none() {
             follower.stream.take_if(|(_, first_round)| *first_round <= reply.round);

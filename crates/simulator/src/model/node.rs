@@ -124,6 +124,7 @@ impl Node {
             max_freeing_commit_mib: u32::MAX,
             checkpoint_lsn: Lsn::ZERO,
             has_current_pages: false,
+            page_lag: Default::default(),
         };
         action(&mut self.replica, &mut context);
         self.replica.release_replies(LogPosition(0), &mut outbox);

@@ -9,6 +9,7 @@ mod known_mistakes;
 mod leases;
 mod map_membership;
 mod outages;
+mod page_lag;
 mod page_sources;
 mod partial_failures;
 mod placement;

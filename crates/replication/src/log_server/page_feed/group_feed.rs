@@ -4,6 +4,7 @@ use celldb_protocol::map::GroupUsage;
 use celldb_protocol::{GroupId, Lsn, PAGE_SIZE, Record, RecordKind};
 use celldb_storage::PageProgress;
 
+use super::debt::PageDebt;
 use super::rate_meter::RateMeter;
 use crate::log_server::disk_space::DiskSpace;
 use crate::log_server::log_reads::ReadRequest;
@@ -14,6 +15,8 @@ use crate::time::{TICKS_PER_SECOND, Tick};
 const MAX_CURRENT_LAG: u64 = 10_000;
 /// Pages lag once a committed record has waited this long to be passed on. A takeover would wait too.
 const MAX_FEED_DELAY: Tick = TICKS_PER_SECOND / 20;
+/// Pages whose next record has been missing from the log for this long no longer delay writes.
+const MAX_BLOCKED_TICKS: Tick = TICKS_PER_SECOND;
 /// The pages outside the cache that a typical commit changes.
 const PAGE_OPERATIONS_PER_COMMIT: usize = 3;
 /// A bulk load does not last, so it must not drive other groups off its nodes.
@@ -27,6 +30,10 @@ pub struct GroupFeed {
     fed_lsn: Lsn,
     /// Whether the record after `fed_lsn` is committed but missing from the log.
     is_blocked: bool,
+    /// For how long that has lasted.
+    blocked_ticks: Tick,
+    /// `None` while the pages cannot follow the log.
+    pub(super) debt: Option<PageDebt>,
     /// The highest LSN that a fetch has needed.
     awaited_lsn: Lsn,
     /// A commit LSN that has not been passed on, and the number of ticks since it was known.
@@ -87,6 +94,16 @@ impl GroupFeed {
         };
     }
 
+    /// Call it once per tick. `can_write_pages` describes the node.
+    pub fn update_debt(&mut self, commit_lsn: Lsn, can_write_pages: bool) {
+        self.blocked_ticks = if self.is_blocked { self.blocked_ticks + 1 } else { 0 };
+        let is_applying = can_write_pages
+            && self.get_progress().is_readable
+            && self.blocked_ticks < MAX_BLOCKED_TICKS;
+        let debt = self.debt.take().filter(|_| self.fed_lsn < commit_lsn);
+        self.debt = is_applying.then(|| debt.unwrap_or_default());
+    }
+
     pub fn handle_progress(&mut self, progress: PageProgress) {
         let is_continuous = self.progress.is_some_and(|previous| {
             previous.copy.is_none() && previous.applied_lsn <= progress.applied_lsn
@@ -113,6 +130,9 @@ impl GroupFeed {
 
     /// Takes note of `records` that an owner has sent.
     pub fn record_writes(&mut self, records: &[Record]) {
+        if let Some(debt) = &mut self.debt {
+            debt.record_arrival(count_payload_bytes(records));
+        }
         for record in records.iter().filter(|record| record.kind == RecordKind::Final) {
             self.log_bytes.record_amount(record.payload.len().min(MAX_COUNTED_COMMIT_BYTES));
             self.page_operations.record_amount(PAGE_OPERATIONS_PER_COMMIT);
@@ -173,9 +193,16 @@ impl GroupFeed {
         let is_next = records.first().is_some_and(|record| Some(record.lsn) == self.get_next_lsn());
         if is_next {
             self.fed_lsn = Lsn(self.fed_lsn.0 + records.len() as u64);
+            if let Some(debt) = &mut self.debt {
+                debt.record_application(count_payload_bytes(records));
+            }
         }
         is_next
     }
+}
+
+pub(super) fn count_payload_bytes(records: &[Record]) -> usize {
+    records.iter().map(|record| record.payload.len()).sum()
 }
 
 #[cfg(test)]

@@ -1,17 +1,21 @@
 //! The page feed: what a log node exchanges with its page service, which is committed records,
 //! fetches and the starts of copies.
 
+mod debt;
 mod group_feed;
 mod rate_meter;
 
 use std::collections::BTreeMap;
 
+use celldb_protocol::log::PageLag;
 use celldb_protocol::page::FetchedPages;
 use celldb_protocol::transfer::{Fetch, TransferMessage};
 use celldb_protocol::{Epoch, GroupId, NodeId, Record};
 use celldb_storage::{FetchToken, PageCommand, PageProgress};
 
+use self::debt::PageDebt;
 pub use self::group_feed::GroupFeed;
+use self::group_feed::count_payload_bytes;
 use super::catch_up::LatencyMeter;
 use super::disk_space::DiskSpace;
 use super::replica_host::ReplicaHost;
@@ -35,6 +39,8 @@ pub struct PageFeed {
     budget_bytes: usize,
     /// Whether the page service is so far behind that it should get no records.
     pub has_backlog: bool,
+    /// The sum of the groups' debts at the last tick.
+    debt_bytes: usize,
     /// To be executed in order.
     pub commands: Vec<PageCommand>,
 }
@@ -99,6 +105,21 @@ impl PageFeed {
         self.fetch_latency.tick(self.pending_fetches.len(), now);
     }
 
+    /// Call it after each [`Self::tick`]. A node that waits for space applies no group's records.
+    pub fn update_debts(&mut self, replicas: &ReplicaHost, is_disk_usable: bool) {
+        let can_write_pages = is_disk_usable && !self.list_feeds().any(GroupFeed::is_out_of_space);
+        for (group, feed) in &mut self.feeds {
+            feed.update_debt(replicas.get_commit_lsn(*group), can_write_pages);
+        }
+        let debts = self.list_feeds().filter_map(|feed| feed.debt.as_ref());
+        self.debt_bytes = debts.map(PageDebt::get_byte_count).sum();
+    }
+
+    pub fn classify_lag(&self, group: GroupId, limit_bytes: usize) -> PageLag {
+        let debt = self.feeds.get(&group).and_then(|feed| feed.debt.as_ref());
+        debt.map_or(PageLag::NotApplying, |debt| debt.classify_lag(self.debt_bytes, limit_bytes))
+    }
+
     /// Passes on the `records` of a read, and starts the next without waiting for a tick.
     pub fn finish_read(
         &mut self,
@@ -115,8 +136,7 @@ impl PageFeed {
     /// Passes on committed `records`, if they start at the LSN that the pages of `group` need next.
     pub fn apply_records(&mut self, group: GroupId, records: Vec<Record>) {
         if self.feeds.get_mut(&group).is_some_and(|feed| feed.accept_records(&records)) {
-            let byte_count = records.iter().map(|record| record.payload.len()).sum();
-            self.budget_bytes = self.budget_bytes.saturating_sub(byte_count);
+            self.budget_bytes = self.budget_bytes.saturating_sub(count_payload_bytes(&records));
             self.commands.push(PageCommand::Apply { group, records });
         }
     }

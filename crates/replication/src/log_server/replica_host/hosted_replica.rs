@@ -85,6 +85,7 @@ impl HostedReplica {
             checkpoint_lsn: feed.map_or(Lsn::ZERO, |feed| feed.get_progress().checkpoint_lsn),
             has_current_pages: feed
                 .is_some_and(|feed| feed.is_current(commit_lsn) && !feed.is_lagging()),
+            page_lag: pages.classify_lag(self.group, environment.options.max_page_lag_bytes),
             log: &mut disk.store,
             outbox: &mut environment.outbox,
             disk_clocks: disk.clock.get_clocks(),
