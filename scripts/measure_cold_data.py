@@ -36,7 +36,7 @@ FAILOVER_COLUMNS = [
 ]
 OVERLOAD_COLUMNS = [
     *["Surge", f"Before: {PHASE_COLUMNS}", "Surge", "After", "Objective again, s", "Failed"],
-    "Takeovers + handoffs",
+    *["Takeovers + handoffs", "Accepted look-ups, payments in the surge: p50/p99 in ms"],
 ]
 
 
@@ -88,6 +88,12 @@ def format_phase(intervals: list[Report]) -> str:
     )
     cpu_us = 1e6 * cpu_seconds / request_count
     return f"{rate:.0f}, {p99_ms:.1f}, {cpu_us:.0f}, {reads:.2f} + {writes:.2f}"
+
+
+def format_accepted_latency(intervals: list[Report], kind: str) -> str:
+    summaries = [entry["accepted_latency"][kind] for entry in intervals]
+    medians = (statistics.median(entry[key] for entry in summaries) for key in ["p50_ms", "p99_ms"])
+    return "/".join(f"{median:.0f}" for median in medians)
 
 
 def measure_zone_loss(
@@ -155,6 +161,7 @@ def run_overload_scenario(arguments: argparse.Namespace) -> None:
             next(recovered, "never"),
             report["failures"]["count"],
             f"{report['takeover_count']} + {report['handoff_count']}",
+            ", ".join(format_accepted_latency(surge, kind) for kind in ["lookup", "pipelined"]),
         )
 
 

@@ -100,9 +100,8 @@ impl DatabaseLog for DatabaseLogHandle {
         // The request's read barrier overlaps with the fetch, unless it shares a round with others.
         let round = if client.pacer.is_batching() { Round(0) } else { self.arrival_round.get() };
         self.group_log.use_writer(|writer| writer.request_round(round))?;
-        self.fetch_backlog
-            .measure_fetch(client.fetch_pages(group, self.database, pages, min_lsn))
-            .await
+        let _running_fetch = self.fetch_backlog.start_fetch(&client.fetch_window);
+        client.fetch_pages(group, self.database, pages, min_lsn).await
     }
 
     fn get_epoch_age(&self) -> Duration {
@@ -110,7 +109,7 @@ impl DatabaseLog for DatabaseLogHandle {
     }
 
     fn has_fetch_backlog(&self) -> bool {
-        self.fetch_backlog.is_long()
+        self.fetch_backlog.is_long(&self.group_log.client.fetch_window, || self.get_epoch_age())
     }
 
     /// After the epoch has ended the value does not matter, because no wait succeeds.

@@ -13,6 +13,7 @@ use celldb_replication::{Outbox, Owner};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 
+use crate::fetch_backlog::FetchWindow;
 use crate::member_change::AnnouncedChanges;
 use crate::pacing::RoundPacer;
 use crate::record_clock::RecordClock;
@@ -22,6 +23,7 @@ pub(crate) struct LogClient {
     pub space_refusal_time: Cell<Option<Instant>>,
     pub announced_changes: AnnouncedChanges,
     pub pacer: RoundPacer,
+    pub fetch_window: FetchWindow,
     pub record_clock: RecordClock,
     pub uses_leases: bool,
     /// Whether the logs are provisioned for an outage, whose space bulk loads must leave.
@@ -43,6 +45,7 @@ impl LogClient {
             space_refusal_time: Cell::default(),
             announced_changes: AnnouncedChanges::default(),
             pacer: RoundPacer::default(),
+            fetch_window: FetchWindow::new(),
             owner: owner.into(),
             outbox: RefCell::default(),
             fetches: RefCell::default(),

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::time::{Duration, Instant};
 
-use super::schedule::Request;
+use super::schedule::{Operation, Request};
 use super::statistics::Statistics;
 use super::tenant::Tenant;
 use crate::postgres::QueryError;
@@ -54,6 +54,10 @@ impl Recorder {
                 *statistics.borrow_mut().retries.entry(error.get_label().into()).or_default() += 1;
             }
         }
+    }
+
+    pub fn record_accepted_attempt(&self, operation: Operation, latency: Duration) {
+        self.interval.borrow_mut().accepted_latencies.record(operation, latency);
     }
 
     pub fn finish_request(

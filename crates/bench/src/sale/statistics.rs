@@ -99,6 +99,8 @@ pub struct Statistics {
     pub latencies: PerKind<Latencies>,
     /// Clients that started on a gateway of the zone that goes dark.
     pub dark_gateway_latencies: PerKind<Latencies>,
+    /// The attempts that succeeded, each from its own start.
+    pub accepted_latencies: PerKind<Latencies>,
     /// Attempts that ended with a transient error, by SQLSTATE or cause.
     pub retries: BTreeMap<String, u64>,
     /// Requests that were given up.
@@ -110,6 +112,7 @@ impl Statistics {
     pub fn merge(&mut self, other: &Self) {
         self.latencies.merge(&other.latencies);
         self.dark_gateway_latencies.merge(&other.dark_gateway_latencies);
+        self.accepted_latencies.merge(&other.accepted_latencies);
         for (label, count) in &other.retries {
             *self.retries.entry(label.clone()).or_default() += count;
         }

@@ -171,8 +171,11 @@ impl Tenant {
                 }
             }
         };
-        let counted_attempt =
-            async || run_attempt().await.inspect_err(|error| recorder.count_error(error));
+        let counted_attempt = async || {
+            let start_time = Instant::now();
+            let result = run_attempt().await.inspect_err(|error| recorder.count_error(error));
+            result.inspect(|()| recorder.record_accepted_attempt(operation, start_time.elapsed()))
+        };
         retry_until(deadline, counted_attempt).await
     }
 }

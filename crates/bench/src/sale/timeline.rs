@@ -38,6 +38,8 @@ pub struct TimelineInterval {
     pub end_seconds: f64,
     pub latency: PerKind<LatencySummary>,
     pub dark_gateway_latency: PerKind<LatencySummary>,
+    /// Of the attempts that succeeded, without the waits in the client and the earlier attempts.
+    pub accepted_latency: PerKind<LatencySummary>,
     /// Requests that were queued or in flight at the end of the interval.
     pub pending_count: u64,
     pub retry_count: u64,
@@ -195,6 +197,7 @@ impl<'a, O: Observer> Timeline<'a, O> {
                 end_seconds: (start + self.plan.options.interval).as_secs_f64(),
                 latency: statistics.latencies.summarize(),
                 dark_gateway_latency: statistics.dark_gateway_latencies.summarize(),
+                accepted_latency: statistics.accepted_latencies.summarize(),
                 pending_count,
                 retry_count: statistics.retries.values().sum(),
                 failure_count: statistics.failures.count,

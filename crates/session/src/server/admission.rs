@@ -2,7 +2,8 @@
 //!
 //! Databases take turns, so a tenant's backlog delays only that tenant. A session has at most one
 //! request, so the gateways' connection limits bound the queue. A request stays here, without a
-//! coroutine, until its database can run it or it is refused.
+//! coroutine, until its database can run it or it is refused. While a database must refuse requests
+//! anyway, its newest go first, so that those which are accepted have hardly waited.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
@@ -46,6 +47,41 @@ struct Waiting<Job> {
     arrival_tick: u64,
 }
 
+/// The requests of one database. It exists only while some wait.
+struct DatabaseQueue<Job> {
+    requests: VecDeque<Waiting<Job>>,
+    has_refused: bool,
+    /// The tick of each admission of the last [`MAX_WAIT_TICK_COUNT`] ticks.
+    admission_ticks: VecDeque<u64>,
+}
+
+impl<Job> DatabaseQueue<Job> {
+    /// Removes the next request that expires or is accepted by `can_start`, if `try_charge` succeeds.
+    fn pop(
+        &mut self,
+        current_tick: u64,
+        can_start: impl Fn(&Job) -> bool,
+        try_charge: impl FnOnce() -> bool,
+    ) -> Option<(Waiting<Job>, bool)> {
+        let is_expired = |tick: u64| current_tick - tick > MAX_WAIT_TICK_COUNT;
+        let first = self.requests.front()?;
+        let is_refused = is_expired(first.arrival_tick);
+        if !((is_refused || can_start(&first.job)) && try_charge()) {
+            return None;
+        }
+        while self.admission_ticks.pop_front_if(|tick| is_expired(*tick)).is_some() {}
+        // In arrival order, a shorter queue would end before any request expires.
+        let is_overloaded = self.has_refused && self.requests.len() > self.admission_ticks.len();
+        self.has_refused |= is_refused;
+        self.admission_ticks.extend((!is_refused).then_some(current_tick));
+        let request = match is_overloaded && !is_refused {
+            true => self.requests.pop_back(),
+            false => self.requests.pop_front(),
+        };
+        request.map(|request| (request, is_refused))
+    }
+}
+
 /// Counts the transactions that begin in one turn of the event loop.
 #[derive(Default)]
 struct TurnBudget {
@@ -79,7 +115,7 @@ impl TurnBudget {
 }
 
 pub struct AdmissionQueue<Job> {
-    queues: FxHashMap<DatabaseId, VecDeque<Waiting<Job>>>,
+    queues: FxHashMap<DatabaseId, DatabaseQueue<Job>>,
     /// The keys of `queues`, in the order of their turns.
     turns: VecDeque<DatabaseId>,
     holds: BTreeMap<HoldScope, Vec<(GroupId, DatabaseId, Job)>>,
@@ -104,7 +140,7 @@ impl<Job> AdmissionQueue<Job> {
 
     /// Iterates over the first job of each database.
     pub fn list_first_jobs(&self) -> impl Iterator<Item = &Job> {
-        self.queues.values().filter_map(|queue| Some(&queue.front()?.job))
+        self.queues.values().filter_map(|queue| Some(&queue.requests.front()?.job))
     }
 
     /// Begins a turn of the event loop.
@@ -127,36 +163,34 @@ impl<Job> AdmissionQueue<Job> {
     pub fn push(&mut self, group: GroupId, database: DatabaseId, job: Job) {
         let queue = self.queues.entry(database).or_insert_with(|| {
             self.turns.push_back(database);
-            VecDeque::new()
+            let (requests, admission_ticks) = Default::default();
+            DatabaseQueue { requests, has_refused: false, admission_ticks }
         });
-        queue.push_back(Waiting { job, group, arrival_tick: self.current_tick });
+        queue.requests.push_back(Waiting { job, group, arrival_tick: self.current_tick });
     }
 
     /// Skips the databases that have used their budget, and those whose first job is neither
     /// expired nor accepted by `can_start`.
     pub fn pop(&mut self, can_start: impl Fn(&Job) -> bool) -> Option<Admission<Job>> {
         let current_tick = self.current_tick;
-        let is_expired = |arrival_tick| current_tick - arrival_tick > MAX_WAIT_TICK_COUNT;
         let mut skipped_count = 0;
         while skipped_count < self.turns.len() && !self.budget.is_exhausted() {
             let database = self.turns.pop_front()?;
             let Entry::Occupied(mut queue) = self.queues.entry(database) else { continue };
-            let first = queue.get_mut().pop_front_if(|first| {
-                (is_expired(first.arrival_tick) || can_start(&first.job))
-                    && self.budget.try_charge(database, current_tick)
-            });
-            if queue.get().is_empty() {
+            let try_charge = || self.budget.try_charge(database, current_tick);
+            let next = queue.get_mut().pop(current_tick, &can_start, try_charge);
+            if queue.get().requests.is_empty() {
                 queue.remove();
             } else {
                 self.turns.push_back(database);
             }
-            let Some(Waiting { job, group, arrival_tick }) = first else {
+            let Some((Waiting { job, group, .. }, is_refused)) = next else {
                 skipped_count += 1;
                 continue;
             };
             match self.holds.iter_mut().find(|(scope, _)| scope.contains(group, database)) {
                 Some((_, held_jobs)) => held_jobs.push((group, database, job)),
-                None => return Some(Admission { job, is_refused: is_expired(arrival_tick) }),
+                None => return Some(Admission { job, is_refused }),
             }
         }
         None
@@ -217,6 +251,38 @@ mod tests {
             drain_queue(&mut queue),
             [("a1", true), ("b1", false), ("a2", true), ("a3", false)]
         );
+    }
+
+    /// Returns the mean wait of the admitted requests in ticks, and the number of refusals, in the
+    /// second half of a run. Ten requests start per tick, and each client sends its next at once.
+    fn run_clients(client_count: usize, paused_tick_count: u64) -> (u64, usize) {
+        let (mut queue, mut waits, mut refusal_count) = (AdmissionQueue::new(), Vec::new(), 0);
+        (0..client_count).for_each(|_| queue.push(GroupId(1), DatabaseId(1), 0));
+        for tick in 0..200 {
+            let mut capacity = if tick < paused_tick_count { 0 } else { 10 };
+            queue.reset_budget();
+            while let Some(Admission { job, is_refused }) = queue.pop(|_| capacity > 0) {
+                capacity -= usize::from(!is_refused);
+                refusal_count += usize::from(is_refused && tick >= 100);
+                waits.extend((!is_refused && tick >= 100).then_some(tick - job));
+                queue.push(GroupId(1), DatabaseId(1), tick);
+                queue.reset_budget();
+            }
+            queue.handle_tick();
+        }
+        (waits.iter().sum::<u64>() / waits.len() as u64, refusal_count)
+    }
+
+    #[test]
+    fn accepted_requests_do_not_wait_behind_those_that_will_be_refused() {
+        let (mean_wait, refusal_count) = run_clients(300, 0);
+        assert_eq!(mean_wait, 0);
+        assert!(refusal_count > 0);
+    }
+
+    #[test]
+    fn refusals_end_with_a_pause_if_all_clients_can_be_served_in_time() {
+        assert_eq!(run_clients(40, 20), (4, 0));
     }
 
     #[test]
