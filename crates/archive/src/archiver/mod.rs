@@ -4,6 +4,7 @@
 //! only spreads the work and replaces a writer that has stopped. Safety rests on the heads alone.
 
 mod base;
+mod capabilities;
 mod cell_reader;
 mod cell_view;
 mod check;
@@ -117,6 +118,7 @@ pub fn start_archiver(cell: &CellConfig, node: NodeId, network: &Network) -> io:
         tokio::join!(
             archiver.observer.observe_cell(&network, interval),
             archiver.watch_location(),
+            archiver.watch_capabilities(),
             archiver.serve_peers(&network),
         )
     };

@@ -14,7 +14,7 @@ use jiff::Timestamp;
 
 use super::History;
 use super::state::GroupState;
-use crate::store::{StoreError, StoreResult};
+use crate::store::{StoreDefect, StoreError, StoreResult};
 
 /// Holds a random number that tells the store from an emptied one, and from an empty mount point.
 const STORE_ID_KEY: &str = "heads/identity";
@@ -78,6 +78,10 @@ impl History {
             tracing::debug!("cannot delete {key}: {error}");
         }
         time.ok_or_else(|| StoreError::Missing(self.store.get_path(&key)))
+    }
+
+    pub async fn find_store_defect(&self, node: NodeId) -> StoreResult<Option<StoreDefect>> {
+        self.store.find_defect(&format!("heads/probe-{node}")).await
     }
 
     /// Returns the groups that have a head.

@@ -1,6 +1,7 @@
 //! Checksummed objects in a directory or an S3 bucket.
 
 mod bucket;
+mod capabilities;
 mod directory;
 
 use std::fs::DirBuilder;
@@ -22,6 +23,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::sleep;
 
 use self::bucket::{Uploader, open_bucket};
+pub(crate) use self::capabilities::StoreDefect;
 
 /// From version 2 on, an object holds its own path before its value, so it cannot pass for another.
 /// Versions 3 and 4 append fields to the state of a group, and version 4 has records with times.

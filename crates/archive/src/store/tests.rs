@@ -48,3 +48,12 @@ async fn hides_and_deletes_interrupted_upload() {
     assert!(!path.exists());
     assert_eq!(store.list_objects().await.unwrap()[0].key, "heads/1");
 }
+
+#[tokio::test]
+async fn finds_no_defect_in_working_stores_and_leaves_no_probe() {
+    let (_directory, directory_store) = create_store().await;
+    for store in [directory_store, Store::open_in_memory()] {
+        assert_eq!(store.find_defect("heads/probe").await.unwrap(), None);
+        assert_eq!(store.find_object::<()>("heads/probe").await.unwrap(), None);
+    }
+}

@@ -25,6 +25,8 @@ pub enum Verdict {
     Deny,
     /// Status 404, as from a proxy that has lost its route.
     Misroute,
+    /// The request is served as if it had no `If-None-Match`.
+    IgnoreCondition,
     /// The request is served after this time, unless its client has given up.
     Delay(Duration),
     /// The request waits until a later rule has another verdict.
@@ -152,7 +154,9 @@ impl MockS3 {
         let mut operation =
             Operation { method: header.method.clone(), key: key.into(), byte_count: body.len() };
         let fail = |status| Ok(Response::builder().status(status).body(Full::default()).unwrap());
+        let mut must_be_new = header.headers.contains_key("if-none-match");
         match self.wait_for_verdict(&operation).await {
+            Verdict::IgnoreCondition => must_be_new = false,
             Verdict::Deny => return fail(403),
             Verdict::Misroute => return fail(404),
             Verdict::Delay(delay) => tokio::time::sleep(delay).await,
@@ -161,7 +165,7 @@ impl MockS3 {
 
         let (status, content) = match header.method {
             Method::GET if query.contains_key("list-type") => (200, self.list_objects(key, &query)),
-            Method::PUT => self.put_object(key, body, header.headers.contains_key("if-none-match")),
+            Method::PUT => self.put_object(key, body, must_be_new),
             Method::POST => (200, self.delete_objects(str::from_utf8(&body).unwrap())),
             _ => match self.objects.lock().unwrap().get(key) {
                 Some((content, _)) => (200, content.clone()),

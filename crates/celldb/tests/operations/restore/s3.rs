@@ -140,6 +140,28 @@ async fn resumes_base_on_another_process() {
 }
 
 #[tokio::test]
+async fn status_reports_store_that_lacks_an_operation() {
+    let (region, store) = MockS3::start_region(|_| {}).await;
+    let has_problem = async |text: &str| {
+        let status = celldb_control::get_status(region.get_config()).await.unwrap();
+        status.nodes.iter().any(|node| node.problems.concat().contains(text))
+    };
+    store.set_rule(|operation| match operation.method {
+        Method::POST => Verdict::Deny,
+        _ => Verdict::Serve,
+    });
+    // A node that has passed the test repeats it only after minutes.
+    let name = &list_log_nodes(&region).next().unwrap().name;
+    region.region.kill_node(name).unwrap();
+    region.region.start_node(name).unwrap();
+    wait_until("deletions are missed", async || has_problem("does not delete").await).await;
+    store.set_rule(|_| Verdict::IgnoreCondition);
+    wait_until("the condition is missed", async || has_problem("If-None-Match").await).await;
+    store.set_rule(|_| Verdict::Serve);
+    wait_until("the problem ends", async || !has_problem("archive").await).await;
+}
+
+#[tokio::test]
 async fn rebases_emptied_bucket() {
     let (region, store) = MockS3::start_region(|_| {}).await;
     add_entries(&create_source(&region).await, 5).await;
