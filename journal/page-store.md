@@ -71,6 +71,14 @@ A small table from a flush can span the key range of a whole group. If its index
 
 A merge cannot wait for a repair, and must not drop a damaged record, which would uncover the older version. It writes an image of zeros, which needs no new kind of record: it fails verification like any damaged page.
 
+## Patches cost reads
+
+Merges were planned by bytes, and a patch of the sale has an eighth of an image's. A replica that serves no fetches stores only patches, so it needed 1.8 to 4.9 reads per page, exactly when a failover switched to it. A profile of `e20f9aff` weighted patch bytes by 4, which took the reads after a failover from 2.1 to 1.25, for 2.5 times the merge writes on those replicas. A weight does nothing for patches of a few bytes, so patches are now counted, each as half an image. That is the same for the sale, and was not measured again on it. Storing the count would have changed the manifests' format, so a restart forgets it for the existing tables.
+
+## Copies
+
+The target of a copy dropped every message of its peers while it had a backlog, which the copy itself caused: 47 to 1,083 replies per copy of 720 MiB, each a timeout of 300 ms. It now accepts them, and bounds its requests instead. A first version counted requests against the buffers' memory. With a small cache that left one request in flight, and a source that dropped it while pacing stalled the copy, so the window has a minimum. The pacer also slowed down without any client, on the jitter of idle log flushes. It now gets only the flushes that carry a commit, and waits for a baseline. Pages are still decompressed and compressed again.
+
 ## Pacing
 
 A latency baseline that follows all samples would drift up with the load that it should limit. One window in 16 therefore runs at the lowest rate, and only such windows set the baseline. With `--rate 8000 --pages 220000 --warm-up-seconds 8 --sources 2 --copy`, the benchmark's emptied replica copied 0.93 GB within 5 s, the ramp from 200 MiB/s included, while every request was served. That was one run on a busy machine, so it says nothing about p99.

@@ -50,6 +50,8 @@ pub(crate) struct Driver {
     read_workers: Worker<LogRead>,
     job_results: mpsc::UnboundedReceiver<JobResult>,
     pacer: FlushPacer,
+    /// Whether a client waits for the running group commit. Only then does its latency slow copies.
+    is_flush_awaited: bool,
     clock: NodeClock,
     problem_start_times: BTreeMap<&'static str, Instant>,
 }
@@ -95,6 +97,7 @@ impl Driver {
             )?,
             job_results,
             pacer: FlushPacer::default(),
+            is_flush_awaited: false,
             clock,
             problem_start_times: BTreeMap::new(),
         })
@@ -109,7 +112,9 @@ impl Driver {
                 result = schedule.wait_for_deadline() => due_tick = result?,
                 Some(result) = self.job_results.recv() => match result {
                     JobResult::Flush(result, latency) => {
-                        self.page_thread.record_log_flush(latency);
+                        if self.is_flush_awaited {
+                            self.page_thread.record_log_flush(latency);
+                        }
                         self.proof_file.store_proof(&self.server.finish_flush(result)?)?;
                     }
                     JobResult::Maintenance(result) => self.server.finish_maintenance(result)?,
@@ -144,6 +149,7 @@ impl Driver {
         self.handle_queued_events();
         self.process_output(false);
         if let Some(job) = self.server.start_flush() {
+            self.is_flush_awaited = self.pacer.take_commit_flag();
             self.flush_worker.submit_job(job);
         }
     }

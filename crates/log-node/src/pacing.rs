@@ -9,9 +9,9 @@ use std::time::Duration;
 use celldb_event_loop::{
     POLLS_PER_BATCH, Phase, Schedule, adapt_to_load, record_request, stop_spinning,
 };
-use celldb_protocol::NodeId;
 use celldb_protocol::log::{LogBody, LogMessage};
 use celldb_protocol::transfer::TransferMessage;
+use celldb_protocol::{NodeId, RecordKind};
 use celldb_replication::Message;
 
 #[derive(Default)]
@@ -21,6 +21,8 @@ pub(crate) struct FlushPacer {
     last_round_sender: Option<NodeId>,
     period: Option<Duration>,
     is_flush_expedited: bool,
+    /// Whether a commit has arrived since the last group commit started.
+    has_commit: bool,
 }
 
 impl FlushPacer {
@@ -32,6 +34,8 @@ impl FlushPacer {
                 LogBody::Barrier { .. } => self.record_round(sender),
                 LogBody::Append(append) if !append.records.is_empty() => {
                     self.record_round(sender);
+                    self.has_commit |=
+                        append.records.iter().any(|record| record.kind == RecordKind::Final);
                     // A commit waits far longer for the disk than for this thread's wake-up.
                     stop_spinning();
                 }
@@ -58,6 +62,11 @@ impl FlushPacer {
     /// Returns whether a group commit may start now. If not, `schedule` wakes the caller for it.
     pub fn try_start_flush(&mut self, schedule: &mut Schedule) -> bool {
         std::mem::take(&mut self.is_flush_expedited) || schedule.try_start_batch(self.period)
+    }
+
+    /// Returns whether a client waits for the group commit that starts now.
+    pub fn take_commit_flag(&mut self) -> bool {
+        std::mem::take(&mut self.has_commit)
     }
 
     fn record_round(&mut self, sender: NodeId) {

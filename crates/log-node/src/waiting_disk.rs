@@ -1,4 +1,4 @@
-//! A [`Disk`] whose writes wait for space when the file system is full, instead of failing.
+//! A [`Disk`] whose writes wait for space when the file system or a quota is full, instead of failing.
 //!
 //! A write that found no space can be repeated, unlike a failed sync. To the rest of the node the
 //! wait is a slow disk, and it continues by itself once space is freed. See `journal/full-disk.md`.
@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::Duration;
 
-use celldb_storage::{Disk, DiskFile, FileDisk, StorageError};
+use celldb_storage::{Disk, DiskFile, FileDisk, StorageError, is_out_of_space};
 
 use crate::emergency_space::EmergencySpace;
 
@@ -43,7 +43,7 @@ impl SpaceWaiter {
         let (directory, mut has_waited) = (self.directory.display(), false);
         let result = loop {
             match operation() {
-                Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
+                Err(error) if is_out_of_space(&error) => {}
                 result => break result,
             }
             if let Some(space) = &self.emergency_space
@@ -152,5 +152,24 @@ impl DiskFile for WaitingFile {
     /// Splitting an extent of the file can take a block.
     fn discard_range(&self, offset: u64, length: u64) -> io::Result<()> {
         self.waiter.run_operation(0, || self.file.discard_range(offset, length))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use rustix::io::Errno;
+
+    use super::*;
+
+    #[test]
+    fn repeats_only_operations_that_found_no_space() {
+        let waiter = SpaceWaiter { directory: Path::new("log").into(), emergency_space: None };
+        let is_repeated = |error: Errno| {
+            let results = RefCell::new(vec![Ok(()), Err(error.into())]);
+            waiter.run_operation(0, || results.borrow_mut().pop().unwrap()).is_ok()
+        };
+        assert_eq!([Errno::NOSPC, Errno::DQUOT, Errno::IO].map(is_repeated), [true, true, false]);
     }
 }

@@ -18,6 +18,11 @@ pub enum StorageError {
     Io(#[from] io::Error),
 }
 
+/// Returns whether `error` is that of a full file system or of an exhausted quota.
+pub fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
 /// Records that failed verification or could not be read. The log now has a hole there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("records {first_lsn} to {last_lsn} of group {group} are damaged")]

@@ -11,7 +11,7 @@ mod log;
 mod pages;
 
 pub use disk::{AlignedBuffer, Disk, DiskFailure, DiskFile, DiskSnapshot, FileDisk, SimulatedDisk};
-pub use error::{DamagedRecords, StorageError};
+pub use error::{DamagedRecords, StorageError, is_out_of_space};
 pub use log::{
     FlushJob, FlushResult, LogInspection, LogOptions, LogPosition, LogStore, MaintenanceJob,
     MaintenanceResult, OpenReport, ReadJob, ReadResult, RecordRead, inspect_log,

@@ -370,7 +370,8 @@ impl LogServer {
             TransferMessage::Records { group, first_lsn, records } => {
                 self.catch_up.handle_records(sender, group, first_lsn, records, replicas, pages)
             }
-            TransferMessage::PageService(message) if !pages.has_backlog => {
+            // Copies bound their own requests, but repeat them for as long as the service hangs.
+            TransferMessage::PageService(message) if !self.are_pages_stalled => {
                 pages.commands.push(PageCommand::Peer { from: sender, message })
             }
             TransferMessage::PageService(_) | TransferMessage::FetchReply { .. } => {}

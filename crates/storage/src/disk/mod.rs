@@ -47,7 +47,7 @@ pub trait DiskFile: Send + Sync {
     /// Writes all of `data`, extending the file if necessary. It may wait for free space.
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()>;
 
-    /// Like [`write_at`](Self::write_at), but fails with `StorageFull` instead of waiting.
+    /// Like [`write_at`](Self::write_at), but fails instead of waiting for space.
     fn try_write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         self.write_at(offset, data)
     }

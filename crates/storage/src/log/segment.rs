@@ -37,7 +37,7 @@ impl WritableSegment {
         for offset in (0..header.length).step_by(PREWRITE_SYNC_BYTES as usize) {
             match file.write_zeros(offset, PREWRITE_SYNC_BYTES.min(header.length - offset)) {
                 Ok(()) => file.sync_data()?,
-                Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                Err(error) if crate::is_out_of_space(&error) => {
                     file.set_length(0)?;
                     file.set_length(header.length)?;
                     break;

@@ -8,7 +8,6 @@
 //! The file is derived from its segment. Where it is missing or damaged, the segment is scanned.
 
 use std::collections::BTreeMap;
-use std::io;
 
 use celldb_protocol::GroupId;
 use serde::{Deserialize, Serialize};
@@ -76,7 +75,7 @@ pub fn write_index(
     let (name, prefix) = (format_index_name(number), directory.encode());
     let file = disk.create_file(&name)?;
     match file.try_write_at(0, &[prefix, tables].concat()) {
-        Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+        Err(error) if crate::is_out_of_space(&error) => {
             disk.remove_file(&name)?;
             return Ok(None);
         }

@@ -19,6 +19,8 @@ use super::{PageEvent, PageOptions, PageSpace};
 
 /// How far the records for which fetches wait may take the write buffers past their memory.
 const MAX_EXCESS_BYTES: usize = 64 << 20;
+/// At a round trip of 4 ms, this many requested bytes allow 500 MiB/s.
+const MIN_COPY_WINDOW_BYTES: usize = 2 << 20;
 
 pub struct Context {
     pub options: PageOptions,
@@ -28,6 +30,8 @@ pub struct Context {
     pub pacer: RefCell<Pacer>,
     /// The size of all write buffers at the last poll.
     pub buffered_bytes: Cell<usize>,
+    /// The size of the pages that copies awaited at the last poll, or have requested since.
+    pub requested_bytes: Cell<usize>,
     /// The last report, less what flushes have taken since.
     pub space: Cell<PageSpace>,
     /// That of the last [`DiscardDeletedDatabases`](super::PageCommand::DiscardDeletedDatabases).
@@ -49,6 +53,7 @@ impl Context {
             indexes: IndexCache::new(options.memory_bytes / 2),
             pacer: Pacer::new(options.background_pages_per_tick).into(),
             buffered_bytes: Cell::new(0),
+            requested_bytes: Cell::new(0),
             options,
             device: Device::new(),
             cache: PageCache::new().into(),
@@ -77,6 +82,15 @@ impl Context {
 
     pub fn has_backlog(&self) -> bool {
         self.buffered_bytes.get() > self.options.memory_bytes / 2
+    }
+
+    /// Returns whether a copy may request more pages. It stops short of a backlog, which would keep
+    /// records from being applied. The requests to other sources, which may be silent, do not count
+    /// against one that `is_idle`.
+    pub fn has_copy_memory(&self, is_idle: bool) -> bool {
+        let eighth_bytes = self.options.memory_bytes / 8;
+        self.buffered_bytes.get() <= 3 * eighth_bytes
+            && (is_idle || self.requested_bytes.get() < eighth_bytes.max(MIN_COPY_WINDOW_BYTES))
     }
 
     pub fn is_out_of_memory(&self) -> bool {

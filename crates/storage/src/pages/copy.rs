@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use celldb_protocol::{Lsn, NodeId, PageNumber};
+use celldb_protocol::{Lsn, NodeId, PAGE_SIZE, PageNumber};
 use serde::{Deserialize, Serialize};
 
 use super::CopyProgress;
@@ -51,6 +51,8 @@ pub struct PageCopy {
     sources: BTreeMap<NodeId, u64>,
     /// The peer that was last tried for lack of sources.
     candidate: NodeId,
+    /// The source of the latest request.
+    last_source: NodeId,
     /// Timeouts since the last range arrived.
     timeout_count: usize,
     next_probe_tick: u64,
@@ -88,14 +90,27 @@ impl GroupPages {
         self.discard_unapplied_records();
         self.abandon_repairs();
         let sources = BTreeMap::from([(source, self.get_reply_deadline())]);
-        let copy =
-            PageCopy { sequence, sources, candidate: source, timeout_count: 0, next_probe_tick: 0 };
+        let copy = PageCopy {
+            sequence,
+            sources,
+            candidate: source,
+            last_source: source,
+            timeout_count: 0,
+            next_probe_tick: 0,
+        };
         self.copy.get_or_insert(copy);
     }
 
     /// Returns whether a copy runs for which a peer has listed its pages.
     pub fn has_copy_source(&self) -> bool {
         self.copy.is_some() && self.state.copy_plan.is_some()
+    }
+
+    /// Returns the size of the pages for which the group's copy awaits replies.
+    pub fn count_requested_bytes(&self) -> usize {
+        let entries = self.state.copy_plan.iter().flat_map(|plan| &plan.unanswered_requests);
+        let sent_entries = entries.filter(|entry| entry.source.is_some());
+        sent_entries.map(|entry| entry.request.page_count as usize * PAGE_SIZE).sum()
     }
 
     /// Call it once per tick.
@@ -220,19 +235,23 @@ impl GroupPages {
         }
     }
 
-    /// Gives each request to the source with the fewest, so faster sources supply more.
+    /// Gives each request to the source with the fewest, so faster sources supply more. Equal ones take turns.
     fn send_copy_requests(&mut self) {
         let max_page_count =
             MAX_RANGE_PAGE_COUNT.min(self.context.options.background_pages_per_tick);
         while self.context.pacer.borrow().has_budget()
-            && !self.context.has_backlog()
-            && let Some((copy, plan)) = self.copy.as_ref().zip(self.state.copy_plan.as_mut())
-            && let Some((request_count, source)) =
-                copy.sources.keys().map(|&source| (plan.count_requests(source), source)).min()
+            && let Some((copy, plan)) = self.copy.as_mut().zip(self.state.copy_plan.as_mut())
+            && let Some((request_count, _, source)) = (copy.sources.keys())
+                .map(|&source| (plan.count_requests(source), source <= copy.last_source, source))
+                .min()
             && request_count < MAX_OUTSTANDING_REQUEST_COUNT
+            && self.context.has_copy_memory(request_count == 0)
             && let Some(request) = plan.assign_request(source, max_page_count)
         {
+            copy.last_source = source;
             self.context.pacer.borrow_mut().charge_pages(request.page_count.into());
+            let byte_count = request.page_count as usize * PAGE_SIZE;
+            self.context.requested_bytes.update(|total| total + byte_count);
             self.send_message(source, PageBody::ReadRange(request));
         }
     }

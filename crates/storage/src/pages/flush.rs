@@ -35,6 +35,8 @@ impl PageService {
         let memory_bytes = context.options.memory_bytes;
         let buffered_bytes = self.list_groups().map(|group| group.buffer.get_memory_bytes()).sum();
         context.buffered_bytes.set(buffered_bytes);
+        (context.requested_bytes)
+            .set(self.list_groups().map(|group| group.count_requested_bytes()).sum());
         let unused_bytes =
             memory_bytes.saturating_sub(buffered_bytes + context.indexes.get_memory_bytes());
         context.cache.borrow_mut().set_capacity(unused_bytes.max(memory_bytes / 8));

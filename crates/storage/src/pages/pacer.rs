@@ -38,7 +38,7 @@ impl LatencySignal {
         if is_baseline {
             self.baseline = Some(self.baseline.map_or(mean, |previous| (previous * 3 + mean) / 4));
         }
-        mean > self.baseline.unwrap_or_default() * 3 / 2 + LATENCY_MARGIN
+        self.baseline.is_some_and(|baseline| mean > baseline * 3 / 2 + LATENCY_MARGIN)
     }
 }
 

@@ -27,6 +27,24 @@ fn copy_resumes_after_power_loss() {
 }
 
 #[test]
+fn copy_causes_no_backlog_on_a_slow_disk() {
+    let history = build_one_database(300);
+    let mut source = Replica::from_history(1, &history);
+    let options = PageOptions { memory_bytes: 512 << 10, ..build_small_options() };
+    let mut target = Replica::open_with_options(0, &SimulatedDisk::new(), options).unwrap();
+    target.handle(PageCommand::StartCopy { group: GROUP, source: source.node }).unwrap();
+    target.max_disk_bytes = 0;
+    for _ in 0..100 {
+        exchange_messages(&mut target, &mut source).unwrap();
+        assert!(!target.service.has_backlog());
+    }
+    assert!(target.progress.copy.unwrap().copied_page_count > 32);
+    target.max_disk_bytes = u64::MAX;
+    copy_pages(&mut target, &mut source, &history).unwrap();
+    assert_eq!(target.verify_pages(&history), 0);
+}
+
+#[test]
 fn source_reads_only_changed_pages() {
     let mut history = History::with_hexadecimal_pages(DATABASE, 300);
     let mut target = Replica::from_history(0, &history);

@@ -1,7 +1,7 @@
 //! Tables, merges and the space that they take.
 
 use celldb_protocol::{DatabaseId, Lsn};
-use celldb_storage::{Disk, PageInspection, PageOptions};
+use celldb_storage::{Disk, PageInspection, PageOptions, SimulatedDisk};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -48,6 +48,26 @@ fn garbage_stays_bounded_and_leaves_idle_group() {
     let live_bytes = Replica::from_history(1, &history).disk.get_allocated_bytes();
     assert!(replica.disk.get_allocated_bytes() < live_bytes * 11 / 10);
     assert_eq!(replica.verify_pages(&history), 0);
+}
+
+#[test]
+fn replica_that_served_no_fetches_needs_few_reads_per_page() {
+    let mut history = History::with_hexadecimal_pages(DATABASE, 300);
+    let disk = Replica::from_history(0, &history).disk;
+    let options = PageOptions { scrub_pages_per_tick: 0, ..build_small_options() };
+    let mut replica = Replica::open_with_options(0, &disk, options.clone()).unwrap();
+    for round in 0..10 {
+        change_pages(&mut replica, &mut history, 0, 47);
+        replica.run_jobs(usize::MAX).unwrap();
+        let copy = SimulatedDisk::new();
+        copy.restore_snapshot(&disk.take_snapshot());
+        let mut successor = Replica::open_with_options(0, &copy, options.clone()).unwrap();
+        successor.run_jobs(usize::MAX).unwrap();
+        let initial_count = copy.get_operation_count();
+        (0..300).for_each(|page| drop(successor.fetch_page(DATABASE, page).unwrap()));
+        let read_count = copy.get_operation_count() - initial_count;
+        assert!(read_count < 2 * 300, "round={round}, read_count={read_count}");
+    }
 }
 
 #[test]

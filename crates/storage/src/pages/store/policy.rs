@@ -12,6 +12,8 @@ const MAX_RUN_COUNT: usize = 20;
 /// All runs are merged once their garbage reaches this percentage of the remainder.
 const ACTIVE_GARBAGE_PERCENT: u64 = 40;
 const IDLE_GARBAGE_PERCENT: u64 = 5;
+/// A patch costs a read however small it is, so an active group counts it as this fraction of an image.
+const PATCH_COST_DIVISOR: u64 = 2;
 /// A small, busy group would otherwise compress all its pages again after every flush.
 const MIN_ACTIVE_GARBAGE_TABLE_COUNT: u64 = 4;
 /// Garbage of this many times the size of the newer runs comes from dropped data, not from rewrites.
@@ -45,6 +47,7 @@ impl Store {
                 let newer_bytes = garbage_bytes + live_bytes - largest_bytes;
                 let max_dropped_bytes = max_idle_bytes.max(DROPPED_GARBAGE_FACTOR * newer_bytes);
                 garbage_bytes > max_active_bytes.min(max_dropped_bytes)
+                    || self.estimate_patch_cost() > max_active_bytes
             }
             MergeUrgency::Idle => garbage_bytes > max_idle_bytes,
             // The pages that a copy has yet to receive hide as many superseded ones from the estimate.
@@ -78,12 +81,20 @@ impl Store {
     /// former are the patches and the surplus images, which are mostly in the largest run.
     fn estimate_garbage(&self) -> (u64, u64) {
         let total = self.sum_usage();
-        let largest = self.find_largest_usage();
-        let mean_image_bytes = largest.image_bytes / largest.image_count.max(1);
         let surplus_count =
             total.image_count.saturating_sub(self.state.catalog.get_total_page_count());
-        let surplus_bytes = (surplus_count * mean_image_bytes).min(total.image_bytes);
+        let surplus_bytes = (surplus_count * self.estimate_image_bytes()).min(total.image_bytes);
         (total.patch_bytes + surplus_bytes, total.image_bytes - surplus_bytes)
+    }
+
+    /// A replica that serves no fetches gets only patches, and a failover switches to it.
+    fn estimate_patch_cost(&self) -> u64 {
+        self.sum_usage().patch_count * self.estimate_image_bytes() / PATCH_COST_DIVISOR
+    }
+
+    fn estimate_image_bytes(&self) -> u64 {
+        let largest = self.find_largest_usage();
+        largest.image_bytes / largest.image_count.max(1)
     }
 
     fn find_largest_usage(&self) -> Usage {

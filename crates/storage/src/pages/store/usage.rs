@@ -12,6 +12,9 @@ pub struct Usage {
     pub image_count: u64,
     pub image_bytes: u64,
     pub patch_bytes: u64,
+    /// Manifests lack it, so the patches from before a restart count only by their size.
+    #[serde(skip)]
+    pub patch_count: u64,
 }
 
 impl Usage {
@@ -20,6 +23,7 @@ impl Usage {
             self.image_count += 1;
             self.image_bytes += length;
         } else {
+            self.patch_count += 1;
             self.patch_bytes += length;
         }
     }
@@ -29,6 +33,7 @@ impl Usage {
         operation(&mut self.image_count, other.image_count);
         operation(&mut self.image_bytes, other.image_bytes);
         operation(&mut self.patch_bytes, other.patch_bytes);
+        operation(&mut self.patch_count, other.patch_count);
     }
 }
 
