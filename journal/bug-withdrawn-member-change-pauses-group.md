@@ -8,6 +8,6 @@
 
 **Fix.** Only the map's owner announces, and only for 0.5 s after the last request. A rebalance is announced until its next step is planned.
 
-**What remains.** No message withdraws an announcement. An owner that becomes idle within 1.5 s of the last request still holds its group for 2 s. Pausing a log node for 2 to 3 s with `replace_delay_ms = 1000` delayed 12 transactions of 4 s in 47 rounds, against 27 in 49 before. Transactions of 0.4 s did not gain: 12 in 40 rounds, against 4 in 21.
+**Second fix.** The first had no message that withdraws an announcement, so an owner that became idle within 1.5 s of the last request still held its group for 2 s. Pausing a log node for 2 to 3 s with `replace_delay_ms = 1000` delayed 12 transactions of 4 s in 47 rounds, against 27 in 49 before. Transactions of 0.4 s did not gain: 12 in 40 rounds, against 4 in 21. The map's owner now sends `WithdrawChange` 0.5 s after the last request, unless it has granted the change. The hold then ends at once, after at most 0.6 s. Those rounds were not repeated.
 
-**Test.** `change_that_is_no_longer_requested_is_not_announced` in `celldb-replication`.
+**Test.** `change_that_is_no_longer_requested_is_not_announced` and `withdraws_change_that_was_never_granted` in `celldb-replication`.

@@ -167,6 +167,9 @@ impl Driver {
             Message::Log(LogMessage { group, body: LogBody::AnnounceChange { epoch } }) => {
                 client.announced_changes.record_announcement(sender, group, epoch)
             }
+            Message::Log(LogMessage { group, body: LogBody::WithdrawChange { epoch } }) => {
+                client.announced_changes.record_withdrawal(sender, group, epoch)
+            }
             Message::Log(LogMessage { body: LogBody::ClockReply { sent_at, report }, .. }) => {
                 client.record_clock.record_reply(sender, report, sent_at)
             }

@@ -26,8 +26,8 @@ pub(crate) struct LogClient {
     pub fetch_window: FetchWindow,
     pub record_clock: RecordClock,
     pub uses_leases: bool,
-    /// Whether the logs are provisioned for an outage, whose space bulk loads must leave.
-    pub has_planned_outage: bool,
+    /// The outage for which the logs are provisioned, and whose space heavy writers must leave.
+    pub planned_outage_hours: f64,
     owner: RefCell<Owner>,
     outbox: RefCell<Outbox>,
     fetches: RefCell<FxHashMap<FetchId, (GroupId, oneshot::Sender<FetchedPages>)>>,
@@ -41,7 +41,7 @@ impl LogClient {
         Self {
             record_clock: RecordClock::new(cell),
             uses_leases: settings.read_leases,
-            has_planned_outage: settings.planned_outage_hours > 0.0,
+            planned_outage_hours: settings.planned_outage_hours,
             space_refusal_time: Cell::default(),
             announced_changes: AnnouncedChanges::default(),
             pacer: RoundPacer::default(),

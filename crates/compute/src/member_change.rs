@@ -15,7 +15,7 @@ use crate::directory::Directory;
 use crate::handoff::{Schedule, hold_idle_group, migrate_sessions};
 use crate::log_client::LogClient;
 
-/// An announcement that has not been repeated for this long has been withdrawn.
+/// An announcement that has not been repeated for this long ends, also without a withdrawal.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
@@ -24,6 +24,7 @@ struct AnnouncedChange {
     epoch: Epoch,
     first_time: Instant,
     last_time: Instant,
+    is_withdrawn: bool,
 }
 
 #[derive(Default)]
@@ -34,7 +35,20 @@ impl AnnouncedChanges {
         let (changes, last_time) = (&mut *self.0.borrow_mut(), Instant::now());
         let previous = changes.get(&group).filter(|change| change.epoch == epoch);
         let first_time = previous.map_or(last_time, |change| change.first_time);
-        changes.insert(group, AnnouncedChange { map_owner, epoch, first_time, last_time });
+        changes.insert(
+            group,
+            AnnouncedChange { map_owner, epoch, first_time, last_time, is_withdrawn: false },
+        );
+    }
+
+    pub fn record_withdrawal(&self, map_owner: NodeId, group: GroupId, epoch: Epoch) {
+        if let Some(change) = self.0.borrow_mut().get_mut(&group) {
+            change.is_withdrawn |= (change.map_owner, change.epoch) == (map_owner, epoch);
+        }
+    }
+
+    fn is_withdrawn(&self, group: GroupId) -> bool {
+        self.0.borrow().get(&group).is_some_and(|change| change.is_withdrawn)
     }
 
     /// Returns those that are still announced, for an epoch that `directory` serves.
@@ -44,7 +58,8 @@ impl AnnouncedChanges {
             change.last_time.elapsed() < ANNOUNCEMENT_TIMEOUT
                 && directory.find_log(group).is_some_and(|log| log.get_epoch() == change.epoch)
         });
-        changes.clone()
+        let pending_changes = changes.iter().filter(|(_, change)| !change.is_withdrawn);
+        pending_changes.map(|(group, change)| (*group, *change)).collect()
     }
 }
 
@@ -96,7 +111,8 @@ async fn hold_until_changed(
     client.wake_driver();
     let deadline = Instant::now() + CHANGE_HOLD_DURATION;
     let has_ended = || directory.find_log(group).is_none_or(|log| log.get_epoch() != epoch);
-    while !has_ended() && Instant::now() < deadline {
+    while !has_ended() && !client.announced_changes.is_withdrawn(group) && Instant::now() < deadline
+    {
         sleep(TICK_INTERVAL).await;
     }
     has_ended()

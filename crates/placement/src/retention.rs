@@ -7,7 +7,7 @@
 //! |---|---|
 //! | 1/8 | Only that much of the newest records is kept for the archiver. |
 //! | 1/4 | The other zones make second copies of the pages, if those fit. |
-//! | 5/16 | Without a zone and without second copies, bulk loads stop. |
+//! | 5/16 | Without a zone and without second copies, bulk loads stop, and no database writes much faster than the plan. |
 //! | 3/4 | The plan is used up. The heaviest writers are slowed. |
 //! | All | Writes are refused. |
 
@@ -22,6 +22,8 @@ const PLANNED_SHARE: f64 = 0.75;
 const LOAD_SHARE: f64 = 5.0 / 16.0;
 /// Beyond that, one database may load a 40th of the capacity per day.
 const HOURLY_LOAD_DIVISOR: u64 = 1024;
+/// And it may write this multiple of a log node's planned rate, which its groups do not share evenly.
+const OUTAGE_RATE_FACTOR: f64 = 2.0;
 /// The rate at which a log node with an empty disk copies its pages.
 const PAGE_COPY_BYTES_PER_SECOND: f64 = (50 << 20) as f64;
 /// Past the plan, one database may write at the rate that would fill the log in this time.
@@ -78,12 +80,34 @@ pub fn find_write_rate_limit(space: LogSpace) -> Option<u64> {
         .then_some(rate.max(MIN_WRITE_BYTES_PER_SECOND))
 }
 
-/// Returns the bytes per hour that each database may load into a log that cannot be truncated, or
-/// `None` while loads leave the space of the planned outage.
-pub fn find_hourly_load_limit(space: LogSpace) -> Option<u64> {
+/// Returns the capacity of a log that cannot be truncated, or `None` while loads leave the space of
+/// the planned outage.
+pub fn find_scarce_capacity(space: LogSpace) -> Option<u64> {
     let capacity_bytes = space.get_capacity_bytes();
-    (space.log_bytes as f64 > LOAD_SHARE * capacity_bytes as f64)
-        .then_some(capacity_bytes / HOURLY_LOAD_DIVISOR)
+    (space.log_bytes as f64 > LOAD_SHARE * capacity_bytes as f64).then_some(capacity_bytes)
+}
+
+/// What each database may write into a log whose remaining space is planned for an outage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OutageLimits {
+    pub load_bytes_per_hour: u64,
+    /// For commits of any size.
+    pub bytes_per_second: u64,
+    /// What a database may write before that rate applies, so that no ordinary peak reaches it.
+    pub burst_bytes: u64,
+}
+
+impl OutageLimits {
+    /// `outage_hours` must be positive.
+    pub fn new(capacity_bytes: u64, outage_hours: f64) -> Self {
+        let bytes_per_hour =
+            (OUTAGE_RATE_FACTOR * PLANNED_SHARE * capacity_bytes as f64 / outage_hours) as u64;
+        Self {
+            load_bytes_per_hour: capacity_bytes / HOURLY_LOAD_DIVISOR,
+            bytes_per_second: MIN_WRITE_BYTES_PER_SECOND.max(bytes_per_hour / 3600),
+            burst_bytes: bytes_per_hour,
+        }
+    }
 }
 
 pub fn is_out_of_space(space: LogSpace) -> bool {
@@ -147,6 +171,14 @@ mod tests {
         assert_eq!(find_limit(392, 1000), Some(5_000_000));
         assert_eq!(find_limit(200, 54), Some(2_500_000));
         assert_eq!(find_limit(501, 1000), Some(MIN_WRITE_BYTES_PER_SECOND));
+    }
+
+    #[test]
+    fn outage_limits_one_database_to_twice_the_planned_rate() {
+        let load = LogNodeLoad { log_bytes_per_second: 3.2e6, page_bytes: 0.0 };
+        let limits = OutageLimits::new(load.compute_log_limit_bytes(24.0), 24.0);
+        assert_eq!((limits.bytes_per_second, limits.burst_bytes), (6_400_000, 6_400_000 * 3600));
+        assert_eq!(OutageLimits::new(1 << 20, 24.0).bytes_per_second, MIN_WRITE_BYTES_PER_SECOND);
     }
 
     #[test]

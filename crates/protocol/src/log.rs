@@ -92,6 +92,10 @@ pub enum LogBody {
     AnnounceChange {
         epoch: Epoch,
     },
+    /// The announced change will not start, so the writer of `epoch` need not wait for it.
+    WithdrawChange {
+        epoch: Epoch,
+    },
     /// The writer of `epoch` begins no transaction for [`CHANGE_HOLD_DURATION`].
     ReadyForChange {
         epoch: Epoch,

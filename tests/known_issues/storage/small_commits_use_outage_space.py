@@ -1,4 +1,4 @@
-"""Without a zone, a load in commits under 256 KiB fills the log space that is planned for the outage.
+"""Without a zone, a load in commits under 256 KiB must leave the log space that is planned for the outage.
 
 The disks have no room for second copies of the pages. With --control, the commits have 300 KiB.
 """

@@ -8,12 +8,13 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use celldb_engine::LogError;
+use celldb_placement::retention::OutageLimits;
 use celldb_protocol::{DatabaseId, Round};
 use celldb_replication::{Capacity, TICK_INTERVAL, Writer};
 
 use self::load_budget::LoadBudget;
 pub(crate) use self::log_quota::LogQuota;
-use self::space_throttle::SpaceThrottle;
+use self::space_throttle::{RateLimit, SpaceThrottle};
 use crate::group_log::GroupLog;
 use crate::log_client::LogClient;
 
@@ -38,6 +39,7 @@ pub(crate) struct WriteAdmission {
 struct ClientLimits {
     quota: LogQuota,
     space_throttle: SpaceThrottle,
+    outage_throttle: SpaceThrottle,
     load_budget: LoadBudget,
     /// Whether the last commit had at least [`MIN_BULK_COMMIT_BYTES`].
     is_loading: Cell<bool>,
@@ -48,6 +50,7 @@ impl WriteAdmission {
         let client_limits = quota.map(|quota| ClientLimits {
             quota,
             space_throttle: SpaceThrottle::new(),
+            outage_throttle: SpaceThrottle::new(),
             load_budget: LoadBudget::new(),
             is_loading: Cell::new(false),
         });
@@ -59,7 +62,7 @@ impl WriteAdmission {
     pub async fn wait_for_capacity(&self, log: &GroupLog) -> Result<(), LogError> {
         if let Some(limits) = &self.client_limits {
             limits.quota.wait_for_tokens().await;
-            wait_for_space(&limits.space_throttle, log).await?;
+            wait_for_space(limits, log).await?;
         }
         if let Some(tracker) = log.find_tracker(self.database) {
             Box::pin(tracker.wait_for_tokens()).await;
@@ -111,6 +114,7 @@ impl WriteAdmission {
         if let Some(limits) = &self.client_limits {
             limits.quota.record_append(payload.len());
             limits.space_throttle.record_append(payload.len(), || find_rate_limit(log));
+            limits.outage_throttle.record_append(payload.len(), || find_outage_rate_limit(log));
             limits.is_loading.set(payload.len() >= MIN_BULK_COMMIT_BYTES);
         }
     }
@@ -161,18 +165,30 @@ fn check_disk_space(
     log.use_writer(has_space)?.then_some(()).ok_or_else(|| record_refusal(log))
 }
 
-fn find_rate_limit(log: &GroupLog) -> Option<u64> {
-    log.client.borrow_owner().find_write_rate_limit(log.get_group())
+fn find_rate_limit(log: &GroupLog) -> Option<RateLimit> {
+    log.client.borrow_owner().find_write_rate_limit(log.get_group()).map(RateLimit::without_burst)
+}
+
+fn find_outage_rate_limit(log: &GroupLog) -> Option<RateLimit> {
+    let OutageLimits { bytes_per_second, burst_bytes, .. } = find_outage_limits(log)?;
+    Some(RateLimit { bytes_per_second, burst_bytes })
 }
 
 fn find_hourly_load_limit(log: &GroupLog) -> Option<u64> {
-    let limit = log.client.borrow_owner().find_hourly_load_limit(log.get_group());
-    limit.filter(|_| log.client.has_planned_outage)
+    find_outage_limits(log).map(|limits| limits.load_bytes_per_hour)
 }
 
-async fn wait_for_space(throttle: &SpaceThrottle, log: &GroupLog) -> Result<(), LogError> {
+fn find_outage_limits(log: &GroupLog) -> Option<OutageLimits> {
+    let hours = Some(log.client.planned_outage_hours).filter(|hours| *hours > 0.0)?;
+    let capacity_bytes = log.client.borrow_owner().find_scarce_capacity(log.get_group())?;
+    Some(OutageLimits::new(capacity_bytes, hours))
+}
+
+async fn wait_for_space(limits: &ClientLimits, log: &GroupLog) -> Result<(), LogError> {
     for _ in 0..MAX_SPACE_POLL_COUNT {
-        if !throttle.is_exceeded(|| find_rate_limit(log)) {
+        if !limits.space_throttle.is_exceeded(|| find_rate_limit(log))
+            && !limits.outage_throttle.is_exceeded(|| find_outage_rate_limit(log))
+        {
             return Ok(());
         }
         check_disk_space(log, |writer| writer.has_disk_space(0))?;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use celldb_placement::retention::{find_hourly_load_limit, find_write_rate_limit};
+use celldb_placement::retention::{find_scarce_capacity, find_write_rate_limit};
 use celldb_protocol::heartbeat::{LogHeartbeat, Progress, ReplicaReport};
 use celldb_protocol::map::{GroupPlacement, Role};
 use celldb_protocol::{CellMap, Epoch, GroupId, LogSpace, NodeId, ZONE_COUNT, ZoneId};
@@ -207,15 +207,15 @@ impl HealthView {
         self.find_quorum_limit(placement, find_write_rate_limit)
     }
 
-    /// Like [`Self::find_write_rate_limit`], for the bytes per hour of bulk loads. They are unlimited
+    /// Returns the capacity of the logs, if an outage needs their remaining space. It does not
     /// if enough page replicas are heard to truncate the log, at least after their copies.
-    pub fn find_hourly_load_limit(&self, placement: &GroupPlacement) -> Option<u64> {
+    pub fn find_scarce_capacity(&self, placement: &GroupPlacement) -> Option<u64> {
         let page_replicas = (placement.members.iter())
             .filter(|member| member.keeps_pages && self.get_heartbeat(member.node).is_some());
         let zones = BTreeSet::from_iter(page_replicas.clone().map(|member| member.zone));
         let can_truncate = zones.len() == ZONE_COUNT
             || page_replicas.count() >= get_write_quorum(placement.members.len());
-        self.find_quorum_limit(placement, find_hourly_load_limit).filter(|_| !can_truncate)
+        self.find_quorum_limit(placement, find_scarce_capacity).filter(|_| !can_truncate)
     }
 
     fn find_quorum_limit(

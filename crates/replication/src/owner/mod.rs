@@ -338,9 +338,9 @@ impl Owner {
         self.health.find_write_rate_limit(self.map.groups.get(&group)?)
     }
 
-    /// Returns the bytes per hour that each database of `group` may load, if an outage needs the space.
-    pub fn find_hourly_load_limit(&self, group: GroupId) -> Option<u64> {
-        self.health.find_hourly_load_limit(self.map.groups.get(&group)?)
+    /// Returns the capacity of the logs of `group`, if an outage needs their remaining space.
+    pub fn find_scarce_capacity(&self, group: GroupId) -> Option<u64> {
+        self.health.find_scarce_capacity(self.map.groups.get(&group)?)
     }
 
     pub(crate) fn get_health(&self) -> &HealthView {

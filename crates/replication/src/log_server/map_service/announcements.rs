@@ -32,6 +32,8 @@ struct Announcement {
     started_at: Tick,
     requested_at: Tick,
     ready_at: Option<Tick>,
+    /// Whether the last request was granted, so that the change may be on its way to the map.
+    is_granted: bool,
 }
 
 #[derive(Debug, Default)]
@@ -53,6 +55,7 @@ impl Announcements {
             started_at: now,
             requested_at: now,
             ready_at: None,
+            is_granted: false,
         };
         let announcement = self.groups.entry(group).or_insert(new);
         if announcement.generation != generation {
@@ -68,7 +71,10 @@ impl Announcements {
                 observed_generation == generation && now - time >= CLAIM_TIMEOUT_TICKS
             });
         let timeout = count_ticks(CHANGE_GRACE_PERIOD) + REPLY_TIMEOUT_TICKS;
-        is_vacant || announcement.ready_at.is_some() || now - announcement.started_at >= timeout
+        announcement.is_granted = is_vacant
+            || announcement.ready_at.is_some()
+            || now - announcement.started_at >= timeout;
+        announcement.is_granted
     }
 
     pub fn is_announced(&self, group: GroupId) -> bool {
@@ -107,8 +113,19 @@ impl Announcements {
         });
     }
 
-    /// Repeats the announcements whose change is still requested, including that of `rebalanced_group`.
-    pub fn send_announcements(&self, rebalanced_group: Option<GroupId>, outbox: &mut Outbox) {
+    /// Repeats the announcements whose change is still requested, including that of `rebalanced_group`,
+    /// and withdraws the others.
+    pub fn send_announcements(&mut self, rebalanced_group: Option<GroupId>, outbox: &mut Outbox) {
+        for (&group, announcement) in &mut self.groups {
+            if let Some(epoch) = announcement.epoch
+                && !announcement.is_granted
+                && rebalanced_group != Some(group)
+                && self.now - announcement.requested_at >= REPEAT_TIMEOUT_TICKS
+            {
+                announcement.ready_at = None;
+                outbox.send_log(epoch.node, group, LogBody::WithdrawChange { epoch });
+            }
+        }
         for (group, epoch) in self.list_awaited_epochs(rebalanced_group) {
             outbox.send_log(epoch.node, group, LogBody::AnnounceChange { epoch });
         }
@@ -143,10 +160,12 @@ fn find_timely_epoch(
 #[cfg(test)]
 mod tests {
     use celldb_protocol::heartbeat::{LogHeartbeat, ReplicaReport};
+    use celldb_protocol::log::LogMessage;
     use celldb_protocol::map::Member;
     use celldb_protocol::{NodeId, ZoneId};
 
     use super::*;
+    use crate::Message;
     use crate::time::HEARTBEAT_TICKS;
 
     const GROUP: GroupId = GroupId(1);
@@ -217,6 +236,25 @@ mod tests {
         announcements.now += REPEAT_TIMEOUT_TICKS;
         assert_eq!(announcements.list_awaited_epochs(None).count(), 0);
         assert!(announcements.list_awaited_epochs(Some(GROUP)).eq([(GROUP, epoch)]));
+    }
+
+    #[test]
+    fn withdraws_change_that_was_never_granted() {
+        for is_granted in [false, true] {
+            let (announcements, epoch) =
+                (&mut Announcements::default(), create_epoch(0, NodeId(10)));
+            assert!(!request_after_heartbeat(announcements, 0, epoch, TIMELY));
+            announcements.record_readiness(GROUP, epoch);
+            assert!(!is_granted || request_after_heartbeat(announcements, 0, epoch, TIMELY));
+            announcements.now += REPEAT_TIMEOUT_TICKS;
+            let mut outbox = Outbox::default();
+            announcements.send_announcements(None, &mut outbox);
+            let is_withdrawn = matches!(
+                &outbox.messages[..],
+                [(_, Message::Log(LogMessage { body: LogBody::WithdrawChange { .. }, .. }))]
+            );
+            assert_eq!((is_withdrawn, announcements.is_ready(GROUP)), (!is_granted, is_granted));
+        }
     }
 
     #[test]

@@ -131,7 +131,7 @@ impl RepairPlanner {
         self.preempted_at = Some(now);
     }
 
-    pub fn send_announcements(&self, outbox: &mut Outbox) {
+    pub fn send_announcements(&mut self, outbox: &mut Outbox) {
         self.announcements.send_announcements(self.rebalanced_group, outbox);
     }
 
