@@ -215,6 +215,9 @@ impl Checker<'_> {
         let Statement { operation, answer, time } =
             &self.history.transactions[index].statements[statement_index];
         if matches!(answer, Answer::Error(_)) {
+            // The error of a takeover shows no version.
+            let is_lost = self.history.transactions[index].may_be_lost && statement_index > 0;
+            let version = if is_lost { previous.version } else { version };
             return Ok(Explanation { version, ..previous.clone() });
         }
         let snapshot = &self.versions[version];
