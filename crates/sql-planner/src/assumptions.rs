@@ -46,7 +46,9 @@ impl Observation {
         let floor = match self.probe {
             Probe::Table(_, Measure::RowCount) => MAX_SMALL_ROW_COUNT / 2.0,
             Probe::Table(_, Measure::EntryCount { .. }) | Probe::Size(_) => 16.0,
-            Probe::Table(_, Measure::Selectivity(_)) => 1.0 / SAMPLE_ROW_COUNT as f64,
+            Probe::Table(_, Measure::Selectivity(_) | Measure::FrequentMatches(_)) => {
+                1.0 / SAMPLE_ROW_COUNT as f64
+            }
             Probe::Table(_, Measure::DistinctCount { .. }) => 1.0,
             Probe::Table(_, Measure::Clustering { .. }) => {
                 return (expected - actual).abs() < 0.3;

@@ -23,7 +23,18 @@ pub trait Statistics {
         range: KeyRange<&[Value]>,
     ) -> Option<f64>;
 
-    /// Returns [`SAMPLE_ROW_COUNT`] rows from all over the table, in stored order, or all its rows.
+    /// Returns the first `row_count` rows whose keys in an index start with `key`.
+    fn peek_rows(
+        &self,
+        _table: &Table,
+        _index_id: Option<Oid>,
+        _key: &[Value],
+        _row_count: usize,
+    ) -> Option<Vec<Row>> {
+        None
+    }
+
+    /// Returns about [`SAMPLE_ROW_COUNT`] rows from all over the table, in stored order, or all its rows.
     fn sample_rows(&self, table: &Table) -> Option<Arc<[Row]>>;
 }
 

@@ -233,7 +233,12 @@ impl Cursor {
             is_open,
             filter: recorder.filter.clone(),
             claim: recorder.claim.clone(),
-            ..Read::new(*path, self.range.clone(), recorder.columns, recorder.versions)
+            ..Read::new(
+                *path,
+                self.range.remove_row_ids(table, *path),
+                recorder.columns,
+                recorder.versions,
+            )
         };
         let number = recorder.reads.borrow_mut().add_read(table, read);
         recorder.open_read = is_open.then_some(number);

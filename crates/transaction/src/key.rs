@@ -19,7 +19,8 @@ pub type Key = SmallVec<[StoredValue<'static>; 2]>;
 
 /// A range in the order of a tree, so `start` has the higher values of a descending key.
 ///
-/// A bound is a prefix, and includes or excludes all keys that begin with it.
+/// A bound is a prefix, and includes or excludes all keys that begin with it. If an index has its equal
+/// keys in the order of their rows, a bound of a scan may have a row id after all the keys.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct KeyRange<K> {
     pub start: Bound<K>,
@@ -31,6 +32,23 @@ impl<K: Clone> KeyRange<K> {
 
     pub fn from_prefix(prefix: K) -> Self {
         Self { start: Bound::Included(prefix.clone()), end: Bound::Included(prefix) }
+    }
+}
+
+impl KeyRange<Key> {
+    /// Returns the range of whole keys that contains this one.
+    pub(crate) fn remove_row_ids(&self, table: &TableSchema, path: AccessPath) -> Self {
+        let key_count = match path {
+            AccessPath::Table => 1,
+            AccessPath::Index(number) => table.indexes[number].keys.len(),
+        };
+        let widen_bound = |bound: &Bound<Key>| match bound {
+            Bound::Included(key) | Bound::Excluded(key) if key.len() > key_count => {
+                Bound::Included(key[..key_count].iter().cloned().collect())
+            }
+            _ => bound.clone(),
+        };
+        Self { start: widen_bound(&self.start), end: widen_bound(&self.end) }
     }
 }
 
@@ -119,17 +137,23 @@ impl IndexEntry {
 
     /// Returns the positions before and after the entries of `range`.
     pub fn from_range(order: &KeyOrder, range: &KeyRange<Key>) -> [Self; 2] {
-        let create_position = |bound: &Bound<Key>, outside, inside| {
-            let (key, suffix) = match bound {
+        let create_position = |bound: &Bound<Key>, outside, inside, step| {
+            let (mut key, mut suffix) = match bound {
                 Bound::Included(prefix) => (prefix.clone(), outside),
                 Bound::Excluded(prefix) => (prefix.clone(), inside),
                 Bound::Unbounded => (Key::new(), outside),
             };
+            if let Some(&StoredValue::Integer(row_id)) = key.get(order.0.len()) {
+                key.pop();
+                let excluded_id =
+                    if suffix == inside { Some(row_id) } else { row_id.checked_add(step) };
+                suffix = excluded_id.map_or(outside, Suffix::Row);
+            }
             Self { order: order.clone(), key, suffix }
         };
         [
-            create_position(&range.start, Suffix::BeforeAll, Suffix::AfterAll),
-            create_position(&range.end, Suffix::AfterAll, Suffix::BeforeAll),
+            create_position(&range.start, Suffix::BeforeAll, Suffix::AfterAll, -1),
+            create_position(&range.end, Suffix::AfterAll, Suffix::BeforeAll, 1),
         ]
     }
 
@@ -216,6 +240,8 @@ pub(crate) fn hash_key(
 fn get_field_type(table: &TableSchema, path: AccessPath, field_index: usize) -> Type {
     match path {
         AccessPath::Table => Type::Int8,
-        AccessPath::Index(number) => table.indexes[number].keys[field_index].data_type,
+        AccessPath::Index(number) => {
+            table.indexes[number].keys.get(field_index).map_or(Type::Int8, |key| key.data_type)
+        }
     }
 }

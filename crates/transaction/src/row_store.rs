@@ -51,6 +51,15 @@ pub trait RowStore {
         context: &dyn Context,
     ) -> SqlResult<RangeEstimate>;
 
+    /// Returns the first `row_count` stored rows of a range, for statistics. This is not a read.
+    fn peek_rows(
+        &self,
+        scan: &Arc<ScanSpec>,
+        range: KeyRange<&[Value]>,
+        row_count: usize,
+        context: &dyn Context,
+    ) -> SqlResult<Vec<Row>>;
+
     /// Returns up to `row_count` evenly spaced rows, for statistics. This is not a read either.
     fn sample_rows(
         &self,

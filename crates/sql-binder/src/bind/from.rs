@@ -326,6 +326,9 @@ impl Binder<'_> {
             RangeKind::Derived
         };
         let id = self.allocate_source_id();
+        if let Some(function) = user_function.filter(|_| !has_ordinality) {
+            self.record_function_query(id, function, &callee, &arguments);
+        }
         let item = create_function_item(id, callee, arguments);
         Ok((
             item,

@@ -14,6 +14,7 @@ mod expression;
 mod from;
 mod grouping;
 mod implication;
+mod inlining;
 mod insert;
 mod limits;
 mod locking;
@@ -46,6 +47,7 @@ use celldb_sql_types::{SqlError, SqlResult, Type};
 
 pub use call::{find_built_in_signature, find_declared_signature};
 use common_table::VisibleTable;
+pub use inlining::bind_function_expression;
 use limits::TreeSize;
 pub use name_use::{NameUse, QualifiedColumn, ReferenceKind, RelationReference};
 pub use object_name::create_object_field_error;
@@ -58,7 +60,7 @@ use scope::Scope;
 pub use table::check_copied_column;
 pub use variable::{Shape, Variable};
 
-use crate::tree::{ColumnRef, Expr, ModifyingTable, SourceId, Statement, Step};
+use crate::tree::{ColumnRef, Expr, ModifyingTable, Query, SourceId, Statement, Step};
 use crate::{TableLock, TableLockMode};
 use celldb_sql_catalog::{Bindings, Catalog, ColumnId, Oid, TypeDescriptor};
 
@@ -70,6 +72,10 @@ pub struct Binder<'a> {
     /// The common tables that a name can refer to, innermost last.
     visible_tables: Vec<VisibleTable>,
     modifying_tables: Vec<ModifyingTable>,
+    /// Present while a statement is bound. See [`Statement::function_queries`].
+    function_queries: Option<BTreeMap<SourceId, Query>>,
+    /// The functions whose bodies are being bound.
+    inlined_function_ids: Vec<Oid>,
     next_source_id: SourceId,
     size: TreeSize,
     /// The bindings of the text that is being bound. Empty unless that is a stored definition.
@@ -181,6 +187,8 @@ impl<'a> Binder<'a> {
             scopes: Vec::new(),
             visible_tables: Vec::new(),
             modifying_tables: Vec::new(),
+            function_queries: None,
+            inlined_function_ids: Vec::new(),
             next_source_id: SourceId::FIRST_ALLOCATED,
             size: TreeSize::default(),
             bindings: Arc::default(),
@@ -204,6 +212,7 @@ impl<'a> Binder<'a> {
 
     /// Binds a query, `INSERT`, `UPDATE`, `DELETE` or `MERGE`.
     pub fn bind_statement(&mut self, statement: &ast::Statement) -> SqlResult<Statement> {
+        self.function_queries = Some(BTreeMap::new());
         let with = get_with_clause(statement).map(|with| self.bind_with(with, true)).transpose()?;
         let main = match statement {
             ast::Statement::Query(query) => {
@@ -224,6 +233,7 @@ impl<'a> Binder<'a> {
             common_tables: with.map(|with| self.finish_with(with)).unwrap_or_default(),
             modifying_tables: std::mem::take(&mut self.modifying_tables),
             main,
+            function_queries: self.function_queries.take().unwrap_or_default(),
             table_locks: self.findings.tables.list_locks(),
         })
     }

@@ -3,6 +3,8 @@
 //! Expressions refer to the modified row as [`SourceId::TARGET`](super::SourceId::TARGET), and
 //! columns are identified by their index in the table.
 
+use std::collections::BTreeMap;
+
 use celldb_sql_catalog::{Oid, ResultColumn};
 use celldb_sql_types::{SqlError, sql_error};
 
@@ -149,6 +151,9 @@ pub struct Statement {
     /// In order of appearance. A table of either list reads only tables with lower ids.
     pub modifying_tables: Vec<ModifyingTable>,
     pub main: Step,
+    /// The queries that can replace calls of the user's functions in `FROM`. Their parameters are the
+    /// arguments of the call.
+    pub function_queries: BTreeMap<SourceId, Query>,
     /// One for each table that the statement uses, the strongest first.
     pub table_locks: Vec<TableLock>,
 }

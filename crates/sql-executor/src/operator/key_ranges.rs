@@ -85,7 +85,7 @@ impl Compiler<'_> {
             prefix: Vec::new(),
             bounds: [None, None],
             is_range_key_descending: get_key(ranges.prefix.len()).1,
-            has_null_keys: spec.path != AccessPath::Table,
+            has_null_keys: matches!(spec.path, AccessPath::Index(number) if ranges.prefix.len() < spec.table.indexes[number].keys.len()),
             segments: match ranges.nulls {
                 NullEntries::Stored if ranges.lower.is_none() && ranges.upper.is_none() => {
                     &[Segment::All]

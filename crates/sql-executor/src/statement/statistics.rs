@@ -8,7 +8,7 @@ use celldb_sql_planner::{SAMPLE_ROW_COUNT, SampleKey, Statistics};
 use celldb_sql_types::{
     CaseMapping, Context, ContextSnapshot, EnumType, TimeContext, TimeZone, Timestamp, Value,
 };
-use celldb_transaction::{KeyRange, Row, TableSchema};
+use celldb_transaction::{KeyRange, Row, ScanColumn, ScanSpec, TableSchema};
 
 use super::DataStatement;
 use crate::environment::Environment;
@@ -39,6 +39,22 @@ impl Statistics for Estimator<'_> {
         let schema = self.find_schema(table)?;
         let path = find_access_path(schema, index_id).ok()?;
         Some(self.environment.store.estimate_range(schema, path, range, self).ok()?.entry_count)
+    }
+
+    fn peek_rows(
+        &self,
+        table: &Table,
+        index_id: Option<Oid>,
+        key: &[Value],
+        row_count: usize,
+    ) -> Option<Vec<Row>> {
+        let table = Arc::clone(self.find_schema(table)?);
+        let columns = (0..table.columns.len())
+            .map(|index| ScanColumn { column_index: index, output_index: index })
+            .collect();
+        let scan =
+            Arc::new(ScanSpec { path: find_access_path(&table, index_id).ok()?, table, columns });
+        self.environment.store.peek_rows(&scan, KeyRange::from_prefix(key), row_count, self).ok()
     }
 
     fn sample_rows(&self, table: &Table) -> Option<Arc<[Row]>> {

@@ -6,6 +6,7 @@ mod generator;
 mod grouping_sets;
 mod increments;
 mod index_use;
+mod inlining;
 mod large_statements;
 mod read_rows;
 mod side_effects;

@@ -101,3 +101,32 @@ fn searches_local_times_by_absolute_ones() {
         }
     }
 }
+
+#[test]
+fn searches_row_ids_after_the_keys_among_stored_and_written_rows() {
+    let mut session = TestSession::new(
+        "CREATE TABLE t (id bigint PRIMARY KEY, kind int); CREATE INDEX ON t (kind DESC);
+         INSERT INTO t SELECT n, nullif(n % 3, 2) FROM generate_series(1, 600, 2) n",
+    );
+    session.query_rows(
+        "BEGIN; INSERT INTO t SELECT n, nullif(n % 3, 2) FROM generate_series(2, 600, 2) n;
+         INSERT INTO t VALUES (9223372036854775807, 1), (-9223372036854775808, 1)",
+    );
+    let bounds = ["300", "301", "304", "9223372036854775807", "-9223372036854775808"];
+    for keys in ["kind = 1", "kind IS NULL", "kind IN (0, 1)"] {
+        for (operator, bound) in ["<", "<=", ">", ">="]
+            .into_iter()
+            .flat_map(|operator| bounds.map(|bound| (operator, bound)))
+        {
+            for order in ["kind DESC, id", "kind, id DESC"] {
+                let query = format!(
+                    "SELECT id FROM t WHERE {keys} AND id {operator} {bound} ORDER BY {order} LIMIT 5"
+                );
+                session.plan_options.enable_index_scan = false;
+                let expected = session.query_rows(&query);
+                session.plan_options.enable_index_scan = true;
+                assert_eq!(session.query_rows(&query), expected, "{query}");
+            }
+        }
+    }
+}

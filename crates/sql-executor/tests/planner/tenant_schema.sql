@@ -44,3 +44,7 @@ INSERT INTO transfers
     SELECT n, CASE WHEN n < :count / 10 THEN n % 2 ELSE 2 + n % 101 END, CASE WHEN n < :count / 10 THEN n % 3 ELSE 2 + n % 103 END, n % 89
     FROM generate_series(1, :count / 3) n;
 INSERT INTO jobs SELECT n, 'queued', 0, timestamptz '2020-01-01Z' + n * interval '1 s' FROM generate_series(1, :count / 3) n;
+CREATE INDEX ON payments (merchant_id);
+CREATE FUNCTION list_payments(merchant bigint) RETURNS SETOF payments STABLE LANGUAGE sql
+    AS 'SELECT * FROM payments WHERE merchant_id = merchant';
+CREATE FUNCTION is_pending(status text) RETURNS bool LANGUAGE sql AS $$SELECT status = 'pending'$$;

@@ -113,7 +113,8 @@ pub(super) fn match_index<'a>(
         matched.has_unique_ranges = shape.is_unique && prefix.iter().all(excludes_null);
         matched.is_unique =
             matched.has_unique_ranges && prefix.iter().all(KeyValues::is_single_value);
-    } else {
+    }
+    if !matched.has_unique_ranges {
         add_bounds(shape, &mut matched, planner);
     }
     matched.filter.retain(|condition| !shape.predicate.contains(condition));
@@ -121,7 +122,13 @@ pub(super) fn match_index<'a>(
 }
 
 fn add_bounds(shape: &IndexShape, matched: &mut IndexMatch, planner: &Planner) {
-    let keys = &shape.keys[matched.ranges.prefix.len()..];
+    let declared_keys = &shape.keys[matched.ranges.prefix.len()..];
+    let is_declared = |row_id: &&KeyShape| shape.keys.iter().any(|key| key.value == row_id.value);
+    let row_id_key = shape.row_id_key.as_ref().filter(|key| !is_declared(key));
+    let keys = &Vec::from_iter(declared_keys.iter().chain(row_id_key).cloned());
+    if keys.is_empty() {
+        return;
+    }
     let is_key = |value: &Scalar| value.is_equivalent(&keys[0].value);
     let rejects_null = !keys[0].is_nullable
         || matched.filter.iter().any(|condition| condition.rejects_null(&is_key));
@@ -135,10 +142,15 @@ fn add_bounds(shape: &IndexShape, matched: &mut IndexMatch, planner: &Planner) {
         }
     }
     for (condition, BoundMatch { is_lower, bound, is_exact }) in chosen.into_iter().flatten() {
-        matched.use_condition(condition, is_exact);
+        // A transaction records its reads by whole keys and filters.
+        matched.use_condition(condition, is_exact && !declared_keys.is_empty());
         *(if is_lower { &mut matched.ranges.lower } else { &mut matched.ranges.upper }) =
             Some(bound);
-        matched.ranges.nulls = if rejects_null { NullEntries::Excluded } else { NullEntries::Last };
+        matched.ranges.nulls = match rejects_null {
+            _ if declared_keys.is_empty() => NullEntries::Stored,
+            true => NullEntries::Excluded,
+            false => NullEntries::Last,
+        };
     }
     let is_null_exclusion = |condition: &&Scalar| matches!(&condition.kind, ScalarKind::Not(test) if matches!(&test.kind, ScalarKind::IsNull(value) if is_key(value)));
     if let Some(condition) =

@@ -5,6 +5,7 @@ mod expression_keys;
 mod implication;
 mod index_shape;
 mod index_union;
+mod join_skew;
 mod key_ranges;
 mod local_time;
 mod scan_order;

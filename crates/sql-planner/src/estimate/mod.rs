@@ -1,7 +1,9 @@
 //! Estimates of row counts and costs.
 
 pub(crate) mod cost;
+mod frequencies;
 mod probe;
 mod selectivity;
 
+pub(crate) use frequencies::FrequentKeys;
 pub(crate) use probe::{Measure, Observation, Probe};

@@ -6,14 +6,14 @@ use std::ops::Bound;
 use celldb_sql_catalog::{Oid, Table};
 use celldb_sql_types::{Value, compare_values};
 use celldb_transaction::KeyRange;
-use rustc_hash::FxHashMap;
 
+use super::frequencies::{FrequentKeys, count_distinct_values};
 use crate::PlanRequest;
 use crate::evaluate::{EvaluationError, Evaluator};
 use crate::plan::{KeyBound, KeyRanges, KeyValues, NullEntries, Scalar, ScalarKind};
 
 /// Of a list of ranges or of values, this many are measured.
-const MAX_MEASURED_RANGE_COUNT: usize = 6;
+pub(super) const MAX_MEASURED_RANGE_COUNT: usize = 6;
 
 /// A parameter is copied for each row of a sample.
 const MAX_TESTED_PARAMETER_BYTES: usize = 8192;
@@ -39,6 +39,7 @@ pub(crate) enum Measure {
     DistinctCount {
         column_indexes: Vec<usize>,
     },
+    FrequentMatches(Box<FrequentKeys>),
     /// The fraction of the sampled rows in which a column is higher than in the previous one.
     Clustering {
         column_index: usize,
@@ -67,6 +68,7 @@ impl Probe {
                 count_distinct_values(table, column_indexes, request)
             }
 
+            Measure::FrequentMatches(keys) => keys.count_matches(table, request),
             Measure::Clustering { column_index } => {
                 measure_clustering(table, *column_index, request)
             }
@@ -173,61 +175,6 @@ fn measure_selectivity(table: &Table, condition: &Scalar, request: &PlanRequest)
         }
     }
     Some(match_count as f64 / rows.len().max(1) as f64)
-}
-
-/// A value that the sample repeats counts once. Each other one stands for as many unsampled values as
-/// its frequency allows, which an index gives, or else Chao's estimator.
-fn count_distinct_values(
-    table: &Table,
-    column_indexes: &[usize],
-    request: &PlanRequest,
-) -> Option<f64> {
-    let index = table
-        .indexes
-        .iter()
-        .filter(|index| index.is_built() && index.predicate.is_none())
-        .find_map(|index| {
-            let keys = index.keys.get(..column_indexes.len())?.iter();
-            let find_column =
-                |id| table.get_column_index(id).ok().filter(|index| column_indexes.contains(index));
-            let key_columns =
-                keys.map(|key| find_column(key.get_column_id()?)).collect::<Option<Vec<_>>>()?;
-            Some(((!table.is_rowid_index(index)).then_some(index.id), key_columns))
-        });
-    let column_indexes = index.as_ref().map_or(column_indexes, |(_, key_columns)| key_columns);
-    let rows = request.statistics.sample_rows(table)?;
-    let mut frequencies = FxHashMap::<Vec<Value>, usize>::default();
-    for row in rows.iter() {
-        *frequencies
-            .entry(column_indexes.iter().map(|&index| row[index].clone()).collect())
-            .or_default() += 1;
-    }
-    let list_values = |frequency| {
-        frequencies.iter().filter(move |(_, count)| **count == frequency).map(|(key, _)| key)
-    };
-    let (single_count, double_count) =
-        (list_values(1).count() as f64, list_values(2).count() as f64);
-    let rows_per_sample =
-        (request.statistics.estimate_row_count(table)? / rows.len().max(1) as f64).max(1.0);
-    let values_per_single = match &index {
-        _ if rows.len() < crate::SAMPLE_ROW_COUNT || single_count == 0.0 => 1.0,
-        Some((index_id, _)) => {
-            let (mut sum, mut count) = (0.0, 0.0);
-            for key in list_values(1).take(MAX_MEASURED_RANGE_COUNT) {
-                let frequency = request.statistics.estimate_range(
-                    table,
-                    *index_id,
-                    KeyRange::from_prefix(key),
-                )?;
-                sum += rows_per_sample / frequency.max(1.0);
-                count += 1.0;
-            }
-            sum / count
-        }
-        None => single_count / (2.0 * double_count),
-    };
-    let unsampled_count = single_count * (values_per_single.clamp(1.0, rows_per_sample) - 1.0);
-    Some((frequencies.len() as f64 + unsampled_count).max(1.0))
 }
 
 fn measure_clustering(table: &Table, column_index: usize, request: &PlanRequest) -> Option<f64> {

@@ -27,12 +27,7 @@ impl Planner<'_> {
 
     /// Tests the conditions together on the sample where possible, which captures their correlation.
     pub fn estimate_scan_selectivity(&self, scan: &Scan, conditions: &[&Scalar]) -> f64 {
-        let is_testable = |condition: &&Scalar| {
-            !condition.reads_slot(|slot| scan.row.find_column_index(slot).is_none())
-                && !condition.may_read_tables()
-                && !condition.is_volatile()
-                && condition.is_copyable()
-        };
+        let is_testable = |condition: &&Scalar| scan.can_test(condition);
         let (testable, others): (Vec<&Scalar>, Vec<_>) =
             conditions.iter().copied().partition(is_testable);
         let create_measure = || {

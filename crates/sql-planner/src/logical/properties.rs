@@ -119,6 +119,14 @@ impl Scan {
             })
     }
 
+    /// Returns whether the planner can evaluate `condition` for a row of the table.
+    pub fn can_test(&self, condition: &Scalar) -> bool {
+        !condition.reads_slot(|slot| self.row.find_column_index(slot).is_none())
+            && !condition.may_read_tables()
+            && !condition.is_volatile()
+            && condition.is_copyable()
+    }
+
     pub fn is_read_by(&self, scalar: &Scalar) -> bool {
         scalar.reads_slot(|slot| slot == self.row_id || self.row.find_column_index(slot).is_some())
     }

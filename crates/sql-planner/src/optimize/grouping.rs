@@ -7,6 +7,7 @@ use crate::estimate::cost;
 use crate::logical::{CombineKind, Grouping, Logical, Operator};
 use crate::plan::{Aggregate, Estimate, GroupKey, NodeKind, Scalar, Slot, SortKey};
 use crate::planner::Planner;
+use crate::rewrite::push_down_all_filters;
 
 /// Each `min` or `max` that is read from an index needs its own scan.
 const MAX_EXTREME_COUNT: usize = 16;
@@ -162,7 +163,16 @@ impl Planner<'_> {
         grouping: &Grouping,
         goal: &Goal,
     ) -> SqlResult<Option<Path>> {
-        if !matches!(input.split_filter().0.operator, Operator::Scan(_))
+        let is_opaque = |operator: &Operator| {
+            !matches!(
+                operator,
+                Operator::Scan(_)
+                    | Operator::Filter(_)
+                    | Operator::Project(_)
+                    | Operator::Combine { kind: CombineKind::Append, .. }
+            )
+        };
+        if input.contains(is_opaque)
             || !(1..=MAX_EXTREME_COUNT).contains(&grouping.calls.len())
             || grouping.grouping_sets.is_some()
             || input.is_volatile()
@@ -191,8 +201,12 @@ impl Planner<'_> {
         columns.dedup();
         let mut inputs = Vec::new();
         for key in keys {
+            if !self.reserve_replanning(input) {
+                return Ok(None);
+            }
             let mut tree = input.clone();
             tree.add_filter(vec![self.read_slot(key.slot).into_null_test().into_negation()]);
+            push_down_all_filters(&mut tree)?;
             tree.add_operator(Operator::Sort(vec![key]));
             tree.add_operator(Operator::Limit {
                 limit: Some(Scalar::from_integer(1)),

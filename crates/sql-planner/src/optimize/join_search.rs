@@ -4,13 +4,13 @@
 //! and takes polynomial time for large ones.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
 
 use celldb_sql_types::{SqlResult, count_steps};
 use rustc_hash::FxHashMap;
 
 use super::join_graph::{JoinGraph, MemberSet};
 use super::join_methods::JoinStep;
+use super::join_size::JoinSize;
 use super::{Goal, Path, PathSet};
 use crate::estimate::cost;
 use crate::logical::{Logical, Member, Operator};
@@ -22,8 +22,6 @@ use crate::rewrite::push_down_all_filters;
 const SEARCH_WIDTH: usize = 640;
 /// A smaller input is hashed in memory, which a merge join does not beat.
 const MIN_MERGED_ROW_COUNT: f64 = 10_000.0;
-/// Estimates cannot show that nearly every row has a match.
-const MIN_UNMATCHED_FRACTION: f64 = 0.05;
 
 struct JoinSearch<'a> {
     planner: &'a Planner<'a>,
@@ -31,6 +29,8 @@ struct JoinSearch<'a> {
     goal: &'a Goal,
     /// By member and predicates: the paths that use those predicates as keys, if that helps.
     lookup_paths: FxHashMap<(usize, Vec<usize>), Option<PathSet>>,
+    /// Paths for all members that omit rows which the consumer does not keep.
+    limited_paths: PathSet,
 }
 
 impl Planner<'_> {
@@ -42,9 +42,14 @@ impl Planner<'_> {
         goal: &Goal,
     ) -> SqlResult<PathSet> {
         let graph = JoinGraph::new(trees, members, conditions, goal, self)?;
-        let paths =
-            JoinSearch { planner: self, graph: &graph, goal, lookup_paths: FxHashMap::default() }
-                .run()?;
+        let paths = JoinSearch {
+            planner: self,
+            graph: &graph,
+            goal,
+            lookup_paths: FxHashMap::default(),
+            limited_paths: PathSet::default(),
+        }
+        .run()?;
         let (row_conditions, one_time_conditions): (Conditions, Conditions) =
             graph.constant_conditions.into_iter().partition(Scalar::is_volatile);
         Ok(paths.map(goal, |path| {
@@ -83,7 +88,9 @@ impl JoinSearch<'_> {
                 level.truncate(max_set_count);
             }
         }
-        Ok(level.swap_remove(0).1)
+        let mut paths = level.swap_remove(0).1;
+        self.limited_paths.iter().for_each(|path| paths.add(path.clone(), self.goal));
+        Ok(paths)
     }
 
     /// The result is not empty, because the first member that is not joined depends only on earlier ones.
@@ -180,7 +187,8 @@ impl JoinSearch<'_> {
             .collect();
         let outer = outer_paths.get_cheapest();
         let mut step = JoinStep { planner, goal, kind, conditions, row_count: 0.0 };
-        let (row_count, unmatched_count) = self.estimate_rows(&step, bit, outer, &inner);
+        let JoinSize { row_count, unmatched_count, skew } =
+            step.estimate_size(graph, bit, outer, &inner);
         let filter = self.copy_conditions(&filter_indexes);
         let mut selectivity = 1.0;
         for condition in &filter {
@@ -204,8 +212,14 @@ impl JoinSearch<'_> {
         }
         if distinct_keys.is_none() {
             self.add_merge_join(&step, joined, outer, index, &mut joins)?;
+            let is_last = (joined | bit).count_ones() as usize == graph.inputs.len();
             if let Some(lookup_paths) = self.plan_lookup(index, match_indexes)? {
-                step.add_nested_loops(outer_paths, lookup_paths, true, &mut joins);
+                let lookup_paths =
+                    lookup_paths.clone().map(&input.goal, |path| path.scale_rows(skew));
+                step.add_nested_loops(outer_paths, &lookup_paths, true, &mut joins);
+                if is_last && filter.is_empty() {
+                    self.add_limited_lookups(step, outer_paths, index, lookup_paths);
+                }
             }
         }
         joins.iter().for_each(|join| {
@@ -214,34 +228,37 @@ impl JoinSearch<'_> {
         Ok(())
     }
 
-    /// Returns the rows of the join, and the outer rows without a match.
-    fn estimate_rows(
-        &self,
-        step: &JoinStep,
-        member: MemberSet,
-        outer: &Path,
-        inner: &Path,
-    ) -> (f64, f64) {
-        let (outer_count, inner_count) = (outer.estimate.row_count, inner.estimate.row_count);
-        let (outer_keys, inner_keys) = step.list_keys();
-        let inner_value_count = self.planner.estimate_distinct_count(&inner_keys, inner_count);
-        let value_count =
-            self.planner.estimate_distinct_count(&outer_keys, outer_count).max(inner_value_count);
-        let is_inner = |value: &Scalar| self.graph.find_members(value) & member != 0;
-        let selectivity = self.planner.combine_selectivities(
-            &Vec::from_iter(step.list_other_conditions().into_iter().map(Rc::as_ref)),
-            &is_inner,
-        );
-        let matches_per_row = inner_count / value_count * selectivity;
-        let matched_fraction = matches_per_row.min(inner_value_count / value_count);
-        let unmatched_count = outer_count * (1.0 - matched_fraction).max(MIN_UNMATCHED_FRACTION);
-        let row_count = match step.kind {
-            JoinKind::Inner => outer_count * matches_per_row,
-            JoinKind::Semi => outer_count * matched_fraction,
-            JoinKind::Anti => unmatched_count,
-            _ => outer_count * (matches_per_row + 1.0 - matched_fraction),
-        };
-        (row_count.max(1.0), unmatched_count)
+    /// If the consumer keeps the first rows in an order of the last member, no look-up needs more.
+    fn add_limited_lookups(
+        &mut self,
+        step: JoinStep,
+        outer_paths: &PathSet,
+        index: usize,
+        lookup_paths: PathSet,
+    ) {
+        let input = &self.graph.inputs[index];
+        if self.goal.kept_count.is_none()
+            || step.kind != JoinKind::Inner
+            || input.is_volatile
+            || input.goal.order.len() < self.goal.order.len()
+            || self.graph.constant_conditions.iter().any(Scalar::is_volatile)
+            || step.conditions.iter().any(|(condition, _)| condition.is_volatile())
+        {
+            return;
+        }
+        let goal = Goal { kept_count: self.goal.kept_count.clone(), ..input.goal.clone() };
+        for path in lookup_paths.iter().filter(|path| path.sorted_key_count == goal.order.len()) {
+            let path = self.planner.limit_sorted_path(path.clone(), &goal);
+            let row_count = step
+                .row_count
+                .min(outer_paths.get_cheapest().estimate.row_count * path.estimate.row_count);
+            JoinStep { row_count, conditions: Vec::new(), ..step }.add_nested_loops(
+                outer_paths,
+                &PathSet::from_path(path),
+                true,
+                &mut self.limited_paths,
+            );
+        }
     }
 
     /// Plans the member `index` with the predicates as its own filter, for a nested loop.

@@ -1,14 +1,40 @@
 //! `LIMIT` and `OFFSET`.
 
-use celldb_sql_types::SqlResult;
+use std::sync::Arc;
+
+use celldb_sql_binder::routine::{Body, Builtin};
+use celldb_sql_types::{SqlResult, Type, Value, Volatility};
 
 use super::{Goal, Path, PathSet};
 use crate::logical::Logical;
-use crate::plan::{Estimate, NodeKind, Scalar, ScalarKind, Slot};
+use crate::plan::{Callee, Estimate, NodeKind, Scalar, ScalarKind, Slot};
 use crate::planner::Planner;
 
 /// PostgreSQL's assumption about a count that is unknown.
 const DEFAULT_FRACTION: f64 = 0.1;
+
+/// The sum of a limit and an offset, or null if that is no bound.
+static FETCHED_COUNT: Builtin = Builtin {
+    name: "fetched_count",
+    volatility: Volatility::Immutable,
+    is_strict: false,
+    body: Body::Catalog(|_, terms, _, _| {
+        let sum =
+            terms[0].as_int().and_then(|limit| limit.checked_add(terms[1].as_int().unwrap_or(0)));
+        Ok(sum.filter(|&sum| sum >= 0).map_or(Value::Null, Value::Int))
+    }),
+};
+
+/// Returns the number of rows that a consumer with these [`Goal::limit_terms`] fetches.
+pub(super) fn sum_limit_terms(terms: &[Scalar]) -> Option<Scalar> {
+    let [_, _] = terms else { return terms.first().cloned() };
+    let callee =
+        Arc::new(Callee::from_builtin(&FETCHED_COUNT, vec![Type::Int8; 2], vec![Type::Int8]));
+    Some(Scalar {
+        kind: ScalarKind::Call { callee, arguments: terms.to_vec() },
+        data_type: Type::Int8,
+    })
+}
 
 impl Planner<'_> {
     pub(super) fn plan_limit(

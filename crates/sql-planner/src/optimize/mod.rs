@@ -7,6 +7,7 @@ mod grouping;
 mod join_graph;
 mod join_methods;
 mod join_search;
+mod join_size;
 mod limit;
 mod outputs;
 mod path;

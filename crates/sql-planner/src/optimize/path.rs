@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use crate::estimate::cost;
 use crate::plan::{Estimate, NodeKind, OrderedScalar, PlanNode, Scalar, SortKey};
 
 /// A candidate plan, whose operators are built only if it is chosen.
@@ -31,6 +32,22 @@ impl Path {
 
     pub fn with_single_row(self, is_single_row: bool) -> Self {
         Self { is_single_row, ..self }
+    }
+
+    /// Corrects the estimate for `factor` times as many rows.
+    pub fn scale_rows(self, factor: f64) -> Self {
+        let estimate = self.estimate;
+        // A look-up that starts with a sort or a filter delays its first row with the size.
+        let seek_cost = estimate.startup_cost.min(cost::SEEK);
+        let startup_cost = seek_cost + (estimate.startup_cost - seek_cost) * factor;
+        Self {
+            estimate: Estimate::new(
+                estimate.row_count * factor,
+                startup_cost,
+                estimate.get_run_cost() * factor,
+            ),
+            ..self
+        }
     }
 
     /// Adds an operator that keeps the order of the rows.

@@ -32,8 +32,7 @@ impl Planner<'_> {
         keys: &[SortKey],
         goal: &Goal,
     ) -> SqlResult<PathSet> {
-        let kept_count =
-            if let [limit] = &goal.limit_terms[..] { Some(limit.clone()) } else { None };
+        let kept_count = super::limit::sum_limit_terms(&goal.limit_terms);
         let input_goal = Goal { kept_count, ..goal.for_streamed_input(self.create_order(keys)) };
         let sorted_key_count = goal.count_sorted_keys(&input_goal.order);
         let paths = self.plan_tree(input, &input_goal)?;

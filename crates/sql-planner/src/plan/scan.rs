@@ -30,8 +30,8 @@ pub struct TableScan {
 pub struct KeyRanges {
     /// Restricts the leading keys.
     pub prefix: Vec<KeyValues>,
-    /// Restricts the *range key*, which follows `prefix`. It bounds the lowest *values*, so it is
-    /// the end of the range if that key is descending.
+    /// Restricts the *range key*, which follows `prefix`, and after all keys is the row id. It bounds
+    /// the lowest *values*, so it is the end of the range if that key is descending.
     pub lower: Option<KeyBound>,
     pub upper: Option<KeyBound>,
     pub nulls: NullEntries,

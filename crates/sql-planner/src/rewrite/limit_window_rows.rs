@@ -1,17 +1,32 @@
-//! Ends a scan once `row_number()` exceeds the bound that a filter gives it.
+//! Ends a scan once `row_number()` or `rank()` exceeds the bound that a filter gives it.
 
 use celldb_sql_types::Value;
 
-use crate::logical::{Logical, Operator};
-use crate::plan::{Comparison, Scalar, ScalarKind, Slot};
+use super::push_down_filters::push_down_filter;
+use crate::logical::{Logical, Operator, list_fixed_slots};
+use crate::plan::{Comparison, Scalar, Slot};
 use crate::planner::Planner;
 
 pub(super) fn limit_window_rows(tree: &mut Logical, planner: &Planner) {
     let Operator::Filter(conditions) = &tree.operator else { return };
-    let Operator::Window { partition_keys, calls, .. } = &tree.inputs[0].operator else { return };
-    let is_row_number = |slot: Slot| {
-        calls.iter().any(|call| call.output == slot && call.callee.get_name() == "row_number")
-    };
+    let window = &mut tree.inputs[0];
+    let Operator::Window { partition_keys, order_keys, calls } = &window.operator else { return };
+    if !partition_keys.is_empty() {
+        push_down_filter(&mut window.inputs[0]);
+        let input = &window.inputs[0];
+        let fixed_slots = list_fixed_slots(input.split_filter().1, &input.list_defined_slots());
+        if !partition_keys.iter().all(|key| fixed_slots.contains(key)) {
+            return;
+        }
+    }
+    let find_tie_keys =
+        |slot: Slot| match calls.iter().find(|call| call.output == slot)?.callee.get_name() {
+            "row_number" => Some(Vec::new()),
+            "rank" if !order_keys.is_empty() => {
+                Some(order_keys.iter().map(|key| key.slot).collect())
+            }
+            _ => None,
+        };
     let is_valid_limit = |bound: &Scalar| {
         let test = Scalar::from_comparison(
             Comparison::GreaterOrEqual,
@@ -20,20 +35,18 @@ pub(super) fn limit_window_rows(tree: &mut Logical, planner: &Planner) {
         );
         planner.evaluate_with_guard(&test) == Some(Value::Bool(true))
     };
-    let bound = conditions.iter().flat_map(Scalar::list_comparison_forms).find(
-        |(number, operator, bound)| {
-            partition_keys.is_empty()
-                && matches!(number.kind, ScalarKind::Slot(slot) if is_row_number(slot))
-                && matches!(
-                    operator,
-                    Comparison::Less | Comparison::LessOrEqual | Comparison::Equal
-                )
-                && is_valid_limit(bound)
-        },
-    );
-    if let Some((.., bound)) = bound {
-        let limit =
-            Operator::Limit { limit: Some(bound.clone()), offset: None, tie_keys: Vec::new() };
-        tree.inputs[0].add_operator(limit);
+    let mut comparisons = conditions.iter().flat_map(Scalar::list_comparison_forms);
+    let limit = comparisons.find_map(|(number, operator, bound)| {
+        let tie_keys = find_tie_keys(number.as_slot()?)?;
+        let is_upper_bound =
+            matches!(operator, Comparison::Less | Comparison::LessOrEqual | Comparison::Equal);
+        (is_upper_bound && is_valid_limit(bound)).then(|| Operator::Limit {
+            limit: Some(bound.clone()),
+            offset: None,
+            tie_keys,
+        })
+    });
+    if let Some(limit) = limit {
+        window.add_operator(limit);
     }
 }

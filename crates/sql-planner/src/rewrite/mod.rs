@@ -1,5 +1,6 @@
 //! Rewrites that need no costs. Each module is one rule.
 
+mod convert_anti_joins;
 mod convert_keyset_conditions;
 mod decorrelate_subqueries;
 mod derive_equalities;
@@ -53,9 +54,9 @@ pub(crate) fn rewrite_tree(tree: &mut Logical, planner: &mut Planner) -> SqlResu
             })?;
         }
         apply_top_down(tree, &|node| {
-            limit_window_rows::limit_window_rows(node, planner);
             inline_projections::inline_projections(node);
             push_down_filters::push_down_filter(node);
+            limit_window_rows::limit_window_rows(node, planner);
             reduce_outer_joins::reduce_outer_joins(node);
             derive_equalities::derive_equalities(node);
             derive_restrictions::derive_restrictions(node);

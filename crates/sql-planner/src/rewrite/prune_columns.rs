@@ -1,6 +1,7 @@
 //! Removes the values that nothing reads, unless they have side effects, and the left joins that
 //! contribute neither values nor rows.
 
+use super::convert_anti_joins::convert_anti_joins;
 use crate::logical::{CombineKind, Logical, Member, Operator, list_fixed_slots};
 use crate::plan::{JoinKind, RecheckStep, Scalar, ScalarKind};
 use crate::planner::Planner;
@@ -21,6 +22,7 @@ pub(super) fn prune_columns(tree: &mut Logical, used_slots: &mut SlotSet, planne
         }
         return;
     };
+    convert_anti_joins(members, conditions, &tree.inputs, used_slots, planner);
     conditions.iter().for_each(|condition| condition.collect_slots(used_slots));
     // A member reads only earlier ones.
     for index in (0..members.len()).rev() {

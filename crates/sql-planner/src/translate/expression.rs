@@ -17,12 +17,15 @@ impl<'a> Translator<'a, '_> {
         }
         let kind = match &expression.kind {
             ExprKind::Constant(value) => ScalarKind::Constant(value.clone()),
-            ExprKind::Parameter(index) => ScalarKind::Parameter(*index),
+            ExprKind::Parameter(index) => return self.translate_parameter(*index, data_type),
             ExprKind::Column(column) => ScalarKind::Slot(self.resolve_column(*column)?),
-            ExprKind::Call { callee, arguments } => ScalarKind::Call {
-                callee: callee.clone(),
-                arguments: self.translate_list(arguments)?,
-            },
+            ExprKind::Call { callee, arguments } => {
+                let arguments = self.translate_list(arguments)?;
+                if let Some(value) = self.inline_call(callee, &arguments)? {
+                    return Ok(value.with_type(data_type));
+                }
+                ScalarKind::Call { callee: callee.clone(), arguments }
+            }
             ExprKind::Cast { operand, callee: None } => {
                 return Ok(self.translate_expression(operand)?.with_type(data_type));
             }

@@ -39,6 +39,11 @@ impl<'a> Translator<'a, '_> {
                 (id, self.read_common_table(*common_table_id)?)
             }
             FromItem::Subquery { id, query } => (id, self.translate_query(query)?),
+            FromItem::Function { id, arguments, .. }
+                if let Some(query) = self.function_queries.and_then(|queries| queries.get(id)) =>
+            {
+                (id, self.translate_function_query(query, arguments)?)
+            }
             FromItem::Function { id, callee, arguments } => {
                 let mut columns = self.create_slots(callee.result_types.iter().copied());
                 let calls = vec![SetCall {

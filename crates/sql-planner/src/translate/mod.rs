@@ -3,12 +3,15 @@
 mod expression;
 mod from;
 mod grouping;
+mod inlining;
 mod modification;
 mod outer_subquery;
 mod query;
 mod recheck;
 mod select;
 mod window;
+
+use std::collections::BTreeMap;
 
 use celldb_sql_binder::tree::{self, Expr, SourceId, Statement, Step};
 use celldb_sql_catalog::Table;
@@ -33,6 +36,11 @@ pub(crate) struct Translator<'a, 'p> {
     /// The nodes of the current `SELECT` whose values an operator has already computed.
     computed_values: FxHashMap<*const Expr, ScopedSlot>,
     select_scope: Option<SelectScope>,
+    function_queries: Option<&'a BTreeMap<SourceId, tree::Query>>,
+    /// The arguments of the function whose query is being translated, and of those around it.
+    function_arguments: Vec<&'a [Expr]>,
+    /// The number of scalar functions around the current expression.
+    inlining_depth: usize,
     /// The latest translation of each subquery.
     subplan_calls: FxHashMap<*const tree::Query, ScalarKind>,
     /// The number of closures around the recheck that is being translated.
@@ -117,10 +125,14 @@ impl<'a, 'p> Translator<'a, 'p> {
             subplan_calls: FxHashMap::default(),
             recheck_level: None,
             select_scope: None,
+            function_queries: None,
+            function_arguments: Vec::new(),
+            inlining_depth: 0,
         }
     }
 
     pub fn translate_statement(&mut self, statement: &'a Statement) -> SqlResult<Relation> {
+        self.function_queries = Some(&statement.function_queries);
         let mut queries = statement.common_tables.iter().peekable();
         for table in &statement.modifying_tables {
             while let Some(query) = queries.next_if(|query| query.id < table.id) {

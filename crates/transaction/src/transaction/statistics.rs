@@ -1,9 +1,14 @@
 //! Estimates for the planner, which include the transaction's own inserts.
 
+use std::sync::Arc;
+
 use celldb_sql_types::{Context, SqlResult, Value};
 
 use super::Transaction;
-use crate::{AccessPath, Key, KeyOrder, KeyRange, RangeEstimate, Row, TableId, TableSchema};
+use crate::{
+    AccessPath, Direction, Key, KeyOrder, KeyRange, RangeEstimate, Row, ScanSpec, TableId,
+    TableSchema,
+};
 
 /// An estimate tests this many of the inserts.
 const SAMPLED_INSERT_COUNT: usize = 64;
@@ -30,6 +35,7 @@ impl Transaction {
         let Some(writes) = self.writes.borrow().find_table(table.id) else { return Ok(estimate) };
         let (writes, order) = (writes.borrow(), KeyOrder::new(table, path));
         let (inserts, weight) = writes.sample_inserts(SAMPLED_INSERT_COUNT);
+        let range = &range.remove_row_ids(table, path);
         for (row_id, row) in inserts {
             let key = table.compute_key(path, row_id, row, context)?;
             if key.is_some_and(|key| order.locate_key(&key, range).is_eq()) {
@@ -37,6 +43,24 @@ impl Transaction {
             }
         }
         Ok(estimate)
+    }
+
+    pub(super) fn read_first_rows(
+        &self,
+        scan: &Arc<ScanSpec>,
+        range: &KeyRange<Key>,
+        row_count: usize,
+        context: &dyn Context,
+    ) -> SqlResult<Vec<Row>> {
+        let mut cursor = self.get_catalog_snapshot()?.clone().open_cursor(scan)?;
+        let (mut rows, mut row_id) = (Vec::new(), cursor.seek(range, Direction::Forward)?);
+        while row_id.is_some() && rows.len() < row_count {
+            let mut values = vec![Value::Null; scan.table.columns.len()];
+            cursor.read_columns(&mut values, context)?;
+            rows.push(values.into());
+            row_id = cursor.advance(range)?;
+        }
+        Ok(rows)
     }
 
     pub(super) fn sample_table(

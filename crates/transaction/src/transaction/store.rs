@@ -58,6 +58,21 @@ impl RowStore for Transaction {
         self.estimate_entries(table, path, &range.encode(table, path, context)?, context)
     }
 
+    fn peek_rows(
+        &self,
+        scan: &Arc<ScanSpec>,
+        range: KeyRange<&[Value]>,
+        row_count: usize,
+        context: &dyn Context,
+    ) -> SqlResult<Vec<Row>> {
+        self.read_first_rows(
+            scan,
+            &range.encode(&scan.table, scan.path, context)?,
+            row_count,
+            context,
+        )
+    }
+
     fn sample_rows(
         &self,
         table: &TableSchema,
