@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
 
 use celldb_sql_binder::CompileContext;
 use celldb_sql_types::{SqlResult, Type, Value, Volatility, sql_error};
@@ -30,6 +31,8 @@ pub(crate) struct Planner<'a> {
     slot_types: RefCell<Vec<Type>>,
     /// In ascending order of their slots.
     pub scans: Vec<Scan>,
+    /// By the row id of a scan.
+    pub aliases: FxHashMap<Slot, Arc<str>>,
     /// For each group key, the slot that it copies.
     copied_slots: FxHashMap<Slot, Slot>,
     /// `None` once the tree has been merged into another or rewritten.
@@ -66,6 +69,7 @@ impl<'a> Planner<'a> {
             request,
             slot_types: RefCell::default(),
             scans: Vec::new(),
+            aliases: FxHashMap::default(),
             copied_slots: FxHashMap::default(),
             subqueries: Vec::new(),
             stored_queries: Vec::new(),

@@ -146,6 +146,15 @@ impl Cursor {
         Ok(stored_row_id)
     }
 
+    /// Passes the next row, if it can do so without reading its columns.
+    pub fn try_skip_row(&mut self) -> SqlResult<bool> {
+        if self.written.is_some() {
+            return Ok(false);
+        }
+        let row_id = self.peek_stored_row().inspect_err(|_| self.abandon_scan())?;
+        Ok(row_id.map(|row_id| self.stored_position = Position::Returned(row_id)).is_some())
+    }
+
     /// Returns whether a read may have to fetch pages, so that prefetching is useful.
     pub fn may_block(&self) -> bool {
         self.stored.may_block()

@@ -73,6 +73,9 @@ impl<'a> Binder<'a> {
         if let Some(alias) = alias {
             range.name.clone_from(&alias.name);
             range.qualifier = None;
+            if matches!(range.kind, RangeKind::Table(_)) {
+                self.aliases.insert(range.source, alias.name.as_str().into());
+            }
         }
         let column_aliases = alias.map_or(&[][..], |alias| &alias.column_names);
         // The fields of a composite type never change, so their names need no binding.

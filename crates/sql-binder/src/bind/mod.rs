@@ -74,6 +74,7 @@ pub struct Binder<'a> {
     modifying_tables: Vec<ModifyingTable>,
     /// Present while a statement is bound. See [`Statement::function_queries`].
     function_queries: Option<BTreeMap<SourceId, Query>>,
+    aliases: BTreeMap<SourceId, Arc<str>>,
     /// The functions whose bodies are being bound.
     inlined_function_ids: Vec<Oid>,
     next_source_id: SourceId,
@@ -188,6 +189,7 @@ impl<'a> Binder<'a> {
             visible_tables: Vec::new(),
             modifying_tables: Vec::new(),
             function_queries: None,
+            aliases: BTreeMap::new(),
             inlined_function_ids: Vec::new(),
             next_source_id: SourceId::FIRST_ALLOCATED,
             size: TreeSize::default(),
@@ -233,6 +235,7 @@ impl<'a> Binder<'a> {
             common_tables: with.map(|with| self.finish_with(with)).unwrap_or_default(),
             modifying_tables: std::mem::take(&mut self.modifying_tables),
             main,
+            aliases: self.aliases.clone(),
             function_queries: self.function_queries.take().unwrap_or_default(),
             table_locks: self.findings.tables.list_locks(),
         })

@@ -5,6 +5,7 @@ use celldb_sql_types::{SqlResult, TimeZone, Type, Value, format_text, parse_text
 
 use super::Binder;
 use crate::environment::CompileContext;
+use crate::routine::internal;
 use crate::tree::{Expr, ExprKind};
 
 /// How the fields of a row type have changed since a definition was created.
@@ -23,6 +24,22 @@ impl<'a> RowShape<'a> {
         let are_kept = former.column_ids.iter().map(|id| ids.contains(id)).collect();
         let added_count = ids.iter().filter(|id| !former.column_ids.contains(id)).count();
         Self { are_kept, added_count, catalog }
+    }
+
+    /// For a definition that has not recorded its fields. It prevents their removal, so they are the first.
+    fn infer(value: &Expr, relation_id: Oid, catalog: &'a Catalog) -> Option<Self> {
+        let count = match &value.kind {
+            ExprKind::Constant(Value::Text(text)) => match parse_array(text, catalog).ok()? {
+                Some(rows) => split_record(rows.iter().find_map(Value::as_str)?)?.len(),
+                None => split_record(text)?.len(),
+            },
+            ExprKind::Call { callee, arguments } if callee.get_name() == internal::ROW.name => {
+                arguments.len()
+            }
+            _ => return None,
+        };
+        let added_count = catalog.list_columns(relation_id).len().checked_sub(count)?;
+        Some(Self { are_kept: vec![true; count], added_count, catalog })
     }
 
     pub fn is_current(&self) -> bool {
@@ -53,22 +70,35 @@ impl<'a> RowShape<'a> {
             }
             _ => row,
         };
-        let is_array = text.trim_start().starts_with('{');
-        let parse_array = || parse_text(text, Type::TEXT_ARRAY, &CompileContext::new(self.catalog));
-        let value = match is_array.then(parse_array).transpose()? {
-            Some(Value::Array(rows)) => Value::Array(rows.into_iter().map(adapt_row).collect()),
-            _ => adapt_row(text.into()),
+        let value = match parse_array(text, self.catalog)? {
+            Some(rows) => Value::Array(rows.into_iter().map(adapt_row).collect()),
+            None => adapt_row(text.into()),
         };
         Ok(format_text(&value, &TimeZone::default()))
     }
+}
+
+/// Returns `None` if `text` is not that of an array.
+fn parse_array(text: &str, catalog: &Catalog) -> SqlResult<Option<Vec<Value>>> {
+    let parse = || parse_text(text, Type::TEXT_ARRAY, &CompileContext::new(catalog));
+    Ok(match text.trim_start().starts_with('{').then(parse).transpose()? {
+        Some(Value::Array(rows)) => Some(rows),
+        _ => None,
+    })
 }
 
 impl Binder<'_> {
     /// Gives `value`, which is cast to the row type of `relation_id`, the current fields of that type.
     pub(super) fn bind_row_shape(&mut self, mut value: Expr, relation_id: Oid) -> SqlResult<Expr> {
         let position = value.position.0;
-        if let Some(former) = self.bindings.fields.get(&position) {
-            let shape = RowShape::new(former, self.catalog);
+        let shape = match self.bindings.fields.get(&position) {
+            Some(former) => Some(RowShape::new(former, self.catalog)),
+            None if self.is_binding_stored_text() => {
+                RowShape::infer(&value, relation_id, self.catalog)
+            }
+            None => None,
+        };
+        if let Some(shape) = shape {
             match &mut value.kind {
                 ExprKind::Constant(Value::Text(text)) => *text = shape.adapt_literal(text)?,
                 ExprKind::Call { arguments, .. } if !shape.is_current() => {

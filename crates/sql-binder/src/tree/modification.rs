@@ -4,6 +4,7 @@
 //! columns are identified by their index in the table.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use celldb_sql_catalog::{Oid, ResultColumn};
 use celldb_sql_types::{SqlError, sql_error};
@@ -151,6 +152,8 @@ pub struct Statement {
     /// In order of appearance. A table of either list reads only tables with lower ids.
     pub modifying_tables: Vec<ModifyingTable>,
     pub main: Step,
+    /// The aliases of the tables in `FROM`, for `EXPLAIN`.
+    pub aliases: BTreeMap<SourceId, Arc<str>>,
     /// The queries that can replace calls of the user's functions in `FROM`. Their parameters are the
     /// arguments of the call.
     pub function_queries: BTreeMap<SourceId, Query>,

@@ -108,10 +108,15 @@ impl Operator for Limit<'_> {
                 node.evaluate_bounds(registers, execution)?
             }
         };
-        for _ in 0..=offset {
+        let mut skipped_count = 0;
+        loop {
             if remaining_count == 0 || !self.input.fetch_row(registers, execution)? {
                 return Ok(false);
             }
+            if skipped_count == offset {
+                break;
+            }
+            skipped_count += 1 + self.input.skip_rows(offset - skipped_count - 1, execution)?;
         }
         self.remaining_count = Some(remaining_count - 1);
         if remaining_count == 1 {

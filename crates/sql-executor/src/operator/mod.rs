@@ -21,6 +21,7 @@ mod key_ranges;
 mod key_tracking;
 mod limit;
 mod lock_rows;
+mod merge_append;
 mod merge_join;
 mod nested_loop;
 mod profile;
@@ -60,6 +61,11 @@ pub(crate) trait Node: Send + Sync {
 pub(crate) trait Operator {
     /// Returns whether there is another row. After `false` or an error, only `reset` may follow.
     fn fetch_row(&mut self, registers: &mut [Value], execution: &Execution) -> SqlResult<bool>;
+
+    /// Passes up to `max_count` rows that are cheaper to skip than to fetch. Returns their number.
+    fn skip_rows(&mut self, _max_count: i64, _execution: &Execution) -> SqlResult<i64> {
+        Ok(0)
+    }
 
     /// Makes the next fetch start again, with the outer slots as they are then.
     fn reset(&mut self);
@@ -120,7 +126,10 @@ impl Compiler<'_> {
             NodeKind::Window { input, partition_keys, order_keys, calls } => {
                 self.compile_window(input, partition_keys, order_keys, calls)
             }
-            NodeKind::Append { inputs, columns } => self.compile_append(inputs, columns, None),
+            NodeKind::Append { inputs, columns, merge_keys } => match &merge_keys[..] {
+                [] => self.compile_append(inputs, columns, None),
+                keys => self.compile_merge_append(inputs, columns, keys),
+            },
             NodeKind::SetOperation { is_intersection, is_all, left, right, columns } => {
                 self.compile_set_operation(*is_intersection, *is_all, [left, right], columns)
             }

@@ -121,7 +121,7 @@ impl Compiler<'_> {
                 }
                 self.collect_sources(input, keys, sources)
             }
-            NodeKind::Append { inputs, columns } => {
+            NodeKind::Append { inputs, columns, .. } => {
                 for input in inputs {
                     let find_value = |slot| {
                         let index = columns.iter().position(|&column| column == slot)?;

@@ -22,6 +22,7 @@ struct ScanNode {
     row_id: Option<Register>,
     ranges: RangesNode,
     filter: Program,
+    has_filter: bool,
     id: ScanId,
     read_filter: Option<ScanExpression>,
     late_conditions: Option<LateConditions>,
@@ -61,6 +62,7 @@ impl Compiler<'_> {
             ranges: self.compile_ranges(scan, &spec),
             spec: Arc::new(spec),
             filter: self.compile_conditions(&scan.filter),
+            has_filter: !scan.filter.is_empty(),
             id: ScanId::new(scan),
             read_filter: ScanExpression::from_filter(scan, self),
             late_conditions: LateConditions::new(scan, self),
@@ -185,6 +187,20 @@ impl Operator for Scan<'_> {
             }
             self.phase = Phase::InRange;
         }
+    }
+
+    fn skip_rows(&mut self, max_count: i64, execution: &Execution) -> SqlResult<i64> {
+        let mut count = 0;
+        if let (Phase::InRange, Some(cursor), false) =
+            (self.phase, &mut self.cursor, self.node.has_filter)
+        {
+            while count < max_count && cursor.try_skip_row()? {
+                count_steps(1)?;
+                count += 1;
+            }
+            execution.shared.read_row_count.update(|total| total + count as u64);
+        }
+        Ok(count)
     }
 
     fn reset(&mut self) {

@@ -25,10 +25,10 @@ fn shows_joins_and_subplans() {
 Sort
   Sort Key: sum(payments.amount) DESC
   ->  HashAggregate
-        Group Key: accounts.name
+        Group Key: a.name
         ->  Hash Right Join
-              Hash Cond: (accounts.id = payments.account_id)
-              ->  Seq Scan on accounts
+              Hash Cond: (a.id = payments.account_id)
+              ->  Seq Scan on accounts a
               ->  Seq Scan on payments
                     Filter: (payments.amount <> (InitPlan 1))
   InitPlan 1

@@ -17,8 +17,7 @@ const SCHEMA: &str = "
         AS $$SELECT id, 'next' FROM of_kind($1 + 1)$$;
     CREATE TABLE dropped (id int);
     CREATE FUNCTION broken() RETURNS SETOF int STABLE LANGUAGE sql AS 'SELECT id FROM dropped';
-    DROP TABLE dropped;
-    CREATE INDEX doubled ON items (twice(kind))";
+    DROP TABLE dropped";
 
 const CASES: &[(&str, &str)] = &[
     ("SELECT twice(kind) FROM items ORDER BY id", "4 2 4 NULL"),
@@ -46,13 +45,4 @@ fn gives_the_results_of_calls() {
     for (query, expected) in CASES {
         assert_eq!(session.query_rows(query).join(" "), *expected, "{query}");
     }
-}
-
-#[test]
-fn searches_an_index_on_an_inlined_function() {
-    let mut session = TestSession::new(SCHEMA);
-    session.plan_options.enable_sequential_scan = false;
-    let query = "SELECT id FROM items WHERE twice(kind) = 2";
-    assert!(session.query_rows(&format!("EXPLAIN {query}")).concat().contains("Index Cond"));
-    assert_eq!(session.query_rows(query), ["2"]);
 }

@@ -130,3 +130,18 @@ fn searches_row_ids_after_the_keys_among_stored_and_written_rows() {
         }
     }
 }
+
+#[test]
+fn skips_an_offset_across_ranges() {
+    let mut session = TestSession::new(
+        "CREATE TABLE t (id int PRIMARY KEY, kind int); CREATE INDEX ON t (kind);
+         INSERT INTO t SELECT n, n / 10 FROM generate_series(0, 99) n",
+    );
+    session.plan_options.enable_sequential_scan = false;
+    for offset in 0..32 {
+        let query =
+            format!("SELECT id FROM t WHERE kind IN (1, 2, 3) ORDER BY kind, id OFFSET {offset}");
+        let expected = Vec::from_iter((10 + offset..40).map(|id| id.to_string()));
+        assert_eq!(session.query_rows(&query), expected);
+    }
+}

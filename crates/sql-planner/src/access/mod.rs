@@ -208,6 +208,7 @@ impl<'a> ScanPlanner<'a> {
                 .add_row_cost(entry_cost);
         let scan = TableScan {
             table_id: self.table.id,
+            alias: self.planner.aliases.get(&self.scan.row_id).cloned(),
             index_id: shape.index_id,
             columns: used_columns
                 .into_iter()

@@ -37,10 +37,10 @@ impl<'a> ExpressionPrinter<'a> {
         for root in [&plan.root].into_iter().chain(plan.definitions.list_roots()) {
             root.visit_nodes(&mut |node| operators.push(&node.kind));
         }
-        let mut table_ids = operators.iter().filter_map(|kind| {
-            if let NodeKind::Scan(scan) = kind { Some(scan.table_id) } else { None }
+        let mut tables = operators.iter().filter_map(|kind| {
+            if let NodeKind::Scan(scan) = kind { Some((scan.table_id, &scan.alias)) } else { None }
         });
-        let is_qualified = table_ids.next().is_some_and(|first| table_ids.any(|id| id != first));
+        let is_qualified = tables.next().is_some_and(|first| tables.any(|table| table != first));
         let mut printer = Self { plan, catalog, sources: FxHashMap::default() };
         for kind in operators {
             printer.add_sources(kind, is_qualified)?;
@@ -80,7 +80,7 @@ impl<'a> ExpressionPrinter<'a> {
                     add(
                         slot,
                         SlotSource::Name(if is_qualified {
-                            format!("{}.{name}", table.name)
+                            format!("{}.{name}", scan.alias.as_deref().unwrap_or(&table.name))
                         } else {
                             name.to_owned()
                         }),
@@ -106,7 +106,7 @@ impl<'a> ExpressionPrinter<'a> {
                     });
                 }
             }
-            NodeKind::Append { inputs, columns } => {
+            NodeKind::Append { inputs, columns, .. } => {
                 columns
                     .iter()
                     .zip(&inputs[0].columns)
@@ -152,18 +152,14 @@ impl<'a> ExpressionPrinter<'a> {
     /// Returns the conditions that the key ranges of `scan` stand for.
     pub fn format_ranges(&self, scan: &TableScan) -> SqlResult<Vec<String>> {
         let table = self.catalog.get_table(scan.table_id)?;
-        let names =
-            match table.indexes.iter().find(|index| Some(index.id) == scan.index_id) {
-                None => vec![table.rowid_column_id.map_or(Ok("ctid"), |id| {
-                    table.get_column(id).map(|column| &column.name[..])
-                })?],
-                Some(index) => (index.keys.iter())
-                    .map(|key| match &key.value {
-                        IndexKeyValue::Column(id) => Ok(&table.get_column(*id)?.name[..]),
-                        IndexKeyValue::Expression(expression) => Ok(&expression.text[..]),
-                    })
-                    .collect::<SqlResult<_>>()?,
-            };
+        let index = table.indexes.iter().find(|index| Some(index.id) == scan.index_id);
+        let keys = index.into_iter().flat_map(|index| &index.keys).map(|key| match &key.value {
+            IndexKeyValue::Column(id) => Ok(&table.get_column(*id)?.name[..]),
+            IndexKeyValue::Expression(expression) => Ok(&expression.text[..]),
+        });
+        let row_id_name =
+            table.rowid_column_id.map_or(Ok("ctid"), |id| Ok(&table.get_column(id)?.name[..]));
+        let names = keys.chain([row_id_name]).collect::<SqlResult<Vec<_>>>()?;
         let mut terms = Vec::from_iter(scan.ranges.prefix.iter().zip(&names).map(
             |(values, name)| match values {
                 KeyValues::Equal(value) => format!("({name} = {})", self.format_scalar(value)),

@@ -69,7 +69,13 @@ impl Step {
             }
             NodeKind::ProjectSet { .. } => self.set_type("ProjectSet"),
             NodeKind::Limit { .. } => self.set_type("Limit"),
-            NodeKind::Append { .. } => self.set_type("Append"),
+            NodeKind::Append { merge_keys, .. } => {
+                self.set_type(if merge_keys.is_empty() { "Append" } else { "Merge Append" });
+                self.add_list(
+                    "Sort Key",
+                    merge_keys.iter().map(|key| printer.format_sort_key(key)),
+                );
+            }
             NodeKind::RecursiveUnion { .. } => self.set_type("Recursive Union"),
             NodeKind::WorkTableScan { .. } => self.set_type("WorkTable Scan"),
             NodeKind::LockRows { .. } => self.set_type("LockRows"),
@@ -156,6 +162,9 @@ impl Step {
             self.set_type("Tid Scan");
         }
         self.add_attribute("Relation Name", " on ", &table.name);
+        if let Some(alias) = scan.alias.as_deref().filter(|&alias| alias != table.name) {
+            self.add_attribute("Alias", " ", alias);
+        }
         self.add_terms("Index Cond", terms);
         self.add_conditions("Filter", &scan.filter, printer);
         Ok(())

@@ -21,7 +21,7 @@ fn assign_output(node: &mut PlanNode, read_slots: &mut SlotSet) {
             scan.columns.retain(|(_, slot)| read_slots.contains(slot));
             scan.row_id.take_if(|slot| !read_slots.contains(slot));
         }
-        NodeKind::Append { inputs, columns } => {
+        NodeKind::Append { inputs, columns, .. } => {
             let is_read: Vec<_> = columns.iter().map(|slot| read_slots.contains(slot)).collect();
             for columns in inputs.iter_mut().map(|input| &mut input.columns).chain([columns]) {
                 let mut is_read = is_read.iter();
@@ -115,7 +115,9 @@ fn visit_read_slots(kind: &NodeKind, visit: &mut dyn FnMut(Slot)) {
                 keys.iter().flat_map(|key| [key.outer, key.inner]).for_each(visit);
             }
         }
-        NodeKind::Sort { keys, .. } => keys.iter().for_each(|key| visit(key.slot)),
+        NodeKind::Sort { keys, .. } | NodeKind::Append { merge_keys: keys, .. } => {
+            keys.iter().for_each(|key| visit(key.slot))
+        }
         NodeKind::HashLookup { keys, .. }
         | NodeKind::Limit { tie_keys: keys, .. }
         | NodeKind::Distinct { keys, .. } => {

@@ -99,6 +99,8 @@ pub enum NodeKind {
     Append {
         inputs: Vec<RowSource>,
         columns: Vec<Slot>,
+        /// If not empty, the inputs are sorted by these of `columns`, share no slot, and are merged.
+        merge_keys: Vec<SortKey>,
     },
     /// `INTERSECT` or `EXCEPT`.
     SetOperation {

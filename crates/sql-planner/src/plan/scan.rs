@@ -1,5 +1,7 @@
 //! Scans of tables and indexes.
 
+use std::sync::Arc;
+
 use celldb_sql_catalog::Oid;
 
 use super::{Conditions, Scalar, Slot};
@@ -7,6 +9,7 @@ use super::{Conditions, Scalar, Slot};
 #[derive(Clone, Debug, PartialEq)]
 pub struct TableScan {
     pub table_id: Oid,
+    pub alias: Option<Arc<str>>,
     /// `None` for the table's own tree, whose only key is the row id.
     pub index_id: Option<Oid>,
     /// The columns to decode, by their index in the table, in ascending order.

@@ -40,7 +40,8 @@ impl<'a> Translator<'a, '_> {
             }
             FromItem::Subquery { id, query } => (id, self.translate_query(query)?),
             FromItem::Function { id, arguments, .. }
-                if let Some(query) = self.function_queries.and_then(|queries| queries.get(id)) =>
+                if let Some(query) =
+                    self.statement.and_then(|statement| statement.function_queries.get(id)) =>
             {
                 (id, self.translate_function_query(query, arguments)?)
             }
@@ -64,6 +65,8 @@ impl<'a> Translator<'a, '_> {
         let (row, row_id) = self.define_row(id, self.planner.request.catalog.get_table(table_id)?);
         let scan = Scan { table_id, row, row_id };
         self.planner.scans.push(scan);
+        let alias = self.statement.and_then(|statement| statement.aliases.get(&id));
+        self.planner.aliases.extend(alias.map(|alias| (row_id, alias.clone())));
         Ok(scan)
     }
 

@@ -11,8 +11,6 @@ mod recheck;
 mod select;
 mod window;
 
-use std::collections::BTreeMap;
-
 use celldb_sql_binder::tree::{self, Expr, SourceId, Statement, Step};
 use celldb_sql_catalog::Table;
 use celldb_sql_types::{SqlResult, Type};
@@ -36,7 +34,7 @@ pub(crate) struct Translator<'a, 'p> {
     /// The nodes of the current `SELECT` whose values an operator has already computed.
     computed_values: FxHashMap<*const Expr, ScopedSlot>,
     select_scope: Option<SelectScope>,
-    function_queries: Option<&'a BTreeMap<SourceId, tree::Query>>,
+    statement: Option<&'a Statement>,
     /// The arguments of the function whose query is being translated, and of those around it.
     function_arguments: Vec<&'a [Expr]>,
     /// The number of scalar functions around the current expression.
@@ -125,14 +123,14 @@ impl<'a, 'p> Translator<'a, 'p> {
             subplan_calls: FxHashMap::default(),
             recheck_level: None,
             select_scope: None,
-            function_queries: None,
+            statement: None,
             function_arguments: Vec::new(),
             inlining_depth: 0,
         }
     }
 
     pub fn translate_statement(&mut self, statement: &'a Statement) -> SqlResult<Relation> {
-        self.function_queries = Some(&statement.function_queries);
+        self.statement = Some(statement);
         let mut queries = statement.common_tables.iter().peekable();
         for table in &statement.modifying_tables {
             while let Some(query) = queries.next_if(|query| query.id < table.id) {
