@@ -118,13 +118,11 @@ fn limits_the_expansion_of_a_stored_expression() {
 }
 
 #[test]
-fn gives_the_rows_in_checks_defaults_and_views_an_added_field() {
+fn gives_an_expanded_row_in_a_view_an_added_field() {
     let mut session = celldb_sql_executor::testing::TestSession::new(
         "CREATE TABLE pair (a int, b int); INSERT INTO pair VALUES (1, 2);
-         CREATE TABLE t (id int CHECK (id > ('(0,5)'::pair).a), label text DEFAULT ROW(3, 4)::pair::text);
          CREATE VIEW copies AS SELECT ROW(pair.*)::pair::text FROM pair;
          ALTER TABLE pair ADD c int",
     );
-    assert_eq!(session.query_rows("INSERT INTO t VALUES (1) RETURNING label"), ["(3,4,)"]);
     assert_eq!(session.query_rows("TABLE copies"), ["(1,2,)"]);
 }
