@@ -255,8 +255,11 @@ def check_cell(cell: Cell, jdbc_jar: Path, manager: MockServiceManager) -> None:
     )
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def parse_arguments_in_namespace(
+    description: str, prepare: Callable[[], object]
+) -> argparse.Namespace:
+    """Calls `prepare`, which may use the network, and runs the script again in a new namespace."""
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--celldb", type=Path, required=True, help="the celldb executable")
     parser.add_argument("--postgres-bin", type=Path, required=True, help="holds psql")
     parser.add_argument("--jdbc-jar", type=Path, default=Path("/usr/share/java/postgresql.jar"))
@@ -264,11 +267,20 @@ def main() -> None:
     arguments = parser.parse_args()
     namespace = str(Path("/proc/self/ns/net").readlink())
     if arguments.outer_namespace in (None, namespace):
-        install_node_packages()
-        build_example("reconnecting_client")
+        prepare()
         unshare = ["unshare", "--net", *([] if os.geteuid() == 0 else ["--map-root-user"])]
         os.execvp("unshare", [*unshare, sys.executable, *sys.argv, "--outer-namespace", namespace])
     run_command("ip", "link", "set", "lo", "up")
+    return arguments
+
+
+def prepare_clients() -> None:
+    install_node_packages()
+    build_example("reconnecting_client")
+
+
+def main() -> None:
+    arguments = parse_arguments_in_namespace(__doc__, prepare_clients)
     with tempfile.TemporaryDirectory() as directory:
         cell = Cell(arguments.celldb, Path(directory, "region"), arguments.postgres_bin)
         manager = MockServiceManager(Path(directory, "notify"))

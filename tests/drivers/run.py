@@ -177,18 +177,32 @@ def build_example(name: str) -> Command:
     return ["cargo", "run", *options, "--"]
 
 
-def build_clients(jdbc_jar: Path) -> dict[str, Command]:
-    install_node_packages()
+def list_script_clients(jdbc_jar: Path) -> dict[str, Command]:
     return {
         "psycopg": [sys.executable, DIRECTORY / "psycopg_client.py"],
         "asyncpg": [sys.executable, DIRECTORY / "asyncpg_client.py"],
         "node-postgres": ["node", DIRECTORY / "node_client.mjs"],
         "jdbc": ["java", "-cp", jdbc_jar, DIRECTORY / "JdbcClient.java"],
-        "tokio-postgres": build_example("tokio_postgres_client"),
     }
 
 
-def check_drivers(cell: Cell, url: str, clients: dict[str, Command]) -> None:
+def build_clients(jdbc_jar: Path) -> dict[str, Command]:
+    install_node_packages()
+    return list_script_clients(jdbc_jar) | {
+        "tokio-postgres": build_example("tokio_postgres_client")
+    }
+
+
+def fail_owners(cell: Cell) -> Iterator[str]:
+    with cell.freeze_owner("drivers"):
+        yield "while the owner is frozen"
+    yield "after the former owner wakes"
+    os.kill(cell.find_owner_pid("drivers"), signal.SIGKILL)
+    yield "after the owner is killed"
+
+
+def check_drivers(cell: Cell, url: str, clients: dict[str, Command], faults: Iterator[str]) -> None:
+    """Each step of `faults` brings about a situation, in which every client must make payments."""
     cell.run_psql(url, SCHEMA)
     with ExitStack() as stack:
         processes = {
@@ -212,11 +226,8 @@ def check_drivers(cell: Cell, url: str, clients: dict[str, Command]) -> None:
                 check_equal(process.poll(), None, f"{name} makes payments {situation}")
 
         wait_for_payments("after its feature checks")
-        with cell.freeze_owner("drivers"):
-            wait_for_payments("while the owner is frozen")
-        wait_for_payments("after the former owner wakes")
-        os.kill(cell.find_owner_pid("drivers"), signal.SIGKILL)
-        wait_for_payments("after the owner is killed")
+        for situation in faults:
+            wait_for_payments(situation)
         cell.run_psql(url, "DELETE FROM control")
         for name, process in processes.items():
             check_equal(process.wait(TIMEOUT_SECONDS), 0, f"{name} exits")
@@ -259,7 +270,7 @@ def main() -> None:
         ).split()
         check_psql(cell, psql_url)
         check_pgbench(cell, pgbench_url)
-        check_drivers(cell, drivers_url, clients)
+        check_drivers(cell, drivers_url, clients, fail_owners(cell))
 
 
 if __name__ == "__main__":

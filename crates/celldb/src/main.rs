@@ -17,6 +17,7 @@ mod moves;
 mod node;
 mod plan;
 mod progress;
+mod proxy;
 mod remove;
 mod restore;
 mod sql_client;
@@ -52,6 +53,8 @@ enum Command {
     Demo(celldb_bench::DemoArgs),
     /// Run one node of a region
     Node(node::NodeArgs),
+    /// Give the clients on this machine one address that keeps their sessions through a gateway's failure
+    Proxy(proxy::ProxyArgs),
     /// Create, list, restore, export and delete databases
     Db(db::DbArgs),
     /// List the histories in a cell's archive, or adopt them after a rebuild
@@ -117,6 +120,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::EvictCache(arguments) => celldb_bench::run_evict(arguments),
         Command::Verify(arguments) => celldb_bench::run_verify(arguments),
         Command::Node(arguments) => run_event_loop(node::run(arguments)),
+        Command::Proxy(arguments) => run_event_loop(proxy::run(arguments)),
         Command::Db(arguments) => run_event_loop(db::run(arguments)),
         Command::Archive(arguments) => run_event_loop(archive::run(arguments)),
         Command::AcceptState(arguments) => run_event_loop(accept_state::run(arguments)),

@@ -33,7 +33,7 @@ pub struct NodeArgs {
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum LogFormat {
+pub enum LogFormat {
     Text,
     Json,
 }
@@ -104,7 +104,7 @@ fn lock_data_dir(path: &Path) -> anyhow::Result<File> {
     Ok(directory)
 }
 
-fn start_logging(format: LogFormat) {
+pub fn start_logging(format: LogFormat) {
     let filter = EnvFilter::builder()
         .with_default_directive(LevelFilter::INFO.into())
         .with_env_var("CELLDB_LOG");

@@ -27,7 +27,7 @@ async fn open_connection(config: &RegionConfig, url: &str) -> anyhow::Result<Cli
         tokio::spawn(connection);
         return Ok(client);
     };
-    let connector = MakeRustlsConnect::new(load_gateway_client_tls(&files)?);
+    let connector = MakeRustlsConnect::new(load_gateway_client_tls(&files.ca_certificate)?);
     let (client, connection) = options.ssl_mode(SslMode::Require).connect(connector).await?;
     tokio::spawn(connection);
     Ok(client)

@@ -3,10 +3,11 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use celldb_postgres_wire::frontend::SYNC_MESSAGE;
-use celldb_postgres_wire::{RequestScanner, backend};
+use celldb_postgres_wire::{RequestScanner, UnansweredRequest, backend};
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
+use celldb_protocol::proxy::FRAME_HEADER_BYTES;
 use celldb_protocol::session::MIGRATION_TIMEOUT;
 use celldb_quota::WorkingMemory;
 use celldb_sql_types::{SqlError, sql_error};
@@ -15,8 +16,9 @@ use tokio::time::Instant;
 
 use crate::databases::create_deletion_error;
 use crate::gateway::{Gateway, Registration};
-use crate::handshake::authenticate_client;
-use crate::multiplexer::{Delivery, UnansweredRequest};
+use crate::handshake::{Opening, open_connection};
+use crate::multiplexer::Delivery;
+use crate::proxied::{find_request_frame, resume_session, send_heartbeats};
 use crate::stream::{ClientStream, ConnectionEnd, SMALL_INPUT_BYTES};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -57,12 +59,19 @@ async fn run_session(
     slot: LoginSlot,
     is_tls_required: bool,
 ) -> Result<Bytes, ConnectionEnd> {
-    let handshake = authenticate_client(gateway, stream, is_tls_required);
-    let mut client =
+    let handshake = open_connection(gateway, stream, is_tls_required);
+    let opening =
         Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake)).await.map_err(|_| {
             sql_error!(CONNECTION_FAILURE, "authentication took longer than {HANDSHAKE_TIMEOUT:?}")
         })??;
     drop(slot);
+    let mut client = match opening {
+        Opening::Login(client) => client,
+        Opening::Resumption(ticket) => {
+            return Box::pin(resume_session(gateway, stream, ticket)).await;
+        }
+        Opening::Heartbeats => return Box::pin(send_heartbeats(gateway, stream)).await,
+    };
     let mut output = std::mem::take(&mut client.output);
     let connection = Connection { gateway, registration: gateway.register_client(client)? };
     let Registration { id, cancel_key: key, .. } = connection.registration;
@@ -82,21 +91,24 @@ pub struct Connection<'a> {
 }
 
 impl Connection<'_> {
-    /// Continues a session that a gateway of another cell has handed over. `stream` starts with the
-    /// `request_length` bytes of its request in flight.
+    /// Continues a session that a gateway of another cell has handed over.
     pub async fn serve_imported_session(self, mut stream: ClientStream, request_length: usize) {
-        stream.set_account(&self.registration.accounts.buffers);
-        while stream.get_input().len() < request_length {
-            // No error is sent, because the request may have committed in the other cell.
-            if stream.charge_input().is_err() || stream.read_input().await.is_err() {
-                return;
-            }
-        }
-        let (id, data) = (self.registration.id, stream.take_input(request_length));
-        self.gateway.update_multiplexer(|multiplexer| multiplexer.confirm_import(id, data));
-        let outcome = self.serve_session(&mut stream, request_length > 0).await;
-        drop(self);
+        let outcome = self.continue_session(&mut stream, request_length).await;
         close_connection(stream, outcome).await;
+    }
+
+    /// Serves an imported session. `stream` starts with the `request_length` bytes of its request.
+    pub async fn continue_session(
+        self,
+        stream: &mut ClientStream,
+        request_length: usize,
+    ) -> Result<Bytes, ConnectionEnd> {
+        stream.set_account(&self.registration.accounts.buffers);
+        // No error is sent, because the request may have committed through the other gateway.
+        let data = stream.receive_bytes(request_length).await.map_err(|_| ConnectionEnd::Closed)?;
+        let id = self.registration.id;
+        self.gateway.update_multiplexer(|multiplexer| multiplexer.confirm_import(id, data));
+        self.serve_session(stream, request_length > 0).await
     }
 
     async fn serve_session(
@@ -130,16 +142,26 @@ impl Connection<'_> {
         stream: &mut ClientStream,
         mut is_busy: bool,
     ) -> Result<Bytes, ConnectionEnd> {
-        let Registration { id, ref mailbox, ref throttle, mut keepalive, .. } = self.registration;
+        let Registration { id, ref mailbox, ref throttle, mut keepalive, is_proxied, .. } =
+            self.registration;
         let (ticks, mut scanner) = (&self.gateway.ticks, RequestScanner::default());
         let mut state_memory = WorkingMemory::new(&self.registration.accounts.session_state);
+        if let Err(error) = state_memory.resize(self.gateway.get_state_bytes(id)) {
+            self.gateway.update_multiplexer(|multiplexer| multiplexer.abort_session(id, error));
+        }
         // The next owner waits only briefly for a migrating session, whose client may be reading slowly.
         let must_follow = || mailbox.has_move() && self.gateway.is_migrating(id);
         let mut next_report_time = Instant::now();
         loop {
+            if is_proxied {
+                self.handle_proxy_messages(stream)?;
+            }
             // Errors about the input are raised only between requests, when no commit is in doubt.
             if !is_busy {
                 is_busy = self.submit_next_request(stream, &mut scanner).await?;
+                if is_busy && is_proxied {
+                    continue;
+                }
             }
             if !is_busy && !stream.get_input().is_empty() && Instant::now() >= next_report_time {
                 next_report_time = Instant::now() + HEARTBEAT_INTERVAL;
@@ -169,12 +191,16 @@ impl Connection<'_> {
                 Delivery::Partial(data) => {
                     keepalive.record_output(&data);
                     stream.write_with_read_ahead(&data, ticks, must_follow).await?;
-                    if !mailbox.has_reply() {
+                    if !is_proxied && !mailbox.has_reply() {
                         self.gateway
                             .update_multiplexer(|multiplexer| multiplexer.acknowledge_replies(id));
                     }
                 }
-                Delivery::Last(data) => {
+                Delivery::Last(mut data) => {
+                    let ticket = self.registration.unsent_ticket.take();
+                    if !ticket.is_empty() {
+                        data = [ticket, data].concat().into();
+                    }
                     keepalive.record_output(&data);
                     throttle.wait_for_turn().await;
                     stream.release_taken_input();
@@ -230,16 +256,21 @@ impl Connection<'_> {
         stream: &mut ClientStream,
         scanner: &mut RequestScanner,
     ) -> Result<bool, ConnectionEnd> {
-        let Registration { id, ref mailbox, ref throttle, .. } = self.registration;
+        let Registration { id, ref mailbox, ref throttle, is_proxied, .. } = self.registration;
         stream.charge_input()?;
-        let Some(length) = scanner.take_request(stream.get_input())? else {
+        let (length, header_length) = match is_proxied {
+            true => (find_request_frame(stream.get_input())?, FRAME_HEADER_BYTES),
+            false => (scanner.take_request(stream.get_input())?, 0),
+        };
+        let Some(length) = length else {
             return if scanner.is_terminated() { Err(ConnectionEnd::Closed) } else { Ok(false) };
         };
         throttle.wait_for_turn().await;
         if length > SMALL_INPUT_BYTES {
             Box::pin(self.gateway.wait_for_link_capacity(id)).await;
         }
-        let request = stream.take_input(length);
+        let mut request = stream.take_input(length);
+        request.advance(header_length);
         // The data of a COPY continues the statement that a cancellation may have named.
         if request.first() != Some(&COPY_DATA_TAG) {
             mailbox.record_request();

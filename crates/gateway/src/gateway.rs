@@ -1,6 +1,6 @@
 //! The state that a gateway's tasks share, and the execution of the multiplexer's actions.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +9,7 @@ use bytes::Bytes;
 use celldb_config::CellSettings;
 use celldb_event_loop::{Phase, adapt_to_load};
 use celldb_protocol::credentials::{Access, Login};
+use celldb_protocol::proxy::ToProxy;
 use celldb_protocol::session::{
     CancelKey, LINK_BACKLOG_BYTES, SessionId, SessionMessage, SessionState,
 };
@@ -27,6 +28,7 @@ use crate::keepalive::Keepalive;
 use crate::mailbox::Mailbox;
 use crate::multiplexer::{Action, Delivery, ExportedSession, Multiplexer, MultiplexerOptions};
 use crate::process_ids::ProcessIds;
+use crate::proxied::ProxyService;
 use crate::quotas::Quotas;
 use crate::throttle::RequestThrottle;
 
@@ -39,10 +41,34 @@ pub struct Registration {
     pub throttle: Rc<RequestThrottle>,
     pub accounts: Quotas<Account>,
     pub keepalive: Keepalive,
+    pub is_proxied: bool,
+    /// The frame with a proxy's ticket, until the cell that serves the database has accepted the login.
+    pub unsent_ticket: Cell<Bytes>,
+}
+
+/// What the gateway itself uses of a session's state.
+struct SessionOptions {
+    login: Login,
+    keepalive: Keepalive,
+    is_operator: bool,
+    is_proxied: bool,
+}
+
+impl SessionOptions {
+    fn from_state(state: &SessionState) -> SqlResult<Self> {
+        Ok(Self {
+            login: state.login,
+            keepalive: Keepalive::from_settings(&state.startup_settings)?,
+            is_operator: has_operator_name(&state.startup_settings)
+                && state.login.access == Access::ReadWrite,
+            is_proxied: state.resumption_count.is_some(),
+        })
+    }
 }
 
 pub struct Gateway {
     pub forwarder: Forwarder,
+    pub proxies: ProxyService,
     pub databases: DatabaseIndex,
     pub tls: Option<ClientTls>,
     pub login_thread: LoginThread,
@@ -66,9 +92,11 @@ impl Gateway {
         tls: Option<ClientTls>,
         login_thread: LoginThread,
         forwarder: Forwarder,
+        proxies: ProxyService,
     ) -> Self {
         Self {
             forwarder,
+            proxies,
             databases: DatabaseIndex::default(),
             tls,
             login_thread,
@@ -200,27 +228,43 @@ impl Gateway {
 
     pub fn register_client(
         &self,
-        AuthenticatedClient { startup, database, login, .. }: AuthenticatedClient,
+        AuthenticatedClient { startup, database, login, is_proxied, .. }: AuthenticatedClient,
     ) -> SqlResult<Registration> {
-        let keepalive = Keepalive::from_settings(&startup.settings)?;
-        self.register_session(
-            database,
+        let mut state = SessionState {
+            user: startup.user,
             login,
-            keepalive,
-            has_operator_name(&startup.settings),
-            |multiplexer, group, lsn_offset, cancel_key| {
-                let state = SessionState {
-                    user: startup.user,
-                    login,
-                    database_name: startup.database,
-                    process_id: cancel_key.process_id,
-                    startup_settings: startup.settings,
-                    lsn_offset,
-                    ..SessionState::default()
-                };
-                multiplexer.open_session(group, database, state)
-            },
-        )
+            database_name: startup.database,
+            startup_settings: startup.settings,
+            original_key: is_proxied.then(rand::random),
+            resumption_count: is_proxied.then_some(0),
+            ..SessionState::default()
+        };
+        let registration = self.register_state(database, state.clone())?;
+        if is_proxied {
+            state.process_id = registration.cancel_key.process_id;
+            let ticket = self.proxies.tickets.issue_ticket(database, &state);
+            let ticket = ticket.inspect_err(|_| self.unregister_client(registration.id))?;
+            registration.unsent_ticket.set(ToProxy::Ticket(ticket).encode_frame());
+        }
+        Ok(registration)
+    }
+
+    /// Registers a session that has sent no request.
+    pub fn register_state(
+        &self,
+        database: DatabaseId,
+        state: SessionState,
+    ) -> SqlResult<Registration> {
+        let options = SessionOptions::from_state(&state)?;
+        self.register_session(database, options, |multiplexer, map, group, cancel_key| {
+            let (process_id, lsn_offset) =
+                (cancel_key.process_id, map.moves.get_lsn_offset(database));
+            multiplexer.open_session(
+                group,
+                database,
+                SessionState { process_id, lsn_offset, ..state },
+            )
+        })
     }
 
     pub fn register_imported_session(
@@ -228,35 +272,29 @@ impl Gateway {
         database: DatabaseId,
         mut session: ExportedSession,
     ) -> SqlResult<Registration> {
-        let keepalive = Keepalive::from_settings(&session.state.startup_settings)?;
-        self.register_session(
-            database,
-            session.state.login,
-            keepalive,
-            has_operator_name(&session.state.startup_settings),
-            |multiplexer, group, lsn_offset, _| {
-                session.state.lsn_offset = lsn_offset;
-                multiplexer.import_session(group, database, session)
-            },
-        )
+        let options = SessionOptions::from_state(&session.state)?;
+        self.register_session(database, options, |multiplexer, map, group, _| {
+            // Otherwise the session is forwarded.
+            if map.databases.contains_key(&database) {
+                session.set_lsn_offset(map.moves.get_lsn_offset(database));
+            }
+            multiplexer.import_session(group, database, session)
+        })
     }
 
     fn register_session(
         &self,
         database: DatabaseId,
-        login: Login,
-        keepalive: Keepalive,
-        has_operator_name: bool,
-        open_session: impl FnOnce(&mut Multiplexer, GroupId, u64, CancelKey) -> SessionId,
+        SessionOptions { login, keepalive, is_operator, is_proxied }: SessionOptions,
+        open_session: impl FnOnce(&mut Multiplexer, &CellMap, GroupId, CancelKey) -> SessionId,
     ) -> SqlResult<Registration> {
-        self.check_admission(database, has_operator_name && login.access == Access::ReadWrite)?;
+        self.check_admission(database, is_operator)?;
         let map = self.databases.get_map().ok_or_else(create_deletion_error)?;
         let group = find_entry(&map, database).ok_or_else(create_deletion_error)?.group;
         check_session(&map, database, login)?;
         let process_id = self.clients.borrow_mut().process_ids.allocate_id();
         let cancel_key = CancelKey { process_id, secret: rand::random() };
-        let lsn_offset = map.moves.get_lsn_offset(database);
-        let id = open_session(&mut self.multiplexer.borrow_mut(), group, lsn_offset, cancel_key);
+        let id = open_session(&mut self.multiplexer.borrow_mut(), &map, group, cancel_key);
         let mailbox = Rc::<Mailbox>::default();
         let client = Client { database, login, cancel_key, mailbox: Rc::clone(&mailbox) };
         let (throttle, accounts) = {
@@ -267,7 +305,17 @@ impl Gateway {
         if !map.databases.contains_key(&database) {
             self.update_multiplexer(|multiplexer| multiplexer.suspend_session(id));
         }
-        Ok(Registration { id, database, cancel_key, mailbox, throttle, accounts, keepalive })
+        Ok(Registration {
+            id,
+            database,
+            cancel_key,
+            mailbox,
+            throttle,
+            accounts,
+            keepalive,
+            is_proxied,
+            unsent_ticket: Cell::default(),
+        })
     }
 
     pub fn unregister_client(&self, id: SessionId) {

@@ -3,37 +3,48 @@
 use std::time::SystemTime;
 
 use celldb_postgres_wire::backend::{self, Authentication, create_password_error};
-use celldb_postgres_wire::startup::{Startup, StartupPacket};
+use celldb_postgres_wire::startup::{ProxyPurpose, ProxyRequest, Startup, StartupPacket};
 use celldb_postgres_wire::{Reader, split_frame};
 use celldb_protocol::DatabaseId;
 use celldb_protocol::credentials::{Access, Login};
+use celldb_protocol::proxy::PROXY_PROTOCOL_VERSION;
 use celldb_protocol::session::CancelKey;
 use celldb_sql_types::{decode_utf8, sql_error};
 use tokio::io::AsyncWriteExt;
 
 use crate::clients::has_operator_name;
 use crate::gateway::Gateway;
+use crate::proxied::{Ticket, receive_ticket};
 use crate::scram::{self, ScramExchange};
 use crate::stream::{ClientStream, ConnectionEnd, SMALL_INPUT_BYTES};
 
 /// The first byte of a TLS handshake record. No startup packet is long enough to begin with it.
 const TLS_HANDSHAKE_BYTE: u8 = 0x16;
 
+/// What a connection is for.
+pub enum Opening {
+    Login(AuthenticatedClient),
+    Resumption(Box<Ticket>),
+    Heartbeats,
+}
+
 pub struct AuthenticatedClient {
     pub startup: Startup,
     pub database: DatabaseId,
     pub login: Login,
+    pub is_proxied: bool,
 
     /// The last authentication messages, which are not sent yet.
     pub output: Vec<u8>,
 }
 
-pub async fn authenticate_client(
+async fn authenticate_client(
     gateway: &Gateway,
     stream: &mut ClientStream,
-    is_tls_required: bool,
+    startup: Startup,
+    channel_binding: Option<Vec<u8>>,
+    is_proxied: bool,
 ) -> Result<AuthenticatedClient, ConnectionEnd> {
-    let (startup, channel_binding) = receive_startup(gateway, stream, is_tls_required).await?;
     let (database, entry) = gateway.databases.find_database(&startup.database).await?;
     gateway.update_multiplexer(|multiplexer| multiplexer.redirect_login(database))?;
     // Under a reconnect storm, a refusal must cost less than an exchange.
@@ -75,19 +86,19 @@ pub async fn authenticate_client(
             );
             backend::write_authentication(&mut output, Authentication::Ok, &[]);
             let login = Login { access, password_number: password.number };
-            return Ok(AuthenticatedClient { startup, database, login, output });
+            return Ok(AuthenticatedClient { startup, database, login, is_proxied, output });
         }
     }
     Err(create_password_error(&startup.user).into())
 }
 
-/// Also returns the data for channel binding, if the connection has any.
-async fn receive_startup(
+/// Negotiates TLS, and authenticates the client or the ticket of a proxy.
+pub async fn open_connection(
     gateway: &Gateway,
     stream: &mut ClientStream,
     is_tls_required: bool,
-) -> Result<(Startup, Option<Vec<u8>>), ConnectionEnd> {
-    let (mut has_tls, mut channel_binding) = (false, None);
+) -> Result<Opening, ConnectionEnd> {
+    let (mut has_tls, mut channel_binding, mut is_proxied) = (false, None, false);
     loop {
         match receive_packet(stream).await? {
             StartupPacket::TlsRequest => match gateway.tls.as_ref().filter(|_| !has_tls) {
@@ -113,14 +124,38 @@ async fn receive_startup(
                 stream.get_socket().shutdown().await?;
                 return Err(ConnectionEnd::Closed);
             }
-            StartupPacket::Startup(_) if is_tls_required && !has_tls => {
+            StartupPacket::Startup(_) | StartupPacket::ProxyRequest(_)
+                if is_tls_required && !has_tls =>
+            {
                 let error =
                     sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "the gateway requires TLS");
                 return Err(error
                     .with_hint("Connect with sslmode=require or sslmode=verify-full.")
                     .into());
             }
-            StartupPacket::Startup(startup) => return Ok((startup, channel_binding)),
+            StartupPacket::Startup(startup) => {
+                // The client of a proxy has not seen the certificate.
+                let binding = channel_binding.filter(|_| !is_proxied);
+                let client = authenticate_client(gateway, stream, startup, binding, is_proxied);
+                return client.await.map(Opening::Login);
+            }
+            StartupPacket::ProxyRequest(ProxyRequest {
+                version: PROXY_PROTOCOL_VERSION,
+                purpose,
+            }) => match purpose {
+                ProxyPurpose::Login => is_proxied = true,
+                ProxyPurpose::Heartbeats => return Ok(Opening::Heartbeats),
+                ProxyPurpose::Resumption => {
+                    return Ok(Opening::Resumption(receive_ticket(gateway, stream).await?.into()));
+                }
+            },
+            StartupPacket::ProxyRequest(ProxyRequest { version, .. }) => {
+                return Err(sql_error!(
+                    FEATURE_NOT_SUPPORTED,
+                    "the proxy has protocol version {version}, but the gateway has version {PROXY_PROTOCOL_VERSION}"
+                )
+                .into());
+            }
         }
     }
 }

@@ -17,6 +17,7 @@ mod listener;
 mod mailbox;
 pub mod multiplexer;
 mod process_ids;
+mod proxied;
 mod quotas;
 mod read_ahead;
 mod scram;
@@ -45,9 +46,10 @@ use crate::forwarding::{Forwarder, serve_forwarded_stream};
 use crate::gateway::Gateway;
 use crate::listener::ClientPort;
 use crate::multiplexer::MultiplexerOptions;
+use crate::proxied::{MAX_HEARTBEAT_CONNECTION_COUNT, ProxyService, TicketAuthority};
 
 /// Sockets beyond `max_client_connections`, so that a full gateway can still say that it is full.
-const SPARE_SOCKET_COUNT: usize = 1024;
+const SPARE_SOCKET_COUNT: usize = 1024 + MAX_HEARTBEAT_CONNECTION_COUNT;
 /// How long open transactions may delay the exit after SIGTERM.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 const HEARTBEAT_QUEUE_LENGTH: usize = 256;
@@ -81,8 +83,18 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     let (sender, receiver) = network.open_channel(Channel::Session);
     let forwarder = Forwarder::new(Arc::clone(&config), node_name, &cell.settings);
     let login_thread = LoginThread::start()?;
-    let gateway =
-        Rc::new(Gateway::new(options, &cell.settings, sender, tls, login_thread, forwarder));
+    let ticket_network = network.clone();
+    let tickets = TicketAuthority::new(&cell.secret, move || ticket_network.get_cell_incarnation());
+    let proxies = ProxyService::new(tickets, node.zone.clone());
+    let gateway = Rc::new(Gateway::new(
+        options,
+        &cell.settings,
+        sender,
+        tls,
+        login_thread,
+        forwarder,
+        proxies,
+    ));
 
     let (owner_sender, owners) = mpsc::channel(HEARTBEAT_QUEUE_LENGTH);
     let heartbeat_network = network.clone();

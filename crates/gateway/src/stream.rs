@@ -101,6 +101,15 @@ impl ClientStream {
         std::mem::replace(&mut self.input, rest).into()
     }
 
+    /// Waits for the next `length` bytes of the input, and takes them.
+    pub async fn receive_bytes(&mut self, length: usize) -> Result<Bytes, ConnectionEnd> {
+        while self.input.len() < length {
+            self.charge_input()?;
+            self.read_input().await?;
+        }
+        Ok(self.take_input(length))
+    }
+
     /// Removes all that has been read from the socket.
     pub fn take_all_input(&mut self) -> Bytes {
         while self.pop_read_ahead() {}

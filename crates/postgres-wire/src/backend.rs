@@ -296,6 +296,11 @@ pub fn find_error_state(frame: crate::Frame<'_>) -> Option<&[u8]> {
     body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(b"C"))
 }
 
+/// Returns whether `frame` is an ErrorResponse that ends the session.
+pub fn is_fatal_error(frame: crate::Frame<'_>) -> bool {
+    frame.tag == b'E' && frame.body.split(|&byte| byte == 0).any(|field| field == b"VFATAL")
+}
+
 /// Returns the ErrorResponse `frame` with the severity FATAL.
 pub fn mark_fatal(frame: crate::Frame<'_>) -> Vec<u8> {
     let mut output = Vec::new();

@@ -9,6 +9,7 @@ mod frame;
 pub mod frontend;
 mod reader;
 pub mod startup;
+mod termination;
 
 pub use cleanup::{
     binds_paged_query, is_retryable_state, is_session_cleanup, is_transient_state,
@@ -16,6 +17,7 @@ pub use cleanup::{
 };
 pub use frame::{Frame, MAX_MESSAGE_BYTES, RequestScanner, list_frames, split_frame};
 pub use reader::Reader;
+pub use termination::UnansweredRequest;
 
 /// The format of a parameter or a result column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -10,6 +10,8 @@ const MAX_PACKET_BYTES: usize = 10_000;
 const CANCEL_CODE: i32 = 80_877_102;
 const TLS_CODE: i32 = 80_877_103;
 const GSS_ENCRYPTION_CODE: i32 = 80_877_104;
+/// PostgreSQL assigns its codes in order, and is far from this one.
+const PROXY_CODE: i32 = 80_878_000;
 
 /// The encoding of [`StartupPacket::TlsRequest`]: its length and its code.
 pub const TLS_REQUEST: [u8; 8] = (8 << 32 | TLS_CODE as u64).to_be_bytes();
@@ -20,6 +22,38 @@ pub enum StartupPacket {
     GssEncryptionRequest,
     CancelRequest { process_id: i32, secret: i32 },
     Startup(Startup),
+    ProxyRequest(ProxyRequest),
+}
+
+/// Switches the connection to the protocol of `celldb proxy`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ProxyRequest {
+    pub version: u16,
+    pub purpose: ProxyPurpose,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProxyPurpose {
+    /// The startup packet of a client follows.
+    Login = 0,
+    Resumption = 1,
+    Heartbeats = 2,
+}
+
+impl ProxyRequest {
+    pub fn encode(self) -> Vec<u8> {
+        let parameters = i32::from(self.version) << 16 | self.purpose as i32;
+        [12, PROXY_CODE, parameters].map(i32::to_be_bytes).concat()
+    }
+
+    fn read(reader: &mut Reader<'_>) -> SqlResult<Self> {
+        let (version, code) = (reader.read_u16()?, reader.read_u16()?);
+        let purpose = [ProxyPurpose::Login, ProxyPurpose::Resumption, ProxyPurpose::Heartbeats]
+            .into_iter()
+            .find(|purpose| *purpose as u16 == code)
+            .ok_or_else(|| sql_error!(PROTOCOL_VIOLATION, "invalid proxy request {code}"))?;
+        Ok(Self { version, purpose })
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -50,6 +84,7 @@ impl StartupPacket {
         let packet = match reader.read_i32()? {
             TLS_CODE => Self::TlsRequest,
             GSS_ENCRYPTION_CODE => Self::GssEncryptionRequest,
+            PROXY_CODE => Self::ProxyRequest(ProxyRequest::read(&mut reader)?),
             CANCEL_CODE => {
                 Self::CancelRequest { process_id: reader.read_i32()?, secret: reader.read_i32()? }
             }

@@ -22,6 +22,7 @@ pub mod map;
 pub mod map_service;
 pub mod moves;
 pub mod page;
+pub mod proxy;
 pub mod quarantine;
 mod record;
 pub mod routing;

@@ -150,6 +150,8 @@ pub enum ToCompute {
     Answer(CallAnswer),
     /// The gateway has received another part of the session's next request.
     RestartIdleTimer(AttachmentId),
+    /// The session's proxy has answered [`ToGateway::ChallengeProxy`].
+    ConfirmProxy(AttachmentId),
 }
 
 /// A question of an owner. Its answer also shows that the gateway has every earlier message.
@@ -208,6 +210,8 @@ pub enum ToGateway {
     TerminateDetached(SessionId),
     /// Like `DatabaseClosed`, but the session keeps its state if it attaches again in time.
     Migrate(AttachmentId, SessionMigration),
+    /// The attachment runs nothing until its proxy has shown that it has not left this gateway.
+    ChallengeProxy(AttachmentId),
 }
 
 /// The state that an owner passes to the next one through the gateway, when it closes a database
@@ -249,7 +253,7 @@ pub struct ServedGroup {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
-    /// Increases with every request of the session. A retry keeps the number.
+    /// Increases with every request of the client. A retry keeps the number.
     pub sequence: u64,
     /// The total length of the fragments that precede `data`.
     pub prefix_length: u32,
@@ -455,10 +459,12 @@ pub struct SessionState {
     pub begin_time: Option<i64>,
     /// The open transaction is implicit, and its commit would have no effect and confirm no lock.
     pub has_only_reads: bool,
-    /// The key of the session's receipts, if a gateway of another cell has handed it over.
+    /// The key of the session's receipts, if it has a proxy or comes from another cell.
     pub original_key: Option<SessionKey>,
     /// The database's [`MovedTo::lsn_offset`](crate::moves::MovedTo::lsn_offset), or 0.
     pub lsn_offset: u64,
+    /// Present if the session has a proxy: how often that has left a gateway.
+    pub resumption_count: Option<u32>,
 }
 
 impl SessionState {

@@ -8,12 +8,12 @@
 //! A router that belongs to one cell needs no table: it hands every client to that cell.
 
 mod cell;
-mod gateways;
+pub mod gateways;
 mod pacer;
 mod resources;
 mod shared_port;
-mod startup;
-mod stream;
+pub mod startup;
+pub mod stream;
 mod table;
 
 use std::rc::Rc;

@@ -79,6 +79,10 @@ impl SharedPort {
                 let Some(index) = index else { return client.stream.shutdown().await };
                 Ok(index)
             }
+            StartupPacket::ProxyRequest(_) => Err(sql_error!(
+                FEATURE_NOT_SUPPORTED,
+                "a proxy must connect to the gateways of a cell, and not to a router"
+            )),
             StartupPacket::TlsRequest | StartupPacket::GssEncryptionRequest => {
                 Err(sql_error!(PROTOCOL_VIOLATION, "the connection is already encrypted"))
             }

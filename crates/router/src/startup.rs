@@ -1,4 +1,4 @@
-//! The start of a connection whose TLS ends at the router.
+//! The start of a connection whose TLS ends at the router, or of a client of the proxy.
 
 use std::io;
 use std::sync::Arc;
@@ -14,10 +14,10 @@ use crate::stream::{ByteStream, Stream, refuse_client};
 
 /// Slows down clients that come back at once after a refusal.
 pub(crate) const REFUSAL_DELAY: Duration = Duration::from_millis(100);
-pub(crate) const STARTUP_TIMEOUT: Duration = Duration::from_secs(5);
+pub const STARTUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A client whose first packet the router has read.
-pub(crate) struct StartedClient {
+pub struct StartedClient {
     pub stream: Stream,
     pub packet_bytes: Vec<u8>,
     /// What the router has presented to the client, if that uses TLS.
@@ -25,7 +25,7 @@ pub(crate) struct StartedClient {
 }
 
 /// Negotiates encryption, and reads the packet that follows.
-pub(crate) async fn receive_startup(
+pub async fn receive_startup(
     mut socket: TcpStream,
     tls: Option<&ClientTls>,
 ) -> io::Result<(StartupPacket, StartedClient)> {

@@ -12,9 +12,9 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsStream;
 
-pub(crate) const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
+pub const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub(crate) trait ByteStream: AsyncRead + AsyncWrite + Unpin + Send {
+pub trait ByteStream: AsyncRead + AsyncWrite + Unpin + Send {
     fn get_socket(&mut self) -> &mut TcpStream;
 }
 
@@ -30,7 +30,7 @@ impl ByteStream for TlsStream<TcpStream> {
     }
 }
 
-pub(crate) type Stream = Box<dyn ByteStream>;
+pub type Stream = Box<dyn ByteStream>;
 
 /// Registers the socket with the current thread's event loop, so that the thread that accepted it
 /// does no further work for it.
@@ -40,7 +40,7 @@ pub(crate) fn adopt_stream(stream: &mut Stream) -> io::Result<()> {
     Ok(())
 }
 
-pub(crate) async fn write_bytes(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
+pub async fn write_bytes(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
     stream.write_all(bytes).await?;
     stream.flush().await
 }

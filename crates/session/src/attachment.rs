@@ -56,6 +56,8 @@ struct Signals {
     /// Whether the timer of the running statement must no longer cancel it.
     is_timer_stopped: Cell<bool>,
     acknowledged_count: Cell<u32>,
+    /// Whether the session's proxy has yet to answer the attachment's challenge.
+    is_challenge_pending: Cell<bool>,
     /// The reason for which the session ends after this many more ticks.
     deadline: Cell<Option<(Expiry, u32)>>,
     /// The initial count of the last [`Expiry::IdleInTransaction`].
@@ -242,6 +244,32 @@ impl Attachment {
     pub fn handle_acknowledgement(&self, reply_count: u32) {
         self.signals.acknowledged_count.set(reply_count);
         self.signals.changed.notify_waiters();
+    }
+
+    /// Closes the attachment of a session that has continued through another gateway.
+    pub fn supersede(&self) {
+        self.send(ToGateway::Terminate(self.id, Bytes::new()));
+        self.close();
+    }
+
+    pub fn challenge_proxy(&self) {
+        self.signals.is_challenge_pending.set(true);
+        self.send(ToGateway::ChallengeProxy(self.id));
+    }
+
+    pub fn confirm_proxy(&self) {
+        self.signals.is_challenge_pending.set(false);
+        self.signals.changed.notify_waiters();
+    }
+
+    /// Blocks until the session's proxy, if it has one, has answered the challenge.
+    pub fn wait_for_proxy(&self) -> SqlResult<()> {
+        if self.signals.is_challenge_pending.get() {
+            block_on(
+                self.wait_until(|| self.is_closed() || !self.signals.is_challenge_pending.get()),
+            );
+        }
+        self.check_open()
     }
 
     pub fn handle_tick(&self) {

@@ -19,6 +19,11 @@ pub fn set_problem(kind: &'static str, description: Option<String>) {
     }
 }
 
+/// Returns whether no problem is recorded.
+pub fn is_healthy() -> bool {
+    lock_problems().is_empty()
+}
+
 pub(crate) fn list_problems() -> BTreeMap<String, String> {
     let mut problems = lock_problems().clone();
     if crate::monitoring::is_stalled() {

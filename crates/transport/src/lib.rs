@@ -57,7 +57,7 @@ pub use connection::MAX_MESSAGE_BYTES;
 pub use credentials::{read_expiry_time, read_pem_file};
 pub use endpoint::SOLE_NODE_ID;
 pub use gateway_monitor::{GatewayMonitor, MonitoredGateway};
-pub use health::set_problem;
+pub use health::{is_healthy, set_problem};
 pub use http::{HttpResponse, answer_http_request};
 pub use inbox::Event;
 pub use incarnation::wait_for_restart_request;

@@ -1,7 +1,7 @@
 //! Mutual TLS between nodes, and the TLS of commands that connect to gateways.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use celldb_config::TlsFiles;
@@ -98,10 +98,10 @@ pub fn get_certificate_name(node_name: &str) -> String {
 }
 
 /// Returns the configuration of a PostgreSQL client that verifies a gateway's certificate.
-pub fn load_gateway_client_tls(files: &TlsFiles) -> Result<ClientConfig, TlsError> {
+pub fn load_gateway_client_tls(ca_certificate: &Path) -> Result<ClientConfig, TlsError> {
     Ok(ClientConfig::builder_with_provider(create_provider())
         .with_safe_default_protocol_versions()?
-        .with_root_certificates(build_roots(&read_certificates(&files.ca_certificate)?)?)
+        .with_root_certificates(build_roots(&read_certificates(ca_certificate)?)?)
         .with_no_client_auth())
 }
 

@@ -26,7 +26,7 @@ pub fn enable_tls(config: &mut RegionConfig, directory: &Path) {
 /// Verifies the certificate and the host name, like `sslmode=verify-full`.
 fn build_connector(config: &RegionConfig) -> MakeRustlsConnect {
     let files = config.security.get_tls_files("control").unwrap();
-    MakeRustlsConnect::new(load_gateway_client_tls(&files).unwrap())
+    MakeRustlsConnect::new(load_gateway_client_tls(&files.ca_certificate).unwrap())
 }
 
 /// Connects with the printed `url`.

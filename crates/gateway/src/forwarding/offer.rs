@@ -85,7 +85,7 @@ impl Forwarder {
         forward: Forward,
         (session, request): (ExportedSession, Bytes),
         client: &mut ClientStream,
-        Registration { mailbox, throttle, .. }: &Registration,
+        Registration { mailbox, throttle, unsent_ticket, .. }: &Registration,
     ) -> Result<Bytes, ConnectionEnd> {
         let permit = self.session_permits.try_acquire();
         if session.is_new() && permit.is_err() {
@@ -116,7 +116,7 @@ impl Forwarder {
 
         let input = Bytes::from([request, client.take_all_input()].concat());
         client.release_taken_input();
-        let output = client.take_unwritten_output();
+        let output = Bytes::from([client.take_unwritten_output(), unsent_ticket.take()].concat());
         let (client_reader, client_writer) = tokio::io::split(client.get_socket());
         let (server_reader, server_writer) = tokio::io::split(stream);
         // A cancellation holds this until it has arrived, so that no later statement overtakes it.

@@ -1,5 +1,6 @@
 //! The part of the multiplexer that ends sessions without waiting for their next request.
 
+use bytes::Bytes;
 use celldb_protocol::GroupId;
 use celldb_protocol::heartbeat::{HEARTBEAT_INTERVAL, get_zone_timeout};
 use celldb_protocol::session::{SessionId, count_ticks};
@@ -30,7 +31,15 @@ impl Multiplexer {
         let mut ids: Vec<_> =
             self.sessions.values().filter(is_cut_off).map(|session| session.id.session).collect();
         ids.sort_unstable();
-        ids.into_iter().for_each(|id| self.abort_session(id, create_cut_off_error()));
+        ids.into_iter().for_each(|id| self.evict_session(id, create_cut_off_error()));
+    }
+
+    /// Ends a session that another gateway can serve. A proxy gets no `error`, and so resumes it there.
+    pub(super) fn evict_session(&mut self, id: SessionId, error: SqlError) {
+        match self.sessions.get(&id).is_some_and(Session::is_proxied) {
+            true => self.deliver_fatal_error(id, Bytes::new()),
+            false => self.abort_session(id, error),
+        }
     }
 
     /// An idle holder of advisory locks acts on them without sending anything, so it must learn at

@@ -14,11 +14,11 @@ mod eviction;
 mod link;
 mod migration;
 mod moves;
+mod proxied;
 mod reachability;
 mod redirection;
 mod session;
 mod shutdown;
-mod termination;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -28,6 +28,7 @@ use celldb_postgres_wire::backend::{
     mark_outcome_unknown,
 };
 use celldb_postgres_wire::{is_transient_state, list_frames};
+use celldb_protocol::proxy::ProxyReply;
 use celldb_protocol::session::{
     AttachmentId, Envelope, LinkId, Reply, ServedGroup, SessionId, SessionMessage, SessionState,
     ToCompute, ToGateway,
@@ -37,11 +38,11 @@ use celldb_sql_types::SqlError;
 use rustc_hash::FxHashMap;
 
 use self::link::Link;
+use self::proxied::{describe_reply, get_position_key};
 pub use self::reachability::Reachability;
 use self::redirection::Redirection;
 pub use self::session::ExportedSession;
 use self::session::{Binding, Hold, PendingRequest, Session};
-pub use self::termination::UnansweredRequest;
 
 /// A relay offer is valid for this many ticks.
 const OFFER_TICK_COUNT: u32 = 3;
@@ -107,6 +108,9 @@ pub struct Multiplexer {
     busy_sessions: BTreeSet<SessionId>,
     /// The sessions that have session-level advisory locks.
     lock_holders: BTreeSet<SessionId>,
+    /// Ordered by the tick at which they get their position.
+    proxied_sessions: BTreeSet<(u64, SessionId)>,
+    tick_count: u64,
     reachability: Reachability,
     redirection: Option<Redirection>,
     /// The ticks since the start of a shutdown.
@@ -138,6 +142,8 @@ impl Multiplexer {
             lock_holders: BTreeSet::new(),
             redirection: None,
             shutdown_tick_count: None,
+            proxied_sessions: BTreeSet::new(),
+            tick_count: 0,
             last_session_id: 0,
             routes: FxHashMap::default(),
             offers: BTreeMap::new(),
@@ -163,6 +169,7 @@ impl Multiplexer {
     ) -> SessionId {
         self.last_session_id += 1;
         let id = SessionId(self.last_session_id);
+        self.proxied_sessions.extend(state.resumption_count.map(|_| get_position_key(id)));
         self.sessions.insert(id, Session::new(id, group, database, state));
         self.database_sessions.insert((database, id));
         id
@@ -176,6 +183,7 @@ impl Multiplexer {
     fn remove_session(&mut self, id: SessionId) -> Option<Session> {
         self.busy_sessions.remove(&id);
         self.lock_holders.remove(&id);
+        self.proxied_sessions.remove(&get_position_key(id));
         let session = self.sessions.remove(&id)?;
         self.database_sessions.remove(&(session.database, id));
         Some(session)
@@ -206,10 +214,14 @@ impl Multiplexer {
 
     /// Tells the owner that every reply delivered so far has been written to the client.
     pub fn acknowledge_replies(&mut self, id: SessionId) {
+        self.acknowledge_reply_count(id, u32::MAX);
+    }
+
+    fn acknowledge_reply_count(&mut self, id: SessionId, reply_count: u32) {
         let retry = self.sessions.get(&id).and_then(|session| session.request.as_ref()?.retry);
         if let Some(retry) = retry {
             self.send_to_owner(id, |attachment| {
-                ToCompute::Acknowledge(attachment, retry.reply_count)
+                ToCompute::Acknowledge(attachment, reply_count.min(retry.reply_count))
             });
         }
     }
@@ -302,6 +314,7 @@ impl Multiplexer {
         self.end_sessions_with_lost_locks();
         self.add_retry_credits(RETRY_CREDITS_PER_TICK);
         self.release_tick_holds();
+        self.send_positions();
         let held_sessions = self.dispatch_all_requests();
         for &id in &held_sessions {
             let Some(session) = self.sessions.get_mut(&id) else { continue };
@@ -407,6 +420,7 @@ impl Multiplexer {
                     self.terminate_session(id.session, error);
                 }
             }
+            ToGateway::ChallengeProxy(id) => self.relay_challenge(id),
             ToGateway::Call(call) => self.answer_call(link_id, call),
             ToGateway::TerminateDetached(id) => {
                 if self.sessions.contains_key(&id) {
@@ -431,6 +445,8 @@ impl Multiplexer {
             && session.request.as_ref().is_some_and(|request| {
                 list_frames(&request.data).any(|frame| !matches!(frame.tag, b'C' | b'H' | b'S'))
             });
+        let proxy_reply =
+            (session.is_proxied() && !is_reattachment).then(|| describe_reply(&reply));
         let Some(data) = session.accept_reply(reply) else { return };
         // After an error at a Sync, psycopg attributes each later result to the wrong call, and
         // pg-cursor reports success.
@@ -454,6 +470,10 @@ impl Multiplexer {
                 self.lock_holders.remove(&id.session);
             }
         }
+        let data = match proxy_reply {
+            Some(reply) => self.encode_reply(id.session, ProxyReply { data, ..reply }),
+            None => data,
+        };
         let delivery = match (is_reattachment, is_last) {
             (true, _) if data.is_empty() => return,
             // The error of an interrupted `COPY`.

@@ -63,10 +63,10 @@ impl Multiplexer {
         }
         let error = redirection.map_or_else(create_shutdown_error, |redirection| {
             *redirection.pending_refusal_counts.entry(self.sessions[&id].database).or_default() +=
-                1;
+                u32::from(!self.sessions[&id].is_proxied());
             create_redirection_error()
         });
-        self.abort_session(id, error);
+        self.evict_session(id, error);
         true
     }
 

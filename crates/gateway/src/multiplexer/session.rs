@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use celldb_postgres_wire::{binds_paged_query, starts_with_bare_sync};
+use celldb_postgres_wire::{UnansweredRequest, binds_paged_query, starts_with_bare_sync};
 use celldb_protocol::session::{
     Attachment, AttachmentId, DetachedSession, ElapsedWait, FRAGMENT_BYTES, HOLD_TIMEOUT, LinkId,
     MIGRATION_TIMEOUT, Phase, Reply, Request, Retry, SavedStatement, ServedGroup, SessionId,
@@ -14,7 +14,6 @@ use celldb_sql_types::{SqlError, sql_error};
 use serde::{Deserialize, Serialize};
 
 use super::Multiplexer;
-use super::termination::UnansweredRequest;
 
 /// A request is quarantined once this many owner processes have failed while they had it. Without
 /// a limit, retries would carry a statement that crashes its owner to every compute node.
@@ -65,11 +64,11 @@ pub(super) enum Hold {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ExportedSession {
     pub state: SessionState,
-    sequence: u64,
+    pub(super) sequence: u64,
     /// 0 if no request is in flight.
     pub request_length: usize,
-    retry: Option<Retry>,
-    is_cancelled: bool,
+    pub(super) retry: Option<Retry>,
+    pub(super) is_cancelled: bool,
 }
 
 impl ExportedSession {
@@ -80,6 +79,17 @@ impl ExportedSession {
     /// Returns whether no owner has been sent the session's first request.
     pub fn is_new(&self) -> bool {
         self.sequence == 1 && self.has_request() && self.retry.is_none()
+    }
+
+    /// Adopts the [`SessionState::lsn_offset`] of the cell that serves the database.
+    pub fn set_lsn_offset(&mut self, lsn_offset: u64) {
+        let is_from_this_cell =
+            self.state.resumption_count.is_some() && self.state.lsn_offset == lsn_offset;
+        // The source's group has gone on after the cutover, so its LSNs overlap this cell's.
+        if let Some(retry) = self.retry.as_mut().filter(|_| !is_from_this_cell) {
+            retry.sent_after = retry.sent_after.min(Lsn(lsn_offset));
+        }
+        self.state.lsn_offset = lsn_offset;
     }
 
     /// Returns whether an owner may have run the request.
@@ -174,10 +184,6 @@ impl Session {
         if let Some(request) = &mut self.request {
             (request.retry, request.is_cancelled) = (exported.retry, exported.is_cancelled);
             request.attempt_count = exported.retry.is_some().into();
-            // The source's group has gone on after the cutover, so its LSNs overlap this cell's.
-            if let Some(retry) = &mut request.retry {
-                retry.sent_after = retry.sent_after.min(Lsn(self.state.lsn_offset));
-            }
         }
         (self.sequence, self.hold) = (exported.sequence, Some(Hold::UnconfirmedImport));
     }
@@ -212,11 +218,23 @@ impl Session {
     /// a request that can be refused without denying an earlier commit.
     pub fn can_reconnect(&self) -> bool {
         let state = &self.state;
-        self.is_idle()
-            && !(self.follows_flush || self.has_held_cursor || state.has_session_locks)
+        let is_refusable = !self.follows_flush
             && self.get_unanswered_request() == UnansweredRequest::Other
+            && state.original_key.is_none();
+        // A proxy sends the request to another gateway.
+        let is_resumable = self.is_proxied() && self.sequence > 1;
+        self.is_idle()
+            && !(self.has_held_cursor || state.has_session_locks)
             && state.migration.is_none()
-            && state.original_key.is_none()
+            && (is_refusable || is_resumable)
+    }
+
+    pub fn is_proxied(&self) -> bool {
+        self.state.resumption_count.is_some()
+    }
+
+    pub fn get_lsn_offset(&self) -> u64 {
+        self.state.lsn_offset
     }
 
     pub fn is_idle(&self) -> bool {
@@ -254,7 +272,6 @@ impl Session {
     /// A session with a request needs no other.
     pub fn reattach_if_migrating(&mut self) {
         if self.is_migrating() && self.request.is_none() {
-            self.sequence += 1;
             self.request = Some(PendingRequest {
                 data: Bytes::from_static(FLUSH_MESSAGE),
                 reattachment_age: Some(0),
@@ -452,7 +469,7 @@ fn changes_named_state(change: &StateChange) -> bool {
     }
 }
 
-fn measure_named_state(state: &SessionState) -> usize {
+pub(super) fn measure_named_state(state: &SessionState) -> usize {
     let statements = state.statements.iter().filter(|(name, _)| !name.is_empty());
     let setting_sizes = state.settings.iter().map(|(name, value)| name.len() + value.len());
     statements.map(measure_statement).chain(setting_sizes).sum()

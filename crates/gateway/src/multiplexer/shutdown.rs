@@ -26,7 +26,7 @@ impl Multiplexer {
             let sessions =
                 sessions.filter(|session| session.is_idle() && session.request.is_none());
             let ids: Vec<SessionId> = sessions.map(|session| session.id.session).collect();
-            ids.into_iter().for_each(|id| self.abort_session(id, create_shutdown_error()));
+            ids.into_iter().for_each(|id| self.evict_session(id, create_shutdown_error()));
         }
     }
 }

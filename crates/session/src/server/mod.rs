@@ -5,6 +5,7 @@ mod hold;
 mod migration;
 mod quorum_watch;
 mod reader;
+mod resumption;
 mod work_timer;
 
 use std::cell::{Cell, RefCell};
@@ -12,6 +13,7 @@ use std::panic::Location;
 use std::rc::{Rc, Weak};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use celldb_config::CellSettings;
 use celldb_engine::{Database, count_coroutines};
 use celldb_postgres_wire::backend::encode_session_error;
@@ -35,6 +37,7 @@ pub use self::hold::RequestHold;
 use self::migration::ClosedAttachments;
 pub use self::migration::Migration;
 use self::quorum_watch::QuorumWatch;
+use self::resumption::{ProxiedSlots, Resumption};
 use self::work_timer::WorkTimer;
 use crate::attachment::{Attachment, create_unknown_outcome_error};
 use crate::context::Context;
@@ -89,6 +92,7 @@ impl EventSource for Receiver<SessionMessage> {
 struct Slot {
     key: SessionKey,
     login: Login,
+    resumption: Option<Resumption>,
     attachment: Rc<Attachment>,
     /// Empty while a request has the session.
     session: Cell<Option<Box<Session>>>,
@@ -132,6 +136,7 @@ pub struct SessionServer {
     slots: RefCell<FxHashMap<SessionKey, Rc<Slot>>>,
     /// The slots that have an admitted request, a transaction block or advisory locks.
     active_slots: RefCell<FxHashMap<SessionKey, Rc<Slot>>>,
+    proxied_slots: RefCell<ProxiedSlots>,
     queue: RefCell<AdmissionQueue<QueuedJob>>,
     drains: RefCell<Vec<Rc<Drain>>>,
     closed_attachments: RefCell<Weak<ClosedAttachments>>,
@@ -150,6 +155,7 @@ impl SessionServer {
             links: Rc::default(),
             slots: RefCell::default(),
             active_slots: RefCell::default(),
+            proxied_slots: RefCell::default(),
             queue: RefCell::new(AdmissionQueue::new()),
             drains: RefCell::default(),
             closed_attachments: RefCell::default(),
@@ -344,6 +350,11 @@ impl SessionServer {
                     slot.attachment.restart_idle_timer();
                 }
             }
+            ToCompute::ConfirmProxy(id) => {
+                if let Some(slot) = self.find_slot(&link, id) {
+                    slot.attachment.confirm_proxy();
+                }
+            }
             ToCompute::Answer(answer) => link.handle_answer(answer),
             ToCompute::Close(id) => {
                 if let Some(closed_attachments) = self.closed_attachments.borrow().upgrade() {
@@ -371,9 +382,10 @@ impl SessionServer {
             predecessor = self
                 .slots
                 .borrow_mut()
-                .insert(slot.key, slot)
+                .insert(slot.key, Rc::clone(&slot))
                 .map(|slot| Rc::clone(&slot.attachment));
             predecessor.iter().for_each(|attachment| attachment.close());
+            predecessor = self.fence_other_gateways(&slot).or(predecessor.take());
             Some(Box::new(Restoration { state: attachment.state, retry: attachment.retry }))
         });
         let slot = self.find_slot(link, id);
@@ -426,6 +438,11 @@ impl SessionServer {
         id: AttachmentId,
         request: &messages::Attachment,
     ) -> Option<Rc<Slot>> {
+        let resumption = Resumption::from_attachment(request);
+        if resumption.is_some_and(|resumption| self.is_superseded(resumption)) {
+            link.send(ToGateway::Terminate(id, Bytes::new()));
+            return None;
+        }
         let database =
             self.directory.open_database(request.group, request.epoch, request.database)?;
         let key = get_session_key(link, id);
@@ -457,6 +474,7 @@ impl SessionServer {
         Some(Rc::new(Slot {
             key,
             login,
+            resumption,
             attachment,
             session,
             has_started_job: Cell::new(false),
@@ -556,6 +574,7 @@ impl SessionServer {
         if slot.attachment.is_closed() && !slot.attachment.is_running() {
             remove_slot(&self.active_slots, slot);
             remove_slot(&self.slots, slot);
+            self.remove_proxied_slot(slot);
         }
     }
 }

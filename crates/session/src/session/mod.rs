@@ -55,7 +55,7 @@ use crate::output::{Output, OutputMark};
 use crate::quotas::Quotas;
 use crate::reader::{Backoff, ReaderClient};
 use crate::receipt::{self, ReceiptKey};
-use crate::settings::Values;
+use crate::settings::{Values, normalize_supplied_settings};
 use crate::setval::create_repeated_setval_error;
 use crate::signal_guard::create_repeated_signal_error;
 
@@ -572,6 +572,7 @@ impl Session {
         if let Some(migration) = state.migration.take() {
             self.restore_migration(*migration)?;
         }
+        self.attachment.wait_for_proxy()?;
         if let Some(retry) = retry {
             let reply =
                 receipt::find_missing_reply(&self.attachment, self.key, self.sequence, retry)?;
@@ -650,6 +651,9 @@ impl Session {
                 CONNECTION_FAILURE,
                 "the session has lost its advisory locks, channels or temporary objects in a takeover"
             ));
+        }
+        if state.resumption_count.is_some_and(|count| count > 0) {
+            normalize_supplied_settings(state)?;
         }
         self.context.settings.borrow_mut().restore_committed(
             state.database_settings.take().unwrap_or_default(),

@@ -5,12 +5,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_postgres_wire::backend::{self, Severity};
-use celldb_protocol::session::{IsolationLevel, StateChange, TransactionModes};
+use celldb_protocol::session::{IsolationLevel, SessionState, StateChange, TransactionModes};
 use celldb_sql_binder::SettingDescription;
 use celldb_sql_binder::settings::{
     DEFINITIONS, ISOLATION_LEVEL_NAMES, find_definition, normalize_value, parse_timeout,
 };
 pub use celldb_sql_binder::settings::{create_unknown_setting_error, format_bool, parse_bool};
+use celldb_sql_catalog::CASE_MAPPING_SETTING;
 use celldb_sql_types::{IntervalStyle, SqlResult, TimeZone, sql_error};
 
 /// The limit on the names and values that one session sets.
@@ -170,6 +171,23 @@ const CLIENT_PARAMETERS: [&str; 5] = [
 fn find_in_maps<'a>(maps: [&'a ValueMap; 3], name: &str) -> Option<&'a str> {
     let value = maps.into_iter().find_map(|map| map.get(name)).map(|value| &**value);
     value.or_else(|| find_definition(name).map(|definition| definition.default))
+}
+
+/// Fails unless statements could have produced the settings that a proxy has supplied in `state`.
+pub fn normalize_supplied_settings(state: &mut SessionState) -> SqlResult<()> {
+    // `ALTER DATABASE` sets these, and a session only reports them.
+    let is_report = |name: &str| name == CASE_MAPPING_SETTING || name == "lc_ctype";
+    let database_settings = state.database_settings.iter_mut().flatten();
+    for (name, value) in
+        database_settings.filter(|(name, _)| !is_report(name)).chain(&mut state.settings)
+    {
+        // A reset leaves a custom setting with an empty value.
+        if !(value.is_empty() && name.contains('.') && find_definition(name).is_none()) {
+            *value = normalize_value(name, value, &state.user)?;
+        }
+    }
+    let session = state.settings.iter().map(|(name, value)| (name[..].into(), value[..].into()));
+    Values::new(Rc::default(), session.collect())?.check_limits()
 }
 
 impl Settings {

@@ -42,6 +42,9 @@ pub enum Mutation {
     ForgetDeliveredReplies,
     SkipDurabilityWait,
     AcceptEarlierRound,
+    ConfirmWithoutProxy,
+    AcknowledgeWithoutProxy,
+    IgnoreEarlierGateway,
 }
 
 pub struct Environment {
@@ -68,6 +71,19 @@ pub struct Gateway {
 }
 
 thread_local!(pub static LAST_PROCESS_ID: Cell<i32> = const { Cell::new(0) });
+
+pub fn create_session_state(startup_settings: &[(&str, &str)]) -> SessionState {
+    let startup_settings =
+        startup_settings.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+    LAST_PROCESS_ID.set(LAST_PROCESS_ID.get() + 1);
+    SessionState {
+        process_id: LAST_PROCESS_ID.get(),
+        user: "tenant".into(),
+        database_name: "tenant".into(),
+        startup_settings,
+        ..SessionState::default()
+    }
+}
 
 impl Gateway {
     fn start(node: NodeId, network: &Rc<Network>) -> Rc<Self> {
@@ -98,17 +114,15 @@ impl Gateway {
         &self,
         startup_settings: &[(&str, &str)],
     ) -> (SessionId, UnboundedReceiver<Delivery>) {
-        let startup_settings =
-            startup_settings.iter().map(|&(name, value)| (name.into(), value.into())).collect();
-        LAST_PROCESS_ID.set(LAST_PROCESS_ID.get() + 1);
-        let state = SessionState {
-            process_id: LAST_PROCESS_ID.get(),
-            user: "tenant".into(),
-            database_name: "tenant".into(),
-            startup_settings,
-            ..SessionState::default()
-        };
-        let id = self.update(|multiplexer| multiplexer.open_session(GROUP, DATABASE, state));
+        let state = create_session_state(startup_settings);
+        self.add_session(|multiplexer| multiplexer.open_session(GROUP, DATABASE, state))
+    }
+
+    pub fn add_session(
+        &self,
+        open: impl FnOnce(&mut Multiplexer) -> SessionId,
+    ) -> (SessionId, UnboundedReceiver<Delivery>) {
+        let id = self.update(open);
         let (sender, receiver) = mpsc::unbounded_channel();
         self.clients.borrow_mut().insert(id, sender);
         (id, receiver)

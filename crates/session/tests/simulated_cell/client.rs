@@ -9,6 +9,7 @@ use celldb_protocol::session::SessionId;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::cell::{Gateway, SimulatedCell};
+use crate::proxy::{ProxyHandle, ProxyInput};
 
 /// Frontend messages that form one request.
 #[derive(Clone, Default)]
@@ -94,6 +95,8 @@ pub struct Client {
     gateway: Rc<Gateway>,
     pub id: SessionId,
     deliveries: UnboundedReceiver<Delivery>,
+    /// If present, it has the session, and `id` is not used.
+    pub proxy: Option<ProxyHandle>,
     /// Every ParameterStatus so far, as `name=value`.
     pub parameters: Vec<String>,
     /// The content of every CopyData so far.
@@ -115,7 +118,23 @@ impl Client {
     ) -> Self {
         let gateway = Rc::clone(&cell.gateways[gateway_index]);
         let (id, deliveries) = gateway.open_session(startup_settings);
-        Self { gateway, id, deliveries, parameters: Vec::new(), copied_data: Vec::new() }
+        Self {
+            gateway,
+            id,
+            deliveries,
+            proxy: None,
+            parameters: Vec::new(),
+            copied_data: Vec::new(),
+        }
+    }
+
+    pub async fn connect_through_proxy(cell: &Rc<SimulatedCell>, gateway_index: usize) -> Self {
+        let mut client = Self::open(cell, gateway_index, &[]);
+        client.gateway.update(|multiplexer| multiplexer.close_session(client.id));
+        let (proxy, deliveries) = ProxyHandle::start(cell, gateway_index);
+        (client.proxy, client.deliveries) = (Some(proxy), deliveries);
+        assert_eq!(client.receive().await, "idle");
+        client
     }
 
     pub async fn query(&mut self, text: &str) -> String {
@@ -135,10 +154,16 @@ impl Client {
     }
 
     pub fn submit(&self, messages: Messages) {
+        if let Some(proxy) = &self.proxy {
+            return proxy.send(ProxyInput::Request(messages.0.into()));
+        }
         self.gateway.update(|multiplexer| multiplexer.submit_request(self.id, messages.0.into()));
     }
 
     pub fn cancel(&self) {
+        if let Some(proxy) = &self.proxy {
+            return proxy.send(ProxyInput::Cancel);
+        }
         self.gateway.update(|multiplexer| multiplexer.cancel_request(self.id));
     }
 

@@ -37,6 +37,7 @@ struct Worker {
     client: Client,
     cell: Rc<SimulatedCell>,
     history: Rc<RefCell<History>>,
+    has_proxy: bool,
 }
 
 impl Worker {
@@ -59,7 +60,12 @@ impl Worker {
 
     /// Closes the session, so that only a fence can stop its delayed requests.
     async fn reconnect(&mut self) -> Result<(), Violation> {
-        self.client = Client::open(&self.cell, self.cell.environment.choose(&[0, 1]), &[]);
+        let gateway_index = self.cell.environment.choose(&[0, 1]);
+        self.client = match self.has_proxy {
+            true => Client::connect_through_proxy(&self.cell, gateway_index).await,
+            false => Client::open(&self.cell, gateway_index, &[]),
+        };
+        self.client.proxy.iter().for_each(|proxy| proxy.start_random_switches(&self.cell));
         check_answer(&self.client.send(create_preparation()).await, "parsed; parsed; parsed; idle")
     }
 
@@ -266,22 +272,31 @@ fn run_later(milliseconds: u64, action: impl FnOnce() + 'static) {
 }
 
 fn run_seed(seed: u64, mutation: Option<Mutation>) -> Result<History, Violation> {
-    simulate(seed, mutation, run_on_model_log)
+    simulate(seed, mutation, async |cell| run_on_model_log(cell, false).await)
 }
 
-async fn run_on_model_log(cell: Rc<SimulatedCell>) -> Result<History, Violation> {
+/// Like [`run_seed`] for two seeds in four, and otherwise like [`run_replicated_seed`]. Each client has
+/// a proxy that keeps leaving its gateway.
+fn run_proxy_seed(seed: u64, mutation: Option<Mutation>) -> Result<History, Violation> {
+    simulate(seed, mutation, async |cell| match seed % 4 < 2 {
+        true => run_on_model_log(cell, true).await,
+        false => run_on_real_log(cell, seed, true).await,
+    })
+}
+
+async fn run_on_model_log(cell: Rc<SimulatedCell>, has_proxy: bool) -> Result<History, Violation> {
     let inject_faults = async {
         for _ in 0..FAULT_COUNT {
             sleep_millis(cell.environment.draw_number(1..=250)).await;
             inject_fault(&cell, cell.get_owner_id(), LAST_MODEL_FAULT);
         }
     };
-    run_clients(&cell, inject_faults).await
+    run_clients(&cell, has_proxy, inject_faults).await
 }
 
 /// Like [`run_seed`], with the real log under the simulator's faults. Odd seeds use read leases.
 fn run_replicated_seed(seed: u64, mutation: Option<Mutation>) -> Result<History, Violation> {
-    simulate(seed, mutation, async |cell| run_on_real_log(cell, seed).await)
+    simulate(seed, mutation, async |cell| run_on_real_log(cell, seed, false).await)
 }
 
 /// Like [`run_seed`] for two seeds in four, and otherwise like [`run_replicated_seed`]. Readers
@@ -290,13 +305,17 @@ fn run_reader_seed(seed: u64, mutation: Option<Mutation>) -> Result<History, Vio
     simulate(seed, mutation, async |cell| {
         cell.start_readers();
         match seed % 4 < 2 {
-            true => run_on_model_log(cell).await,
-            false => run_on_real_log(cell, seed).await,
+            true => run_on_model_log(cell, false).await,
+            false => run_on_real_log(cell, seed, false).await,
         }
     })
 }
 
-async fn run_on_real_log(cell: Rc<SimulatedCell>, seed: u64) -> Result<History, Violation> {
+async fn run_on_real_log(
+    cell: Rc<SimulatedCell>,
+    seed: u64,
+    has_proxy: bool,
+) -> Result<History, Violation> {
     let log = ReplicatedLog::start(&cell, seed, seed % 2 == 1);
     let inject_faults = async {
         log.start_faults();
@@ -306,7 +325,7 @@ async fn run_on_real_log(cell: Rc<SimulatedCell>, seed: u64) -> Result<History, 
         }
         log.end_faults();
     };
-    run_clients(&cell, inject_faults).await
+    run_clients(&cell, has_proxy, inject_faults).await
 }
 
 /// Reads through an idle owner that has been replaced. Random runs miss this case, because there a
@@ -342,6 +361,7 @@ fn read_from_replaced_owner(seed: u64, mutation: Option<Mutation>) -> Result<His
 
 async fn run_clients(
     cell: &Rc<SimulatedCell>,
+    has_proxy: bool,
     inject_faults: impl Future<Output = ()>,
 ) -> Result<History, Violation> {
     let mut client = Client::connect(cell, 0).await;
@@ -356,6 +376,7 @@ async fn run_clients(
             client: Client::open(cell, 0, &[]),
             cell: Rc::clone(cell),
             history: Rc::clone(&history),
+            has_proxy,
         };
         worker.reconnect().await?;
         workers.push(spawn_local(worker.run(Rc::clone(&is_stopped))));
@@ -404,6 +425,26 @@ fn every_client_learns_the_true_outcome_with_readers() {
     let counters = Counters::default();
     counters.record(|| check_seeds(run_reader_seed));
     counters.assert_reached(&[ANSWERED_LOOKUPS, DECLINED_LOOKUPS]);
+}
+
+#[test]
+fn every_client_learns_the_true_outcome_through_a_proxy() {
+    check_seeds(run_proxy_seed);
+}
+
+#[test]
+fn an_attachment_must_wait_for_the_confirmation_of_its_proxy() {
+    assert_violation_in(run_proxy_seed, Mutation::ConfirmWithoutProxy, "duplicate commit");
+}
+
+#[test]
+fn a_resumption_must_close_the_attachment_of_the_earlier_gateway() {
+    assert_violation_in(run_proxy_seed, Mutation::IgnoreEarlierGateway, "duplicate commit");
+}
+
+#[test]
+fn a_commit_must_wait_until_the_proxy_has_the_earlier_replies() {
+    assert_violation_in(run_proxy_seed, Mutation::AcknowledgeWithoutProxy, "unexpected answer");
 }
 
 #[test]

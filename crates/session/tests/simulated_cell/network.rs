@@ -159,6 +159,10 @@ fn mutate_message(message: &mut SessionMessage, receiver: NodeId, mutation: Muta
                 Mutation::SkipReceiptLookup if attachment.retry.is_some() => {
                     request.sequence |= 1 << 40
                 }
+                // The owner takes each gateway's session for one of another database.
+                Mutation::IgnoreEarlierGateway => {
+                    attachment.database.0 += attachment.state.resumption_count.map_or(0, u64::from)
+                }
                 Mutation::ForgetOpenTransaction => {
                     attachment.state.transaction = TransactionState::Idle
                 }

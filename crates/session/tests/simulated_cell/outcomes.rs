@@ -63,8 +63,9 @@ fn a_request_that_follows_a_move_counts_as_sent_before_every_commit_of_the_targe
         client.submit(Messages::new().query("INSERT INTO items VALUES (1)"));
         cell.gateways[0].update(|multiplexer| {
             // The source's log has passed the cutover, which was at LSN 0.
-            let (session, _) = multiplexer.export_session(client.id).unwrap();
+            let (mut session, _) = multiplexer.export_session(client.id).unwrap();
             assert!(session.get_sent_after() > Some(Lsn::ZERO));
+            session.set_lsn_offset(0);
             let id = multiplexer.import_session(GROUP, DATABASE, session);
             assert_eq!(multiplexer.export_session(id).unwrap().0.get_sent_after(), Some(Lsn::ZERO));
         });

@@ -4,10 +4,11 @@
 //! request's error from the call. An error that answers no request can cross such a cleanup.
 
 use bytes::Bytes;
-use celldb_postgres_wire::backend::{find_error_state, mark_outcome_unknown};
-use celldb_postgres_wire::{is_retryable_state, is_session_cleanup, list_frames};
 
-/// The request that the gateway has received from the client, and not yet answered.
+use crate::backend::{find_error_state, mark_outcome_unknown};
+use crate::{is_retryable_state, is_session_cleanup, list_frames};
+
+/// The request that a gateway or a proxy has received from the client, and not yet answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum UnansweredRequest {
     None,
@@ -16,7 +17,7 @@ pub enum UnansweredRequest {
 }
 
 impl UnansweredRequest {
-    pub(super) fn from_data(data: Option<&[u8]>) -> Self {
+    pub fn from_data(data: Option<&[u8]>) -> Self {
         match data {
             None => Self::None,
             Some(data) if is_session_cleanup(data) => Self::Cleanup,

@@ -1,0 +1,90 @@
+//! The connections of `celldb proxy`: its sessions, their resumption, and heartbeats.
+//!
+//! Whatever a proxy sends is a client's input. See `docs/proxy.md`.
+
+mod resumption;
+mod ticket;
+
+use bytes::Bytes;
+use celldb_protocol::encoding::decode;
+use celldb_protocol::proxy::{
+    CONTROL_TAG, DATA_TAG, FRAME_HEADER_BYTES, PROXY_HEARTBEAT_INTERVAL, ToProxy, read_frame_header,
+};
+use celldb_sql_types::{SqlError, SqlResult, sql_error};
+use tokio::sync::Semaphore;
+
+pub use self::resumption::{receive_ticket, resume_session};
+pub use self::ticket::{Ticket, TicketAuthority};
+use crate::connection::Connection;
+use crate::gateway::Gateway;
+use crate::stream::{ClientStream, ConnectionEnd};
+
+/// A proxy has two. They need no login, so this bounds what strangers can make the gateway send.
+pub const MAX_HEARTBEAT_CONNECTION_COUNT: usize = 1024;
+/// Every `FromProxy` is shorter.
+const MAX_CONTROL_FRAME_BYTES: usize = 64;
+
+/// What a gateway needs only for proxies.
+pub struct ProxyService {
+    pub tickets: TicketAuthority,
+    zone: String,
+    heartbeat_permits: Semaphore,
+}
+
+impl ProxyService {
+    pub fn new(tickets: TicketAuthority, zone: String) -> Self {
+        Self { tickets, zone, heartbeat_permits: Semaphore::new(MAX_HEARTBEAT_CONNECTION_COUNT) }
+    }
+}
+
+/// Runs on the event loop that serves sessions, so that the heartbeats stop with it.
+pub async fn send_heartbeats(
+    gateway: &Gateway,
+    stream: &mut ClientStream,
+) -> Result<Bytes, ConnectionEnd> {
+    let _permit = gateway.proxies.heartbeat_permits.try_acquire().map_err(|_| {
+        sql_error!(
+            TOO_MANY_CONNECTIONS,
+            "the gateway already sends heartbeats on {MAX_HEARTBEAT_CONNECTION_COUNT} connections"
+        )
+    })?;
+    loop {
+        let (zone, is_healthy) = (gateway.proxies.zone.clone(), celldb_transport::is_healthy());
+        stream.write_output(&ToProxy::Heartbeat { zone, is_healthy }.encode_frame()).await?;
+        tokio::time::sleep(PROXY_HEARTBEAT_INTERVAL).await;
+    }
+}
+
+impl Connection<'_> {
+    /// Applies the whole control frames at the start of the input.
+    pub fn handle_proxy_messages(&self, stream: &mut ClientStream) -> Result<(), ConnectionEnd> {
+        while let Some((CONTROL_TAG, length)) = read_frame_header(stream.get_input()) {
+            // No error is sent, because a request may be in flight.
+            if length > MAX_CONTROL_FRAME_BYTES {
+                return Err(ConnectionEnd::Closed);
+            }
+            let Some(body) = stream.get_input().get(FRAME_HEADER_BYTES..length) else { break };
+            let message = decode(body).map_err(|_| ConnectionEnd::Closed)?;
+            stream.take_input(length);
+            let id = self.registration.id;
+            self.gateway
+                .update_multiplexer(|multiplexer| multiplexer.handle_proxy_message(id, message));
+        }
+        Ok(())
+    }
+}
+
+/// Returns the length of the frame at the start of `input`, if that holds a whole request.
+pub fn find_request_frame(input: &[u8]) -> SqlResult<Option<usize>> {
+    match read_frame_header(input) {
+        None | Some((CONTROL_TAG, _)) => Ok(None),
+        Some((DATA_TAG, length)) if length > FRAME_HEADER_BYTES => {
+            Ok((length <= input.len()).then_some(length))
+        }
+        Some(_) => Err(create_frame_error()),
+    }
+}
+
+fn create_frame_error() -> SqlError {
+    sql_error!(PROTOCOL_VIOLATION, "the proxy has sent an invalid frame")
+}

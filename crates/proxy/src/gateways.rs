@@ -1,0 +1,183 @@
+//! The gateways of the cell: their state, the choice between them, and connections to them.
+
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
+
+use celldb_config::Address;
+use celldb_postgres_wire::startup::{ProxyPurpose, ProxyRequest};
+use celldb_protocol::proxy::PROXY_PROTOCOL_VERSION;
+use celldb_router::gateways::{connect_to_gateway, request_tls};
+use celldb_transport::configure_client_socket;
+use socket2::SockRef;
+use tokio::sync::watch;
+use tokio_rustls::rustls::pki_types::ServerName;
+use tokio_rustls::{TlsConnector, TlsStream};
+
+use crate::peer::Peer;
+
+/// Ends a single connection whose path has failed, although the gateway's heartbeats arrive.
+const UNACKNOWLEDGED_DATA_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct GatewayPool {
+    pub gateways: Vec<Gateway>,
+    pub zone: Option<String>,
+    tls: Option<TlsConnector>,
+}
+
+pub struct Gateway {
+    pub address: Address,
+    /// Whether the gateway is silent while another one is not. Its sessions leave it.
+    pub is_dark: watch::Sender<bool>,
+    /// As of its last heartbeat. It is false without one.
+    pub is_healthy: AtomicBool,
+    pub is_in_own_zone: AtomicBool,
+    /// Whether it has sent anything since the monitor's last tick.
+    pub has_traffic: AtomicBool,
+    session_count: AtomicUsize,
+}
+
+/// Counts a session toward the load of a gateway.
+pub struct Assignment<'a> {
+    pub gateway: &'a Gateway,
+    pub index: usize,
+}
+
+impl GatewayPool {
+    pub fn new(addresses: &[Address], tls: Option<TlsConnector>, zone: Option<String>) -> Self {
+        let create_gateway = |address: &Address| Gateway {
+            address: address.clone(),
+            is_dark: watch::Sender::new(false),
+            is_healthy: AtomicBool::new(false),
+            is_in_own_zone: AtomicBool::new(false),
+            has_traffic: AtomicBool::new(false),
+            session_count: AtomicUsize::new(0),
+        };
+        let mut gateways: Vec<_> = addresses.iter().map(create_gateway).collect();
+        // Many proxies with one session each must not all choose the same gateway.
+        gateways.rotate_left(rand::random_range(0..addresses.len()));
+        Self { gateways, zone, tls }
+    }
+
+    /// Chooses the least loaded of the best gateways whose indexes are not in `failed_indexes`.
+    pub fn assign_gateway(&self, failed_indexes: &[usize]) -> Option<Assignment<'_>> {
+        let (index, gateway) = self.find_best_gateway(failed_indexes)?;
+        gateway.session_count.fetch_add(1, Relaxed);
+        Some(Assignment { gateway, index })
+    }
+
+    /// Returns whether an idle session of `gateway` should move to another one.
+    pub fn should_leave(&self, gateway: &Gateway) -> bool {
+        self.find_best_gateway(&[]).is_some_and(|(_, best)| {
+            let count = best.session_count.load(Relaxed);
+            (best.get_rank(), count + count / 4 + 1)
+                < (gateway.get_rank(), gateway.session_count.load(Relaxed))
+        })
+    }
+
+    fn find_best_gateway(&self, failed_indexes: &[usize]) -> Option<(usize, &Gateway)> {
+        (self.gateways.iter().enumerate())
+            .filter(|(index, gateway)| {
+                !failed_indexes.contains(index) && !*gateway.is_dark.borrow()
+            })
+            .min_by_key(|(_, gateway)| (gateway.get_rank(), gateway.session_count.load(Relaxed)))
+    }
+
+    /// Returns a connection whose output starts with the request for `purpose`.
+    pub async fn connect(&self, gateway: &Gateway, purpose: ProxyPurpose) -> io::Result<Peer> {
+        let mut socket = connect_to_gateway(&gateway.address).await?;
+        configure_client_socket(&socket);
+        SockRef::from(&socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED_DATA_TIMEOUT))?;
+        let mut peer = Peer::new(match &self.tls {
+            None => Box::new(socket),
+            Some(tls) => {
+                let host = gateway.address.host.clone();
+                let name = ServerName::try_from(host).map_err(io::Error::other)?;
+                request_tls(&mut socket).await?;
+                Box::new(TlsStream::from(tls.connect(name, socket).await?))
+            }
+        });
+        peer.output = ProxyRequest { version: PROXY_PROTOCOL_VERSION, purpose }.encode();
+        Ok(peer)
+    }
+}
+
+impl Gateway {
+    /// Lower is better.
+    fn get_rank(&self) -> (bool, bool) {
+        (!self.is_healthy.load(Relaxed), !self.is_in_own_zone.load(Relaxed))
+    }
+
+    pub fn record_traffic(&self) {
+        // Most calls thus leave the cache line shared between the threads.
+        if !self.has_traffic.load(Relaxed) {
+            self.has_traffic.store(true, Relaxed);
+        }
+    }
+
+    pub async fn wait_until_dark(&self) {
+        drop(self.is_dark.subscribe().wait_for(|is_dark| *is_dark).await);
+    }
+
+    /// Runs `exchange`, and fails if the gateway goes dark first.
+    pub async fn run_unless_dark<T>(
+        &self,
+        exchange: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        tokio::select! {
+            biased;
+            result = exchange => result,
+            () = self.wait_until_dark() => Err(io::Error::other("the gateway is silent")),
+        }
+    }
+}
+
+impl Drop for Assignment<'_> {
+    fn drop(&mut self) {
+        self.gateway.session_count.fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_pool() -> GatewayPool {
+        let pool = GatewayPool::new(&[1, 2, 3].map(|port| Address::new("a", port)), None, None);
+        pool.gateways.iter().for_each(|gateway| gateway.is_healthy.store(true, Relaxed));
+        pool
+    }
+
+    fn assign_sessions(pool: &GatewayPool) -> [usize; 3] {
+        let _assignments = [(); 6].map(|()| pool.assign_gateway(&[]));
+        [0, 1, 2].map(|index| pool.gateways[index].session_count.load(Relaxed))
+    }
+
+    #[test]
+    fn spreads_sessions_over_the_best_gateways() {
+        let pool = create_pool();
+        assert_eq!(assign_sessions(&pool), [2, 2, 2]);
+        pool.gateways[1].is_in_own_zone.store(true, Relaxed);
+        assert_eq!(assign_sessions(&pool), [0, 6, 0]);
+        pool.gateways[1].is_healthy.store(false, Relaxed);
+        assert_eq!(assign_sessions(&pool), [3, 0, 3]);
+        pool.gateways[0].is_dark.send_replace(true);
+        assert_eq!(assign_sessions(&pool), [0, 0, 6]);
+        assert_eq!(pool.assign_gateway(&[2]).map(|assignment| assignment.index), Some(1));
+        assert!(pool.assign_gateway(&[1, 2]).is_none());
+    }
+
+    #[test]
+    fn idle_sessions_return_until_the_load_is_even() {
+        let pool = create_pool();
+        let mut assignments = Vec::from_iter((0..30).flat_map(|_| pool.assign_gateway(&[0])));
+        for assignment in &mut assignments {
+            if pool.should_leave(assignment.gateway) {
+                *assignment = pool.assign_gateway(&[]).unwrap();
+            }
+        }
+        assert_eq!(pool.gateways[0].session_count.load(Relaxed), 8);
+        assert!(!assignments.iter().any(|assignment| pool.should_leave(assignment.gateway)));
+    }
+}

@@ -1,0 +1,87 @@
+//! The endpoint on an application's host that keeps sessions through the failure of a gateway.
+//!
+//! Each client has a connection of its own to a gateway, and the proxy follows its session in a
+//! [`SessionCopy`]. The main thread accepts clients and listens to the gateways' heartbeats, and worker
+//! threads relay. The proxy knows no password, and asks only gateways. See `docs/proxy.md`.
+
+mod cancellation;
+mod gateways;
+mod heartbeats;
+mod login;
+mod peer;
+mod relay;
+mod session_copy;
+mod url;
+
+use std::net::TcpListener;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use celldb_event_loop::spawn_event_loop;
+use celldb_transport::load_gateway_client_tls;
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio::task::spawn_local;
+
+use crate::cancellation::CancellationTable;
+use crate::gateways::GatewayPool;
+pub use crate::session_copy::{GatewayEvent, SessionCopy};
+pub use crate::url::CellUrl;
+
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What all threads share.
+pub struct Proxy {
+    gateways: GatewayPool,
+    cancellations: CancellationTable,
+}
+
+impl Proxy {
+    /// Starts to monitor the gateways of `url` on the current `LocalSet`, and returns once they have
+    /// had the time to answer. New sessions prefer the gateways of `zone`.
+    pub async fn start(url: &CellUrl, zone: Option<String>) -> anyhow::Result<Arc<Self>> {
+        let load_tls = |path: &std::path::PathBuf| {
+            load_gateway_client_tls(path)
+                .with_context(|| format!("cannot use sslrootcert {}", path.display()))
+        };
+        let tls = url.root_certificate.as_ref().map(load_tls).transpose()?;
+        let gateways = GatewayPool::new(&url.addresses, tls.map(|tls| Arc::new(tls).into()), zone);
+        let proxy = Arc::new(Self { gateways, cancellations: CancellationTable::default() });
+        heartbeats::start_monitoring(&proxy).await;
+        Ok(proxy)
+    }
+
+    /// Serves the clients of `listener` for ever, on `thread_count` new threads.
+    pub async fn serve(
+        self: Arc<Self>,
+        listener: TcpListener,
+        thread_count: NonZeroUsize,
+    ) -> anyhow::Result<()> {
+        let mut workers = Vec::new();
+        for _ in 0..thread_count.get() {
+            // The limit on open files bounds the queue.
+            let (proxy, (sender, mut receiver)) = (Arc::clone(&self), mpsc::unbounded_channel());
+            spawn_event_loop("relay", async move || {
+                while let Some(socket) = receiver.recv().await {
+                    if let Ok(socket) = TcpStream::from_std(socket) {
+                        spawn_local(relay::serve_client(Arc::clone(&proxy), socket));
+                    }
+                }
+            })?;
+            workers.push(sender);
+        }
+        let listener = tokio::net::TcpListener::from_std(listener)?;
+        for worker in workers.iter().cycle() {
+            match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
+                Ok(socket) => worker.send(socket).context("a relay thread has stopped")?,
+                Err(error) => {
+                    tracing::warn!("cannot accept a connection: {error}");
+                    tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
+                }
+            }
+        }
+        unreachable!("there is at least one worker")
+    }
+}

@@ -1,0 +1,258 @@
+//! Sessions that a proxy resumes through another gateway. `faults.rs` has the random runs.
+
+use std::rc::Rc;
+
+use celldb_gateway::multiplexer::{Delivery, ExportedSession};
+use celldb_postgres_wire::backend::find_error_state;
+use celldb_postgres_wire::list_frames;
+use celldb_protocol::credentials::{Access, Login};
+use celldb_protocol::encoding::decode;
+use celldb_protocol::proxy::{
+    CONTROL_TAG, FRAME_HEADER_BYTES, FromProxy, ProxyRetry, SessionSnapshot, StatementHeader,
+    ToProxy,
+};
+use celldb_protocol::session::{
+    IsolationLevel, Phase, SessionState, TransactionModes, TransactionState,
+};
+
+use crate::cell::{
+    DATABASE, GATEWAYS, GROUP, SimulatedCell, create_session_state, run_scenario, sleep_millis,
+};
+use crate::client::{Client, Messages};
+use crate::proxy::ProxyInput;
+
+fn send_input(client: &Client, input: ProxyInput) {
+    client.proxy.as_ref().unwrap().send(input);
+}
+
+/// The gateway that is left never learns it.
+fn switch_gateway(client: &Client) {
+    send_input(client, ProxyInput::Switch(3_000_000));
+}
+
+async fn connect_with_table(cell: &Rc<SimulatedCell>) -> Client {
+    let mut client = Client::connect_through_proxy(cell, 0).await;
+    let answer = client.query("CREATE TABLE items (id serial PRIMARY KEY, count int)").await;
+    assert_eq!(answer, "CREATE TABLE; idle");
+    client
+}
+
+#[test]
+fn keeps_settings_statements_and_sequence_values() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        client.query("SET app.tenant = 'a'; SET TimeZone = 'Asia/Tokyo'").await;
+        client
+            .send(Messages::new().parse("add", "INSERT INTO items VALUES (DEFAULT)").sync())
+            .await;
+        client.query("PREPARE last AS SELECT lastval(); INSERT INTO items VALUES (DEFAULT)").await;
+        let process_id = client.query("SELECT pg_backend_pid()").await;
+        for expected_value in 1..=3 {
+            switch_gateway(&client);
+            assert_eq!(client.query("SELECT pg_backend_pid()").await, process_id);
+            let expected = format!("<lastval>; ({expected_value}); SELECT 1; idle");
+            assert_eq!(client.query("EXECUTE last").await, expected);
+            let answer = client.send(Messages::new().run_prepared("add", &[]).sync()).await;
+            assert_eq!(answer, "bound; INSERT 0 1; idle");
+        }
+        let text = "SELECT current_setting('app.tenant') || current_setting('TimeZone') AS a";
+        assert_eq!(client.query(text).await, "<a>; (aAsia/Tokyo); SELECT 1; idle");
+    });
+}
+
+#[test]
+fn a_commit_whose_reply_is_lost_succeeds_once_after_a_long_pause() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        client.query("BEGIN; INSERT INTO items VALUES (DEFAULT)").await;
+        sleep_millis(130_000).await;
+        send_input(&client, ProxyInput::DropOutput);
+        client.submit(Messages::new().query("COMMIT"));
+        sleep_millis(100).await;
+        switch_gateway(&client);
+        assert_eq!(client.receive().await, "COMMIT; idle");
+        assert_eq!(client.query("SELECT id FROM items").await, "<id>; (1); SELECT 1; idle");
+    });
+}
+
+#[test]
+fn an_open_transaction_fails_and_releases_its_locks() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        client.query("INSERT INTO items VALUES (1, 0)").await;
+        client.query("BEGIN; UPDATE items SET count = 1").await;
+        send_input(&client, ProxyInput::DelayInput(500));
+        client.submit(Messages::new().query("COMMIT"));
+        switch_gateway(&client);
+        assert_eq!(client.receive().await, "ERROR 40001; idle");
+        sleep_millis(1000).await;
+        let answer = client.query("UPDATE items SET count = count + 10 RETURNING count").await;
+        assert_eq!(answer, "<count>; (10); UPDATE 1; idle");
+    });
+}
+
+#[test]
+fn a_frozen_gateway_cannot_run_a_request_after_its_session_has_ended() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        cell.fail_over(true);
+        send_input(&client, ProxyInput::DelayInput(2000));
+        client.submit(Messages::new().query("INSERT INTO items VALUES (DEFAULT)"));
+        switch_gateway(&client);
+        assert_eq!(client.receive().await, "INSERT 0 1; idle");
+        drop(client);
+        cell.fail_over(true);
+        sleep_millis(5000).await;
+        let answer = Client::connect(&cell, 1).await.query("SELECT id FROM items").await;
+        assert_eq!(answer, "<id>; (1); SELECT 1; idle");
+    });
+}
+
+#[test]
+fn a_cancellation_follows_the_request() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        client.submit(Messages::new().query("SELECT pg_sleep(1000)"));
+        sleep_millis(200).await;
+        send_input(&client, ProxyInput::DelayInput(500));
+        client.cancel();
+        switch_gateway(&client);
+        assert!(client.receive().await.ends_with("ERROR 57014; idle"));
+        assert_eq!(client.query("SELECT 1 AS a").await, "<a>; (1); SELECT 1; idle");
+    });
+}
+
+#[test]
+fn a_gateway_that_shuts_down_fails_no_transaction() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        client.query("BEGIN; INSERT INTO items VALUES (1)").await;
+        cell.gateways[0].update(|multiplexer| multiplexer.begin_shutdown());
+        assert_eq!(client.query("COMMIT").await, "COMMIT; idle");
+        assert_eq!(client.query("INSERT INTO items VALUES (2)").await, "INSERT 0 1; idle");
+        cell.network.set_cut(GATEWAYS[0], cell.get_owner_id(), true);
+        cell.network.set_cut(GATEWAYS[0], GATEWAYS[1], true);
+        assert_eq!(client.query("SELECT id FROM items").await, "<id>; (1); (2); SELECT 2; idle");
+    });
+}
+
+#[test]
+fn a_holder_of_advisory_locks_ends() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        client.query("SELECT pg_advisory_lock(1)").await;
+        switch_gateway(&client);
+        assert_eq!(client.receive().await, "FATAL 08006");
+    });
+}
+
+/// Resumes a session of `access` with `snapshot` and the Query `text`. Returns the first SQLSTATE.
+async fn resume_with_snapshot(
+    cell: &SimulatedCell,
+    access: Access,
+    snapshot: SessionSnapshot,
+    text: &str,
+) -> Option<String> {
+    let state = create_session_state(&[]);
+    let (login, original_key) = (Login { access, password_number: 0 }, Some(state.process_id as _));
+    let identity = SessionState { login, original_key, ..state };
+    let (gateway, request) = (&cell.gateways[0], Messages::new().query(text).0);
+    let snapshot = SessionSnapshot {
+        resumption_count: 1,
+        retry: snapshot.retry.or(Some(ProxyRetry::default())),
+        ..snapshot
+    };
+    let session = match ExportedSession::from_snapshot(identity, snapshot, b"aSELEC", request.len())
+    {
+        Ok(session) => session,
+        Err(error) => return Some(error.state.to_string()),
+    };
+    let (id, mut deliveries) =
+        gateway.add_session(|multiplexer| multiplexer.import_session(GROUP, DATABASE, session));
+    gateway.update(|multiplexer| multiplexer.confirm_import(id, request.into()));
+    let output = loop {
+        let frame = match deliveries.recv().await.unwrap() {
+            Delivery::Fatal(error) => break error,
+            Delivery::Last(frame) | Delivery::Notification(frame) => frame,
+            delivery => panic!("unexpected delivery {delivery:?}"),
+        };
+        assert_eq!(frame[0], CONTROL_TAG);
+        match decode(&frame[FRAME_HEADER_BYTES..]).unwrap() {
+            ToProxy::Challenge(challenge) => gateway.update(|multiplexer| {
+                multiplexer.handle_proxy_message(id, FromProxy::Confirm(challenge));
+            }),
+            ToProxy::Reply(reply) => break reply.data,
+            _ => {}
+        }
+    };
+    gateway.update(|multiplexer| multiplexer.close_session(id));
+    list_frames(&output).find_map(find_error_state).map(|state| state.escape_ascii().to_string())
+}
+
+#[test]
+fn a_snapshot_gives_a_read_only_user_no_write_access() {
+    run_scenario(async |cell| {
+        connect_with_table(&cell).await;
+        let modes = TransactionModes {
+            isolation_level: IsolationLevel::Serializable,
+            is_read_only: false,
+            is_deferrable: false,
+        };
+        let snapshot = SessionSnapshot {
+            settings: vec![("default_transaction_read_only".into(), "off".into())],
+            transaction: TransactionState::Begun(modes),
+            ..SessionSnapshot::default()
+        };
+        for (access, expected) in [(Access::ReadOnly, Some("25006")), (Access::ReadWrite, None)] {
+            let text = "INSERT INTO items VALUES (1); COMMIT";
+            let state = resume_with_snapshot(&cell, access, snapshot.clone(), text).await;
+            assert_eq!(state.as_deref(), expected);
+        }
+    });
+}
+
+#[test]
+fn an_invalid_snapshot_ends_only_its_session() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        let default = SessionSnapshot::default;
+        let with_setting = |name: &str, value: &str| SessionSnapshot {
+            settings: vec![(name.into(), value.into())],
+            ..default()
+        };
+        let with_statement = |text_length, parameter_oids| SessionSnapshot {
+            statements: vec![StatementHeader {
+                name_length: 1,
+                text_length,
+                parameter_oids,
+                description_hash: 0,
+            }],
+            ..default()
+        };
+        let with_retry = |retry| SessionSnapshot { retry: Some(retry), ..default() };
+        let database_settings = Some(vec![("is_superuser".into(), "on".into())]);
+        for (snapshot, expected) in [
+            (with_setting("session_authorization", "postgres"), Some("08007")),
+            (with_setting("timezone", "Nowhere"), Some("08007")),
+            (with_setting("app.large", &"x".repeat(1 << 20)), Some("08007")),
+            (SessionSnapshot { database_settings, ..default() }, Some("08007")),
+            (with_statement(6, vec![]), Some("08P01")),
+            (with_statement(5, vec![]), Some("08007")),
+            (with_statement(0, vec![7]), Some("08007")),
+            (with_statement(0, vec![23; 70_000]), Some("08P01")),
+            (SessionSnapshot { sequence: u64::MAX, ..default() }, Some("08P01")),
+            (with_retry(ProxyRetry { reply_count: u32::MAX, ..Default::default() }), Some("08P01")),
+            (with_retry(ProxyRetry { message_offset: 1, ..Default::default() }), None),
+            (with_retry(ProxyRetry { message_offset: u32::MAX, ..Default::default() }), None),
+            (SessionSnapshot { phase: Phase::Query { statement_index: 9 }, ..default() }, None),
+            (SessionSnapshot { phase: Phase::CopyExecute, ..default() }, Some("40001")),
+            (SessionSnapshot { last_sequence_id: Some(9), ..default() }, Some("55000")),
+        ] {
+            let description = format!("{snapshot:.200?}");
+            let state =
+                resume_with_snapshot(&cell, Access::ReadWrite, snapshot, "SELECT lastval()").await;
+            assert_eq!(state.as_deref(), expected, "{description}");
+        }
+        assert_eq!(client.query("SELECT 1 AS a").await, "<a>; (1); SELECT 1; idle");
+    });
+}
