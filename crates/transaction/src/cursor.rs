@@ -240,6 +240,7 @@ impl Cursor {
         let is_open = !is_unique_lookup(&self.scan, &self.range);
         let read = Read {
             is_open,
+            is_search: is_open && recorder.claim.is_none(),
             filter: recorder.filter.clone(),
             claim: recorder.claim.clone(),
             ..Read::new(

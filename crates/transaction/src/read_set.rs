@@ -14,8 +14,10 @@ use crate::{
     Version,
 };
 
-/// The history keeps more reads of one table as a read of all its rows.
-const MAX_SUMMARY_READ_COUNT: usize = 16;
+/// The history keeps this many reads of one table, and this many more for each write of their
+/// transaction. More count as a read of all its rows.
+const SUMMARY_READ_COUNT: usize = 16;
+const SUMMARY_READS_PER_WRITE: usize = 2;
 
 /// The commits against which a read must still be validated.
 #[derive(Clone, Copy)]
@@ -40,6 +42,8 @@ pub(crate) struct Read {
     pub range: KeyRange<Key>,
     /// Whether `range` is that of one seek, whose cursor may still shorten it.
     pub is_open: bool,
+    /// Whether it is, or replaces, a scan of more than one key that ignores no locked row.
+    pub is_search: bool,
     /// If the scan has stopped among the entries that equal its last bound: the last one's row.
     pub last_row: Option<(Direction, RowId)>,
     pub filter: Option<Rc<dyn RowFilter>>,
@@ -59,17 +63,13 @@ impl Read {
             path,
             range,
             is_open: false,
+            is_search: false,
             last_row: None,
             filter: None,
             columns,
             claim: None,
             versions,
         }
-    }
-
-    /// Returns whether it is of a range of keys, and ignores none of its rows.
-    pub fn is_search(&self) -> bool {
-        (self.is_open || self.range == KeyRange::ALL) && self.claim.is_none()
     }
 
     pub fn from_row(row_id: RowId, columns: ColumnSet, versions: ReadVersions) -> Self {
@@ -253,9 +253,10 @@ impl ReadSet {
     }
 
     /// Removes the reads, and returns a bounded summary of them for the history.
-    pub fn take_summary(&mut self) -> Vec<TableReads> {
+    pub fn take_summary(&mut self, write_count: usize) -> Vec<TableReads> {
+        let max_count = SUMMARY_READ_COUNT + SUMMARY_READS_PER_WRITE * write_count;
         let is_large = |table: &&mut TableReads| {
-            table.reads.len() > MAX_SUMMARY_READ_COUNT || !table.probed_rows.is_empty()
+            table.reads.len() > max_count || !table.probed_rows.is_empty()
         };
         self.tables.iter_mut().filter(is_large).for_each(TableReads::merge_reads);
         std::mem::take(&mut self.tables)
@@ -277,9 +278,10 @@ impl ReadSet {
 impl TableReads {
     /// Replaces all reads with one of the whole table, which has the lowest of their numbers.
     fn merge_reads(&mut self) {
+        let is_search = self.reads.iter().any(|(_, read)| read.is_search);
         let numbers = self.reads.drain(..).map(|(number, _)| number);
         let number = numbers.chain(self.probed_rows.drain(..).map(|(number, ..)| number)).min();
         let read = Read::new(AccessPath::Table, KeyRange::ALL, self.columns, self.versions);
-        self.reads = Vec::from_iter(number.map(|number| (number, read)));
+        self.reads = Vec::from_iter(number.map(|number| (number, Read { is_search, ..read })));
     }
 }

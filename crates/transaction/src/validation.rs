@@ -8,7 +8,7 @@ use std::ops::{Bound, RangeInclusive};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use celldb_sql_types::{Context, SqlResult, count_steps};
+use celldb_sql_types::{Context, SqlResult, Type, count_steps};
 use smallvec::SmallVec;
 
 use crate::history::{CommittedChange, History};
@@ -79,6 +79,10 @@ impl TableReads {
         if validated >= last_version.min(history.borrow().get_versions(self.table.id).any_row) {
             return Ok(true);
         }
+        // Filters and row images have the labels of an enum, and such a commit may have renamed one.
+        if history.borrow().global_definition_version > validated && self.has_enum_column() {
+            return Ok(false);
+        }
         self.convert_probed_rows(context)?;
         let table = &self.table;
         let is_relevant = |change: &&Rc<CommittedChange>| {
@@ -142,6 +146,13 @@ impl TableReads {
             }
         }
         Ok(false)
+    }
+
+    fn has_enum_column(&self) -> bool {
+        let mut types = self.table.columns.iter().map(|column| column.data_type);
+        types.any(|data_type| {
+            matches!(data_type.get_element_type().unwrap_or(data_type), Type::Enum(_))
+        })
     }
 
     fn convert_probed_rows(&mut self, context: &dyn Context) -> SqlResult<()> {

@@ -174,6 +174,10 @@ impl TableWrites {
         )
     }
 
+    pub fn get_row_count(&self) -> usize {
+        self.last_indexes.len()
+    }
+
     pub fn has_write_before(&self, end_number: WriteNumber) -> bool {
         self.log.first().is_some_and(|entry| entry.write.number < end_number)
     }

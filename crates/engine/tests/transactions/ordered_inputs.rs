@@ -1021,3 +1021,17 @@ fn value_that_follows_an_increment_waits_for_the_previous_holder() {
         });
     }
 }
+
+#[test]
+fn batches_of_postings_to_different_accounts_both_commit() {
+    run_test(|fixture| {
+        create_postings(&fixture, "bigserial");
+        let clients = fixture.begin::<2>("BEGIN");
+        for (client, first_account) in clients.iter().zip([100, 200]) {
+            for account in first_account..first_account + 40 {
+                client.run_all(&format_posting("SELECT get_balance($account)", account, 1));
+            }
+        }
+        assert_eq!(clients.each_ref().map(|client| client.run("COMMIT")), ["COMMIT"; 2]);
+    });
+}

@@ -73,6 +73,34 @@ fn generate_statement(random: &mut StdRng) -> String {
     }
 }
 
+/// Mixes in joins, limited sorts and subqueries, whose reads are narrower than their scans.
+fn generate_compound_statement(random: &mut StdRng) -> String {
+    let (id, amount) = (random.random_range(1..=3), random.random_range(1..80));
+    match random.random_range(0..14) {
+        0 => format!(
+            "SELECT count(*), sum(delta) FROM items JOIN history ON delta % 80 = count + 0
+             WHERE account_id = {id} AND delta % 7 = {id}"
+        ),
+        1 => format!(
+            "SELECT count(*), count(delta) FROM items LEFT JOIN history ON delta % 80 = count
+             WHERE count / 4 = {amount} / 4"
+        ),
+        2 => format!("SELECT key, count FROM items ORDER BY abs(count - {amount}), key LIMIT 2"),
+        3 => format!(
+            "SELECT sum((SELECT count(*) FROM history WHERE delta % 80 = count)) FROM items
+             WHERE count / 4 = {amount} / 4"
+        ),
+        4 => format!(
+            "SELECT count(*) FROM items WHERE count / 8 = (SELECT balance % 10 FROM accounts WHERE id = {id})"
+        ),
+        5 => format!(
+            "DELETE FROM items WHERE key IN
+             (SELECT key FROM items ORDER BY abs(count - {amount}), key LIMIT 1 FOR UPDATE) RETURNING key"
+        ),
+        _ => generate_statement(random),
+    }
+}
+
 /// A committed transaction, with each statement and its result.
 struct CommittedTransaction {
     /// The newest commit before its first statement.
@@ -96,7 +124,11 @@ impl CommittedTransaction {
     }
 }
 
-fn run_random_transaction(client: &Client, random: &mut StdRng) -> Option<CommittedTransaction> {
+fn run_random_transaction(
+    client: &Client,
+    random: &mut StdRng,
+    generate_statement: fn(&mut StdRng) -> String,
+) -> Option<CommittedTransaction> {
     let mut statements = Vec::new();
     client.run_all("SELECT 1; BEGIN");
     let begin_lsn = client.session.get_visible_lsn();
@@ -128,9 +160,20 @@ fn run_random_transaction(client: &Client, random: &mut StdRng) -> Option<Commit
 
 #[test]
 fn random_transactions_equal_their_serial_execution() {
+    check_serializability(generate_statement);
+}
+
+#[test]
+fn random_joins_and_sorts_equal_their_serial_execution() {
+    check_serializability(generate_compound_statement);
+}
+
+fn check_serializability(generate_statement: fn(&mut StdRng) -> String) {
     run_clients(
-        |client, random| {
-            (0..60).filter_map(|_| run_random_transaction(client, random)).collect::<Vec<_>>()
+        move |client, random| {
+            (0..60)
+                .filter_map(|_| run_random_transaction(client, random, generate_statement))
+                .collect::<Vec<_>>()
         },
         |fixture, histories| {
             let mut transactions: Vec<_> = histories.into_iter().flatten().collect();

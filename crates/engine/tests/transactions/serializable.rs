@@ -216,3 +216,17 @@ fn repeated_statement_shares_its_plan_after_unrelated_ddl() {
         assert_eq!(error.state, SqlState::CHECK_VIOLATION);
     });
 }
+
+#[test]
+fn rejects_phantom_with_a_renamed_enum_label() {
+    run_test(|fixture| {
+        fixture.connect().run_all(
+            "CREATE TYPE status AS ENUM ('open', 'paid'); CREATE TABLE invoices (status status)",
+        );
+        let [client] = fixture.begin("BEGIN; SELECT count(*) FROM invoices WHERE status = 'open'");
+        fixture.connect().run_all(
+            "ALTER TYPE status RENAME VALUE 'open' TO 'unpaid'; INSERT INTO invoices VALUES ('unpaid')",
+        );
+        assert_eq!(client.commit_after("DELETE FROM accounts WHERE id = 1"), "40001");
+    });
+}

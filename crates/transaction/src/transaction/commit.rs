@@ -6,7 +6,7 @@ use celldb_sql_types::{Context, SqlResult};
 
 use super::Transaction;
 use crate::history::CommittedChange;
-use crate::read_set::{Read, TableReads};
+use crate::read_set::TableReads;
 use crate::write_set::{TableWrites, Write};
 use crate::{ColumnSet, Committer, Draft, LockMode, TableChanges, TableSchema, Version};
 
@@ -142,7 +142,7 @@ impl Transaction {
         }
         let reads = self.reads.borrow();
         let version = self.get_committed_state()?.snapshot.get_version();
-        let has_search = |table: &&TableReads| table.reads.iter().any(|(_, read)| read.is_search());
+        let has_search = |table: &&TableReads| table.reads.iter().any(|(_, read)| read.is_search);
         for table_id in reads.tables.iter().filter(has_search).map(|reads| reads.table.id) {
             let versions = self.get_table_versions(table_id);
             if versions.any_row <= version {
@@ -165,7 +165,7 @@ impl Transaction {
             writers.dedup_by(|left, right| Rc::ptr_eq(left, right));
             for later_reads in writers.iter().flat_map(|reads| reads.iter()) {
                 if later_reads.table.id == table_id
-                    && later_reads.is_affected_by(&changes, Read::is_search, context)?
+                    && later_reads.is_affected_by(&changes, |read| read.is_search, context)?
                 {
                     return Err(self.create_conflict_error());
                 }
@@ -177,7 +177,11 @@ impl Transaction {
     fn publish_commit(&self, version: Version) {
         self.stop_retaining_history();
         let history = &mut *self.manager.history.borrow_mut();
-        let writer_reads = history.has_readers().then(|| self.reads.borrow_mut().take_summary());
+        let writer_reads = history.has_readers().then(|| {
+            let tables = self.writes.borrow().list_tables();
+            let write_count = tables.iter().map(|writes| writes.borrow().get_row_count()).sum();
+            self.reads.borrow_mut().take_summary(write_count)
+        });
         let writer_reads = writer_reads.map(Rc::new);
         for writes in self.writes.borrow().list_tables() {
             let writes = writes.borrow();
