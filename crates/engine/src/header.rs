@@ -28,6 +28,8 @@ const FORMAT_VERSION: u8 = 1;
 const EXTENDED_FORMAT_VERSION: u8 = 2;
 /// The roots follow the version, and then a header of another version.
 const ROOTS_FORMAT_VERSION: u8 = 3;
+/// About 2,000 trees. Each reservation of a sequence logs the whole header.
+const MAX_ROOTS_SIZE: usize = 4 << 10;
 /// Bounds the sequences that one transaction creates or restarts.
 const MAX_UNCOMMITTED_COUNT: usize = MAX_SEQUENCE_COUNT;
 const MAX_RETIRED_COUNT: usize = 4000;
@@ -188,7 +190,7 @@ impl Header {
         bytes.extend(encode_fields(&marks).into_iter().chain(marker));
         if let Some(roots) = &self.roots
             && let prefix = encode_fields(&(ROOTS_FORMAT_VERSION, &**roots))
-            && prefix.len() + bytes.len() <= MAX_HEADER_SIZE
+            && prefix.len() <= MAX_ROOTS_SIZE.min(MAX_HEADER_SIZE - bytes.len())
         {
             bytes = [prefix, bytes].concat();
         }

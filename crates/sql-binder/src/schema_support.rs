@@ -110,7 +110,13 @@ pub fn record_expression(
     table: &Table,
     catalog: &Catalog,
 ) -> SqlResult<Recording> {
-    record(catalog, |binder| binder.bind_table_expression(expr, Some(table), Clause::Definition))
+    record(catalog, |binder| {
+        // The release that has stored it may have accepted what a new definition must not contain.
+        if catalog.is_upgrading() {
+            Arc::make_mut(&mut binder.bindings).has_legacy_comparisons = true;
+        }
+        binder.bind_table_expression(expr, Some(table), Clause::Definition)
+    })
 }
 
 pub fn record_query(query: &ast::Query, catalog: &Catalog) -> SqlResult<Recording> {

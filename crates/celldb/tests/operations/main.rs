@@ -5,6 +5,7 @@ mod certificates;
 mod clients;
 #[path = "../common/mod.rs"]
 mod common;
+mod concurrent_index;
 mod connections;
 mod credentials;
 mod databases;

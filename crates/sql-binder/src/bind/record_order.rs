@@ -44,7 +44,6 @@ impl Binder<'_> {
         if !self.has_enum_record
             || self.is_printing
             || self.bindings.has_legacy_comparisons
-            || self.catalog.is_upgrading()
             || !has_records(value.data_type)
         {
             return Ok(());
