@@ -3,6 +3,7 @@
 use celldb_protocol::log::LogSummary;
 use celldb_protocol::map::Member;
 use celldb_protocol::{NodeId, ZONE_COUNT, ZoneId};
+use smallvec::SmallVec;
 
 /// The nine replicas of the cell map form the largest replica set.
 const MAX_MEMBER_COUNT: usize = 9;
@@ -45,10 +46,9 @@ pub(crate) fn find_quorum_value<T: Copy + Default + Ord>(
     values: impl Iterator<Item = T>,
     count: usize,
 ) -> T {
-    let mut sorted = [T::default(); MAX_MEMBER_COUNT];
-    sorted.iter_mut().zip(values).for_each(|(slot, value)| *slot = value);
+    let mut sorted = SmallVec::<[T; MAX_MEMBER_COUNT]>::from_iter(values);
     sorted.sort_unstable();
-    sorted[MAX_MEMBER_COUNT - count]
+    sorted.len().checked_sub(count).map_or_else(T::default, |index| sorted[index])
 }
 
 /// Returns the log that a takeover or a recovery continues: the one with the highest rank,
@@ -62,4 +62,15 @@ pub(crate) fn select_log<'a>(logs: impl Iterator<Item = &'a LogSummary> + Clone)
     }
     selected.tail.retain(|record| record.lsn > selected.commit_lsn);
     selected
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finds_the_quorum_value_of_any_number_of_nodes() {
+        assert_eq!(find_quorum_value(1..=30, 20), 11);
+        assert_eq!(find_quorum_value(1..=3, 4), 0);
+    }
 }
