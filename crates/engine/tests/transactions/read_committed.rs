@@ -110,3 +110,19 @@ fn statement_that_cannot_restart_follows_a_row_whose_key_has_changed() {
         });
     }
 }
+
+#[test]
+fn key_share_lock_returns_the_version_of_its_snapshot_unless_the_key_has_changed() {
+    for (assignment, expected) in [("balance = 5", "1|100"), ("id = 7, balance = 5", "")] {
+        run_test(move |fixture| {
+            let [holder, waiter] = fixture.begin(BEGIN_READ_COMMITTED);
+            holder.run_all("SELECT pg_advisory_xact_lock(1)");
+            let query = waiter.start_blocked(
+                "SELECT * FROM accounts WHERE id = 1 AND pg_advisory_xact_lock(1) IS NOT NULL
+                 FOR KEY SHARE",
+            );
+            holder.run_all(&format!("UPDATE accounts SET {assignment} WHERE id = 1; COMMIT"));
+            assert_eq!(query.finish(), expected);
+        });
+    }
+}

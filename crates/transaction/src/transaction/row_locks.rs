@@ -125,7 +125,16 @@ impl Transaction {
             return Ok(LockOutcome::Skipped);
         }
         let newest = self.read_newest_row(command, table, row_id, context)?;
-        let has_conflict = newest.has_changed(request.used_columns);
+        let mut used_columns = request.used_columns;
+        if request.mode == LockMode::KeyShare && newest.has_changed(used_columns) {
+            if self.is_serializable() {
+                self.restart_on_newer_snapshot()?;
+            }
+            // As in PostgreSQL, the statement returns the version that it has seen, if the keys remain.
+            let key_columns = table.list_unique_paths().map(|path| table.get_key_columns(path));
+            used_columns = key_columns.fold(ColumnSet::EMPTY, ColumnSet::union);
+        }
+        let has_conflict = newest.has_changed(used_columns);
         // `FOR KEY SHARE` does not keep the other columns from changing again.
         if newest.change.is_some() && request.mode != LockMode::KeyShare {
             self.restart_on_newer_snapshot()?;
@@ -140,7 +149,7 @@ impl Transaction {
             }
             self.handle_conflict()?;
         }
-        self.record_row_read(command, table, row_id, request.used_columns, newest.version);
+        self.record_row_read(command, table, row_id, used_columns, newest.version);
         self.limit_table_size(table, context)?;
         Ok(match newest.values.map(|values| LockedRow { row_id, values }) {
             Some(row) if has_conflict => LockOutcome::Changed(row),
