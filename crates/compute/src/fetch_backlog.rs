@@ -7,14 +7,16 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// The limit of a node settles where half of its fetches take longer than this.
-const TARGET_LATENCY: Duration = Duration::from_millis(30);
+const TARGET_LATENCY: Duration = Duration::from_millis(50);
 /// The limit changes by this much per fetch, which is a quarter per round trip.
 const LIMIT_STEP: f32 = 0.25;
-/// This many fetches keep three disks in use, however slow those are.
-const MIN_FETCH_LIMIT: f32 = 16.0;
+/// Fewer fetches would not fill the batches of nodes that are short of CPU.
+const MIN_FETCH_LIMIT: f32 = 32.0;
 const MAX_FETCH_LIMIT: f32 = 1024.0;
 /// Log nodes serve databases in turn, so a longer wait is mostly behind the database's own fetches.
 const MAX_DATABASE_LATENCY: Duration = Duration::from_millis(100);
+/// This many fetches keep the database's share of three disks in use, however slow those are.
+const MIN_BACKLOG_FETCH_COUNT: usize = 16;
 /// For this long after a takeover, a database may have one fetch in flight whatever the limit.
 const OPENING_DURATION: Duration = Duration::from_secs(5);
 
@@ -45,7 +47,7 @@ impl FetchWindow {
         Self {
             fetch_count: Cell::new(0),
             database_count: Cell::new(0),
-            fetch_limit: Cell::new(4.0 * MIN_FETCH_LIMIT),
+            fetch_limit: Cell::new(2.0 * MIN_FETCH_LIMIT),
         }
     }
 
@@ -73,7 +75,7 @@ impl FetchBacklog {
     /// its equal share, so the fetches of a few databases do not keep the others out.
     pub fn is_long(&self, window: &FetchWindow, get_epoch_age: impl FnOnce() -> Duration) -> bool {
         let (own_count, limit) = (self.fetch_count.get(), window.fetch_limit.get() as usize);
-        if own_count >= MIN_FETCH_LIMIT as usize && self.last_latency.get() > MAX_DATABASE_LATENCY {
+        if own_count >= MIN_BACKLOG_FETCH_COUNT && self.last_latency.get() > MAX_DATABASE_LATENCY {
             return true;
         }
         let database_count = window.database_count.get() + usize::from(own_count == 0);
@@ -119,7 +121,7 @@ mod tests {
     async fn keeps_disks_of_any_speed_busy_at_the_target_latency() {
         for interval in [100, 1000].map(Duration::from_micros) {
             let latency = measure_latency(interval).await;
-            assert!((20..45).contains(&latency.as_millis()), "{interval:?}: {latency:?}");
+            assert!((35..75).contains(&latency.as_millis()), "{interval:?}: {latency:?}");
         }
     }
 
