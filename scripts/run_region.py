@@ -64,6 +64,7 @@ def add_run_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--storm-clients", type=int, default=10_000, help="of each cell")
     parser.add_argument("--rounds", type=int, default=20, help=f"of each fault in {ISOLATION}")
     parser.add_argument("--seed", type=int, default=1, help="of the first cell")
+    parser.add_argument("--proxy", action="store_true", help="clients connect through celldb proxy")
     parser.add_argument("--bench-arguments", type=shlex.split, default=[], help="for celldb bench")
     parser.add_argument(
         "--partition-commands",
@@ -141,7 +142,7 @@ def run_local_step(arguments: argparse.Namespace, layout: Layout) -> None:
         overload_factor=arguments.overload_factor,
         round_count=arguments.rounds,
         seed=arguments.seed,
-        bench_arguments=arguments.bench_arguments,
+        bench_arguments=arguments.bench_arguments + (["--proxy"] if arguments.proxy else []),
         loss_percent=arguments.loss_percent,
         storm_client_count=arguments.storm_clients,
     )

@@ -12,6 +12,7 @@ pub mod history;
 mod kernel_cache;
 pub mod postgres;
 mod progress;
+mod proxies;
 mod runtime;
 pub mod sale;
 mod storm;

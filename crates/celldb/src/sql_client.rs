@@ -5,13 +5,38 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use celldb_config::{RegionConfig, extract_tls_parameters};
 use celldb_transport::{get_certificate_name, load_gateway_client_tls};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tokio::net::lookup_host;
+use tokio::time::{Instant, timeout};
 use tokio_postgres::config::SslMode;
 use tokio_postgres::{Client, Config, NoTls};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
+const NEXT_HOST_DELAY: Duration = Duration::from_secs(2);
+/// Longer than a gateway holds a login that waits for an owner.
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(45);
+
 pub async fn connect_to_database(config: &RegionConfig, url: &str) -> anyhow::Result<Client> {
-    open_connection(config, url).await.context("cannot connect to a gateway")
+    open_first_connection(config, url).await.context("cannot connect to a gateway")
+}
+
+/// Starts an attempt on the next host whenever one fails or takes long. The driver's own timeout
+/// covers only TCP, which the kernel of a frozen gateway still answers.
+async fn open_first_connection(config: &RegionConfig, url: &str) -> anyhow::Result<Client> {
+    let (credentials, rest) = url.split_once('@').context("the URL has no user")?;
+    let (hosts, path) = rest.split_once('/').context("the URL has no database")?;
+    let urls = Vec::from_iter(hosts.split(',').map(|host| format!("{credentials}@{host}/{path}")));
+    let (mut urls, mut attempts) = (urls.iter(), FuturesUnordered::new());
+    let deadline = Instant::now() + LOGIN_TIMEOUT;
+    loop {
+        attempts.extend(urls.next().map(|url| open_connection(config, url)));
+        match timeout(NEXT_HOST_DELAY, attempts.next()).await {
+            Ok(Some(Ok(client))) => return Ok(client),
+            Ok(Some(Err(error))) if attempts.is_empty() && urls.len() == 0 => return Err(error),
+            _ => ensure!(Instant::now() < deadline, "no login succeeded in {LOGIN_TIMEOUT:?}"),
+        }
+    }
 }
 
 async fn open_connection(config: &RegionConfig, url: &str) -> anyhow::Result<Client> {

@@ -177,7 +177,7 @@ impl Connection<'_> {
                     result?;
                     continue;
                 }
-                () = ticks.notified(), if is_busy => {
+                () = ticks.notified(), if is_busy || keepalive.covers_idle_time => {
                     if !should_read {
                         stream.read_ahead()?;
                     }

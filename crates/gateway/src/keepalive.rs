@@ -9,6 +9,11 @@ use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_sql_types::{SqlResult, sql_error};
 
 const INTERVAL_SETTING: &str = "celldb.keepalive_ms";
+/// With `on`, an idle connection gets the messages too. It then survives a lost TCP keepalive probe even
+/// with `tcp_user_timeout=1000`, with which libpq leaves a dark gateway in 2.5 s instead of 7.7 s. It is
+/// off because JDBC's `getNotifications` fails on such a message, and unread ones fill a client's
+/// buffer. Turn it on for libpq clients that cannot use the proxy. See `journal/url-timeouts.md`.
+const IDLE_SETTING: &str = "celldb.keepalive_when_idle";
 /// With `tcp_user_timeout=1000`, a client's kernel gives up after 2 s of silence if its one probe is lost.
 const DEFAULT_INTERVAL_MS: u32 = 1200;
 
@@ -17,22 +22,19 @@ pub struct Keepalive {
     /// 0 means that no messages are sent.
     interval_tick_count: u32,
     silent_tick_count: u32,
+    pub covers_idle_time: bool,
 }
 
 impl Keepalive {
     pub fn from_settings(startup_settings: &[(String, String)]) -> SqlResult<Self> {
-        let interval_ms = match startup_settings.iter().rfind(|(name, _)| name == INTERVAL_SETTING)
-        {
-            Some((name, value)) => value.parse().map_err(|_| {
-                sql_error!(
-                    INVALID_PARAMETER_VALUE,
-                    "invalid value for parameter \"{name}\": \"{value}\""
-                )
-            })?,
-            None => DEFAULT_INTERVAL_MS,
-        };
+        let interval_ms =
+            parse_setting(startup_settings, INTERVAL_SETTING, |text| text.parse().ok())?
+                .unwrap_or(DEFAULT_INTERVAL_MS);
+        let parse_switch = |text: &str| ["off", "on"].contains(&text).then_some(text == "on");
+        let covers_idle_time =
+            parse_setting(startup_settings, IDLE_SETTING, parse_switch)?.unwrap_or(false);
         let interval_tick_count = interval_ms.div_ceil(HEARTBEAT_INTERVAL.as_millis() as u32);
-        Ok(Self { interval_tick_count, silent_tick_count: 0 })
+        Ok(Self { interval_tick_count, silent_tick_count: 0, covers_idle_time })
     }
 
     pub fn record_output(&mut self, data: &[u8]) {
@@ -41,7 +43,7 @@ impl Keepalive {
         }
     }
 
-    /// Counts a tick during a request, and returns the message if one is due.
+    /// Counts a tick of silence, and returns the message if one is due.
     pub fn handle_tick(&mut self) -> Option<Vec<u8>> {
         self.silent_tick_count =
             (self.silent_tick_count + 1).checked_rem(self.interval_tick_count)?;
@@ -51,6 +53,19 @@ impl Keepalive {
             message
         })
     }
+}
+
+fn parse_setting<T>(
+    settings: &[(String, String)],
+    name: &str,
+    parse: impl Fn(&str) -> Option<T>,
+) -> SqlResult<Option<T>> {
+    let Some((_, value)) = settings.iter().rfind(|(other, _)| other == name) else {
+        return Ok(None);
+    };
+    parse(value).map(Some).ok_or_else(|| {
+        sql_error!(INVALID_PARAMETER_VALUE, "invalid value for parameter \"{name}\": \"{value}\"")
+    })
 }
 
 #[cfg(test)]

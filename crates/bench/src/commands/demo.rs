@@ -104,13 +104,20 @@ struct Event {
 struct Failover {
     /// Databases whose owner failed.
     orphan_count: usize,
-    /// The longest payment of a client whose gateway survived.
+    /// The longest payment of a client whose gateway survived, or of any client of a proxy.
     stall_seconds: f64,
     dark_gateway_stall_seconds: f64,
     /// Databases that completed a payment that was scheduled after the fault.
     writable_count: usize,
     /// From the fault until the latency objective held again.
     recovery_seconds: Option<f64>,
+}
+
+impl Failover {
+    /// Returns the longest payment of any client.
+    fn get_max_stall_seconds(&self) -> f64 {
+        self.stall_seconds.max(self.dark_gateway_stall_seconds)
+    }
 }
 
 #[derive(Serialize)]
@@ -144,16 +151,18 @@ impl fmt::Display for DemoReport {
             "writable again",
             format!("{writable_count} of {}", self.sale.load.database_count),
         )?;
+        let max_seconds = failover.get_max_stall_seconds();
         write_field(
             formatter,
             "failover stall",
-            format!("{stall_seconds:.2} s (promised: {PROMISED_RECOVERY_TIME:?})"),
+            format!("{max_seconds:.2} s (promised: {PROMISED_RECOVERY_TIME:?})"),
         )?;
         if *dark_gateway_stall_seconds > 0.0 {
+            write_field(formatter, "  at the other gateways", format!("{stall_seconds:.2} s"))?;
             write_field(
                 formatter,
                 "  at the dark gateway",
-                format!("{dark_gateway_stall_seconds:.2} s"),
+                format!("{dark_gateway_stall_seconds:.2} s; --proxy avoids this wait"),
             )?;
         }
         let recovery =
@@ -269,8 +278,7 @@ impl Demo<'_> {
         let failover =
             events.first().map(|event| measure_failover(&sale, event, &status_before, &victims));
         sale.passed &= failover.as_ref().is_none_or(|failover| {
-            let stall_seconds = failover.stall_seconds.max(failover.dark_gateway_stall_seconds);
-            stall_seconds <= PROMISED_RECOVERY_TIME.as_secs_f64()
+            failover.get_max_stall_seconds() <= PROMISED_RECOVERY_TIME.as_secs_f64()
                 && failover.writable_count == sale.load.database_count
         });
         let handoff_count = count_handoffs(&status_before, &status_after);

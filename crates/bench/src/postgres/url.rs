@@ -1,6 +1,6 @@
 //! Connection URLs.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -25,6 +25,8 @@ pub struct DatabaseUrl {
     pub password: Vec<u8>,
     /// Present if `sslmode` is `require` or stricter.
     pub tls_connector: Option<TlsConnector>,
+    /// The file that `tls_connector` was loaded from.
+    pub root_certificate: Option<PathBuf>,
     pub tcp_user_timeout: Option<Duration>,
 }
 
@@ -49,22 +51,28 @@ impl FromStr for DatabaseUrl {
             });
         }
         ensure!(!addresses.is_empty(), "the URL has no host");
+        let root_certificate =
+            requires_tls.then(|| find_root_certificate(root_path)).transpose()?;
         Ok(Self {
             addresses,
             balances_hosts: config.get_load_balance_hosts() == LoadBalanceHosts::Random,
             database: config.get_dbname().unwrap_or(user).to_owned(),
             user: user.to_owned(),
             password: config.get_password().unwrap_or_default().to_vec(),
-            tls_connector: requires_tls.then(|| load_connector(root_path)).transpose()?,
+            tls_connector: root_certificate.as_deref().map(load_connector).transpose()?,
+            root_certificate,
             tcp_user_timeout: config.get_tcp_user_timeout().copied(),
         })
     }
 }
 
-fn load_connector(root_path: Option<PathBuf>) -> anyhow::Result<TlsConnector> {
+fn find_root_certificate(root_path: Option<PathBuf>) -> anyhow::Result<PathBuf> {
     let path = root_path.or_else(|| std::env::var_os("PGSSLROOTCERT").map(PathBuf::from));
-    let path = path.context("TLS needs the CA certificate: set sslrootcert or PGSSLROOTCERT")?;
-    tls::create_connector(&path).with_context(|| format!("cannot load {}", path.display()))
+    path.context("TLS needs the CA certificate: set sslrootcert or PGSSLROOTCERT")
+}
+
+fn load_connector(path: &Path) -> anyhow::Result<TlsConnector> {
+    tls::create_connector(path).with_context(|| format!("cannot load {}", path.display()))
 }
 
 #[cfg(test)]

@@ -36,6 +36,7 @@ use worker::{Command, Event, Plan, Worker};
 
 use crate::postgres::{DatabaseUrl, QueryError, check_connection};
 use crate::progress::Progress;
+use crate::proxies::Proxies;
 use crate::run_local;
 
 /// Keeps each thread under about a quarter of a core, so that it adds little latency.
@@ -46,6 +47,7 @@ pub struct Sale {
     plan: Arc<Plan>,
     workers: Vec<UnboundedSender<Command>>,
     events: UnboundedReceiver<Event>,
+    proxies: Proxies,
 }
 
 impl Sale {
@@ -59,6 +61,8 @@ impl Sale {
     ) -> anyhow::Result<Self> {
         options.validate()?;
         ensure!(!urls.is_empty(), "the sale needs at least one database URL");
+        let proxies =
+            if options.proxy { Proxies::start(&mut urls).await? } else { Proxies::default() };
         check_connection(&urls[0]).await?;
         if options.hot_tenant {
             urls.truncate(1);
@@ -85,7 +89,7 @@ impl Sale {
         let workers = (0..worker_count)
             .map(|index| spawn_worker(plan.clone(), index, event_sender.clone()))
             .collect::<anyhow::Result<_>>()?;
-        let mut sale = Self { plan, workers, events };
+        let mut sale = Self { plan, workers, events, proxies };
         let mut progress = Progress::new("loading", sale.plan.urls.len());
         while !progress.is_complete() {
             if let Event::TenantPrepared = sale.receive_event().await? {
@@ -102,7 +106,7 @@ impl Sale {
         observer: &mut impl Observer,
     ) -> anyhow::Result<LoadReport> {
         let plan = self.plan.clone();
-        let mut timeline = Timeline::new(&plan, observer);
+        let mut timeline = Timeline::new(&plan, observer, self.proxies.list_processes().collect());
         self.broadcast(|| Command::SendLoad { start });
         while !timeline.is_complete() {
             match self.receive_event().await? {

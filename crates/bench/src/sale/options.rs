@@ -61,6 +61,9 @@ pub struct SaleOptions {
     #[arg(long, default_value = "5", value_parser = parse_seconds)]
     #[serde(serialize_with = "serialize_seconds")]
     pub probe_period: Duration,
+    /// Connect through `celldb proxy`, which is started for each cell
+    #[arg(long)]
+    pub proxy: bool,
     /// Seconds to wait for a new connection's first response before trying the next host
     #[arg(long, default_value = "1", value_parser = parse_seconds)]
     #[serde(serialize_with = "serialize_seconds")]

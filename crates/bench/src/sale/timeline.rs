@@ -106,6 +106,7 @@ struct OpenInterval {
 pub struct Timeline<'a, O> {
     plan: &'a Plan,
     observer: &'a mut O,
+    proxies: Vec<ServerProcess>,
     cpu_meter: CpuMeter,
     client_cpu_time: Duration,
     counters: Counters,
@@ -119,13 +120,14 @@ pub struct Timeline<'a, O> {
 }
 
 impl<'a, O: Observer> Timeline<'a, O> {
-    pub fn new(plan: &'a Plan, observer: &'a mut O) -> Self {
+    pub fn new(plan: &'a Plan, observer: &'a mut O, proxies: Vec<ServerProcess>) -> Self {
         let mut cpu_meter = CpuMeter::default();
-        cpu_meter.take_sample(&observer.list_servers());
+        cpu_meter.take_sample(&[observer.list_servers(), proxies.clone()].concat());
         Self {
             plan,
             counters: observer.read_counters(),
             observer,
+            proxies,
             cpu_meter,
             client_cpu_time: get_own_cpu_time(),
             intervals: Vec::new(),
@@ -183,7 +185,8 @@ impl<'a, O: Observer> Timeline<'a, O> {
             && let Some(OpenInterval { statistics, pending_count }) =
                 self.open_intervals.pop_front()
         {
-            let server_times = self.cpu_meter.take_sample(&self.observer.list_servers());
+            let servers = [self.observer.list_servers(), self.proxies.clone()].concat();
+            let server_times = self.cpu_meter.take_sample(&servers);
             let previous_client_time =
                 std::mem::replace(&mut self.client_cpu_time, get_own_cpu_time());
             let previous_counters =
