@@ -119,6 +119,9 @@ struct WriteIndex {
 pub(crate) struct TableWrites {
     /// The schema of the last write. Only a concurrent index build can outdate it.
     pub table: Arc<TableSchema>,
+    /// The unique indexes that some writes have not known, by id. Each has the next write number at its
+    /// check, unless a rollback has released the keys' locks and restored earlier rows.
+    pub late_indexes: FxHashMap<u32, Option<WriteNumber>>,
     log: Vec<LogEntry>,
     /// The index in the log of each row's last write.
     last_indexes: FxHashMap<RowId, usize>,
@@ -132,6 +135,7 @@ impl TableWrites {
     fn new(table: Arc<TableSchema>) -> Self {
         Self {
             table,
+            late_indexes: FxHashMap::default(),
             log: Vec::new(),
             last_indexes: FxHashMap::default(),
             indexes: FxHashMap::default(),
@@ -247,6 +251,9 @@ impl TableWrites {
             };
             self.byte_count -= entry.write.get_byte_count();
             self.undone_count += 1;
+        }
+        for check_number in self.late_indexes.values_mut() {
+            check_number.take_if(|number| *number >= first_number);
         }
         if self.undone_count > self.log.len() + MAX_EXCESS_UNDONE_COUNT {
             self.undone_count = 0;

@@ -163,7 +163,8 @@ async fn cancels_statement_that_would_exhaust_memory_without_recording_a_crash()
     let url = test.create_database("loader").await;
     write_value(&url, 1).await;
     // The inputs of this aggregate stay in memory, unlike the rows and the result of a large write.
-    let load = "INSERT INTO item SELECT length(mode() WITHIN GROUP (ORDER BY repeat(md5(n::text), 32)))
+    let load =
+        "INSERT INTO item SELECT length(mode() WITHIN GROUP (ORDER BY repeat(md5(n::text), 32)))
         FROM generate_series(1, 900000) n";
     let error = connect(&url).await.unwrap().batch_execute(load).await.unwrap_err();
     assert_eq!(error.as_db_error().unwrap().message(), "the compute node is nearly out of memory");

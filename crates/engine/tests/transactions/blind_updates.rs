@@ -67,3 +67,27 @@ fn wait_for_a_revoked_lock_releases_the_later_blind_locks() {
         assert_eq!(fixture.get_balances(), "120, 100, 100");
     });
 }
+
+#[test]
+fn write_fails_if_its_function_or_trigger_has_incremented_its_row() {
+    for statement in [
+        "UPDATE accounts SET tier = credit(id) WHERE id = 1",
+        "INSERT INTO accounts VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET tier = credit(1)",
+        "MERGE INTO accounts USING (SELECT 1 AS n) s ON id = n WHEN MATCHED THEN UPDATE SET tier = credit(1)",
+        "DELETE FROM accounts WHERE id = 1",
+    ] {
+        run_test(move |fixture| {
+            for sql in [
+                "ALTER TABLE accounts ADD tier int",
+                "CREATE FUNCTION credit(account_id int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+                 UPDATE accounts SET balance = balance + 1 WHERE id = account_id; RETURN 7; END $$",
+                "CREATE FUNCTION credit_row() RETURNS trigger LANGUAGE plpgsql
+                 AS $$ BEGIN PERFORM credit(OLD.id); RETURN OLD; END $$",
+                "CREATE TRIGGER credit_row BEFORE DELETE ON accounts FOR EACH ROW EXECUTE FUNCTION credit_row()",
+            ] {
+                fixture.connect().try_run(sql).unwrap();
+            }
+            assert_eq!(fixture.run(statement), "27000", "{statement}");
+        });
+    }
+}

@@ -229,3 +229,31 @@ fn pinned_commit_and_concurrent_deposit_lose_no_write() {
         }
     });
 }
+
+#[test]
+fn rollback_after_a_concurrent_unique_index_commits_no_duplicate() {
+    // The first rollback releases the lock of the key 3, and the second restores a row with the key 1.
+    for (before_build, after_build, other_code) in [
+        ("INSERT INTO notes VALUES (3, 3)", "SAVEPOINT; INSERT INTO notes VALUES (4, 4)", 3),
+        (
+            "INSERT INTO notes VALUES (3, 1); SAVEPOINT; UPDATE notes SET code = 7 WHERE id = 3",
+            "INSERT INTO notes VALUES (4, 4)",
+            5,
+        ),
+    ] {
+        run_test(move |fixture| {
+            fixture.connect().run_all(
+                "CREATE TABLE notes (id int PRIMARY KEY, code int); INSERT INTO notes VALUES (1, 1)",
+            );
+            let [holder] = fixture.begin("BEGIN; INSERT INTO notes VALUES (9, 9)");
+            let build = fixture.connect().start_blocked(CREATE_INDEX);
+            let [writer] = fixture.begin(&format!("BEGIN; {before_build}"));
+            holder.run_all("COMMIT");
+            assert_eq!(build.finish(), "CREATE INDEX");
+            writer.run_all(&format!("{after_build}; ROLLBACK TO"));
+            fixture.connect().run_all(&format!("INSERT INTO notes VALUES (5, {other_code})"));
+            assert_eq!(writer.run("COMMIT"), "40001", "{before_build}");
+            check_file(&fixture.take_over());
+        });
+    }
+}

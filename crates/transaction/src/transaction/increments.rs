@@ -12,7 +12,7 @@ use crate::command::CommandId;
 use crate::locks::{Acquisition, Lock};
 use crate::read_set::{NewerRow, Read, ReadVersions};
 use crate::{
-    ColumnSet, Command, CommandKind, Increment, LockMode, Row, RowChange, RowId, RowStore,
+    ColumnSet, Command, CommandKind, Increment, LockMode, Row, RowChange, RowId, RowStore, TableId,
     TableSchema,
 };
 
@@ -51,6 +51,21 @@ impl SharedIncrements {
     pub fn restore_counts(&self, (total_count, applied_count): (usize, usize)) {
         self.list.borrow_mut().truncate(total_count);
         self.applied_count.set(applied_count);
+    }
+
+    /// Returns the first command after `command_id` whose increment of a row is pending.
+    pub fn find_later_command(
+        &self,
+        command_id: CommandId,
+        table_id: TableId,
+        row_id: RowId,
+    ) -> Option<CommandId> {
+        let list = self.list.borrow();
+        let pending = list[self.applied_count.get()..].iter();
+        pending
+            .filter(|shared| (shared.table.id, shared.row_id) == (table_id, row_id))
+            .map(|shared| shared.command_id)
+            .find(|&id| id > command_id)
     }
 
     pub fn has_pending(&self) -> bool {

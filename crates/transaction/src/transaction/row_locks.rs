@@ -51,14 +51,16 @@ impl Transaction {
             let writer_id = *flushed_writers.as_ref()?.get(&table_id)?.get(&row_id)?;
             (writer_id >= command.0.id).then_some(writer_id)
         };
-        find_flushed_writer().or_else(|| {
+        let find_buffered_writer = || {
             let writes = self.writes.borrow().find_table(table_id)?;
             let writes = writes.borrow();
             let later_writes = writes
                 .list_row_writes(row_id)
                 .take_while(|write| write.number >= command.0.end_number);
             later_writes.last().map(|write| write.command_id)
-        })
+        };
+        (find_flushed_writer().or_else(find_buffered_writer))
+            .or_else(|| self.increments.find_later_command(command.0.id, table_id, row_id))
     }
 
     /// Returns the present id of a row that `command` has found. If that differs, the statement

@@ -11,7 +11,7 @@ use super::unique_keys::{UniqueKey, create_key_lock};
 use crate::command::CommandId;
 use crate::key::IndexEntry;
 use crate::row_moves::RowMove;
-use crate::write_set::{Write, WriteNumber};
+use crate::write_set::{SharedTableWrites, Write, WriteNumber};
 use crate::{
     AccessPath, ColumnSet, Command, KeyOrder, LockMode, LockedRow, Row, RowChange, RowStore,
     TableId, TableSchema, WriteOutcome,
@@ -168,13 +168,15 @@ impl Transaction {
         table_id: TableId,
         context: &dyn Context,
     ) -> SqlResult<()> {
-        if self.get_table_versions(table_id).definition > self.first_write_version.get()
-            && !self.has_redefined_table(table_id)
-            && self.writes.borrow().find_table(table_id).is_some()
-        {
-            self.adopt_schema(&self.storage.get_newest_schema(table_id)?, context)?;
-        }
-        Ok(())
+        let Some(writes) = self.writes.borrow().find_table(table_id) else { return Ok(()) };
+        let is_outdated = self.get_table_versions(table_id).definition
+            > self.first_write_version.get()
+            && !self.has_redefined_table(table_id);
+        let table = match is_outdated {
+            true => self.storage.get_newest_schema(table_id)?,
+            false => writes.borrow().table.clone(),
+        };
+        self.adopt_schema(&table, context)
     }
 
     /// Makes `table` the schema of the earlier writes to it. If a concurrent build has added a unique
@@ -185,14 +187,17 @@ impl Transaction {
         context: &dyn Context,
     ) -> SqlResult<()> {
         let writes = self.writes.borrow().find_table(table.id);
-        let Some(writes) = writes.filter(|writes| !Arc::ptr_eq(&writes.borrow().table, table))
-        else {
-            return Ok(());
+        let may_differ = |writes: &SharedTableWrites| {
+            let writes = writes.borrow();
+            !Arc::ptr_eq(&writes.table, table) || !writes.late_indexes.is_empty()
         };
+        let Some(shared_writes) = writes.filter(may_differ) else { return Ok(()) };
         for path in table.list_unique_paths() {
             let AccessPath::Index(number) = path else { continue };
-            let writes = writes.borrow();
-            if writes.table.indexes.iter().any(|index| index.id == table.indexes[number].id) {
+            let (writes, index_id) = (shared_writes.borrow(), table.indexes[number].id);
+            if writes.table.indexes.iter().any(|index| index.id == index_id)
+                && writes.late_indexes.get(&index_id) != Some(&None)
+            {
                 continue;
             }
             let (order, mut keys) = (KeyOrder::new(table, path), BTreeSet::new());
@@ -208,8 +213,11 @@ impl Transaction {
                     return Err(self.create_conflict_error());
                 }
             }
+            drop(writes);
+            let check_number = Some(self.next_write_number.get());
+            shared_writes.borrow_mut().late_indexes.insert(index_id, check_number);
         }
-        writes.borrow_mut().table = table.clone();
+        shared_writes.borrow_mut().table = table.clone();
         Ok(())
     }
 }
