@@ -33,7 +33,7 @@ CHOICES = {
 }
 SESSION_COUNT = 200
 IDLE_SECONDS = 120
-FAULT_COUNT = 3
+FAULT_COUNT = 20
 # The gateway's kernel has acknowledged this statement when the zone goes dark.
 SLOW_STATEMENT = b"SELECT pg_sleep(0.5)"
 

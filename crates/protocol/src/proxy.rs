@@ -63,11 +63,12 @@ pub struct Challenge {
 }
 
 /// The parts of a [`Reply`](crate::session::Reply) from which a proxy follows the session.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProxyReply {
     pub data: Bytes,
     pub progress: Progress,
     pub has_held_cursor: bool,
+    pub begin_time: Option<i64>,
     pub has_only_reads: bool,
     pub is_last: bool,
     pub position: LogPosition,
@@ -100,6 +101,7 @@ pub struct SessionSnapshot {
     pub last_sequence_id: Option<u32>,
     pub phase: Phase,
     pub transaction: TransactionState,
+    pub begin_time: Option<i64>,
     pub has_only_reads: bool,
 }
 
@@ -182,6 +184,7 @@ mod tests {
             data: "data".into(),
             progress: Progress { message_offset: 10, phase, transaction, changes },
             has_held_cursor: true,
+            begin_time: Some(14),
             has_only_reads: false,
             is_last: true,
             position,
@@ -191,6 +194,6 @@ mod tests {
         let retry = Some(ProxyRetry { sent_after: position, ..ProxyRetry::default() });
         let snapshot = SessionSnapshot { retry, phase, transaction, ..SessionSnapshot::default() };
         let bytes = encode(&(reply, ToProxy::Position(position), confirmation, snapshot));
-        assert_eq!((PROXY_PROTOCOL_VERSION, xxh3_64(&bytes)), (1, 10_505_700_064_246_164_786));
+        assert_eq!((PROXY_PROTOCOL_VERSION, xxh3_64(&bytes)), (1, 11_272_693_770_049_451_112));
     }
 }

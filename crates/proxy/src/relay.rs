@@ -37,7 +37,6 @@ const IDLE_RESUMPTION_DELAYS_MS: std::ops::Range<u64> = 1000..5000;
 const RETRY_DELAYS_MS: std::ops::Range<u64> = 50..250;
 /// A connection that lasts this long counts as a success, even without a request.
 const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(10);
-const COPY_DATA_TAG: u8 = b'd';
 
 /// The last bytes for a client whose session has ended.
 type LastOutput = Bytes;
@@ -175,11 +174,9 @@ impl<'a> Session<'a> {
         match self.scanner.take_request(&self.client.input) {
             Ok(Some(length)) => {
                 let data = self.client.take_input(length);
-                // The data of a COPY continues the statement that a cancellation may have named.
-                if data[0] != COPY_DATA_TAG {
+                if self.copy.begin_request(data) {
                     self.cancellations.record_request();
                 }
-                self.copy.begin_request(data);
                 Ok(())
             }
             Ok(None) if self.scanner.is_terminated() => Err(Bytes::new()),

@@ -13,6 +13,8 @@ use celldb_protocol::proxy::{
 use celldb_protocol::session::{Phase, SessionState, StateChange, TransactionState};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
+const COPY_DATA_TAG: u8 = b'd';
+
 /// What a frame of the gateway means for the proxy.
 #[derive(Debug, PartialEq, Eq)]
 pub enum GatewayEvent {
@@ -73,11 +75,17 @@ impl SessionCopy {
         self.state.transaction != TransactionState::Idle
     }
 
+    /// Returns whether `data` begins a statement, which no earlier cancellation affects. The data of a
+    /// `COPY` does not.
+    ///
     /// # Panics
     /// Panics if the previous request has not finished.
-    pub fn begin_request(&mut self, data: Bytes) {
+    pub fn begin_request(&mut self, data: Bytes) -> bool {
         assert!(self.request.is_none(), "the session already has a request");
+        let is_new_statement = data.first() != Some(&COPY_DATA_TAG);
+        self.has_cancellation &= !is_new_statement;
         self.request = Some(Request { data, retry: None });
+        is_new_statement
     }
 
     /// The request still gets its true outcome.
@@ -145,7 +153,8 @@ impl SessionCopy {
                 !reply.progress.changes.contains(&StateChange::CancellationReported);
             self.state.apply_progress(reply.progress, data);
         }
-        self.state.has_only_reads = reply.has_only_reads;
+        (self.state.begin_time, self.state.has_only_reads) =
+            (reply.begin_time, reply.has_only_reads);
         (self.has_held_cursor, self.position) = (reply.has_held_cursor, reply.position);
         self.has_unacknowledged_reply = !reply.is_last;
         self.request.take_if(|_| reply.is_last);
@@ -192,6 +201,7 @@ impl SessionCopy {
             last_sequence_id: state.last_sequence_id,
             phase: state.phase,
             transaction: state.transaction,
+            begin_time: state.begin_time,
             has_only_reads: state.has_only_reads,
         });
         if snapshot.len() + FRAME_HEADER_BYTES > MAX_SNAPSHOT_BYTES {

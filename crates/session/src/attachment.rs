@@ -44,6 +44,8 @@ pub struct Attachment {
 #[derive(Default)]
 struct Signals {
     is_closed: Cell<bool>,
+    /// Whether `pg_terminate_backend` has closed it.
+    is_terminated: Cell<bool>,
     is_running: Cell<bool>,
     /// A `COPY FROM` runs between its requests too.
     is_copying: Cell<bool>,
@@ -152,7 +154,12 @@ impl Attachment {
 
     /// Handles `pg_terminate_backend`.
     pub fn terminate_on_request(&self) {
+        self.signals.is_terminated.set(true);
         self.terminate(&create_termination_error());
+    }
+
+    pub fn is_terminated(&self) -> bool {
+        self.signals.is_terminated.get()
     }
 
     pub fn terminate_without_quorum(&self) {

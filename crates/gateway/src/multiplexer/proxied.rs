@@ -4,6 +4,7 @@
 //! another gateway can continue. Acknowledgements and an owner's challenge go all the way to it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use celldb_postgres_wire::MAX_MESSAGE_BYTES;
@@ -28,6 +29,8 @@ const MAX_NAMED_STATE_BYTES: usize = 17 << 20;
 const MAX_DATABASE_SETTING_BYTES: usize = 32 << 10;
 const MAX_SEQUENCE_COUNT: usize = 1 << 16;
 const MAX_PARAMETER_COUNT: usize = u16::MAX as usize;
+/// Microseconds from 2000 to about 3000.
+const BEGIN_TIMES: Range<i64> = 0..1 << 55;
 /// No session reaches this, and counting on from it cannot overflow.
 const MAX_SEQUENCE: u64 = 1 << 62;
 const MAX_REPLY_COUNT: u32 = 1 << 31;
@@ -50,6 +53,7 @@ impl ExportedSession {
             last_sequence_id: snapshot.last_sequence_id,
             phase: snapshot.phase,
             transaction: snapshot.transaction,
+            begin_time: snapshot.begin_time,
             has_only_reads: snapshot.has_only_reads,
             lsn_offset: snapshot.retry.map_or(0, |retry| retry.sent_after.lsn_offset),
             ..identity
@@ -58,6 +62,7 @@ impl ExportedSession {
         let database_setting_bytes: usize =
             database_settings.map(|(name, value)| name.len() + value.len() + 1).sum();
         let is_valid = snapshot.resumption_count > 0
+            && snapshot.begin_time.is_none_or(|time| BEGIN_TIMES.contains(&time))
             && snapshot.sequence < MAX_SEQUENCE
             && snapshot.retry.is_some() == (request_length > 0)
             && snapshot.retry.is_none_or(|retry| retry.reply_count < MAX_REPLY_COUNT)
@@ -112,6 +117,7 @@ pub(super) fn describe_reply(reply: &Reply) -> ProxyReply {
         data: Bytes::new(),
         progress: reply.progress.clone(),
         has_held_cursor: reply.has_held_cursor,
+        begin_time: reply.begin_time,
         has_only_reads: reply.has_only_reads,
         is_last: reply.is_last,
         position: LogPosition::default(),

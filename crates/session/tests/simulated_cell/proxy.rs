@@ -136,7 +136,7 @@ async fn run_proxy(
             biased;
             input = inputs.recv() => match input {
                 None => return connection.send(1, Bytes::new()),
-                Some(ProxyInput::Request(data)) => copy.begin_request(data),
+                Some(ProxyInput::Request(data)) => _ = copy.begin_request(data),
                 Some(ProxyInput::Cancel) => copy.cancel_request(),
                 Some(ProxyInput::DelayInput(milliseconds)) => {
                     connection.resume_time = Instant::now() + Duration::from_millis(milliseconds);

@@ -8,12 +8,13 @@ use celldb_postgres_wire::list_frames;
 use celldb_protocol::credentials::{Access, Login};
 use celldb_protocol::encoding::decode;
 use celldb_protocol::proxy::{
-    CONTROL_TAG, FRAME_HEADER_BYTES, FromProxy, ProxyRetry, SessionSnapshot, StatementHeader,
-    ToProxy,
+    CONTROL_TAG, FRAME_HEADER_BYTES, FromProxy, ProxyReply, ProxyRetry, SessionSnapshot,
+    StatementHeader, ToProxy,
 };
 use celldb_protocol::session::{
     IsolationLevel, Phase, SessionState, TransactionModes, TransactionState,
 };
+use celldb_proxy::SessionCopy;
 
 use crate::cell::{
     DATABASE, GATEWAYS, GROUP, SimulatedCell, create_session_state, run_scenario, sleep_millis,
@@ -137,6 +138,50 @@ fn a_gateway_that_shuts_down_fails_no_transaction() {
 }
 
 #[test]
+fn a_cancellation_without_a_gateway_does_not_affect_a_later_request() {
+    let mut copy = SessionCopy::after_login();
+    let reply = ProxyReply { is_last: true, ..ProxyReply::default() };
+    let (request, mut output) = (Messages::new().query("SELECT 1").0, Vec::new());
+    copy.handle_frame(ToProxy::Reply(reply).encode_frame(), &mut output).unwrap();
+    copy.cancel_request();
+    copy.begin_request(request.clone().into());
+    copy.write_unsent(&mut output);
+    assert_eq!(output[FRAME_HEADER_BYTES..], request);
+}
+
+#[test]
+fn a_block_keeps_the_time_of_its_begin() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        client.query("BEGIN ISOLATION LEVEL READ COMMITTED").await;
+        let answer =
+            Client::connect(&cell, 1).await.query("SELECT clock_timestamp()::text AS a").await;
+        let time = answer.split(['(', ')']).nth(1).unwrap();
+        switch_gateway(&client);
+        let answer = client.query(&format!("SELECT now() <= '{time}' AS a")).await;
+        assert_eq!(answer, "<a>; (t); SELECT 1; open");
+    });
+}
+
+#[test]
+fn a_terminated_session_does_not_resume() {
+    run_scenario(async |cell| {
+        let (mut client, mut operator) =
+            (connect_with_table(&cell).await, Client::connect(&cell, 1).await);
+        send_input(&client, ProxyInput::DropOutput);
+        client.submit(Messages::new().query("SELECT pg_sleep(1); INSERT INTO items VALUES (1)"));
+        sleep_millis(100).await;
+        let text = "SELECT pg_terminate_backend(pid) AS a FROM pg_stat_activity \
+            WHERE pid <> pg_backend_pid()";
+        assert_eq!(operator.query(text).await, "<a>; (t); SELECT 1; idle");
+        switch_gateway(&client);
+        assert_eq!(client.receive().await, "FATAL 08007");
+        sleep_millis(2000).await;
+        assert_eq!(operator.query("SELECT id FROM items").await, "<id>; SELECT 0; idle");
+    });
+}
+
+#[test]
 fn a_holder_of_advisory_locks_ends() {
     run_scenario(async |cell| {
         let mut client = connect_with_table(&cell).await;
@@ -240,6 +285,7 @@ fn an_invalid_snapshot_ends_only_its_session() {
             (with_statement(5, vec![]), Some("08007")),
             (with_statement(0, vec![7]), Some("08007")),
             (with_statement(0, vec![23; 70_000]), Some("08P01")),
+            (SessionSnapshot { begin_time: Some(i64::MAX), ..default() }, Some("08P01")),
             (SessionSnapshot { sequence: u64::MAX, ..default() }, Some("08P01")),
             (with_retry(ProxyRetry { reply_count: u32::MAX, ..Default::default() }), Some("08P01")),
             (with_retry(ProxyRetry { message_offset: 1, ..Default::default() }), None),
