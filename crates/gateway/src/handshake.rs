@@ -45,7 +45,12 @@ async fn authenticate_client(
     channel_binding: Option<Vec<u8>>,
     is_proxied: bool,
 ) -> Result<AuthenticatedClient, ConnectionEnd> {
-    let (database, entry) = gateway.databases.find_database(&startup.database).await?;
+    let (database, entry) = tokio::select! {
+        biased;
+        result = gateway.databases.find_database(&startup.database) => result?,
+        // During a cold start, clients that have given up would use up the gateway's sockets.
+        Err(end) = stream.read_input() => return Err(end),
+    };
     gateway.update_multiplexer(|multiplexer| multiplexer.redirect_login(database))?;
     // Under a reconnect storm, a refusal must cost less than an exchange.
     gateway.check_admission(database, has_operator_name(&startup.settings))?;

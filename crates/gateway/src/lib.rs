@@ -29,7 +29,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use celldb_config::RegionConfig;
+use celldb_config::{CellConfig, RegionConfig};
 use celldb_protocol::BootId;
 use celldb_protocol::heartbeat::{HEARTBEAT_INTERVAL, OwnerHeartbeat};
 use celldb_protocol::map::Role;
@@ -37,6 +37,7 @@ use celldb_protocol::session::{HOLD_TIMEOUT, SessionMessage, count_ticks};
 use celldb_transport::{
     Channel, ClientTls, LoginThread, MapSubscription, Network, Receiver, set_problem,
 };
+use rustix::process::{Resource, getrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
@@ -50,6 +51,9 @@ use crate::proxied::{MAX_HEARTBEAT_CONNECTION_COUNT, ProxyService, TicketAuthori
 
 /// Sockets beyond `max_client_connections`, so that a full gateway can still say that it is full.
 const SPARE_SOCKET_COUNT: usize = 1024 + MAX_HEARTBEAT_CONNECTION_COUNT;
+/// For event loops, files and the node port, besides the connections to each node of the cell.
+const RESERVED_DESCRIPTOR_COUNT: usize = 128;
+const DESCRIPTORS_PER_NODE: usize = 4;
 /// How long open transactions may delay the exit after SIGTERM.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 const HEARTBEAT_QUEUE_LENGTH: usize = 256;
@@ -102,7 +106,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         heartbeats::exchange_heartbeats(heartbeat_network, failure_timeout, owner_sender).await;
     })?;
     let maps = MapSubscription::start_verified(&network)?;
-    let socket_limit = cell.settings.max_client_connections as usize + SPARE_SOCKET_COUNT;
+    let socket_limit = compute_socket_limit(cell);
     let is_tls_required = config.security.is_client_tls_required();
     let clients = client_port.serve_clients(Rc::clone(&gateway), socket_limit, is_tls_required);
     let forward_gateway = Rc::clone(&gateway);
@@ -125,6 +129,21 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         () = shutdown => return Ok(()),
     }
     anyhow::bail!("the heartbeat thread of gateway {node_name} stopped")
+}
+
+/// Clients must leave the descriptors with which the gateway reaches its cell, or none could log in.
+fn compute_socket_limit(cell: &CellConfig) -> usize {
+    let max_count = cell.settings.max_client_connections as usize;
+    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into()) as usize;
+    let reserved_count = RESERVED_DESCRIPTOR_COUNT + DESCRIPTORS_PER_NODE * cell.nodes.len();
+    let available_count = descriptor_limit.saturating_sub(reserved_count).max(1);
+    if available_count < max_count {
+        tracing::warn!(
+            "the limit of {descriptor_limit} open files permits {available_count} clients, but \
+             max_client_connections is {max_count}"
+        );
+    }
+    available_count.min(max_count + SPARE_SOCKET_COUNT)
 }
 
 async fn receive_messages(gateway: Rc<Gateway>, mut receiver: Receiver<SessionMessage>) {

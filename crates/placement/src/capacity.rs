@@ -29,7 +29,7 @@ const SESSION_MEMORY_MIB: f64 = 32.0 / 1024.0;
 const TABLE_MEMORY_MIB: f64 = 5.0 / 1024.0;
 /// A login with TLS costs this much on a gateway, and on a compute node.
 const GATEWAY_LOGIN_MICROSECONDS: f64 = 450.0;
-const COMPUTE_LOGIN_MICROSECONDS: f64 = 150.0;
+const COMPUTE_LOGIN_MICROSECONDS: f64 = 200.0;
 /// What each table adds to the opening of its database.
 const TABLE_LOAD_MICROSECONDS: f64 = 50.0;
 /// After a cold start without a zone, which takes 5 s, all clients are back within this time. Their

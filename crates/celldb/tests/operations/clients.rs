@@ -163,3 +163,27 @@ async fn cancels_through_router_whose_connections_are_used_up() {
         assert_eq!(result.map_err(get_sqlstate).err().as_deref(), Some("57014"));
     }
 }
+
+#[tokio::test]
+async fn gateway_keeps_descriptors_for_its_cell_however_many_clients_connect() {
+    let region = TestRegion::start(1).await;
+    let cell = &region.get_config().cells[0];
+    let (gateway, url) =
+        (cell.list_nodes(Role::Gateway).next().unwrap(), region.create_database("shop").await);
+    let address = gateway.client_address.as_ref().unwrap();
+    region.region.kill_node(&gateway.name).unwrap();
+    let mut command = Command::new("prlimit");
+    command.args(["--nofile=400", EXECUTABLE, "node", "--name", &gateway.name, "--config"]);
+    command.arg(region.region.get_config_path()).stderr(Stdio::null()).kill_on_drop(true);
+    let _gateway = command.spawn().unwrap();
+    let (url, mut clients) = (replace_hosts(&url, address), Vec::new());
+    wait_until("the gateway serves", async || connect(&url).await.is_ok()).await;
+    // A client beyond the limit waits in the kernel's backlog.
+    while let Ok(client) = tokio::time::timeout(Duration::from_secs(5), connect(&url)).await
+        && let Ok(client) = client
+    {
+        clients.push(client);
+    }
+    assert!((100..400).contains(&clients.len()), "client_count={}", clients.len());
+    region.run("status --wait 30").await.unwrap();
+}
