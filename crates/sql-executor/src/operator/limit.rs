@@ -1,7 +1,7 @@
 //! `LIMIT`, `OFFSET` and `WITH TIES`.
 
 use celldb_sql_catalog::Oid;
-use celldb_sql_planner::plan::{PlanNode, Scalar, Slot};
+use celldb_sql_planner::plan::{PlanNode, Scalar, Ties};
 use celldb_sql_types::{SqlResult, Value, sql_error};
 
 use super::key_columns::KeyColumns;
@@ -17,6 +17,7 @@ struct LimitNode {
     limit: Option<Evaluation>,
     offset: Option<Evaluation>,
     tie_keys: Option<KeyColumns>,
+    counts_groups: bool,
     /// The tables that the input locks with `SKIP LOCKED`.
     skipping_table_ids: Vec<Oid>,
     sorted_input: Option<SortedInput>,
@@ -37,7 +38,7 @@ impl Compiler<'_> {
         input: &PlanNode,
         limit: Option<&Scalar>,
         offset: Option<&Scalar>,
-        tie_keys: &[Slot],
+        &Ties { keys: ref tie_keys, counts_groups }: &Ties,
     ) -> SqlResult<BoxedNode> {
         let other_lock_count = self.skipping_locks.len();
         Ok(Box::new(LimitNode {
@@ -45,6 +46,7 @@ impl Compiler<'_> {
             limit: limit.map(|limit| self.compile_value(limit)),
             offset: offset.map(|offset| self.compile_value(offset)),
             tie_keys: (!tie_keys.is_empty()).then(|| self.compile_keys(tie_keys)),
+            counts_groups,
             sorted_input: tie_keys.is_empty().then(|| self.find_sorted_input(input)).flatten(),
             skipping_table_ids: self
                 .skipping_locks
@@ -97,6 +99,14 @@ impl Operator for Limit<'_> {
     fn fetch_row(&mut self, registers: &mut [Value], execution: &Execution) -> SqlResult<bool> {
         let node = self.node;
         let (offset, remaining_count) = match (self.remaining_count, &node.tie_keys) {
+            (Some(remaining_count @ 1..), Some(keys)) if node.counts_groups => {
+                let has_row = self.input.fetch_row(registers, execution)?;
+                if has_row && !keys.is_equal_to(registers, &self.last_key) {
+                    keys.save_key(registers, &mut self.last_key);
+                    self.remaining_count = Some(remaining_count - 1);
+                }
+                return Ok(has_row);
+            }
             (Some(0), Some(keys)) => {
                 let has_row = self.input.fetch_row(registers, execution)?;
                 return Ok(has_row && keys.is_equal_to(registers, &self.last_key));
@@ -119,10 +129,12 @@ impl Operator for Limit<'_> {
             skipped_count += 1 + self.input.skip_rows(offset - skipped_count - 1, execution)?;
         }
         self.remaining_count = Some(remaining_count - 1);
+        if let Some(keys) =
+            node.tie_keys.as_ref().filter(|_| remaining_count == 1 || node.counts_groups)
+        {
+            keys.save_key(registers, &mut self.last_key);
+        }
         if remaining_count == 1 {
-            if let Some(keys) = &node.tie_keys {
-                keys.save_key(registers, &mut self.last_key);
-            }
             if let (Some(input), Some(narrowing)) = (&node.sorted_input, self.narrowing.take()) {
                 input.finish_narrowing(narrowing, registers);
             }

@@ -116,8 +116,8 @@ impl Compiler<'_> {
             NodeKind::Sort { input, keys, presorted_key_count, limit_terms } => {
                 self.compile_sort(input, keys, *presorted_key_count, limit_terms)
             }
-            NodeKind::Limit { input, limit, offset, tie_keys } => {
-                self.compile_limit(input, limit.as_ref(), offset.as_ref(), tie_keys)
+            NodeKind::Limit { input, limit, offset, ties } => {
+                self.compile_limit(input, limit.as_ref(), offset.as_ref(), ties)
             }
             NodeKind::Aggregate(aggregate) => self.compile_aggregate(aggregate),
             NodeKind::Distinct { input, keys, is_sorted } => {

@@ -145,3 +145,17 @@ fn skips_an_offset_across_ranges() {
         assert_eq!(session.query_rows(&query), expected);
     }
 }
+
+#[test]
+fn ends_a_ranking_after_all_peers() {
+    let mut session = TestSession::new("");
+    for (function, counts) in [("rank", [0, 2, 2, 5, 5]), ("dense_rank", [0, 2, 5, 8, 10])] {
+        for (bound, expected) in counts.into_iter().enumerate() {
+            let query = format!(
+                "SELECT count(*) FROM (SELECT {function}() OVER (ORDER BY n / 3) AS position
+                 FROM generate_series(1, 10) n) ranked WHERE position <= {bound}"
+            );
+            assert_eq!(session.query_rows(&query), [expected.to_string()], "{query}");
+        }
+    }
+}

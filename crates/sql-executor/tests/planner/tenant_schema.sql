@@ -48,3 +48,4 @@ CREATE INDEX ON payments (merchant_id);
 CREATE FUNCTION list_payments(merchant bigint) RETURNS SETOF payments STABLE LANGUAGE sql
     AS 'SELECT * FROM payments WHERE merchant_id = merchant';
 CREATE FUNCTION is_pending(status text) RETURNS bool LANGUAGE sql AS $$SELECT status = 'pending'$$;
+CREATE INDEX ON jobs (run_at) WHERE state <> 'queued';

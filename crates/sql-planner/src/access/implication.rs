@@ -20,7 +20,9 @@ impl Planner<'_> {
                 ScalarKind::Or(alternatives) => {
                     alternatives.iter().any(|alternative| self.is_implied(alternative, conditions))
                 }
-                _ => false,
+                _ => list_inequalities(predicate).is_some_and(|terms| {
+                    terms.iter().all(|term| self.is_implied(term, conditions))
+                }),
             }
     }
 
@@ -32,6 +34,9 @@ impl Planner<'_> {
             && let ScalarKind::IsNull(value) = &test.kind
         {
             return condition.rejects_null(&|node| node.is_equivalent(value));
+        }
+        if let Some(terms) = list_inequalities(condition) {
+            return terms.iter().any(|term| self.is_implied_by(predicate, term));
         }
         let proof = match &condition.kind {
             ScalarKind::Or(alternatives) => {
@@ -65,6 +70,17 @@ impl Planner<'_> {
         };
         proof.is_some_and(|proof| self.evaluate_with_guard(&proof) == Some(Value::Bool(true)))
     }
+}
+
+/// Returns the terms of `NOT IN`.
+fn list_inequalities(condition: &Scalar) -> Option<Vec<Scalar>> {
+    let ScalarKind::Not(test) = &condition.kind else { return None };
+    let ScalarKind::InList { operand, list } = &test.kind else { return None };
+    let create_term = |value: &Scalar| {
+        Scalar::from_comparison(Comparison::NotEqual, (**operand).clone(), value.clone())
+    };
+    (list.len() <= MAX_LIST_LENGTH && operand.is_copyable())
+        .then(|| list.iter().map(create_term).collect())
 }
 
 fn substitute_list(predicate: &Scalar, key: &Scalar, list: &[Scalar]) -> Option<Scalar> {

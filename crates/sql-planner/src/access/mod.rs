@@ -201,11 +201,18 @@ impl<'a> ScanPlanner<'a> {
         let seek_count =
             self.count_ranges(shape, &matched) * if reads_nulls_separately { 2.0 } else { 1.0 };
         let is_sequential = shape.index_id.is_none() && !matched.is_restricted();
-        let startup_cost = cost::SEEK
+        // A skip scan first finds a value, and the first value often has no match.
+        let is_skipping =
+            matched.ranges.prefix.iter().any(|values| matches!(values, KeyValues::Each { .. }));
+        let first_seek_count = if is_skipping { seek_count.min(4.0) } else { 1.0 };
+        let startup_cost = first_seek_count * cost::SEEK
             + get_penalty(!is_sequential || self.planner.request.options.enable_sequential_scan);
-        let estimate =
-            Estimate::new(entry_count, startup_cost, (seek_count - 1.0).max(0.0) * cost::SEEK)
-                .add_row_cost(entry_cost);
+        let estimate = Estimate::new(
+            entry_count,
+            startup_cost,
+            (seek_count - first_seek_count).max(0.0) * cost::SEEK,
+        )
+        .add_row_cost(entry_cost);
         let scan = TableScan {
             table_id: self.table.id,
             alias: self.planner.aliases.get(&self.scan.row_id).cloned(),

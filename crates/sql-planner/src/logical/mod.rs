@@ -12,7 +12,7 @@ pub(crate) use properties::list_fixed_slots;
 
 use crate::plan::{
     AggregateCall, Conditions, GroupKey, GroupingSets, JoinKind, Projection, RecheckStep, RowLock,
-    RowSlots, Scalar, SetCall, Slot, SortKey, SubplanKind, WindowCall, WriteTarget,
+    RowSlots, Scalar, SetCall, Slot, SortKey, SubplanKind, Ties, WindowCall, WriteTarget,
 };
 
 #[derive(Clone, Debug)]
@@ -48,7 +48,7 @@ pub(crate) enum Operator {
     Limit {
         limit: Option<Scalar>,
         offset: Option<Scalar>,
-        tie_keys: Vec<Slot>,
+        ties: Ties,
     },
     Aggregate(Grouping),
     /// With `is_sorted`, the order of the input selects the rows, as in `DISTINCT ON`.

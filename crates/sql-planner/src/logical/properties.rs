@@ -89,8 +89,8 @@ impl Logical {
                     && grouping.keys.iter().all(|key| slots.contains(&key.output))
             }
             Operator::Distinct { keys, .. } if keys.iter().all(|key| slots.contains(key)) => true,
-            Operator::Limit { limit: Some(limit), tie_keys, .. }
-                if tie_keys.is_empty()
+            Operator::Limit { limit: Some(limit), ties, .. }
+                if ties.keys.is_empty()
                     && matches!(limit.as_constant(), Some(Value::Int(0 | 1))) =>
             {
                 true

@@ -4,7 +4,7 @@ use celldb_sql_types::count_steps;
 
 use super::{Logical, Operator};
 use crate::plan::{
-    AggregateCall, FrameBound, MergeAction, RecheckStep, Scalar, SetCall, SetClause, Slot,
+    AggregateCall, FrameBound, MergeAction, RecheckStep, Scalar, SetCall, SetClause, Slot, Ties,
     WindowCall, WriteAction, WriteTarget,
 };
 
@@ -140,7 +140,7 @@ impl Operator {
         self.visit_scalars(&mut |scalar| scalar.visit_slots(visit));
         match self {
             Self::Sort(keys) => keys.iter().for_each(|key| visit(key.slot)),
-            Self::Limit { tie_keys: keys, .. } | Self::Distinct { keys, .. } => {
+            Self::Limit { ties: Ties { keys, .. }, .. } | Self::Distinct { keys, .. } => {
                 keys.iter().copied().for_each(visit);
             }
             Self::Aggregate(grouping) => grouping.keys.iter().for_each(|key| visit(key.input)),

@@ -5,7 +5,7 @@ use celldb_sql_types::{SqlResult, Volatility};
 use super::{Goal, Path, PathSet, combine_paths};
 use crate::estimate::cost;
 use crate::logical::{CombineKind, Grouping, Logical, Operator};
-use crate::plan::{Aggregate, Estimate, GroupKey, NodeKind, Scalar, Slot, SortKey};
+use crate::plan::{Aggregate, Estimate, GroupKey, NodeKind, Scalar, Slot, SortKey, Ties};
 use crate::planner::Planner;
 use crate::rewrite::push_down_all_filters;
 
@@ -211,7 +211,7 @@ impl Planner<'_> {
             tree.add_operator(Operator::Limit {
                 limit: Some(Scalar::from_integer(1)),
                 offset: None,
-                tie_keys: Vec::new(),
+                ties: Ties::default(),
             });
             inputs.push((
                 self.plan_tree(&tree, &goal.for_whole_input())?.get_cheapest().clone(),

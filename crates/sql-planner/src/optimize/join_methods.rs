@@ -162,6 +162,23 @@ impl<'a> JoinStep<'a> {
         let swapped_kind = match self.kind {
             JoinKind::Inner | JoinKind::Full => self.kind,
             JoinKind::Left => JoinKind::Right,
+            // Only the keys matter, so the table needs each once.
+            _ if self.list_other_conditions().is_empty() => {
+                let (inner, slots) = self.planner.project_keys(inner.clone(), &inner_keys);
+                let keys = Vec::from_iter(
+                    slots
+                        .iter()
+                        .zip(&inner_keys)
+                        .map(|(&slot, key)| Scalar::from_slot(slot, key.data_type)),
+                );
+                let inner = self.planner.add_distinct(inner, &slots, false);
+                return self.add_hash_join(
+                    self.kind,
+                    (outer, &outer_keys),
+                    (&inner, &Vec::from_iter(&keys)),
+                    joins,
+                );
+            }
             _ => return,
         };
         self.add_hash_join(swapped_kind, (inner, &inner_keys), (outer, &outer_keys), joins);

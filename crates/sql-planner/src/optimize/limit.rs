@@ -7,7 +7,7 @@ use celldb_sql_types::{SqlResult, Type, Value, Volatility};
 
 use super::{Goal, Path, PathSet};
 use crate::logical::Logical;
-use crate::plan::{Callee, Estimate, NodeKind, Scalar, ScalarKind, Slot};
+use crate::plan::{Callee, Estimate, NodeKind, Scalar, ScalarKind, Ties};
 use crate::planner::Planner;
 
 /// PostgreSQL's assumption about a count that is unknown.
@@ -42,7 +42,7 @@ impl Planner<'_> {
         input: &Logical,
         limit: &Option<Scalar>,
         offset: &Option<Scalar>,
-        tie_keys: &[Slot],
+        ties: &Ties,
         goal: &Goal,
     ) -> SqlResult<PathSet> {
         let mut input_goal = goal.translate_order(|key| Some(key.clone()));
@@ -52,7 +52,8 @@ impl Planner<'_> {
                 && !term.may_read_tables()
                 && !term.contains(&|node| matches!(node.kind, ScalarKind::Slot(_)))
         };
-        if limit.is_some() && tie_keys.is_empty() && limit.iter().chain(offset).all(is_repeatable) {
+        if limit.is_some() && ties.keys.is_empty() && limit.iter().chain(offset).all(is_repeatable)
+        {
             input_goal.limit_terms = limit.iter().chain(offset).cloned().collect();
         }
         let paths = self.plan_tree(input, &input_goal)?;
@@ -62,7 +63,7 @@ impl Planner<'_> {
             paths.select_path(fetched_count).clone(),
             limit,
             offset,
-            tie_keys,
+            ties,
         )))
     }
 
@@ -74,7 +75,7 @@ impl Planner<'_> {
         {
             return path;
         }
-        self.add_limit(path, &goal.kept_count, &None, &[])
+        self.add_limit(path, &goal.kept_count, &None, &Ties::default())
     }
 
     /// Returns how many rows of `path` are skipped, and how many are fetched in all.
@@ -99,7 +100,7 @@ impl Planner<'_> {
         path: Path,
         limit: &Option<Scalar>,
         offset: &Option<Scalar>,
-        tie_keys: &[Slot],
+        ties: &Ties,
     ) -> Path {
         let (skipped_count, fetched_count) = self.estimate_limit(&path, limit, offset);
         let startup_cost = path.estimate.get_partial_cost(skipped_count);
@@ -109,12 +110,12 @@ impl Planner<'_> {
             startup_cost,
             run_cost,
         );
-        let (limit, offset, tie_keys) = (limit.clone(), offset.clone(), tie_keys.to_vec());
+        let (limit, offset, ties) = (limit.clone(), offset.clone(), ties.clone());
         path.add_operator(estimate, move |input| NodeKind::Limit {
             input,
             limit: limit.clone(),
             offset: offset.clone(),
-            tie_keys: tie_keys.clone(),
+            ties: ties.clone(),
         })
     }
 }

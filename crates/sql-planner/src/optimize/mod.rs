@@ -58,8 +58,8 @@ impl Planner<'_> {
             }
             Operator::FullJoin(conditions) => self.plan_full_join(inputs, conditions, goal),
             Operator::Sort(keys) => self.plan_sort(&inputs[0], keys, goal),
-            Operator::Limit { limit, offset, tie_keys } => {
-                self.plan_limit(&inputs[0], limit, offset, tie_keys, goal)
+            Operator::Limit { limit, offset, ties } => {
+                self.plan_limit(&inputs[0], limit, offset, ties, goal)
             }
             Operator::Aggregate(grouping) => self.plan_aggregate(&inputs[0], grouping, goal),
             Operator::Distinct { keys, is_sorted } => {

@@ -1,6 +1,6 @@
 //! The last passes over a chosen plan, which tell each operator what its consumer reads.
 
-use crate::plan::{JoinKind, JoinMethod, NodeKind, PlanNode, RowSource, SetCall, Slot};
+use crate::plan::{JoinKind, JoinMethod, NodeKind, PlanNode, RowSource, SetCall, Slot, Ties};
 use crate::scalar_analysis::SlotSet;
 
 /// Sets the `output` of each operator, and reduces each scan to the columns that are read.
@@ -119,7 +119,7 @@ fn visit_read_slots(kind: &NodeKind, visit: &mut dyn FnMut(Slot)) {
             keys.iter().for_each(|key| visit(key.slot))
         }
         NodeKind::HashLookup { keys, .. }
-        | NodeKind::Limit { tie_keys: keys, .. }
+        | NodeKind::Limit { ties: Ties { keys, .. }, .. }
         | NodeKind::Distinct { keys, .. } => {
             keys.iter().copied().for_each(visit);
         }

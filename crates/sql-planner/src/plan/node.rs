@@ -78,8 +78,7 @@ pub enum NodeKind {
         input: Box<PlanNode>,
         limit: Option<Scalar>,
         offset: Option<Scalar>,
-        /// The keys of `WITH TIES`, or none.
-        tie_keys: Vec<Slot>,
+        ties: Ties,
     },
     Aggregate(Box<Aggregate>),
     /// Returns the first row with each value of `keys`. With `is_sorted`, equal keys are adjacent.
@@ -319,4 +318,13 @@ impl RecheckStep {
         let (Self::Test(scalar) | Self::Assign(_, scalar) | Self::Match(_, scalar)) = self;
         scalar
     }
+}
+
+/// How a limit treats adjacent rows with equal keys.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Ties {
+    /// The keys of `WITH TIES`, or none.
+    pub keys: Vec<Slot>,
+    /// The limit counts groups of such rows. There is no offset.
+    pub counts_groups: bool,
 }

@@ -33,6 +33,35 @@ pub(super) fn derive_restrictions(tree: &mut Logical) {
     }
 }
 
+/// Applies a comparison of the column of `FULL JOIN ... USING` to both inputs too.
+pub(super) fn restrict_full_join(tree: &mut Logical) {
+    let Operator::Filter(filter) = &tree.operator else { return };
+    let Operator::FullJoin(conditions) = &tree.inputs[0].operator else { return };
+    let input_slots = [0, 1].map(|index| tree.inputs[0].inputs[index].list_defined_slots());
+    let mut restrictions = [Vec::new(), Vec::new()];
+    for (merged, operator, value) in filter.iter().flat_map(Scalar::list_comparison_forms) {
+        if let ScalarKind::Coalesce(keys) = &merged.kind
+            && let [left, right] = &keys[..]
+            && conditions.iter().any(|condition| condition.as_equality() == Some((left, right)))
+            && keys
+                .iter()
+                .zip(&input_slots)
+                .all(|(key, slots)| key.as_slot().is_some_and(|slot| slots.contains(&slot)))
+            && input_slots.iter().all(|slots| !value.reads_any(slots))
+            && !value.is_volatile()
+        {
+            for (key, restrictions) in keys.iter().zip(&mut restrictions) {
+                restrictions.push(Scalar::from_comparison(operator, key.clone(), value.clone()));
+            }
+        }
+    }
+    tree.inputs[0]
+        .inputs
+        .iter_mut()
+        .zip(restrictions)
+        .for_each(|(input, restrictions)| input.add_filter(restrictions));
+}
+
 /// Returns a consequence of `condition` that has only terms for which `is_restriction` holds.
 fn extract_restriction(
     condition: &Scalar,

@@ -10,6 +10,7 @@ mod flatten_joins;
 mod fold_constants;
 mod inline_projections;
 mod limit_window_rows;
+mod postpone_outputs;
 mod prune_columns;
 mod pull_up_correlation;
 mod pull_up_projections;
@@ -60,8 +61,10 @@ pub(crate) fn rewrite_tree(tree: &mut Logical, planner: &mut Planner) -> SqlResu
             reduce_outer_joins::reduce_outer_joins(node);
             derive_equalities::derive_equalities(node);
             derive_restrictions::derive_restrictions(node);
+            derive_restrictions::restrict_full_join(node);
             push_down_filters::distribute_join_conditions(node);
         })?;
+        apply_top_down(tree, &postpone_outputs::postpone_outputs)?;
     }
     let mut used_slots = std::mem::take(&mut planner.used_slots);
     prune_columns::prune_columns(tree, &mut used_slots, planner);

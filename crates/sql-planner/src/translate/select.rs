@@ -7,7 +7,7 @@ use celldb_sql_types::{SqlResult, Volatility};
 
 use super::{Relation, SelectScope, Translator};
 use crate::logical::{Logical, Operator};
-use crate::plan::{RowLock, SetCall, Slot, SortKey};
+use crate::plan::{RowLock, SetCall, Slot, SortKey, Ties};
 
 /// A `SELECT` under construction.
 pub(super) struct Block<'a> {
@@ -233,7 +233,11 @@ impl<'a> Translator<'a, '_> {
                 block.list_slots(order_by.iter().filter(|_| *has_ties).map(|key| key.output_index));
             let (limit, offset) =
                 (self.translate_optional(limit)?, self.translate_optional(offset)?);
-            block.tree.add_operator(Operator::Limit { limit, offset, tie_keys });
+            block.tree.add_operator(Operator::Limit {
+                limit,
+                offset,
+                ties: Ties { keys: tie_keys, counts_groups: false },
+            });
         }
         Ok(())
     }
