@@ -35,6 +35,9 @@ pub trait SessionContext {
     /// Returns a number that, unlike the process id, no other session has or has had.
     fn get_session_key(&self) -> u128;
     fn get_lock_timeout(&self) -> Option<Duration>;
+    fn get_plan_options(&self) -> celldb_sql_planner::PlanOptions {
+        Default::default()
+    }
     /// Precedes each wait for an advisory lock. Returns how long it has lasted on earlier owners.
     fn begin_advisory_wait(&self, _key: SavedLockKey) -> Duration {
         Duration::ZERO

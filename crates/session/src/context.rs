@@ -265,6 +265,10 @@ impl SessionContext for Context {
         self.get_attachment().wait_clock.begin_wait(self.setval_guard.get_position(), key)
     }
 
+    fn get_plan_options(&self) -> celldb_sql_executor::PlanOptions {
+        self.settings.borrow().get_values().plan_options
+    }
+
     fn get_lock_timeout(&self) -> Option<Duration> {
         self.settings.borrow().get_values().lock_timeout
     }

@@ -26,6 +26,7 @@ pub mod testing;
 mod write;
 
 pub use celldb_sql_catalog::ResultColumn;
+pub use celldb_sql_planner::PlanOptions;
 pub use environment::create_context;
 pub use execute::{Portal, execute, explain, run_deferred_constraints};
 pub use host::{Host, PageReads, RaiseLevel, RowSink};

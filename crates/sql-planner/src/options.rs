@@ -34,3 +34,19 @@ impl Default for PlanOptions {
         }
     }
 }
+
+impl PlanOptions {
+    /// `is_on` gives the value of one of PostgreSQL's settings.
+    pub fn from_settings(is_on: impl Fn(&str) -> bool) -> Self {
+        Self {
+            enable_sequential_scan: is_on("enable_seqscan"),
+            enable_index_scan: is_on("enable_indexscan"),
+            enable_nested_loop: is_on("enable_nestloop"),
+            enable_hash_join: is_on("enable_hashjoin"),
+            enable_merge_join: is_on("enable_mergejoin"),
+            enable_hash_aggregate: is_on("enable_hashagg"),
+            enable_sort: is_on("enable_sort"),
+            ..Self::default()
+        }
+    }
+}

@@ -66,7 +66,7 @@ pub use interrupt::{
     BYTES_PER_STEP, check_interrupt, count_steps, fail_statement, reset_step_count,
     set_failure_handler, set_interrupt_handler,
 };
-pub use json::{Jsonb, assign_json_subscripts};
+pub use json::{Jsonb, JsonbDocument, assign_json_subscripts};
 pub use numeric::Numeric;
 pub use offload::{
     ContextSnapshot, Cost, Workers, drop_in_background, offload, offload_call, run_with_context,

@@ -98,6 +98,10 @@ impl Host for TransactionContext {
         &self.rows
     }
 
+    fn get_plan_options(&self) -> celldb_sql_planner::PlanOptions {
+        self.session.context.get_plan_options()
+    }
+
     fn get_executor_state(&self) -> &ExecutorState {
         &self.session.executor_state
     }

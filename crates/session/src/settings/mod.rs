@@ -12,6 +12,7 @@ use celldb_sql_binder::settings::{
 };
 pub use celldb_sql_binder::settings::{create_unknown_setting_error, format_bool, parse_bool};
 use celldb_sql_catalog::CASE_MAPPING_SETTING;
+use celldb_sql_executor::PlanOptions;
 use celldb_sql_types::{IntervalStyle, SqlResult, TimeZone, sql_error};
 
 /// The limit on the names and values that one session sets.
@@ -43,6 +44,7 @@ pub struct Values {
     pub lock_timeout: Option<Duration>,
     pub idle_in_transaction_timeout: Option<Duration>,
     pub default_modes: TransactionModes,
+    pub plan_options: PlanOptions,
 }
 
 pub struct Settings {
@@ -64,6 +66,7 @@ impl Values {
             time_zone: TimeZone::default(),
             statement_timeout: None,
             lock_timeout: None,
+            plan_options: PlanOptions::default(),
             idle_in_transaction_timeout: None,
             default_modes: TransactionModes {
                 isolation_level: IsolationLevel::Serializable,
@@ -88,6 +91,8 @@ impl Values {
         self.time_zone =
             TimeZone::parse_setting(get_value("timezone"))?.with_interval_style(interval_style);
         self.statement_timeout = get_timeout("statement_timeout");
+        self.plan_options =
+            PlanOptions::from_settings(|name| find_in_maps(maps, name) == Some("on"));
         self.lock_timeout = get_timeout("lock_timeout");
         self.idle_in_transaction_timeout = get_timeout("idle_in_transaction_session_timeout");
         self.default_modes = TransactionModes {

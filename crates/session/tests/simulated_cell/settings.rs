@@ -255,3 +255,15 @@ fn a_takeover_keeps_the_setting_that_a_deferred_trigger_has_changed() {
         });
     }
 }
+
+#[test]
+fn planner_settings_change_the_plan() {
+    run_scenario(async |cell| {
+        let mut client = Client::open(&cell, 0, &[]);
+        client.query("CREATE TABLE t (id int PRIMARY KEY)").await;
+        let explain = "EXPLAIN SELECT * FROM t WHERE id = 1";
+        assert!(client.query(explain).await.contains("Index Scan"));
+        client.query("SET enable_indexscan = off").await;
+        assert!(client.query(explain).await.contains("Seq Scan"));
+    });
+}

@@ -54,3 +54,54 @@ fn runs_index_plans_and_subplans() {
         options.enable_decorrelation = false;
     });
 }
+
+/// A stored document is read as text, and a literal as a tree.
+#[test]
+fn reads_stored_documents_like_parsed_ones() {
+    let documents = [
+        r#"{"a": 1.50, "b": {"a": [1, {"c": "x"}], "}": "]"}, "c\"d": "e\\", "é": null, "\n": "\t", "": []}"#,
+        r#"{"b": "a\": 1, \"", "a": {}}"#,
+        r#"["a", {"a": 1}, null]"#,
+        r#""a""#,
+        "{}",
+        "7",
+        "null",
+    ];
+    let mut outputs = Vec::from_iter(
+        [
+            "d",
+            "d -> 0",
+            "d ->> -1",
+            "d #> '{b,a,1}'",
+            "d #>> '{b,a,1,c}'",
+            "jsonb_typeof(d)",
+            "jsonb_pretty(d)",
+            "d || d",
+            "d = '7'",
+        ]
+        .map(str::to_owned),
+    );
+    for key in ["a", "b", "c\"d", "c\\\"d", "é", "\n", "\\n", "", "z"] {
+        outputs.extend(["->", "->>", "?"].map(|operator| format!("d {operator} '{key}'")));
+    }
+    for part in [
+        r#"{"a": 1.5}"#,
+        r#"{"b": {"a": [1]}, "é": null}"#,
+        r#"{"b": {"a": 1}}"#,
+        "{}",
+        r#""a""#,
+        "[null]",
+    ] {
+        outputs.push(format!("d @> '{part}'"));
+    }
+    let (outputs, mut session) = (
+        outputs.join(", "),
+        celldb_sql_executor::testing::TestSession::new("CREATE TABLE t (d jsonb)"),
+    );
+    for document in documents {
+        session.query_rows(&format!("DELETE FROM t; INSERT INTO t VALUES ('{document}')"));
+        let expected = session
+            .query_rows(&format!("SELECT {outputs} FROM (SELECT '{document}'::jsonb AS d) t"));
+        assert_eq!(session.query_rows(&format!("SELECT {outputs} FROM t")), expected, "{document}");
+    }
+}

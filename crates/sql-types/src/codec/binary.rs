@@ -167,7 +167,7 @@ fn write_value(value: &Value, data_type: Type, output: &mut Vec<u8>) -> SqlResul
         }
         (Value::Jsonb(json), _) => {
             output.push(JSONB_VERSION);
-            write_display(&**json, output);
+            write_display(json, output);
         }
         (Value::Array(elements), Type::Array(element)) => {
             write_elements(elements, element.get_type(), output)?;

@@ -1,7 +1,7 @@
 //! The form of values in temporary files. It needs no types, and no file outlives its process.
 
 use crate::{
-    Cost, Date, Inet, Interval, Jsonb, Numeric, SqlError, SqlResult, Timestamp, Value,
+    Cost, Date, Inet, Interval, JsonbDocument, Numeric, SqlError, SqlResult, Timestamp, Value,
     run_with_cost,
 };
 
@@ -111,7 +111,7 @@ pub fn read_spilled(input: &mut &[u8]) -> SqlResult<Value> {
             micros: read_integer(input)?,
         }),
         JSON => Value::Json(read_text(input)?.to_owned()),
-        JSONB => Value::Jsonb(Jsonb::parse(read_text(input)?)?.into()),
+        JSONB => Value::Jsonb(JsonbDocument::from_canonical(read_text(input)?)?),
         ARRAY => {
             let elements = (0..read_length(input)?).map(|_| read_spilled(input));
             Value::Array(elements.collect::<SqlResult<_>>()?)

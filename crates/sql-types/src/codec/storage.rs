@@ -19,8 +19,8 @@ use std::borrow::Cow;
 use super::composite;
 use crate::context::get_enum;
 use crate::{
-    Context, Cost, Date, Interval, Jsonb, Numeric, SqlError, SqlResult, Timestamp, Type, Value,
-    run_with_context, run_with_cost,
+    Context, Cost, Date, Interval, JsonbDocument, Numeric, SqlError, SqlResult, Timestamp, Type,
+    Value, run_with_context, run_with_cost,
 };
 
 #[derive(Clone, Debug, PartialEq)]
@@ -64,7 +64,7 @@ pub fn encode_storage<'a>(
         Value::Interval(Interval { months, days, micros }) => {
             Text(format!("{months} {days} {micros}").into())
         }
-        Value::Jsonb(json) => encode_parts(&|_| Ok(json.check_depth()?.to_string()))?,
+        Value::Jsonb(json) => encode_parts(&|_| json.format_for_storage())?,
         Value::Array(elements) => encode_parts(&|context| {
             // Aggregates build their arrays without a call.
             if data_type == Type::RECORD_ARRAY {
@@ -127,7 +127,7 @@ pub fn decode_storage(
 
 fn parse_stored_text(text: &str, data_type: Type, context: &dyn Context) -> SqlResult<Value> {
     match data_type {
-        Type::Jsonb => Ok(Value::Jsonb(Jsonb::parse(text)?.into())),
+        Type::Jsonb => JsonbDocument::from_canonical(text).map(Value::Jsonb),
         Type::Record => composite::decode_record(text, context).map(Value::Record),
         _ => composite::decode_array(text, context).map(Value::Array),
     }

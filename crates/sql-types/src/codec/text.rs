@@ -105,7 +105,7 @@ fn write_value(value: &Value, time_zone: &TimeZone, output: &mut Vec<u8>) {
         Value::Timestamptz(instant) => time_zone.localize(*instant).write_iso(output),
         Value::Interval(interval) => interval.write(time_zone.interval_style, output),
         Value::Inet(address) => write_display(address, output),
-        Value::Jsonb(json) => write_display(&**json, output),
+        Value::Jsonb(json) => write_display(json, output),
         Value::Array(elements) => array::write(elements, time_zone, output),
         Value::Record(fields) => record::write(fields, time_zone, output),
     }

@@ -69,9 +69,24 @@ define_parameters! {
     Timestamptz: crate::Timestamp = Value::Timestamptz(instant) => *instant;
     Interval: crate::Interval = Value::Interval(interval) => *interval;
     Json: &'a str = Value::Json(text) => text.as_str();
-    Jsonb: &'a crate::Jsonb = Value::Jsonb(json) => json;
+    Jsonb: &'a crate::Jsonb = Value::Jsonb(json) => json.get_root().ok()?;
     AnyArray | AnyCompatibleArray: &'a [Value] = Value::Array(elements) => elements.as_slice();
     Any | AnyElement | AnyNonArray | AnyCompatible | Record: &'a Value = value => value;
+}
+
+/// A `jsonb` argument that the function can read without parsing all of it.
+pub struct JsonbNode;
+
+impl SqlType for JsonbNode {
+    const TYPE: Type = Type::Jsonb;
+}
+
+impl Parameter for JsonbNode {
+    type Native<'a> = crate::json::JsonbNode<'a>;
+
+    fn from_value(value: &Value) -> Option<Self::Native<'_>> {
+        if let Value::Jsonb(json) = value { Some(json.get_node()) } else { None }
+    }
 }
 
 macro_rules! define_outputs {

@@ -2,16 +2,19 @@
 
 use std::collections::HashSet;
 
+use super::node::{JsonbNode, find_member_text};
 use super::parser::{Child, split_children, trim_whitespace};
 use super::{Jsonb, create_kind_error, find_member, parse_index, resolve_index};
 use crate::function::registry::Registry;
 use crate::{SqlResult, Value, count_steps};
 
+const MAX_SEARCHED_KEY_COUNT: usize = 8;
+
 /// A JSON value in either representation.
 trait Node: Copy {
     fn get_kind(self) -> &'static str;
     fn list_children(self) -> SqlResult<Vec<Child<Self>>>;
-    fn to_value(self) -> Value;
+    fn to_value(self) -> SqlResult<Value>;
     /// Returns the result of `->>`: a string without its quotes, and SQL null for JSON null.
     fn to_text(self) -> SqlResult<Option<String>>;
 
@@ -60,58 +63,78 @@ impl Node for &str {
         split_children(self)
     }
 
-    fn to_value(self) -> Value {
-        Value::Json(trim_whitespace(self).to_owned())
+    fn to_value(self) -> SqlResult<Value> {
+        Ok(Value::Json(trim_whitespace(self).to_owned()))
     }
 
     fn to_text(self) -> SqlResult<Option<String>> {
         match self.get_kind() {
-            "string" | "null" => Jsonb::parse(self)?.to_text(),
+            "string" | "null" => match Jsonb::parse(self)? {
+                Jsonb::String(text) => Ok(Some(text)),
+                _ => Ok(None),
+            },
             _ => Ok(Some(trim_whitespace(self).to_owned())),
         }
     }
 }
 
-impl Node for &Jsonb {
+impl Node for JsonbNode<'_> {
     fn get_kind(self) -> &'static str {
-        self.get_type_name()
+        match self {
+            Self::Tree(json) => json.get_type_name(),
+            Self::Text(text) => text.get_kind(),
+        }
     }
 
     fn list_children(self) -> SqlResult<Vec<Child<Self>>> {
         Ok(match self {
-            Jsonb::Array(elements) => elements.iter().map(|value| (None, value)).collect(),
-            Jsonb::Object(members) => {
-                members.iter().map(|(key, value)| (Some(key.clone()), value)).collect()
+            Self::Tree(Jsonb::Array(elements)) => {
+                elements.iter().map(|value| (None, Self::Tree(value))).collect()
             }
-            _ => Vec::new(),
+            Self::Tree(Jsonb::Object(members)) => {
+                members.iter().map(|(key, value)| (Some(key.clone()), Self::Tree(value))).collect()
+            }
+            Self::Tree(_) => Vec::new(),
+            Self::Text(text) => split_children(text)?
+                .into_iter()
+                .map(|(key, value)| (key, Self::Text(value)))
+                .collect(),
         })
     }
 
-    fn to_value(self) -> Value {
-        Value::Jsonb(self.clone().into())
+    fn to_value(self) -> SqlResult<Value> {
+        self.to_document().map(Value::Jsonb)
     }
 
     fn to_text(self) -> SqlResult<Option<String>> {
         Ok(match self {
-            Jsonb::Null => None,
-            Jsonb::String(text) => Some(text.clone()),
-            _ => Some(self.to_string()),
+            Self::Tree(Jsonb::Null) => None,
+            Self::Tree(Jsonb::String(text)) => Some(text.clone()),
+            Self::Tree(json) => Some(json.to_string()),
+            Self::Text(text) => text.to_text()?,
         })
     }
 
     fn get_member(self, key: &str) -> SqlResult<Option<Self>> {
-        let Jsonb::Object(members) = self else { return Ok(None) };
-        Ok(find_member(members, key).ok().map(|index| &members[index].1))
+        Ok(match self {
+            Self::Tree(Jsonb::Object(members)) => {
+                find_member(members, key).ok().map(|index| Self::Tree(&members[index].1))
+            }
+            Self::Tree(_) => None,
+            Self::Text(text) => find_member_text(text, key)?.map(Self::Text),
+        })
     }
 
     /// PostgreSQL stores a scalar as an array of one element, and `->` exposes that.
     fn get_element(self, index: i64) -> SqlResult<Option<Self>> {
-        let elements = match self {
-            Jsonb::Array(elements) => elements,
-            Jsonb::Object(_) => &[][..],
-            _ => std::slice::from_ref(self),
-        };
-        Ok(resolve_index(index, elements.len()).map(|index| &elements[index]))
+        Ok(match (self, self.get_kind()) {
+            (Self::Tree(Jsonb::Array(elements)), _) => {
+                resolve_index(index, elements.len()).map(|index| Self::Tree(&elements[index]))
+            }
+            (Self::Text(text), "array") => text.get_element(index)?.map(Self::Text),
+            (_, "object") => None,
+            _ => resolve_index(index, 1).map(|_| self),
+        })
     }
 }
 
@@ -140,10 +163,22 @@ fn list_keys(node: impl Node) -> SqlResult<Vec<Value>> {
 }
 
 /// Implements `@>`. Only at the top level does an array contain a bare scalar.
-fn contains(outer: &Jsonb, inner: &Jsonb) -> SqlResult<bool> {
-    match outer {
-        Jsonb::Array(elements) if inner.is_scalar() => Ok(elements.contains(inner)),
-        _ => contains_nested(outer, inner),
+fn contains(outer: JsonbNode, inner: &Jsonb) -> SqlResult<bool> {
+    match (outer, inner) {
+        (JsonbNode::Tree(Jsonb::Array(elements)), _) if inner.is_scalar() => {
+            Ok(elements.contains(inner))
+        }
+        (JsonbNode::Tree(outer), _) => contains_nested(outer, inner),
+        // Each search passes over the text.
+        (JsonbNode::Text(text), Jsonb::Object(members))
+            if (1..=MAX_SEARCHED_KEY_COUNT).contains(&members.len()) =>
+        {
+            try_all(members, |(key, value)| {
+                find_member_text(text, key)?
+                    .map_or(Ok(false), |member| contains_nested(&Jsonb::parse(member)?, value))
+            })
+        }
+        (JsonbNode::Text(text), _) => contains(JsonbNode::Tree(&Jsonb::parse(text)?), inner),
     }
 }
 
@@ -193,58 +228,62 @@ fn find_keys<'a>(json: &'a Jsonb, keys: &'a [Value]) -> impl Iterator<Item = boo
 
 pub(super) fn register_functions(registry: &mut Registry) {
     macro_rules! define_accessors {
-        ($type:ident, $to_owned:path, [
+        ($type:ident, $input:ident, $to_owned:expr, [
             $typeof:literal, $array_length:literal, $extract_path:literal,
             $extract_path_text:literal, $elements:literal, $elements_text:literal, $each:literal,
             $each_text:literal, $keys:literal
         ]) => {
             define_functions! { registry;
-                "->"(json: $type, key: Text) -> Nullable<$type> =
-                    json.get_member(key)?.map($to_owned);
-                "->"(json: $type, index: Int4) -> Nullable<$type> =
-                    json.get_element(index)?.map($to_owned);
-                "#>"(json: $type, path: TextArray) -> Nullable<$type> =
-                    json.follow_path(path)?.map($to_owned);
-                $extract_path(json: $type, path: Variadic<Text>) -> Nullable<$type> =
-                    json.follow_path(path)?.map($to_owned);
-                "->>"(json: $type, key: Text) -> Nullable<Text> =
+                "->"(json: $input, key: Text) -> Nullable<$type> =
+                    json.get_member(key)?.map($to_owned).transpose()?;
+                "->"(json: $input, index: Int4) -> Nullable<$type> =
+                    json.get_element(index)?.map($to_owned).transpose()?;
+                "#>"(json: $input, path: TextArray) -> Nullable<$type> =
+                    json.follow_path(path)?.map($to_owned).transpose()?;
+                $extract_path(json: $input, path: Variadic<Text>) -> Nullable<$type> =
+                    json.follow_path(path)?.map($to_owned).transpose()?;
+                "->>"(json: $input, key: Text) -> Nullable<Text> =
                     extract_text(json.get_member(key)?)?;
-                "->>"(json: $type, index: Int4) -> Nullable<Text> =
+                "->>"(json: $input, index: Int4) -> Nullable<Text> =
                     extract_text(json.get_element(index)?)?;
-                "#>>"(json: $type, path: TextArray) -> Nullable<Text> =
+                "#>>"(json: $input, path: TextArray) -> Nullable<Text> =
                     extract_text(json.follow_path(path)?)?;
-                $extract_path_text(json: $type, path: Variadic<Text>) -> Nullable<Text> =
+                $extract_path_text(json: $input, path: Variadic<Text>) -> Nullable<Text> =
                     extract_text(json.follow_path(path)?)?;
-                $typeof(json: $type) -> Text = json.get_kind();
-                $array_length(json: $type) -> Int4 = json.expand("array")?.len();
+                $typeof(json: $input) -> Text = json.get_kind();
+                $array_length(json: $input) -> Int4 = json.expand("array")?.len();
             }
             define_set_functions! { registry, context;
-                $elements(json: $type) -> $type [value: $type] =
-                    expand_to_rows(json, "array", |child| Ok(child.to_value()))?;
-                $elements_text(json: $type) -> Text [value: Text] =
+                $elements(json: $input) -> $type [value: $type] =
+                    expand_to_rows(json, "array", Node::to_value)?;
+                $elements_text(json: $input) -> Text [value: Text] =
                     expand_to_rows(json, "array", to_text_value)?;
-                $each(json: $type) -> Record [key: Text, value: $type] =
-                    expand_to_rows(json, "object", |child| Ok(child.to_value()))?;
-                $each_text(json: $type) -> Record [key: Text, value: Text] =
+                $each(json: $input) -> Record [key: Text, value: $type] =
+                    expand_to_rows(json, "object", Node::to_value)?;
+                $each_text(json: $input) -> Record [key: Text, value: Text] =
                     expand_to_rows(json, "object", to_text_value)?;
-                $keys(json: $type) -> Text = crate::function::into_rows(list_keys(json)?);
+                $keys(json: $input) -> Text = crate::function::into_rows(list_keys(json)?);
             }
         };
     }
-    define_accessors! { Json, trim_whitespace, [
+    define_accessors! { Json, Json, |text| SqlResult::Ok(trim_whitespace(text)), [
         "json_typeof", "json_array_length", "json_extract_path", "json_extract_path_text",
         "json_array_elements", "json_array_elements_text", "json_each", "json_each_text",
         "json_object_keys"
     ]}
-    define_accessors! { Jsonb, Jsonb::clone, [
+    define_accessors! { Jsonb, JsonbNode, JsonbNode::to_document, [
         "jsonb_typeof", "jsonb_array_length", "jsonb_extract_path", "jsonb_extract_path_text",
         "jsonb_array_elements", "jsonb_array_elements_text", "jsonb_each", "jsonb_each_text",
         "jsonb_object_keys"
     ]}
     define_functions! { registry;
-        "@> jsonb_contains"(outer: Jsonb, inner: Jsonb) -> Bool = contains(outer, inner)?;
-        "<@ jsonb_contained"(inner: Jsonb, outer: Jsonb) -> Bool = contains(outer, inner)?;
-        "? jsonb_exists"(json: Jsonb, key: Text) -> Bool = has_key(json, key);
+        "@> jsonb_contains"(outer: JsonbNode, inner: Jsonb) -> Bool = contains(outer, inner)?;
+        "<@ jsonb_contained"(inner: Jsonb, outer: JsonbNode) -> Bool = contains(outer, inner)?;
+        "? jsonb_exists"(json: JsonbNode, key: Text) -> Bool = match json {
+            JsonbNode::Text(text) if !text.starts_with('{') => has_key(&Jsonb::parse(text)?, key),
+            JsonbNode::Text(text) => find_member_text(text, key)?.is_some(),
+            JsonbNode::Tree(json) => has_key(json, key),
+        };
         "?| jsonb_exists_any"(json: Jsonb, keys: TextArray) -> Bool =
             find_keys(json, keys).any(|is_found| is_found);
         "?& jsonb_exists_all"(json: Jsonb, keys: TextArray) -> Bool =

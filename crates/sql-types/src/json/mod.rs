@@ -4,12 +4,14 @@ mod access;
 pub(crate) mod build;
 mod document;
 mod modify;
+mod node;
 mod output;
 mod parser;
 mod subscript;
 
 use std::cmp::Ordering;
 
+pub use node::JsonbNode;
 pub(crate) use parser::validate;
 
 pub use self::document::JsonbDocument;

@@ -12,6 +12,14 @@ impl Jsonb {
     pub fn parse(text: &str) -> SqlResult<Self> {
         Parser::run(text, Parser::parse_value)
     }
+
+    /// For a short `text` without exponents.
+    pub(super) fn parse_without_yield(text: &str) -> SqlResult<Self> {
+        Parser::run(text, |parser| {
+            parser.counts_steps = false;
+            parser.parse_value()
+        })
+    }
 }
 
 /// Checks the syntax of a `json` value, and returns it.
@@ -49,11 +57,13 @@ struct Parser<'a> {
     depth: usize,
     /// The length, written out, of the numbers so far that have an exponent.
     expanded_bytes: usize,
+    counts_steps: bool,
 }
 
 impl<'a> Parser<'a> {
     fn run<T>(text: &'a str, parse: impl FnOnce(&mut Self) -> SqlResult<T>) -> SqlResult<T> {
-        let mut parser = Self { input: trim_whitespace(text), depth: 0, expanded_bytes: 0 };
+        let mut parser =
+            Self { input: trim_whitespace(text), depth: 0, expanded_bytes: 0, counts_steps: true };
         let result = parse(&mut parser)?;
         if parser.input.is_empty() { Ok(result) } else { Err(parser.create_token_error()) }
     }
@@ -91,7 +101,9 @@ impl<'a> Parser<'a> {
     }
 
     fn parse_value(&mut self) -> SqlResult<Jsonb> {
-        count_steps(1)?;
+        if self.counts_steps {
+            count_steps(1)?;
+        }
         if self.input.starts_with('"') {
             return unescape(self.read_string()?).map(Jsonb::String);
         } else if !self.input.starts_with(['[', '{']) {
