@@ -35,7 +35,8 @@ impl MapPages {
         match content.split_first() {
             None => Ok(None),
             Some((&version @ 5.., encoded_map)) if version <= FormatVersion::NEWEST.0 => {
-                Ok(Some(FormatVersion(version).decode(encoded_map)?))
+                let format_version = FormatVersion(version);
+                Ok(Some(CellMap { format_version, ..format_version.decode(encoded_map)? }))
             }
             Some((4, encoded_map)) => Ok(Some(decode_format_4(encoded_map)?)),
             Some((3, encoded_map)) => Ok(Some(decode_format_3(encoded_map)?)),
