@@ -1,0 +1,53 @@
+# Admission by the delay of the disks
+
+## Problem
+
+A database held its new transactions only once it had 16 fetches in flight itself. Hundreds of databases below that limit queued seconds of reads together, every admitted transaction needed several fetches in sequence, and all of them had to finish after the surge. Requests that did wait for admission waited in arrival order, so each accepted one had waited for almost the whole timeout.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A lower limit per database | [Tried before](bug-overload-copies-fetches.md): two slow fetches of a scan then refuse cached payments |
+| A limit of the recent rate times a target delay | Not built. It shrinks without end if the latency has another cause than the queue |
+| **A limit per node, raised by fast fetches and lowered by slow ones** | Chosen. A full window stops only the databases that have their equal share of it |
+| A shorter timeout, or always the newest request first | Not built. Clients that wait 0.3 s in a closed loop would get errors where PostgreSQL has none |
+| **The newest request first, once one was refused and while the queue is longer than 0.5 s of admissions** | Chosen. Without the second condition, one pause would starve some clients for ever |
+| Hold a transaction at its first fetch, not at its start | Not built. It would let requests that need no disk pass, but needs state per transaction in the engine |
+| Hold a database whose transactions wait for row locks | Not built. Admission does not know a request's locks, so one hot row would refuse the tenant's other requests |
+
+## Method
+
+```sh
+celldb demo --json --cold --reuse --data-dir DIR --databases 200 --history 1500 --compute-nodes 1 --gateways 1 \
+    --threads 2 --fault none --rate RATE --surge-rate SURGE --pool-size 300 --request-timeout 2 --hot-spot-period 100
+```
+
+For the disk limit, a preloaded library lets each log node start one read per 3 ms; the rates are 300 and 2,100. For the CPU limit, all 15 nodes share two cores; the rates are 1,200 and 9,000. Offered a little more than their capacity, these cells completed 678/s and 1,792/s, in one run each. One build had a switch for each mechanism. Latencies are those of the successful attempts. Recovery is the end of the first second whose p99 is at most twice the normal one, and includes the 2 s for which clients retry.
+
+## Each change
+
+One run each with the disk limit, a test build on a busy machine, a target of 30 ms and a minimum of 16 fetches:
+
+| | Goodput/s | Look-up p50, p99, ms | Payment p50, p99, ms | Recovery, s |
+|---|---|---|---|---|
+| Neither | 969 | 517, 3,883 | 3,178, 6,291 | 11 |
+| The limit | 531 | 504, 920 | 754, 1,638 | 6 |
+| The limit, and the newest first | 724 | 182, 670 | 456, 1,155 | 6 |
+
+With the CPU limit, those constants refused 31 requests a second below capacity, so they became 50 ms and 32.
+
+## Result
+
+Three alternating runs of a release build without link-time optimization, on 32 AMD EPYC virtual cores. The host withheld about 200, 30 and 6 s of CPU in the three pairs. No database changed its owner, and no answer was wrong.
+
+| Limit | | Goodput/s | Look-up p99, s | Payment p99, s | Recovery, s |
+|---|---|---|---|---|---|
+| Disk | Before | 1,737; 1,560; 1,636 | 3.4; 4.2; 4.1 | 5.7; 5.8; 5.9 | 10; 7; 7 |
+| | After | 718; 759; 757 | 0.77; 0.77; 0.76 | 1.9; 1.9; 1.7 | 6; 6; 7 |
+| CPU | Before | 1,432; 2,587; 1,722 | 4.7; 3.0; 3.4 | 6.6; 5.1; 5.7 | 13; 7; none in the run |
+| | After | 1,727; 2,476; 1,793 | 3.3; 1.2; 2.2 | 4.3; 2.5; 3.3 | 6; none in the run; 10 |
+
+**The guess that goodput would rise was wrong: with the disk limit it halved,** to 106-112% of the capacity. The disks read as many pages as before. Before, a request missed 1.2 pages, and now 3. The likely reason is that the small tenants' few connections used to be stuck for seconds, which left the disks to the large tenants, whose requests share pages. Equal shares end that. Holding a transaction at its first fetch should win part of it back.
+
+With the CPU limit, accepted requests still take seconds, and in the noisiest run 275 requests a second were refused before the surge, against 78. Nothing admits by the delay of the gateways or of the quorum yet. Recovery misses 5 s with both limits.
