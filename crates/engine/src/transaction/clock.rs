@@ -60,12 +60,12 @@ impl Times {
 impl TransactionContext {
     /// Precedes a value that grows with each call. Returns the transaction's time.
     pub(super) fn freeze_snapshot(&self) -> Timestamp {
+        if self.rows.has_shared_increments() {
+            let follow = |catalog| self.rows.follow_increments(&create_context(&catalog, self));
+            self.read_catalog().and_then(follow).unwrap_or_else(fail_statement);
+        }
         let times = &self.times;
         times.transaction_time.get().unwrap_or_else(|| {
-            if self.rows.has_shared_increments() {
-                let prepare = |catalog| self.rows.prepare_freeze(&create_context(&catalog, self));
-                self.read_catalog().and_then(prepare).unwrap_or_else(fail_statement);
-            }
             self.rows.freeze_snapshot().unwrap_or_else(fail_statement);
             let time = match self.options.get().isolation {
                 Isolation::Serializable => self.follow_committed_times(times.begin_time.get()),
@@ -74,6 +74,11 @@ impl TransactionContext {
             times.transaction_time.set(Some(time));
             time
         })
+    }
+
+    /// Precedes a value that was determined when the transaction or the statement began.
+    fn fix_transaction_time(&self) -> Timestamp {
+        self.times.transaction_time.get().unwrap_or_else(|| self.freeze_snapshot())
     }
 
     /// Raises `time` above the times of the committed transactions.
@@ -90,11 +95,12 @@ impl TransactionContext {
     }
 
     pub(super) fn obtain_transaction_time(&self) -> Timestamp {
-        self.times.record_time(self.freeze_snapshot())
+        self.times.record_time(self.fix_transaction_time())
     }
 
     pub(super) fn obtain_statement_time(&self) -> Timestamp {
-        self.times.record_time(self.freeze_snapshot().max(self.times.statement_start_time.get()))
+        self.times
+            .record_time(self.fix_transaction_time().max(self.times.statement_start_time.get()))
     }
 
     pub(super) fn obtain_clock_time(&self) -> Timestamp {

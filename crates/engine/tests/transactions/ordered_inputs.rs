@@ -1035,3 +1035,21 @@ fn batches_of_postings_to_different_accounts_both_commit() {
         assert_eq!(clients.each_ref().map(|client| client.run("COMMIT")), ["COMMIT"; 2]);
     });
 }
+
+#[test]
+fn second_value_that_follows_an_increment_waits_for_the_previous_holder() {
+    for begin in ["BEGIN", crate::harness::BEGIN_READ_COMMITTED] {
+        for query in ["SELECT nextval('positions')", "SELECT clock_timestamp()"] {
+            run_test(move |fixture| {
+                create_ledger(&fixture, "0");
+                let [first, second] = fixture.begin(&format!("{begin}; SELECT now(); {CREDIT}"));
+                first.run_all(query);
+                let value = second.start_blocked(query);
+                first.run_all("COMMIT");
+                assert_ne!(value.finish(), "40001");
+                second.run_all("COMMIT");
+                assert_eq!(fixture.get_balances(), "120, 100, 100");
+            });
+        }
+    }
+}

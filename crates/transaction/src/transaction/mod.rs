@@ -84,8 +84,8 @@ pub struct Transaction {
     snapshot: SnapshotState,
     statement: StatementState,
     next_command_id: Cell<CommandId>,
-    /// Each open command has a clone: of the first if it is `Plain`, and otherwise of the second.
-    command_counters: [Rc<()>; 2],
+    /// Each open command has a clone of one: for `Plain`, for `SharedIncrement`, and for other kinds.
+    command_counters: [Rc<()>; 3],
     reads: Rc<RefCell<ReadSet>>,
     writes: RefCell<Rc<WriteSet>>,
     next_write_number: Cell<WriteNumber>,

@@ -40,10 +40,10 @@ impl Transaction {
         Ok(())
     }
 
-    /// Precedes the freeze, since an expression without a table begins no command. A value that follows
-    /// an increment must exceed those of the row's previous holders.
-    pub fn prepare_freeze(&self, context: &dyn Context) -> SqlResult<()> {
-        if self.has_open_locking_command() {
+    /// Precedes a sequence value or a time, which must exceed those of the previous holders of the
+    /// incremented rows. An expression without a table begins no command that would lock them.
+    pub fn follow_increments(&self, context: &dyn Context) -> SqlResult<()> {
+        if self.has_open_increment_command() {
             return Ok(());
         }
         self.apply_shared_increments(context)?;

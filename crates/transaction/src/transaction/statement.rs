@@ -233,6 +233,11 @@ impl Transaction {
         for table in tables {
             self.check_definition(table.table_id, snapshot_version)?;
         }
+        let counter_index = match kind {
+            CommandKind::Plain => 0,
+            CommandKind::SharedIncrement => 1,
+            _ => 2,
+        };
         Ok(Command(Rc::new(CommandState {
             id: self.next_command_id.replace(self.next_command_id.get() + 1),
             kind,
@@ -240,7 +245,7 @@ impl Transaction {
             snapshot_version,
             writes: self.writes.borrow().clone(),
             end_number: self.next_write_number.get(),
-            _counter: self.command_counters[usize::from(kind != CommandKind::Plain)].clone(),
+            _counter: self.command_counters[counter_index].clone(),
         })))
     }
 
@@ -267,6 +272,10 @@ impl Transaction {
     }
 
     pub(super) fn has_open_locking_command(&self) -> bool {
+        self.command_counters[1..].iter().any(|counter| Rc::strong_count(counter) > 1)
+    }
+
+    pub(super) fn has_open_increment_command(&self) -> bool {
         Rc::strong_count(&self.command_counters[1]) > 1
     }
 }
