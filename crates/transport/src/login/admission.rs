@@ -15,9 +15,10 @@ use crate::client_socket::read_tcp_info;
 use crate::socket::ACCEPT_RETRY_INTERVAL;
 
 /// Bounds the handshake work that one turn of the login thread can add to the next.
-const SLOT_COUNT: usize = 64;
+const SLOT_COUNT: usize = 16;
 /// A client that is slow or silent holds its slot for only this long, and then continues without.
-const SLOT_TIMEOUT: Duration = Duration::from_millis(25);
+/// Such clients are thus admitted at about 3,000 a second.
+const SLOT_TIMEOUT: Duration = Duration::from_millis(5);
 const PURGE_INTERVAL: Duration = Duration::from_millis(500);
 /// Keeps a flood of connections from stopping the logins in progress.
 const MAX_ACCEPTS_PER_TURN: usize = 4096;

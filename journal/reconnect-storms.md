@@ -1,0 +1,37 @@
+# Logins in a reconnect storm
+
+## Problem
+
+An independent tester (a model) held 27,000 idle TLS connections, and restarted the cell without one zone. After 40 s only 6,494 and 9,129 were back, and a payment took 42 s. Both gateways used 90% of a core for about 200 logins a second: all handshakes ran interleaved on the serving event loop, so nearly each one outlasted the client's 2 s timeout after its CPU time was spent. The keys were on P-384, the certificate library's default, at 1.7 ms per login against 0.75 ms with P-256.
+
+## Options
+
+Only the last was built; the others were rejected by reasoning.
+
+| Option | Why not |
+|---|---|
+| A semaphore around the handshake | Its queue is first in, first out. Under overload the head is always about to time out. Silent clients also hold permits for the whole handshake timeout. |
+| Last in, first out | A client that one newcomer overtakes can stay buried under another tenant's reconnect loop. |
+| Queue after the ClientHello | Every attempt that times out then costs both sides a key share and a round trip. |
+| Move whole logins to another thread | The TLS stream cannot change its runtime, and SCRAM needs the gateway's tables. |
+| **Queue before the first reply, fresh clients first; handshakes on a thread of lower priority** | |
+
+The handshake's future runs on the login thread while its socket stays registered with the event loop, which needs no change to the login's code. A slot expires after 5 ms, so slow clients cannot block the queue, and what bounds the work is the number of logins that start per turn of each thread.
+
+## What failed
+
+- With 39,000 clients and 20,000 descriptors per process, one client logged in within 40 s. Waiting sockets could take every descriptor, and a gateway needs some to fetch its map, so clients now leave a reserve. That was a real fault, with its own test, but the run still failed afterwards, on a machine with eight runnable threads per core.
+- The first version had 64 slots of 25 ms. A starved login thread then needs over half a second per turn, and a login takes several turns.
+- The check for dead clients read `TCP_INFO` of all sockets in one turn of the event loop, once a second. It now yields after 256.
+
+## Results
+
+Release build, eight cores that other work also used, one run each, with 64 slots:
+
+| 27,000 connections | Before | After |
+|---|---|---|
+| Cold start without a zone, of which 6 s pass before the cell serves | 9,129 or fewer back after 40 s | All after 13 s |
+| Loss of a zone: all back after | 15 and 20 s | 4 s |
+| Its longest payment at a surviving gateway | 4.8 s | 0.12 s |
+
+In the zone loss, a login cost a gateway 390 µs and a compute node about 200 µs, which the capacity check uses.
