@@ -33,7 +33,7 @@ pub use cursor::{Cursor, Direction};
 pub use estimate::{RangeEstimate, estimate_range};
 pub use file::{FIRST_PAGE, add_free_page, create_first_page, extend_file};
 pub use memory::MemoryPages;
-pub use node::{TreeKind, is_interior_page};
+pub use node::{TreeKind, is_interior_page, list_searched_bytes};
 pub use pages::{PageId, PageSink, PageSource};
 pub use prefetch::{find_missing_page, prefetch_positions};
 pub use record::{

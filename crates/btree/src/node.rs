@@ -2,6 +2,8 @@
 //!
 //! A page has a header, the offsets of its cells in key order, unused space, and the cells.
 
+use std::ops::Range;
+
 use celldb_protocol::Page;
 use celldb_protocol::page::PAGE_CONTENT_SIZE;
 
@@ -119,6 +121,20 @@ pub(crate) struct Cell<'a> {
 /// Returns whether `page` is likely to have children. A page outside the trees can look like one.
 pub fn is_interior_page(page: &Page) -> bool {
     NodeType::decode(page[0]).is_some_and(|node_type| !node_type.is_leaf)
+}
+
+/// Returns the bytes of `page` that a search is likely to read. In a table, it computes the position of
+/// a row from the first and the last one, which are usually at the two ends of the cells.
+pub fn list_searched_bytes(page: &Page) -> [Range<usize>; 3] {
+    const ROW_BYTES: usize = 64;
+    let Some(node) = Node::parse(page, 0) else { return Default::default() };
+    let start = read_u16(page, CONTENT_START_OFFSET).unwrap_or(0).min(PAGE_CONTENT_SIZE);
+    let end = match node.get_type().is_table_leaf() {
+        true => PAGE_CONTENT_SIZE.min(start + ROW_BYTES),
+        false => PAGE_CONTENT_SIZE,
+    };
+    let pointers = 0..node.get_pointer_offset(node.get_cell_count());
+    [pointers, start..end, PAGE_CONTENT_SIZE - ROW_BYTES..PAGE_CONTENT_SIZE]
 }
 
 /// Returns the space that `cell` and its pointer take in a page.

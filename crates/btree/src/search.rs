@@ -135,6 +135,15 @@ impl Frame {
         Ok(())
     }
 
+    /// Returns the index that `rowid` would have if the rows were evenly spaced, as they mostly are.
+    #[inline]
+    fn interpolate_rowid(&self, rowid: i64) -> Option<usize> {
+        let (node, last_index) = (self.get_node(), self.get_cell_count().checked_sub(1)?);
+        let (first, last) = (node.get_rowid(0)?, node.get_rowid(last_index)?);
+        let offset = rowid.min(last).checked_sub(first)?.max(0).checked_mul(last_index as i64)?;
+        usize::try_from(offset.checked_div(last.checked_sub(first)?)?).ok()
+    }
+
     /// Returns the number of cells whose comparison with `key` is less than `limit`.
     #[inline]
     fn count_cells_below(
@@ -147,8 +156,16 @@ impl Frame {
             return Err(create_page_error(self.page_id));
         }
         let (mut start, mut end) = (0, self.get_cell_count());
+        let mut guesses = match key {
+            Key::Rowid(rowid) => {
+                self.interpolate_rowid(rowid).map_or(0..0, |index| index..index + 2)
+            }
+            Key::Prefix(..) => 0..0,
+        };
         while start < end {
-            let middle = (start + end) / 2;
+            // The second guess is the neighbour of the first, on the side that remains.
+            let middle =
+                guesses.next().map_or((start + end) / 2, |guess| guess.clamp(start, end - 1));
             match self.compare_cell(pages, middle, key)? < limit {
                 true => start = middle + 1,
                 false => end = middle,

@@ -1,10 +1,11 @@
 //! The recent commits of one database, against which reads are validated.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use crate::read_set::TableReads;
 use crate::row_moves::RowMoves;
@@ -61,8 +62,8 @@ pub(crate) struct History {
     /// The version, the table and the size of each change, oldest first.
     change_order: VecDeque<(Version, TableId, usize)>,
     byte_count: usize,
-    /// The number of transactions that need the changes after each version.
-    reader_counts: BTreeMap<Version, usize>,
+    /// The number of transactions that need the changes after each version, in ascending order.
+    reader_counts: SmallVec<[(Version, usize); 2]>,
     /// The last commit with DDL.
     pub definition_version: Version,
     /// The last commit that has changed an object which any statement may use.
@@ -76,14 +77,24 @@ pub(crate) struct History {
 
 impl History {
     pub fn add_reader(&mut self, version: Version) {
-        *self.reader_counts.entry(version).or_default() += 1;
+        match self.find_reader_index(version) {
+            Ok(index) => self.reader_counts[index].1 += 1,
+            Err(index) => self.reader_counts.insert(index, (version, 1)),
+        }
+    }
+
+    fn find_reader_index(&self, version: Version) -> Result<usize, usize> {
+        self.reader_counts.binary_search_by_key(&version, |&(version, _)| version)
     }
 
     pub fn remove_reader(&mut self, version: Version) {
-        let count = self.reader_counts.get_mut(&version).expect("the reader was added");
-        *count -= 1;
-        if *count == 0 {
-            self.reader_counts.remove(&version);
+        let index = self.find_reader_index(version).expect("the reader was added");
+        self.reader_counts[index].1 -= 1;
+        if self.reader_counts[index].1 == 0 {
+            self.reader_counts.remove(index);
+            if self.reader_counts.is_empty() {
+                self.reader_counts.shrink_to_fit();
+            }
             self.trim_changes(usize::MAX);
         }
     }
@@ -168,7 +179,7 @@ impl History {
 
     /// Drops the changes that no reader needs, and then the oldest ones above `max_bytes`.
     pub fn trim_changes(&mut self, max_bytes: usize) {
-        let oldest_version = self.reader_counts.keys().next().copied().unwrap_or(Version::MAX);
+        let oldest_version = self.reader_counts.first().map_or(Version::MAX, |reader| reader.0);
         while let Some(&(version, table_id, byte_count)) = self.change_order.front()
             && (version <= oldest_version || self.byte_count > max_bytes)
         {

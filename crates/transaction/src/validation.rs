@@ -76,7 +76,9 @@ impl TableReads {
     ) -> SqlResult<bool> {
         let ReadVersions { validated, observed } = self.versions;
         let last_version = version.max(observed);
-        if validated >= last_version.min(history.borrow().get_versions(self.table.id).any_row) {
+        if validated >= last_version
+            || validated >= history.borrow().get_versions(self.table.id).any_row
+        {
             return Ok(true);
         }
         // Filters and row images have the labels of an enum, and such a commit may have renamed one.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use celldb_protocol::Page;
 
+const CACHE_LINE_SIZE: usize = 64;
 /// Enough for the pages of a few commits.
 const MAX_SPARE_PAGES: usize = 64;
 
@@ -41,11 +42,22 @@ pub(super) fn recycle_page(page: Arc<Page>) {
     });
 }
 
-/// Starts loading all of `page` into the CPU cache. A binary search would otherwise wait for memory
-/// once per step.
-pub(super) fn prefetch_page(page: &Page) {
-    const CACHE_LINE_SIZE: usize = 64;
-    for line in page.as_chunks::<CACHE_LINE_SIZE>().0 {
+/// Returns one bit for each cache line of `page` that a search is likely to read.
+pub(super) fn list_searched_lines(page: &Page) -> u64 {
+    let ranges =
+        celldb_btree::list_searched_bytes(page).into_iter().filter(|range| !range.is_empty());
+    ranges.fold(0, |lines, range| {
+        let (first, last) = (range.start / CACHE_LINE_SIZE, (range.end - 1) / CACHE_LINE_SIZE);
+        lines | (u64::MAX << first & u64::MAX >> (u64::BITS as usize - 1 - last))
+    })
+}
+
+/// Starts loading `lines` of `page` into the CPU cache. A binary search would
+/// otherwise wait for memory once per step.
+pub(super) fn prefetch_lines(page: &Page, mut lines: u64) {
+    while lines != 0 {
+        let line = &page[lines.trailing_zeros() as usize * CACHE_LINE_SIZE..];
+        lines &= lines - 1;
         #[cfg(target_arch = "x86_64")]
         // SAFETY: a prefetch has no effect on the program, and x86-64 always has SSE.
         unsafe {

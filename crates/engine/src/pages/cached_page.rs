@@ -5,7 +5,7 @@ use std::sync::Arc;
 use celldb_protocol::{Lsn, PAGE_SIZE, Page};
 
 use super::PageCache;
-use super::buffer::recycle_page;
+use super::buffer::{list_searched_lines, prefetch_lines, recycle_page};
 use super::packed_page::PackedPage;
 
 /// An unused page survives at most this many attempts to evict it.
@@ -16,8 +16,16 @@ const ENTRY_BYTES: usize = 72;
 const SIZE_CLASS_COUNT: usize = 4;
 
 enum Content {
-    Unpacked(Arc<Page>),
+    /// The second field is the result of [`list_searched_lines`].
+    Unpacked(Arc<Page>, u64),
     Packed(PackedPage),
+}
+
+impl From<Arc<Page>> for Content {
+    fn from(page: Arc<Page>) -> Self {
+        let lines = list_searched_lines(&page);
+        Self::Unpacked(page, lines)
+    }
 }
 
 pub(super) struct CachedPage {
@@ -33,7 +41,7 @@ impl CachedPage {
     pub fn new(page: Arc<Page>, lsn: Lsn) -> Self {
         // An interior page serves many leaves, so it passes probation without a second use.
         let use_count = celldb_btree::is_interior_page(&page).into();
-        Self { content: Content::Unpacked(page), lsn, use_count, last_use_time: None }
+        Self { content: page.into(), lsn, use_count, last_use_time: None }
     }
 
     pub fn is_packed(&self) -> bool {
@@ -43,23 +51,30 @@ impl CachedPage {
     /// Returns the page, as a copy if it is packed.
     pub fn read_page(&self) -> Arc<Page> {
         match &self.content {
-            Content::Unpacked(page) => page.clone(),
+            Content::Unpacked(page, _) => page.clone(),
             Content::Packed(packed) => packed.unpack(),
         }
     }
 
+    /// Must precede [`read_page`](Self::read_page), whose atomic count waits for the first line.
+    pub fn prefetch_page(&self) {
+        if let Content::Unpacked(page, lines) = &self.content {
+            prefetch_lines(page, *lines);
+        }
+    }
+
     pub fn set_page(&mut self, page: Arc<Page>) {
-        self.replace_content(Content::Unpacked(page));
+        self.replace_content(page.into());
     }
 
     pub fn pack(&mut self) {
-        if let Content::Unpacked(page) = &self.content {
+        if let Content::Unpacked(page, _) = &self.content {
             self.replace_content(Content::Packed(PackedPage::new(page)));
         }
     }
 
     fn replace_content(&mut self, content: Content) {
-        if let Content::Unpacked(page) = std::mem::replace(&mut self.content, content) {
+        if let Content::Unpacked(page, _) = std::mem::replace(&mut self.content, content) {
             recycle_page(page);
         }
     }
@@ -67,7 +82,7 @@ impl CachedPage {
     /// Returns the memory that the page occupies, including the overhead of the allocator.
     pub fn get_size(&self) -> usize {
         let size = match &self.content {
-            Content::Unpacked(_) => PAGE_SIZE + size_of::<[usize; 2]>(),
+            Content::Unpacked(..) => PAGE_SIZE + size_of::<[usize; 2]>(),
             Content::Packed(packed) => packed.get_size(),
         };
         ENTRY_BYTES + size.next_multiple_of(size.next_power_of_two().div_ceil(2 * SIZE_CLASS_COUNT))

@@ -158,6 +158,10 @@ impl PageStore {
 
 impl Drop for Snapshot {
     fn drop(&mut self) {
+        // The allocation is freed now, while it is in the CPU cache.
+        if std::ptr::eq(self.store.newest_snapshot.borrow().as_ptr(), self) {
+            self.store.newest_snapshot.take();
+        }
         let released_count = self.store.old_versions.borrow_mut().remove_snapshot(self.lsn);
         self.store.cache.preserved_page_count.update(|count| count - released_count);
     }

@@ -15,7 +15,6 @@ use celldb_sql_types::{SqlResult, sql_error};
 use rustc_hash::FxHashMap;
 use tokio::sync::SetOnce;
 
-use super::buffer::prefetch_page;
 use super::cached_page::CachedPage;
 use super::commit_lock::CommitLock;
 use super::header::join_header;
@@ -62,7 +61,7 @@ pub(crate) struct PageStore {
     pub(super) old_versions: RefCell<OldVersions>,
     /// Without it, a snapshot expires instead of spilling.
     pub spill_space: OnceCell<Rc<SpillSpace>>,
-    newest_snapshot: RefCell<Weak<Snapshot>>,
+    pub(super) newest_snapshot: RefCell<Weak<Snapshot>>,
     newest_evicted_lsn: Cell<Lsn>,
     pub commit_lock: CommitLock,
     pub(super) reclaimer: Reclaimer,
@@ -201,14 +200,13 @@ impl PageStore {
     pub(super) fn get_cached_page(self: &Rc<Self>, page_number: PageNumber) -> Option<Arc<Page>> {
         let mut pages = self.pages.borrow_mut();
         let cached = pages.get_mut(&page_number)?;
+        cached.prefetch_page();
         cached.record_use(&self.cache);
         self.remaining_cold_hits.update(|count| count.saturating_sub(1));
         let (page, lsn) = (cached.read_page(), cached.lsn);
         if cached.is_packed() {
             drop(pages);
             self.cache_page(page_number, page.clone(), lsn);
-        } else {
-            prefetch_page(&page);
         }
         Some(page)
     }

@@ -112,6 +112,10 @@ impl TransactionContext {
 
 impl Drop for TransactionContext {
     fn drop(&mut self) {
+        // The allocation is freed now, while it is in the CPU cache.
+        if std::ptr::eq(self.session.transaction.borrow().as_ptr(), self) {
+            self.session.transaction.take();
+        }
         self.session.release_retry_locks();
         self.session.executor_state.reset_transaction_state();
         self.session.database.tenant.charge_running_time();

@@ -26,8 +26,13 @@ use queue::{LockQueue, Request};
 pub use status::{LockStatus, LockedObject};
 pub use wait::LockWaiter;
 
-/// The capacity that the table keeps when it becomes empty.
-const IDLE_CAPACITY: usize = 16;
+/// A table that has grown further is freed when it becomes empty.
+const MAX_SPARE_CAPACITY: usize = 64;
+
+thread_local! {
+    /// The table that has last become empty. It is still in the CPU cache, and an idle database has none.
+    static SPARE_QUEUES: Cell<FxHashMap<LockTarget, LockQueue>> = Cell::default();
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum LockTarget {
@@ -196,6 +201,9 @@ impl LockTable {
         handle_blocked: impl FnOnce(&mut LockQueue, Request),
     ) -> Acquisition {
         let mut queues = self.queues.borrow_mut();
+        if queues.capacity() == 0 {
+            *queues = SPARE_QUEUES.take();
+        }
         let queue = queues.entry(lock.target).or_default();
         let held_modes = queue.get_held_modes(owner);
         let request = Request { owner: owner.clone(), lock, held_modes: Cell::new(held_modes) };
@@ -224,8 +232,11 @@ impl LockTable {
         self.contended_targets.borrow_mut().remove(&lock.target);
         if !queue.has_holders() {
             queues.remove(&lock.target);
-            if queues.is_empty() {
-                queues.shrink_to(IDLE_CAPACITY);
+            if queues.is_empty()
+                && let spare_queues = std::mem::take(&mut *queues)
+                && spare_queues.capacity() <= MAX_SPARE_CAPACITY
+            {
+                _ = SPARE_QUEUES.try_with(|spare| spare.set(spare_queues));
             }
         }
     }
