@@ -47,7 +47,7 @@ pub use schema::{
 pub use shared_access::SharedAccess;
 pub use storage::{
     CarriedColumn, Committer, Draft, RangeEstimate, RowChange, RowWriter, SchemaChange, Snapshot,
-    Storage, StoredCursor, TableChanges, Version,
+    Storage, StoredCursor, TableChanges, UsedCode, UsedDefinitions, Version,
 };
 pub use transaction::{
     Isolation, Limits, Savepoint, Transaction, TransactionHost, TransactionManager,

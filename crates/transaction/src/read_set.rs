@@ -10,8 +10,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::command::CommandId;
 use crate::key::create_row_key;
 use crate::{
-    AccessPath, ColumnSet, Direction, Key, KeyRange, Row, RowFilter, RowId, TableId, TableSchema,
-    Version,
+    AccessPath, ColumnSchema, ColumnSet, Direction, Key, KeyRange, Row, RowFilter, RowId, TableId,
+    TableSchema, Version,
 };
 
 /// The history keeps this many reads of one table, and this many more for each write of their
@@ -148,6 +148,16 @@ impl ReadSet {
 
     pub fn get_byte_count(&self) -> usize {
         self.tables.iter().map(|table| size_of_val(&table.reads[..])).sum()
+    }
+
+    pub fn list_used_columns(&self) -> Vec<(TableId, Vec<ColumnSchema>)> {
+        let list_columns = |TableReads { table, columns, .. }: &TableReads| {
+            let is_used = |index: usize| columns.intersects(ColumnSet::from_iter([index]));
+            let used_columns =
+                table.columns.iter().enumerate().filter(|(index, _)| is_used(*index));
+            (table.id, used_columns.map(|(_, column)| *column).collect())
+        };
+        self.tables.iter().map(list_columns).collect()
     }
 
     pub fn add_read(&mut self, table: &Arc<TableSchema>, mut read: Read) -> ReadNumber {

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use celldb_sql_types::{Context, SqlResult, Value};
 
-use crate::{AccessPath, Direction, Key, KeyRange, Row, RowId, ScanSpec, TableId, TableSchema};
+use crate::{
+    AccessPath, ColumnSchema, Direction, Key, KeyRange, Row, RowId, ScanSpec, TableId, TableSchema,
+};
 
 /// Identifies a commit. A later commit has a higher version.
 pub type Version = u64;
@@ -22,9 +24,34 @@ pub trait Storage {
     /// Returns the schema of a table in the newest commit, after a concurrent change of its indexes.
     fn get_newest_schema(&self, table_id: TableId) -> SqlResult<Arc<TableSchema>>;
 
+    /// Returns whether the definitions in `used` mean the same in the catalogs of both states.
+    fn has_equal_definitions(
+        &self,
+        _states: [&dyn Snapshot; 2],
+        _used: &UsedDefinitions,
+    ) -> SqlResult<bool> {
+        Ok(true)
+    }
+
     /// Returns a private copy of the newest commit, for DDL or a large transaction. The caller holds
     /// the maintenance lock, so a database has at most one.
     fn create_draft(&self) -> SqlResult<Box<dyn Draft>>;
+}
+
+/// The parts of the catalog on which a transaction's results depend. A reader does not lock them.
+pub struct UsedDefinitions {
+    /// Each with its used columns.
+    pub tables: Vec<(TableId, Vec<ColumnSchema>)>,
+    pub code: UsedCode,
+}
+
+/// The kinds of objects of which a transaction may have used any.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum UsedCode {
+    #[default]
+    None,
+    Views,
+    ViewsAndFunctions,
 }
 
 /// An immutable state of a database. Any method may block to fetch pages.

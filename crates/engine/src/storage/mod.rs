@@ -1,6 +1,7 @@
 //! The stored rows of a database, as one transaction reads, drafts and commits them.
 
 mod commit;
+mod definitions;
 mod draft;
 mod schema;
 
@@ -16,7 +17,9 @@ use celldb_sql_catalog::physical::{KeySearch, TreeSnapshot};
 use celldb_sql_catalog::{Catalog, CatalogWriter, Oid};
 use celldb_sql_executor::PageReads;
 use celldb_sql_types::SqlResult;
-use celldb_transaction::{Draft, Snapshot, Storage, TableId, TableSchema, Version};
+use celldb_transaction::{
+    Draft, Snapshot, Storage, TableId, TableSchema, UsedDefinitions, Version,
+};
 
 pub(crate) use commit::StorageCommitter;
 use draft::StoredDraft;
@@ -199,6 +202,15 @@ impl Storage for DatabaseStorage {
     fn get_newest_schema(&self, table_id: TableId) -> SqlResult<Arc<TableSchema>> {
         let catalog = &self.open_head()?.1.catalog;
         celldb_sql_executor::create_table_schema(catalog.get_table(table_id)?, catalog)
+    }
+
+    fn has_equal_definitions(
+        &self,
+        [old, new]: [&dyn Snapshot; 2],
+        used: &UsedDefinitions,
+    ) -> SqlResult<bool> {
+        let (old, new) = (self.load_catalog(old)?, self.load_catalog(new)?);
+        Ok(definitions::has_equal_definitions(&old, &new, used))
     }
 
     fn create_draft(&self) -> SqlResult<Box<dyn Draft>> {

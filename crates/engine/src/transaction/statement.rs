@@ -6,7 +6,7 @@ use celldb_sql_executor::{CommandTag, Plan, RowSink, create_context, execute, ex
 use celldb_sql_parser::ast::Explain;
 use celldb_sql_planner::Explanation;
 use celldb_sql_types::{SqlResult, Value};
-use celldb_transaction::{CommandKind, RowStore};
+use celldb_transaction::{CommandKind, RowStore, UsedCode};
 
 use super::output::StatementOutput;
 use super::{Transaction, TransactionContext, check_writable, read_clock};
@@ -137,14 +137,20 @@ impl Transaction {
             {
                 context.storage.prefetch_searches(searches, plan.always_writes())?;
             }
-            context.run_statement(|| {
+            let result = context.run_statement(|| {
                 context.plan_updater.update_plan(&mut plan, &context.read_catalog()?)?;
                 context.may_run_functions.set(plan.may_run_functions());
                 if plan.only_validates_rows() {
                     context.rows.declare_constraint_validation();
                 }
                 attempt(context, &plan)
-            })
+            });
+            context.rows.record_used_code(match plan.may_run_functions() {
+                true => UsedCode::ViewsAndFunctions,
+                false if plan.reads_view() => UsedCode::Views,
+                false => UsedCode::None,
+            });
+            result
         })
     }
 

@@ -593,20 +593,23 @@ fn rejects_posting_whose_client_writes_its_position_as_a_constant_bound() {
         "SELECT balance FROM postings WHERE account = 1 AND position < 3 ORDER BY position DESC LIMIT 1",
         "SELECT sum(balance) FROM postings WHERE account = 1 AND position BETWEEN 1 AND 2",
     ] {
-        run_test(move |fixture| {
-            create_postings(&fixture, "bigserial");
-            let insert = "INSERT INTO postings (account) VALUES (1) RETURNING position";
-            let [client] = fixture.begin("BEGIN");
-            assert_eq!(client.run(insert), "3");
-            client.run_all(query);
-            let [later] = fixture.begin("BEGIN");
-            assert_eq!(later.run(insert), "4");
-            later.run_all(&format!(
-                "{}; COMMIT",
-                query.replace("< 3", "< 4").replace("AND 2", "AND 3")
-            ));
-            assert_eq!(client.run("COMMIT"), "40001", "{query}");
-        });
+        // A later posting that has read nothing has missed nothing.
+        for (has_later_search, expected) in [(true, "40001"), (false, "COMMIT")] {
+            run_test(move |fixture| {
+                create_postings(&fixture, "bigserial");
+                let insert = "INSERT INTO postings (account) VALUES (1) RETURNING position";
+                let [client] = fixture.begin("BEGIN");
+                assert_eq!(client.run(insert), "3");
+                client.run_all(query);
+                let [later] = fixture.begin("BEGIN");
+                assert_eq!(later.run(insert), "4");
+                if has_later_search {
+                    later.run_all(&query.replace("< 3", "< 4").replace("AND 2", "AND 3"));
+                }
+                later.run_all("COMMIT");
+                assert_eq!(client.run("COMMIT"), expected, "{query}");
+            });
+        }
     }
 }
 

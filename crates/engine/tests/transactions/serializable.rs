@@ -230,3 +230,52 @@ fn rejects_phantom_with_a_renamed_enum_label() {
         assert_eq!(client.commit_after("DELETE FROM accounts WHERE id = 1"), "40001");
     });
 }
+
+#[test]
+fn conflicts_with_ddl_that_changes_the_meaning_of_an_earlier_query() {
+    const REPLACE_VIEW: &str = "CREATE OR REPLACE VIEW current_prices AS SELECT 200 AS amount";
+    const REPLACE_FUNCTION: &str =
+        "CREATE OR REPLACE FUNCTION get_price() RETURNS int LANGUAGE sql AS 'SELECT 200'";
+    for (source, migration, expected) in [
+        (
+            "prices",
+            "ALTER TABLE prices RENAME TO old; ALTER TABLE new_prices RENAME TO prices",
+            "40001",
+        ),
+        (
+            "prices",
+            "ALTER TABLE prices DROP amount; ALTER TABLE prices RENAME spare TO amount",
+            "40001",
+        ),
+        ("prices", "ALTER TABLE prices DROP amount; ALTER TABLE prices ADD amount int", "40001"),
+        ("current_prices", REPLACE_VIEW, "40001"),
+        ("get_price() AS amount", REPLACE_FUNCTION, "40001"),
+        (
+            "prices",
+            "ALTER TABLE prices DROP spare, ADD note text; CREATE INDEX ON prices (note)",
+            "COMMIT",
+        ),
+        ("prices", "DROP TABLE new_prices", "COMMIT"),
+        ("prices", REPLACE_VIEW, "COMMIT"),
+        ("current_prices", REPLACE_FUNCTION, "COMMIT"),
+    ] {
+        // The migration precedes or follows the first write. A view and a function wait for writers.
+        for is_writer in [false, !migration.contains("REPLACE")] {
+            run_test(move |fixture| {
+                fixture.connect().run_all(
+                    "CREATE TABLE prices AS SELECT 100 AS amount, 200 AS spare;
+                     CREATE TABLE new_prices AS SELECT 200 AS amount;
+                     CREATE VIEW current_prices AS SELECT 100 AS amount;
+                     CREATE FUNCTION get_price() RETURNS int LANGUAGE sql AS 'SELECT 100'",
+                );
+                let [client] = fixture.begin(&format!("BEGIN; SELECT amount FROM {source}"));
+                let write = "UPDATE accounts SET balance = 0 WHERE id = 1";
+                client.run_all(if is_writer { write } else { "SELECT" });
+                fixture.connect().run_all(&format!("BEGIN; {migration}; COMMIT"));
+                let result =
+                    if is_writer { client.run("COMMIT") } else { client.commit_after(write) };
+                assert_eq!(result, expected, "{source}, {migration}, {is_writer}");
+            });
+        }
+    }
+}

@@ -19,7 +19,23 @@ const CREATE_INDEX: &str = "CREATE UNIQUE INDEX CONCURRENTLY by_code ON notes (c
 const LOAD_NOTES: &str = "BEGIN; INSERT INTO notes SELECT generate_series(1, 21000)";
 
 #[test]
-fn writer_that_has_failed_to_regain_a_table_does_not_commit_without_it() {
+fn commit_that_fails_to_regain_a_table_writes_nothing() {
+    run_test(|fixture| {
+        fixture.connect().run_all("CREATE TABLE notes (id int PRIMARY KEY)");
+        let [loader] = fixture.begin(LOAD_NOTES);
+        let [writer] = fixture.begin("BEGIN; DELETE FROM accounts WHERE id = 1; SAVEPOINT");
+        let insert = writer.start_blocked("INSERT INTO notes VALUES (0)");
+        assert_eq!(loader.run("SELECT sum(balance) FROM accounts"), "300");
+        assert_eq!(insert.finish(), "55P03");
+        writer.run_all("ROLLBACK TO");
+        assert_eq!(writer.start_blocked("COMMIT").finish(), "55P03");
+        loader.run_all("COMMIT");
+        assert_eq!(fixture.get_balances(), "100, 100, 100");
+    });
+}
+
+#[test]
+fn writer_that_has_lost_a_table_does_not_commit_without_it() {
     run_test(|fixture| {
         fixture.connect().run_all("CREATE TABLE notes (id int PRIMARY KEY)");
         let [loader] = fixture.begin(LOAD_NOTES);

@@ -313,6 +313,11 @@ impl Plan {
         self.is_block() || matches!(&self.kind, PlanKind::Data(data) if data.may_run_functions)
     }
 
+    /// Returns whether the statement itself reads a view.
+    pub fn reads_view(&self) -> bool {
+        matches!(&self.kind, PlanKind::Data(data) if data.reads_view)
+    }
+
     /// Returns whether the statement reads rows only to check a constraint that writers already obey.
     pub fn only_validates_rows(&self) -> bool {
         let is_validation = |action: &_| matches!(action, AlterAction::ValidateConstraint(_));

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use celldb_sql_binder::Binder;
 use celldb_sql_binder::tree::{self, Step};
-use celldb_sql_catalog::Catalog;
+use celldb_sql_catalog::{Catalog, Object};
 use celldb_sql_planner::{PlanVariant, PlanVariants};
 use celldb_sql_types::{SqlResult, Value};
 use celldb_transaction::{TableLock, TableLockMode, TableSchema};
@@ -42,6 +42,7 @@ pub(crate) struct DataStatement {
     pub table_locks: Vec<TableLock>,
     /// It calls a function of the user's, or writes a table that has a trigger.
     pub may_run_functions: bool,
+    pub reads_view: bool,
     pub role: StatementRole,
 }
 
@@ -81,6 +82,8 @@ impl DataStatement {
             variant_charge: VariantCharge::default(),
             table_locks: table_locks.collect(),
             may_run_functions: findings.calls_user_function || has_trigger,
+            reads_view: (findings.usage.object_ids.iter())
+                .any(|&id| matches!(catalog.get_object(id), Some(Object::View(_)))),
             role: StatementRole::Whole,
             tree,
         })

@@ -9,7 +9,7 @@ use super::Transaction;
 use crate::command::{CommittedState, RedefinedTables};
 use crate::history::TableVersions;
 use crate::validation::Validation;
-use crate::{RowStore, SharedAccess, Snapshot, TableId, Version};
+use crate::{RowStore, SharedAccess, Snapshot, TableId, UsedCode, UsedDefinitions, Version};
 
 #[derive(Default)]
 pub(super) struct SnapshotState {
@@ -24,6 +24,7 @@ pub(super) struct SnapshotState {
     pub has_opened_cursor: Cell<bool>,
     /// Whether the transaction has taken a lock. One that only reads keeps its first snapshot.
     may_advance: Cell<bool>,
+    used_code: Cell<UsedCode>,
     /// The tables in which the transaction has locked a row that has changed since the snapshot.
     outdated_table_ids: RefCell<Vec<TableId>>,
 }
@@ -160,11 +161,34 @@ impl Transaction {
             return Ok(());
         }
         let snapshot = self.open_head()?;
+        if !self.validate_definitions(&*snapshot)? {
+            return Err(self.create_conflict_error());
+        }
         let table_ids =
             self.manager.history.borrow().list_redefined_tables(committed.snapshot.get_version());
         let redefined = Some(Rc::new(RedefinedTables { snapshot, table_ids }));
         self.snapshot.committed.replace(Some(CommittedState { redefined, ..committed }));
         Ok(())
+    }
+
+    /// Follows a statement that has used `code`.
+    pub fn record_used_code(&self, code: UsedCode) {
+        self.snapshot.used_code.update(|used_code| used_code.max(code));
+    }
+
+    /// Returns whether DDL up to `state` has left the meaning of the earlier statements unchanged.
+    fn validate_definitions(&self, state: &dyn Snapshot) -> SqlResult<bool> {
+        let definition_version = self.manager.history.borrow().definition_version;
+        let Some(committed) = &*self.snapshot.committed.borrow() else { return Ok(true) };
+        let old_state = committed.get_catalog_snapshot();
+        if !self.records_reads()
+            || definition_version.min(state.get_version()) <= old_state.get_version()
+        {
+            return Ok(true);
+        }
+        let tables = self.reads.borrow().list_used_columns();
+        let used = UsedDefinitions { tables, code: self.snapshot.used_code.get() };
+        self.storage.has_equal_definitions([&**old_state, state], &used)
     }
 
     /// Follows the lock of a row of `table_id` that has changed, but in no column used so far.
@@ -211,6 +235,11 @@ impl Transaction {
         is_selected: &dyn Fn(TableId) -> bool,
         context: &dyn Context,
     ) -> SqlResult<bool> {
+        if let Some(state) = state
+            && !self.validate_definitions(&**state)?
+        {
+            return Ok(false);
+        }
         let open_states = |table_id, first_version| {
             let snapshot = self.get_committed_state()?.snapshot;
             let state = state.cloned().map_or_else(|| self.open_head(), Ok)?;

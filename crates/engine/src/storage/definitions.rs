@@ -1,0 +1,30 @@
+//! Decides whether DDL conflicts with what a serializable transaction has read without a table lock.
+
+use celldb_sql_catalog::{Catalog, Object, Oid};
+use celldb_transaction::{ColumnSchema, UsedCode, UsedDefinitions};
+
+/// Returns whether the same statements would read the same columns and run the same code in `new`.
+pub(super) fn has_equal_definitions(old: &Catalog, new: &Catalog, used: &UsedDefinitions) -> bool {
+    let is_used_code = |id| match old.get_object(id) {
+        Some(Object::View(_)) => used.code >= UsedCode::Views,
+        Some(Object::Function(_)) => used.code >= UsedCode::ViewsAndFunctions,
+        _ => false,
+    };
+    let has_changed_code =
+        |id| is_used_code(id) && !old.is_temporary(id) && old.get_object(id) != new.get_object(id);
+    !old.list_changed_ids(new).into_iter().any(has_changed_code)
+        && used.tables.iter().all(|(id, columns)| has_equal_names([old, new], *id, columns))
+}
+
+fn has_equal_names(catalogs: [&Catalog; 2], table_id: Oid, columns: &[ColumnSchema]) -> bool {
+    let [old, new] = catalogs.map(|catalog| {
+        let table = catalog.get_table(table_id).ok()?;
+        let columns = columns.iter().map(|used| {
+            let column = table.columns.iter().find(|column| column.id as u32 == used.id)?;
+            Some((&column.name, column.data_type))
+        });
+        Some((catalog.qualify_name(table_id, &table.name).quote(), Vec::from_iter(columns)))
+    });
+    // The transaction itself has created a table that the old catalog lacks.
+    old.is_none() || old == new
+}
