@@ -74,7 +74,10 @@ impl LockTable {
             }
             waiter.suspend_session(owner, check_interval.min(remaining_time))?;
             let version = self.graph_version.get();
-            if owner.is_waiting() && checked_version.replace(version) != Some(version) {
+            // A wait that ends now resolves its own cycle. Revoking another owner's lock as well could
+            // make several owners pass their locks to each other for ever.
+            let continues_waiting = owner.is_waiting() && waiter.get_monotonic_time() < deadline;
+            if continues_waiting && checked_version.replace(version) != Some(version) {
                 self.resolve_deadlock(owner)?;
             }
             check_interval = (check_interval * 2).min(MAX_DEADLOCK_CHECK_INTERVAL);
