@@ -36,3 +36,13 @@ The first query after a takeover takes two fetches: the header with the first pa
 The same chunked map holds objects and layouts, so a copy shares its chunks and a comparison skips them. The index of names is a persistent tree, and also has each object's references, from which a `DROP` walks only what depends on it. Saving returns the new catalog, so nothing is read back.
 
 Seven statements and their commit allocate 1.00 MB with 20 tables, and 1.81 MB with 2,000. What remains linear has a small constant: a commit copies and encodes the roots and the sequence states, and the row of a named schema lists its members.
+
+## Through a zone loss
+
+A scale model: 1,000 tenants with three migrations each after different amounts of data, three compute nodes, TLS, 600 requests/s, and one zone killed. One run each, on a machine with a load average of about 100 on 32 cores, so only the comparison counts. The requests use only the payment tables.
+
+| Further tables per tenant | 1 | 200 |
+|---|---|---|
+| Longest request in the 30 s after the loss | 0.42 s | 0.40 s |
+| p99 after those 30 s | 95 ms | 91 ms |
+| Resident memory of a survivor, page cache included | 146-152 MiB | 178-180 MiB |
