@@ -27,6 +27,7 @@ pub fn are_equal(left: &Value, right: &Value, data_type: Type) -> bool {
     match (left, right) {
         (Value::Int(left), Value::Int(right)) => left == right,
         (Value::Text(left), Value::Text(right)) if data_type != Type::Bpchar => left == right,
+        (Value::Uuid(left), Value::Uuid(right)) => left == right,
         _ => are_equal_by_type(left, right, data_type),
     }
 }

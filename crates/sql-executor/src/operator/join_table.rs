@@ -52,6 +52,12 @@ impl<'p> JoinTable<'p> {
         self.keys.len()
     }
 
+    /// Each row then has the number of its key, which spares a search two cache misses.
+    #[inline]
+    fn has_unique_keys(&self) -> bool {
+        self.keys.len() == self.links.len()
+    }
+
     pub fn get_byte_count(&self) -> usize {
         self.keys.get_byte_count()
             + self.rows.get_resident_bytes()
@@ -83,15 +89,19 @@ impl<'p> JoinTable<'p> {
     #[inline]
     pub fn search_key(&mut self, probe: &KeyColumns, registers: &[Value]) {
         let key_index = self.keys.find(probe.compute_hash(registers), probe.read_key(registers));
-        self.next_match = key_index.map_or(NO_ROW, |index| self.chains[index][0]);
+        self.next_match = key_index.map_or(NO_ROW, |index| {
+            if self.has_unique_keys() { index as u32 } else { self.chains[index][0] }
+        });
     }
 
     /// Loads the next row that the search has found, and returns its index.
     #[inline]
     pub fn fetch_match(&mut self, registers: &mut [Value]) -> SqlResult<Option<usize>> {
         let row_index = self.next_match as usize;
-        let Some(&link) = self.links.get(row_index) else { return Ok(None) };
-        self.next_match = link;
+        if self.next_match == NO_ROW {
+            return Ok(None);
+        }
+        self.next_match = if self.has_unique_keys() { NO_ROW } else { self.links[row_index] };
         self.load_row(row_index, registers).map(|()| Some(row_index))
     }
 

@@ -31,10 +31,10 @@ pub(crate) struct Sorter<'p> {
     runs: Option<(RowSpool, Vec<Range<usize>>)>,
 }
 
-/// A row with a prefix of its first key, so that most comparisons do not wait for its memory.
+/// A row with prefixes of its first keys, so that most comparisons do not wait for its memory.
 #[derive(Clone, Copy)]
 struct SortEntry {
-    key: AbbreviatedKey,
+    keys: [AbbreviatedKey; 2],
     row_index: usize,
 }
 
@@ -136,11 +136,14 @@ impl<'p> Sorter<'p> {
     /// Returns the first `row_limit` rows in order.
     fn sort_rows(&self, context: &dyn Context) -> SqlResult<Vec<SortEntry>> {
         let compare = |left: &SortEntry, right: &SortEntry| {
-            let keys = match left.key.compare(&right.key) {
-                Some(Ordering::Equal) => &self.keys[1..],
-                Some(ordering) => return ordering,
-                None => self.keys,
-            };
+            let mut keys = self.keys;
+            for (left, right) in left.keys.iter().zip(&right.keys) {
+                match left.compare(right) {
+                    Some(Ordering::Equal) => keys = &keys[1..],
+                    Some(ordering) => return ordering,
+                    None => break,
+                }
+            }
             let [left, right] = [left, right].map(|entry| self.rows.get_row(entry.row_index));
             compare_rows(left, right, keys, context)
         };
@@ -173,26 +176,32 @@ impl<'p> Sorter<'p> {
         Ok(entries)
     }
 
-    /// The keys are abbreviated only if that of every row can be.
+    /// A key is abbreviated only if that of every row can be.
     fn create_entries(&self) -> SqlResult<Vec<SortEntry>> {
-        let abbreviate = |row: &[Value]| {
-            let key = self.keys.first()?;
-            match &row[key.index] {
-                Value::Null if key.is_nulls_first => Some(AbbreviatedKey::MIN),
-                Value::Null => Some(AbbreviatedKey::MAX),
-                value => AbbreviatedKey::new(value, key.data_type)
-                    .map(|prefix| if key.is_descending { prefix.reverse() } else { prefix }),
-            }
+        let abbreviate = |row: &[Value], key: &OrderKey| match &row[key.index] {
+            Value::Null if key.is_nulls_first => Some(AbbreviatedKey::MIN),
+            Value::Null => Some(AbbreviatedKey::MAX),
+            value => AbbreviatedKey::new(value, key.data_type)
+                .map(|prefix| if key.is_descending { prefix.reverse() } else { prefix }),
         };
-        let (mut entries, mut is_abbreviated) = (Vec::with_capacity(self.rows.len()), true);
+        let mut entries = Vec::with_capacity(self.rows.len());
+        let mut abbreviated_count = self.keys.len().min(2);
         for row_index in 0..self.rows.len() {
             count_steps(1)?;
-            let key = is_abbreviated.then(|| abbreviate(self.rows.get_row(row_index))).flatten();
-            is_abbreviated = key.is_some();
-            entries.push(SortEntry { key: key.unwrap_or(AbbreviatedKey::UNKNOWN), row_index });
+            let (row, mut keys) = (self.rows.get_row(row_index), [AbbreviatedKey::UNKNOWN; 2]);
+            let prefixes =
+                self.keys[..abbreviated_count].iter().map_while(|key| abbreviate(row, key));
+            abbreviated_count = 0;
+            for prefix in prefixes {
+                keys[abbreviated_count] = prefix;
+                abbreviated_count += 1;
+            }
+            entries.push(SortEntry { keys, row_index });
         }
-        if !is_abbreviated {
-            entries.iter_mut().for_each(|entry| entry.key = AbbreviatedKey::UNKNOWN);
+        if abbreviated_count < self.keys.len().min(2) {
+            entries
+                .iter_mut()
+                .for_each(|entry| entry.keys[abbreviated_count..].fill(AbbreviatedKey::UNKNOWN));
         }
         Ok(entries)
     }

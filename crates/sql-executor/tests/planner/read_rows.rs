@@ -159,3 +159,41 @@ fn ends_a_ranking_after_all_peers() {
         }
     }
 }
+
+#[test]
+fn searches_prefixes_without_losing_matches() {
+    let mut session = TestSession::new(
+        r"CREATE TABLE t (name text PRIMARY KEY);
+          INSERT INTO t VALUES (''), ('a'), ('ab'), ('abb'), ('abc'), ('ac'), ('a%'), ('a\'), ('aé'), ('b'), ('cab')",
+    );
+    let patterns = [
+        "^ab",
+        "^ab*",
+        "^ab?c",
+        "^ab{0,1}$",
+        "^ab+",
+        "^ab|b",
+        "^(?:ab)?$",
+        "^(?:a)?(b)$",
+        "^aé?",
+        r"^a\\",
+        "^a%",
+        "ab",
+    ];
+    let tests = patterns
+        .map(|pattern| format!("name ~ '{pattern}'"))
+        .into_iter()
+        .chain(["", "a%", r"a\", "a_"].map(|prefix| format!("starts_with(name, '{prefix}')")))
+        .chain(["ab*", "a_", "ab|b"].map(|pattern| format!("name SIMILAR TO '{pattern}'")));
+    for test in tests {
+        let [expected, actual] = [false, true].map(|has_index| {
+            session.plan_options = PlanOptions {
+                enable_index_scan: has_index,
+                enable_sequential_scan: !has_index,
+                ..PlanOptions::default()
+            };
+            session.query_rows(&format!("SELECT name FROM t WHERE {test} ORDER BY 1"))
+        });
+        assert_eq!(actual, expected, "{test}");
+    }
+}

@@ -1,15 +1,11 @@
 //! Turns conditions into the key ranges of one index.
 
-use std::sync::Arc;
-
-use celldb_sql_binder::routine::{Builtin, internal};
 use celldb_sql_types::{Type, Value};
 
 use super::index_shape::{IndexShape, KeyShape};
 use super::local_time::{create_local_bound, find_local_operand};
-use crate::plan::{
-    Callee, Comparison, KeyBound, KeyRanges, KeyValues, NullEntries, Scalar, ScalarKind,
-};
+use super::text_prefix::create_prefix_bounds;
+use crate::plan::{Comparison, KeyBound, KeyRanges, KeyValues, NullEntries, Scalar, ScalarKind};
 use crate::planner::Planner;
 use crate::scalar_analysis::swap_comparison;
 
@@ -255,18 +251,15 @@ impl IndexShape {
                 bounds.map(|found| BoundMatch { is_exact: false, ..found }).collect()
             }
             ScalarKind::Call { callee, arguments }
-                if let ("~~", [operand, pattern]) = (callee.get_name(), &arguments[..])
+                if let [operand, pattern] = &arguments[..]
                     && operand.data_type == Type::Text
                     && is_key(operand)
                     && self.is_fixed(pattern)
-                    && pattern
-                        .as_constant()
-                        .is_none_or(|pattern| !internal::get_like_prefix(pattern).is_empty()) =>
+                    && let Some([lower, upper]) = create_prefix_bounds(callee, pattern) =>
             {
-                vec![
-                    create_like_bound(&internal::LIKE_START, pattern, true),
-                    create_like_bound(&internal::LIKE_END, pattern, false),
-                ]
+                [(true, lower), (false, upper)]
+                    .map(|(is_lower, bound)| BoundMatch { is_lower, bound, is_exact: false })
+                    .into()
             }
             _ => Vec::new(),
         }
@@ -318,18 +311,5 @@ impl IndexShape {
             bound: KeyBound { values, is_inclusive, is_optional: false },
             is_exact: left.len() == 1,
         })
-    }
-}
-
-fn create_like_bound(builtin: &'static Builtin, pattern: &Scalar, is_lower: bool) -> BoundMatch {
-    let callee = Arc::new(Callee::from_builtin(builtin, vec![Type::Text], vec![Type::Text]));
-    let value = Scalar {
-        kind: ScalarKind::Call { callee, arguments: vec![pattern.clone()] },
-        data_type: Type::Text,
-    };
-    BoundMatch {
-        is_lower,
-        bound: KeyBound { values: vec![value], is_inclusive: is_lower, is_optional: !is_lower },
-        is_exact: false,
     }
 }

@@ -10,6 +10,7 @@ mod key_ranges;
 mod local_time;
 mod scan_order;
 mod system_scan;
+mod text_prefix;
 
 use celldb_sql_catalog::Table;
 use celldb_sql_types::{SqlResult, count_steps};

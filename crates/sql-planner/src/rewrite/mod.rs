@@ -73,6 +73,9 @@ pub(crate) fn rewrite_tree(tree: &mut Logical, planner: &mut Planner) -> SqlResu
 }
 
 fn simplify_expressions(tree: &mut Logical, planner: &Planner) -> SqlResult<()> {
+    if planner.request.options.enable_rewrites {
+        specialize_parameters::specialize_sort_keys(tree, planner)?;
+    }
     match &mut tree.operator {
         Operator::Filter(conditions) | Operator::FullJoin(conditions) => {
             simplify_filter(conditions, planner)?

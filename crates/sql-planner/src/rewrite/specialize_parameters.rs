@@ -4,13 +4,27 @@
 use celldb_sql_types::{SqlResult, Type, Value};
 
 use super::fold_scalar;
-use crate::plan::{Scalar, ScalarKind};
+use crate::logical::{Logical, Operator};
+use crate::plan::{Comparison, Scalar, ScalarKind};
 use crate::planner::Planner;
 
 pub(super) fn specialize_parameters(condition: &mut Scalar, planner: &Planner) -> SqlResult<()> {
     let is_candidate = condition.has_parameter() && condition.reads_slot(|_| true);
     if is_candidate && resolve_switches(condition, false, planner) {
         fold_scalar(condition, planner)?;
+    }
+    Ok(())
+}
+
+/// Resolves sort keys such as `CASE WHEN $1 = 'id' THEN id END`.
+pub(super) fn specialize_sort_keys(tree: &mut Logical, planner: &Planner) -> SqlResult<()> {
+    let Operator::Sort(keys) = &tree.operator else { return Ok(()) };
+    let Operator::Project(projection) = &mut tree.inputs[0].operator else { return Ok(()) };
+    for (slot, value) in projection {
+        if matches!(value.kind, ScalarKind::Case { .. }) && keys.iter().any(|key| key.slot == *slot)
+        {
+            specialize_parameters(value, planner)?;
+        }
     }
     Ok(())
 }
@@ -35,6 +49,18 @@ fn resolve_switches(scalar: &mut Scalar, is_switch: bool, planner: &Planner) -> 
         ScalarKind::Or(operands) => operands.iter_mut().for_each(|operand| resolve(operand, true)),
         ScalarKind::Case { operand: None, branches, .. } => {
             branches.iter_mut().for_each(|(test, _)| resolve(test, true));
+        }
+        ScalarKind::Case { operand: operand @ Some(_), branches, .. }
+            if let Some(selector) = operand
+                .as_deref()
+                .filter(|selector| matches!(selector.kind, ScalarKind::Parameter(_))) =>
+        {
+            for (test, _) in branches {
+                *test = Scalar::from_comparison(Comparison::Equal, selector.clone(), test.take());
+                resolve(test, true);
+            }
+            *operand = None;
+            return true;
         }
         ScalarKind::Compare { left, right, .. } => {
             resolve(left, false);

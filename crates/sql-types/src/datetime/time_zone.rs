@@ -1,5 +1,7 @@
 //! Time zones. The IANA database is compiled in, so that every node gives the same answers.
 
+use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock};
 
 use jiff::tz::{self, AmbiguousOffset};
@@ -133,9 +135,27 @@ impl TimeZone {
 
     /// Parses the zone of `AT TIME ZONE`.
     pub(super) fn parse_argument(text: &str) -> SqlResult<Self> {
-        Self::find(text)?.ok_or_else(|| {
+        const MAX_RECENT_COUNT: usize = 8;
+        const MAX_RECENT_NAME_BYTES: usize = 64;
+        thread_local! {
+            /// A query names the same few zones for each row.
+            static RECENT: RefCell<VecDeque<(String, TimeZone)>> = const { RefCell::new(VecDeque::new()) };
+        }
+        let recent = RECENT
+            .with_borrow(|zones| Some(zones.iter().find(|(name, _)| name == text)?.1.clone()));
+        if let Some(zone) = recent {
+            return Ok(zone);
+        }
+        let zone = Self::find(text)?.ok_or_else(|| {
             sql_error!(INVALID_PARAMETER_VALUE, "time zone \"{text}\" not recognized")
-        })
+        })?;
+        if text.len() <= MAX_RECENT_NAME_BYTES {
+            RECENT.with_borrow_mut(|zones| {
+                zones.truncate(MAX_RECENT_COUNT - 1);
+                zones.push_front((text.to_owned(), zone.clone()));
+            });
+        }
+        Ok(zone)
     }
 
     pub(super) fn from_interval(interval: Interval) -> SqlResult<Self> {

@@ -69,6 +69,13 @@ impl Node for &str {
 
     fn to_text(self) -> SqlResult<Option<String>> {
         match self.get_kind() {
+            "string"
+                if let Some(text) =
+                    self.strip_prefix('"').and_then(|text| text.strip_suffix('"'))
+                    && !text.contains('\\') =>
+            {
+                Ok(Some(text.to_owned()))
+            }
             "string" | "null" => match Jsonb::parse(self)? {
                 Jsonb::String(text) => Ok(Some(text)),
                 _ => Ok(None),
