@@ -1,11 +1,11 @@
 //! The registers by which an operator groups or matches rows.
 
 use celldb_sql_planner::plan::Slot;
-use celldb_sql_types::{Type, Value, are_equal};
+use celldb_sql_types::{Type, Value};
 
 use crate::compiler::Compiler;
 use crate::registers::{Register, read_registers, save_registers, to_registers};
-use crate::rows::hash_key;
+use crate::rows::{are_keys_equal, hash_key};
 
 pub(super) struct KeyColumns {
     pub registers: Box<[Register]>,
@@ -48,6 +48,6 @@ impl KeyColumns {
     #[inline]
     pub fn is_equal_to(&self, registers: &[Value], key: &[Value]) -> bool {
         let mut fields = self.read_key(registers).zip(key).zip(&self.types);
-        fields.all(|((left, right), &data_type)| are_equal(left, right, data_type))
+        fields.all(|((left, right), &data_type)| are_keys_equal(left, right, data_type))
     }
 }

@@ -19,10 +19,21 @@ pub(crate) fn hash_key<'a>(key: impl IntoIterator<Item = &'a Value>, types: &[Ty
         match value {
             Value::Int(integer) => hasher.write_i64(*integer),
             Value::Text(text) if data_type != Type::Bpchar => hasher.write(text.as_bytes()),
-            _ => hash_value(value, data_type, &mut hasher),
+            _ => run_with_cost(Cost::of_value(value), || hash_value(value, data_type, &mut hasher)),
         }
     }
     hasher.finish()
+}
+
+/// Like [`are_equal`], but a large value is compared on a worker.
+#[inline]
+pub(crate) fn are_keys_equal(left: &Value, right: &Value, data_type: Type) -> bool {
+    match left {
+        Value::Jsonb(_) | Value::Array(_) | Value::Record(_) => {
+            run_with_cost(Cost::of_value(left), || are_equal(left, right, data_type))
+        }
+        _ => are_equal(left, right, data_type),
+    }
 }
 
 /// Keys are numbered in the order of insertion. Null equals null.
@@ -70,7 +81,7 @@ impl<'p> KeyTable<'p> {
         let is_match = |entry: &Entry| {
             let mut fields = key.clone().zip(self.get_key(entry.index as usize)).zip(self.types);
             entry.hash == hash as u32
-                && fields.all(|((left, right), &data_type)| are_equal(left, right, data_type))
+                && fields.all(|((left, right), &data_type)| are_keys_equal(left, right, data_type))
         };
         self.entries.find(widen_hash(hash as u32), is_match).map(|entry| entry.index as usize)
     }

@@ -12,7 +12,7 @@ mod spill_file;
 mod spilled_table;
 
 pub(crate) use key_set::KeySet;
-pub(crate) use key_table::{KeyTable, hash_key};
+pub(crate) use key_table::{KeyTable, are_keys_equal, hash_key};
 pub(crate) use order::{OrderKey, compare_keys, compare_rows};
 pub(crate) use partitions::{Partition, PartitionWriter};
 pub(crate) use row_buffer::RowBuffer;
