@@ -173,6 +173,8 @@ fn compute_power(
         let logarithm = compute_ln(base, working_scale).multiply(power);
         return round_unless_near_tie(&compute_exp(&logarithm, scale + TIE_DIGITS), scale);
     };
+    // Each trailing zero of the fraction would add `power` digits, which a long division removes again.
+    let base = base.round(base.get_min_scale(), TowardZero);
     let coefficient = base.coefficient.compute_power(power.unsigned_abs() as u32);
     let product = Decimal::new(coefficient, base.scale * power.abs() as i32);
     Ok(if power < 0 {
