@@ -56,12 +56,6 @@ def build_commands(jdbc_jar: Path, url: str) -> dict[str, Command]:
     }
 
 
-def build_fast_command(url: str) -> Command:
-    url = url.replace("tcp_user_timeout=5000", "tcp_user_timeout=1000")
-    url += "&options=-ccelldb.keepalive_when_idle%3Don"
-    return [sys.executable, DIRECTORY / "reconnecting_client.py", "psycopg", url]
-
-
 def run_statement(clients: Clients, sql: str) -> dict[str, tuple[int, float]]:
     """Returns each client's connection count, and the seconds that it needed."""
 
@@ -210,6 +204,15 @@ def check_idle_connections(commands: dict[str, Command]) -> None:
             check_equal(connection_count, 1, f"{name} keeps its idle connection")
 
 
+def check_idle_messages(url: str) -> None:
+    with (
+        psycopg.connect(url) as silent,
+        psycopg.connect(url, options="-ccelldb.keepalive_when_idle=on") as connection,
+    ):
+        readable = select.select([silent, connection], [], [], TIMEOUT_SECONDS)[0]
+        check_equal(readable, [connection], "an idle connection gets messages only on request")
+
+
 def check_blocked_upload(url: str, path: str) -> None:
     """The upload exceeds the socket buffers while the statement before it runs for 5 s."""
     text = "x" * (1 << 20)
@@ -243,7 +246,7 @@ def check_cell(cell: Cell, jdbc_jar: Path, manager: MockServiceManager) -> None:
     zone = next(node["zone"] for node in cell.list_nodes() if f"@{node['address']}," in url)
     check_long_statement(commands)
     check_idle_connections(commands)
-    check_idle_connections({"psycopg": build_fast_command(url)})
+    check_idle_messages(url)
     check_blocked_upload(url, "gateway")
     check_blocked_upload(build_router_url(cell, url), "router")
     check_failover(commands, "cut-off", lambda: cut_zone(cell, zone))

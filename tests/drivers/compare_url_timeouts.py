@@ -22,14 +22,15 @@ from check_timeouts import (
 from run import Cell, Command, start_process, wait_until
 
 PROBES = "keepalives_idle=1&keepalives_interval=1"
+IDLE_MESSAGES = "options=-ccelldb.keepalive_when_idle%3Don%20-ccelldb.keepalive_ms%3D"
 CHOICES = {
     "5 s, the printed URL": f"tcp_user_timeout=5000&{PROBES}",
     "4 s": f"tcp_user_timeout=4000&{PROBES}",
     "3 s": f"tcp_user_timeout=3000&{PROBES}",
     "1 s": f"tcp_user_timeout=1000&{PROBES}",
     "1 s, a probe after 30 s": "tcp_user_timeout=1000&keepalives_idle=30&keepalives_interval=1",
-    "1 s, messages while idle": f"tcp_user_timeout=1000&{PROBES}"
-    "&options=-ccelldb.keepalive_when_idle%3Don",
+    "1 s, idle messages after 1.2 s": f"tcp_user_timeout=1000&{PROBES}&{IDLE_MESSAGES}1200",
+    "1 s, idle messages after 0.4 s": f"tcp_user_timeout=1000&{PROBES}&{IDLE_MESSAGES}400",
 }
 SESSION_COUNT = 200
 IDLE_SECONDS = 120

@@ -9,10 +9,10 @@ use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_sql_types::{SqlResult, sql_error};
 
 const INTERVAL_SETTING: &str = "celldb.keepalive_ms";
-/// With `on`, an idle connection gets the messages too. It then survives a lost TCP keepalive probe even
-/// with `tcp_user_timeout=1000`, with which libpq leaves a dark gateway in 2.5 s instead of 7.7 s. It is
-/// off because JDBC's `getNotifications` fails on such a message, and unread ones fill a client's
-/// buffer. Turn it on for libpq clients that cannot use the proxy. See `journal/url-timeouts.md`.
+/// With `on`, an idle connection gets the messages too. At an interval of 400 ms it then survives packet
+/// loss even with `tcp_user_timeout=1000`, with which libpq leaves a dark gateway in 3 s instead of 8 s.
+/// It is off because JDBC's `getNotifications` fails on such a message, and each costs a write. Turn it
+/// on for libpq clients that cannot use the proxy. See `journal/url-timeouts.md`.
 const IDLE_SETTING: &str = "celldb.keepalive_when_idle";
 /// With `tcp_user_timeout=1000`, a client's kernel gives up after 2 s of silence if its one probe is lost.
 const DEFAULT_INTERVAL_MS: u32 = 1200;

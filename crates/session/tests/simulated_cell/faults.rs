@@ -364,7 +364,10 @@ async fn run_clients(
     has_proxy: bool,
     inject_faults: impl Future<Output = ()>,
 ) -> Result<History, Violation> {
-    let mut client = Client::connect(cell, 0).await;
+    let mut client = match has_proxy {
+        true => Client::connect_through_proxy(cell, 0).await,
+        false => Client::connect(cell, 0).await,
+    };
     check_answer(
         &client.query("CREATE TABLE numbers (number bigint)").await,
         "CREATE TABLE; idle",
