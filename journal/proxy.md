@@ -30,7 +30,7 @@ A frozen gateway may hold a request that it has never sent. When it wakes, that 
 | The resumption first commits a fence | It costs a write per session during the failover, and fails on a full disk. |
 | The owner challenges the proxy before an attachment runs | Chosen. It stores nothing, and costs a round trip per login and takeover. |
 
-In the simulator, a gateway that answers the challenge itself causes a duplicate commit at seed 24. An owner that leaves the earlier attachment open causes one at seed 10. Acknowledgements from the gateway instead of the proxy give a wrong 08007 at seed 1.
+In the simulator, a gateway that answers the challenge itself causes a duplicate commit at seed 9. An owner that leaves the earlier attachment open causes one at seed 0. Acknowledgements from the gateway instead of the proxy give an unexpected answer at seed 0.
 
 A signature over the session's state was rejected: the state is a sum of changes, so each reply would need a hash of all of it. Only the identity is signed. The rest is checked as input, with limits, because decoding can multiply its size by 24.
 
@@ -44,6 +44,8 @@ A signature over the session's state was rejected: the state is a sum of changes
 | Heartbeats every 50 ms on two connections | Chosen. The next heartbeat triggers the retransmission of a lost one. |
 
 Any byte of any session counts as a heartbeat, so a gateway that is merely busy keeps its sessions. Silence counts only while another gateway is heard, and in ticks, so neither a fault of the proxy's own network nor a pause of its process moves anything. A wrong suspicion is safe, but fails open transactions with 40001.
+
+20 proxies watched three gateways, with a debug build on a busy machine. At 1% packet loss in each direction, none left a gateway in 10 minutes. At 5%, there were 12 wrong suspicions in 3 minutes, which is one per proxy in 5 minutes.
 
 ## What the tests found
 
