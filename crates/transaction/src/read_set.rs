@@ -122,6 +122,8 @@ pub(crate) struct NewerRows {
 
 pub(crate) struct ReadSet {
     pub tables: Vec<TableReads>,
+    /// See [`UsedDefinitions::probed_table_ids`](crate::UsedDefinitions::probed_table_ids).
+    pub probed_table_ids: FxHashSet<TableId>,
     pub newer_rows: FxHashMap<TableId, NewerRows>,
     next_number: ReadNumber,
     max_read_count: usize,
@@ -134,6 +136,7 @@ impl ReadSet {
     pub fn new(max_read_count: usize) -> Self {
         Self {
             tables: Vec::new(),
+            probed_table_ids: FxHashSet::default(),
             newer_rows: FxHashMap::default(),
             next_number: 0,
             max_read_count,

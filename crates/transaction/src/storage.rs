@@ -42,6 +42,8 @@ pub trait Storage {
 pub struct UsedDefinitions {
     /// Each with its used columns.
     pub tables: Vec<(TableId, Vec<ColumnSchema>)>,
+    /// The tables whose constraints have accepted a write that was then undone.
+    pub probed_table_ids: Vec<TableId>,
     pub code: UsedCode,
 }
 

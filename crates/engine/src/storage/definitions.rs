@@ -1,6 +1,6 @@
 //! Decides whether DDL conflicts with what a serializable transaction has read without a table lock.
 
-use celldb_sql_catalog::{Catalog, Object, Oid};
+use celldb_sql_catalog::{Catalog, Column, Object, Oid};
 use celldb_transaction::{ColumnSchema, UsedCode, UsedDefinitions};
 
 /// Returns whether the same statements would read the same columns and run the same code in `new`.
@@ -13,6 +13,7 @@ pub(super) fn has_equal_definitions(old: &Catalog, new: &Catalog, used: &UsedDef
     let has_changed_code =
         |id| is_used_code(id) && !old.is_temporary(id) && old.get_object(id) != new.get_object(id);
     !old.list_changed_ids(new).into_iter().any(has_changed_code)
+        && !used.probed_table_ids.iter().any(|&id| has_new_constraint([old, new], id))
         && used.tables.iter().all(|(id, columns)| has_equal_names([old, new], *id, columns))
 }
 
@@ -27,4 +28,17 @@ fn has_equal_names(catalogs: [&Catalog; 2], table_id: Oid, columns: &[ColumnSche
     });
     // The transaction itself has created a table that the old catalog lacks.
     old.is_none() || old == new
+}
+
+fn has_new_constraint(catalogs: [&Catalog; 2], table_id: Oid) -> bool {
+    let [Ok(old), Ok(new)] = catalogs.map(|catalog| catalog.get_table(table_id)) else {
+        return false;
+    };
+    let is_newly_required = |column: &Column| {
+        column.is_not_null && old.get_column(column.id).is_ok_and(|column| !column.is_not_null)
+    };
+    new.checks.iter().any(|check| !old.checks.contains(check))
+        || new.foreign_keys.iter().any(|key| !old.foreign_keys.contains(key))
+        || new.indexes.iter().any(|index| index.is_unique && !old.indexes.contains(index))
+        || new.columns.iter().any(is_newly_required)
 }

@@ -279,3 +279,27 @@ fn conflicts_with_ddl_that_changes_the_meaning_of_an_earlier_query() {
         }
     }
 }
+
+#[test]
+fn rolled_back_insert_conflicts_with_a_later_constraint() {
+    run_test(|fixture| {
+        fixture.connect().run_all("CREATE TABLE notes (id int)");
+        let [client] = fixture.begin(
+            "BEGIN; DELETE FROM accounts WHERE id = 1; SAVEPOINT; INSERT INTO notes VALUES (0); ROLLBACK TO",
+        );
+        fixture.connect().run_all("ALTER TABLE notes ADD CHECK (id > 0)");
+        assert_eq!(client.run("COMMIT"), "40001");
+    });
+}
+
+#[test]
+fn locker_that_sees_the_new_column_of_a_commit_does_not_miss_its_rows() {
+    run_test(|fixture| {
+        fixture.connect().run_all("CREATE TABLE notes (id int); CREATE TABLE migrations (id int)");
+        let [client] = fixture.begin("BEGIN; SELECT now() FROM accounts WHERE id = 1 FOR UPDATE");
+        fixture.connect().run_all(
+            "BEGIN; ALTER TABLE notes ADD body text; INSERT INTO migrations VALUES (1); COMMIT",
+        );
+        assert_eq!(client.commit_after("SELECT body FROM notes; TABLE migrations"), "40001");
+    });
+}

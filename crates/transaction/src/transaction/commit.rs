@@ -5,6 +5,7 @@ use std::rc::Rc;
 use celldb_sql_types::{Context, SqlResult};
 
 use super::Transaction;
+use crate::command::CommittedState;
 use crate::history::CommittedChange;
 use crate::read_set::TableReads;
 use crate::write_set::{TableWrites, Write};
@@ -86,13 +87,14 @@ impl Transaction {
     }
 
     /// Fails if the reads of a transaction that nobody can observe have seen different states. One
-    /// that has locked a changed row must follow the previous holder, as a writer does.
+    /// that has locked a changed row, or used a later catalog, must follow that commit as a writer does.
     fn validate_at_snapshot(&self, context: &dyn Context) -> SqlResult<()> {
         if self.reads.borrow().tables.is_empty() {
             return Ok(());
         }
-        let head = self.has_outdated_lock().then(|| self.open_head()).transpose()?;
-        let snapshot = self.get_committed_state()?.snapshot;
+        let CommittedState { snapshot, redefined } = self.get_committed_state()?;
+        let has_later_view = self.has_outdated_lock() || redefined.is_some();
+        let head = has_later_view.then(|| self.open_head()).transpose()?;
         let version = head.as_ref().unwrap_or(&snapshot).get_version();
         match self.validate_reads(version, head.as_ref(), context)? {
             true => Ok(()),

@@ -70,6 +70,7 @@ impl Transaction {
             let writes = writes.borrow();
             for write in writes.list_writes_from(first_number) {
                 let Some(new_row) = &write.new_row else { continue };
+                reads.probed_table_ids.insert(writes.table.id);
                 reads.add_probed_row(&writes.table, new_row, versions);
                 if let Some(stored_row) = &write.stored_row {
                     let columns = ColumnSet::from_difference(stored_row, new_row);

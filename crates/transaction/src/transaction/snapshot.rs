@@ -187,7 +187,9 @@ impl Transaction {
             return Ok(true);
         }
         let tables = self.reads.borrow().list_used_columns();
-        let used = UsedDefinitions { tables, code: self.snapshot.used_code.get() };
+        let probed_table_ids = self.reads.borrow().probed_table_ids.iter().copied().collect();
+        let used =
+            UsedDefinitions { tables, probed_table_ids, code: self.snapshot.used_code.get() };
         self.storage.has_equal_definitions([&**old_state, state], &used)
     }
 
