@@ -4,7 +4,7 @@
 
 A transaction kept its writes in an overlay of pages, so any other commit made it run its statements again. That joined
 old ids and times with new rows, gave functions no snapshot of their own, and ran each interactive payment twice.
-`crates/transaction` keeps rows instead, and validates what was read. Its speed has not been measured yet.
+`crates/transaction` keeps rows instead, and validates what was read.
 
 ## Decisions
 
@@ -20,8 +20,8 @@ old ids and times with new rows, gave functions no snapshot of their own, and ra
 ## The model
 
 `crates/transaction/tests/rules` runs small programs on the real crate, in every order of their statements, commits and
-lock waits: about 31,000 schedules. A serializable one must equal a serial execution and keep the workload's invariant,
-also without a history and with every write pinning its table. It has no deferred triggers, filters or upserts.
+lock waits, with filters, upserts, deferred triggers and job queues. A serializable one must equal a serial execution and keep the workload's invariant,
+also without a history and with every write pinning its table.
 
 It confirmed one hole in the rule that the first id freezes the snapshot. A ledger that finds its newest entry with
 `id < $own` reads a range that excludes the later entry, so nothing conflicts: 30 of 70 schedules lost a posting. The
@@ -55,3 +55,23 @@ A filter matches all rows until its operator has finished, because a suspended s
 - `SELECT now()` begins no command, so it froze the snapshot before an earlier increment had become exclusive.
 - A skipped row stayed ignored after its deletion, also when another row got its id.
 - Waiting for the source of a table copy stays: without it the copy is safe, but fails under any load.
+
+## Faults that an independent tester (a model) found
+
+- A rollback released the keys of a concurrently built unique index, which the transaction had checked only once.
+- An update overwrote a pending increment of its own trigger.
+- DDL that changed no row was no conflict, although readers hold no table lock. Validation now compares the names of
+  the used columns in both catalogs. It does not record which views or functions ran, so a change of any one conflicts.
+
+## The cost of exclusive locks after an increment
+
+pgbench inserts its history row after the increments, which makes their locks exclusive. With 32 clients, 4 branches
+and a busy machine, three alternating runs gave these rates per second:
+
+| | Default level | `READ COMMITTED` |
+|---|---|---|
+| Replay | 446, 612, 313 | 104, 117, 102 |
+| Row transactions | 175, 219, 195 | 152, 258, 206 |
+
+Replay kept the locks shared across an insert without a key. Here that insert's `now()` would freeze the snapshot before
+the lock, so a later read of the balance would fail instead of waiting. The lock was kept.
