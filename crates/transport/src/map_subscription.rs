@@ -67,8 +67,9 @@ impl MapSubscription {
     /// Polls faster until the map has at least `version`, which the caller knows to be committed.
     pub async fn wait_for_version(&self, version: u64) {
         self.versions.announce(version);
-        let mut current_version = self.versions.current.subscribe();
-        drop(current_version.wait_for(|&current| current >= version).await);
+        // `versions` is shared by all subscriptions of a network, so it may be ahead of this one.
+        let mut maps = self.maps.clone();
+        drop(maps.wait_for(|map| map.as_ref().map_or(0, |map| map.version) >= version).await);
     }
 }
 

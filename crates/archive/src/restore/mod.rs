@@ -140,7 +140,8 @@ fn require_requested_database(
         );
     }
     let has_ended = has_reached_end(database, request, replay)
-        || !replay.proves_existence(state.last_seen_time);
+        || !replay.proves_existence(state.last_seen_time)
+        || (source.has_known_successor && !replay.proves_exact_existence(state.last_seen_time));
     if let Some(reason) = source.possible_successor.as_ref().filter(|_| has_ended) {
         bail!(
             "a later database named {name:?} may exist, because {reason}; --time {} selects the \

@@ -77,13 +77,11 @@ pub(super) async fn replay_destinations<'a>(
     report_progress: ProgressCallback<'_>,
 ) -> anyhow::Result<ReplayedDatabase<'a>> {
     for _ in 0..MAX_MOVE_COUNT {
-        let (RestoreTarget::Time(time), Some(_)) = (request.target, &state.replay.destination)
+        let (RestoreTarget::Time(time), Some(cell)) = (request.target, &state.replay.destination)
         else {
             break;
         };
-        let Some(database) = find_destination(config, request, &state.database).await? else {
-            break;
-        };
+        let database = find_destination(config, request, &state.database, cell).await?;
         // The archive of a lost cell will never reach that time.
         let is_lost = database.group.is_adopted && database.get_watermark().time < time;
         if is_lost && state.replay.is_within_tolerance() {

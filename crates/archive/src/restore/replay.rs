@@ -138,6 +138,12 @@ impl Replay {
         self.max_time <= time.max(last_seen_time) + self.tolerance
     }
 
+    /// Like [`Self::proves_existence`], but for the requested time itself.
+    pub fn proves_exact_existence(&self, last_seen_time: Timestamp) -> bool {
+        self.max_time <= last_seen_time
+            || self.last_live_batch.is_some_and(|batch| self.max_time <= batch.end_time)
+    }
+
     /// Returns the last time that the replay has proven to select the database.
     pub fn find_last_live_time(&self, last_seen_time: Timestamp) -> Timestamp {
         let batch = self.last_live_batch.filter(|batch| {

@@ -10,9 +10,9 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::timeout;
 
-use super::catalog::{ArchivedGroup, CellCatalog, list_archived_cells, read_catalog};
+use super::catalog::{ArchivedGroup, list_archived_cells, read_catalog};
 use super::namesakes::{ArchivedDatabase, list_namesakes, select_newest};
-use super::successors::{find_possible_successor, read_expired_deletions};
+use super::successors::{find_possible_successor, has_known_successor, read_expired_deletions};
 use super::{RestoreRequest, RestoreTarget};
 
 /// How long a restore with a source cell waits for the archives of the other cells.
@@ -22,6 +22,8 @@ pub(super) struct Source<'a> {
     pub database: ArchivedDatabase<'a>,
     /// Why a later database may have had the name, if this one had ended by the target.
     pub possible_successor: Option<String>,
+    /// Whether that later database is known to exist, and only its start is uncertain.
+    pub has_known_successor: bool,
     /// Whether the database has moved to a cell that neither has it nor has archived it.
     pub is_destination_lost: bool,
 }
@@ -40,7 +42,12 @@ pub(super) async fn find_source<'a>(
     let cells = list_archived_cells(config, request.source_cell.as_deref())?;
     let find_certain_source = |groups: &[ArchivedGroup<'a>]| {
         let database = list_namesakes(groups, name).find(|database| database.had_name(request))?;
-        Some(Source { database, possible_successor: None, is_destination_lost: false })
+        Some(Source {
+            database,
+            possible_successor: None,
+            has_known_successor: false,
+            is_destination_lost: false,
+        })
     };
     let live_location = request.live_database.as_ref().and_then(|database| {
         Some((*cells.iter().find(|cell| cell.name == database.cell)?, database.group))
@@ -115,36 +122,34 @@ pub(super) async fn find_source<'a>(
     };
     Ok(Source {
         possible_successor,
+        has_known_successor: has_known_successor(request, &groups, &namesakes, database),
         is_destination_lost: matches!(target, RestoreTarget::Latest)
             && database.find_destination().is_some_and(|(cell, _)| is_searched(cell)),
         database: database.clone(),
     })
 }
 
-/// Returns the copy to which `database` has moved. Without one, it fails unless `request` has a source
-/// cell, because the copy may have commits from before the target.
+/// Returns the copy to which `database` has moved. It may have commits from before the target, so its
+/// archive is needed whatever the source cell of `request`.
 pub(super) async fn find_destination<'a>(
     config: &'a RegionConfig,
     request: &RestoreRequest,
     database: &ArchivedDatabase<'a>,
-) -> anyhow::Result<Option<ArchivedDatabase<'a>>> {
-    let Some((cell_name, _)) = database.find_destination() else { return Ok(None) };
-    let mut cells = list_archived_cells(config, request.source_cell.as_deref())?.into_iter();
-    let catalog = match cells.find(|cell| cell.name == cell_name) {
-        Some(cell) => read_catalog(cell, &request.live_histories, None).await,
-        None => CellCatalog { groups: Vec::new(), error: None },
+    cell_name: &str,
+) -> anyhow::Result<ArchivedDatabase<'a>> {
+    let find_copy = async {
+        let read = read_catalog(config.get_cell(cell_name)?, &request.live_histories, None);
+        let catalog =
+            timeout(OTHER_CATALOG_TIMEOUT, read).await.context("its archive does not answer")?;
+        let copy =
+            list_namesakes(&catalog.groups, &request.name).find(|copy| database.has_moved_to(copy));
+        copy.ok_or_else(|| {
+            catalog.error.unwrap_or_else(|| anyhow!("no archive of that cell has it yet"))
+        })
     };
-    let copy =
-        list_namesakes(&catalog.groups, &request.name).find(|copy| database.has_moved_to(copy));
-    if copy.is_none() && request.source_cell.is_none() {
-        let cause = catalog.error.unwrap_or_else(|| anyhow!("no archive of that cell has it yet"));
-        return Err(cause.context(format!(
-            "the database moved to {cell_name} before that time; an earlier --time, or --source-cell {}, \
-             restores a state before the move",
-            database.group.cell.name
-        )));
-    }
-    Ok(copy)
+    find_copy.await.with_context(|| {
+        format!("the database moved to {cell_name} before that time; an earlier --time restores a state before the move")
+    })
 }
 
 /// Returns the database of which `copy` is the destination, if its archive is readable.

@@ -35,9 +35,7 @@ pub(super) fn find_possible_successor(
     if let Some(reason) = describe_unadopted_history(groups, newest) {
         return Some(reason);
     }
-    let list_own_groups = |cell: &str| {
-        Vec::from_iter(groups.iter().filter(|group| group.cell.name == cell && !group.is_adopted))
-    };
+    let list_own_groups = |cell: &str| list_own_groups(groups, cell);
     let is_selected = |cell: &str| request.source_cell.as_ref().is_none_or(|name| name == cell);
     let mut known_cells = request.live_histories.keys().filter(|cell| is_selected(cell));
     if let Some(cell) = known_cells
@@ -75,6 +73,26 @@ pub(super) fn find_possible_successor(
             "{reason} an earlier incarnation of that cell (--source-cell {source_cell} ignores it)"
         )
     })
+}
+
+/// Returns whether an archive or a cell map shows a database that may have taken the name from `newest`.
+pub(super) fn has_known_successor(
+    request: &RestoreRequest,
+    groups: &[ArchivedGroup],
+    namesakes: &[ArchivedDatabase],
+    newest: &ArchivedDatabase,
+) -> bool {
+    namesakes.iter().any(|other| may_follow(other, newest, namesakes, request.target))
+        || (request.live_histories.keys()).any(|cell| {
+            has_unarchived_namesake(cell, &list_own_groups(groups, cell), request, newest)
+        })
+}
+
+fn list_own_groups<'a, 'b>(
+    groups: &'b [ArchivedGroup<'a>],
+    cell: &str,
+) -> Vec<&'b ArchivedGroup<'a>> {
+    groups.iter().filter(|group| group.cell.name == cell && !group.is_adopted).collect()
 }
 
 /// Describes a history that its cell has not adopted, and that has outlasted `newest`.

@@ -263,11 +263,31 @@ async fn refuses_time_after_move_until_destination_has_archived_it() {
     move_and_update(&region, "cell2", 2).await;
     let time_option = format!("--time {}", celldb_archive::Timestamp::now());
     wait_until_cell_is_current(&region.get_config().cells[0]).await;
-    let error = restore_value(&region, &time_option).await.unwrap_err();
-    assert!(error.contains("the database moved to cell2 "), "{error}");
+    let options = [time_option.clone(), format!("{time_option} --source-cell cell1")];
+    for options in &options {
+        let error = restore_value(&region, options).await.unwrap_err();
+        assert!(error.contains("the database moved to cell2 "), "{error}");
+    }
     store.set_rule(|_| Verdict::Serve);
     wait_until_current(&region).await;
-    assert_eq!(restore_value(&region, &time_option).await, Ok(2));
+    for options in &options {
+        assert_eq!(restore_value(&region, options).await, Ok(2));
+    }
+}
+
+#[tokio::test]
+async fn never_restores_namesake_that_was_deleted_just_before_time() {
+    let (region, _store) =
+        MockS3::start_cells(1, |settings| settings.archive_interval_ms = 3000).await;
+    create_archived_database(&region, 1).await;
+    region.run("db delete shop").await.unwrap();
+    write_value(&region.create_database("shop").await, 2).await;
+    let time_option = format!("--time {}", celldb_archive::Timestamp::now());
+    wait_until_current(&region).await;
+    match restore_value(&region, &time_option).await {
+        Ok(value) => assert_eq!(value, 2),
+        Err(error) => assert!(error.contains("a later database named"), "{error}"),
+    }
 }
 
 #[tokio::test]
