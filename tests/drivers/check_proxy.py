@@ -39,6 +39,7 @@ from run import (
 )
 
 Connection = psycopg.Connection[tuple[Any, ...]]
+MAX_TEST_SECONDS = 900
 PORTS = itertools.count(6432)
 
 
@@ -175,7 +176,9 @@ def restore_database(cell: Cell, source: str, name: str) -> str:
     command += ["--config", cell.directory / "region.toml"]
 
     def has_base() -> bool:
-        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        result = subprocess.run(
+            command, capture_output=True, text=True, check=False, timeout=TIMEOUT_SECONDS
+        )
         return "has no base yet" not in result.stderr
 
     wait_until(has_base, f"base of {source}")
@@ -234,8 +237,15 @@ def check_region(cell: Cell, jdbc_jar: Path) -> None:
         check_drivers(cell, url, list_script_clients(jdbc_jar), fail_gateways(cell))
 
 
+def raise_timeout(*_: object) -> None:
+    raise TimeoutError(f"the test has run for {MAX_TEST_SECONDS} s")
+
+
 def main() -> None:
     arguments = parse_arguments_in_namespace(__doc__, install_node_packages)
+    # The clients have no timeouts of their own.
+    signal.signal(signal.SIGALRM, raise_timeout)
+    signal.alarm(MAX_TEST_SECONDS)
     with tempfile.TemporaryDirectory() as directory:
         cell = Cell(arguments.celldb, Path(directory, "region"), arguments.postgres_bin)
         command: Command = [cell.executable, "dev", "--data-dir", cell.directory, "--cells=2"]
