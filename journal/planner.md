@@ -70,9 +70,7 @@ together with the planner, so they favour it. Rows are those that scans read, fr
 | Without hash joins and look-ups | 1,193,319 | 2 |
 | PostgreSQL 18 after `ANALYZE` | 1,246,089 | 7 |
 
-One statement that was tried is not in that file, because its plan is bad: the newest 10 payments of the merchant with a
-given name, where the name is not unique and that merchant has 91% of 300,000 payments. A join assumes the average
-merchant, so it reads 273,100 rows, and PostgreSQL 111. For a small merchant it reads 372, and PostgreSQL 10,845.
+[query-comparison.md](query-comparison.md) has the times on a cell, and the gaps that other schemas have shown.
 
 ## What failed
 

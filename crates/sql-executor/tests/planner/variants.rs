@@ -196,9 +196,11 @@ fn uses_an_expression_index_only_for_parameters_that_equal_its_constants() {
 
 #[test]
 fn resolves_the_parameter_that_selects_a_sort_key() {
-    for key in
-        ["CASE WHEN $1 = 1 THEN id ELSE state END", "CASE $1::int WHEN 1 THEN id ELSE state END"]
-    {
+    for key in [
+        "CASE WHEN $1 = 1 THEN id ELSE state END",
+        "CASE $1::int WHEN 1 THEN id ELSE state END",
+        "CASE WHEN $1 = 2 THEN state END, CASE WHEN $1 = 1 THEN id END",
+    ] {
         let statement =
             CachedStatement::new(&format!("SELECT id FROM jobs ORDER BY {key} DESC LIMIT 5"));
         for (parameter, is_sorted) in [(1, false), (2, true), (1, false)] {

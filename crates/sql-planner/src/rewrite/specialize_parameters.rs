@@ -18,12 +18,16 @@ pub(super) fn specialize_parameters(condition: &mut Scalar, planner: &Planner) -
 
 /// Resolves sort keys such as `CASE WHEN $1 = 'id' THEN id END`.
 pub(super) fn specialize_sort_keys(tree: &mut Logical, planner: &Planner) -> SqlResult<()> {
-    let Operator::Sort(keys) = &tree.operator else { return Ok(()) };
+    let Operator::Sort(keys) = &mut tree.operator else { return Ok(()) };
     let Operator::Project(projection) = &mut tree.inputs[0].operator else { return Ok(()) };
     for (slot, value) in projection {
         if matches!(value.kind, ScalarKind::Case { .. }) && keys.iter().any(|key| key.slot == *slot)
         {
             specialize_parameters(value, planner)?;
+        }
+        // An incremental sort would otherwise count on the groups of such a key being small.
+        if value.as_constant().is_some() {
+            keys.retain(|key| key.slot != *slot);
         }
     }
     Ok(())
