@@ -37,3 +37,7 @@ The pause between handoffs doubled after each failure, so a zone that was slow f
 ## Drains
 
 With one zone drained and another lost, the third took twice its planned load. Clearing the mark in the map would need a map change during the outage, and would forget the operator's intent. Each node now ignores the mark while another zone has no healthy compute node. A wholly drained zone goes first for the lost zone's groups, because it is idle: 31 and 33 groups, against 0 and 64.
+
+## Result
+
+One run at 12% loss, on eight cores that other work also used: the zone had no groups within 2 s and got none back in 45 s. The longest payment took 0.25 s, and the p99 was 26-31 ms against 10 ms before the fault. Recovery within 5 s at 5% and 30% is shown only in the simulator.

@@ -35,3 +35,5 @@ Release build, eight cores that other work also used, one run each, with 64 slot
 | Its longest payment at a surviving gateway | 4.8 s | 0.12 s |
 
 In the zone loss, a login cost a gateway 390 µs and a compute node about 200 µs, which the capacity check uses.
+
+With 16 slots and 12 quiet cores, 39,000 connections were back 2-3 s after a zone's loss and 15-17 s after a cold start, in three runs. The client's range of source ports was widened for that. The demo's own storm client first started all its 15,000 logins on two threads, and missed its 30 s in three of three runs; it now has 2,000 in flight.

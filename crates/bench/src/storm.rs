@@ -5,14 +5,16 @@ use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use serde::Serialize;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::spawn_local;
 
 use crate::faults::PROMISED_RECOVERY_TIME;
 use crate::postgres::{Client, ClientOptions, DatabaseUrl, retry_until};
 use crate::run_local;
 
-const THREAD_COUNT: usize = 2;
+const THREAD_COUNT: usize = 4;
+/// More would time out on the thread's own handshakes and key derivations.
+const MAX_LOGINS_PER_THREAD: usize = 500;
 
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct StormReport {
@@ -37,11 +39,13 @@ impl Storm {
         for first_index in 0..THREAD_COUNT {
             let (urls, sender, mut stopped) = (Arc::clone(&urls), sender.clone(), stopped.clone());
             let run_clients = async move {
+                let permits = Arc::new(Semaphore::new(MAX_LOGINS_PER_THREAD));
                 for index in (first_index..client_count).step_by(THREAD_COUNT) {
                     let client =
                         Client::new(&urls[index % urls.len()], 0, ClientOptions::default());
                     spawn_local(hold_connection(
                         client,
+                        Arc::clone(&permits),
                         start_time + PROMISED_RECOVERY_TIME,
                         sender.clone(),
                     ));
@@ -67,10 +71,14 @@ impl Storm {
 
 async fn hold_connection(
     mut client: Client,
+    permits: Arc<Semaphore>,
     deadline: Instant,
     successes: mpsc::UnboundedSender<()>,
 ) {
-    if retry_until(deadline, async || client.connect().await.map(drop)).await.is_ok() {
+    let permit = permits.acquire().await;
+    let result = retry_until(deadline, async || client.connect().await.map(drop)).await;
+    drop(permit);
+    if result.is_ok() {
         successes.send(()).ok();
         drop(successes);
         tokio::time::sleep(Duration::MAX).await;
