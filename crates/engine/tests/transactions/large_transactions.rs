@@ -100,6 +100,26 @@ fn commits_on_a_snapshot_from_before_an_abandoned_load() {
 }
 
 #[test]
+fn stages_a_small_load_only_if_definitions_and_its_table_are_already_locked() {
+    for (preparation, is_staged) in [
+        ("LOCK TABLE notes; COMMENT ON TABLE notes IS 'loading'", true),
+        ("LOCK TABLE notes", false),
+        ("COMMENT ON TABLE accounts IS 'loading'", false),
+    ] {
+        run_test_with_options(EngineOptions::default(), move |fixture| {
+            fixture.connect().run_all(CREATE_NOTES);
+            let [loader] = fixture.begin(&format!("BEGIN; {preparation}"));
+            let initial_bytes = fixture.log.get_statistics().appended_bytes;
+            loader.run_all(&format_insert(1, 8_000));
+            let sent_bytes = fixture.log.get_statistics().appended_bytes - initial_bytes;
+            assert_eq!(sent_bytes > 100_000, is_staged, "{preparation}: {sent_bytes} bytes");
+            loader.run_all("COMMIT");
+            assert_eq!(fixture.take_over().run(CHECK_NOTES), format_expected_check(8_000));
+        });
+    }
+}
+
+#[test]
 fn stages_in_the_first_transaction_of_a_database() {
     run_large_test(|fixture| {
         let mut fixture = Fixture::open(&fixture.engine, MemoryLog::new());

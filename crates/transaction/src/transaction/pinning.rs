@@ -23,6 +23,10 @@ const LOCK_BYTES: usize = 160;
 /// The cost of writing one row to the draft, in the steps of [`count_steps`].
 const STEPS_PER_WRITE: usize = 16;
 const WRITES_PER_PREFETCH: usize = 128;
+/// The first flushes of a table that is already locked have this part of `Limits::buffered_bytes`.
+const MIN_FLUSH_DIVISOR: usize = 16;
+/// Each flush copies the index pages that it changes, so later ones have this part of all earlier ones.
+const FLUSH_GROWTH_DIVISOR: usize = 4;
 
 /// The command that has last written each row that is now in the draft.
 pub(super) type FlushedWriters = FxHashMap<TableId, RangeInclusiveMap<RowId, CommandId>>;
@@ -38,6 +42,8 @@ pub(super) struct PinningState {
     pub flushed_writers: RefCell<Option<Rc<FlushedWriters>>>,
     /// For each table, the schema and the next write number at its last flush.
     pub flushed_tables: RefCell<FxHashMap<TableId, (Arc<TableSchema>, WriteNumber)>>,
+    /// The size of the writes that have moved to the draft.
+    flushed_byte_count: Cell<usize>,
     /// Whether the draft differs from the last snapshot of it.
     pub has_unpublished_change: Cell<bool>,
     /// Whether a change of the draft has failed, and has not been undone.
@@ -87,16 +93,28 @@ impl Transaction {
         let find_count = |&(id, count): &(TableId, usize)| (id == table.id).then_some(count);
         let granted_count = self.pinning.lock_counts.borrow().iter().find_map(find_count);
         let lock_count = granted_count.unwrap_or(0).min(self.locks.get_lock_count());
-        if byte_count >= limits.buffered_bytes || lock_count >= limits.pinning_lock_count {
+        let is_flush_due = self.is_flush_due(table.id, byte_count);
+        if is_flush_due || lock_count >= limits.pinning_lock_count {
             let factor =
                 (byte_count / limits.buffered_bytes).max(lock_count / limits.pinning_lock_count);
-            if self.pin_table(table, factor >= limits.waiting_factor, context)?
-                && byte_count >= limits.buffered_bytes
-            {
+            if self.pin_table(table, factor >= limits.waiting_factor, context)? && is_flush_due {
                 self.change_table(table.id, context, |_| Ok(()))?;
             }
         }
         self.report_memory_usage()
+    }
+
+    /// A flush pins its table. That stops no further transaction if this one has the maintenance lock
+    /// and an exclusive lock on `table_id`, so its pages then reach the log early.
+    fn is_flush_due(&self, table_id: TableId, byte_count: usize) -> bool {
+        let max_bytes = self.manager.limits.buffered_bytes;
+        let early_bytes = (self.pinning.flushed_byte_count.get() / FLUSH_GROWTH_DIVISOR)
+            .max(max_bytes.div_ceil(MIN_FLUSH_DIVISOR));
+        let lock = Lock::on_table(TableLock { table_id, mode: TableLockMode::AccessExclusive });
+        byte_count >= max_bytes
+            || (byte_count >= early_bytes
+                && self.locks.has_lasting_lock(Lock::MAINTENANCE)
+                && self.locks.is_held(lock))
     }
 
     pub(super) fn report_memory_usage(&self) -> SqlResult<()> {
@@ -206,6 +224,7 @@ impl Transaction {
                 );
             }
         }
+        self.pinning.flushed_byte_count.update(|count| count + writes.byte_count);
         let flush = (writes.table.clone(), self.next_write_number.get());
         self.pinning.flushed_tables.borrow_mut().insert(table_id, flush);
         Ok(())
