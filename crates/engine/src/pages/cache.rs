@@ -32,8 +32,11 @@ type QueueEntry = (Weak<PageStore>, PageNumber);
 /// Each queue has its oldest entry first.
 #[derive(Default)]
 struct Queues {
-    /// Every cached page is either here or in `main`.
+    /// Every cached page is here, in `pinned` or in `main`.
     probation: VecDeque<QueueEntry>,
+    /// Pages that were pinned at the end of their probation. In `probation` they would displace the
+    /// pages of a read-ahead before those are read.
+    pinned: VecDeque<QueueEntry>,
     main: VecDeque<QueueEntry>,
     /// Every unpacked page, and some that have been evicted since.
     unpacked: VecDeque<QueueEntry>,
@@ -41,7 +44,8 @@ struct Queues {
 
 impl Queues {
     fn get_size(&self) -> usize {
-        (self.probation.len() + self.main.len() + self.unpacked.len()) * size_of::<QueueEntry>()
+        let queues = [&self.probation, &self.pinned, &self.main, &self.unpacked];
+        queues.map(VecDeque::len).iter().sum::<usize>() * size_of::<QueueEntry>()
     }
 }
 
@@ -88,8 +92,9 @@ impl PageCache {
         self.capacity_bytes / PAGE_SIZE / PROBATION_DIVISOR
     }
 
+    /// A scan has two windows in flight. They may arrive in either order, before a third.
     pub(super) fn get_max_prefetch_count(&self) -> usize {
-        self.get_probation_page_count() / 2
+        self.get_probation_page_count() / 3
     }
 
     pub fn get_used_bytes(&self) -> usize {
@@ -135,7 +140,12 @@ impl PageCache {
         }
     }
 
-    fn evict_or_requeue_page(&self, Queues { probation, main, .. }: &mut Queues) {
+    fn evict_or_requeue_page(&self, Queues { probation, pinned, main, .. }: &mut Queues) {
+        if let Some((store, page_number)) = pop_entry(pinned) {
+            let is_pinned = self.pins.borrow().is_pinned(store.database, page_number);
+            let queue = if is_pinned { &mut *pinned } else { &mut *probation };
+            queue.push_back((Rc::downgrade(&store), page_number));
+        }
         let is_on_probation = probation.len() > self.get_probation_page_count() || main.is_empty();
         let Some((store, page_number)) = pop_entry(if is_on_probation { probation } else { main })
         else {
@@ -144,7 +154,7 @@ impl PageCache {
         // Half of the cache is divided equally, so one database cannot evict all of another.
         let reserved_bytes = self.capacity_bytes / 2 / self.store_count.get();
         if self.pins.borrow().is_pinned(store.database, page_number) {
-            let queue = if is_on_probation { probation } else { main };
+            let queue = if is_on_probation { pinned } else { main };
             queue.push_back((Rc::downgrade(&store), page_number));
         } else if !store.try_evict(page_number, reserved_bytes, is_on_probation) {
             main.push_back((Rc::downgrade(&store), page_number));

@@ -6,6 +6,7 @@ use celldb_engine::{Engine, EngineOptions, block_on, run_coroutine};
 use tokio::task::spawn_local;
 
 use crate::harness::{Fixture, run_test, run_test_with_options, sleep};
+use crate::large_transactions::{CHECK_NOTES, CREATE_NOTES, format_insert};
 
 /// Each account has one row in every 199, so a page of the table rarely has two of them.
 const ENTRIES: &str = "
@@ -306,5 +307,24 @@ fn closing_the_database_cancels_a_wait_for_a_page() {
         spawn_local(async move { database.close() });
         let result = fixture.connect().try_run("SELECT sum(value) FROM items");
         assert_eq!(result, Err(celldb_engine::LogError::Fenced.into()));
+    });
+}
+
+/// The pages that the scan has pinned must leave room for those that it reads ahead.
+#[test]
+fn scan_fetches_each_page_once_through_a_small_cache() {
+    let options = EngineOptions { page_cache_bytes: 4 << 20, ..EngineOptions::default() };
+    run_test_with_options(options, |fixture| {
+        // The short scans fill the cache with pages that pass probation.
+        fixture.connect().run_all(&format!("{CREATE_NOTES}; {}", format_insert(1, 20_000)));
+        let fixture = fixture.take_over();
+        for _ in 0..3 {
+            count_fetches(&fixture, "SELECT max(body) FROM notes WHERE id <= 3600");
+        }
+        let (fetch_count, page_count) = count_fetches(&fixture, CHECK_NOTES);
+        assert!(
+            fetch_count < 250 && page_count < 5100,
+            "{fetch_count} fetches of {page_count} pages"
+        );
     });
 }
