@@ -94,3 +94,15 @@ Instructions per request of `cargo bench -p celldb-engine -- cost` with 40 tenan
 | Cache, read-ahead and descents | 71,846 | 72,487 |
 
 With 4,000 tenants, the carried row raises the log from 2,204 to 2,766 bytes per payment.
+
+## Pins against read-ahead in a small cache
+
+The history check `full_disks` timed out in a scan of 600 MiB through a cache of 4 MiB: 1,400 pages per second, with two
+misses for each hit. The first guess, write pacing, was wrong. Probation has 128 pages there. The scan's 64 pinned pages
+circulated in it, so its two windows of 64 pages were evicted before they were read. A scan of 5,000 pages in the engine's
+tests took 2,441 fetches of 6,821 pages.
+
+Pinned pages now wait in a queue of their own, and a window is a third of probation, because two windows may arrive in
+either order. The two changes were not measured separately. Moving pinned pages to the main queue was not tried: every
+scan would then displace 64 pages that are in use. The change exposed that the leaves which a buffered write announces
+were not pinned, so that its commit could fetch them again. Announced pages are now pinned too.

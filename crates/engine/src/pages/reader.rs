@@ -158,6 +158,9 @@ impl PageSource for PageView {
 
     fn announce_pages(&self, page_ids: &[PageId]) {
         let page_ids = page_ids.iter().filter(|id| (1..=self.get_page_count()).contains(id));
-        self.reader.store.start_fetch(page_ids.copied().map(get_page_number));
+        let (page_numbers, pins) = (page_ids.copied().map(get_page_number), &self.reader.pins);
+        self.reader.store.start_fetch(page_numbers.clone());
+        // A buffered write announces pages that only its commit reads.
+        page_numbers.for_each(|number| self.base.0.pin_page(number, &mut pins.borrow_mut()));
     }
 }
