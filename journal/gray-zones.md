@@ -40,4 +40,4 @@ With one zone drained and another lost, the third took twice its planned load. C
 
 ## Result
 
-One run at 12% loss, on eight cores that other work also used: the zone had no groups within 2 s and got none back in 45 s. The longest payment took 0.25 s, and the p99 was 26-31 ms against 10 ms before the fault. Recovery within 5 s at 5% and 30% is shown only in the simulator.
+One run at 12% loss, on eight cores that other work also used: the zone had no groups within 2 s and got none back in 45 s. The longest payment took 0.25 s, and the p99 was 26-31 ms against 10 ms before the fault.
