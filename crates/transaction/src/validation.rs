@@ -113,7 +113,12 @@ impl TableReads {
             }
             let unknown_version = unknown_rows_version.max(trees[index].unknown_key_version);
             let mut images = trees[index].find_matches(read, versions, context);
+            // A rescan compares two states, and cannot confirm a third one between them.
+            let has_third_state = read.versions.observed > read.versions.validated
+                && history.borrow().get_versions(table.id).any_row
+                    > read.versions.observed.min(version);
             let is_valid = match &read.claim {
+                _ if unknown_version > read.versions.validated && has_third_state => false,
                 _ if unknown_version > read.versions.validated => {
                     match open_states(table.id, self.first_version)? {
                         Some(states) => has_equal_results(table, read, states, context)?,
