@@ -75,3 +75,10 @@ and a busy machine, three alternating runs gave these rates per second:
 
 Replay kept the locks shared across an insert without a key. Here that insert's `now()` would freeze the snapshot before
 the lock, so a later read of the balance would fail instead of waiting. The lock was kept.
+
+## A rescan and a third state
+
+A foreign key's check reads the newest state. After a history overflow, the rescan compared only the snapshot with the state
+at the commit, so it missed a parent that was deleted before the check and inserted again after it. A seed of the simulated
+cell found that. Each such read now fails with 40001 if its table has changed since. That also fails a load whose parents'
+table only gains rows.

@@ -6,7 +6,7 @@ use celldb_engine::{EngineOptions, TransactionOptions};
 use celldb_sql_executor::PlanCache;
 use celldb_sql_types::{SqlState, sql_error};
 
-use crate::harness::{run_test, run_test_with_options};
+use crate::harness::{Fixture, run_test, run_test_with_options};
 
 #[test]
 fn report_keeps_its_snapshot_and_blocks_nobody() {
@@ -301,5 +301,29 @@ fn locker_that_sees_the_new_column_of_a_commit_does_not_miss_its_rows() {
             "BEGIN; ALTER TABLE notes ADD body text; INSERT INTO migrations VALUES (1); COMMIT",
         );
         assert_eq!(client.commit_after("SELECT body FROM notes; TABLE migrations"), "40001");
+    });
+}
+
+/// Runs `test` with a table that references `accounts`, and validates all reads by rescans.
+fn run_without_history(test: impl FnOnce(Fixture) + 'static) {
+    let mut options = EngineOptions::default();
+    options.escalation.limits.history_bytes = 0;
+    run_test_with_options(options, |fixture| {
+        fixture.connect().run_all("CREATE TABLE entries (account int REFERENCES accounts)");
+        test(fixture);
+    });
+}
+
+#[test]
+fn rescan_notices_a_parent_that_was_missing_only_during_its_check() {
+    run_without_history(|fixture| {
+        let [client] = fixture.begin("BEGIN");
+        client.run_all("SELECT id FROM accounts WHERE id = 3; SELECT txid_current()");
+        fixture.connect().run_all("DELETE FROM accounts WHERE id = 3");
+        let insert = "DO $$ BEGIN INSERT INTO entries VALUES (3); RAISE 'the parent exists';
+            EXCEPTION WHEN foreign_key_violation THEN NULL; END $$";
+        assert_eq!(client.run(insert), "DO");
+        fixture.connect().run_all("INSERT INTO accounts VALUES (3, 100)");
+        assert_eq!(client.commit_after("INSERT INTO entries VALUES (1)"), "40001");
     });
 }
