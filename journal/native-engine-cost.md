@@ -33,6 +33,19 @@ Release builds on a 32-core guest with a load average of 80 to 210. The versions
 
 Run 2 of `cost` is the exception: the native engine was slower there, and all three took about twice their usual time.
 
+## A whole cell
+
+`celldb demo --cold --databases 500 --history 1000 --cache-mib 8 --rate 15000 --duration 15 --warm-up 4`, three alternating runs on a quiet 32-core machine. The caches held over half of the data, so this is only partly cold. The right column includes the changes to page merging and admission.
+
+| | e20f9aff | Native |
+|---|---|---|
+| Server CPU per request, µs | 702-722 | 655-691 |
+| Of which compute nodes | 317-327 | 293-309 |
+| Read and written KiB per request | 6.5, 13.4-14.2 | 3.9-4.0, 7.0-7.1 |
+| Stall at the surviving gateways, s | 0.27 | 0.26-0.29 |
+
+The engine halves the bytes written, but the path between the processes still decides the CPU.
+
 ## Where the time goes
 
 Shares of `cost`, with their callees:
