@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import select
 import shutil
 import signal
 import subprocess
@@ -98,6 +99,10 @@ class Region:
         return [name for name in self.nodes if re.search(pattern, name)]
 
     def start_node(self, name):
+        # A killed process holds the lock of its data_dir until it has exited.
+        if (pidfd := self.nodes[name].pop("killed_pidfd", None)) is not None:
+            select.select([pidfd], [], [])
+            os.close(pidfd)
         command = [CELLDB, "node", "--config", str(self.config), "--name", name]
         with open(self.directory / "logs" / f"{name}.log", "a") as log:
             child = subprocess.Popen(command, stdout=log, stderr=log, env=self.environment)
@@ -106,6 +111,7 @@ class Region:
 
     def kill_node(self, name):
         node = self.nodes[name]
+        node["killed_pidfd"] = os.pidfd_open(node["pid"])
         os.kill(node["pid"], signal.SIGKILL)
         node["pid"], node["is_paused"] = None, False
 
