@@ -28,7 +28,7 @@ The healthy nodes take the groups; the lossy node does not hand them off. Its vi
 
 ## Clients
 
-Closing the gateway's port, as for a zone that is cut off, would turn 5% loss into an outage for a client that knows one host. The gateway cannot see a client's URL. It therefore ends each session once, before a transaction, and refuses one login in return. A client with three hosts moves on, and one with a single host is back at its second attempt. A connection that is first opened during the fault stays at the lossy gateway.
+Closing the gateway's port, as for a zone that is cut off, would turn 5% loss into an outage for a client that knows one host. The gateway cannot see a client's URL. The first version ended each session once, before a transaction, and refused one login in return. At 5% and 30% loss, the p99 of all clients was back after 2-5 s. The independent history check rejected it: a running gateway must not end a session, and psycopg reports a fatal 57P03 in a pipeline as a lost connection, so clients lost the outcome of their commits. Only the sessions of a proxy now move, and direct clients stay slow. The result below is of the first version.
 
 ## Flapping
 

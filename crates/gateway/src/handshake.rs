@@ -51,7 +51,6 @@ async fn authenticate_client(
         // During a cold start, clients that have given up would use up the gateway's sockets.
         Err(end) = stream.read_input() => return Err(end),
     };
-    gateway.update_multiplexer(|multiplexer| multiplexer.redirect_login(database))?;
     // Under a reconnect storm, a refusal must cost less than an exchange.
     gateway.check_admission(database, has_operator_name(&startup.settings))?;
 

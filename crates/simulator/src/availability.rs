@@ -1,5 +1,6 @@
 //! Liveness while faults last: every client commits at least once per timeout.
 
+use celldb_protocol::NodeId;
 use celldb_protocol::map::Role;
 
 use crate::client::Client;
@@ -12,7 +13,12 @@ pub const COMMIT_TIMEOUT: Step = 10 * SECOND;
 impl Cell {
     /// Gives each database a client. Their first gateways are in different zones.
     pub fn start_clients(&mut self) {
-        let mut gateways: Vec<_> = self.get_map().list_nodes(Role::Gateway).collect();
+        let gateways = self.get_map().list_nodes(Role::Gateway).collect();
+        self.start_clients_at(gateways);
+    }
+
+    /// Like [`Self::start_clients`], for clients that know only `gateways`.
+    pub fn start_clients_at(&mut self, mut gateways: Vec<NodeId>) {
         for database in self.list_databases() {
             self.clients.push(Client::new(database, gateways.clone(), self.get_time()));
             gateways.rotate_left(1);

@@ -57,10 +57,7 @@ impl Client {
     /// Returns false if the gateway has refused or ended the connection.
     fn use_gateway(&mut self, gateway: &mut GatewayProcess, now: Step) -> bool {
         let (multiplexer, group) = (&mut gateway.multiplexer, get_group(self.database));
-        if self.session.is_none()
-            && multiplexer.redirect_login(self.database).is_ok()
-            && multiplexer.check_reachability(group).is_ok()
-        {
+        if self.session.is_none() && multiplexer.check_reachability(group).is_ok() {
             let session = multiplexer.open_session(group, self.database, SessionState::default());
             self.session = Some((gateway.boot, session));
         }

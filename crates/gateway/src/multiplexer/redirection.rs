@@ -1,14 +1,10 @@
-//! Sends the clients of a gray zone's gateway to the other hosts of their URLs.
+//! Ends sessions between their transactions, so that they continue at another gateway.
 //!
-//! A session ends at the start of its next transaction, and one login of its database is refused in
-//! return. A client that knows no other host therefore gets back in at its second attempt, and stays.
-//! See `journal/gray-zones.md`.
+//! A stopping gateway does that to every session. One in a gray zone does it only to those of a
+//! proxy, whose clients notice nothing. See `journal/gray-zones.md`.
 
-use std::collections::BTreeMap;
-
+use celldb_protocol::ZoneId;
 use celldb_protocol::session::SessionId;
-use celldb_protocol::{DatabaseId, ZoneId};
-use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::Multiplexer;
 use super::shutdown::create_shutdown_error;
@@ -21,7 +17,6 @@ pub(super) struct Redirection {
     remaining_tick_count: u32,
     /// Later sessions stay.
     last_session: SessionId,
-    pending_refusal_counts: BTreeMap<DatabaseId, u32>,
 }
 
 impl Multiplexer {
@@ -31,7 +26,6 @@ impl Multiplexer {
             let redirection = self.redirection.get_or_insert(Redirection {
                 remaining_tick_count: 0,
                 last_session: SessionId(self.last_session_id),
-                pending_refusal_counts: BTreeMap::new(),
             });
             redirection.remaining_tick_count = REPORT_TICK_COUNT;
         }
@@ -41,32 +35,15 @@ impl Multiplexer {
         self.redirection.is_some()
     }
 
-    /// Fails with 57P03, on which drivers try their next host, once per redirected session.
-    pub fn redirect_login(&mut self, database: DatabaseId) -> SqlResult<()> {
-        let counts = self.redirection.as_mut().map(|state| &mut state.pending_refusal_counts);
-        match counts.and_then(|counts| counts.get_mut(&database)) {
-            Some(count @ 1..) => {
-                *count -= 1;
-                Err(create_redirection_error())
-            }
-            _ => Ok(()),
-        }
-    }
-
     /// Ends a session that has just begun a request, if it should use another gateway and would lose
     /// nothing. Returns whether it did.
     pub(super) fn redirect_session(&mut self, id: SessionId) -> bool {
-        let is_shutting_down = self.is_shutting_down();
-        let redirection = self.redirection.as_mut().filter(|state| id <= state.last_session);
-        if !(is_shutting_down || redirection.is_some()) || !self.sessions[&id].can_reconnect() {
+        let is_redirected = self.redirection.as_ref().is_some_and(|state| id <= state.last_session)
+            && self.sessions[&id].is_proxied();
+        if !(self.is_shutting_down() || is_redirected) || !self.sessions[&id].can_reconnect() {
             return false;
         }
-        let error = redirection.map_or_else(create_shutdown_error, |redirection| {
-            *redirection.pending_refusal_counts.entry(self.sessions[&id].database).or_default() +=
-                u32::from(!self.sessions[&id].is_proxied());
-            create_redirection_error()
-        });
-        self.evict_session(id, error);
+        self.evict_session(id, create_shutdown_error());
         true
     }
 
@@ -76,9 +53,4 @@ impl Multiplexer {
             redirection.remaining_tick_count == 0
         });
     }
-}
-
-fn create_redirection_error() -> SqlError {
-    sql_error!(CANNOT_CONNECT_NOW, "the network of this gateway's zone is lossy or slow")
-        .with_hint("Connect to a gateway in another zone, or to this one again.")
 }

@@ -12,10 +12,18 @@ use crate::harness::*;
 const GROUP_COUNT: u16 = 12;
 
 fn start_cell_with_clients(seed: u64) -> Result<Cell, Violation> {
+    start_cell_with_clients_from_zone(seed, ZoneId(0))
+}
+
+/// The clients use the gateways of `first_zone` and of the zones after it.
+fn start_cell_with_clients_from_zone(seed: u64, first_zone: ZoneId) -> Result<Cell, Violation> {
     let options =
         CellOptions { has_gateways: true, group_count: GROUP_COUNT, ..Default::default() };
     let mut cell = Cell::new(seed, options);
-    cell.start_clients();
+    let map = cell.get_map();
+    let gateways = map.list_nodes(Role::Gateway).filter(|node| map.nodes[node].zone >= first_zone);
+    let gateways = gateways.collect();
+    cell.start_clients_at(gateways);
     cell.verify_availability(6 * SECOND, COMMIT_TIMEOUT)?;
     assert_eq!(count_groups_by_zone(&cell), [4, 4, 4]);
     Ok(cell)
@@ -50,10 +58,10 @@ fn drain_zone(cell: &mut Cell, zone: u8) -> TestResult {
 }
 
 #[test]
-fn lossy_zone_loses_its_groups_and_clients_within_5_s_until_it_recovers() -> TestResult {
+fn lossy_zone_loses_its_groups_within_5_s_until_it_recovers() -> TestResult {
     for (seed, percent) in (1..=3).flat_map(|seed| [5, 12, 30].map(|percent| (seed, percent))) {
         let case = format!("seed={seed}, percent={percent}");
-        let mut cell = start_cell_with_clients(seed)?;
+        let mut cell = start_cell_with_clients_from_zone(seed, ZoneId(1))?;
         let faults = drop_zone_packets(&mut cell, percent);
         cell.run_for(5 * SECOND)?;
         assert_eq!(count_groups_by_zone(&cell)[0], 0, "{case}");
