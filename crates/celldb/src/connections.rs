@@ -4,7 +4,7 @@ use std::io::{Write, stdout};
 
 use anyhow::ensure;
 use celldb_config::RegionConfig;
-use celldb_control::{Operation, apply_operation};
+use celldb_control::get_url;
 use celldb_protocol::session::OPERATOR_APPLICATION_NAME;
 use tokio_postgres::Client;
 
@@ -23,7 +23,7 @@ const TERMINATE_SESSIONS: &str = "
     WHERE pid <> pg_backend_pid() AND pid = coalesce($1, pid)";
 
 async fn connect(config: &RegionConfig, name: String) -> anyhow::Result<Client> {
-    let url = apply_operation(config, &Operation::GetUrl, &[name]).await?.concat();
+    let url = get_url(config, &name).await?;
     let url = format!("{url}&application_name={OPERATOR_APPLICATION_NAME}");
     let client = connect_to_database(config, &url).await?;
     // The tenant's settings and functions must not affect the operator's statements.

@@ -3,7 +3,6 @@
 use std::io::{Write, stdout};
 use std::time::Duration;
 
-use anyhow::ensure;
 use celldb_config::RegionConfig;
 use celldb_control::{
     MAX_NAMES_PER_REQUEST, Operation, apply_operation, lift_quarantine, list_databases,
@@ -12,6 +11,7 @@ use celldb_protocol::credentials::Access;
 
 use crate::config_option::ConfigOption;
 use crate::import::{self, ImportArgs};
+use crate::migrate::{self, MigrateArgs};
 use crate::moves::{self, MoveArgs};
 use crate::restore::{self, RestoreArgs};
 use crate::{connections, export};
@@ -31,6 +31,9 @@ enum DbCommand {
         /// The cell to use [default: the one with the most room]
         #[arg(long)]
         cell: Option<String>,
+        /// Copy the current schema and rows of this database
+        #[arg(long, value_name = "NAME")]
+        template: Option<String>,
         #[command(flatten)]
         names: Names,
     },
@@ -78,6 +81,8 @@ enum DbCommand {
     },
     /// Move databases to another cell while they serve, and print their new URLs
     Move(MoveArgs),
+    /// Apply versioned SQL files to many databases, and print those that have failed
+    Migrate(MigrateArgs),
     /// Let a database that has crashed its owners serve again; works while control is down
     Unquarantine {
         /// The database name
@@ -124,6 +129,7 @@ pub async fn run(arguments: DbArgs) -> anyhow::Result<()> {
             return print_archived_names(&config, cell).await;
         }
         DbCommand::Move(arguments) => return moves::run(&config, arguments).await,
+        DbCommand::Migrate(arguments) => return migrate::run(&config, arguments).await,
         DbCommand::Restore(arguments) => return restore::run(&config, arguments).await,
         DbCommand::Import(arguments) => return import::run(&config, arguments).await,
         DbCommand::Export { name } => return export::run(&config, &name).await,
@@ -134,7 +140,14 @@ pub async fn run(arguments: DbArgs) -> anyhow::Result<()> {
             return connections::disconnect(&config, name, pid).await;
         }
         DbCommand::Unquarantine { name } => return lift_quarantine(&config, &name).await,
-        DbCommand::Create { cell, names } => (Operation::Create { cell }, names),
+        DbCommand::Create { cell, template: Some(template), names } => {
+            for name in names.names {
+                restore::run(&config, RestoreArgs::new(template.clone(), name, cell.clone()))
+                    .await?;
+            }
+            return Ok(());
+        }
+        DbCommand::Create { cell, template: None, names } => (Operation::Create { cell }, names),
         DbCommand::Delete { cell: None, names } => (Operation::Delete, names),
         DbCommand::Delete { cell: Some(cell), names } => (Operation::DeleteInCell { cell }, names),
         DbCommand::Url(Users { read_only: false, names }) => (Operation::GetUrl, names),
@@ -173,10 +186,6 @@ async fn print_names(config: &RegionConfig, cell: Option<String>) -> anyhow::Res
         writeln!(stdout(), "{}", database.name)?;
     }
     listing.unreachable_cells.retain(is_selected);
-    let missing_cells = listing.unreachable_cells.join(", ");
-    ensure!(
-        missing_cells.is_empty(),
-        "the list lacks the databases of unreachable cells: {missing_cells}"
-    );
+    listing.require_complete()?;
     listing.duplicate_names.require_empty()
 }

@@ -5,7 +5,7 @@ use std::io::{Write, stderr, stdout};
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use celldb_config::{ArchiveLocation, RegionConfig};
+use celldb_config::{Address, ArchiveLocation, RegionConfig};
 use celldb_control::{Operation, apply_operation, create_certificates, get_status, list_databases};
 use celldb_launcher::{LaunchOptions, LocalRegion};
 use clap::value_parser;
@@ -39,6 +39,9 @@ pub struct DevArgs {
     /// Archive every cell to DIR/archive, for `celldb db restore`
     #[arg(long)]
     archive: bool,
+    /// Serve the HTTP API on this address, such as 127.0.0.1:8080
+    #[arg(long, value_name = "ADDRESS")]
+    api_address: Option<Address>,
 }
 
 pub async fn run(arguments: DevArgs) -> anyhow::Result<()> {
@@ -98,6 +101,8 @@ fn spawn_region(arguments: &DevArgs) -> anyhow::Result<LocalRegion> {
             let path = arguments.data_dir.canonicalize()?.join("archive").join(&cell.name);
             cell.archive.get_or_insert(ArchiveLocation::Directory(path));
         }
+        config.control.api_address =
+            arguments.api_address.clone().or(config.control.api_address.take());
         if arguments.tls {
             config.security.tls_dir = Some(arguments.data_dir.canonicalize()?.join("tls"));
             create_certificates(config)?;

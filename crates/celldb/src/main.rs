@@ -1,6 +1,7 @@
 //! The `celldb` command line.
 
 mod accept_state;
+mod api;
 mod archive;
 mod certs;
 mod config;
@@ -13,6 +14,7 @@ mod drain;
 mod export;
 mod finish_upgrade;
 mod import;
+mod migrate;
 mod moves;
 mod node;
 mod plan;
@@ -57,6 +59,8 @@ enum Command {
     Proxy(proxy::ProxyArgs),
     /// Create, list, restore, export and delete databases
     Db(db::DbArgs),
+    /// Create, list and revoke the tokens of the HTTP API
+    Token(api::tokens::TokenArgs),
     /// List the histories in a cell's archive, or adopt them after a rebuild
     Archive(archive::ArchiveArgs),
     /// Let a cell serve from disks that may lack commits; works while control is down
@@ -122,6 +126,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Node(arguments) => run_event_loop(node::run(arguments)),
         Command::Proxy(arguments) => run_event_loop(proxy::run(arguments)),
         Command::Db(arguments) => run_event_loop(db::run(arguments)),
+        Command::Token(arguments) => run_event_loop(api::tokens::run(arguments)),
         Command::Archive(arguments) => run_event_loop(archive::run(arguments)),
         Command::AcceptState(arguments) => run_event_loop(accept_state::run(arguments)),
         Command::Status(arguments) => run_event_loop(status::run(arguments)),

@@ -89,7 +89,10 @@ async fn run_role(config: Arc<RegionConfig>, name: &str, role: Role) -> anyhow::
         Role::Compute => celldb_compute::run(config, name).await,
         Role::Gateway => celldb_gateway::run(config, name).await,
         Role::Router => celldb_router::run(config, name).await,
-        Role::Control => celldb_control::run(config, name).await,
+        Role::Control => {
+            crate::api::start_server(&config)?;
+            celldb_control::run(config, name).await
+        }
     }
 }
 

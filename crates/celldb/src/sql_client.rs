@@ -1,5 +1,8 @@
 //! SQL connections of commands to the region's databases.
 
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -8,7 +11,7 @@ use celldb_transport::{get_certificate_name, load_gateway_client_tls};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::net::lookup_host;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_postgres::config::SslMode;
 use tokio_postgres::{Client, Config, NoTls};
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -16,21 +19,34 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 const NEXT_HOST_DELAY: Duration = Duration::from_secs(2);
 /// Longer than a gateway holds a login that waits for an owner.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(45);
+/// Four heartbeats.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub async fn connect_to_database(config: &RegionConfig, url: &str) -> anyhow::Result<Client> {
-    open_first_connection(config, url).await.context("cannot connect to a gateway")
+    open_first_connection(config, url, None).await.context("cannot connect to a gateway")
+}
+
+/// For callers that can start over. The connection closes once its gateway has gone silent.
+pub async fn connect_with_heartbeats(config: &RegionConfig, url: &str) -> anyhow::Result<Client> {
+    let url = format!("{url}&options=-ccelldb.keepalive_when_idle%3Don");
+    let client = open_first_connection(config, &url, Some(SILENCE_TIMEOUT)).await;
+    client.context("cannot connect to a gateway")
 }
 
 /// Starts an attempt on the next host whenever one fails or takes long. The driver's own timeout
 /// covers only TCP, which the kernel of a frozen gateway still answers.
-async fn open_first_connection(config: &RegionConfig, url: &str) -> anyhow::Result<Client> {
+async fn open_first_connection(
+    config: &RegionConfig,
+    url: &str,
+    silence_timeout: Option<Duration>,
+) -> anyhow::Result<Client> {
     let (credentials, rest) = url.split_once('@').context("the URL has no user")?;
     let (hosts, path) = rest.split_once('/').context("the URL has no database")?;
     let urls = Vec::from_iter(hosts.split(',').map(|host| format!("{credentials}@{host}/{path}")));
     let (mut urls, mut attempts) = (urls.iter(), FuturesUnordered::new());
     let deadline = Instant::now() + LOGIN_TIMEOUT;
     loop {
-        attempts.extend(urls.next().map(|url| open_connection(config, url)));
+        attempts.extend(urls.next().map(|url| open_connection(config, url, silence_timeout)));
         match timeout(NEXT_HOST_DELAY, attempts.next()).await {
             Ok(Some(Ok(client))) => return Ok(client),
             Ok(Some(Err(error))) if attempts.is_empty() && urls.len() == 0 => return Err(error),
@@ -39,7 +55,11 @@ async fn open_first_connection(config: &RegionConfig, url: &str) -> anyhow::Resu
     }
 }
 
-async fn open_connection(config: &RegionConfig, url: &str) -> anyhow::Result<Client> {
+async fn open_connection(
+    config: &RegionConfig,
+    url: &str,
+    silence_timeout: Option<Duration>,
+) -> anyhow::Result<Client> {
     let tls_files = config.security.get_tls_files(&config.control.name);
     let mut options: Config = match tls_files {
         Some(_) => use_certificate_names(config, &extract_tls_parameters(url).0).await?.parse()?,
@@ -49,13 +69,29 @@ async fn open_connection(config: &RegionConfig, url: &str) -> anyhow::Result<Cli
     options.tcp_user_timeout(Duration::ZERO);
     let Some(files) = tls_files else {
         let (client, connection) = options.connect(NoTls).await?;
-        tokio::spawn(connection);
+        tokio::spawn(run_connection(connection, silence_timeout));
         return Ok(client);
     };
     let connector = MakeRustlsConnect::new(load_gateway_client_tls(&files.ca_certificate)?);
     let (client, connection) = options.ssl_mode(SslMode::Require).connect(connector).await?;
-    tokio::spawn(connection);
+    tokio::spawn(run_connection(connection, silence_timeout));
     Ok(client)
+}
+
+/// The driver reports no heartbeat, but each one wakes `connection`.
+async fn run_connection(connection: impl Future, silence_timeout: Option<Duration>) {
+    let Some(silence_timeout) = silence_timeout else { return drop(connection.await) };
+    let (mut connection, mut timer) = (pin!(connection), pin!(sleep(silence_timeout)));
+    poll_fn(|context| {
+        if !timer.is_elapsed() {
+            timer.as_mut().reset(Instant::now() + silence_timeout);
+        }
+        match timer.as_mut().poll(context) {
+            Poll::Pending => connection.as_mut().poll(context).map(drop),
+            Poll::Ready(()) => Poll::Ready(()),
+        }
+    })
+    .await;
 }
 
 /// Makes `url` verify the internal name of each gateway. Another authority's certificates need not

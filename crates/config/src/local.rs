@@ -90,6 +90,7 @@ impl LocalLayout {
                 name: "control".to_owned(),
                 zone: ZONES[0].to_owned(),
                 address: allocator.allocate_port(Ipv4Addr::LOCALHOST),
+                api_address: None,
                 data_dir: data_dir.join("control"),
                 secret: Secret::generate(),
             },

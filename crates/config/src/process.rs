@@ -55,7 +55,7 @@ impl RegionConfig {
             cell: None,
             zone: &self.control.zone,
             address: &self.control.address,
-            client_address: None,
+            client_address: self.control.api_address.as_ref(),
             cell_addresses: None,
             data_dir: &self.control.data_dir,
         }])
@@ -73,6 +73,7 @@ impl RegionConfig {
         })
     }
 
+    /// Omits `control.api_address`, which is no part of a local region's range of ports.
     pub fn list_addresses_mut(&mut self) -> impl Iterator<Item = &mut Address> {
         let nodes = self.cells.iter_mut().flat_map(|cell| &mut cell.nodes);
         let nodes =

@@ -31,6 +31,8 @@ pub struct ControlConfig {
     pub name: String,
     pub zone: String,
     pub address: Address,
+    /// Where control serves the HTTP API.
+    pub api_address: Option<Address>,
     /// Locked, so that one control process runs per directory. It holds only a cache.
     pub data_dir: PathBuf,
     /// Authenticates callers of the admin API, and is the key from which passwords are derived.

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use anyhow::ensure;
 use celldb_protocol::archive::Removals;
 use celldb_protocol::credentials::Access;
 use celldb_protocol::moves::DatabaseAddress;
 use celldb_protocol::{DatabaseId, GroupId};
 use serde::{Deserialize, Serialize};
 
-use crate::{DuplicateNames, StagedDatabase};
+use crate::{ControlError, DuplicateNames, StagedDatabase};
 
 /// Bounds the work of one request, and the size of one change to a cell map.
 pub const MAX_NAMES_PER_REQUEST: usize = 1000;
@@ -17,7 +18,7 @@ pub const MAX_NAMES_PER_REQUEST: usize = 1000;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ControlMessage {
     Request(Request),
-    Reply(Result<Reply, String>),
+    Reply(Result<Reply, ControlError>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -93,6 +94,14 @@ pub struct DatabaseListing {
     pub history_ids: BTreeMap<String, Option<u64>>,
     /// `ArchiveEntry::removals` of the same cells.
     pub removals: BTreeMap<String, BTreeMap<GroupId, Removals>>,
+}
+
+impl DatabaseListing {
+    pub fn require_complete(&self) -> anyhow::Result<()> {
+        let cells = self.unreachable_cells.join(", ");
+        ensure!(cells.is_empty(), "the list lacks the databases of unreachable cells: {cells}");
+        Ok(())
+    }
 }
 
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

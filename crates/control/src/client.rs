@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, bail};
 use celldb_config::RegionConfig;
 use celldb_event_loop::run_on_event_loop;
 use celldb_transport::{Channel, Network, SOLE_NODE_ID};
@@ -28,6 +28,11 @@ pub async fn apply_operation(
         }
     }
     Ok(urls)
+}
+
+/// Returns the URL of the owner of database `name`.
+pub async fn get_url(config: &RegionConfig, name: &str) -> anyhow::Result<String> {
+    Ok(apply_operation(config, &Operation::GetUrl, &[name.to_owned()]).await?.concat())
 }
 
 /// Creates the databases `names` and returns their URLs. They are usable when it returns.
@@ -56,7 +61,7 @@ pub(crate) async fn send_request(config: &RegionConfig, request: Request) -> any
         .await?
         .with_context(|| format!("cannot reach control at {}", config.control.address))?;
     match reply {
-        ControlMessage::Reply(reply) => reply.map_err(|message| anyhow!(message)),
+        ControlMessage::Reply(reply) => Ok(reply?),
         ControlMessage::Request(_) => bail!("control sent an unexpected reply"),
     }
 }

@@ -31,10 +31,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
             let (sender, databases) = (sender.clone(), Rc::clone(&databases));
             spawn_local(async move {
                 let reply = handle_request(&databases, request).await;
-                sender.send(
-                    caller,
-                    &ControlMessage::Reply(reply.map_err(|error| format!("{error:#}"))),
-                );
+                sender.send(caller, &ControlMessage::Reply(reply.map_err(Into::into)));
                 drop(permit);
             });
         }

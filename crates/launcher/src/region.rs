@@ -302,7 +302,7 @@ fn prepare_config(
 
 /// Shifts all ports by the same distance, so that the lowest becomes `base_port`.
 fn move_ports(config: &mut RegionConfig, base_port: u16) -> anyhow::Result<()> {
-    let lowest_port = config.list_addresses().map(|(address, _)| address.port).min().unwrap_or(0);
+    let lowest_port = config.list_addresses_mut().map(|address| address.port).min().unwrap_or(0);
     for address in config.list_addresses_mut() {
         let port = base_port.checked_add(address.port - lowest_port);
         address.port =

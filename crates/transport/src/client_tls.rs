@@ -13,7 +13,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::rustls::server::danger::ClientCertVerifier;
 use tokio_rustls::rustls::server::{Acceptor, NoServerSessionStorage, WebPkiClientVerifier};
 use tokio_rustls::rustls::{ClientConfig, ServerConfig};
-use tokio_rustls::{LazyConfigAcceptor, TlsConnector, client, server};
+use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor, TlsConnector, client, server};
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
 use x509_cert::der::oid::db::rfc5912;
@@ -27,7 +27,7 @@ const POSTGRES_PROTOCOL: &[u8] = b"postgresql";
 /// The ALPN protocol of a router that has ended its client's TLS.
 const RELAY_PROTOCOL: &[u8] = b"celldb-relay";
 
-/// The certificate of a gateway or router. It follows its files.
+/// The certificate of a gateway, a router or control. It follows its files.
 #[derive(Clone)]
 pub struct ClientTls(Arc<Reloadable<Arc<TlsIdentity>>>);
 
@@ -36,6 +36,7 @@ pub struct TlsIdentity {
     client_config: Arc<ServerConfig>,
     /// For peers that dial an internal name. Only they are asked for a certificate.
     internal_config: Arc<ServerConfig>,
+    https_acceptor: TlsAcceptor,
     relay_connector: TlsConnector,
     channel_binding: Option<Vec<u8>>,
 }
@@ -81,6 +82,8 @@ impl TlsIdentity {
                 &[POSTGRES_PROTOCOL],
             )?,
             internal_config: build_server(verifier, &[RELAY_PROTOCOL, POSTGRES_PROTOCOL])?,
+            https_acceptor: build_server(WebPkiClientVerifier::no_client_auth(), &[b"http/1.1"])?
+                .into(),
             relay_connector: Arc::new(relay).into(),
             channel_binding: chain.first().and_then(|certificate| hash_certificate(certificate)),
         }))
@@ -106,6 +109,14 @@ impl TlsIdentity {
             Some(_) => None,
         };
         Ok((stream, channel_binding))
+    }
+
+    /// Starts TLS with a client of control's HTTP API.
+    pub async fn accept_https(
+        &self,
+        socket: TcpStream,
+    ) -> io::Result<server::TlsStream<TcpStream>> {
+        self.https_acceptor.accept(socket).await
     }
 
     /// Starts TLS to the gateway `node_name`, for a client that this identity has accepted.

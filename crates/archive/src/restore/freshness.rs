@@ -34,7 +34,7 @@ pub(super) async fn find_current_source<'a>(
     config: &'a RegionConfig,
     request: &RestoreRequest,
 ) -> anyhow::Result<(Source<'a>, Option<ArchiveLag>)> {
-    let mut source = wait_for_source(config, request).await?;
+    let mut source = find_source(config, request).await?;
     while matches!(request.target, RestoreTarget::Latest) && !has_ended(&source.database) {
         let result = wait_for_archive(config, request, &source.database).await;
         let previous = std::mem::replace(&mut source, find_source(config, request).await?).database;
@@ -55,15 +55,16 @@ pub(super) async fn find_current_source<'a>(
     Ok((source, None))
 }
 
-/// Gives the archiver one round to notice a database that has just been created or moved.
-async fn wait_for_source<'a>(
-    config: &'a RegionConfig,
-    request: &RestoreRequest,
-) -> anyhow::Result<Source<'a>> {
+/// Repeats `attempt` while the archiver has had less than one round to write the first base of a
+/// database that has just been created, restored or moved.
+pub(super) async fn retry_without_base<T>(
+    config: &RegionConfig,
+    mut attempt: impl AsyncFnMut() -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
     let intervals = config.cells.iter().map(|cell| cell.settings.get_archive_interval());
     let deadline = Instant::now() + intervals.max().unwrap_or_default() + ARCHIVE_TIMEOUT;
     loop {
-        match find_source(config, request).await {
+        match attempt().await {
             Err(error) if error.is::<NoBaseYet>() && Instant::now() < deadline => {
                 sleep(POLL_INTERVAL).await
             }

@@ -22,7 +22,7 @@ use jiff::Timestamp;
 
 pub use self::catalog::{ArchivedNames, HistorySummary, list_archived_names, summarize_histories};
 pub use self::freshness::ArchiveLag;
-use self::freshness::{check_lag, find_current_source};
+use self::freshness::{check_lag, find_current_source, retry_without_base};
 pub use self::image::DatabaseImage;
 pub use self::import::import_image;
 use self::moves::{ReplayedDatabase, is_whole_from_base, replay_arrival, replay_destinations};
@@ -78,8 +78,12 @@ pub async fn rebuild_database(
     request: &RestoreRequest,
     mut report_progress: impl FnMut(usize, usize),
 ) -> anyhow::Result<(DatabaseImage, RestorePoint, Option<ArchiveLag>)> {
-    let (source, lag) = find_current_source(config, request).await?;
-    let state = replay_source(config, request, &source, &mut report_progress).await?;
+    let attempt = retry_without_base(config, async || {
+        let (source, lag) = find_current_source(config, request).await?;
+        let state = replay_source(config, request, &source, &mut report_progress).await?;
+        Ok((source, lag, state))
+    });
+    let (source, lag, state) = attempt.await?;
     let state = replay_destinations(config, request, state, &mut report_progress).await?;
     require_requested_database(&source, request, &state)?;
     let lag = check_lag(request, lag, &state)?;

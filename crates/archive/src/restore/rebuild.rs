@@ -10,6 +10,7 @@ use jiff::Timestamp;
 
 use super::namesakes::ArchivedDatabase;
 use super::replay::Replay;
+use super::source::NoBaseYet;
 use super::{DatabaseImage, RestorePoint, RestoreRequest, RestoreTarget};
 use crate::archiver::get_time_tolerance;
 use crate::format::base::{Base, BaseName, list_chunks};
@@ -143,9 +144,7 @@ impl<'a> Rebuild<'a> {
         let (ArchivedDatabase { group, id }, database) = (self.database, self.database.get_state());
         let name = &database.name;
         let Some(&oldest_name) = group.history.list_base_names(*id).await?.first() else {
-            let Some(time) = database.deletion_time else {
-                bail!("database {name:?} has no base yet")
-            };
+            let Some(time) = database.deletion_time else { bail!(NoBaseYet(name.clone())) };
             bail!(
                 "database {name:?} was deleted at {time}, and no base of it is left; a --time \
                  before {} selects an earlier database of that name",

@@ -31,7 +31,7 @@ pub(super) struct Source<'a> {
 /// The database of this name exists, and its cell has not archived it yet.
 #[derive(Debug, thiserror::Error)]
 #[error("database {0:?} has no base yet")]
-pub(super) struct NoBaseYet(String);
+pub(super) struct NoBaseYet(pub String);
 
 /// Returns as soon as one archive has the answer, so that the others may be damaged or down.
 pub(super) async fn find_source<'a>(

@@ -2,43 +2,82 @@
 
 mod user_schema;
 
+use std::fmt;
 use std::io::{Write, stdout};
 
 use anyhow::{Context, ensure};
 use celldb_archive::{
-    LiveDatabase, RestoreRequest, RestoreTarget, Timestamp, import_image, rebuild_database,
+    ArchiveLag, LiveDatabase, RestorePoint, RestoreRequest, RestoreTarget, Timestamp, import_image,
+    rebuild_database,
 };
 use celldb_config::RegionConfig;
 use celldb_control::{DatabaseLocation, create_database_atomically, list_databases};
 use celldb_protocol::Lsn;
+use celldb_protocol::map_service::MapChangeError;
 
 use self::user_schema::replace_user_alias;
 use crate::progress::ProgressReporter;
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub struct RestoreArgs {
     /// The name of the archived database, which may have been deleted
-    source: String,
+    pub source: String,
     /// The name of the new database
-    name: String,
+    pub name: String,
     /// Restore the state at this time, such as 2030-01-31T12:00:00Z [default: the current state]
     #[arg(long, value_parser = parse_time)]
-    time: Option<Timestamp>,
+    pub time: Option<Timestamp>,
     /// Restore the state at this LSN of the database's group
     #[arg(long, conflicts_with = "time")]
-    lsn: Option<u64>,
+    pub lsn: Option<u64>,
     /// Restore the newest archived state at once, even if it lacks acknowledged commits
     #[arg(long, conflicts_with_all = ["time", "lsn"])]
-    allow_stale: bool,
+    pub allow_stale: bool,
     /// The cell of the new database [default: the one with the most room]
     #[arg(long)]
-    cell: Option<String>,
+    pub cell: Option<String>,
     /// Read only the archive of this cell [default: those of all cells]
     #[arg(long, value_name = "CELL")]
-    source_cell: Option<String>,
+    pub source_cell: Option<String>,
 }
 
+impl RestoreArgs {
+    /// Returns the arguments for a copy of the current state of `source`.
+    pub fn new(source: String, name: String, cell: Option<String>) -> Self {
+        Self { source, name, cell, ..Self::default() }
+    }
+}
+
+pub struct RestoredDatabase {
+    pub url: String,
+    point: RestorePoint,
+    lag: Option<ArchiveLag>,
+}
+
+/// The archives do not give the requested state.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+pub struct SourceError(anyhow::Error);
+
 pub async fn run(config: &RegionConfig, arguments: RestoreArgs) -> anyhow::Result<()> {
+    let (source, mut reporter) = (arguments.source.clone(), ProgressReporter::new());
+    let restore =
+        restore_database(config, arguments, |line| reporter.report(line), async |_| Ok(()));
+    let RestoredDatabase { url, point, lag } = restore.await?;
+    if let Some(lag) = lag {
+        eprintln!("warning: {lag}");
+    }
+    eprintln!("restored {source} as of {point}");
+    Ok(writeln!(stdout(), "{url}")?)
+}
+
+/// Calls `prepare` with the URL of the complete database, before others can find it.
+pub async fn restore_database(
+    config: &RegionConfig,
+    arguments: RestoreArgs,
+    mut report_progress: impl FnMut(fmt::Arguments),
+    prepare: impl AsyncFnOnce(&str) -> anyhow::Result<()>,
+) -> anyhow::Result<RestoredDatabase> {
     let RestoreArgs { source, name, time, lsn, allow_stale, cell, source_cell } = arguments;
     let target = time.map(RestoreTarget::Time).or(lsn.map(Lsn).map(RestoreTarget::Lsn));
     let listing = list_databases(config).await?;
@@ -47,7 +86,7 @@ pub async fn run(config: &RegionConfig, arguments: RestoreArgs) -> anyhow::Resul
         listing.duplicate_names.require_unique(&source)?;
     }
     // Fail before the long part.
-    ensure!(find_database(name.as_str()).is_none(), "database {name:?} already exists");
+    ensure!(find_database(name.as_str()).is_none(), MapChangeError::DatabaseExists { name });
     let request = RestoreRequest {
         name: source.clone(),
         target: target.unwrap_or(RestoreTarget::Latest),
@@ -57,32 +96,25 @@ pub async fn run(config: &RegionConfig, arguments: RestoreArgs) -> anyhow::Resul
         live_histories: listing.history_ids,
         removals: listing.removals,
     };
+    let progress = |count, total| report_progress(format_args!("{count} of {total} objects read"));
     let (image, point, lag) =
-        rebuild_database(config, &request, create_progress_reporter("objects read")).await?;
+        rebuild_database(config, &request, progress).await.map_err(SourceError)?;
 
     let creation = create_database_atomically(config, cell.as_deref(), &name, async |staged| {
-        let progress = create_progress_reporter("pages loaded");
+        let progress =
+            |count, total| report_progress(format_args!("{count} of {total} pages loaded"));
         import_image(config, &convert_location(&staged.location), &image, progress).await?;
         let replacement = replace_user_alias(config, &staged.url, &source, &name);
-        replacement.await.context("cannot adapt the search paths to the new name")
+        replacement.await.context("cannot adapt the search paths to the new name")?;
+        prepare(&staged.url).await
     });
-    let url = creation.await?;
-    if let Some(lag) = lag {
-        eprintln!("warning: {lag}");
-    }
-    eprintln!("restored {source} as of {point}");
-    Ok(writeln!(stdout(), "{url}")?)
+    Ok(RestoredDatabase { url: creation.await?, point, lag })
 }
 
-fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
+pub fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
     text.parse().map_err(|_| "expected a date, a time and a UTC offset, as in 2030-01-31T12:00:00Z")
 }
 
 fn convert_location(location: &DatabaseLocation) -> LiveDatabase {
     LiveDatabase { cell: location.cell.clone(), group: location.group, id: location.id }
-}
-
-fn create_progress_reporter(unit: &str) -> impl FnMut(usize, usize) {
-    let mut reporter = ProgressReporter::new();
-    move |count, total_count| reporter.report(format_args!("{count} of {total_count} {unit}"))
 }

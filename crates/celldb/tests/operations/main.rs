@@ -1,5 +1,6 @@
 //! Tests of the command line and the regional processes, against real processes.
 
+mod api;
 mod cell_routers;
 mod certificates;
 mod clients;
@@ -10,6 +11,7 @@ mod connections;
 mod credentials;
 mod databases;
 mod dev;
+mod fleet_migrations;
 mod formats;
 mod full_disk;
 mod functions;

@@ -27,7 +27,7 @@ use self::creation::{CreationQueue, PendingNames, Visibility};
 use self::term::TermClaim;
 use crate::cell::{CellHandle, MAP_TIMEOUT};
 use crate::credentials::build_url;
-use crate::{DatabaseListing, DatabaseLocation, compute_database_limit};
+use crate::{ControlError, DatabaseListing, DatabaseLocation, compute_database_limit};
 
 const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -250,7 +250,8 @@ impl Databases {
 
     fn locate_databases(&self, names: &[String]) -> anyhow::Result<Vec<Location>> {
         let locations = self.locate_any_databases(names)?;
-        locations.iter().try_for_each(Location::require_published)?;
+        let result = locations.iter().try_for_each(Location::require_published);
+        result.map_err(|error| ControlError::create_not_found(error.to_string()))?;
         Ok(locations)
     }
 
@@ -265,7 +266,9 @@ impl Databases {
             (None, Some(cell)) => {
                 bail!("database {name:?} was not found, and {cell} does not answer")
             }
-            (None, None) => bail!("database {name:?} does not exist"),
+            (None, None) => {
+                bail!(ControlError::create_not_found(format!("database {name:?} does not exist")))
+            }
         };
         names.iter().map(locate).collect()
     }

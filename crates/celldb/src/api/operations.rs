@@ -1,0 +1,177 @@
+//! The changes that the HTTP API makes, each at most once per idempotency key.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use celldb_control::{
+    ControlError, ControlErrorKind, Operation, StagedDatabase, apply_operation,
+    create_database_atomically,
+};
+use celldb_event_loop::run_on_event_loop;
+use celldb_protocol::credentials::Access;
+use tokio::sync::oneshot;
+
+use super::Api;
+use super::error::{ApiError, ApiResult, ErrorCode};
+use super::idempotency::RequestRecord;
+use crate::restore::{RestoreArgs, restore_database};
+
+impl Api {
+    /// Returns the URL, which is empty for an operation without one.
+    pub async fn apply_operation(
+        &self,
+        operation: Operation,
+        name: &str,
+    ) -> anyhow::Result<String> {
+        Ok(apply_operation(&self.config, &operation, &[name.to_owned()]).await?.concat())
+    }
+
+    pub async fn get_url(&self, name: &str, access: Access) -> anyhow::Result<String> {
+        let operation = match access {
+            Access::ReadWrite => Operation::GetUrl,
+            Access::ReadOnly => Operation::GetReadOnlyUrl,
+        };
+        self.apply_operation(operation, name).await
+    }
+
+    async fn find_url(&self, name: &str) -> anyhow::Result<Option<String>> {
+        match self.get_url(name, Access::ReadWrite).await {
+            Err(error) if ControlError::get_kind(&error) == ControlErrorKind::NotFound => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Returns the URL of the database `name`, if an earlier attempt of `record` has created it.
+    async fn find_created_url(
+        &self,
+        record: &RequestRecord<'_>,
+        name: &str,
+    ) -> ApiResult<Option<String>> {
+        if !record.has_fingerprint() {
+            return Ok(None);
+        }
+        match self.find_url(name).await?.filter(|url| record.matches_url(url)) {
+            None if record.is_complete => Err(create_superseded_error(name)),
+            url => Ok(url),
+        }
+    }
+
+    pub async fn create_database(
+        &self,
+        record: &RequestRecord<'_>,
+        name: &str,
+        cell: Option<&str>,
+    ) -> ApiResult<String> {
+        let prepare = async |staged: &StagedDatabase| record.prepare(&staged.url).await;
+        let url = match self.find_created_url(record, name).await? {
+            Some(url) => url,
+            None if record.has_key() => {
+                create_database_atomically(&self.config, cell, name, prepare).await?
+            }
+            None => {
+                self.apply_operation(Operation::Create { cell: cell.map(Into::into) }, name).await?
+            }
+        };
+        record.complete(&url).await?;
+        Ok(url)
+    }
+
+    pub async fn clone_database(
+        &self,
+        record: &RequestRecord<'_>,
+        arguments: RestoreArgs,
+    ) -> ApiResult<String> {
+        let url = match self.find_created_url(record, &arguments.name).await? {
+            Some(url) => url,
+            None => self.restore_on_thread(record, arguments).await?,
+        };
+        record.complete(&url).await?;
+        Ok(url)
+    }
+
+    /// A restore needs much CPU. It pauses before the publication, while `record` is written here.
+    async fn restore_on_thread(
+        &self,
+        record: &RequestRecord<'_>,
+        arguments: RestoreArgs,
+    ) -> anyhow::Result<String> {
+        let _permit = self.clone_permits.acquire().await?;
+        let config = Arc::clone(&self.config);
+        let (url_sender, url_receiver) = oneshot::channel();
+        let (result_sender, result_receiver) = oneshot::channel();
+        let restore = run_on_event_loop(async move || {
+            let prepare = async move |url: &str| {
+                url_sender.send(url.to_owned()).ok();
+                result_receiver.await?
+            };
+            restore_database(&config, arguments, |_| {}, prepare).await
+        });
+        let prepare = async {
+            if let Ok(url) = url_receiver.await {
+                result_sender.send(record.prepare(&url).await).ok();
+            }
+        };
+        Ok(tokio::join!(restore, prepare).0??.url)
+    }
+
+    pub async fn delete_database(&self, record: &RequestRecord<'_>, name: &str) -> ApiResult<()> {
+        if record.is_complete {
+            return Ok(());
+        }
+        if record.has_key() {
+            match self.find_url(name).await? {
+                None if record.has_fingerprint() => return Ok(record.complete("").await?),
+                Some(url) if !record.has_fingerprint() => record.prepare(&url).await?,
+                Some(url) if !record.matches_url(&url) => {
+                    return Err(create_superseded_error(name));
+                }
+                _ => {}
+            }
+        }
+        self.apply_operation(Operation::Delete, name).await?;
+        Ok(record.complete("").await?)
+    }
+
+    pub async fn rotate_password(
+        &self,
+        record: &RequestRecord<'_>,
+        name: &str,
+        access: Access,
+        overlap: Option<Duration>,
+    ) -> ApiResult<String> {
+        if record.has_key() {
+            // The record has the old password's fingerprint until it is complete, and then the new one's.
+            let url = self.get_url(name, access).await?;
+            match (record.is_complete, record.matches_url(&url)) {
+                (true, true) => return Ok(url),
+                (true, false) => return Err(create_superseded_error(name)),
+                (false, false) if record.has_fingerprint() => {
+                    record.complete(&url).await?;
+                    return Ok(url);
+                }
+                (false, _) => record.prepare(&url).await?,
+            }
+        }
+        let url = self.apply_operation(Operation::RotatePassword { access, overlap }, name).await?;
+        record.complete(&url).await?;
+        Ok(url)
+    }
+
+    pub async fn revoke_old_passwords(
+        &self,
+        record: &RequestRecord<'_>,
+        name: &str,
+        access: Access,
+    ) -> ApiResult<()> {
+        if !record.is_complete {
+            self.apply_operation(Operation::RevokeOldPasswords(access), name).await?;
+        }
+        Ok(record.complete("").await?)
+    }
+}
+
+fn create_superseded_error(name: &str) -> ApiError {
+    ErrorCode::Superseded.with_message(format!(
+        "since the first request with this key, database {name:?} was deleted or got a new password"
+    ))
+}

@@ -1,0 +1,157 @@
+//! Applies migrations to one database, which records them in its table `celldb.migrations`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use celldb_config::RegionConfig;
+use celldb_control::{ControlError, ControlErrorKind, get_url};
+use celldb_sql_parser::quote_literal;
+use tokio::time::{Instant, sleep};
+use tokio_postgres::Client;
+use tokio_postgres::error::{DbError, SqlState};
+
+use super::files::Migration;
+use crate::sql_client::connect_with_heartbeats;
+
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// Overrides the database's settings. Under contention, `SERIALIZABLE` would abort a backfill.
+const BEGIN: &str = "BEGIN ISOLATION LEVEL READ COMMITTED, READ WRITE";
+const HAS_HISTORY: &str = "SELECT pg_catalog.to_regclass('celldb.migrations') IS NOT NULL";
+const CREATE_HISTORY: &str = "CREATE SCHEMA IF NOT EXISTS celldb;
+    CREATE TABLE IF NOT EXISTS celldb.migrations (
+        version bigint PRIMARY KEY, file_name text NOT NULL, checksum bytea NOT NULL,
+        applied_at timestamptz NOT NULL DEFAULT now())";
+
+pub struct Migrator<'a> {
+    pub config: &'a RegionConfig,
+    pub migrations: &'a [Migration],
+    pub lock_timeout: Duration,
+    /// For how long after its first transient error a database is tried again.
+    pub retry_period: Duration,
+    pub is_dry_run: bool,
+}
+
+enum Failure {
+    Transient(anyhow::Error),
+    Permanent(anyhow::Error),
+}
+
+impl Migrator<'_> {
+    /// Returns whether database `name` had pending migrations.
+    pub async fn migrate_database(&self, name: &str) -> anyhow::Result<bool> {
+        let (mut deadline, mut delay, mut had_pending) = (None, FIRST_RETRY_DELAY, false);
+        loop {
+            match self.run_attempt(name, &mut had_pending).await {
+                Ok(()) => return Ok(had_pending),
+                Err(Failure::Permanent(error)) => return Err(error),
+                Err(Failure::Transient(error)) => {
+                    if Instant::now() >= *deadline.get_or_insert(Instant::now() + self.retry_period)
+                    {
+                        return Err(error);
+                    }
+                }
+            }
+            sleep(delay).await;
+            delay = MAX_RETRY_DELAY.min(delay * 2);
+        }
+    }
+
+    /// Starts from the stored history, so an earlier attempt's unknown outcome does not matter.
+    async fn run_attempt(&self, name: &str, had_pending: &mut bool) -> Result<(), Failure> {
+        let url =
+            get_url(self.config, name).await.map_err(|error| {
+                match ControlError::get_kind(&error) {
+                    ControlErrorKind::NotFound => Failure::Permanent(error),
+                    _ => Failure::Transient(error),
+                }
+            })?;
+        let client =
+            connect_with_heartbeats(self.config, &url).await.map_err(Failure::Transient)?;
+        let history = read_history(&client).await.map_err(classify_error("celldb.migrations"))?;
+        let pending = select_pending(self.migrations, &history).map_err(Failure::Permanent)?;
+        *had_pending |= !pending.is_empty();
+        for (index, migration) in pending.iter().enumerate().filter(|_| !self.is_dry_run) {
+            if index > 0 {
+                client.batch_execute("DISCARD ALL").await.map_err(classify_error("DISCARD ALL"))?;
+            }
+            self.apply_migration(&client, migration, history.is_empty() && index == 0).await?;
+        }
+        Ok(())
+    }
+
+    async fn apply_migration(
+        &self,
+        client: &Client,
+        migration: &Migration,
+        is_first: bool,
+    ) -> Result<(), Failure> {
+        let Migration { version, file_name, checksum, statements, is_transactional } = migration;
+        let prepare_session = format!(
+            "SET statement_timeout = 0; SET default_transaction_read_only = off; SET lock_timeout = {}",
+            self.lock_timeout.as_millis()
+        );
+        client.batch_execute(&prepare_session).await.map_err(classify_error(file_name))?;
+        let mut body = statements.join("\n;");
+        if !is_transactional {
+            client.batch_execute(&body).await.map_err(classify_error(file_name))?;
+            body.clear();
+        }
+        let checksum: String = checksum.iter().map(|byte| format!("{byte:02x}")).collect();
+        // The row's key excludes a concurrent run, which may also be creating the table.
+        let record = format!(
+            "{BEGIN}; {};
+            INSERT INTO celldb.migrations VALUES ({version}, {}, pg_catalog.decode('{checksum}', 'hex'))",
+            if is_first { CREATE_HISTORY } else { "" },
+            quote_literal(file_name),
+        );
+        client.batch_execute(&record).await.map_err(|error| match error.code() {
+            Some(&SqlState::UNIQUE_VIOLATION) => Failure::Transient(error.into()),
+            _ => classify_error("celldb.migrations")(error),
+        })?;
+        // One request, so that no round trip lengthens the file's locks.
+        client.batch_execute(&format!("{body}\n;COMMIT")).await.map_err(classify_error(file_name))
+    }
+}
+
+/// Returns the checksum of each applied version.
+async fn read_history(client: &Client) -> Result<BTreeMap<i64, Vec<u8>>, tokio_postgres::Error> {
+    if !client.query_typed(HAS_HISTORY, &[]).await?.iter().any(|row| row.get(0)) {
+        return Ok(BTreeMap::new());
+    }
+    let rows = client.query_typed("SELECT version, checksum FROM celldb.migrations", &[]).await?;
+    rows.iter().map(|row| Ok((row.try_get(0)?, row.try_get(1)?))).collect()
+}
+
+fn select_pending<'a>(
+    migrations: &'a [Migration],
+    history: &BTreeMap<i64, Vec<u8>>,
+) -> anyhow::Result<&'a [Migration]> {
+    let Some((&last_version, _)) = history.last_key_value() else { return Ok(migrations) };
+    let (applied, pending) =
+        migrations.split_at(migrations.partition_point(|file| file.version <= last_version));
+    for Migration { version, file_name, checksum, .. } in applied {
+        let Some(applied_checksum) = history.get(version) else {
+            bail!("{file_name} was never applied, but the later version {last_version} was");
+        };
+        ensure!(applied_checksum == checksum, "{file_name} has changed since it was applied");
+    }
+    Ok(pending)
+}
+
+/// Returns a function that classifies an error of the step `context`.
+fn classify_error(context: &str) -> impl Fn(tokio_postgres::Error) -> Failure {
+    move |error| {
+        let Some(report) = error.as_db_error() else {
+            return Failure::Transient(anyhow::Error::new(error).context(context.to_owned()));
+        };
+        let error = anyhow::anyhow!("{context}: {} {}", report.code().code(), report.message());
+        if is_transient(report) { Failure::Transient(error) } else { Failure::Permanent(error) }
+    }
+}
+
+fn is_transient(report: &DbError) -> bool {
+    let code = report.code().code();
+    code.starts_with("08") || ["40001", "40P01", "53000", "55P03", "57P01", "57P03"].contains(&code)
+}
