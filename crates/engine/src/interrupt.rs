@@ -48,12 +48,22 @@ impl Cancellation {
     }
 }
 
+/// How long a session has waited for other causes than the resources of the cell.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WaitTimes {
+    /// For rows and tables.
+    pub lock: Duration,
+    /// In `pg_sleep` and for advisory locks.
+    pub deliberate: Duration,
+}
+
 /// The handle through which one session's work waits, yields and is cancelled.
 pub(crate) struct Interrupt {
     tenant: Rc<Tenant>,
     slice_kind: Cell<SliceKind>,
     pub cancellation: Cancellation,
     is_waiting_for_pages: Cell<bool>,
+    pub wait_times: Cell<WaitTimes>,
     creation_time: Instant,
 }
 
@@ -64,6 +74,7 @@ impl Interrupt {
             slice_kind: Cell::default(),
             cancellation: Cancellation::default(),
             is_waiting_for_pages: Cell::new(false),
+            wait_times: Cell::default(),
             creation_time: Instant::now(),
         }
     }
@@ -131,6 +142,15 @@ impl Interrupt {
         self.is_waiting_for_pages.get()
     }
 
+    /// Runs `wait`, which the statement has asked for, and counts it as no other kind of wait.
+    pub fn wait_deliberately<T>(&self, wait: impl FnOnce() -> T) -> T {
+        let (times, start_time) = (self.wait_times.get(), Instant::now());
+        let result = wait();
+        let deliberate = times.deliberate + start_time.elapsed();
+        self.wait_times.set(WaitTimes { deliberate, ..times });
+        result
+    }
+
     /// Blocks until `future` is ready or the work is cancelled.
     pub fn wait<T>(&self, future: impl Future<Output = T>) -> SqlResult<T> {
         let future = pin!(future);
@@ -152,6 +172,10 @@ impl LockWaiter for Interrupt {
     }
 
     fn suspend_session(&self, owner: &LockOwner, duration: Duration) -> SqlResult<()> {
-        self.wait(timeout(duration, poll_fn(|context| owner.poll_grant(context)))).map(drop)
+        let start_time = Instant::now();
+        let result = self.wait(timeout(duration, poll_fn(|context| owner.poll_grant(context))));
+        let lock = self.wait_times.get().lock + start_time.elapsed();
+        self.wait_times.update(|times| WaitTimes { lock, ..times });
+        result.map(drop)
     }
 }

@@ -39,6 +39,7 @@ pub use celldb_transaction::Limits;
 pub use coroutine::{block_on, count_coroutines, is_on_coroutine, run_coroutine};
 pub use database::Database;
 pub use engine::{Engine, EngineOptions, EngineStatistics, EscalationThresholds};
+pub use interrupt::WaitTimes;
 pub use log::{DatabaseLog, LogError};
 pub use pages::{FIRST_PAGE_NUMBER, HEADER_PAGE_COUNT, has_unreclaimed_pages};
 pub use preemption::{is_in_host, is_running_sql_code, run_in_host};

@@ -207,6 +207,11 @@ impl Session {
         self.0.advisory_locks.borrow().list_session_locks().next().is_some()
     }
 
+    /// Returns the waits since the last call.
+    pub fn take_wait_times(&self) -> crate::WaitTimes {
+        self.0.interrupt.wait_times.take()
+    }
+
     pub fn is_waiting_for_advisory_lock(&self) -> bool {
         self.0.is_waiting_for_advisory_lock.get()
     }
@@ -368,7 +373,8 @@ impl SessionState {
     fn wait_for_advisory_lock(&self, lock: Lock) -> SqlResult<Acquisition> {
         self.is_waiting_for_advisory_lock.set(true);
         let elapsed = self.context.begin_advisory_wait(save_lock_key(lock));
-        let result = self.continue_acquisition(lock, true, elapsed);
+        let result =
+            self.interrupt.wait_deliberately(|| self.continue_acquisition(lock, true, elapsed));
         self.is_waiting_for_advisory_lock.set(false);
         result.inspect(|_| self.record_awaited_lock(lock))
     }

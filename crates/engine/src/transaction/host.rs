@@ -171,7 +171,8 @@ impl SessionHost for TransactionContext {
     fn sleep(&self, duration: Duration) -> SqlResult<()> {
         // A block may be polling a table.
         self.rows.allow_snapshot_advance();
-        self.session.interrupt.wait(tokio::time::sleep(duration))
+        let interrupt = &self.session.interrupt;
+        interrupt.wait_deliberately(|| interrupt.wait(tokio::time::sleep(duration)))
     }
 
     fn get_time_zone(&self) -> TimeZone {

@@ -61,6 +61,7 @@ impl<Job> DatabaseQueue<Job> {
         &mut self,
         current_tick: u64,
         can_start: impl Fn(&Job) -> bool,
+        is_shedding: impl Fn(&Job) -> bool,
         try_charge: impl FnOnce() -> bool,
     ) -> Option<(Waiting<Job>, bool)> {
         let is_expired = |tick: u64| current_tick - tick > MAX_WAIT_TICK_COUNT;
@@ -71,7 +72,8 @@ impl<Job> DatabaseQueue<Job> {
         }
         while self.admission_ticks.pop_front_if(|tick| is_expired(*tick)).is_some() {}
         // In arrival order, a shorter queue would end before any request expires.
-        let is_overloaded = self.has_refused && self.requests.len() > self.admission_ticks.len();
+        let is_overloaded = is_shedding(&first.job)
+            || (self.has_refused && self.requests.len() > self.admission_ticks.len());
         self.has_refused |= is_refused;
         self.admission_ticks.extend((!is_refused).then_some(current_tick));
         let request = match is_overloaded && !is_refused {
@@ -138,6 +140,11 @@ impl<Job> AdmissionQueue<Job> {
         self.turns.is_empty()
     }
 
+    /// Does not count the held requests.
+    pub fn count_requests(&self, database: DatabaseId) -> u32 {
+        self.queues.get(&database).map_or(0, |queue| queue.requests.len() as u32)
+    }
+
     /// Iterates over the first job of each database.
     pub fn list_first_jobs(&self) -> impl Iterator<Item = &Job> {
         self.queues.values().filter_map(|queue| Some(&queue.requests.front()?.job))
@@ -170,15 +177,19 @@ impl<Job> AdmissionQueue<Job> {
     }
 
     /// Skips the databases that have used their budget, and those whose first job is neither
-    /// expired nor accepted by `can_start`.
-    pub fn pop(&mut self, can_start: impl Fn(&Job) -> bool) -> Option<Admission<Job>> {
+    /// expired nor accepted by `can_start`. If `is_shedding` accepts that job, the newest goes first.
+    pub fn pop(
+        &mut self,
+        can_start: impl Fn(&Job) -> bool,
+        is_shedding: impl Fn(&Job) -> bool,
+    ) -> Option<Admission<Job>> {
         let current_tick = self.current_tick;
         let mut skipped_count = 0;
         while skipped_count < self.turns.len() && !self.budget.is_exhausted() {
             let database = self.turns.pop_front()?;
             let Entry::Occupied(mut queue) = self.queues.entry(database) else { continue };
             let try_charge = || self.budget.try_charge(database, current_tick);
-            let next = queue.get_mut().pop(current_tick, &can_start, try_charge);
+            let next = queue.get_mut().pop(current_tick, &can_start, &is_shedding, try_charge);
             if queue.get().requests.is_empty() {
                 queue.remove();
             } else {
@@ -235,7 +246,7 @@ mod tests {
 
     fn drain_queue(queue: &mut AdmissionQueue<&'static str>) -> Vec<(&'static str, bool)> {
         queue.reset_budget();
-        std::iter::from_fn(|| queue.pop(|job| !job.starts_with("blocked")))
+        std::iter::from_fn(|| queue.pop(|job| !job.starts_with("blocked"), |_| false))
             .map(|admission| (admission.job, admission.is_refused))
             .collect()
     }
@@ -261,7 +272,7 @@ mod tests {
         for tick in 0..200 {
             let mut capacity = if tick < paused_tick_count { 0 } else { 10 };
             queue.reset_budget();
-            while let Some(Admission { job, is_refused }) = queue.pop(|_| capacity > 0) {
+            while let Some(Admission { job, is_refused }) = queue.pop(|_| capacity > 0, |_| false) {
                 capacity -= usize::from(!is_refused);
                 refusal_count += usize::from(is_refused && tick >= 100);
                 waits.extend((!is_refused && tick >= 100).then_some(tick - job));

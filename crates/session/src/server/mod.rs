@@ -3,6 +3,7 @@
 mod admission;
 mod hold;
 mod migration;
+mod overload;
 mod quorum_watch;
 mod reader;
 mod resumption;
@@ -11,7 +12,7 @@ mod work_timer;
 use std::cell::{Cell, RefCell};
 use std::panic::Location;
 use std::rc::{Rc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use celldb_config::CellSettings;
 use celldb_engine::{Database, count_coroutines};
@@ -27,7 +28,7 @@ use celldb_sql_types::{SqlResult, sql_error};
 use celldb_transport::{ActivityMeter, Channel, Event, Network, Receiver};
 use rustc_hash::FxHashMap;
 
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Instant, MissedTickBehavior};
 
 pub use self::admission::HoldScope;
 use self::admission::{Admission, AdmissionQueue};
@@ -35,6 +36,7 @@ use self::hold::Drain;
 pub use self::hold::RequestHold;
 use self::migration::ClosedAttachments;
 pub use self::migration::Migration;
+use self::overload::{FinishedRequest, OverloadController};
 use self::quorum_watch::QuorumWatch;
 use self::resumption::{ProxiedSlots, Resumption};
 use self::work_timer::WorkTimer;
@@ -45,8 +47,8 @@ use crate::receipt::ReceiptKey;
 use crate::running::run_attributed_request;
 use crate::session::{Job, Restoration, Session, SharedState};
 
-/// How often requests that wait for a backlog of fetches or for coroutines are considered again.
-const DISK_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// How often requests that wait for another resource than the thread are considered again.
+const RESOURCE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// No request leaves the queue beyond this. With 8,192 open transactions, whose requests do not
 /// queue, the stacks then take 49,000 of the 65,530 mappings that Linux allows by default.
@@ -106,9 +108,28 @@ struct Slot {
     /// a transaction or have locks that have ended here.
     required_message_count: Cell<u64>,
     work: WorkTimer,
+    overload: Rc<RefCell<OverloadController>>,
     quorum_watch: QuorumWatch,
     /// When the latest request arrived.
     arrival_time: Cell<Instant>,
+}
+
+impl Slot {
+    /// Reports a request to the overload controller. A result of several replies may have waited for
+    /// the client, and so does not count as delayed.
+    fn end_request(&self, session: &Session, is_refused: bool) {
+        let (mut overload, wait_times) =
+            (self.overload.borrow_mut(), self.attachment.engine.take_wait_times());
+        overload.end_request();
+        if !is_refused && !session.has_partial_replies() {
+            let latency = self.arrival_time.get().elapsed();
+            overload.record_request(&FinishedRequest {
+                latency,
+                wait_times,
+                has_ended_transaction: session.is_idle(),
+            });
+        }
+    }
 }
 
 struct QueuedJob {
@@ -137,6 +158,8 @@ pub struct SessionServer {
     active_slots: RefCell<FxHashMap<SessionKey, Rc<Slot>>>,
     proxied_slots: RefCell<ProxiedSlots>,
     queue: RefCell<AdmissionQueue<QueuedJob>>,
+    /// One for each database that has a slot.
+    overload_controllers: RefCell<FxHashMap<DatabaseId, Rc<RefCell<OverloadController>>>>,
     drains: RefCell<Vec<Rc<Drain>>>,
     closed_attachments: RefCell<Weak<ClosedAttachments>>,
     max_coroutine_count: Cell<usize>,
@@ -156,6 +179,7 @@ impl SessionServer {
             active_slots: RefCell::default(),
             proxied_slots: RefCell::default(),
             queue: RefCell::new(AdmissionQueue::new()),
+            overload_controllers: RefCell::default(),
             drains: RefCell::default(),
             closed_attachments: RefCell::default(),
             max_coroutine_count: Cell::new(MAX_COROUTINE_COUNT),
@@ -180,7 +204,9 @@ impl SessionServer {
 
     /// The last quarter of the coroutines is for refusals, which may have to wait for a receipt.
     fn waits_for_resources(&self, job: &QueuedJob) -> bool {
-        job.waits_for_disks() || count_coroutines() >= self.max_coroutine_count.get() / 4 * 3
+        job.waits_for_disks()
+            || job.slot.overload.borrow().is_at_limit()
+            || count_coroutines() >= self.max_coroutine_count.get() / 4 * 3
     }
 
     /// Returns whether some database has more requests than its run queue holds.
@@ -207,7 +233,8 @@ impl SessionServer {
                 self.handle_event(&sender, events.receive().await);
             } else if self.queue.borrow().list_first_jobs().all(|job| self.waits_for_resources(job))
             {
-                if let Ok(event) = tokio::time::timeout(DISK_POLL_INTERVAL, events.receive()).await
+                if let Ok(event) =
+                    tokio::time::timeout(RESOURCE_POLL_INTERVAL, events.receive()).await
                 {
                     self.handle_event(&sender, event);
                 }
@@ -218,9 +245,9 @@ impl SessionServer {
                 self.handle_event(&sender, event);
             }
             while count_coroutines() < self.max_coroutine_count.get() {
-                let Some(admission) = self.queue.borrow_mut().pop(|job| self.can_start(job)) else {
-                    break;
-                };
+                let is_shedding = |job: &QueuedJob| job.slot.overload.borrow().is_shedding();
+                let next = self.queue.borrow_mut().pop(|job| self.can_start(job), is_shedding);
+                let Some(admission) = next else { break };
                 self.start_job(admission);
             }
         }
@@ -287,6 +314,10 @@ impl SessionServer {
 
     fn handle_tick(&self) {
         self.queue.borrow_mut().handle_tick();
+        self.overload_controllers.borrow_mut().retain(|database, controller| {
+            controller.borrow_mut().handle_tick(self.queue.borrow().count_requests(*database));
+            Rc::strong_count(controller) > 1
+        });
         self.links.borrow_mut().handle_tick(self.silence_tick_count);
         self.detach_closed_links();
         let active_slots: Vec<_> = self.active_slots.borrow().values().cloned().collect();
@@ -465,6 +496,8 @@ impl SessionServer {
                 ));
             });
         let context = context.ok()?;
+        let overload =
+            Rc::clone(self.overload_controllers.borrow_mut().entry(request.database).or_default());
         let engine = database.open_session(Rc::clone(&context) as _);
         let attachment =
             Rc::new(Attachment::new(id, Rc::clone(link), request.group, database, engine));
@@ -482,6 +515,7 @@ impl SessionServer {
             was_idle: Cell::new(false),
             required_message_count: Cell::new(0),
             work: WorkTimer::default(),
+            overload,
             quorum_watch: QuorumWatch::default(),
             arrival_time: Cell::new(Instant::now()),
         }))
@@ -507,6 +541,8 @@ impl SessionServer {
         );
         slot.has_started_job.set(true);
         slot.work.begin_work();
+        slot.overload.borrow_mut().begin_request();
+        let is_refused = job.is_refused;
         slot.quorum_watch.restart();
         if !slot.attachment.is_closed() {
             self.active_slots.borrow_mut().insert(slot.key, Rc::clone(&slot));
@@ -524,6 +560,7 @@ impl SessionServer {
             if !slot.was_restorable.get() || has_session_locks || session.has_partial_replies() {
                 slot.required_message_count.set(slot.attachment.link.get_sent_count());
             }
+            slot.end_request(&session, is_refused);
             server.finish_job(&slot, session);
         });
     }
@@ -604,6 +641,7 @@ impl Drop for PanicGuard<'_> {
         slot.attachment
             .terminate(&create_unknown_outcome_error("An internal error ended the session."));
         slot.attachment.finish_request(None);
+        slot.overload.borrow_mut().end_request();
         server.remove_if_finished(slot);
     }
 }

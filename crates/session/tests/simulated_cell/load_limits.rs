@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::cell::{run_scenario, sleep_millis};
@@ -137,4 +138,45 @@ fn a_partial_request_restarts_the_idle_timer() {
         }
         assert_eq!(client.receive().await, "FATAL 25P03");
     });
+}
+
+/// Returns the number of refusals of clients that repeat `query` for 8 s, while another runs `setup`.
+fn count_refusals(client_count: usize, setup: &str, query: &'static str) -> usize {
+    let mut refusal_count = 0;
+    run_scenario(async |cell| {
+        let mut other = connect_with_table(&cell).await;
+        other.query("INSERT INTO items VALUES (1)").await;
+        other.query(setup).await;
+        let (mut clients, mut tasks) = (Vec::new(), JoinSet::new());
+        for _ in 0..client_count {
+            clients.push(Client::connect(&cell, 0).await);
+        }
+        let deadline = Instant::now() + Duration::from_secs(8);
+        for mut client in clients {
+            tasks.spawn_local(async move {
+                let mut refusal_count = 0;
+                while Instant::now() < deadline {
+                    let reply = client.query(query).await;
+                    let is_refused = reply == "ERROR 53000; idle";
+                    assert!(is_refused || !reply.contains("ERROR"), "{reply}");
+                    refusal_count += usize::from(is_refused);
+                }
+                refusal_count
+            });
+        }
+        tokio::time::sleep_until(deadline).await;
+        other.query("ROLLBACK").await;
+        refusal_count = tasks.join_all().await.into_iter().sum();
+    });
+    refusal_count
+}
+
+#[test]
+fn only_a_standing_queue_beyond_an_ordinary_pool_is_refused() {
+    let lock_row = "SELECT FROM items FOR UPDATE; SELECT pg_sleep(0.01)";
+    assert!(count_refusals(240, "", lock_row) > 100);
+    assert_eq!(count_refusals(100, "", lock_row), 0);
+    assert_eq!(count_refusals(240, "BEGIN; SELECT FROM items FOR UPDATE", lock_row), 0);
+    assert_eq!(count_refusals(240, "", "SELECT pg_advisory_xact_lock(1), pg_sleep(0.01)"), 0);
+    assert_eq!(count_refusals(600, "", "SELECT pg_sleep(random())"), 0);
 }
