@@ -1,29 +1,28 @@
-//! Runs a reader thread for the busiest database, while the event loop is short of time.
+//! Runs reader threads for the busiest database, while the event loop is short of time.
 //!
-//! The thread applies each commit a second time and is woken once per turn of the event loop. A node
-//! with time to spare is cheaper without it, and a database with few requests at once is faster.
+//! A reader is woken once per turn of the event loop. A node with time to spare is cheaper without
+//! readers, and a database with few requests at once is faster.
 
 use std::rc::Rc;
 
 use celldb_engine::{Database, EngineOptions, dedicate_thread};
 use celldb_event_loop::spawn_event_loop;
 use celldb_protocol::DatabaseId;
-use celldb_session::SessionServer;
+use celldb_session::{Reader, SessionServer};
 use tokio::task::JoinHandle;
 
-/// A reader starts at this load of the event loop and this many active sessions of one database.
+/// Readers start at this load of the event loop and this many active sessions of one database.
 const START_LOAD: f32 = 0.6;
 const START_SESSION_COUNT: usize = 16;
-/// It stops after this many consecutive samples below half of either.
+/// They stop after this many consecutive samples below half of either.
 const STOP_SAMPLE_COUNT: u32 = 20;
 
-/// The reader's page cache is this part of the node's, and comes on top of it.
-const CACHE_DIVISOR: usize = 4;
-/// A node for which that gives less has no memory to spare for second copies of pages.
-const MIN_CACHE_BYTES: usize = 32 << 20;
+/// The event loop cannot pass on more look-ups than this many readers answer.
+const READER_COUNT: usize = 3;
+/// For each reader.
 const WORKING_MEMORY_BYTES: usize = 32 << 20;
 
-/// Decides which database has the reader.
+/// Decides which database has the readers.
 #[derive(Default)]
 struct ReaderPolicy {
     database: Option<DatabaseId>,
@@ -48,7 +47,7 @@ impl ReaderPolicy {
     }
 }
 
-/// Dropping it ends the thread.
+/// Dropping it ends the threads.
 struct RunningReader {
     database: Database,
     sender_task: JoinHandle<()>,
@@ -65,25 +64,24 @@ pub(crate) struct ReaderThread {
     options: EngineOptions,
     policy: ReaderPolicy,
     reader: Option<RunningReader>,
-    /// Outlives `reader` by up to one batch.
-    thread: Option<std::thread::JoinHandle<()>>,
+    /// They outlive `reader` by up to one batch.
+    threads: Vec<std::thread::JoinHandle<()>>,
 }
 
 impl ReaderThread {
     pub fn new(sessions: Rc<SessionServer>, node_options: EngineOptions) -> Self {
-        let options = EngineOptions {
-            page_cache_bytes: node_options.page_cache_bytes / CACHE_DIVISOR,
-            working_memory_bytes: WORKING_MEMORY_BYTES,
-            ..node_options
-        };
-        Self { sessions, options, policy: ReaderPolicy::default(), reader: None, thread: None }
+        let options = EngineOptions { working_memory_bytes: WORKING_MEMORY_BYTES, ..node_options };
+        Self {
+            sessions,
+            options,
+            policy: ReaderPolicy::default(),
+            reader: None,
+            threads: Vec::new(),
+        }
     }
 
-    /// Starts or stops the thread. `load` is the part of the time in which the event loop had work.
+    /// Starts or stops the threads. `load` is the part of the time in which the event loop had work.
     pub fn handle_load(&mut self, load: f32) {
-        if self.options.page_cache_bytes < MIN_CACHE_BYTES {
-            return;
-        }
         let busiest = self.sessions.find_busiest_database();
         self.policy.handle_sample(
             load,
@@ -93,23 +91,24 @@ impl ReaderThread {
         let is_chosen =
             |database: &Database| chosen_id == Some(database.get_id()) && !database.is_closed();
         self.reader.take_if(|reader| !is_chosen(&reader.database));
-        if self.thread.as_ref().is_none_or(|thread| thread.is_finished())
+        if self.threads.iter().all(|thread| thread.is_finished())
             && let Some((database, _)) = busiest.filter(|(database, _)| is_chosen(database))
         {
-            self.start_reader(database);
+            self.start_readers(database);
         }
     }
 
-    fn start_reader(&mut self, database: Database) {
-        let (reader, sender) = self.sessions.attach_reader(&database);
-        let (id, options) = (database.get_id(), self.options.clone());
-        let thread = spawn_event_loop("reader", async move || {
-            dedicate_thread(id);
-            reader.run(options).await;
-        });
-        self.thread = thread
-            .inspect_err(|error| tracing::warn!("cannot start the reader thread: {error}"))
-            .ok();
+    fn start_readers(&mut self, database: Database) {
+        let (readers, sender) = self.sessions.attach_readers(&database, READER_COUNT);
+        let start_thread = |reader: Reader| {
+            let (id, options) = (database.get_id(), self.options.clone());
+            let thread = spawn_event_loop("reader", async move || {
+                dedicate_thread(id);
+                reader.run(options).await;
+            });
+            thread.inspect_err(|error| tracing::warn!("cannot start a reader thread: {error}")).ok()
+        };
+        self.threads = readers.into_iter().filter_map(start_thread).collect();
         self.reader =
             Some(RunningReader { database, sender_task: tokio::task::spawn_local(sender) });
     }

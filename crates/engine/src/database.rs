@@ -13,7 +13,6 @@ use celldb_transaction::TransactionManager;
 use tokio::sync::OnceCell;
 
 use crate::engine::EngineState;
-use crate::follower::PublishingLog;
 use crate::header::{Header, Position, SequenceMove};
 use crate::interrupt::Interrupt;
 use crate::memory::{MemoryBudget, open_memory_account};
@@ -33,7 +32,6 @@ pub(crate) struct DatabaseState {
     pub engine: Rc<EngineState>,
     pub log: Rc<dyn DatabaseLog>,
     pub store: Rc<PageStore>,
-    pub store_log: Rc<PublishingLog>,
     pub tenant: Rc<Tenant>,
     pub memory: Rc<MemoryBudget>,
     pub transaction_slots: Account,
@@ -57,13 +55,11 @@ impl Database {
     pub(crate) fn new(engine: Rc<EngineState>, id: DatabaseId, log: Rc<dyn DatabaseLog>) -> Self {
         let max_memory_bytes = engine.options.max_database_memory_bytes;
         let memory = open_memory_account(&engine.memory, max_memory_bytes);
-        let store_log = PublishingLog::new(log.clone());
-        let store = PageStore::new(id, store_log.clone(), engine.page_cache.clone());
+        let store = PageStore::new(id, log.clone(), engine.page_cache.clone());
         store.spill_space.get_or_init(|| engine.spill_space.clone());
         Self(Rc::new(DatabaseState {
             id,
             store,
-            store_log,
             tenant: Rc::new(Tenant::new(engine.scheduler.clone(), id, memory.clone())),
             memory: MemoryBudget::new(max_memory_bytes, &memory),
             transaction_slots: engine.transaction_slots.open_account(),
@@ -181,11 +177,6 @@ impl DatabaseState {
             Ok(())
         };
         self.loaded.get_or_try_init(load_header).await.copied()
-    }
-
-    /// Makes [`load`](Self::load) do nothing, in a follower, which gets its pages from updates.
-    pub fn mark_loaded(&self) {
-        self.loaded.set(()).ok();
     }
 
     /// Blocks until a transaction may begin.

@@ -13,11 +13,8 @@ use celldb_transaction::locks::{LockOwner, LockTarget, LockWaiter};
 use celldb_transaction::{RowStore, Transaction, TransactionHost, TransactionOptions};
 use rand::RngCore;
 
-use super::create_declined_error;
-use crate::database::DatabaseState;
-use crate::interrupt::Interrupt;
+use super::{Follower, FollowerStorage, create_declined_error};
 use crate::read_clock;
-use crate::storage::DatabaseStorage;
 
 /// All that a follower knows of the session whose query it runs.
 #[derive(Clone)]
@@ -32,13 +29,13 @@ pub(super) struct FollowerHost {
     pub start_time: Timestamp,
     pub rows: Transaction,
     pub catalog: Arc<Catalog>,
-    database: Rc<DatabaseState>,
+    follower: Rc<Follower>,
     executor_state: Rc<ExecutorState>,
     /// An error is not enough: some calls cannot fail, and a function can catch one.
     is_declined: Cell<bool>,
 }
 
-/// A follower runs one query at a time, so no lock is ever contended.
+/// A query that takes a lock is declined, so none has to wait for one.
 struct UncontendedLocks;
 
 impl LockWaiter for UncontendedLocks {
@@ -62,39 +59,38 @@ impl TransactionHost for UncontendedLocks {
 }
 
 impl FollowerHost {
-    pub fn open(
-        database: Rc<DatabaseState>,
-        interrupt: &Rc<Interrupt>,
-        executor_state: Rc<ExecutorState>,
+    pub fn new(
+        follower: Rc<Follower>,
+        storage: FollowerStorage,
+        catalog: Arc<Catalog>,
         settings: QuerySettings,
-    ) -> SqlResult<Self> {
-        let storage =
-            Rc::new(DatabaseStorage::new(database.clone(), interrupt.clone(), Rc::default()));
+    ) -> Self {
         let options = TransactionOptions { is_read_only: true, ..TransactionOptions::default() };
         let rows = Transaction::new(
-            database.transactions.clone(),
-            storage.clone(),
+            follower.transactions.clone(),
+            Rc::new(storage),
             Rc::new(UncontendedLocks),
             options,
         );
-        let catalog = storage.load_catalog(&*rows.get_catalog_snapshot()?)?;
-        executor_state.reset_transaction_state();
-        Ok(Self {
+        let executor_state = follower.idle_executor_states.borrow_mut().pop();
+        let executor_state =
+            executor_state.unwrap_or_else(|| Rc::new(follower.engine.create_executor_state()));
+        Self {
             settings,
             start_time: read_clock(),
             rows,
             catalog,
-            database,
+            follower,
             executor_state,
             is_declined: Cell::new(false),
-        })
+        }
     }
 
     /// Returns whether the query has done anything that only the database itself can do.
     pub fn has_effects(&self) -> bool {
         self.is_declined.get()
-            || !self.database.transactions.locks.list_locks().is_empty()
-            || self.database.transactions.locks.is_locked(LockTarget::Database)
+            || !self.follower.transactions.locks.list_locks().is_empty()
+            || self.follower.transactions.locks.is_locked(LockTarget::Database)
             || self.executor_state.get_transaction_state().count_channel_commands() > 0
     }
 
@@ -108,6 +104,13 @@ impl FollowerHost {
     }
 }
 
+impl Drop for FollowerHost {
+    fn drop(&mut self) {
+        self.executor_state.reset_transaction_state();
+        self.follower.idle_executor_states.borrow_mut().push(self.executor_state.clone());
+    }
+}
+
 impl Host for FollowerHost {
     fn get_row_store(&self) -> &dyn RowStore {
         &self.rows
@@ -118,7 +121,7 @@ impl Host for FollowerHost {
     }
 
     fn get_plan_cache(&self) -> &PlanCache {
-        &self.database.engine.function_plans
+        &self.follower.engine.function_plans
     }
 
     fn load_catalog(&self) -> SqlResult<Arc<Catalog>> {

@@ -1,116 +1,130 @@
-//! A read-only copy of a database, which answers short queries on another thread.
+//! Answers short queries of a database on another thread than its owner's.
 //!
-//! The copy shares no mutable memory with the database. It has its own page cache and catalogs,
-//! and a [`Feed`] gives it the payloads of the database's log records.
-//!
-//! - FOLLOW-1: each page of a follower equals the database's at the time of the last [`Update`], and
-//!   no update is applied while a query runs. The checksum of each changed page confirms it.
+//! - FOLLOW-1: a query reads the owner's own page table, in a snapshot that the owner keeps open. It
+//!   fails at its next access to the table after the owner has dropped that snapshot.
 //! - FOLLOW-2: a follower's query has no effect, and reads nothing of its session but
 //!   [`QuerySettings`].
 //!
-//! A query that needs anything more, misses a page, runs for long or fails is *declined*. The caller
-//! then runs it on the database, which FOLLOW-2 makes indistinguishable from one execution (I10).
+//! A query that needs anything more, runs for long or fails is *declined*. The caller then runs it on
+//! the database, which FOLLOW-2 makes indistinguishable from one execution (I10).
 
-mod feed;
 mod host;
-mod miss_log;
-mod publishing_log;
+mod source;
+mod storage;
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use celldb_protocol::{DatabaseId, PageNumber};
+use celldb_protocol::DatabaseId;
 use celldb_sql_catalog::Catalog;
+use celldb_sql_catalog::physical::{Directory, TreeSnapshot};
 use celldb_sql_executor::{CommandTag, ExecutorState, Plan, RowSink, create_context, execute};
 use celldb_sql_types::{FixedTimeContext, SqlError, SqlResult, Value, sql_error};
+use celldb_transaction::{TransactionManager, Version};
 
+use crate::engine::EngineState;
 use crate::interrupt::Interrupt;
+use crate::pages::{RemotePages, RemoteView};
 use crate::preemption::run_preemptible;
-use crate::{Database, Engine, EngineOptions, run_coroutine};
-use feed::Change;
-pub use feed::{Feed, Update};
+use crate::scheduler::Tenant;
+use crate::storage::SchemaFingerprint;
+use crate::{Engine, EngineOptions, run_coroutine};
 use host::FollowerHost;
 pub use host::QuerySettings;
-use miss_log::MissLog;
-pub(crate) use publishing_log::PublishingLog;
+pub use source::{SharedVersion, VersionGuard, VersionSource};
+use storage::FollowerStorage;
 
-/// A query is declined when it is suspended this often, which is once per time slice.
+/// A query is declined when it is suspended this often, other than for pages. That is once per time
+/// slice.
 const MAX_SUSPENSION_COUNT: u32 = 8;
 
-/// It must run on a `LocalSet`.
+/// The state that the queries of one thread share. They must run on a `LocalSet`.
 pub struct Follower {
-    engine: Engine,
-    database: Database,
-    log: Rc<MissLog>,
-    executor_state: Rc<ExecutorState>,
+    engine: Rc<EngineState>,
+    tenant: Rc<Tenant>,
+    transactions: Rc<TransactionManager>,
+    idle_executor_states: RefCell<Vec<Rc<ExecutorState>>>,
+    schema: RefCell<Rc<LocalSchema>>,
 }
 
-fn open_database(engine: &Engine, id: DatabaseId, log: &Rc<MissLog>) -> Database {
-    let database = engine.open_database(id, log.clone());
-    database.0.mark_loaded();
-    database
+/// Shallow copies, whose reference counts no other thread changes.
+#[derive(Default)]
+struct LocalSchema {
+    fingerprint: SchemaFingerprint,
+    catalog: Arc<Catalog>,
+    directory: Arc<Directory>,
 }
 
 impl Follower {
-    /// Returns a follower without pages, for the updates of a new [`Feed`].
-    pub fn new(id: DatabaseId, options: EngineOptions) -> Self {
-        let (engine, log) = (Engine::new(options), Rc::<MissLog>::default());
-        let database = open_database(&engine, id, &log);
-        Self { executor_state: Rc::new(engine.0.create_executor_state()), engine, database, log }
+    pub fn new(id: DatabaseId, options: EngineOptions) -> Rc<Self> {
+        let Engine(engine) = Engine::new(EngineOptions { page_cache_bytes: 0, ..options });
+        let tenant = Tenant::new(engine.scheduler.clone(), id, engine.memory.open_account());
+        Rc::new(Self {
+            tenant: Rc::new(tenant),
+            transactions: Rc::new(TransactionManager::new(engine.options.escalation.limits)),
+            engine,
+            idle_executor_states: RefCell::default(),
+            schema: RefCell::default(),
+        })
     }
 
-    pub fn apply_update(&mut self, update: Update) {
-        for change in update.changes {
-            let store = &self.database.0.store;
-            match change {
-                Change::Commit(payload) => {
-                    store.mirror_commit(&payload).expect("this process has encoded the commit");
-                }
-                Change::Page(page_number, page) => store.mirror_page(page_number, &page),
-                Change::Reset => {
-                    let id = self.database.get_id();
-                    self.database = open_database(&self.engine, id, &self.log);
-                }
-            }
+    pub fn open_version(self: &Rc<Self>, version: SharedVersion) -> Rc<FollowerVersion> {
+        let SharedVersion { pages, fingerprint, catalog, directory } = version;
+        let mut schema = self.schema.borrow_mut();
+        if schema.fingerprint != fingerprint {
+            let (catalog, directory) = ((*catalog).clone().into(), (*directory).clone().into());
+            *schema = Rc::new(LocalSchema { fingerprint, catalog, directory });
         }
-        self.database.0.store.mirror_head(update.head);
-        self.database.0.header.borrow_mut().schema = update.schema;
+        let (follower, schema, version) = (self.clone(), schema.clone(), pages.lsn.0);
+        Rc::new(FollowerVersion { follower, schema, version, pages: RemotePages::new(pages) })
     }
+}
 
-    /// Returns the pages that queries have missed since the last call, for [`Feed::add_pages`].
-    pub fn take_missing_pages(&mut self) -> BTreeSet<PageNumber> {
-        self.log.missing_pages.take()
-    }
+/// A [`SharedVersion`] on the thread of its follower.
+pub struct FollowerVersion {
+    follower: Rc<Follower>,
+    schema: Rc<LocalSchema>,
+    version: Version,
+    pages: Rc<RemotePages>,
+}
 
+impl FollowerVersion {
     /// Calls `function` on a coroutine. Returns `None` if the query is declined.
     pub async fn run_query<T: 'static>(
-        &mut self,
+        self: Rc<Self>,
         settings: QuerySettings,
         function: impl FnOnce(&FollowerQuery) -> SqlResult<T> + 'static,
     ) -> Option<T> {
-        let (database, executor_state) = (self.database.0.clone(), self.executor_state.clone());
-        let interrupt = Rc::new(Interrupt::new(database.tenant.clone()));
+        let interrupt = Rc::new(Interrupt::new(self.follower.tenant.clone()));
         let query_interrupt = interrupt.clone();
         let mut coroutine = pin!(run_coroutine(move || {
-            let host =
-                FollowerHost::open(database, &query_interrupt, executor_state, settings).ok()?;
-            let query = FollowerQuery { host };
+            let query = self.open_query(&query_interrupt, settings);
             let result = run_preemptible(&query_interrupt, || function(&query));
             result.ok().filter(|_| !query.host.has_effects())
         }));
         let mut suspension_count = 0;
         poll_fn(|context| {
             let poll = coroutine.as_mut().poll(context);
-            suspension_count += u32::from(poll.is_pending());
+            suspension_count += u32::from(poll.is_pending() && !interrupt.is_waiting_for_pages());
             if suspension_count == MAX_SUSPENSION_COUNT {
                 interrupt.cancellation.trigger(create_declined_error());
             }
             poll
         })
         .await
+    }
+
+    fn open_query(&self, interrupt: &Rc<Interrupt>, settings: QuerySettings) -> FollowerQuery {
+        let storage = FollowerStorage(Rc::new(TreeSnapshot {
+            pages: RemoteView::new(self.pages.clone(), interrupt.clone()),
+            directory: self.schema.directory.clone(),
+            version: self.version,
+        }));
+        let (follower, catalog) = (self.follower.clone(), self.schema.catalog.clone());
+        FollowerQuery { host: FollowerHost::new(follower, storage, catalog, settings) }
     }
 }
 

@@ -15,7 +15,7 @@ thread_local! {
 }
 
 /// Copies `bytes` to a shared page, or returns `None` if its length is not the page size.
-pub(crate) fn copy_page(bytes: &[u8]) -> Option<Arc<Page>> {
+pub(super) fn copy_page(bytes: &[u8]) -> Option<Arc<Page>> {
     let content = <&Page>::try_from(bytes).ok()?;
     match SPARE_PAGES.with_borrow_mut(Vec::pop) {
         Some(mut page) => {

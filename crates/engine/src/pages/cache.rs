@@ -27,6 +27,9 @@ const PROBATION_DIVISOR: usize = 8;
 /// capacity is admitted between them.
 const CORRELATION_DIVISOR: usize = 32;
 
+/// A time that is further ahead is an old one, after the clock has wrapped around.
+const MAX_CLOCK_LAG: i32 = 1 << 24;
+
 type QueueEntry = (Weak<PageStore>, PageNumber);
 
 /// Each queue has its oldest entry first.
@@ -49,6 +52,22 @@ impl Queues {
     }
 }
 
+/// The number of pages that had been added to the cache at some moment.
+#[derive(Clone, Copy)]
+pub(super) struct UseClock {
+    pub time: u32,
+    correlation_time: u32,
+}
+
+impl UseClock {
+    /// Returns whether a use of a page at this time is independent of one at `previous_time`, which
+    /// another thread may have recorded with a later clock.
+    pub fn is_new_use(self, previous_time: u32) -> bool {
+        self.time.wrapping_sub(previous_time) as i32 > self.correlation_time as i32
+            || previous_time.wrapping_sub(self.time) as i32 > MAX_CLOCK_LAG
+    }
+}
+
 /// Chooses the pages to pack and to evict. The pages themselves are in each database's [`PageStore`].
 pub(crate) struct PageCache {
     capacity_bytes: usize,
@@ -58,6 +77,7 @@ pub(crate) struct PageCache {
     ghosts: GhostTable,
     /// The number of pages that have been added, which serves as a clock.
     admission_count: Cell<u32>,
+    read_count: Cell<u32>,
     pub(super) store_count: Cell<usize>,
     pub(super) pins: Rc<RefCell<PinTable>>,
     /// The B-tree pages that the first fetch of the next database includes.
@@ -77,6 +97,7 @@ impl PageCache {
             queues: RefCell::default(),
             ghosts: GhostTable::new(capacity_bytes / PAGE_SIZE),
             admission_count: Cell::new(0),
+            read_count: Cell::new(0),
             store_count: Cell::new(0),
             pins: Rc::new(PinTable::new(capacity_bytes / PAGE_SIZE).into()),
             initial_page_count: Cell::new(MAX_INITIAL_PAGE_COUNT),
@@ -105,14 +126,15 @@ impl PageCache {
         self.preserved_page_count.get()
     }
 
-    pub(super) fn get_time(&self) -> u32 {
-        self.admission_count.get()
+    pub(super) fn get_clock(&self) -> UseClock {
+        let correlation_time = (self.capacity_bytes / PAGE_SIZE / CORRELATION_DIVISOR) as u32;
+        UseClock { time: self.admission_count.get(), correlation_time }
     }
 
-    /// Returns whether a use of a page now is independent of one at `time`.
-    pub(super) fn is_new_use(&self, time: u32) -> bool {
-        let elapsed = self.get_time().wrapping_sub(time) as usize;
-        elapsed > self.capacity_bytes / PAGE_SIZE / CORRELATION_DIVISOR
+    /// Counts one read on the owner's thread, and returns the number of all.
+    pub(super) fn count_read(&self) -> u32 {
+        self.read_count.update(|count| count.wrapping_add(1));
+        self.read_count.get()
     }
 
     /// Queues a page that `store` did not have.
@@ -134,8 +156,10 @@ impl PageCache {
             }
             if queues.unpacked.len() <= self.capacity_bytes / PAGE_SIZE / UNPACKED_DIVISOR {
                 self.evict_or_requeue_page(queues);
-            } else if let Some((store, page_number)) = pop_entry(&mut queues.unpacked) {
-                store.pack_page(page_number);
+            } else if let Some((store, page_number)) = pop_entry(&mut queues.unpacked)
+                && !store.try_pack(page_number)
+            {
+                queues.unpacked.push_back((Rc::downgrade(&store), page_number));
             }
         }
     }

@@ -1,19 +1,22 @@
 //! The newest version of one page, and the record of its use.
 
+use std::mem::{replace, take};
 use std::sync::Arc;
 
 use celldb_protocol::{Lsn, PAGE_SIZE, Page};
 
-use super::PageCache;
 use super::buffer::{list_searched_lines, prefetch_lines, recycle_page};
+use super::cache::UseClock;
 use super::packed_page::PackedPage;
 
 /// An unused page survives at most this many attempts to evict it.
 const MAX_USE_COUNT: u8 = 3;
 /// An entry in a hash table that is about two thirds full.
-const ENTRY_BYTES: usize = 72;
+const ENTRY_BYTES: usize = 84;
 /// Allocators round a size up to one of this many classes between two powers of two.
 const SIZE_CLASS_COUNT: usize = 4;
+/// A page is probably still in the CPU cache after this many reads of other pages.
+const CPU_CACHE_READ_COUNT: u32 = 256;
 
 enum Content {
     /// The second field is the result of [`list_searched_lines`].
@@ -35,20 +38,30 @@ pub(super) struct CachedPage {
     /// The uses after the first, which may come long after a read-ahead has fetched the page.
     use_count: u8,
     last_use_time: Option<u32>,
+    /// The number of the last read on the owner's thread.
+    last_read_number: u32,
+    /// Whether that thread has read the page since the last attempt to pack it.
+    was_read: bool,
 }
 
 impl CachedPage {
     pub fn new(page: Arc<Page>, lsn: Lsn) -> Self {
-        // An interior page serves many leaves, so it passes probation without a second use.
-        let use_count = celldb_btree::is_interior_page(&page).into();
-        Self { content: page.into(), lsn, use_count, last_use_time: None }
+        Self {
+            // An interior page serves many leaves, so it passes probation without a second use.
+            use_count: celldb_btree::is_interior_page(&page).into(),
+            content: page.into(),
+            lsn,
+            last_use_time: None,
+            last_read_number: 0,
+            was_read: false,
+        }
     }
 
-    pub fn is_packed(&self) -> bool {
-        matches!(self.content, Content::Packed(_))
+    pub fn is_unpacked(&self) -> bool {
+        matches!(self.content, Content::Unpacked(..))
     }
 
-    /// Returns the page, as a copy if it is packed.
+    /// Returns the page, as a copy unless it is unpacked.
     pub fn read_page(&self) -> Arc<Page> {
         match &self.content {
             Content::Unpacked(page, _) => page.clone(),
@@ -63,18 +76,32 @@ impl CachedPage {
         }
     }
 
+    /// Prepares a [`read_page`](Self::read_page) on the owner's thread.
+    pub fn record_read(&mut self, read_number: u32) {
+        if read_number.wrapping_sub(self.last_read_number) > CPU_CACHE_READ_COUNT {
+            self.prefetch_page();
+        }
+        (self.last_read_number, self.was_read) = (read_number, self.is_unpacked());
+    }
+
     pub fn set_page(&mut self, page: Arc<Page>) {
         self.replace_content(page.into());
     }
 
-    pub fn pack(&mut self) {
-        if let Content::Unpacked(page, _) = &self.content {
+    pub fn unpack(&mut self) {
+        self.set_page(self.read_page());
+    }
+
+    /// Packs the page, unless it has been read since the last call. Returns whether it is packed.
+    pub fn try_pack(&mut self) -> bool {
+        if let (false, Content::Unpacked(page, _)) = (take(&mut self.was_read), &self.content) {
             self.replace_content(Content::Packed(PackedPage::new(page)));
         }
+        !self.is_unpacked()
     }
 
     fn replace_content(&mut self, content: Content) {
-        if let Content::Unpacked(page, _) = std::mem::replace(&mut self.content, content) {
+        if let Content::Unpacked(page, _) = replace(&mut self.content, content) {
             recycle_page(page);
         }
     }
@@ -88,13 +115,13 @@ impl CachedPage {
         ENTRY_BYTES + size.next_multiple_of(size.next_power_of_two().div_ceil(2 * SIZE_CLASS_COUNT))
     }
 
-    pub fn record_use(&mut self, cache: &PageCache) {
+    pub fn record_use(&mut self, clock: UseClock) {
         match self.last_use_time {
-            Some(time) if !cache.is_new_use(time) => return,
+            Some(time) if !clock.is_new_use(time) => return,
             Some(_) => self.use_count = MAX_USE_COUNT.min(self.use_count + 1),
             None => {}
         }
-        self.last_use_time = Some(cache.get_time());
+        self.last_use_time = Some(clock.time);
     }
 
     /// Forgets one use, and returns whether there was one.

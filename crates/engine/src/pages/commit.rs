@@ -56,9 +56,9 @@ impl Snapshot {
             if index > 0 {
                 interrupt.check()?;
             }
-            let cached_pages = self.store.pages.borrow();
             for (page_number, page, trailer_offset) in batch {
-                let before = cached_pages.get(page_number).map(CachedPage::read_page);
+                let before =
+                    self.store.table.lock().pages.get(page_number).map(CachedPage::read_page);
                 *trailer_offset = encoder.add_unstamped_page(
                     *page_number,
                     before.as_deref(),
@@ -151,7 +151,6 @@ impl PageStore {
 
         self.preserve_pages(replaced, end_lsn);
         for (page_number, page, _) in pages {
-            self.fetches.borrow_mut().remove(&page_number);
             self.reclaimer.record_written_page(page_number, &page);
             self.cache_page(page_number, page, lsn);
         }

@@ -22,7 +22,7 @@ impl PageStore {
         self: &Rc<Self>,
         page_numbers: impl Iterator<Item = PageNumber>,
     ) -> Vec<PageNumber> {
-        let uncached = page_numbers.filter(|number| !self.pages.borrow().contains_key(number));
+        let uncached = page_numbers.filter(|number| !self.table.lock().pages.contains_key(number));
         let mut candidates: Vec<_> = uncached.take(MAX_CANDIDATE_COUNT).collect();
         if candidates.is_empty() {
             return candidates;
@@ -38,7 +38,10 @@ impl PageStore {
     /// Returns `None` unless each open snapshot has a trunk, and that is in memory. It also does while
     /// pages are reserved: staging may have replaced the trunk of that transaction's snapshot.
     fn list_first_trunks(self: &Rc<Self>) -> Option<Vec<Arc<Page>>> {
-        let snapshots: Vec<_> = self.old_versions.borrow().list_snapshots().collect();
+        if !self.spilled_snapshots.borrow().is_empty() {
+            return None;
+        }
+        let snapshots: Vec<_> = self.table.lock().old_versions.list_snapshots().collect();
         let find_trunk = |lsn| {
             let state = AllocationState::decode(&*self.find_version(FIRST_PAGE_NUMBER, lsn)?);
             let trunk = state.free.first_trunk.filter(|_| state.reserved.first_trunk.is_none())?;
@@ -50,11 +53,7 @@ impl PageStore {
     }
 
     fn find_version(self: &Rc<Self>, page_number: PageNumber, lsn: Lsn) -> Option<Arc<Page>> {
-        let old_versions = self.old_versions.borrow();
-        let Ok(None) = old_versions.find_spill_file(lsn) else { return None };
-        old_versions
-            .find_page(page_number, lsn)
-            .cloned()
-            .or_else(|| self.get_cached_page(page_number))
+        let old_version = self.table.lock().old_versions.find_page(page_number, lsn).cloned();
+        old_version.or_else(|| self.get_cached_page(page_number))
     }
 }

@@ -4,19 +4,13 @@
 //! is therefore independent of the number of snapshots, which reaches hundreds during a backlog.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
 use std::sync::Arc;
 
 use celldb_protocol::{Lsn, Page, PageNumber};
-use celldb_sql_types::SqlResult;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::Version;
-use super::spill_file::{SpillFile, create_expiry_error};
-
-/// Bounds the disk space of one database, and the work of each of its commits.
-const MAX_SPILL_FILE_COUNT: usize = 8;
 
 struct OldVersion {
     /// The snapshots after the owner of the previous version, up to this one, see `page`.
@@ -36,8 +30,6 @@ pub(super) struct OldVersions {
     /// Oldest first.
     versions: FxHashMap<PageNumber, SmallVec<[OldVersion; 1]>>,
     snapshots: BTreeMap<Lsn, OpenSnapshot>,
-    /// These are older than all of `snapshots`. Each has its versions in a file, or has lost them.
-    evicted_snapshots: BTreeMap<Lsn, SqlResult<Rc<SpillFile>>>,
 }
 
 impl OldVersions {
@@ -45,37 +37,26 @@ impl OldVersions {
         self.snapshots.insert(lsn, OpenSnapshot { page_count, owned_pages: Vec::new() });
     }
 
-    /// Iterates over the open snapshots, oldest first. That includes evicted ones.
+    /// Iterates over the snapshots whose versions are in memory, oldest first.
     pub fn list_snapshots(&self) -> impl Iterator<Item = Lsn> {
-        self.evicted_snapshots.keys().chain(self.snapshots.keys()).copied()
+        self.snapshots.keys().copied()
     }
 
-    /// Returns the file of the snapshot at `lsn` if it has one. Fails if the snapshot has expired.
-    pub fn find_spill_file(&self, lsn: Lsn) -> SqlResult<Option<Rc<SpillFile>>> {
-        self.evicted_snapshots.get(&lsn).cloned().transpose()
+    pub fn has_snapshot(&self, lsn: Lsn) -> bool {
+        self.snapshots.contains_key(&lsn)
     }
 
-    /// Moves the oldest snapshot to a file, if more than `min_page_count` pages have been replaced
-    /// since. `create_file` receives its size in pages. Returns the number of freed versions.
-    pub fn evict_snapshot(
-        &mut self,
-        min_page_count: usize,
-        create_file: impl FnOnce(u32) -> SqlResult<Rc<SpillFile>>,
-    ) -> Option<usize> {
+    /// Returns the oldest snapshot, if more than `min_page_count` pages have been replaced since.
+    pub fn find_outdated_snapshot(&self, min_page_count: usize) -> Option<Version> {
         let oldest = self.snapshots.first_key_value();
         let (&lsn, snapshot) = oldest.filter(|_| self.versions.len() > min_page_count)?;
-        let file = match self.evicted_snapshots.values().flatten().count() {
-            ..MAX_SPILL_FILE_COUNT => create_file(snapshot.page_count),
-            _ => Err(create_expiry_error("The database has too many old snapshots.")),
-        };
-        if let Ok(file) = &file {
-            for &page_number in self.versions.keys() {
-                self.find_page(page_number, lsn).inspect(|page| file.add_page(page_number, page));
-            }
-        }
-        let freed_count = self.remove_snapshot(lsn);
-        self.evicted_snapshots.insert(lsn, file);
-        Some(freed_count)
+        Some(Version { lsn, page_count: snapshot.page_count })
+    }
+
+    /// Iterates over the replaced pages that the snapshot at `lsn` sees.
+    pub fn list_pages(&self, lsn: Lsn) -> impl Iterator<Item = (PageNumber, &Arc<Page>)> {
+        let page_numbers = self.versions.keys();
+        page_numbers.filter_map(move |&number| Some((number, self.find_page(number, lsn)?)))
     }
 
     /// Returns the page as of the snapshot at `lsn`, if it has been replaced since.
@@ -93,8 +74,6 @@ impl OldVersions {
         page: &Arc<Page>,
         end_lsn: Lsn,
     ) -> bool {
-        let spill_files = self.evicted_snapshots.range(..end_lsn).flat_map(|(_, file)| file);
-        spill_files.for_each(|file| file.add_page(page_number, page));
         let newest = self.snapshots.range_mut(..end_lsn).next_back();
         let Some((&owner, snapshot)) =
             newest.filter(|(_, snapshot)| page_number < snapshot.page_count)
@@ -113,7 +92,6 @@ impl OldVersions {
     /// Passes the versions of the snapshot at `lsn` to the previous snapshot, if that sees them.
     /// Returns the number of the others, which are freed.
     pub fn remove_snapshot(&mut self, lsn: Lsn) -> usize {
-        self.evicted_snapshots.remove(&lsn);
         let Some(removed) = self.snapshots.remove(&lsn) else { return 0 };
         let mut previous = self.snapshots.range_mut(..lsn).next_back();
         let mut freed_count = 0;

@@ -15,7 +15,7 @@ use crate::interrupt::Interrupt;
 use crate::page_pins::PagePins;
 
 /// Work that does little per page, such as dropping a table, yields by this count.
-const PAGES_PER_INTERRUPT_CHECK: u64 = 64;
+pub(super) const PAGES_PER_INTERRUPT_CHECK: u64 = 64;
 
 /// What the views of one transaction share.
 pub(crate) struct PageReader {
@@ -64,7 +64,7 @@ impl PageReader {
             let mut snapshots = snapshots.iter().filter_map(Weak::upgrade);
             snapshots.any(|own| own.0.lsn == lsn && Rc::strong_count(&own.0) == 1)
         };
-        !self.store.old_versions.borrow().list_snapshots().all(is_private)
+        self.store.find_snapshot(|lsn| !is_private(lsn)).is_some()
     }
 
     /// Returns the page, and blocks to fetch it if it is not in memory.
@@ -152,8 +152,7 @@ impl PageSource for PageView {
     }
 
     fn get_prefetch_limit(&self) -> usize {
-        let store = &self.reader.store;
-        if store.is_cold() { store.cache.get_max_prefetch_count() } else { 0 }
+        self.reader.store.get_prefetch_limit()
     }
 
     fn announce_pages(&self, page_ids: &[PageId]) {

@@ -13,6 +13,8 @@ use crate::page_pins::PagePins;
 
 /// When old versions exceed their limit, a snapshot spills if it holds more than this part of it.
 const SPILL_DIVISOR: usize = 64;
+/// Bounds the disk space of one database, and the work of each of its commits.
+const MAX_SPILL_FILE_COUNT: usize = 8;
 
 /// All transactions that start at one version share one snapshot.
 pub(crate) struct Snapshot {
@@ -24,7 +26,7 @@ pub(crate) struct Snapshot {
 impl Snapshot {
     pub(super) fn new(store: Rc<PageStore>) -> Self {
         let Version { lsn, page_count } = store.get_head();
-        store.old_versions.borrow_mut().add_snapshot(store.get_head());
+        store.table.lock().old_versions.add_snapshot(store.get_head());
         Self { store, lsn, page_count }
     }
 
@@ -49,10 +51,12 @@ impl Snapshot {
         if let Some(file) = self.find_spill_file(page_number)? {
             return Ok(file.find_page(page_number));
         }
-        Ok(self
-            .find_preserved_page(page_number)
-            .or_else(|| self.store.get_cached_page(page_number))
-            .inspect(|_| self.store.cache.hit_counter.increment(1)))
+        let table = self.store.table.lock();
+        let page = match table.old_versions.find_page(page_number, self.lsn) {
+            Some(page) => Some(page.clone()),
+            None => self.store.read_cached_page(table, page_number),
+        };
+        Ok(page.inspect(|_| self.store.cache.hit_counter.increment(1)))
     }
 
     /// Adds the page to `pins`, unless the database is cached.
@@ -84,7 +88,7 @@ impl Snapshot {
                 return file.read_page(page_number, interrupt);
             }
             self.start_fetch([page_number]);
-            let fetch = self.store.fetches.borrow().get(&page_number).cloned();
+            let fetch = self.store.table.lock().fetches.get(&page_number).cloned();
             let fetch = fetch.ok_or_else(create_error)?;
             let Some(reply) = interrupt.wait_for_pages(fetch.wait())? else {
                 match self.find_page(page_number)? {
@@ -114,12 +118,12 @@ impl Snapshot {
     }
 
     fn find_preserved_page(&self, page_number: PageNumber) -> Option<Arc<Page>> {
-        self.store.old_versions.borrow().find_page(page_number, self.lsn).cloned()
+        self.store.table.lock().old_versions.find_page(page_number, self.lsn).cloned()
     }
 
     /// Returns the snapshot's file, if that has the page. No other version is then the right one.
     fn find_spill_file(&self, page_number: PageNumber) -> SqlResult<Option<Rc<SpillFile>>> {
-        let Some(file) = self.store.old_versions.borrow().find_spill_file(self.lsn)? else {
+        let Some(file) = self.store.find_spill_file(self.lsn)? else {
             return Ok(None);
         };
         Ok(file.contains(page_number)?.then_some(file))
@@ -127,31 +131,55 @@ impl Snapshot {
 
     /// Returns whether a snapshot before `end_lsn` is in use, other than through `self`.
     pub(super) fn has_other_reader_before(self: &Rc<Self>, end_lsn: Lsn) -> bool {
-        let old_versions = self.store.old_versions.borrow();
-        let mut readers = old_versions.list_snapshots().take_while(|&lsn| lsn < end_lsn);
-        readers.any(|lsn| lsn != self.lsn || Rc::strong_count(self) > 1)
+        let is_other = |lsn| lsn != self.lsn || Rc::strong_count(self) > 1;
+        self.store.find_snapshot(is_other).is_some_and(|lsn| lsn < end_lsn)
     }
 }
 
 impl PageStore {
+    /// Returns the oldest open snapshot that `is_selected` accepts. That must not use the store.
+    pub(super) fn find_snapshot(&self, is_selected: impl Fn(Lsn) -> bool) -> Option<Lsn> {
+        let (spilled, table) = (self.spilled_snapshots.borrow(), self.table.lock());
+        let mut snapshots = spilled.keys().copied().chain(table.old_versions.list_snapshots());
+        snapshots.find(|&lsn| is_selected(lsn))
+    }
+
+    /// Returns the file of the snapshot at `lsn` if it has one. Fails if the snapshot has expired.
+    fn find_spill_file(&self, lsn: Lsn) -> SqlResult<Option<Rc<SpillFile>>> {
+        self.spilled_snapshots.borrow().get(&lsn).cloned().transpose()
+    }
+
     /// Keeps `replaced`, which a commit is about to replace, for the snapshots before `end_lsn`.
     pub(super) fn preserve_pages(&self, replaced: PageMap, end_lsn: Lsn) {
-        let mut old_versions = self.old_versions.borrow_mut();
+        let old_versions = &mut self.table.lock().old_versions;
+        let spilled = &mut *self.spilled_snapshots.borrow_mut();
         let (total_count, max_count) =
             (&self.cache.preserved_page_count, self.cache.max_preserved_page_count);
         for (page_number, page) in replaced {
+            let files = spilled.range(..end_lsn).flat_map(|(_, file)| file);
+            files.for_each(|file| file.add_page(page_number, &page));
             let is_kept = old_versions.preserve_page(page_number, &page, end_lsn);
             total_count.update(|count| count + usize::from(is_kept));
         }
-        let create_file = |page_count| match self.spill_space.get() {
-            Some(space) => SpillFile::create(space, self.database, page_count),
-            None => Err(create_expiry_error("The node has no room for old page versions.")),
-        };
         while total_count.get() > max_count
-            && let Some(freed_count) =
-                old_versions.evict_snapshot(max_count / SPILL_DIVISOR, create_file)
+            && let Some(Version { lsn, page_count }) =
+                old_versions.find_outdated_snapshot(max_count / SPILL_DIVISOR)
         {
+            let file = match (self.spill_space.get(), spilled.values().flatten().count()) {
+                (_, MAX_SPILL_FILE_COUNT..) => {
+                    Err(create_expiry_error("The database has too many old snapshots."))
+                }
+                (Some(space), _) => SpillFile::create(space, self.database, page_count),
+                (None, _) => {
+                    Err(create_expiry_error("The node has no room for old page versions."))
+                }
+            };
+            if let Ok(file) = &file {
+                old_versions.list_pages(lsn).for_each(|(number, page)| file.add_page(number, page));
+            }
+            let freed_count = old_versions.remove_snapshot(lsn);
             total_count.update(|count| count - freed_count);
+            spilled.insert(lsn, file);
         }
     }
 }
@@ -162,7 +190,8 @@ impl Drop for Snapshot {
         if std::ptr::eq(self.store.newest_snapshot.borrow().as_ptr(), self) {
             self.store.newest_snapshot.take();
         }
-        let released_count = self.store.old_versions.borrow_mut().remove_snapshot(self.lsn);
+        self.store.spilled_snapshots.borrow_mut().remove(&self.lsn);
+        let released_count = self.store.table.lock().old_versions.remove_snapshot(self.lsn);
         self.store.cache.preserved_page_count.update(|count| count - released_count);
     }
 }

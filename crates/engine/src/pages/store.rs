@@ -1,10 +1,11 @@
 //! The newest version of one database's pages, fetched on demand.
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::pin::pin;
 use std::rc::{Rc, Weak};
-use std::sync::Arc;
+use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
 
 use celldb_btree::PageId;
@@ -12,16 +13,16 @@ use celldb_protocol::moves::MovedTo;
 use celldb_protocol::page::MAX_FETCH_PAGE_COUNT;
 use celldb_protocol::{DatabaseId, Lsn, Page, PageNumber, Round};
 use celldb_sql_types::{SqlResult, sql_error};
-use rustc_hash::FxHashMap;
-use tokio::sync::SetOnce;
 
+use super::buffer::copy_page;
 use super::cached_page::CachedPage;
 use super::commit_lock::CommitLock;
 use super::header::join_header;
-use super::old_versions::OldVersions;
+use super::page_table::{Fetch, FetchRequest, PageTable, SharedPageTable};
 use super::reclaim::Reclaimer;
+use super::spill_file::SpillFile;
 use super::sqlite_file::has_schema;
-use super::{HEADER_PAGE_COUNT, PageCache, PageMap, Snapshot, SpillSpace, Version, copy_page};
+use super::{HEADER_PAGE_COUNT, PageCache, PageMap, Snapshot, SpillSpace, Version};
 use crate::log::{DatabaseLog, LogError};
 
 /// The pages of trees that the first fetch may include. The schema and the root of each table and index
@@ -42,10 +43,6 @@ const _: () = assert!(MAX_PAGES_PER_FETCH <= MAX_FETCH_PAGE_COUNT);
 /// readers of a larger one then request their own pages, so an unreadable page blocks no other.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The reply to a fetch, shared by all readers that wait for one of its pages. It is `None` after
-/// [`FETCH_TIMEOUT`].
-pub(super) type Fetch = SetOnce<Option<SqlResult<PageMap>>>;
-
 pub(crate) struct PageStore {
     pub(super) database: DatabaseId,
     pub(super) log: Rc<dyn DatabaseLog>,
@@ -53,12 +50,11 @@ pub(crate) struct PageStore {
     pub(super) head: Cell<Version>,
     /// Whether the log has the header pages, which the first commit of a database creates.
     pub(super) has_header: Cell<bool>,
-    pub(super) pages: RefCell<FxHashMap<PageNumber, CachedPage>>,
-    /// The total size of `pages`.
+    pub(super) table: SharedPageTable,
+    /// The total size of the table's pages.
     cached_bytes: Cell<usize>,
-    /// The fetches in flight whose reply is still the newest version of the page.
-    pub(super) fetches: RefCell<FxHashMap<PageNumber, Rc<Fetch>>>,
-    pub(super) old_versions: RefCell<OldVersions>,
+    /// These are older than the table's snapshots. Each has its versions in a file, or has lost them.
+    pub(super) spilled_snapshots: RefCell<BTreeMap<Lsn, SqlResult<Rc<SpillFile>>>>,
     /// Without it, a snapshot expires instead of spilling.
     pub spill_space: OnceCell<Rc<SpillSpace>>,
     pub(super) newest_snapshot: RefCell<Weak<Snapshot>>,
@@ -81,10 +77,9 @@ impl PageStore {
             cache,
             head: Cell::new(Version { lsn: Lsn::ZERO, page_count: HEADER_PAGE_COUNT }),
             has_header: Cell::new(false),
-            pages: RefCell::default(),
+            table: SharedPageTable::default(),
             cached_bytes: Cell::new(0),
-            fetches: RefCell::default(),
-            old_versions: RefCell::default(),
+            spilled_snapshots: RefCell::default(),
             spill_space: OnceCell::new(),
             newest_snapshot: RefCell::default(),
             newest_evicted_lsn: Cell::new(Lsn::ZERO),
@@ -176,11 +171,16 @@ impl PageStore {
         self.remaining_cold_hits.get() > 0
     }
 
+    /// See [`PageSource::get_prefetch_limit`](celldb_btree::PageSource::get_prefetch_limit).
+    pub(super) fn get_prefetch_limit(&self) -> usize {
+        if self.is_cold() { self.cache.get_max_prefetch_count() } else { 0 }
+    }
+
     /// Returns whether another transaction would mostly displace pages that the open ones need. That
     /// requires fetches in flight, so idle transactions never keep new ones from beginning.
     pub fn is_overcommitted(&self) -> bool {
-        self.fetches.borrow().len() >= MIN_OVERCOMMITTED_FETCH_COUNT
-            && self.cache.pins.borrow().has_used_share(self.database)
+        self.cache.pins.borrow().has_used_share(self.database)
+            && self.table.lock().fetches.len() >= MIN_OVERCOMMITTED_FETCH_COUNT
     }
 
     pub fn open_snapshot(self: &Rc<Self>) -> Rc<Snapshot> {
@@ -194,57 +194,78 @@ impl PageStore {
 
     /// Returns the LSN of the oldest open snapshot.
     pub fn get_oldest_snapshot_lsn(&self) -> Option<Lsn> {
-        self.old_versions.borrow().list_snapshots().next()
+        self.find_snapshot(|_| true)
     }
 
     pub(super) fn get_cached_page(self: &Rc<Self>, page_number: PageNumber) -> Option<Arc<Page>> {
-        let mut pages = self.pages.borrow_mut();
-        let cached = pages.get_mut(&page_number)?;
-        cached.prefetch_page();
-        cached.record_use(&self.cache);
+        self.read_cached_page(self.table.lock(), page_number)
+    }
+
+    #[inline]
+    pub(super) fn read_cached_page(
+        self: &Rc<Self>,
+        mut table: MutexGuard<PageTable>,
+        page_number: PageNumber,
+    ) -> Option<Arc<Page>> {
+        let cached = table.pages.get_mut(&page_number)?;
+        cached.record_read(self.cache.count_read());
+        cached.record_use(self.cache.get_clock());
         self.remaining_cold_hits.update(|count| count.saturating_sub(1));
-        let (page, lsn) = (cached.read_page(), cached.lsn);
-        if cached.is_packed() {
-            drop(pages);
-            self.cache_page(page_number, page.clone(), lsn);
+        if cached.is_unpacked() {
+            return Some(cached.read_page());
         }
+        self.resize_page(cached, CachedPage::unpack);
+        let page = cached.read_page();
+        drop(table);
+        self.cache.add_unpacked_page(self, page_number);
         Some(page)
     }
 
     pub(super) fn record_use(&self, page_number: PageNumber) {
-        if let Some(cached) = self.pages.borrow_mut().get_mut(&page_number) {
-            cached.record_use(&self.cache);
+        if let Some(cached) = self.table.lock().pages.get_mut(&page_number) {
+            cached.record_use(self.cache.get_clock());
         }
     }
 
+    /// Adds the newest version of a page. A fetch that is in flight no longer caches its own (PAGE-3).
     pub(super) fn cache_page(self: &Rc<Self>, page_number: PageNumber, page: Arc<Page>, lsn: Lsn) {
-        match self.pages.borrow_mut().entry(page_number) {
+        let mut table = self.table.lock();
+        match table.pages.entry(page_number) {
             Entry::Occupied(entry) => {
                 let cached = entry.into_mut();
+                let was_unpacked = cached.is_unpacked();
                 cached.lsn = lsn;
-                if !cached.is_packed() {
-                    return cached.set_page(page);
-                }
                 self.resize_page(cached, |cached| cached.set_page(page));
+                if was_unpacked {
+                    return;
+                }
             }
             Entry::Vacant(entry) => {
                 self.update_charge(0, entry.insert(CachedPage::new(page, lsn)).get_size());
+                table.fetches.remove(&page_number);
                 self.cache.admit_page(self, page_number);
             }
         }
+        drop(table);
         self.cache.add_unpacked_page(self, page_number);
     }
 
-    pub(super) fn pack_page(&self, page_number: PageNumber) {
-        if let Some(cached) = self.pages.borrow_mut().get_mut(&page_number) {
-            self.resize_page(cached, CachedPage::pack);
-        }
+    /// See [`CachedPage::try_pack`].
+    pub(super) fn try_pack(&self, page_number: PageNumber) -> bool {
+        let pages = &mut self.table.lock().pages;
+        let cached = pages.get_mut(&page_number);
+        cached.is_none_or(|cached| self.resize_page(cached, CachedPage::try_pack))
     }
 
-    fn resize_page(&self, cached: &mut CachedPage, change: impl FnOnce(&mut CachedPage)) {
+    fn resize_page<T>(
+        &self,
+        cached: &mut CachedPage,
+        change: impl FnOnce(&mut CachedPage) -> T,
+    ) -> T {
         let old_size = cached.get_size();
-        change(cached);
+        let result = change(cached);
         self.update_charge(old_size, cached.get_size());
+        result
     }
 
     fn update_charge(&self, old_size: usize, new_size: usize) {
@@ -261,7 +282,7 @@ impl PageStore {
         reserved_bytes: usize,
         is_on_probation: bool,
     ) -> bool {
-        let mut pages = self.pages.borrow_mut();
+        let pages = &mut self.table.lock().pages;
         let Some(cached) = pages.get_mut(&page_number) else { return true };
         if cached.take_use()
             || (is_on_probation && cached.is_sparse())
@@ -281,11 +302,12 @@ impl PageStore {
 
     /// Forgets the pages that the record at `lsn` has changed without caching them.
     pub(super) fn discard_pages(&self, page_numbers: &[PageNumber], lsn: Lsn) {
+        let mut table = self.table.lock();
         for page_number in page_numbers {
-            if let Some(cached) = self.pages.borrow_mut().remove(page_number) {
+            if let Some(cached) = table.pages.remove(page_number) {
                 self.update_charge(cached.get_size(), 0);
             }
-            self.fetches.borrow_mut().remove(page_number);
+            table.fetches.remove(page_number);
         }
         self.newest_evicted_lsn.set(lsn);
     }
@@ -293,25 +315,32 @@ impl PageStore {
     /// Starts to fetch those of `page_numbers` that are neither cached nor in flight. A fetch is a
     /// task of its own, so that cancelling one reader does not fail the others.
     pub(super) fn start_fetch(self: &Rc<Self>, page_numbers: impl Iterator<Item = PageNumber>) {
-        let (pages, mut fetches) = (self.pages.borrow(), self.fetches.borrow_mut());
-        let missing: Vec<_> = page_numbers
-            .filter(|number| !pages.contains_key(number) && !fetches.contains_key(number))
-            .collect();
-        for page_numbers in missing.chunks(MAX_PAGES_PER_FETCH) {
+        let mut table = self.table.lock();
+        // The request of a reader that retries its own page must not join another.
+        self.spawn_fetches(&mut table);
+        table.request_pages(page_numbers, MAX_PAGES_PER_FETCH);
+        self.spawn_fetches(&mut table);
+    }
+
+    /// Starts the fetches that other threads have requested.
+    pub fn send_requests(self: &Rc<Self>) {
+        self.spawn_fetches(&mut self.table.lock());
+    }
+
+    fn spawn_fetches(self: &Rc<Self>, table: &mut PageTable) {
+        for request in std::mem::take(&mut table.unsent_requests) {
             self.remaining_cold_hits.set(WARM_HIT_COUNT);
-            let fetch = Rc::new(Fetch::new());
-            fetches.extend(page_numbers.iter().map(|&page_number| (page_number, fetch.clone())));
-            tokio::task::spawn_local(self.clone().run_fetch(page_numbers.to_vec(), fetch));
+            tokio::task::spawn_local(self.clone().run_fetch(request));
         }
     }
 
-    async fn run_fetch(self: Rc<Self>, page_numbers: Vec<PageNumber>, fetch: Rc<Fetch>) {
+    async fn run_fetch(self: Rc<Self>, FetchRequest { page_numbers, fetch }: FetchRequest) {
         let mut request = pin!(self.fetch_pages(page_numbers.clone()));
         let reply = loop {
             match tokio::time::timeout(FETCH_TIMEOUT, &mut request).await {
                 Ok(reply) => break Some(reply.map(|(_, pages)| pages)),
                 // This task and `fetches` hold the other references.
-                Err(_) if page_numbers.len() == 1 && Rc::strong_count(&fetch) > 2 => {}
+                Err(_) if page_numbers.len() == 1 && Arc::strong_count(&fetch) > 2 => {}
                 Err(_) => break None,
             }
         };
@@ -321,23 +350,26 @@ impl PageStore {
     fn finish_fetch(
         self: &Rc<Self>,
         page_numbers: &[PageNumber],
-        fetch: &Rc<Fetch>,
+        fetch: &Arc<Fetch>,
         reply: Option<SqlResult<PageMap>>,
     ) {
-        let mut fetches = self.fetches.borrow_mut();
+        let pages = reply.as_ref().and_then(|reply| reply.as_ref().ok());
         for page_number in page_numbers {
-            if fetches.get(page_number).is_some_and(|current| Rc::ptr_eq(current, fetch)) {
-                fetches.remove(page_number);
-                if let Some(Ok(pages)) = &reply
-                    && let Some(page) = pages.get(page_number)
-                {
-                    self.cache_page(*page_number, page.clone(), Lsn::ZERO);
-                }
+            let mut table = self.table.lock();
+            if table.fetches.get(page_number).is_none_or(|current| !Arc::ptr_eq(current, fetch)) {
+                continue;
+            } else if let Some(page) = pages.and_then(|pages| pages.get(page_number)) {
+                drop(table);
+                self.cache_page(*page_number, page.clone(), Lsn::ZERO);
+            } else {
+                table.fetches.remove(page_number);
             }
         }
-        if fetches.is_empty() {
-            fetches.shrink_to_fit();
+        let mut table = self.table.lock();
+        if table.fetches.is_empty() {
+            table.fetches.shrink_to_fit();
         }
+        drop(table);
         fetch.set(reply).expect("a fetch finishes once");
     }
 

@@ -4,10 +4,11 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use celldb_btree::PageSource;
 use celldb_protocol::page::MAX_FETCH_PAGE_COUNT;
 use celldb_protocol::{DatabaseId, Lsn, PAGE_SIZE, Page};
 use celldb_sql_types::{SqlError, SqlResult, SqlState};
-use tokio::task::{LocalSet, spawn_local, yield_now};
+use tokio::task::{JoinHandle, LocalSet, spawn_local, yield_now};
 
 use super::sqlite_file::{AllocationState, FIRST_PAGE_NUMBER, PageList, Trunk};
 use super::*;
@@ -258,10 +259,10 @@ async fn ends_fetch_after_its_last_waiter() {
             reader_snapshot.fetch_page(COLD_PAGE, &reader_interrupt)
         }));
         block_on(tokio::time::sleep(Duration::from_secs(20)));
-        assert!(snapshot.store.fetches.borrow().contains_key(&COLD_PAGE));
+        assert!(snapshot.store.table.lock().fetches.contains_key(&COLD_PAGE));
         interrupt.cancellation.trigger(SqlError::internal("cancelled"));
         block_on(tokio::time::sleep(Duration::from_secs(10)));
-        assert!(!snapshot.store.fetches.borrow().contains_key(&COLD_PAGE));
+        assert!(!snapshot.store.table.lock().fetches.contains_key(&COLD_PAGE));
     })
     .await;
 }
@@ -298,6 +299,73 @@ async fn preserves_page_that_staged_data_lists_like_a_trunk() {
         fixture.store.append_overlay(staged, PageMap::default(), None, Lsn::ZERO).unwrap();
         commit_pages(vec![(COLD_PAGE, Arc::new([2; PAGE_SIZE]))]);
         assert_eq!(read_page(&pinned_snapshot, COLD_PAGE), Ok(1));
+    })
+    .await;
+}
+
+/// Returns a view of `snapshot` whose requests only [`PageStore::send_requests`] sends.
+fn open_remote_view(snapshot: &Snapshot) -> Rc<RemoteView> {
+    let pages = RemotePages::new(snapshot.share(Arc::default()));
+    Rc::new(RemoteView::new(pages, Rc::new(create_interrupt())))
+}
+
+fn spawn_remote_read(view: &Rc<RemoteView>, number: PageNumber) -> JoinHandle<SqlResult<u8>> {
+    let view = view.clone();
+    spawn_local(run_coroutine(move || Ok(view.read_page(get_page_id(number))?[0])))
+}
+
+#[tokio::test]
+async fn merges_remote_misses_into_one_fetch() {
+    run_test(|fixture| {
+        let snapshot = fixture.store.open_snapshot();
+        let view = open_remote_view(&snapshot);
+        let reads = [0, 1, 1, 2].map(|offset| spawn_remote_read(&view, COLD_PAGE + offset));
+        block_on(yield_now());
+        fixture.store.send_requests();
+        assert_eq!(reads.map(|read| block_on(read).unwrap().unwrap()), [1; 4]);
+        assert_eq!(fixture.log.get_statistics().fetch_count, 2);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn remote_read_ignores_commit_between_its_request_and_the_fetch() {
+    run_test(|fixture| {
+        let snapshot = fixture.store.open_snapshot();
+        let view = open_remote_view(&snapshot);
+        let reads = [0, 1].map(|offset| spawn_remote_read(&view, COLD_PAGE + offset));
+        block_on(yield_now());
+        // The commit sends the request, because it needs the old version of the first page.
+        fixture.write_pages([COLD_PAGE], 2);
+        assert_eq!(reads.map(|read| block_on(read).unwrap()), [Ok(1), Ok(1)]);
+        fixture.scan_other_pages();
+        let later_read = spawn_remote_read(&open_remote_view(&snapshot), COLD_PAGE);
+        assert_eq!(block_on(later_read).unwrap(), Ok(1));
+        assert_eq!(read_page(&fixture.store.open_snapshot(), COLD_PAGE), Ok(2));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn remote_read_fails_after_its_snapshot_has_closed_or_expired() {
+    run_test(|fixture| {
+        let closed_view = open_remote_view(&fixture.store.open_snapshot());
+        fixture.write_pages([COLD_PAGE], 2);
+        assert!(block_on(spawn_remote_read(&closed_view, COLD_PAGE)).unwrap().is_err());
+
+        let snapshot = fixture.store.open_snapshot();
+        let (view, waiting_page) = (open_remote_view(&snapshot), COLD_PAGE + 1);
+        let waiting_read = spawn_remote_read(&view, waiting_page);
+        block_on(yield_now());
+        drop(snapshot);
+        fixture.write_pages([waiting_page], 3);
+        fixture.scan_other_pages();
+        assert!(block_on(waiting_read).unwrap().is_err());
+
+        let snapshot = fixture.store.open_snapshot();
+        fixture.write_pages(PAGES, 4);
+        let expired_read = spawn_remote_read(&open_remote_view(&snapshot), COLD_PAGE);
+        assert!(block_on(expired_read).unwrap().is_err());
     })
     .await;
 }

@@ -1,6 +1,6 @@
 //! Measures the CPU time that one database's sale takes on its owner's event loop, without sockets.
 //!
-//! `cargo bench -p celldb-session -- [cached] [reader] [cold] [small-cache] [backlog]`
+//! `cargo bench -p celldb-session -- [cached] [reader] [cold] [cold-reader] [small-cache] [backlog]`
 //!
 //! Time is virtual, so transactions overlap as they do in a cell, whatever else the machine runs. The
 //! rate is that of an infinitely fast CPU, limited only by the pool and by waits.
@@ -76,10 +76,11 @@ const COLD: Scenario = Scenario {
     page_cache_bytes: 8 << 20,
     ..CACHED
 };
-const SCENARIOS: [Scenario; 5] = [
+const SCENARIOS: [Scenario; 6] = [
     CACHED,
     Scenario { name: "reader", has_reader: true, ..CACHED },
     COLD,
+    Scenario { name: "cold-reader", has_reader: true, ..COLD },
     Scenario { name: "small-cache", page_cache_bytes: 2 << 20, ..COLD },
     Scenario { name: "backlog", session_count: 1000, page_cache_bytes: 5 << 20, ..COLD },
 ];
@@ -242,9 +243,9 @@ async fn run_scenario(scenario: &Scenario) {
     let settings = CellSettings { failure_timeout_ms: 600_000, ..CellSettings::default() };
     let server = SessionServer::new(Rc::new(Directory(database.clone())), &settings);
     let reader = scenario.has_reader.then(|| {
-        let (reader, sender) = server.attach_reader(&database);
+        let (mut readers, sender) = server.attach_readers(&database, 1);
         spawn_local(sender);
-        ReaderThread::start(reader, options)
+        ReaderThread::start(readers.remove(0), options)
     });
     let ((events, inbox), replies) = (mpsc::unbounded_channel(), Rc::<Outbox>::default());
     let (sent_count, scripts, idle_sessions) = Default::default();

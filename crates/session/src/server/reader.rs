@@ -1,4 +1,4 @@
-//! The choice of the [reader](crate::reader)'s database, and its attachment to the server.
+//! The choice of the [readers](crate::reader)' database, and their attachment to the server.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -21,12 +21,16 @@ impl SessionServer {
         Some((database.clone(), count))
     }
 
-    /// Returns a reader for `database`, and the future that passes it look-ups. That future ends with
-    /// the reader, and dropping it ends the reader. An earlier reader gets no more look-ups.
-    pub fn attach_reader(&self, database: &Database) -> (Reader, impl Future<Output = ()> + use<>) {
-        let (client, reader) = ReaderClient::new(database);
+    /// Returns `reader_count` readers for `database`, and the future that passes them look-ups. That
+    /// future ends with the last reader, and dropping it ends all. Earlier readers get no more look-ups.
+    pub fn attach_readers(
+        &self,
+        database: &Database,
+        reader_count: usize,
+    ) -> (Vec<Reader>, impl Future<Output = ()> + use<>) {
+        let (client, readers, replies) = ReaderClient::new(database, reader_count);
         let client = Rc::new(client);
         self.shared.reader.replace(Rc::downgrade(&client));
-        (reader, async move { client.send_batches().await })
+        (readers, async move { client.serve_readers(replies).await })
     }
 }

@@ -9,15 +9,16 @@ use tokio::sync::oneshot;
 
 use super::statements::PreparedStatement;
 use super::{Job, Session};
-use crate::reader::{Answer, Backoff, Lookup, LookupMessages, StatementSource};
+use crate::reader::{Backoff, Lookup, LookupMessages, Outcome, StatementSource};
 
 impl Session {
     /// Returns whether the reader has answered `job`. Otherwise the client can see no change.
     pub(super) async fn try_delegate_job(&mut self, job: &Job) -> bool {
         let Some((statement, receiver)) = self.submit_lookup(job) else { return false };
-        let answer = receiver.await;
-        self.get_backoff(statement.as_deref()).record_attempt(answer.is_ok());
-        let Ok(Answer { output, visible_lsn }) = answer else { return false };
+        let Ok(outcome) = receiver.await else { return false };
+        let is_answered = matches!(outcome, Outcome::Answered { .. });
+        self.get_backoff(statement.as_deref()).record_attempt(is_answered);
+        let Outcome::Answered { output, visible_lsn } = outcome else { return false };
 
         self.output.buffer = output;
         self.output.begin_request(job.arrival_round, None);
@@ -35,7 +36,7 @@ impl Session {
     fn submit_lookup(
         &self,
         job: &Job,
-    ) -> Option<(Option<Rc<PreparedStatement>>, oneshot::Receiver<Answer>)> {
+    ) -> Option<(Option<Rc<PreparedStatement>>, oneshot::Receiver<Outcome>)> {
         let reader = self.shared.reader.borrow().upgrade()?;
         let is_ready = self.is_idle() && self.output.progress.phase == Phase::Ready;
         let is_ordinary = job.restoration.is_none() && !job.is_refused;

@@ -240,16 +240,18 @@ impl ComputeNode {
         loop {
             sleep_millis(1).await;
             let Some(database) = self.find_database() else { continue };
-            let (reader, sender) = self.server.attach_reader(&database);
-            let (sender_task, environment) = (spawn_local(sender), Rc::clone(&environment));
+            let (readers, sender) = self.server.attach_readers(&database, 2);
+            let sender_task = spawn_local(sender);
             let interval_count = environment.choose(&[2, 50, 500]);
-            let mut reader = Box::pin(reader.run(self.options.clone()));
-            let mut pause = Box::pin(sleep_millis(0));
-            spawn_local(poll_fn(move |context| {
-                ready!(pause.as_mut().poll(context));
-                pause.set(sleep_millis(environment.choose(&[0, 0, 0, 0, 0, 1, 3, 20])));
-                reader.as_mut().poll(context)
-            }));
+            for reader in readers {
+                let mut reader = Box::pin(reader.run(self.options.clone()));
+                let (mut pause, environment) = (Box::pin(sleep_millis(0)), Rc::clone(&environment));
+                spawn_local(poll_fn(move |context| {
+                    ready!(pause.as_mut().poll(context));
+                    pause.set(sleep_millis(environment.choose(&[0, 0, 0, 0, 0, 1, 3, 20, 60])));
+                    reader.as_mut().poll(context)
+                }));
+            }
             for _ in (0..interval_count).take_while(|_| !database.is_closed()) {
                 sleep_millis(10).await;
             }

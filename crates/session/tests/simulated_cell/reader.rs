@@ -1,14 +1,15 @@
 //! A client cannot tell whether the reader has answered its look-up (I10).
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_engine::EngineOptions;
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
 
-use crate::cell::{SimulatedCell, simulate};
+use crate::cell::{SimulatedCell, simulate, simulate_with_options};
 use crate::client::{Client, Messages};
-use crate::counters::{ANSWERED_LOOKUPS, Counters};
+use crate::counters::{ANSWERED_LOOKUPS, Counters, DECLINED_LOOKUPS};
 
 const SCHEMA: &str = "
     CREATE TABLE items (id int PRIMARY KEY, price numeric, time timestamptz);
@@ -19,7 +20,7 @@ const SCHEMA: &str = "
     CREATE FUNCTION draw_ticket() RETURNS bigint LANGUAGE plpgsql
         AS $$ BEGIN RETURN nextval('tickets'); EXCEPTION WHEN query_canceled THEN RETURN 0; END $$";
 
-/// Enough for a reader to obtain its pages one by one, despite the backoff.
+/// Enough for several attempts, despite the backoff.
 const REPEAT_COUNT: usize = 100;
 
 fn create_options() -> EngineOptions {
@@ -28,13 +29,20 @@ fn create_options() -> EngineOptions {
 
 fn attach_reader(cell: &SimulatedCell) -> celldb_session::Reader {
     let owner = cell.get_owner();
-    let (reader, sender) = owner.server.attach_reader(&owner.find_database().unwrap());
+    let (mut readers, sender) = owner.server.attach_readers(&owner.find_database().unwrap(), 1);
     spawn_local(sender);
-    reader
+    readers.remove(0)
 }
 
 fn start_reader(cell: &SimulatedCell) -> JoinHandle<()> {
     spawn_local(attach_reader(cell).run(create_options()))
+}
+
+fn spawn_thread(reader: celldb_session::Reader) -> std::thread::JoinHandle<()> {
+    std::thread::spawn(|| {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        LocalSet::new().block_on(&runtime, reader.run(create_options()));
+    })
 }
 
 async fn create_schema(cell: &SimulatedCell) -> Client {
@@ -125,7 +133,6 @@ fn follows_changes_of_rows_schema_and_session() {
         ("UPDATE items SET price = price + 1", true),
         ("TRUNCATE items", true),
         ("CREATE INDEX ON items (price)", true),
-        // This commit exceeds what a feed holds.
         (
             "UPDATE items SET price = 0;
              CREATE TABLE large AS SELECT repeat('x', 1000) FROM generate_series(1, 6000)",
@@ -181,12 +188,7 @@ fn reader_on_its_own_thread_sees_each_commit() {
     let counters = Counters::default();
     let scenario = async |cell: Rc<SimulatedCell>| {
         let mut client = create_schema(&cell).await;
-        let reader = attach_reader(&cell);
-        let thread = std::thread::spawn(|| {
-            let runtime =
-                tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
-            LocalSet::new().block_on(&runtime, reader.run(create_options()));
-        });
+        let thread = spawn_thread(attach_reader(&cell));
         tokio::time::resume();
         for price in (0..10_000).take_while(|_| counters.get_count(ANSWERED_LOOKUPS) < 20) {
             check_own_write(&mut client, price).await;
@@ -195,4 +197,95 @@ fn reader_on_its_own_thread_sees_each_commit() {
     };
     counters.record(|| simulate(0, None, scenario)).join().unwrap();
     assert!(counters.get_count(ANSWERED_LOOKUPS) >= 20);
+}
+
+const PAGE_MISSES: &str = "celldb_compute_page_misses_total";
+const PAIR_COUNT: u64 = 400;
+
+/// Runs `scenario` with about 200 pages and a cache of 16. Row `id` and row `-id` add up to zero.
+fn simulate_cold_database<T>(scenario: impl AsyncFnOnce(Rc<SimulatedCell>, Client) -> T) -> T {
+    let options = EngineOptions { page_cache_bytes: 64 << 10, ..create_options() };
+    simulate_with_options(0, None, options, async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        let schema = format!(
+            "CREATE TABLE pairs (id int PRIMARY KEY, amount int, padding text);
+             INSERT INTO pairs SELECT id, id, repeat('x', 900)
+             FROM generate_series(-{PAIR_COUNT}, {PAIR_COUNT}) id"
+        );
+        assert_eq!(client.query(&schema).await, "CREATE TABLE; INSERT 0 801; idle");
+        // Pages are evicted only after their commit, and only when others are added or unpacked.
+        client.query("SELECT max(padding) FROM pairs").await;
+        scenario(cell, client).await
+    })
+}
+
+async fn check_pair(client: &mut Client, id: u64) {
+    let query = format!(
+        "SELECT (SELECT amount FROM pairs WHERE id = {id})
+            + (SELECT amount FROM pairs WHERE id = -{id}) AS sum"
+    );
+    assert_eq!(client.query(&query).await, "<sum>; (0); SELECT 1; idle", "pair {id}");
+}
+
+#[test]
+fn reader_fetches_missing_pages() {
+    let counters = Counters::default();
+    let scenario = async |cell: Rc<SimulatedCell>, mut client: Client| {
+        start_reader(&cell);
+        let initial_miss_count = counters.get_count(PAGE_MISSES);
+        for id in (1..=PAIR_COUNT).step_by(10) {
+            check_pair(&mut client, id).await;
+        }
+        counters.get_count(PAGE_MISSES) - initial_miss_count
+    };
+    let miss_count = counters.record(|| simulate_cold_database(scenario));
+    assert!(miss_count >= 40, "{miss_count} misses");
+    let counts = [ANSWERED_LOOKUPS, DECLINED_LOOKUPS].map(|name| counters.get_count(name));
+    assert_eq!(counts, [40, 0]);
+}
+
+#[test]
+fn threads_read_consistent_snapshots_during_commits_and_evictions() {
+    const ANSWER_COUNT: u64 = 1000;
+    let counters = Counters::default();
+    let scenario = async |cell: Rc<SimulatedCell>, _| {
+        let owner = cell.get_owner();
+        let (readers, sender) = owner.server.attach_readers(&owner.find_database().unwrap(), 3);
+        spawn_local(sender);
+        let threads = Vec::from_iter(readers.into_iter().map(spawn_thread));
+        let is_finished = Rc::new(Cell::new(false));
+        let mut tasks = Vec::new();
+        for index in 0..24 {
+            let (mut client, is_finished) = (Client::connect(&cell, 0).await, is_finished.clone());
+            tasks.push(async move {
+                for step in (0..).take_while(|_| !is_finished.get()) {
+                    let id = 1 + (step * 37 + index / 3) % PAIR_COUNT;
+                    let transfer = format!(
+                        "UPDATE pairs SET amount = amount + 1 WHERE id = {id};
+                         UPDATE pairs SET amount = amount - 1 WHERE id = -{id}"
+                    );
+                    match index % 3 {
+                        0 => assert_eq!(client.query(&transfer).await, "UPDATE 1; UPDATE 1; idle"),
+                        _ => check_pair(&mut client, id).await,
+                    }
+                }
+            });
+        }
+        tokio::time::resume();
+        let mut tasks = tasks.into_iter().map(spawn_local).collect::<Vec<_>>();
+        while counters.get_count(ANSWERED_LOOKUPS) < ANSWER_COUNT
+            && !tasks.iter().any(JoinHandle::is_finished)
+            && !threads.iter().all(std::thread::JoinHandle::is_finished)
+        {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        is_finished.set(true);
+        for task in &mut tasks {
+            task.await.unwrap();
+        }
+        threads
+    };
+    let threads = counters.record(|| simulate_cold_database(scenario));
+    threads.into_iter().for_each(|thread| thread.join().unwrap());
+    assert!(counters.get_count(ANSWERED_LOOKUPS) >= ANSWER_COUNT);
 }
