@@ -14,7 +14,6 @@ use crate::postgres::DatabaseUrl;
 
 /// No packet filter of a local cell applies to this address.
 const LISTEN_HOST: &str = "127.0.0.2";
-const THREAD_COUNT: usize = 4;
 
 /// Dropping it ends the processes.
 #[derive(Default)]
@@ -67,7 +66,6 @@ fn format_cell_url(gateways: &BTreeSet<String>, example: &DatabaseUrl) -> String
 async fn start_proxy(url: &str, address: &str) -> anyhow::Result<Child> {
     let mut process = Command::new(std::env::current_exe()?)
         .args(["proxy", url, "--listen", address, "--allow-plaintext"])
-        .arg(format!("--threads={THREAD_COUNT}"))
         .stdout(Stdio::piped())
         .kill_on_drop(true)
         .spawn()?;

@@ -24,6 +24,8 @@ impl Phase {
     pub const COMPUTE: Self = Self { offset: Duration::ZERO };
     /// Halfway between two polls of the compute nodes.
     pub const GATEWAY: Self = Self { offset: Duration::from_micros(250) };
+    /// Halfway between two polls of the gateways.
+    pub const PROXY: Self = Self { offset: Duration::ZERO };
     /// As late as a reply still reaches the next poll of the compute nodes.
     pub const LOG: Self = Self { offset: Duration::from_micros(375) };
 

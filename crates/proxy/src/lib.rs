@@ -19,7 +19,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use celldb_event_loop::spawn_event_loop;
+use celldb_event_loop::{Phase, adapt_to_load, spawn_event_loop, stop_spinning};
+use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_transport::load_gateway_client_tls;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
@@ -64,6 +65,7 @@ impl Proxy {
             // The limit on open files bounds the queue.
             let (proxy, (sender, mut receiver)) = (Arc::clone(&self), mpsc::unbounded_channel());
             spawn_event_loop("relay", async move || {
+                spawn_local(adapt_to_load_repeatedly());
                 while let Some(socket) = receiver.recv().await {
                     if let Ok(socket) = TcpStream::from_std(socket) {
                         spawn_local(relay::serve_client(Arc::clone(&proxy), socket));
@@ -83,5 +85,15 @@ impl Proxy {
             }
         }
         unreachable!("there is at least one worker")
+    }
+}
+
+/// Lets the messages of a busy thread share their wake-ups. The thread never spins, because the
+/// host's cores are the application's.
+async fn adapt_to_load_repeatedly() {
+    loop {
+        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        adapt_to_load(Phase::PROXY);
+        stop_spinning();
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use celldb_event_loop::ThinkTimer;
 use celldb_postgres_wire::RequestScanner;
 use celldb_postgres_wire::backend::encode_fatal_error;
 use celldb_postgres_wire::startup::{ProxyPurpose, StartupPacket};
@@ -84,6 +85,7 @@ async fn run_session(proxy: &Proxy, client: &mut Peer, startup_packet: Vec<u8>) 
         scanner: RequestScanner::default(),
         copy: SessionCopy::after_login(),
         cancellations: proxy.cancellations.register_session(key),
+        think_timer: ThinkTimer::default(),
         outage: None,
     };
     let Err(last_output) = session.run(upstream).await;
@@ -96,6 +98,7 @@ struct Session<'a> {
     scanner: RequestScanner,
     copy: SessionCopy,
     cancellations: Cancellations<'a>,
+    think_timer: ThinkTimer,
     /// Present from the loss of a gateway until another one has passed on a reply, or has lasted.
     outage: Option<Outage>,
 }
@@ -131,6 +134,7 @@ impl<'a> Session<'a> {
                 match self.copy.handle_frame(frame, &mut gateway.output) {
                     Ok(GatewayEvent::Output(data)) => {
                         self.client.output.extend_from_slice(&data);
+                        self.think_timer.record_reply();
                         self.outage = None;
                     }
                     Ok(GatewayEvent::Fatal(error)) => return Err(error),
@@ -174,6 +178,7 @@ impl<'a> Session<'a> {
         match self.scanner.take_request(&self.client.input) {
             Ok(Some(length)) => {
                 let data = self.client.take_input(length);
+                self.think_timer.record_request();
                 if self.copy.begin_request(data) {
                     self.cancellations.record_request();
                 }
