@@ -13,14 +13,26 @@ pub const COMMIT_TIMEOUT: Step = 10 * SECOND;
 impl Cell {
     /// Gives each database a client. Their first gateways are in different zones.
     pub fn start_clients(&mut self) {
-        let gateways = self.get_map().list_nodes(Role::Gateway).collect();
-        self.start_clients_at(gateways);
+        self.add_clients(false);
     }
 
-    /// Like [`Self::start_clients`], for clients that know only `gateways`.
-    pub fn start_clients_at(&mut self, mut gateways: Vec<NodeId>) {
+    /// Like [`Self::start_clients`], for clients of `celldb proxy`.
+    pub fn start_proxied_clients(&mut self) {
+        self.add_clients(true);
+    }
+
+    /// Returns each client's gateway, and the number of sessions that it has opened.
+    pub fn list_client_sessions(&self) -> Vec<(NodeId, u32)> {
+        self.clients
+            .iter()
+            .map(|client| (client.gateways[0], client.opened_session_count))
+            .collect()
+    }
+
+    fn add_clients(&mut self, is_proxied: bool) {
+        let mut gateways: Vec<_> = self.get_map().list_nodes(Role::Gateway).collect();
         for database in self.list_databases() {
-            self.clients.push(Client::new(database, gateways.clone(), self.get_time()));
+            self.clients.push(Client::new(database, gateways.clone(), is_proxied, self.get_time()));
             gateways.rotate_left(1);
         }
     }

@@ -23,17 +23,22 @@ pub(crate) struct Client {
     pub last_commit: (Step, Step),
     /// The first is in use.
     pub gateways: Vec<NodeId>,
+    /// A proxy opens no session at a gateway that reports a gray zone.
+    is_proxied: bool,
+    pub opened_session_count: u32,
     session: Option<(BootId, SessionId)>,
     request_sent_at: Option<Step>,
     gateway_seen_at: Step,
 }
 
 impl Client {
-    pub fn new(database: DatabaseId, gateways: Vec<NodeId>, now: Step) -> Client {
+    pub fn new(database: DatabaseId, gateways: Vec<NodeId>, is_proxied: bool, now: Step) -> Client {
         Client {
             database,
             last_commit: (0, now),
             gateways,
+            is_proxied,
+            opened_session_count: 0,
             session: None,
             request_sent_at: None,
             gateway_seen_at: now,
@@ -57,8 +62,16 @@ impl Client {
     /// Returns false if the gateway has refused or ended the connection.
     fn use_gateway(&mut self, gateway: &mut GatewayProcess, now: Step) -> bool {
         let (multiplexer, group) = (&mut gateway.multiplexer, get_group(self.database));
-        if self.session.is_none() && multiplexer.check_reachability(group).is_ok() {
-            let session = multiplexer.open_session(group, self.database, SessionState::default());
+        if self.session.is_none()
+            && multiplexer.check_reachability(group).is_ok()
+            && !(self.is_proxied && multiplexer.is_in_gray_zone())
+        {
+            let state = SessionState {
+                resumption_count: self.is_proxied.then_some(0),
+                ..Default::default()
+            };
+            let session = multiplexer.open_session(group, self.database, state);
+            self.opened_session_count += 1;
             self.session = Some((gateway.boot, session));
         }
         let Some((_, session)) = self.session.filter(|(boot, _)| *boot == gateway.boot) else {

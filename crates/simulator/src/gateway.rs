@@ -78,6 +78,8 @@ impl GatewayProcess {
                 Action::Send(recipient, message) => {
                     environment.send_session_message(self.node, recipient, message)
                 }
+                // The positions for a proxy.
+                Action::Deliver(_, Delivery::Notification(_)) => {}
                 Action::Deliver(session, delivery) => {
                     drop(self.deliveries.insert(session, delivery))
                 }

@@ -12,18 +12,14 @@ use crate::harness::*;
 const GROUP_COUNT: u16 = 12;
 
 fn start_cell_with_clients(seed: u64) -> Result<Cell, Violation> {
-    start_cell_with_clients_from_zone(seed, ZoneId(0))
+    start_cell(seed, Cell::start_clients)
 }
 
-/// The clients use the gateways of `first_zone` and of the zones after it.
-fn start_cell_with_clients_from_zone(seed: u64, first_zone: ZoneId) -> Result<Cell, Violation> {
+fn start_cell(seed: u64, start_clients: fn(&mut Cell)) -> Result<Cell, Violation> {
     let options =
         CellOptions { has_gateways: true, group_count: GROUP_COUNT, ..Default::default() };
     let mut cell = Cell::new(seed, options);
-    let map = cell.get_map();
-    let gateways = map.list_nodes(Role::Gateway).filter(|node| map.nodes[node].zone >= first_zone);
-    let gateways = gateways.collect();
-    cell.start_clients_at(gateways);
+    start_clients(&mut cell);
     cell.verify_availability(6 * SECOND, COMMIT_TIMEOUT)?;
     assert_eq!(count_groups_by_zone(&cell), [4, 4, 4]);
     Ok(cell)
@@ -35,6 +31,11 @@ fn count_groups_by_zone(cell: &Cell) -> [u32; 3] {
         counts[usize::from(cell.get_map().nodes[&cell.get_epoch(group).node].zone.0)] += 1;
     }
     counts
+}
+
+fn count_clients_in_first_zone(cell: &Cell) -> usize {
+    let nodes = cell.list_zone(ZoneId(0));
+    cell.list_client_sessions().iter().filter(|(gateway, _)| nodes.contains(gateway)).count()
 }
 
 fn count_takeovers(cell: &Cell) -> u32 {
@@ -58,10 +59,11 @@ fn drain_zone(cell: &mut Cell, zone: u8) -> TestResult {
 }
 
 #[test]
-fn lossy_zone_loses_its_groups_within_5_s_until_it_recovers() -> TestResult {
+fn lossy_zone_loses_its_groups_and_proxied_clients_within_5_s_until_it_recovers() -> TestResult {
     for (seed, percent) in (1..=3).flat_map(|seed| [5, 12, 30].map(|percent| (seed, percent))) {
         let case = format!("seed={seed}, percent={percent}");
-        let mut cell = start_cell_with_clients_from_zone(seed, ZoneId(1))?;
+        let mut cell = start_cell(seed, Cell::start_proxied_clients)?;
+        assert!(count_clients_in_first_zone(&cell) > 0, "{case}");
         let faults = drop_zone_packets(&mut cell, percent);
         cell.run_for(5 * SECOND)?;
         assert_eq!(count_groups_by_zone(&cell)[0], 0, "{case}");
@@ -71,10 +73,37 @@ fn lossy_zone_loses_its_groups_within_5_s_until_it_recovers() -> TestResult {
         let max_stall = cell.verify_availability(40 * SECOND, COMMIT_TIMEOUT)?;
         assert!(max_stall < SECOND * 6 / 10, "{case}, max_stall={max_stall}");
         assert_eq!(count_takeovers(&cell), takeover_count, "{case}");
+        assert_eq!(count_clients_in_first_zone(&cell), 0, "{case}");
 
         faults.iter().for_each(|fault| cell.end_fault(fault));
         cell.verify_availability(20 * SECOND, COMMIT_TIMEOUT)?;
         assert_eq!(count_groups_by_zone(&cell), [4, 4, 4], "{case}");
+    }
+    Ok(())
+}
+
+#[test]
+fn direct_clients_keep_their_sessions_while_a_lossy_zone_loses_its_groups() -> TestResult {
+    for (seed, percent) in (1..=3).flat_map(|seed| [5, 12, 30].map(|percent| (seed, percent))) {
+        let case = format!("seed={seed}, percent={percent}");
+        let mut cell = start_cell_with_clients(seed)?;
+        let sessions = cell.list_client_sessions();
+        assert!(count_clients_in_first_zone(&cell) > 0, "{case}");
+        let faults = drop_zone_packets(&mut cell, percent);
+        cell.run_for(5 * SECOND)?;
+        assert_eq!(count_groups_by_zone(&cell)[0], 0, "{case}");
+        let takeover_count = count_takeovers(&cell);
+        cell.verify_availability(40 * SECOND, COMMIT_TIMEOUT)?;
+        assert_eq!(count_takeovers(&cell), takeover_count, "{case}");
+
+        faults.iter().for_each(|fault| cell.end_fault(fault));
+        cell.verify_availability(20 * SECOND, COMMIT_TIMEOUT)?;
+        assert_eq!(count_groups_by_zone(&cell), [4, 4, 4], "{case}");
+        // At 30%, the zone's gateway misses enough heartbeats to count as cut off.
+        let cut_off_nodes = if percent == 30 { cell.list_zone(ZoneId(0)) } else { Vec::new() };
+        for (before, after) in sessions.into_iter().zip(cell.list_client_sessions()) {
+            assert!(after == before || cut_off_nodes.contains(&before.0), "{case}: {after:?}");
+        }
     }
     Ok(())
 }
