@@ -56,6 +56,13 @@ def build_commands(jdbc_jar: Path, url: str) -> dict[str, Command]:
     }
 
 
+def build_fast_command(url: str) -> Command:
+    """Returns a client with the 3 s URL of docs/clients.md."""
+    url = url.replace("tcp_user_timeout=5000", "tcp_user_timeout=1000")
+    url += "&options=-ccelldb.keepalive_when_idle%3Don%20-ccelldb.keepalive_ms%3D400"
+    return [sys.executable, DIRECTORY / "reconnecting_client.py", "psycopg", url]
+
+
 def run_statement(clients: Clients, sql: str) -> dict[str, tuple[int, float]]:
     """Returns each client's connection count, and the seconds that it needed."""
 
@@ -246,6 +253,7 @@ def check_cell(cell: Cell, jdbc_jar: Path, manager: MockServiceManager) -> None:
     zone = next(node["zone"] for node in cell.list_nodes() if f"@{node['address']}," in url)
     check_long_statement(commands)
     check_idle_connections(commands)
+    check_idle_connections({"psycopg with idle messages": build_fast_command(url)})
     check_idle_messages(url)
     check_blocked_upload(url, "gateway")
     check_blocked_upload(build_router_url(cell, url), "router")
