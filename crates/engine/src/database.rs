@@ -142,6 +142,20 @@ impl Database {
             .find_receipt(session, sequence, sent_after)
     }
 
+    /// Logs that the session with the random `key` must not resume. The database must be loaded.
+    pub fn record_termination(&self, key: u128) {
+        let mut header = self.0.header.borrow_mut();
+        header.terminated_sessions.add_session(key);
+        // A termination must work on a full log too. The next header then has the key.
+        crate::run_in_host(|| self.0.append_header(&header.encode())).ok();
+    }
+
+    /// Blocks to look up whether [`record_termination`](Self::record_termination) has had `key`.
+    pub fn is_session_terminated(&self, key: u128) -> SqlResult<bool> {
+        Interrupt::new(self.0.tenant.clone()).wait_for_pages(self.0.load())??;
+        Ok(self.0.header.borrow().terminated_sessions.contains(key))
+    }
+
     /// Returns the last position at which an attempt of the request of `point` may have called
     /// `setval`. Call it after [`find_receipt`](Self::find_receipt), whose conditions apply.
     pub fn find_setval_position(&self, point: RequestPoint, sent_after: Lsn) -> Option<u64> {

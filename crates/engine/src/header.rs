@@ -6,6 +6,7 @@
 
 mod sequence_states;
 mod setval_marks;
+mod terminated_sessions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use self::sequence_states::SequenceStates;
 use self::setval_marks::SetvalMarks;
+use self::terminated_sessions::TerminatedSessions;
 use crate::migration::MigrationMarker;
 use crate::pages::{EncodedHeader, MAX_HEADER_SIZE};
 use crate::storage::{Schema, SchemaFingerprint};
@@ -28,6 +30,8 @@ const FORMAT_VERSION: u8 = 1;
 const EXTENDED_FORMAT_VERSION: u8 = 2;
 /// The roots follow the version, and then a header of another version.
 const ROOTS_FORMAT_VERSION: u8 = 3;
+/// Terminated sessions follow the version, and then a header of version 1 or 2.
+const TERMINATIONS_FORMAT_VERSION: u8 = 4;
 /// About 2,000 trees. Each reservation of a sequence logs the whole header.
 const MAX_ROOTS_SIZE: usize = 4 << 10;
 /// Bounds the sequences that one transaction creates or restarts.
@@ -126,6 +130,7 @@ pub(crate) struct Header {
     pub setval_marks: SetvalMarks,
     /// It follows `setval_marks`, if it is present.
     pub migration: Option<MigrationMarker>,
+    pub terminated_sessions: TerminatedSessions,
 }
 
 impl Header {
@@ -143,12 +148,20 @@ impl Header {
 
     fn decode_without_roots(bytes: &[u8]) -> SqlResult<Self> {
         match bytes.split_first() {
+            Some((&TERMINATIONS_FORMAT_VERSION, fields)) => {
+                let (keys, rest) =
+                    postcard::take_from_bytes(fields).map_err(create_decoding_error)?;
+                Ok(Self {
+                    terminated_sessions: TerminatedSessions(keys),
+                    ..Self::decode_without_roots(rest)?
+                })
+            }
             Some((&version @ (FORMAT_VERSION | EXTENDED_FORMAT_VERSION), fields)) => {
                 Self::decode_fields(version, fields).map_err(create_decoding_error)
             }
             _ => Err(sql_error!(
                 DATA_CORRUPTED,
-                "the database has format version {}, but this release reads up to version {ROOTS_FORMAT_VERSION}",
+                "the database has format version {}, but this release reads up to version {TERMINATIONS_FORMAT_VERSION}",
                 bytes.first().unwrap_or(&0)
             )),
         }
@@ -188,6 +201,10 @@ impl Header {
         let marker = self.migration.as_ref().map(encode_fields).unwrap_or_default();
         let marks = self.setval_marks.fit_into(MAX_HEADER_SIZE - bytes.len() - marker.len());
         bytes.extend(encode_fields(&marks).into_iter().chain(marker));
+        let keys = self.terminated_sessions.list_newest(MAX_HEADER_SIZE - bytes.len());
+        if !keys.is_empty() {
+            bytes = [encode_fields(&(TERMINATIONS_FORMAT_VERSION, keys)), bytes].concat();
+        }
         if let Some(roots) = &self.roots
             && let prefix = encode_fields(&(ROOTS_FORMAT_VERSION, &**roots))
             && prefix.len() <= MAX_ROOTS_SIZE.min(MAX_HEADER_SIZE - bytes.len())
@@ -267,6 +284,7 @@ impl Header {
             retired_positions,
             setval_marks: self.setval_marks.clone(),
             migration: None,
+            terminated_sessions: self.terminated_sessions.clone(),
         }
     }
 
@@ -463,6 +481,18 @@ fn create_exhausted_error(sequence: &Sequence) -> SqlError {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_header_keeps_the_newest_terminated_sessions() {
+        let mut header = Header::default();
+        (0..1000).for_each(|key| header.terminated_sessions.add_session(key));
+        let sessions = Header::decode(&header.encode().bytes).unwrap().terminated_sessions;
+        assert_eq!(
+            [743, 744, 999, 1000].map(|key| sessions.contains(key)),
+            [false, true, true, false]
+        );
+        assert!(header.terminated_sessions.contains(0));
+    }
 
     #[test]
     fn a_header_is_readable_with_and_without_setval_marks() {

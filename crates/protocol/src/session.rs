@@ -178,6 +178,8 @@ pub enum CallAnswer {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DetachedSession {
     pub id: SessionId,
+    /// The result of [`SessionState::find_resumption_key`].
+    pub resumption_key: Option<SessionKey>,
     pub process_id: i32,
     pub user: String,
     pub application_name: String,
@@ -468,6 +470,11 @@ pub struct SessionState {
 }
 
 impl SessionState {
+    /// Returns the random key of a session that has a proxy.
+    pub fn find_resumption_key(&self) -> Option<SessionKey> {
+        self.resumption_count.and(self.original_key)
+    }
+
     /// Applies the `progress` of a reply to `request`.
     pub fn apply_progress(&mut self, progress: Progress, request: &[u8]) {
         self.phase = progress.phase;

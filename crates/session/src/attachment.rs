@@ -10,10 +10,10 @@ use celldb_event_loop::ThinkTimer;
 use celldb_postgres_wire::backend::{create_termination_error, encode_session_error};
 use celldb_protocol::GroupId;
 use celldb_protocol::session::{
-    AttachmentId, CallAnswer, FRAGMENT_BYTES, HOLD_TIMEOUT, LINK_BACKLOG_BYTES, Reply,
+    AttachmentId, CallAnswer, FRAGMENT_BYTES, HOLD_TIMEOUT, LINK_BACKLOG_BYTES, Reply, SessionKey,
     SessionMigration, ToGateway, count_ticks,
 };
-use celldb_sql_types::{SqlError, SqlResult, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, SqlState, sql_error};
 use tokio::sync::{Notify, oneshot};
 use tokio::task::JoinHandle;
 
@@ -44,8 +44,6 @@ pub struct Attachment {
 #[derive(Default)]
 struct Signals {
     is_closed: Cell<bool>,
-    /// Whether `pg_terminate_backend` has closed it.
-    is_terminated: Cell<bool>,
     is_running: Cell<bool>,
     /// A `COPY FROM` runs between its requests too.
     is_copying: Cell<bool>,
@@ -152,14 +150,19 @@ impl Attachment {
         }
     }
 
-    /// Handles `pg_terminate_backend`.
-    pub fn terminate_on_request(&self) {
-        self.signals.is_terminated.set(true);
-        self.terminate(&create_termination_error());
-    }
-
-    pub fn is_terminated(&self) -> bool {
-        self.signals.is_terminated.get()
+    /// Fails if `pg_terminate_backend` has ended the proxy's session `key`, on any owner. It may block.
+    pub fn check_termination(&self, key: SessionKey) -> SqlResult<()> {
+        match self.database.is_session_terminated(key) {
+            Ok(false) => Ok(()),
+            Ok(true) => Err(create_termination_error()),
+            // The epoch has ended or the database has moved, so the next owner answers.
+            Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => {
+                self.check_open()?;
+                self.detach();
+                Err(error)
+            }
+            Err(error) => Err(error),
+        }
     }
 
     pub fn terminate_without_quorum(&self) {

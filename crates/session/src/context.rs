@@ -44,6 +44,7 @@ pub struct Context {
     database_name: String,
     process_id: i32,
     session_key: SessionKey,
+    resumption_key: Option<SessionKey>,
     /// The last value of the setting, and its meaning.
     search_path: RefCell<Option<(String, SearchPath)>>,
     notices: RefCell<Vec<(Severity, SqlError)>>,
@@ -75,6 +76,7 @@ impl Context {
             database_name: state.database_name.clone(),
             process_id: state.process_id,
             session_key,
+            resumption_key: state.find_resumption_key(),
             search_path: RefCell::default(),
             notices: RefCell::default(),
         })
@@ -203,7 +205,10 @@ impl SessionContext for Context {
         let Some(attachment) = self.attachment.borrow().upgrade() else { return };
         match signal {
             SessionSignal::Cancel => attachment.cancel_on_request(),
-            SessionSignal::Terminate => attachment.terminate_on_request(),
+            SessionSignal::Terminate => {
+                self.resumption_key.inspect(|key| attachment.database.record_termination(*key));
+                attachment.terminate(&backend::create_termination_error());
+            }
         }
     }
 
@@ -221,7 +226,7 @@ impl SessionContext for Context {
     }
 
     fn terminate_detached_session(&self, process_id: i32) -> bool {
-        self.detached_sessions.terminate_session(process_id)
+        self.detached_sessions.terminate_session(&self.get_attachment().database, process_id)
     }
 
     fn prepare_setval(&self) -> SqlResult<Option<RequestPoint>> {

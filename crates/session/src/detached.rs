@@ -7,6 +7,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use celldb_engine::Database;
 use celldb_protocol::session::{CallAnswer, DetachedSession, GatewayCall, ToGateway};
 use celldb_sql_binder::SessionActivity;
 use celldb_sql_types::SqlResult;
@@ -66,9 +67,12 @@ impl DetachedSessions {
     }
 
     /// Returns whether the last answers have the session `process_id`.
-    pub fn terminate_session(&self, process_id: i32) -> bool {
+    pub fn terminate_session(&self, database: &Database, process_id: i32) -> bool {
         let mut answers = self.answers.borrow_mut();
         let answer = answers.as_mut().and_then(|answers| answers.remove(&process_id));
-        answer.map(|(link, session)| link.send(ToGateway::TerminateDetached(session.id))).is_some()
+        let Some((link, session)) = answer else { return false };
+        session.resumption_key.inspect(|key| database.record_termination(*key));
+        link.send(ToGateway::TerminateDetached(session.id));
+        true
     }
 }

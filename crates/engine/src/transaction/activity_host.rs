@@ -71,6 +71,8 @@ impl ActivityHost for TransactionContext {
             }
         };
         if is_delivered {
+            // A termination may have been logged.
+            self.session.observe_header();
             self.effects.borrow_mut().session_changes.add_signal();
         }
         self.session.interrupt.check_cancellation().map(|()| true)

@@ -318,6 +318,7 @@ impl Session {
             .map_or("", |(_, value)| value);
         Some(DetachedSession {
             id: self.id.session,
+            resumption_key: state.find_resumption_key(),
             process_id: state.process_id,
             user: state.user.clone(),
             application_name: name[..name.floor_char_boundary(MAX_APPLICATION_NAME_BYTES)].into(),

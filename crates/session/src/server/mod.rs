@@ -14,6 +14,7 @@ use std::panic::Location;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use celldb_config::CellSettings;
 use celldb_engine::{Database, count_coroutines};
 use celldb_postgres_wire::backend::encode_session_error;
@@ -469,9 +470,8 @@ impl SessionServer {
         request: &messages::Attachment,
     ) -> Option<Rc<Slot>> {
         let resumption = Resumption::from_attachment(request);
-        let is_retry = request.retry.is_some();
-        if let Some(error) = resumption.and_then(|it| self.find_resumption_error(it, is_retry)) {
-            link.send(ToGateway::Terminate(id, error));
+        if resumption.is_some_and(|resumption| self.is_superseded(resumption)) {
+            link.send(ToGateway::Terminate(id, Bytes::new()));
             return None;
         }
         let database =

@@ -573,6 +573,9 @@ impl Session {
             self.restore_migration(*migration)?;
         }
         self.attachment.wait_for_proxy()?;
+        if state.resumption_count.is_some_and(|count| count > 0) {
+            self.attachment.check_termination(self.key.session)?;
+        }
         if let Some(retry) = retry {
             let reply =
                 receipt::find_missing_reply(&self.attachment, self.key, self.sequence, retry)?;

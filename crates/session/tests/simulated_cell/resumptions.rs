@@ -182,6 +182,28 @@ fn a_terminated_session_does_not_resume() {
 }
 
 #[test]
+fn a_terminated_session_does_not_resume_on_the_next_owner() {
+    for is_detached in [false, true] {
+        run_scenario(async |cell| {
+            let (mut client, mut operator) =
+                (connect_with_table(&cell).await, Client::connect(&cell, 1).await);
+            if is_detached {
+                cell.fail_over_to_new_process(true);
+                sleep_millis(1000).await;
+            }
+            send_input(&client, ProxyInput::DropOutput);
+            let text = "SELECT pg_terminate_backend(pid) AS a FROM pg_stat_activity \
+                WHERE pid <> pg_backend_pid()";
+            assert_eq!(operator.query(text).await, "<a>; (t); SELECT 1; idle");
+            cell.fail_over_to_new_process(false);
+            switch_gateway(&client);
+            assert_eq!(client.query("INSERT INTO items VALUES (1)").await, "FATAL 57P01");
+            assert_eq!(operator.query("SELECT id FROM items").await, "<id>; SELECT 0; idle");
+        });
+    }
+}
+
+#[test]
 fn a_holder_of_advisory_locks_ends() {
     run_scenario(async |cell| {
         let mut client = connect_with_table(&cell).await;
