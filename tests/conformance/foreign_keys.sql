@@ -122,3 +122,29 @@ SET CONSTRAINTS missing DEFERRED;
 -- error: 42809
 SET CONSTRAINTS key_left_pkey DEFERRED;
 SELECT * FROM key_left ORDER BY id;
+
+-- kind: replica_session
+DROP TABLE IF EXISTS replica_children, replica_parents CASCADE;
+CREATE TABLE replica_parents (id integer PRIMARY KEY);
+CREATE TABLE replica_children (id integer REFERENCES replica_parents ON DELETE CASCADE, amount integer CHECK (amount > 0));
+CREATE OR REPLACE FUNCTION replica_refuse() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'fired'; END $$;
+CREATE TRIGGER before_row BEFORE UPDATE ON replica_children FOR EACH ROW EXECUTE FUNCTION replica_refuse();
+CREATE TRIGGER after_row AFTER UPDATE ON replica_children FOR EACH ROW EXECUTE FUNCTION replica_refuse();
+CREATE TRIGGER per_statement AFTER UPDATE OR TRUNCATE ON replica_children EXECUTE FUNCTION replica_refuse();
+INSERT INTO replica_parents VALUES (1);
+SET session_replication_role = replica;
+INSERT INTO replica_children VALUES (1, 1), (2, 2);
+UPDATE replica_children SET amount = amount + 1;
+DELETE FROM replica_parents;
+SELECT * FROM replica_children ORDER BY id;
+-- error: 23514
+INSERT INTO replica_children VALUES (3, 0);
+TRUNCATE replica_children;
+SET session_replication_role = local;
+-- error: 23503
+INSERT INTO replica_children VALUES (1, 1);
+-- error: P0001
+UPDATE replica_children SET amount = 1;
+RESET session_replication_role;
+DROP TABLE replica_children, replica_parents;
+DROP FUNCTION replica_refuse;

@@ -40,6 +40,9 @@ pub(crate) enum Request {
         name: String,
         cell: Option<String>,
     },
+    FindStaged {
+        name: String,
+    },
     Publish(DatabaseLocation),
     Discard(DatabaseLocation),
 }
@@ -79,7 +82,7 @@ pub(crate) enum Reply {
         source: DatabaseAddress,
         map_version: u64,
     },
-    Staged(StagedDatabase),
+    Staged(Option<StagedDatabase>),
 }
 
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,7 +107,7 @@ impl DatabaseListing {
     }
 }
 
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct DatabaseLocation {
     pub name: String,
     pub cell: String,

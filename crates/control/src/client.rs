@@ -8,7 +8,7 @@ use celldb_event_loop::run_on_event_loop;
 use celldb_transport::{Channel, Network, SOLE_NODE_ID};
 
 use crate::api::{ControlMessage, Reply, Request};
-use crate::{DatabaseListing, MAX_NAMES_PER_REQUEST, Operation};
+use crate::{ControlError, ControlErrorKind, DatabaseListing, MAX_NAMES_PER_REQUEST, Operation};
 
 /// Longer than control's own timeouts, whose errors are more specific.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
@@ -33,6 +33,14 @@ pub async fn apply_operation(
 /// Returns the URL of the owner of database `name`.
 pub async fn get_url(config: &RegionConfig, name: &str) -> anyhow::Result<String> {
     Ok(apply_operation(config, &Operation::GetUrl, &[name.to_owned()]).await?.concat())
+}
+
+/// Like [`get_url`], but returns `None` if no database has been published under `name`.
+pub async fn find_url(config: &RegionConfig, name: &str) -> anyhow::Result<Option<String>> {
+    match get_url(config, name).await {
+        Err(error) if ControlError::get_kind(&error) == ControlErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 /// Creates the databases `names` and returns their URLs. They are usable when it returns.

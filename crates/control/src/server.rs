@@ -53,7 +53,14 @@ async fn handle_request(databases: &Databases, request: Request) -> anyhow::Resu
         Request::Stage { name, cell } => {
             databases.refresh_duplicates(std::slice::from_ref(&name)).await.require_empty()?;
             databases.release_unused_names(std::slice::from_ref(&name)).await;
-            return databases.stage_database(cell.as_deref(), &name).await.map(Reply::Staged);
+            return databases
+                .stage_database(cell.as_deref(), &name)
+                .await
+                .map(Some)
+                .map(Reply::Staged);
+        }
+        Request::FindStaged { name } => {
+            return databases.find_staged_database(&name).await.map(Reply::Staged);
         }
         Request::Publish(location) => {
             let result = databases.publish_database(&location).await;

@@ -28,17 +28,44 @@ pub async fn create_database_atomically(
     name: &str,
     load: impl AsyncFnOnce(&StagedDatabase) -> anyhow::Result<()>,
 ) -> anyhow::Result<String> {
-    let request = Request::Stage { name: name.to_owned(), cell: cell_name.map(str::to_owned) };
-    let Reply::Staged(staged) = send_request(config, request).await? else {
-        bail!("control sent an unexpected reply");
-    };
+    let staged = StagedDatabase::create(config, cell_name, name).await?;
     if let Err(error) = load(&staged).await {
-        let result = send_request(config, Request::Discard(staged.location)).await;
-        result.with_context(|| {
+        staged.discard(config).await.with_context(|| {
             format!("{error:#}; cannot delete the unfinished database {name:?}")
         })?;
         return Err(error);
     }
-    send_request(config, Request::Publish(staged.location)).await?;
+    staged.publish(config).await?;
     Ok(staged.url)
+}
+
+impl StagedDatabase {
+    /// Replaces any staged database of that name.
+    pub async fn create(
+        config: &RegionConfig,
+        cell_name: Option<&str>,
+        name: &str,
+    ) -> anyhow::Result<Self> {
+        let request = Request::Stage { name: name.to_owned(), cell: cell_name.map(str::to_owned) };
+        match send_request(config, request).await? {
+            Reply::Staged(Some(staged)) => Ok(staged),
+            _ => bail!("control sent an unexpected reply"),
+        }
+    }
+
+    pub async fn find(config: &RegionConfig, name: &str) -> anyhow::Result<Option<Self>> {
+        match send_request(config, Request::FindStaged { name: name.to_owned() }).await? {
+            Reply::Staged(staged) => Ok(staged),
+            _ => bail!("control sent an unexpected reply"),
+        }
+    }
+
+    pub async fn publish(&self, config: &RegionConfig) -> anyhow::Result<()> {
+        send_request(config, Request::Publish(self.location.clone())).await.map(drop)
+    }
+
+    /// Afterwards it can never be published, unless it has been already.
+    pub async fn discard(&self, config: &RegionConfig) -> anyhow::Result<()> {
+        send_request(config, Request::Discard(self.location.clone())).await.map(drop)
+    }
 }

@@ -35,6 +35,10 @@ pub trait SessionContext {
     /// Returns a number that, unlike the process id, no other session has or has had.
     fn get_session_key(&self) -> u128;
     fn get_lock_timeout(&self) -> Option<Duration>;
+    /// Returns whether `session_replication_role` is `replica`.
+    fn is_replica(&self) -> bool {
+        false
+    }
     fn get_plan_options(&self) -> celldb_sql_planner::PlanOptions {
         Default::default()
     }

@@ -270,6 +270,10 @@ impl SessionContext for Context {
         self.get_attachment().wait_clock.begin_wait(self.setval_guard.get_position(), key)
     }
 
+    fn is_replica(&self) -> bool {
+        self.settings.borrow().get_values().is_replica
+    }
+
     fn get_plan_options(&self) -> celldb_sql_executor::PlanOptions {
         self.settings.borrow().get_values().plan_options
     }

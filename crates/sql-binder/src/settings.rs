@@ -98,7 +98,7 @@ pub static DEFINITIONS: &[Definition] = &[
     define("plpgsql.extra_errors", "none", Kind::Supported(&["none"])),
     define("plpgsql.variable_conflict", "error", Kind::Supported(&["error"])),
     define("role", "none", Kind::Supported(&["none"])),
-    define("session_replication_role", "origin", Kind::Supported(&["origin"])),
+    define("session_replication_role", "origin", Kind::Enum(&["origin", "replica", "local"])),
     define("transaction_timeout", "0", Kind::Fixed(&Kind::Timeout)),
     define("transform_null_equals", "off", Kind::Fixed(&Kind::Bool)),
     // These change no result, and have no effect.

@@ -49,6 +49,11 @@ pub trait Host: SessionHost {
         PageReads::default()
     }
 
+    /// Returns whether `session_replication_role` switches off triggers and foreign keys.
+    fn is_replica_session(&self) -> bool {
+        false
+    }
+
     fn get_plan_options(&self) -> PlanOptions {
         PlanOptions::default()
     }

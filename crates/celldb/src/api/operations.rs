@@ -4,8 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use celldb_control::{
-    ControlError, ControlErrorKind, Operation, StagedDatabase, apply_operation,
-    create_database_atomically,
+    Operation, StagedDatabase, apply_operation, create_database_atomically, find_url,
 };
 use celldb_event_loop::run_on_event_loop;
 use celldb_protocol::credentials::Access;
@@ -34,13 +33,6 @@ impl Api {
         self.apply_operation(operation, name).await
     }
 
-    async fn find_url(&self, name: &str) -> anyhow::Result<Option<String>> {
-        match self.get_url(name, Access::ReadWrite).await {
-            Err(error) if ControlError::get_kind(&error) == ControlErrorKind::NotFound => Ok(None),
-            result => result.map(Some),
-        }
-    }
-
     /// Returns the URL of the database `name`, if an earlier attempt of `record` has created it.
     async fn find_created_url(
         &self,
@@ -50,7 +42,7 @@ impl Api {
         if !record.has_fingerprint() {
             return Ok(None);
         }
-        match self.find_url(name).await?.filter(|url| record.matches_url(url)) {
+        match find_url(&self.config, name).await?.filter(|url| record.matches_url(url)) {
             None if record.is_complete => Err(create_superseded_error(name)),
             url => Ok(url),
         }
@@ -119,7 +111,7 @@ impl Api {
             return Ok(());
         }
         if record.has_key() {
-            match self.find_url(name).await? {
+            match find_url(&self.config, name).await? {
                 None if record.has_fingerprint() => return Ok(record.complete("").await?),
                 Some(url) if !record.has_fingerprint() => record.prepare(&url).await?,
                 Some(url) if !record.matches_url(&url) => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use celldb_config::RegionConfig;
-use celldb_control::{ControlError, ControlErrorKind, create_database_atomically, get_url};
+use celldb_control::{create_database_atomically, find_url};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 use tokio_postgres::types::{ToSql, Type};
@@ -39,9 +39,8 @@ impl Store {
     /// Creates the database unless it exists.
     pub async fn create_database(&self) -> anyhow::Result<()> {
         let config = &*self.config;
-        match get_url(config, API_DATABASE).await {
-            Err(error) if ControlError::get_kind(&error) == ControlErrorKind::NotFound => {}
-            result => return result.map(drop),
+        if find_url(config, API_DATABASE).await?.is_some() {
+            return Ok(());
         }
         let creation = create_database_atomically(config, None, API_DATABASE, async |staged| {
             Ok(connect_to_database(config, &staged.url).await?.batch_execute(SCHEMA).await?)
@@ -69,12 +68,7 @@ impl Store {
     async fn get_client(&self) -> anyhow::Result<Option<Arc<Client>>> {
         let mut client = self.client.lock().await;
         if client.as_ref().is_none_or(|client| client.is_closed()) {
-            let url = match get_url(&self.config, API_DATABASE).await {
-                Err(error) if ControlError::get_kind(&error) == ControlErrorKind::NotFound => {
-                    return Ok(None);
-                }
-                result => result?,
-            };
+            let Some(url) = find_url(&self.config, API_DATABASE).await? else { return Ok(None) };
             let new_client = connect_with_heartbeats(&self.config, &url).await?;
             new_client.batch_execute(PREPARE_SESSION).await?;
             *client = Some(Arc::new(new_client));

@@ -16,11 +16,12 @@ use crate::progress::ProgressReporter;
 const BATCH_BYTES: usize = 64 << 10;
 
 /// Makes the source print values as a new celldb database does, hide no row, and never time out.
-const SOURCE_SETTINGS: &str = "SET TimeZone = 'UTC'; SET DateStyle = ISO;
+pub const SOURCE_SETTINGS: &str = "SET TimeZone = 'UTC'; SET DateStyle = ISO;
     SET IntervalStyle = postgres; SET extra_float_digits = 3; SET bytea_output = hex;
     SET row_security = off;
     SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('statement_timeout',
-        'lock_timeout', 'transaction_timeout', 'idle_in_transaction_session_timeout')";
+        'lock_timeout', 'transaction_timeout', 'idle_in_transaction_session_timeout',
+        'idle_session_timeout')";
 
 /// Makes the target print values as the source does under [`SOURCE_SETTINGS`].
 const VERIFICATION_SETTINGS: &str =
@@ -38,6 +39,9 @@ const TABLES: &str = "SELECT c.oid::regclass::text AS name,
 const SEQUENCES: &str = "SELECT oid::regclass::text AS name
     FROM pg_class WHERE relkind = 'S' AND relnamespace IN
         (SELECT oid FROM pg_namespace WHERE nspname !~ '^(pg_|information_schema$)') ORDER BY 1";
+
+/// The function reads the current catalog, and the column that of the snapshot.
+const HAS_NEW_FILE: &str = "SELECT 1 FROM pg_class WHERE relfilenode <> pg_relation_filenode(oid)";
 
 /// All names are quoted.
 #[derive(Deserialize, PartialEq)]
@@ -64,6 +68,8 @@ struct SequenceState {
 pub struct Digest {
     row_count: u64,
     hash_sum: u128,
+    /// The table was truncated after the snapshot, so its rows are unknown, and no longer matter.
+    is_truncated: bool,
 }
 
 /// The open transaction of the source.
@@ -91,6 +97,15 @@ impl Snapshot {
         Ok(Self { id, tables, sequences: source.query_rows(SEQUENCES).await? })
     }
 
+    /// Adopts the exported snapshot `id`, whose later changes the caller replays. It locks no table, since
+    /// `pg_dump` would wait for ever behind a `TRUNCATE` that waits for such a lock.
+    pub async fn import(source: &mut Source, id: &str) -> anyhow::Result<Self> {
+        let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; SET TRANSACTION SNAPSHOT";
+        source.run_statements(&format!("{begin} {}", quote_literal(id))).await?;
+        let tables = source.query_rows(TABLES).await?;
+        Ok(Self { id: id.to_owned(), tables, sequences: source.query_rows(SEQUENCES).await? })
+    }
+
     /// Returns the digest of each table, as the source has sent it.
     pub async fn copy_tables(
         &self,
@@ -102,6 +117,25 @@ impl Snapshot {
             let report = self.create_reporter(&mut progress, "copying", index);
             let digest = table.copy_rows(source, target, report).await;
             digests.push(digest.with_context(|| format!("cannot copy table {}", table.name))?);
+        }
+        Ok(digests)
+    }
+
+    pub async fn digest_tables(&self, source: &mut Source) -> anyhow::Result<Vec<Digest>> {
+        let (mut digests, mut progress) = (Vec::new(), ProgressReporter::new());
+        for (index, table) in self.tables.iter().enumerate() {
+            let mut report = self.create_reporter(&mut progress, "reading", index);
+            let mut digest = Digest::default();
+            source.send_request(&table.format_copy_out()).await?;
+            while let Some(row) = source.read_line().await? {
+                digest.add_row(row);
+                report(digest.row_count);
+            }
+            let query =
+                format!("{HAS_NEW_FILE} AND oid = {}::regclass", quote_literal(&table.name));
+            digest.is_truncated =
+                digest.row_count == 0 && !source.run_statements(&query).await?.is_empty();
+            digests.push(digest);
         }
         Ok(digests)
     }
@@ -221,6 +255,9 @@ impl Digest {
     }
 
     fn check_equal(&self, expected: &Self) -> anyhow::Result<()> {
+        if expected.is_truncated {
+            return Ok(());
+        }
         let (row_count, expected_count) = (self.row_count, expected.row_count);
         ensure!(row_count == expected_count, "it has {row_count} rows, expected {expected_count}");
         ensure!(self.hash_sum == expected.hash_sum, "the checksum of its {row_count} rows differs");

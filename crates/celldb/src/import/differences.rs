@@ -2,6 +2,8 @@
 
 use anyhow::ensure;
 
+use super::ImportArgs;
+
 pub struct Difference {
     /// The argument of `--accept`.
     pub name: String,
@@ -20,11 +22,39 @@ impl Difference {
     }
 }
 
+/// Ends an import at its first obstacle, and lets a dry run continue.
+pub struct Obstacles<'a> {
+    pub is_dry_run: bool,
+    accepted_names: &'a [String],
+    count: usize,
+}
+
+impl<'a> Obstacles<'a> {
+    pub fn new(arguments: &'a ImportArgs) -> Self {
+        Self { is_dry_run: arguments.dry_run, accepted_names: &arguments.accept, count: 0 }
+    }
+
+    pub fn record(&mut self, error: anyhow::Error) -> anyhow::Result<()> {
+        if !self.is_dry_run {
+            return Err(error);
+        }
+        self.count += 1;
+        eprintln!("obstacle: {error:#}");
+        Ok(())
+    }
+
+    pub fn check_differences(&mut self, differences: &[Difference]) -> anyhow::Result<()> {
+        check_acceptance(differences, self.accepted_names).or_else(|error| self.record(error))
+    }
+
+    pub fn require_none(&self) -> anyhow::Result<()> {
+        ensure!(self.count == 0, "obstacles to the import: {}", self.count);
+        Ok(())
+    }
+}
+
 /// Prints all `differences`, and fails unless `accepted_names` has each that needs acceptance.
-pub fn check_acceptance(
-    differences: &[Difference],
-    accepted_names: &[String],
-) -> anyhow::Result<()> {
+fn check_acceptance(differences: &[Difference], accepted_names: &[String]) -> anyhow::Result<()> {
     let mut refused_names = Vec::new();
     for Difference { name, description, needs_acceptance } in differences {
         if !needs_acceptance {

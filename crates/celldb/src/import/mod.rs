@@ -4,6 +4,7 @@
 
 mod data;
 mod differences;
+mod live;
 mod objects;
 mod schema;
 mod settings;
@@ -16,12 +17,16 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use celldb_config::RegionConfig;
-use celldb_control::create_database_atomically;
+use celldb_control::{StagedDatabase, create_database_atomically, find_url};
+use celldb_placement::validate_database_name;
 use tokio_postgres::Client;
+use xxhash_rust::xxh3::xxh3_64;
 
-use self::differences::check_acceptance;
+use self::data::Snapshot;
+use self::differences::Obstacles;
+use self::live::LiveImport;
 use self::schema::Script;
 use self::settings::SourceSettings;
 use self::source::Source;
@@ -46,23 +51,81 @@ pub struct ImportArgs {
     /// The directory of psql and pg_dump [default: search PATH]
     #[arg(long, value_name = "DIRECTORY")]
     postgres_bin: Option<PathBuf>,
+    /// Let the source keep serving, and apply its changes until interrupted; a later run continues
+    #[arg(long)]
+    follow: bool,
+    /// Verify the copy, stop the source's writes, apply its last changes, and print the URL
+    #[arg(long, requires = "follow")]
+    cutover: bool,
+    /// Delete the copy of --follow, and remove its slot from the source
+    #[arg(long, conflicts_with_all = ["cutover", "dry_run"])]
+    cancel: bool,
+    /// List every obstacle, copy no rows, and leave the source unchanged
+    #[arg(long)]
+    dry_run: bool,
 }
 
 pub async fn run(config: &RegionConfig, arguments: ImportArgs) -> anyhow::Result<()> {
-    let ImportArgs { name, from, accept, cell, postgres_bin } = arguments;
-    let source_url = SourceUrl::parse(&from)?;
+    let ImportArgs { name, from, cell, postgres_bin, .. } = &arguments;
+    let source_url = SourceUrl::parse(from)?;
     if source_url.password.is_some() {
-        move_url_to_environment(&from)?;
+        move_url_to_environment(from)?;
     }
-    let mut source = Source::connect(source_url, postgres_bin.unwrap_or_default())?;
-    let settings = SourceSettings::read(&mut source, &name).await?;
-    let url = create_database_atomically(config, cell.as_deref(), &name, async |staged| {
-        let target = connect_to_database(config, &staged.url).await?;
-        let result = copy_database(&mut source, &settings, &target, &accept).await;
-        result.context("nothing was imported")
-    })
-    .await?;
+    let mut source = Source::connect(source_url, postgres_bin.clone().unwrap_or_default())?;
+    let settings = SourceSettings::read(&mut source, name).await?;
+    let url = if arguments.dry_run {
+        return run_dry(config, &arguments, &mut source, &settings).await;
+    } else if arguments.cancel {
+        return LiveImport::open(config, &arguments, source).await?.cancel().await;
+    } else if arguments.follow {
+        LiveImport::open(config, &arguments, source).await?.run(&settings).await?
+    } else {
+        let mut obstacles = Obstacles::new(&arguments);
+        let load = async |staged: &StagedDatabase| {
+            let result =
+                load_snapshot(config, &mut source, &settings, staged, &mut obstacles).await;
+            result.context("nothing was imported")
+        };
+        create_database_atomically(config, cell.as_deref(), name, load).await?
+    };
     Ok(writeln!(stdout(), "{url}")?)
+}
+
+/// Loads the definitions into a staged database of another name, so that a running import continues.
+async fn run_dry(
+    config: &RegionConfig,
+    arguments: &ImportArgs,
+    source: &mut Source,
+    settings: &SourceSettings,
+) -> anyhow::Result<()> {
+    let ImportArgs { name, cell, follow, .. } = arguments;
+    let mut obstacles = Obstacles::new(arguments);
+    validate_database_name(name)?;
+    if find_url(config, name).await?.is_some() {
+        obstacles.record(anyhow!("database {name:?} already exists"))?;
+    }
+    if *follow {
+        let descriptions = live::list_obstacles(source).await?;
+        descriptions.into_iter().try_for_each(|text| obstacles.record(anyhow!(text)))?;
+    }
+    let staged_name = format!("dry-run-{:016x}", xxh3_64(name.as_bytes()));
+    let staged = StagedDatabase::create(config, cell.as_deref(), &staged_name).await?;
+    let result = load_snapshot(config, source, settings, &staged, &mut obstacles).await;
+    result.and(staged.discard(config).await).and(obstacles.require_none())?;
+    eprintln!("found no obstacle");
+    Ok(())
+}
+
+async fn load_snapshot(
+    config: &RegionConfig,
+    source: &mut Source,
+    settings: &SourceSettings,
+    staged: &StagedDatabase,
+    obstacles: &mut Obstacles<'_>,
+) -> anyhow::Result<()> {
+    let target = connect_to_database(config, &staged.url).await?;
+    let snapshot = Snapshot::begin(source).await?;
+    copy_database(source, settings, &snapshot, &target, obstacles).await
 }
 
 /// Every local user can read the arguments of a process. If `url` is among them, this replaces the
@@ -85,12 +148,14 @@ fn move_url_to_environment(url: &str) -> anyhow::Result<()> {
 async fn copy_database(
     source: &mut Source,
     settings: &SourceSettings,
+    snapshot: &Snapshot,
     target: &Client,
-    accepted_names: &[String],
+    obstacles: &mut Obstacles<'_>,
 ) -> anyhow::Result<()> {
-    let snapshot = data::Snapshot::begin(source).await?;
-    let mut before_data = Script::parse(&source.dump_section(&snapshot.id, "pre-data").await?)?;
-    let mut after_data = Script::parse(&source.dump_section(&snapshot.id, "post-data").await?)?;
+    let mut before_data =
+        Script::parse(&source.dump_section(&snapshot.id, "pre-data").await?, obstacles)?;
+    let mut after_data =
+        Script::parse(&source.dump_section(&snapshot.id, "post-data").await?, obstacles)?;
     if let Some(user) = settings.get_user_schema() {
         before_data.expand_user_alias(user);
     }
@@ -103,17 +168,21 @@ async fn copy_database(
     differences.extend(objects::list_omitted_objects(source).await?);
     differences.extend(objects::list_dynamic_functions(&before_data));
     differences.extend(versions::compare_versions(source, &[&before_data, &after_data]).await?);
-    check_acceptance(&differences, accepted_names)?;
+    obstacles.check_differences(&differences)?;
 
     let load_settings = settings.format_load_settings(&differences);
-    before_data.run_statements(target).await?;
-    let differences = objects::check_definitions(target, &after_data, &load_settings).await?;
-    check_acceptance(&differences, accepted_names)?;
+    before_data.run_statements(target, obstacles).await?;
+    let differences =
+        objects::check_definitions(target, &after_data, &load_settings, obstacles).await?;
+    obstacles.check_differences(&differences)?;
+    if obstacles.is_dry_run {
+        return Ok(());
+    }
 
     target.batch_execute(&load_settings).await?;
     let digests = snapshot.copy_tables(source, target).await?;
     snapshot.copy_sequences(source, target).await?;
-    after_data.run_statements(target).await?;
+    after_data.run_statements(target, obstacles).await?;
     snapshot.verify_tables(target, &digests).await?;
     data::continue_transaction_ids(source, target).await
 }

@@ -3,7 +3,7 @@
 use serde::Deserialize;
 use tokio_postgres::Client;
 
-use super::differences::{Difference, describe_list};
+use super::differences::{Difference, Obstacles, describe_list};
 use super::schema::Script;
 use super::source::Source;
 use crate::definition_text::has_any_word;
@@ -66,9 +66,12 @@ pub async fn check_definitions(
     target: &Client,
     after_data: &Script,
     load_settings: &str,
+    obstacles: &mut Obstacles<'_>,
 ) -> anyhow::Result<Vec<Difference>> {
-    target.batch_execute("BEGIN").await?;
-    after_data.run_statements(target).await?;
+    // A dry run continues after an error, and loads no rows.
+    let (begin, rollback) = if obstacles.is_dry_run { ("", "") } else { ("BEGIN", "ROLLBACK") };
+    target.batch_execute(begin).await?;
+    after_data.run_statements(target, obstacles).await?;
     let functions = target.query(FUNCTIONS, &[]).await?;
     target.batch_execute(load_settings).await?;
     let mut problems = Vec::new();
@@ -79,7 +82,7 @@ pub async fn check_definitions(
     }
     let calls =
         target.query_one("SELECT pg_catalog.celldb_check_calls()", &[]).await?.try_get(0)?;
-    target.batch_execute("ROLLBACK").await?;
+    target.batch_execute(rollback).await?;
     let differences = [
         describe_list(
             "function_bodies",

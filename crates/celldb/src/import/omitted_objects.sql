@@ -29,7 +29,7 @@ WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_da
     AND split_part(assignment, '=', 1) IN ('application_name', 'backslash_quote',
         'check_function_bodies', 'client_encoding', 'default_transaction_deferrable')
 UNION ALL
-SELECT 'publications', quote_ident(pubname) FROM pg_publication
+SELECT 'publications', quote_ident(pubname) FROM pg_publication WHERE pubname !~ '^celldb_import_'
 UNION ALL
 SELECT 'subscriptions', quote_ident(subname) FROM pg_subscription
 WHERE subdbid = (SELECT oid FROM pg_database WHERE datname = current_database())

@@ -2,16 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, anyhow};
+use anyhow::anyhow;
 use celldb_sql_parser::lexer::{Lexer, TokenKind};
 use celldb_sql_parser::parse_statements;
 use celldb_sql_types::{SqlError, SqlResult};
 use serde::Deserialize;
 use tokio_postgres::Client;
 
+use super::differences::Obstacles;
 use super::source::Source;
 use crate::definition_text::expand_user_in_function;
 use crate::progress::ProgressReporter;
+
+const ENTRY_SEPARATOR: &str = "\n--\n-- Name: ";
 
 /// The start of the statement with which `pg_dump` adds each unique index and foreign key, oldest first.
 const KEYS: &str = r"SELECT prefix, is_foreign FROM (
@@ -38,6 +41,7 @@ enum Position {
     Comment,
 }
 
+#[derive(Default)]
 pub struct Script {
     statements: Vec<String>,
     /// The clauses that have been removed from `statements`.
@@ -52,10 +56,30 @@ pub struct CollateClause {
 
 impl Script {
     /// Refuses unsupported syntax, so that most refusals precede the copying of rows.
-    pub fn parse(dump: &str) -> anyhow::Result<Self> {
+    pub fn parse(dump: &str, obstacles: &mut Obstacles) -> anyhow::Result<Self> {
         let dump = remove_restrict_commands(dump);
+        let error = match Self::parse_text(&dump) {
+            Err(error) if obstacles.is_dry_run => error,
+            result => return result,
+        };
+        // A string may contain the separator of entries, so only a dump that has failed is split.
+        let (mut script, mut errors) = (Self::default(), Vec::new());
+        for entry in dump.split(ENTRY_SEPARATOR) {
+            match Self::parse_text(&format!("--{entry}")) {
+                Ok(Self { statements, collations }) => {
+                    script.statements.extend(statements);
+                    script.collations.extend(collations);
+                }
+                Err(error) => errors.push(error),
+            }
+        }
+        errors.extend(errors.is_empty().then_some(error));
+        errors.into_iter().try_for_each(|error| obstacles.record(error)).map(|()| script)
+    }
+
+    fn parse_text(dump: &str) -> anyhow::Result<Self> {
         let (text, collations) =
-            remove_collations(&dump).map_err(|error| locate_error(&error, &dump))?;
+            remove_collations(dump).map_err(|error| locate_error(&error, dump))?;
         let statements = parse_statements(&text).map_err(|error| locate_error(&error, &text))?;
         let statements = statements.iter().map(|parsed| parsed.text.to_owned()).collect();
         Ok(Self { statements, collations })
@@ -95,15 +119,18 @@ impl Script {
     }
 
     /// A section of a dump empties `search_path` for the session.
-    pub async fn run_statements(&self, target: &Client) -> anyhow::Result<()> {
+    pub async fn run_statements(
+        &self,
+        target: &Client,
+        obstacles: &mut Obstacles<'_>,
+    ) -> anyhow::Result<()> {
         let (mut progress, count) = (ProgressReporter::new(), self.statements.len());
         for (number, statement) in (1..).zip(&self.statements) {
             progress
                 .report(format_args!("statement {number} of {count}: {}", get_line(statement, 0)));
-            target
-                .batch_execute(statement)
-                .await
-                .with_context(|| format!("cannot run {statement}"))?;
+            if let Err(error) = target.batch_execute(statement).await {
+                obstacles.record(anyhow!(error).context(format!("cannot run {statement}")))?;
+            }
         }
         Ok(())
     }

@@ -36,6 +36,18 @@ impl Source {
         Ok(Self { url, program_directory, psql, output: BufReader::new(output), line: Vec::new() })
     }
 
+    pub fn connect_again(&self) -> anyhow::Result<Self> {
+        Self::connect(self.url.clone(), self.program_directory.clone())
+    }
+
+    /// Returns a connection that also accepts the commands of the replication protocol.
+    pub fn connect_for_replication(&self) -> anyhow::Result<Self> {
+        Self::connect(
+            self.url.with_parameter("replication=database"),
+            self.program_directory.clone(),
+        )
+    }
+
     /// Sends `statements`. The caller then calls [`Source::read_line`] until that returns `None`.
     pub async fn send_request(&mut self, statements: &str) -> anyhow::Result<()> {
         let input = self.psql.stdin.as_mut().expect("standard input is a pipe");
@@ -74,11 +86,16 @@ impl Source {
 
     /// Returns the `section` of a plain dump of the exported snapshot `snapshot_id`.
     pub async fn dump_section(&self, snapshot_id: &str, section: &str) -> anyhow::Result<String> {
+        self.run_pg_dump(&["--snapshot", snapshot_id, "--section", section]).await
+    }
+
+    pub async fn run_pg_dump(&self, options: &[&str]) -> anyhow::Result<String> {
         #[rustfmt::skip]
         let arguments = [
-            "--snapshot", snapshot_id, "--section", section, "--encoding=UTF8",
+            "--encoding=UTF8", "--lock-wait-timeout=60s",
             "--no-owner", "--no-privileges", "--no-tablespaces", "--no-publications",
         ];
+        let arguments = [options, &arguments].concat();
         let (mut pg_dump, output) =
             start_client(&self.program_directory.join("pg_dump"), &arguments, &self.url)?;
         let (mut dump, mut output) = (Vec::new(), output.take(MAX_DUMP_BYTES));

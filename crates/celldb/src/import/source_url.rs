@@ -3,6 +3,7 @@
 use anyhow::{Context, bail, ensure};
 use percent_encoding::percent_decode_str;
 
+#[derive(Clone)]
 pub struct SourceUrl {
     pub without_password: String,
     pub password: Option<String>,
@@ -36,6 +37,12 @@ impl SourceUrl {
             without_password: format!("postgresql://{user}@{address}?{}", parameters.join("&")),
             password: password.map(decode_component).transpose()?,
         })
+    }
+
+    pub fn with_parameter(&self, parameter: &str) -> Self {
+        let separator = if self.without_password.ends_with('?') { "" } else { "&" };
+        let without_password = format!("{}{separator}{parameter}", self.without_password);
+        Self { without_password, password: self.password.clone() }
     }
 }
 

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use celldb_config::RegionConfig;
-use celldb_control::{ControlError, ControlErrorKind, get_url};
+use celldb_control::find_url;
 use celldb_sql_parser::quote_literal;
 use tokio::time::{Instant, sleep};
 use tokio_postgres::Client;
@@ -60,13 +60,8 @@ impl Migrator<'_> {
 
     /// Starts from the stored history, so an earlier attempt's unknown outcome does not matter.
     async fn run_attempt(&self, name: &str, had_pending: &mut bool) -> Result<(), Failure> {
-        let url =
-            get_url(self.config, name).await.map_err(|error| {
-                match ControlError::get_kind(&error) {
-                    ControlErrorKind::NotFound => Failure::Permanent(error),
-                    _ => Failure::Transient(error),
-                }
-            })?;
+        let url = find_url(self.config, name).await.map_err(Failure::Transient)?;
+        let url = url.context("it has been deleted").map_err(Failure::Permanent)?;
         let client =
             connect_with_heartbeats(self.config, &url).await.map_err(Failure::Transient)?;
         let history = read_history(&client).await.map_err(classify_error("celldb.migrations"))?;

@@ -5,9 +5,9 @@ use std::slice;
 use anyhow::Context;
 use celldb_protocol::map_service::MapChange;
 
-use super::Databases;
 use super::creation::Visibility;
-use crate::{DatabaseLocation, StagedDatabase};
+use super::{Databases, Location};
+use crate::{ControlError, ControlErrorKind, DatabaseLocation, StagedDatabase};
 
 impl Databases {
     /// Replaces any staged database of that name.
@@ -30,10 +30,27 @@ impl Databases {
                 location.entry.credentials.read_write.current.verifier == verifiers[0]
             })
             .with_context(|| format!("another command is creating database {name:?}"))?;
-        Ok(StagedDatabase {
-            location: self.describe_location(&location),
-            url: self.build_url(&location),
-        })
+        Ok(self.describe_staged_database(&location))
+    }
+
+    pub async fn find_staged_database(
+        &self,
+        name: &String,
+    ) -> anyhow::Result<Option<StagedDatabase>> {
+        let names = slice::from_ref(name);
+        match self.refresh_locations(names).await {
+            Err(error) if ControlError::get_kind(&error) == ControlErrorKind::NotFound => {
+                return Ok(None);
+            }
+            result => result?,
+        }
+        let location =
+            self.locate_any_databases(names)?.pop().filter(|location| location.is_staged);
+        Ok(location.map(|location| self.describe_staged_database(&location)))
+    }
+
+    fn describe_staged_database(&self, location: &Location) -> StagedDatabase {
+        StagedDatabase { location: self.describe_location(location), url: self.build_url(location) }
     }
 
     pub async fn publish_database(&self, location: &DatabaseLocation) -> anyhow::Result<()> {

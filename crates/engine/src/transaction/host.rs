@@ -98,6 +98,10 @@ impl Host for TransactionContext {
         &self.rows
     }
 
+    fn is_replica_session(&self) -> bool {
+        self.session.context.is_replica()
+    }
+
     fn get_plan_options(&self) -> celldb_sql_planner::PlanOptions {
         self.session.context.get_plan_options()
     }

@@ -45,6 +45,7 @@ pub struct Values {
     pub idle_in_transaction_timeout: Option<Duration>,
     pub default_modes: TransactionModes,
     pub plan_options: PlanOptions,
+    pub is_replica: bool,
 }
 
 pub struct Settings {
@@ -67,6 +68,7 @@ impl Values {
             statement_timeout: None,
             lock_timeout: None,
             plan_options: PlanOptions::default(),
+            is_replica: false,
             idle_in_transaction_timeout: None,
             default_modes: TransactionModes {
                 isolation_level: IsolationLevel::Serializable,
@@ -93,6 +95,7 @@ impl Values {
         self.statement_timeout = get_timeout("statement_timeout");
         self.plan_options =
             PlanOptions::from_settings(|name| find_in_maps(maps, name) == Some("on"));
+        self.is_replica = get_value("session_replication_role") == "replica";
         self.lock_timeout = get_timeout("lock_timeout");
         self.idle_in_transaction_timeout = get_timeout("idle_in_transaction_session_timeout");
         self.default_modes = TransactionModes {

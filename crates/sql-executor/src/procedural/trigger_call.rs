@@ -109,6 +109,9 @@ pub(crate) fn test_trigger_condition(
     event: &TriggerEvent,
     environment: &Environment,
 ) -> SqlResult<bool> {
+    if environment.host.is_replica_session() {
+        return Ok(false);
+    }
     let Some(condition) = &trigger.condition else { return Ok(true) };
     let Some(query) = condition.find_query() else { return Ok(true) };
     let create = || Interpreter::for_condition(environment, trigger, condition);

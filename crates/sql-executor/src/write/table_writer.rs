@@ -192,6 +192,9 @@ impl TableWriter {
     /// Queues the work of foreign keys and `AFTER` triggers.
     fn queue_events(&self, versions: RowVersions, execution: &Execution) -> SqlResult<()> {
         let (events, environment) = (&execution.shared.events, &execution.environment);
+        if environment.host.is_replica_session() {
+            return Ok(());
+        }
         self.triggers.queue_row_events(versions, events, environment, || {
             self.keys.queue_events(versions, &mut events.borrow_mut(), environment)
         })

@@ -1,0 +1,222 @@
+//! `celldb db import --follow`: a copy that follows its source until a cutover.
+//!
+//! The copy stays staged until the source refuses writes and its last change has been applied, so
+//! the two never accept writes together. Every step can be interrupted, and the next run continues.
+
+mod follower;
+mod pgoutput;
+mod publisher;
+mod table;
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use celldb_config::RegionConfig;
+use celldb_control::{StagedDatabase, find_url};
+use tokio::time::sleep;
+use tokio_postgres::Client;
+
+use self::follower::{DROP_STATE, Follower, create_state, has_state};
+use self::publisher::Publisher;
+pub use self::publisher::list_obstacles;
+use super::data::{SOURCE_SETTINGS, Snapshot, continue_transaction_ids};
+use super::differences::Obstacles;
+use super::settings::SourceSettings;
+use super::source::Source;
+use super::{ImportArgs, copy_database};
+use crate::sql_client::{connect_to_database, connect_with_heartbeats};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The cutover begins once catching up takes less than this.
+const MAX_CUTOVER_LAG: Duration = Duration::from_secs(1);
+/// Overrides the settings that the import has copied.
+const PREPARE_TARGET: &str = "SET statement_timeout = 0; SET lock_timeout = 0;
+    SET idle_in_transaction_session_timeout = 0; SET default_transaction_read_only = off;
+    SET default_transaction_isolation = 'read committed'";
+/// The cutover relies on its own commits for flushing those of others.
+const PREPARE_SOURCE: &str = "SET client_min_messages = warning; SET synchronous_commit = local";
+
+pub struct LiveImport<'a> {
+    config: &'a RegionConfig,
+    arguments: &'a ImportArgs,
+    publisher: Publisher,
+    source: Source,
+}
+
+impl<'a> LiveImport<'a> {
+    pub async fn open(
+        config: &'a RegionConfig,
+        arguments: &'a ImportArgs,
+        mut source: Source,
+    ) -> anyhow::Result<Self> {
+        let publisher = Publisher::new(config, &arguments.name);
+        prepare_source(&mut source, &publisher).await?;
+        Ok(Self { config, arguments, publisher, source })
+    }
+
+    /// Returns the URL after a cutover. Without `--cutover`, it returns only an error.
+    pub async fn run(mut self, settings: &SourceSettings) -> anyhow::Result<String> {
+        let name = &self.arguments.name;
+        if let Some(url) = find_url(self.config, name).await? {
+            let has_cut_over = self.publisher.is_refusing_writes(&mut self.source).await?;
+            ensure!(has_cut_over, "database {name:?} already exists");
+            self.publisher.drop_slot_and_publication(&mut self.source).await?;
+            return Ok(url);
+        }
+        let staged = match self.find_copy().await? {
+            Some(staged) => staged,
+            None => self.create_copy(settings).await?,
+        };
+        eprintln!(
+            "the source retains WAL for the slot {} until --cutover or --cancel",
+            self.publisher.name
+        );
+        let target = connect_with_heartbeats(self.config, &staged.url).await?;
+        target.batch_execute(PREPARE_TARGET).await?;
+        let pause_start_time = self.follow_until_cutover(&staged, &target).await?;
+        staged
+            .publish(self.config)
+            .await
+            .context("the source refuses writes; run the command again")?;
+        eprintln!(
+            "cut over after {:.1} s without writes",
+            pause_start_time.elapsed().as_secs_f64()
+        );
+        self.publisher.drop_slot_and_publication(&mut self.source).await?;
+        Ok(staged.url)
+    }
+
+    pub async fn cancel(mut self) -> anyhow::Result<()> {
+        self.discard_copy().await
+    }
+
+    /// Returns the copy of an earlier run, if it can continue.
+    async fn find_copy(&mut self) -> anyhow::Result<Option<StagedDatabase>> {
+        let staged = StagedDatabase::find(self.config, &self.arguments.name).await?;
+        if let Some(staged) = staged
+            && self.publisher.has_slot(&mut self.source).await?
+            && has_state(&connect_to_database(self.config, &staged.url).await?).await?
+        {
+            self.publisher.permit_writes(&mut self.source).await?;
+            return Ok(Some(staged));
+        }
+        self.discard_copy().await.map(|()| None)
+    }
+
+    /// Also removes all that the import has created in the source.
+    async fn discard_copy(&mut self) -> anyhow::Result<()> {
+        let name = &self.arguments.name;
+        if let Some(staged) = StagedDatabase::find(self.config, name).await? {
+            staged.discard(self.config).await?;
+        }
+        self.publisher.drop_slot_and_publication(&mut self.source).await?;
+        if self.publisher.is_refusing_writes(&mut self.source).await? {
+            ensure!(
+                find_url(self.config, name).await?.is_none(),
+                "database {name:?} has been cut over, so its source keeps refusing writes"
+            );
+        }
+        self.publisher.permit_writes(&mut self.source).await
+    }
+
+    async fn create_copy(&mut self, settings: &SourceSettings) -> anyhow::Result<StagedDatabase> {
+        let obstacles = list_obstacles(&mut self.source).await?;
+        ensure!(obstacles.is_empty(), "cannot follow the source:\n  {}", obstacles.join("\n  "));
+        let ImportArgs { name, cell, .. } = self.arguments;
+        let staged = StagedDatabase::create(self.config, cell.as_deref(), name).await?;
+        let Err(error) = self.load_copy(settings, &staged).await else { return Ok(staged) };
+        let cleanup = async {
+            staged.discard(self.config).await?;
+            reconnect_source(&mut self.source, &self.publisher).await?;
+            self.publisher.drop_slot_and_publication(&mut self.source).await
+        };
+        cleanup.await.with_context(|| format!("{error:#}; --cancel removes what is left"))?;
+        Err(error.context("nothing was imported"))
+    }
+
+    async fn load_copy(
+        &mut self,
+        settings: &SourceSettings,
+        staged: &StagedDatabase,
+    ) -> anyhow::Result<()> {
+        let Self { config, arguments, publisher, source } = self;
+        publisher.create_publication(source).await?;
+        let exported = publisher.export_snapshot(source).await?;
+        let snapshot = Snapshot::import(source, &exported.id).await?;
+        let (lsn, digest) = (exported.lsn, publisher.digest_schema(source, Some(&exported)).await?);
+        let target = connect_to_database(config, &staged.url).await?;
+        copy_database(source, settings, &snapshot, &target, &mut Obstacles::new(arguments)).await?;
+        source.run_statements("COMMIT").await?;
+        publisher.create_slot(source, exported).await?;
+        create_state(&target, lsn, &digest).await
+    }
+
+    /// Returns when the source began to refuse writes.
+    async fn follow_until_cutover(
+        &mut self,
+        staged: &StagedDatabase,
+        target: &Client,
+    ) -> anyhow::Result<Instant> {
+        let Self { config, arguments, publisher, source } = self;
+        let mut follower = Follower::open(publisher, source, target).await?;
+        loop {
+            follower.catch_up(source).await?;
+            if arguments.cutover {
+                break;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        // Comparing every row takes long, so it precedes the pause.
+        let exported = publisher.export_snapshot(source).await?;
+        let snapshot = Snapshot::import(source, &exported.id).await?;
+        follower.check_schema(source, Some(&exported)).await?;
+        let (lsn, digests) = (exported.lsn, snapshot.digest_tables(source).await?);
+        exported.release().await?;
+        source.run_statements("COMMIT").await?;
+        follower.apply_until(source, lsn).await?;
+        let reader = connect_to_database(config, &staged.url).await?;
+        reader.batch_execute(PREPARE_TARGET).await?;
+        snapshot.verify_tables(&reader, &digests).await?;
+
+        let mut start_time = None;
+        while start_time.is_none_or(|time: Instant| time.elapsed() > MAX_CUTOVER_LAG) {
+            start_time = Some(Instant::now());
+            follower.catch_up(source).await?;
+        }
+        let pause_start_time = Instant::now();
+        let cutover = async {
+            publisher.refuse_writes(source).await?;
+            follower.catch_up(source).await?;
+            follower.check_schema(source, None).await?;
+            snapshot.copy_sequences(source, target).await?;
+            continue_transaction_ids(source, target).await?;
+            target.batch_execute(DROP_STATE).await?;
+            // This run has had the lock until now. A later one finds no state, and discards the copy
+            // before it permits writes.
+            ensure!(publisher.is_refusing_writes(source).await?, "the cutover's triggers are gone");
+            Ok(())
+        };
+        let Err(error) = cutover.await else { return Ok(pause_start_time) };
+        let undo = async {
+            reconnect_source(source, publisher).await?;
+            publisher.permit_writes(source).await
+        };
+        undo.await.with_context(|| {
+            format!("{error:#}; the source may refuse writes until the next run")
+        })?;
+        bail!("{error:#}; the source accepts writes again")
+    }
+}
+
+/// Also excludes other runs for as long as the connection lasts.
+async fn prepare_source(source: &mut Source, publisher: &Publisher) -> anyhow::Result<()> {
+    let statements = format!("SET search_path = pg_catalog; {SOURCE_SETTINGS}; {PREPARE_SOURCE}");
+    source.run_statements(&statements).await?;
+    publisher.lock_import(source).await
+}
+
+/// Any error ends `psql`.
+async fn reconnect_source(source: &mut Source, publisher: &Publisher) -> anyhow::Result<()> {
+    *source = source.connect_again()?;
+    prepare_source(source, publisher).await
+}

@@ -1,0 +1,203 @@
+//! What a live import creates in its source: a publication, a slot, and triggers that refuse writes.
+
+use anyhow::Context;
+use celldb_config::RegionConfig;
+use sha2::{Digest, Sha256};
+
+use super::table::{Table, list_tables};
+use crate::import::data::SOURCE_SETTINGS;
+use crate::import::source::Source;
+
+const SERVER_OBSTACLES: &str = "SELECT obstacle FROM (VALUES
+    (current_setting('wal_level') <> 'logical', 'the source needs wal_level = logical'),
+    (pg_is_in_recovery(), 'the source is a standby'),
+    ((SELECT NOT (rolsuper OR rolreplication OR EXISTS (SELECT FROM pg_roles
+            WHERE rolname = 'rds_replication' AND pg_has_role(oid, 'USAGE')))
+        FROM pg_roles WHERE rolname = current_user), 'the role of the URL needs REPLICATION'),
+    (NOT has_database_privilege(current_database(), 'CREATE'),
+        'the role of the URL needs CREATE on the database'),
+    (current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots) < 2,
+        'the source needs two free replication slots')
+    ) AS checks (is_present, obstacle) WHERE is_present";
+/// The longest that writers of one table queue behind the cutover.
+const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '3s'";
+
+/// All of the objects have one name, which differs between regions and between their databases.
+pub struct Publisher {
+    pub name: String,
+}
+
+/// A snapshot that has exactly the transactions which commit before `lsn`.
+pub struct ExportedSnapshot {
+    pub id: String,
+    pub lsn: u64,
+    /// Holds the snapshot, and a temporary slot at `lsn`.
+    connection: Source,
+    slot_name: String,
+}
+
+pub async fn list_obstacles(source: &mut Source) -> anyhow::Result<Vec<String>> {
+    let output = source.run_statements(SERVER_OBSTACLES).await?;
+    let mut obstacles = Vec::from_iter(output.lines().map(str::to_owned));
+    for Table { name, obstacle, .. } in list_tables(source).await? {
+        obstacles.extend(obstacle.map(|obstacle| format!("table {name} {obstacle}")));
+    }
+    Ok(obstacles)
+}
+
+impl ExportedSnapshot {
+    pub async fn release(mut self) -> anyhow::Result<()> {
+        let command = format!("DROP_REPLICATION_SLOT {}", self.slot_name);
+        self.connection.run_statements(&command).await.map(drop)
+    }
+}
+
+impl Publisher {
+    pub fn new(config: &RegionConfig, database_name: &str) -> Self {
+        let digest = config.control.secret.derive(&format!("import {database_name}"));
+        Self {
+            name: format!("celldb_import_{}", String::from_utf8_lossy(&digest.as_bytes()[..16])),
+        }
+    }
+
+    pub async fn lock_import(&self, source: &mut Source) -> anyhow::Result<()> {
+        let key = format!("hashtextextended('{}', 0)", self.name);
+        let statements = format!("BEGIN; {LOCK_TIMEOUT}; SELECT pg_advisory_lock({key}); COMMIT");
+        source
+            .run_statements(&statements)
+            .await
+            .map(drop)
+            .context("another run of this import is active")
+    }
+
+    pub async fn create_publication(&self, source: &mut Source) -> anyhow::Result<()> {
+        let tables = list_tables(source).await?;
+        let mut statements = format!("CREATE PUBLICATION {}", self.name);
+        for Table { name, obstacle, .. } in tables {
+            anyhow::ensure!(obstacle.is_none(), "table {name} has just changed");
+            statements += &format!("; ALTER PUBLICATION {} ADD TABLE ONLY {name}", self.name);
+        }
+        source.run_statements(&statements).await.map(drop)
+    }
+
+    /// Waits for the source's open transactions.
+    pub async fn export_snapshot(&self, source: &Source) -> anyhow::Result<ExportedSnapshot> {
+        let mut connection = source.connect_for_replication()?;
+        connection.run_statements(SOURCE_SETTINGS).await?;
+        let slot_name = format!("{}_{}", self.name, std::process::id());
+        let command = format!("CREATE_REPLICATION_SLOT {slot_name} TEMPORARY LOGICAL pgoutput");
+        let output = connection.run_statements(&command).await?;
+        let [_, lsn, id, _] = Vec::from_iter(output.split('|'))[..] else {
+            anyhow::bail!("unexpected result of CREATE_REPLICATION_SLOT: {output}");
+        };
+        Ok(ExportedSnapshot { id: id.to_owned(), lsn: parse_lsn(lsn)?, connection, slot_name })
+    }
+
+    /// Creates the slot at `snapshot`. Until then, a killed import makes the source retain no WAL.
+    pub async fn create_slot(
+        &self,
+        source: &mut Source,
+        snapshot: ExportedSnapshot,
+    ) -> anyhow::Result<()> {
+        let names = format!("'{}', '{}'", snapshot.slot_name, self.name);
+        let query = format!("SELECT pg_copy_logical_replication_slot({names}, false)");
+        source.run_statements(&query).await?;
+        snapshot.release().await
+    }
+
+    pub async fn has_slot(&self, source: &mut Source) -> anyhow::Result<bool> {
+        let query = format!("SELECT 1 {} AND wal_status <> 'lost'", self.format_slot_selection());
+        Ok(!source.run_statements(&query).await?.is_empty())
+    }
+
+    pub async fn drop_slot_and_publication(&self, source: &mut Source) -> anyhow::Result<()> {
+        let (selection, name) = (self.format_slot_selection(), &self.name);
+        let statements = format!(
+            "SELECT pg_drop_replication_slot(slot_name) {selection}; DROP PUBLICATION IF EXISTS {name}"
+        );
+        source.run_statements(&statements).await.map(drop)
+    }
+
+    fn format_slot_selection(&self) -> String {
+        let name = &self.name;
+        format!(
+            "FROM pg_replication_slots WHERE slot_name = '{name}' AND database = current_database()"
+        )
+    }
+
+    /// Returns once every transaction that has written has ended, and no other can write.
+    ///
+    /// Each table has a transaction of its own, which therefore takes part in no deadlock. A
+    /// subscription fires no such trigger, so changes can flow back.
+    pub async fn refuse_writes(&self, source: &mut Source) -> anyhow::Result<()> {
+        let name = &self.name;
+        let mut statements = format!(
+            "CREATE SCHEMA {name};
+            CREATE FUNCTION {name}.refuse_write() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+                RAISE read_only_sql_transaction USING MESSAGE = 'this database has moved to celldb';
+            END $$"
+        );
+        for table in list_tables(source).await? {
+            statements += &format!(
+                "; BEGIN; {LOCK_TIMEOUT}; CREATE TRIGGER {name} BEFORE INSERT OR UPDATE OR DELETE OR \
+                 TRUNCATE ON {} EXECUTE FUNCTION {name}.refuse_write(); COMMIT",
+                table.name
+            );
+        }
+        source
+            .run_statements(&statements)
+            .await
+            .map(drop)
+            .context("cannot stop the source's writes")
+    }
+
+    pub async fn is_refusing_writes(&self, source: &mut Source) -> anyhow::Result<bool> {
+        let query = format!("SELECT 1 FROM pg_namespace WHERE nspname = '{}'", self.name);
+        Ok(!source.run_statements(&query).await?.is_empty())
+    }
+
+    /// Replacing the function needs no lock, so a long query cannot prolong the refusal.
+    pub async fn permit_writes(&self, source: &mut Source) -> anyhow::Result<()> {
+        if !self.is_refusing_writes(source).await? {
+            return Ok(());
+        }
+        let name = &self.name;
+        let statements = format!(
+            "CREATE OR REPLACE FUNCTION {name}.refuse_write() RETURNS trigger LANGUAGE plpgsql
+                AS 'BEGIN RETURN NULL; END';
+            SELECT format('SET lock_timeout = 3000; DROP TRIGGER {name} ON %s; SET lock_timeout = 0',
+                tgrelid::regclass) FROM pg_trigger WHERE tgname = '{name}' \\gexec
+            DROP SCHEMA {name} CASCADE"
+        );
+        source.run_statements(&statements).await.map(drop)
+    }
+
+    /// Returns a digest of the definitions in `snapshot`, or of the current ones, without this import's.
+    pub async fn digest_schema(
+        &self,
+        source: &Source,
+        snapshot: Option<&ExportedSnapshot>,
+    ) -> anyhow::Result<Vec<u8>> {
+        let mut options = vec!["--schema-only", "--exclude-schema", &self.name];
+        options.extend(snapshot.iter().flat_map(|snapshot| ["--snapshot", &snapshot.id]));
+        let is_ignored = |line: &str| {
+            ["", "--"].contains(&line)
+                || ["\\restrict ", "\\unrestrict ", "-- Dumped "]
+                    .iter()
+                    .any(|start| line.starts_with(start))
+                || line.contains(&self.name)
+        };
+        let dump = source.run_pg_dump(&options).await?;
+        let lines = Vec::from_iter(dump.lines().filter(|line| !is_ignored(line)));
+        Ok(Sha256::digest(lines.join("\n")).to_vec())
+    }
+}
+
+pub fn parse_lsn(text: &str) -> anyhow::Result<u64> {
+    let (high, low) = text.split_once('/').with_context(|| format!("{text:?} is not an LSN"))?;
+    Ok(u64::from_str_radix(high, 16)? << 32 | u64::from_str_radix(low, 16)?)
+}
+
+pub fn format_lsn(lsn: u64) -> String {
+    format!("{:X}/{:X}", lsn >> 32, lsn as u32)
+}

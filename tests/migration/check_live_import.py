@@ -1,0 +1,222 @@
+#!/usr/bin/env python3
+"""Tests `celldb db import --follow` and `--dry-run`. The source needs `wal_level = logical`."""
+
+import random
+import subprocess
+import sys
+import uuid
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, nullcontext
+from functools import partial
+from threading import Event
+
+import psycopg
+from check_import import PAYMENTS, Migration, create_migration, wrap_pg_dump
+from compare_migration import Servers, create_argument_parser, run_checks
+
+WRITER_COUNT = 4
+SCHEMA = """
+    CREATE TYPE state AS ENUM ('open', 'paid');
+    CREATE TABLE accounts (id int PRIMARY KEY, balance numeric NOT NULL, profile text, tags text[]);
+    CREATE TABLE entries (
+        id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, key uuid UNIQUE, amount numeric,
+        account_id int REFERENCES accounts ON DELETE CASCADE ON UPDATE CASCADE, state state, note text,
+        doubled numeric GENERATED ALWAYS AS (amount * 2) STORED, created_at timestamptz DEFAULT now());
+    CREATE TABLE "Audit Log" (amount numeric, "da'ta" json, ratio float8, note text);
+    ALTER TABLE "Audit Log" REPLICA IDENTITY FULL;
+    CREATE TABLE scratch (id serial, code text NOT NULL, content bytea);
+    CREATE UNIQUE INDEX scratch_code ON scratch (code);
+    ALTER TABLE scratch REPLICA IDENTITY USING INDEX scratch_code;
+    CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        UPDATE accounts SET balance = balance + NEW.amount WHERE id = NEW.account_id; RETURN NULL;
+    END $$;
+    CREATE TRIGGER post AFTER INSERT ON entries FOR EACH ROW EXECUTE FUNCTION post();
+    CREATE FUNCTION create_long_text() RETURNS text LANGUAGE sql
+        AS 'SELECT string_agg(md5(random()::text), '''') FROM generate_series(1, 200)';
+    INSERT INTO accounts SELECT n, 0, create_long_text() FROM generate_series(1, 20) n;
+    ALTER DATABASE :"DBNAME" SET timezone = 'Asia/Tokyo'"""
+TABLES = ["accounts", "entries", '"Audit Log"', "scratch"]
+PAYMENT = "INSERT INTO entries (key, account_id, amount, state) VALUES (%s, %s, 1.50, 'open')"
+CHANGES = [
+    "UPDATE accounts SET tags = ARRAY['a\\b', NULL, E'\\t''é\\n'] WHERE id = {n}",
+    "UPDATE entries SET note = create_long_text() WHERE id = {n}",
+    "UPDATE entries SET state = 'paid', amount = amount + 0.0 WHERE id = {n}",
+    "UPDATE entries SET id = DEFAULT WHERE id = {n} + 100",
+    """INSERT INTO accounts VALUES (-{n}, 0); INSERT INTO entries (account_id, amount) VALUES (-{n}, 1);
+        UPDATE accounts SET id = id - 100 WHERE id = -{n}; DELETE FROM accounts WHERE id = -{n} - 100""",
+    """INSERT INTO "Audit Log" SELECT {n}.0, '{{"a":  1}}', 0.1 FROM generate_series(1, 3)""",
+    """INSERT INTO "Audit Log" VALUES ({n}.00, NULL, 'NaN', create_long_text())""",
+    """UPDATE "Audit Log" SET ratio = ratio / 3
+        WHERE ctid = (SELECT min(ctid) FROM "Audit Log" WHERE amount = {n})""",
+    """DELETE FROM "Audit Log" WHERE ctid = (SELECT max(ctid) FROM "Audit Log" WHERE amount = {n})""",
+    """INSERT INTO scratch (code, content) VALUES ('{n}', '\\x005c')
+        ON CONFLICT (code) DO UPDATE SET code = md5(random()::text)""",
+    "TRUNCATE scratch",
+    "SAVEPOINT s; DELETE FROM scratch; ROLLBACK TO s",
+]
+LEFTOVERS = """SELECT slot_name FROM pg_replication_slots WHERE database = current_database()
+    AND NOT temporary UNION ALL SELECT pubname FROM pg_publication"""
+
+
+def fetch_rows(url: str, query: str) -> list[tuple[object, ...]]:
+    with psycopg.connect(url) as connection:
+        return connection.execute(query.encode()).fetchall()
+
+
+def run_writer(url: str, seed: int, stop: Event) -> list[uuid.UUID]:
+    """Returns the keys of the acknowledged payments, once the source refuses a write."""
+    generator, keys = random.Random(seed), []
+    with psycopg.connect(url, autocommit=True) as connection:
+        while not stop.wait(0.005):
+            key, number = uuid.uuid4(), generator.randint(1, 20)
+            try:
+                with connection.transaction():
+                    connection.execute(PAYMENT, (key, number))
+                keys.append(key)
+                with connection.transaction():
+                    connection.execute(generator.choice(CHANGES).format(n=number).encode())
+            except psycopg.errors.DeadlockDetected:
+                pass
+            except psycopg.errors.ReadOnlySqlTransaction:
+                break
+    return keys
+
+
+@contextmanager
+def follow_source(migration: Migration) -> Iterator[subprocess.Popen[str]]:
+    """Yields an import that has caught up once, and then kills it."""
+    with migration.start_import("--follow") as process:
+        try:
+            lines = []
+            for line in process.stderr or []:
+                lines.append(line)
+                if line.startswith("following:"):
+                    break
+            else:
+                raise AssertionError("".join(lines))
+            yield process
+        finally:
+            process.kill()
+
+
+def check_cutover_keeps_every_acknowledged_write(servers: Servers) -> None:
+    with create_migration(servers, SCHEMA) as migration, ThreadPoolExecutor(WRITER_COUNT) as pool:
+        source_url, stop = migration.source_url, Event()
+        writers = [pool.submit(run_writer, source_url, seed, stop) for seed in range(WRITER_COUNT)]
+        try:
+            with follow_source(migration):
+                migration.check_refusal("another run of this import is active", "--follow", "--cutover")
+            # It exceeds what the source decodes at once, and the next run is killed inside it.
+            migration.run_on_source(
+                "INSERT INTO accounts (id, balance) SELECT n, n FROM generate_series(1000, 61000) n"
+            )
+            with follow_source(migration):
+                assert not migration.has_target()
+            url, messages = migration.capture_import("--follow", "--cutover")
+        finally:
+            stop.set()
+        assert "setting " not in messages, f"the copy has started again: {messages}"
+        keys = {key for writer in writers for key in writer.result()}
+        assert {row[0] for row in fetch_rows(url, "SELECT key FROM entries")} == keys
+        for table in TABLES:
+            query = f"SELECT t::text FROM {table} t"
+            assert sorted(fetch_rows(url, query)) == sorted(fetch_rows(source_url, query)), table
+        assert fetch_rows(source_url, LEFTOVERS) == []
+        assert migration.run_import("--follow", "--cutover") == url
+        assert migration.start_import("--cancel").wait() == 1
+        assert run_writer(source_url, 0, Event()) == []
+
+        balance_query = "SELECT sum(balance) FROM accounts"
+        servers.run_psql(url, "INSERT INTO entries (account_id, amount) VALUES (1, 0.00001)")
+        assert fetch_rows(url, balance_query) != fetch_rows(source_url, balance_query)
+        assert fetch_rows(url, "SELECT 1 FROM pg_namespace WHERE nspname ~ 'celldb'") == []
+
+
+def check_cancelled_import_leaves_nothing(migration: Migration) -> None:
+    migration.run_import("--cancel")
+    assert fetch_rows(migration.source_url, LEFTOVERS) == []
+    assert fetch_rows(migration.source_url, "SELECT 1 FROM pg_trigger") == []
+    migration.run_on_source("UPDATE payments SET id = id")
+
+
+def check_schema_change_prevents_cutover(servers: Servers) -> None:
+    for change in (
+        "ALTER TABLE payments ADD note text; INSERT INTO payments VALUES (2)",
+        "CREATE TABLE added AS SELECT 1",
+        "CREATE VIEW added AS SELECT 1",
+    ):
+        with create_migration(servers, PAYMENTS) as migration:
+            with follow_source(migration):
+                pass
+            migration.run_on_source(change)
+            migration.check_refusal("the source's schema has changed", "--follow", "--cutover")
+            check_cancelled_import_leaves_nothing(migration)
+
+
+def check_unreplicated_change_prevents_cutover(servers: Servers) -> None:
+    with create_migration(servers, PAYMENTS) as migration:
+        with follow_source(migration):
+            pass
+        migration.run_on_source("ALTER TABLE payments ALTER id TYPE int USING id + 1")
+        migration.check_refusal("differs from its source", "--follow", "--cutover")
+        check_cancelled_import_leaves_nothing(migration)
+
+
+def check_failed_cutover_permits_writes(servers: Servers) -> None:
+    """The cutover runs pg_dump inside the pause, which the wrapper detects by its triggers."""
+    for action, expected_status in (("exit 1", 1), ("kill -9 $PPID", -9)):
+        with create_migration(servers, PAYMENTS) as migration:
+            is_paused = f"psql -XAtc 'TABLE pg_trigger' {migration.source_url} | grep -q ."
+            script = f'if {is_paused}; then {action}; else exec $PG_DUMP "$@"; fi'
+            with wrap_pg_dump(servers, script) as programs:
+                process = migration.start_import("--follow", "--cutover", programs=programs)
+                errors = process.communicate()[1]
+            assert process.returncode == expected_status and not migration.has_target(), errors
+            with follow_source(migration) if expected_status < 0 else nullcontext():
+                migration.run_on_source("INSERT INTO payments VALUES (2)")
+            url = migration.run_import("--follow", "--cutover")
+            assert fetch_rows(url, "SELECT id FROM payments ORDER BY 1") == [(1,), (2,)]
+
+
+def check_dry_run_lists_every_obstacle(servers: Servers) -> None:
+    script = f"""{PAYMENTS} CREATE TABLE keyless (id int); CREATE UNLOGGED TABLE cache (id int PRIMARY KEY);
+        CREATE RULE first_rule AS ON DELETE TO payments DO NOTHING;
+        CREATE RULE second_rule AS ON UPDATE TO payments DO NOTHING;
+        CREATE VIEW words AS SELECT to_tsvector('a');
+        CREATE VIEW names AS SELECT current_database();
+        CREATE FUNCTION f() RETURNS void LANGUAGE plpgsql AS 'BEGIN DELETE FROM missing; END'"""
+    with create_migration(servers, script) as migration:
+        errors = migration.check_refusal("obstacles to the import: ", "--dry-run", "--follow")
+        for expected in (
+            "public.keyless needs a primary key",
+            "public.cache is unlogged",
+            "first_rule",
+            "second_rule",
+            "to_tsvector",
+            "--accept database_name",
+            "--accept function_bodies",
+        ):
+            assert expected in errors, f"{expected} is missing from {errors}"
+        migration.check_refusal("public.keyless needs a primary key", "--follow")
+        migration.run_on_source("DELETE FROM keyless")
+    with create_migration(servers, f"{PAYMENTS} CREATE VIEW v AS SELECT current_database()") as migration:
+        migration.run_import("--dry-run", "--follow", "--accept", "database_name")
+        migration.check_refusal("--accept database_name", "--follow")
+        assert fetch_rows(migration.source_url, LEFTOVERS) == []
+
+
+def main() -> int:
+    servers = Servers(**vars(create_argument_parser(__doc__).parse_args()))
+    checks = (
+        check_cutover_keeps_every_acknowledged_write,
+        check_schema_change_prevents_cutover,
+        check_unreplicated_change_prevents_cutover,
+        check_failed_cutover_permits_writes,
+        check_dry_run_lists_every_obstacle,
+    )
+    return run_checks({check.__name__: partial(check, servers) for check in checks})
+
+
+if __name__ == "__main__":
+    sys.exit(main())
