@@ -61,13 +61,14 @@ transactions for each. Four schemas differed. In three, a `MERGE` failed with th
 rows gives. In the fourth, a statement and its `WITH` clause updated one table, and PostgreSQL's second update
 cancelled the `AFTER UPDATE OF` statement trigger of the first. celldb fires it.
 
-Fourteen recorded cases accept an outcome that none of those plans gave. A second model reviewed each. None loses a
-write or commits an overdraft that PostgreSQL prevents, so they stay.
+Fourteen recorded cases first accepted an outcome that none of those plans gave. One remains.
 
-| Cases | Difference | Why it is valid |
+| Cases | Difference | Resolution |
 |---|---|---|
-| 5 | A balance check below `rank() OVER (ORDER BY id)` sees the previous debit, which prevents PostgreSQL's overdraft | The window reads no row in advance |
-| 4 | A function that is declared `STABLE` reads a setting that a trigger changes, beside `DISTINCT` or a sort | The function breaks its promise. PostgreSQL gives both outcomes for similar queries |
-| 2 | The order of tied rows, and of rows without `ORDER BY` | SQL leaves it open |
-| 2 | More calls of a volatile function: in an unused `LEFT JOIN`, and in two conditions of similar cost | SQL leaves it open |
-| 1 | A `FOR` loop in `DO` fetches one row at a time | PostgreSQL does so too outside a transaction block |
+| 5 | A balance check below `rank() OVER (ORDER BY id)` saw the previous debit | PostgreSQL reads to the end of the default frame, so one row beyond the peers, even for `rank`. A window over a volatile input now does too |
+| 3 | A `STABLE` function that reads a trigger's setting ran between the writes, because a unique key made the sort unnecessary | In a modification, a projection with such a call passes on no order of several keys |
+| 1 | An inlined function was postponed past a sort as if it were expensive | Only a function that stays a call is |
+| 1 | Two volatile conditions had the same cost, because a widening cast has no node | The cast is counted |
+| 1 | An unused `LEFT JOIN` | The join was already removed; the accepted outcome was obsolete |
+| 2 | The order of tied rows, and of rows without `ORDER BY` | The cases now state a total order, and were recorded again |
+| 1 | A `FOR` loop in `DO` fetches one row at a time | Open. PostgreSQL does so too outside a transaction block, and the executor does not know whether there is one |

@@ -103,6 +103,68 @@ SELECT min(lower(email)), max(lower(email)) FROM borrowers WHERE lender_id = 1;
 SELECT id FROM loans WHERE borrower_id = coalesce($1, borrower_id) ORDER BY 1;
 -- query case_parameter [[20000]]
 SELECT id FROM loans WHERE CASE WHEN 'borrower' = 'borrower' THEN borrower_id = $1 ELSE true END ORDER BY 1;
+-- query cursor_from_cte [[40000]]
+WITH c AS (SELECT posted_at, id FROM postings WHERE id = $1) SELECT p.id FROM postings p, c WHERE (p.posted_at, p.id) < (c.posted_at, c.id) ORDER BY p.posted_at DESC, p.id DESC LIMIT 20;
+-- query parameters_in_cte [[30000]]
+WITH args AS (SELECT $1::bigint AS loan_id, 'USD'::text AS currency) SELECT sum(amount) FROM postings p JOIN args a USING (loan_id, currency);
+-- query since_watermark
+SELECT count(*) FROM postings WHERE id > (SELECT max(id) - 50 FROM postings);
+-- query since_time_watermark
+SELECT sum(amount) FROM postings WHERE posted_at > (SELECT max(posted_at) - interval '1 day' FROM postings);
+-- query in_two_subqueries [[20000]]
+SELECT id FROM loans WHERE id IN (SELECT id FROM loans WHERE borrower_id = $1 UNION SELECT id FROM loans WHERE guarantor_id = $1) ORDER BY 1;
+-- query pairs_from_arrays [["{7,9000}", "{1,2}"]]
+SELECT amount FROM installments WHERE (loan_id, number) IN (SELECT * FROM unnest($1::bigint[], $2::int[])) ORDER BY 1;
+-- query extreme_through_join
+SELECT max(p.posted_at) FROM postings p JOIN loans l ON l.id = p.loan_id WHERE l.state = 'closed';
+-- query count_with_page
+SELECT id, count(*) OVER () FROM loans WHERE lender_id = 1 AND state = 'default' ORDER BY opened_at DESC LIMIT 10;
+-- query previous_and_next [[40000]]
+(SELECT id FROM postings WHERE id < $1 AND kind = 'fee' ORDER BY id DESC LIMIT 1) UNION ALL (SELECT id FROM postings WHERE id > $1 AND kind = 'fee' ORDER BY id LIMIT 1) ORDER BY 1;
+-- query having_on_key [[30000]]
+SELECT loan_id, sum(amount) FROM postings WHERE lender_id = 1 GROUP BY loan_id HAVING loan_id = $1;
+-- query last_group_page
+SELECT loan_id, sum(amount) FROM installments WHERE lender_id = 1 GROUP BY loan_id HAVING count(paid_at) = 0 ORDER BY loan_id DESC LIMIT 10;
+-- query ordered_exists_page
+SELECT id FROM borrowers b WHERE EXISTS (SELECT FROM loans l WHERE l.borrower_id = b.id AND NOT EXISTS (SELECT FROM installments i WHERE i.lender_id = l.lender_id AND i.loan_id = l.id AND paid_at IS NULL)) ORDER BY id LIMIT 10;
+-- query update_from_values
+UPDATE installments i SET amount = v.amount FROM (VALUES (7, 1, 5), (9000, 2, 6)) v (loan_id, number, amount) WHERE i.lender_id = 1 AND i.loan_id = v.loan_id AND i.number = v.number;
+-- query referral_tree [[5]]
+WITH RECURSIVE up AS (SELECT id, referrer_id FROM borrowers WHERE id = $1 * 3125 UNION SELECT b.id, b.referrer_id FROM up JOIN borrowers b ON b.id = up.referrer_id) SELECT count(*) FROM up JOIN loans ON borrower_id = up.id WHERE up.id > 1000;
+-- query as_of_join
+SELECT l.id, p.id FROM loans l, LATERAL (SELECT id FROM postings WHERE posted_at <= l.opened_at ORDER BY posted_at DESC LIMIT 1) p WHERE l.id > 59950 ORDER BY 1;
+-- query band_join
+SELECT count(*) FROM loans l JOIN postings p ON p.posted_at BETWEEN l.opened_at AND l.opened_at + interval '1 hour' WHERE l.lender_id = 1 AND l.state = 'default';
+-- query symmetric_between
+SELECT count(*) FROM postings WHERE id BETWEEN SYMMETRIC 90 AND 50;
+-- query null_or_list
+SELECT count(*) FROM borrowers WHERE phone IN ('+11', '+12') OR id IN (5, 6) OR profile ->> 'reference' = ANY (ARRAY['r7']);
+-- query or_across_join [["+1502"]]
+SELECT l.id FROM loans l JOIN borrowers b ON b.id = l.borrower_id WHERE (b.phone = $1 AND l.state = 'open') OR (b.id = 20000 AND l.state = 'closed') ORDER BY 1;
+-- query equality_through_left_join [[30000]]
+SELECT b.balance FROM loans l LEFT JOIN (SELECT loan_id, sum(amount) AS balance FROM installments WHERE lender_id = 1 GROUP BY 1) b ON b.loan_id = l.id WHERE l.id = $1;
+-- query using_full_join [[30000]]
+SELECT count(*) FROM (SELECT id AS loan_id FROM loans) l FULL JOIN (SELECT loan_id FROM installments WHERE lender_id = 1) i USING (loan_id) WHERE loan_id = $1;
+-- query sorted_union
+SELECT * FROM (SELECT id, 1 AS source FROM loans UNION ALL SELECT id, 2 FROM postings) u ORDER BY id DESC, source LIMIT 10 OFFSET 20;
+-- query intersect_small [[20000]]
+SELECT id FROM loans WHERE borrower_id = $1 INTERSECT SELECT id FROM loans WHERE lender_id = 1 AND state = 'default';
+-- query any_subquery_bound
+SELECT count(*) FROM loans WHERE id > ALL (SELECT loan_id FROM installments WHERE lender_id = 1 AND loan_id BETWEEN 59990 AND 59995);
+-- query partial_index_join
+SELECT l.id FROM installments i JOIN loans l ON l.id = i.loan_id WHERE i.paid_at IS NULL AND i.due_on BETWEEN '2024-03-01' AND '2024-05-01' ORDER BY l.id LIMIT 5;
+-- query array_after_offset [[20000]]
+SELECT ARRAY(SELECT id FROM loans WHERE borrower_id = b.id ORDER BY id) FROM borrowers b ORDER BY lower(email) LIMIT 5 OFFSET $1;
+-- query not_exists_page
+SELECT l.id FROM loans l WHERE NOT EXISTS (SELECT FROM postings p WHERE p.loan_id = l.id) ORDER BY l.id DESC LIMIT 20;
+-- query latest_of_each_by_skipping
+SELECT l.id, (SELECT max(posted_at) FROM postings p WHERE p.loan_id = l.id) FROM loans l ORDER BY l.id DESC LIMIT 20;
+-- query key_through_text [["20000"]]
+SELECT id FROM borrowers WHERE id = CAST(CAST($1 AS text) AS bigint) AND lender_id IS NOT DISTINCT FROM 2;
+-- query row_number_page
+SELECT id FROM (SELECT id, row_number() OVER (ORDER BY posted_at DESC) AS n FROM postings) r WHERE n BETWEEN 21 AND 40 ORDER BY n;
+-- query rare_state_of_large_borrower [[1]]
+SELECT id FROM loans WHERE borrower_id = $1 AND lender_id = 1 AND state = 'default' ORDER BY id DESC LIMIT 1;
 -- report delinquency
 SELECT l.state, width_bucket(date '2026-06-01' - i.due_on, 0, 900, 6), count(*), sum(i.amount) FROM installments i JOIN loans l ON (l.lender_id, l.id) = (i.lender_id, i.loan_id) GROUP BY 1, 2 ORDER BY 1, 2;
 -- report pivot

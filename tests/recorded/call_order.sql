@@ -530,11 +530,9 @@ SELECT context FROM event;
 
 INSERT INTO event SELECT DISTINCT id, get_context(id) FROM request;
 -- => 0 0 0
--- => celldb: 0 1 2
 
 INSERT INTO event SELECT DISTINCT id, get_context(id) FROM request WHERE id > 0 ORDER BY id LIMIT 3;
 -- => 0 0 0
--- => celldb: 0 1 2
 
 INSERT INTO event SELECT DISTINCT priority, get_inlined_context(id) FROM request;
 -- => 0 0 0
@@ -554,7 +552,6 @@ INSERT INTO event SELECT id, get_context(id) FROM request ORDER BY id;
 
 INSERT INTO event SELECT id, get_context(id) FROM request ORDER BY id, priority;
 -- => 0 0 0
--- => celldb: 0 1 2
 
 INSERT INTO event SELECT DISTINCT id, get_inlined_context(id) FROM request ORDER BY id;
 -- => 0 1 2
@@ -602,7 +599,6 @@ INSERT INTO event SELECT id, get_context(id) FROM request ORDER BY 2 LIMIT 3;
 
 INSERT INTO event SELECT id, get_inlined_context(id) FROM request ORDER BY priority LIMIT 3;
 -- => 0 0 0
--- => celldb: 0 1 2
 
 INSERT INTO event SELECT id, get_context(id) FROM unnest(ARRAY[1, 2, 3]) WITH ORDINALITY AS item (id, number) ORDER BY number DESC;
 -- => 0 0 0
@@ -1000,23 +996,18 @@ SELECT debit_account(payer) FROM (SELECT DISTINCT ON (id) payer FROM (SELECT * F
 
 SELECT debit_account(payer), rank() OVER (ORDER BY id) FROM (SELECT * FROM request WHERE is_covered(payer)) AS due;
 -- => -20 100
--- => celldb: 40 100
 
 SELECT debit_account(payer), rank() OVER (ORDER BY id) FROM (SELECT * FROM request WHERE get_balance(payer) - 50 >= id) AS due;
 -- => -20 100
--- => celldb: 40 100
 
 SELECT debit_account(payer), rank() OVER (ORDER BY id) FROM (SELECT * FROM request WHERE require_cover(payer)) AS due;
 -- => -20 100
--- => celldb: ERROR P0001
 
 SELECT debit_account(payer), rank() OVER (ORDER BY id) FROM (SELECT * FROM request WHERE get_balance(payer) >= (SELECT 58 + count(*) FROM request)) AS due;
 -- => -20 100
--- => celldb: 40 100
 
 SELECT debit_account(payer), rank() OVER (ORDER BY id) FROM (SELECT * FROM request WHERE get_balance(payer) >= CASE WHEN id > 1 THEN 60 ELSE 61 END) AS due;
 -- => -20 100
--- => celldb: 40 100
 
 SELECT 1 FROM (SELECT * FROM request WHERE is_covered(payer)) AS due JOIN request USING (id), debit_account(due.payer);
 -- => -20 100

@@ -159,7 +159,6 @@ SELECT FROM claim LEFT JOIN pay(1) ON false;
 
 SELECT FROM claim LEFT JOIN (SELECT DISTINCT pay(id) FROM claim) AS paid ON pay = id;
 -- => 0
--- => celldb: 5
 
 SELECT max(id) FROM claim WHERE pay(id) > 0;
 -- => 1
@@ -228,9 +227,8 @@ SELECT FROM pay(1) WHERE NOT EXISTS (SELECT FROM claim);
 SELECT pay(id) FROM claim ORDER BY random() LIMIT 2;
 -- => ?
 
-SELECT (SELECT pay(id)) FROM claim ORDER BY note LIMIT 2;
--- => 2 1
--- => celldb: 1 2
+SELECT (SELECT pay(id)) FROM claim ORDER BY note, -id LIMIT 2;
+-- => 5 4
 
 SELECT id > 1 OR pay(id) > 0 FROM claim;
 -- => 1
@@ -332,7 +330,6 @@ SELECT FROM claim LEFT JOIN pay(id) ON 1 = 1;
 
 SELECT FROM claim WHERE pay(2)::bigint::int IS NOT NULL AND pay(2) = id;
 -- => 2 2 2 2 2 2
--- => celldb: 2 2 2 2 2 2 2 2 2 2
 
 SELECT FROM claim WHERE id > 1 AND pay(id) > 2 ORDER BY id LIMIT 1;
 -- => 2 3
@@ -576,14 +573,13 @@ WITH due AS (SELECT amount FROM request ORDER BY amount) SELECT FROM due, debit(
 -- => 50
 
 -- check
-SELECT result FROM request;
+SELECT result FROM request ORDER BY id;
 
 INSERT INTO entry SELECT amount FROM request WHERE get_balance() >= amount;
 -- => NULL NULL
 
 UPDATE request SET result = debit(amount) WHERE get_balance() >= amount;
--- => NULL 40
--- => celldb: 40 NULL
+-- => 40 NULL
 
 MERGE INTO entry USING request ON entry.amount = request.amount
     WHEN NOT MATCHED THEN INSERT VALUES (get_balance() - request.amount);

@@ -46,6 +46,7 @@ pub(crate) struct Planner<'a> {
     pub index_shapes: RefCell<FxHashMap<Slot, Rc<[IndexShape]>>>,
     pub assumptions: RefCell<Assumptions>,
     pub uses_statistics: bool,
+    pub modifies_rows: bool,
     /// Some table has several access paths, or is joined.
     pub has_choices: Cell<bool>,
     /// The row ids of the scans that read fewer rows than a sample would.
@@ -78,6 +79,7 @@ impl<'a> Planner<'a> {
             index_shapes: RefCell::default(),
             assumptions: RefCell::default(),
             uses_statistics: false,
+            modifies_rows: false,
             has_choices: Cell::new(false),
             short_scans: RefCell::default(),
             optional_work: Cell::new(0),

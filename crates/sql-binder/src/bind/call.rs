@@ -1,12 +1,13 @@
 //! Resolution of function calls.
 
-use celldb_sql_catalog::{BoundCall, SYSTEM_SCHEMA};
+use celldb_sql_catalog::{BoundCall, SYSTEM_SCHEMA, get_row_type_owner};
 use celldb_sql_parser::ast::{self, Literal};
 use celldb_sql_types::{
     CastContext, Implementation, NO_TYPMOD, ResolvedCall, SqlError, SqlResult, Type, Value,
     Volatility, resolve_function, select_overload, sql_error,
 };
 
+use super::record::select_field;
 use super::{Binder, Clause};
 use crate::routine::enumeration::resolve_enum_function;
 use crate::routine::{Builtin, Callee, Routine, internal, list_session_functions};
@@ -128,6 +129,9 @@ impl Binder<'_> {
         {
             return Err(create_undefined_error(&call.name.to_string(), &get_types(&arguments)));
         }
+        if let Some(field) = self.bind_field_call(call, &mut arguments) {
+            return Ok(field);
+        }
         if call.name.schema.is_none() {
             self.record_call(call.name.position, BoundCall::BuiltIn);
             let types = get_types(&arguments);
@@ -164,22 +168,34 @@ impl Binder<'_> {
             {
                 self.bind_aggregate(call, resolved, arguments)
             }
-            // In PostgreSQL, `name(row)` is no cast, but means `(row).name`.
-            Resolution::Cast(_)
-                if arguments[0].data_type == Type::Record
-                    && self
-                        .find_record_fields(&arguments[0])
-                        .iter()
-                        .any(|field| field.0 == name) =>
-            {
-                Err(SqlError::unsupported(format!("selecting a field as {name}(row)"))
-                    .with_hint(format!("Write (row).{name}.")))
-            }
             resolution => {
                 check_plain_call(call)?;
                 self.apply_resolution(resolution, arguments)
             }
         }
+    }
+
+    /// Binds `name(row)` as `(row).name`, unless a function of that name accepts the row.
+    fn bind_field_call(
+        &mut self,
+        call: &ast::FunctionCall,
+        arguments: &mut Vec<Expr>,
+    ) -> Option<Expr> {
+        let ast::QualifiedName { schema: None, name, position, .. } = &call.name else {
+            return None;
+        };
+        let [record @ Expr { data_type: Type::Record, .. }] = &arguments[..] else { return None };
+        if check_plain_call(call).is_err()
+            || self.bindings.calls.contains_key(&position.0)
+            || find_built_in_signature(name, &[Type::Record]).is_some()
+        {
+            return None;
+        }
+        let name =
+            self.bind_field_name(record.nominal_oid.map(get_row_type_owner), name, *position);
+        let fields = self.find_record_fields(record);
+        let index = fields.iter().position(|(field_name, _)| field_name == name)?;
+        Some(select_field(arguments.pop()?, index, fields[index].1))
     }
 
     fn bind_type_of(&self, arguments: Vec<Expr>) -> SqlResult<Expr> {

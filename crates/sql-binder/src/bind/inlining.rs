@@ -4,7 +4,9 @@
 
 use std::mem::{replace, take};
 
-use celldb_sql_catalog::{Catalog, Function, FunctionResult, ValueType};
+use celldb_sql_catalog::{
+    Catalog, Function, FunctionResult, ResultColumn, TypeDescriptor, ValueType,
+};
 use celldb_sql_parser::ast::procedural::NamePriority;
 use celldb_sql_types::{CastContext, NO_TYPMOD, Type, Volatility};
 
@@ -64,8 +66,21 @@ impl Binder<'_> {
             return;
         }
         let query = self.bind_function_body(function);
-        let is_equivalent =
-            |query: &Query| query.get_column_types() == callee.result_types && !query.is_volatile();
+        let mut declared_types =
+            Vec::from_iter(function.get_columns(self.catalog).iter().map(ResultColumn::get_type));
+        if let FunctionResult::Value(domain @ ValueType::Domain(..)) = function.result {
+            declared_types = vec![domain.describe(self.catalog)];
+        }
+        // Only a call applies the modifiers and the domains of the declared result.
+        let needs_conversion = |(declared, column): (&TypeDescriptor, &ResultColumn)| {
+            (declared.type_modifier != NO_TYPMOD || declared.nominal_oid.is_some())
+                && *declared != column.get_type()
+        };
+        let is_equivalent = |query: &Query| {
+            query.get_column_types() == callee.result_types
+                && !declared_types.iter().zip(&query.columns).any(needs_conversion)
+                && !query.is_volatile()
+        };
         if let Some(query) = query.filter(is_equivalent) {
             self.function_queries.get_or_insert_default().insert(id, query);
         }

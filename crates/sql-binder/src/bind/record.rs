@@ -19,7 +19,9 @@ impl Binder<'_> {
         let has_star = fields
             .iter()
             .any(|field| matches!(field.kind, Syntax::WholeRow(_) | Syntax::AllFields(_)));
-        let position = if has_star { ast::Position::default() } else { position };
+        if has_star && let Some(recording) = self.get_recording() {
+            recording.expanding_rows.push(position.0);
+        }
         let fields = self.bind_constructor_fields(fields)?;
         Ok(self.track_record(Expr {
             position,

@@ -25,6 +25,8 @@ pub struct Recording {
     has_ambiguous_literal: bool,
     /// The text has `(value).*`, for which no binding lists the fields.
     pub(super) expands_row_value: bool,
+    /// The positions of the row constructors with a `*`, whose text has no item for each field.
+    pub expanding_rows: Vec<u32>,
     /// The text is that of a view, whose row values can follow changes of their types.
     pub(crate) is_view: bool,
 }

@@ -110,16 +110,20 @@ impl Binder<'_> {
                 _ => {}
             }
         }
-        let column_ids = self.catalog.list_columns(relation_id).into_iter().map(|(id, _)| id);
-        match self.get_recording() {
-            Some(recording) if recording.is_view && position != 0 => {
-                recording.bindings.fields.insert(
-                    position,
-                    BoundFields { relation_id, column_ids: column_ids.collect() },
-                );
-            }
-            // The fields are matched by position, so none may be dropped.
-            _ => self.findings.usage.table_columns.extend(column_ids.map(|id| (relation_id, id))),
+        let columns = self.catalog.list_columns(relation_id).into_iter();
+        let column_ids = Vec::from_iter(columns.map(|(id, _)| id));
+        let mut can_drop_fields = false;
+        if let Some(recording) = self.get_recording()
+            && recording.is_view
+            && position != 0
+        {
+            let fields = BoundFields { relation_id, column_ids: column_ids.clone() };
+            recording.bindings.fields.insert(position, fields);
+            can_drop_fields = !recording.expanding_rows.contains(&position);
+        }
+        if !can_drop_fields {
+            let columns = column_ids.into_iter().map(|id| (relation_id, id));
+            self.findings.usage.table_columns.extend(columns);
         }
         Ok(value)
     }

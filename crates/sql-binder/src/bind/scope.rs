@@ -569,7 +569,8 @@ pub(super) fn check_distinct_names<'a>(
 ) -> SqlResult<()> {
     let find_duplicate = |range: &'a Range| {
         let other = namespace.ranges.iter().find(|other| other.name == range.name)?;
-        (!range.name.is_empty()).then_some((&range.name, [range.relation_id, other.relation_id]))
+        let ids = [range.find_unaliased_relation(), other.find_unaliased_relation()];
+        (!range.name.is_empty()).then_some((&range.name, ids))
     };
     let Some((name, ids)) = ranges.find_map(find_duplicate) else { return Ok(()) };
     let get_name = |id: Option<Oid>| Some(catalog.find_relation_by_id(id?)?.get_name());

@@ -23,6 +23,8 @@ pub(super) struct RangesNode {
     pub equal_key: Option<Range<Register>>,
     pub direction: Direction,
     prefix: Vec<(PrefixKey, OrderKey)>,
+    /// The positions of the keys whose values a skip scan finds, and the scan that does so.
+    pub skipped_keys: Option<(Range<usize>, Arc<ScanSpec>)>,
     /// The bounds of the lowest and of the highest values.
     bounds: [Option<ValueBound>; 2],
     is_range_key_descending: bool,
@@ -36,8 +38,7 @@ enum PrefixKey {
     NotDistinct(Register),
     List(Range<Register>),
     Array(Register),
-    /// This scan finds the distinct values.
-    Each(Arc<ScanSpec>),
+    Each,
 }
 
 struct ValueBound {
@@ -83,6 +84,7 @@ impl Compiler<'_> {
             equal_key: None,
             direction: if scan.is_backward { Direction::Backward } else { Direction::Forward },
             prefix: Vec::new(),
+            skipped_keys: None,
             bounds: [None, None],
             is_range_key_descending: get_key(ranges.prefix.len()).1,
             has_null_keys: matches!(spec.path, AccessPath::Index(number) if ranges.prefix.len() < spec.table.indexes[number].keys.len()),
@@ -104,6 +106,7 @@ impl Compiler<'_> {
             node.equal_key = Some(builder.add_values(values));
             return RangesNode { program: builder.finish(), ..node };
         }
+        let (mut skipped_columns, mut skipped_end) = (Vec::new(), 0);
         for (index, values) in ranges.prefix.iter().enumerate() {
             let key = match values {
                 KeyValues::Equal(value) => PrefixKey::Equal(builder.add_value(value)),
@@ -111,8 +114,10 @@ impl Compiler<'_> {
                 KeyValues::List(values) => PrefixKey::List(builder.add_values(values)),
                 KeyValues::Array(array) => PrefixKey::Array(builder.add_value(array)),
                 &KeyValues::Each { column_index } => {
-                    let columns = vec![ScanColumn { column_index, output_index: 0 }];
-                    PrefixKey::Each(Arc::new(ScanSpec { columns, ..spec.clone() }))
+                    let output_index = skipped_columns.len();
+                    skipped_columns.push(ScanColumn { column_index, output_index });
+                    skipped_end = index + 1;
+                    PrefixKey::Each
                 }
             };
             let (data_type, is_stored_descending) = get_key(index);
@@ -122,21 +127,17 @@ impl Compiler<'_> {
                 OrderKey { index, data_type, is_descending, is_nulls_first: !is_descending },
             ));
         }
+        if !skipped_columns.is_empty() {
+            let positions = skipped_end - skipped_columns.len()..skipped_end;
+            skipped_columns.sort_by_key(|column| column.column_index);
+            let spec = ScanSpec { columns: skipped_columns, ..spec.clone() };
+            node.skipped_keys = Some((positions, Arc::new(spec)));
+        }
         node.bounds = [&ranges.lower, &ranges.upper].map(|bound| {
             let KeyBound { ref values, is_inclusive, is_optional } = *bound.as_ref()?;
             Some(ValueBound { values: builder.add_values(values), is_inclusive, is_optional })
         });
         RangesNode { program: builder.finish(), ..node }
-    }
-}
-
-impl RangesNode {
-    /// Returns the position of the key whose values a skip scan finds, and the scan that does so.
-    pub fn find_skipped_key(&self) -> Option<(usize, &Arc<ScanSpec>)> {
-        self.prefix.iter().find_map(|(key, order)| match key {
-            PrefixKey::Each(spec) => Some((order.index, spec)),
-            _ => None,
-        })
     }
 }
 
@@ -167,7 +168,7 @@ impl RangeQueue {
                 PrefixKey::Array(array) if let Value::Array(elements) = &registers[array] => {
                     elements
                 }
-                PrefixKey::Array(_) | PrefixKey::Each(_) => &[],
+                PrefixKey::Array(_) | PrefixKey::Each => &[],
             };
             let can_match =
                 |value: &&Value| !value.is_null() || matches!(key, PrefixKey::NotDistinct(_));
@@ -230,18 +231,19 @@ impl RangeQueue {
         Ok(true)
     }
 
-    /// Returns whether this is a skip scan whose key has another value.
+    /// Returns whether this is a skip scan whose keys have another combination of values.
     fn skip_to_next_value(&mut self, node: &RangesNode, execution: &Execution) -> SqlResult<bool> {
-        let Some((position, spec)) = node.find_skipped_key() else { return Ok(false) };
+        let Some((positions, spec)) = &node.skipped_keys else { return Ok(false) };
         if self
             .choices
             .iter()
             .enumerate()
-            .any(|(index, (values, _))| index != position && values.is_empty())
+            .any(|(index, (values, _))| !positions.contains(&index) && values.is_empty())
         {
             return Ok(false);
         }
-        let key: Vec<_> = self.choices[..=position]
+        let position = positions.start;
+        let key: Vec<_> = self.choices[..positions.end]
             .iter()
             .flat_map(|(values, _)| values.first().cloned())
             .collect();
@@ -260,10 +262,15 @@ impl RangeQueue {
                 None,
             )?),
         };
-        let (values, context) = (&mut self.choices[position].0, &execution.environment);
-        values.resize(1, Value::Null);
+        let (mut row, context) = (vec![Value::Null; positions.len()], &execution.environment);
         cursor.seek(range, node.direction, context)?;
-        self.has_choice = cursor.fetch_row(values, context)?.is_some();
+        self.has_choice = cursor.fetch_row(&mut row, context)?.is_some();
+        if self.has_choice {
+            for ((values, _), value) in self.choices[positions.clone()].iter_mut().zip(row) {
+                values.clear();
+                values.push(value);
+            }
+        }
         Ok(self.has_choice)
     }
 

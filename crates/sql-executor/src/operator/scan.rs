@@ -226,7 +226,7 @@ impl Operator for Scan<'_> {
         let copy_range = |range: KeyRange<&[Value]>| {
             [range.start, range.end].map(|bound| bound.map(<[_]>::to_vec))
         };
-        while ranges.find_skipped_key().is_none() && starts(registers) {
+        while ranges.skipped_keys.is_none() && starts(registers) {
             // The start itself reports the error, if it is ever reached.
             if ranges.program.run(registers, execution).is_err() {
                 break;

@@ -184,3 +184,33 @@ fn keeps_row_values_when_their_type_changes() {
         assert_eq!(error.state.as_str(), "2BP01");
     }
 }
+
+#[test]
+fn prints_an_expanded_constructor_with_added_fields() {
+    let mut session = TestSession::new(
+        "CREATE TABLE pairs (a int, b int);
+         INSERT INTO pairs VALUES (1, 2);
+         CREATE VIEW copied AS SELECT ROW(p.*)::pairs::text AS whole FROM pairs p;
+         ALTER TABLE pairs ADD c text",
+    );
+    let definition = session.query_rows("SELECT pg_get_viewdef('copied')").concat();
+    for query in ["TABLE copied", &definition] {
+        assert_eq!(session.query_rows(query), ["(1,2,)"], "{query}");
+    }
+}
+
+#[test]
+fn selects_a_field_in_functional_notation() {
+    let mut session = TestSession::new(
+        "CREATE TABLE items (name text, price int);
+         INSERT INTO items VALUES ('a', 2);
+         CREATE VIEW priced AS SELECT name(items) AS label, price(items) AS amount FROM items;
+         ALTER TABLE items RENAME name TO title",
+    );
+    let definition = session.query_rows("SELECT pg_get_viewdef('priced')").concat();
+    for query in ["TABLE priced", &definition, "SELECT title(i), price(i) FROM items i"] {
+        assert_eq!(session.query_rows(query), ["a,2"], "{query}");
+    }
+    let error = session.run_sql("SELECT weight(items) FROM items").unwrap_err();
+    assert_eq!(error.state.as_str(), "42883");
+}

@@ -46,3 +46,19 @@ fn gives_the_results_of_calls() {
         assert_eq!(session.query_rows(query).join(" "), *expected, "{query}");
     }
 }
+
+#[test]
+fn applies_the_modifiers_and_domains_of_a_declared_result() {
+    let mut session = TestSession::new(
+        "CREATE TYPE price AS (amount numeric(9, 2));
+         CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+         CREATE FUNCTION list_prices() RETURNS SETOF price STABLE LANGUAGE sql AS 'SELECT 7.136';
+         CREATE FUNCTION list_counts() RETURNS SETOF positive STABLE LANGUAGE sql AS 'SELECT 0';
+         CREATE FUNCTION list_pairs() RETURNS TABLE (id int, total positive) STABLE LANGUAGE sql
+             AS 'SELECT 1, 0'",
+    );
+    assert_eq!(session.query_rows("SELECT * FROM list_prices()"), ["7.14"]);
+    for query in ["SELECT * FROM list_counts()", "SELECT * FROM list_pairs()"] {
+        assert_eq!(session.run_sql(query).unwrap_err().state.as_str(), "23514", "{query}");
+    }
+}

@@ -197,3 +197,30 @@ fn searches_prefixes_without_losing_matches() {
         assert_eq!(actual, expected, "{test}");
     }
 }
+
+/// Each bounded query must also have the answer of a plan without indexes.
+#[test]
+fn seeks_past_constant_keys_and_by_expressions() {
+    let mut session = TestSession::new(
+        "CREATE TABLE postings (id int PRIMARY KEY, currency text, tenant int, loan int, code text);
+         INSERT INTO postings SELECT n, CASE WHEN n % 7 > 0 THEN 'USD' END, nullif(n % 3, 0), n / 20,
+             CASE WHEN n % 9 > 0 THEN 'C' || n END FROM generate_series(1, 20000) n;
+         CREATE INDEX ON postings (tenant DESC, currency, loan);
+         CREATE INDEX ON postings (lower(code))",
+    );
+    for query in [
+        "SELECT id FROM postings WHERE loan = 70 ORDER BY id",
+        "SELECT id FROM postings WHERE loan > 998 ORDER BY tenant, currency DESC, loan DESC, id",
+        "SELECT id FROM postings WHERE loan IN (3, 900) ORDER BY id",
+        "SELECT min(lower(code)), max(lower(code)), max(id) FROM postings",
+        "SELECT count(*) FROM postings, (SELECT max(lower(code)) AS last FROM postings) bound
+         WHERE id > length(last) + 19980 AND loan > 3",
+    ] {
+        let plan = session.query_rows(&format!("EXPLAIN (ANALYZE, TIMING OFF) {query}"));
+        assert!(count_read_rows(&plan) < 100, "{}", plan.join("\n"));
+        let actual = session.query_rows(query);
+        session.plan_options.enable_index_scan = false;
+        assert_eq!(actual, session.query_rows(query), "{query}");
+        session.plan_options.enable_index_scan = true;
+    }
+}

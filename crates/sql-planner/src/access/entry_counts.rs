@@ -72,17 +72,20 @@ impl<'a> ScanPlanner<'a> {
     }
 
     pub(super) fn count_ranges(&self, shape: &IndexShape, matched: &IndexMatch) -> f64 {
-        let counts =
-            matched.ranges.prefix.iter().zip(&shape.keys).map(|(values, key)| match values {
-                KeyValues::Equal(_) | KeyValues::NotDistinct(_) => 1.0,
-                KeyValues::List(list) => list.len() as f64,
-                KeyValues::Array(array) => self.planner.estimate_array_length(array),
-                // A sample misses rare values, and each value takes a second seek.
-                KeyValues::Each { .. } => {
-                    4.0 * self.planner.estimate_distinct_count(&[&key.value], 1.0)
-                }
-            });
-        counts.product()
+        let (mut count, mut skipped_keys) = (1.0, Vec::new());
+        for (values, key) in matched.ranges.prefix.iter().zip(&shape.keys) {
+            match values {
+                KeyValues::Equal(_) | KeyValues::NotDistinct(_) => {}
+                KeyValues::List(list) => count *= list.len() as f64,
+                KeyValues::Array(array) => count *= self.planner.estimate_array_length(array),
+                KeyValues::Each { .. } => skipped_keys.push(&key.value),
+            }
+        }
+        if !skipped_keys.is_empty() {
+            // A sample misses rare values, and each value takes a second seek.
+            count *= 4.0 * self.planner.estimate_distinct_count(&skipped_keys, 1.0);
+        }
+        count
     }
 
     pub(super) fn estimate_rows(&self, candidates: &[Candidate], conditions: &[&Scalar]) -> f64 {

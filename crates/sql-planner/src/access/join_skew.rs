@@ -55,7 +55,7 @@ impl Planner<'_> {
         let shapes = self.get_index_shapes(catalog.get_table(other.table_id).ok()?, other).ok()?;
         let lookups =
             shapes.iter().filter(|shape| shape.predicate.is_empty()).filter_map(|shape| {
-                let matched = match_index(shape, &conditions, None, self);
+                let matched = match_index(shape, &conditions, &[], self);
                 let prefix =
                     Vec::from_iter(matched.ranges.prefix.iter().map_while(|values| match values {
                         KeyValues::Equal(value) => Some(value),

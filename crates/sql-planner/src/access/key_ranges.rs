@@ -66,15 +66,15 @@ struct BoundMatch {
     is_exact: bool,
 }
 
-/// With `skipped_column`, the first key that has no values is that column, and takes each of its values.
+/// The first keys that have no values are `skipped_columns`, and take each of their values.
 pub(super) fn match_index<'a>(
     shape: &IndexShape,
     conditions: &[&'a Scalar],
-    mut skipped_column: Option<usize>,
+    skipped_columns: &[usize],
     planner: &Planner,
 ) -> IndexMatch<'a> {
     let mut matched = IndexMatch::from_filter(conditions);
-    let mut combination_count = 1.0;
+    let (mut combination_count, mut skipped_columns) = (1.0, skipped_columns.iter());
     for key in &shape.keys {
         let count_values = |values: &KeyValues| match values {
             KeyValues::Array(array) => planner.estimate_array_length(array) + 1.0,
@@ -95,7 +95,7 @@ pub(super) fn match_index<'a>(
             combination_count *= count_values(&values);
             matched.use_condition(condition, true);
             matched.ranges.prefix.push(values);
-        } else if let Some(column_index) = skipped_column.take() {
+        } else if let Some(&column_index) = skipped_columns.next() {
             matched.ranges.prefix.push(KeyValues::Each { column_index });
         } else {
             break;

@@ -25,6 +25,9 @@ use crate::optimize::{Goal, Path, PathSet};
 use crate::plan::{Estimate, KeyValues, NodeKind, NullEntries, Scalar, TableScan};
 use crate::planner::Planner;
 
+/// A skip scan enumerates the combinations of at most this many consecutive keys.
+const MAX_SKIPPED_KEY_COUNT: usize = 3;
+
 struct ScanPlanner<'a> {
     planner: &'a Planner<'a>,
     table: &'a Table,
@@ -111,27 +114,34 @@ impl<'a> ScanPlanner<'a> {
                 });
                 break;
             }
-            let plain = create_candidate(match_index(shape, conditions, None, self.planner));
+            let plain = create_candidate(match_index(shape, conditions, &[], self.planner));
             if plain.matched.is_unique {
                 return Ok(vec![plain]);
             }
-            let skipped_key =
-                shape.keys[..shape.keys.len() - 1].get(plain.matched.ranges.prefix.len());
-            if let Some(column_index) =
-                skipped_key.and_then(|key| self.scan.row.find_column_index(key.value.as_slot()?))
-                && plain.matched.ranges.prefix.iter().all(KeyValues::is_single_value)
-                && !plain.matched.has_bounds()
+            let can_skip = plain.matched.ranges.prefix.iter().all(KeyValues::is_single_value)
+                && !plain.matched.has_bounds();
+            let first_index = plain.matched.ranges.prefix.len();
+            let skippable_keys = shape.keys[..shape.keys.len() - 1].iter().skip(first_index);
+            let mut skipped_columns = Vec::new();
+            for column_index in skippable_keys
+                .take(if can_skip { MAX_SKIPPED_KEY_COUNT } else { 0 })
+                .map_while(|key| self.scan.row.find_column_index(key.value.as_slot()?))
             {
+                if skipped_columns.contains(&column_index) {
+                    break;
+                }
+                skipped_columns.push(column_index);
                 let skipping = create_candidate(match_index(
                     shape,
                     conditions,
-                    Some(column_index),
+                    &skipped_columns,
                     self.planner,
                 ));
                 let restricts_later_key = skipping.matched.has_bounds()
-                    || skipping.matched.ranges.prefix.len() > plain.matched.ranges.prefix.len() + 1;
+                    || skipping.matched.ranges.prefix.len() > first_index + skipped_columns.len();
                 if restricts_later_key || skipping.sorted_key_count > plain.sorted_key_count {
                     candidates.push(skipping);
+                    break;
                 }
             }
             let is_restricted = plain.matched.is_restricted() || !shape.predicate.is_empty();

@@ -86,7 +86,9 @@ impl Planner<'_> {
     fn estimate_node_cost(&self, node: &Scalar) -> f64 {
         match &node.kind {
             ScalarKind::Call { callee, .. } if callee.get_user_function_id().is_some() => {
-                USER_FUNCTION
+                // A widening cast has no node of its own.
+                let is_widened = node.data_type != callee.get_result_type();
+                USER_FUNCTION + if is_widened { OPERATION } else { 0.0 }
             }
             ScalarKind::Call { .. }
             | ScalarKind::Compare { .. }

@@ -156,7 +156,7 @@ impl Planner<'_> {
         })
     }
 
-    /// If all calls are `min` or `max` of a table's column, returns only the row that decides each.
+    /// If all calls are `min` or `max` of a value that an index can order, returns only the row that decides each.
     fn plan_extremes(
         &self,
         input: &Logical,
@@ -179,34 +179,47 @@ impl Planner<'_> {
         {
             return Ok(None);
         }
+        let (local_slots, mut columns) = (input.list_defined_slots(), Vec::new());
         let mut keys = Vec::new();
         for call in &grouping.calls {
-            match (call.callee.get_name(), call.arguments.first().and_then(Scalar::as_slot)) {
-                (name @ ("min" | "max"), Some(slot))
+            match (call.callee.get_name(), call.arguments.first()) {
+                (name @ ("min" | "max"), Some(argument))
                     if call.filter.is_none()
                         && call.order_by.is_empty()
-                        && input.list_defined_slots().contains(&slot) =>
+                        && argument.reads_any(&local_slots)
+                        && argument.get_volatility() == Volatility::Immutable
+                        && !argument.has_subplan()
+                        && argument.is_copyable() =>
                 {
-                    keys.push(SortKey {
-                        slot,
-                        is_descending: name == "max",
-                        is_nulls_first: false,
-                    });
+                    argument.visit_slots(&mut |slot| columns.push(slot));
+                    keys.push((argument, name == "max"));
                 }
                 _ => return Ok(None),
             }
         }
-        let mut columns: Vec<_> = keys.iter().map(|key| key.slot).collect();
+        columns.retain(|slot| local_slots.contains(slot));
         columns.sort_unstable();
         columns.dedup();
         let mut inputs = Vec::new();
-        for key in keys {
+        for (argument, is_descending) in keys {
             if !self.reserve_replanning(input) {
                 return Ok(None);
             }
             let mut tree = input.clone();
-            tree.add_filter(vec![self.read_slot(key.slot).into_null_test().into_negation()]);
+            let mut is_not_null = vec![argument.clone().into_null_test().into_negation()];
+            let slot = match argument.as_slot() {
+                Some(slot) => slot,
+                None => {
+                    let slot = self.create_slot(argument.data_type);
+                    tree.add_projection(vec![(slot, argument.clone())]);
+                    // An expression can fail for the rows that the input's conditions reject.
+                    is_not_null.clear();
+                    slot
+                }
+            };
+            tree.add_filter(is_not_null);
             push_down_all_filters(&mut tree)?;
+            let key = SortKey { slot, is_descending, is_nulls_first: false };
             tree.add_operator(Operator::Sort(vec![key]));
             tree.add_operator(Operator::Limit {
                 limit: Some(Scalar::from_integer(1)),

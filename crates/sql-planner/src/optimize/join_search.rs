@@ -291,14 +291,16 @@ impl JoinSearch<'_> {
         {
             return Ok(None);
         }
+        // Repeating a whole scan is quadratic if the outer rows are underestimated. Without an
+        // equality, so is every other method.
+        let has_equality = conditions.iter().any(|condition| condition.as_equality().is_some());
+        let max_cost_ratio = if has_equality { 0.75 } else { 0.99 };
         let mut tree = input.tree.clone();
         tree.add_filter(conditions);
         push_down_all_filters(&mut tree)?;
 
         let paths = self.planner.plan_tree(&tree, &input.goal)?;
-        // Repeating a whole scan is quadratic if the outer rows are underestimated.
-
-        Ok(paths.retain_cheaper(input.paths.get_cheapest().estimate.total_cost * 0.75))
+        Ok(paths.retain_cheaper(input.paths.get_cheapest().estimate.total_cost * max_cost_ratio))
     }
 
     fn add_merge_join(

@@ -16,7 +16,7 @@ mod sort;
 use std::rc::Rc;
 
 use celldb_sql_binder::routine::Routine;
-use celldb_sql_types::{SqlResult, count_steps};
+use celldb_sql_types::{SqlResult, Volatility, count_steps};
 
 pub(crate) use combination::combine_paths;
 pub(crate) use join_graph::MAX_JOIN_MEMBER_COUNT;
@@ -25,7 +25,10 @@ pub(crate) use path::{Goal, Path, PathSet};
 
 use crate::estimate::cost;
 use crate::logical::{Logical, Operator};
-use crate::plan::{Estimate, Modification, NodeKind, PlanNode, Projection, SetCall, Slot, SortKey};
+use crate::plan::{
+    Estimate, Modification, NodeKind, PlanNode, Projection, Scalar, ScalarKind, SetCall, Slot,
+    SortKey,
+};
 use crate::planner::Planner;
 
 impl Planner<'_> {
@@ -188,6 +191,18 @@ impl Planner<'_> {
                 None => (!key.reads_slot(|slot| find_value(slot).is_some())).then(|| key.clone()),
             });
         input_goal.limit_terms.clone_from(&goal.limit_terms);
+        // A trigger can change the settings that a stable function reads. PostgreSQL derives no
+        // order from uniqueness, so for several keys it makes these calls before the writes.
+        let is_stable_call = |node: &Scalar| {
+            matches!(&node.kind, ScalarKind::Call { callee, .. }
+                if callee.get_user_function_id().is_some() && callee.volatility == Volatility::Stable)
+        };
+        if self.modifies_rows
+            && goal.order.len() > 1
+            && projection.iter().any(|(_, value)| value.contains(&is_stable_call))
+        {
+            input_goal = goal.for_whole_input();
+        }
         let projection = Rc::new(projection.clone());
         Ok(self
             .plan_tree(input, &input_goal)?

@@ -51,7 +51,8 @@ pub enum KeyValues {
     /// Like `List`, for the elements of an array, which may be null.
     Array(Scalar),
     /// A skip scan: each distinct value of the key, null included, which a seek beyond the previous
-    /// one finds. The key is the table's column `column_index`. Only `Equal` and `NotDistinct` precede it.
+    /// one finds. The key is the table's column `column_index`. Such keys are consecutive, and only
+    /// `Equal` and `NotDistinct` precede them.
     Each { column_index: usize },
 }
 

@@ -19,6 +19,7 @@ impl<'a> Translator<'a, '_> {
         &mut self,
         modification: &'a tree::Modification,
     ) -> SqlResult<Relation> {
+        self.planner.modifies_rows = true;
         let table = self.planner.request.catalog.get_table(modification.table_id)?;
         let (mut tree, scanned_row_id) = self.translate_search(modification)?;
         let (row, row_id) = self.define_row(SourceId::TARGET, table);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use celldb_sql_binder::bind::bind_function_expression;
 use celldb_sql_binder::tree::{self, Expr, ExprKind, Select};
 use celldb_sql_types::{SqlResult, Volatility};
 
@@ -152,12 +153,20 @@ impl<'a> Translator<'a, '_> {
         // It computes the others before the sort, which can show only if they call a stable function.
         let postpones_expensive_outputs =
             block.select.limit.is_some() || outputs.iter().any(has_effects);
+        let catalog = self.planner.request.catalog;
+        let is_expensive = |output: &Expr| {
+            output.has_subquery()
+                || output.has_callee(&|callee| {
+                    let function = callee.find_user_function(catalog);
+                    function.is_some_and(|function| {
+                        bind_function_expression(function, catalog).is_none()
+                    })
+                })
+        };
         let is_early = |output: &Expr| {
-            let is_expensive = output.has_subquery()
-                || output.has_callee(&|callee| callee.get_user_function_id().is_some());
             output.get_volatility() == Volatility::Stable
                 && !has_effects(output)
-                && !(is_expensive && postpones_expensive_outputs)
+                && !(postpones_expensive_outputs && is_expensive(output))
         };
         // Only `ORDER BY` postpones them, and the sort of a bare `DISTINCT ON` does not.
         self.compute_outputs(block, |index, output| {

@@ -4,11 +4,11 @@ mod frame;
 mod function;
 mod partition;
 
-use celldb_sql_planner::plan::{PlanNode, Slot, SortKey, WindowCall};
+use celldb_sql_planner::plan::{FrameBound, FrameUnit, PlanNode, Slot, SortKey, WindowCall};
 use celldb_sql_types::{SqlResult, Value};
 
 use self::function::{Call, CallState, find_deferred_argument};
-use self::partition::Partition;
+use self::partition::{Marker, Partition};
 use super::key_columns::KeyColumns;
 use super::{BoxedNode, BoxedOperator, Node, Operator};
 use crate::compiler::Compiler;
@@ -31,6 +31,9 @@ struct WindowNode {
     /// The position in a stored row of the number of its peer group, which counts from 0.
     group_index: usize,
     calls: Box<[Call]>,
+    /// Reads all peers of a row before returning it. PostgreSQL does so for each frame that ends
+    /// with them, which shows only if the input is volatile.
+    reads_peers: bool,
 }
 
 struct Window<'p> {
@@ -39,6 +42,7 @@ struct Window<'p> {
     /// Empty before the first row of a partition.
     states: Vec<CallState<'p>>,
     next_index: usize,
+    peer_end: Marker,
 }
 
 impl Compiler<'_> {
@@ -57,6 +61,11 @@ impl Compiler<'_> {
                 find_deferred_argument(call).map(|argument| self.compile_value(argument));
             (self.compile_frame(&call.frame), argument)
         }));
+        let ends_with_peers = |WindowCall { frame, .. }: &WindowCall| {
+            frame.unit != FrameUnit::Rows && frame.end == FrameBound::CurrentRow
+        };
+        let reads_peers =
+            !order_keys.is_empty() && calls.iter().any(ends_with_peers) && is_volatile(input);
         let mut builder = self.create_builder();
         let compile_call = |(call, (frame, argument))| {
             Call::new(call, frame, argument, &mut builder, &mut columns)
@@ -68,11 +77,18 @@ impl Compiler<'_> {
             partition_keys: self.compile_keys(partition_keys),
             order_keys: self.compile_keys(order_keys.iter().map(|key| &key.slot)),
             range_key,
+            reads_peers,
             columns,
             input_column_count: input.output.len(),
             group_index,
         }))
     }
+}
+
+fn is_volatile(node: &PlanNode) -> bool {
+    let mut is_found = false;
+    node.kind.visit_scalars(&mut |scalar| is_found |= scalar.is_volatile());
+    is_found || node.list_inputs().into_iter().any(is_volatile)
 }
 
 impl Node for WindowNode {
@@ -82,6 +98,7 @@ impl Node for WindowNode {
             partition: Partition::new(self),
             states: Vec::new(),
             next_index: 0,
+            peer_end: Marker::default(),
         })
     }
 }
@@ -97,12 +114,16 @@ impl Operator for Window<'_> {
         }
         if self.next_index == 0 {
             self.states.clear();
+            self.peer_end = Marker::default();
             for call in &self.node.calls {
                 self.states.push(CallState::new(call, &mut rows)?);
             }
         }
         for state in &mut self.states {
             state.write_result(self.next_index, &mut rows)?;
+        }
+        if self.node.reads_peers {
+            self.peer_end.advance_to_group(self.next_index, 1, &mut rows)?;
         }
         rows.load_row(self.next_index)?;
         self.next_index += 1;
