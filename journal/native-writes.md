@@ -66,7 +66,7 @@ Fourteen recorded cases first accepted an outcome that none of those plans gave.
 | Cases | Difference | Resolution |
 |---|---|---|
 | 5 | A balance check below `rank() OVER (ORDER BY id)` saw the previous debit | PostgreSQL reads to the end of the default frame, so one row beyond the peers, even for `rank`. A window over a volatile input now does too |
-| 3 | A `STABLE` function that reads a trigger's setting ran between the writes, because a unique key made the sort unnecessary | In a modification, a projection with such a call passes on no order of several keys |
+| 3 | A `STABLE` function that reads a trigger's setting ran between the writes, because a unique key made the sort unnecessary | In a modification, a projection with such a call over a scan passes on no order of several keys |
 | 1 | An inlined function was postponed past a sort as if it were expensive | Only a function that stays a call is |
 | 1 | Two volatile conditions had the same cost, because a widening cast has no node | The cast is counted |
 | 1 | An unused `LEFT JOIN` | The join was already removed; the accepted outcome was obsolete |

@@ -24,6 +24,7 @@ struct HashAggregateNode {
     set_keys: Vec<Box<[Register]>>,
     /// The sets that have a group even without rows.
     empty_set_indexes: Vec<usize>,
+    /// Omits the dependent keys, which are stored but neither hashed nor compared.
     key_types: Vec<Type>,
     key_outputs: Vec<Register>,
     aggregates: Aggregates,
@@ -60,6 +61,7 @@ impl Compiler<'_> {
             deferred_set: self.layout.allocate(1),
             deferred_columns: keys.registers.to_vec(),
         };
+        node.key_types.truncate(plan.keys.iter().take_while(|key| !key.is_dependent).count());
         for register in node.aggregates.list_inputs().chain([node.deferred_set]) {
             add_column(&mut node.deferred_columns, register);
         }
@@ -85,7 +87,7 @@ impl Node for HashAggregateNode {
         Box::new(HashAggregate {
             node: self,
             input: HashPasses::new(&*self.input, &self.deferred_columns),
-            groups: KeyTable::new(&self.key_types),
+            groups: KeyTable::with_column_count(&self.key_types, self.key_outputs.len()),
             states: Vec::new(),
             state_budget: MemoryBudget::default(),
             late_rows: None,

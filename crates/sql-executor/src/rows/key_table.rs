@@ -56,7 +56,12 @@ fn widen_hash(hash: u32) -> u64 {
 
 impl<'p> KeyTable<'p> {
     pub fn new(types: &'p [Type]) -> Self {
-        Self { types, entries: HashTable::new(), keys: RowList::new(types.len()) }
+        Self::with_column_count(types, types.len())
+    }
+
+    /// The columns after those of `types` are stored with a key, but do not identify it.
+    pub fn with_column_count(types: &'p [Type], column_count: usize) -> Self {
+        Self { types, entries: HashTable::new(), keys: RowList::new(column_count) }
     }
 
     pub fn len(&self) -> usize {

@@ -135,3 +135,13 @@ fn refuses_to_cast_a_row_in_place_of_selecting_its_field() {
     assert_eq!(session.query_rows("SELECT name(item) FROM item"), ["a"]);
     assert_eq!(session.query_rows("SELECT name(item.name), item::name FROM item"), ["a,(a,1)"]);
 }
+
+#[test]
+fn rejects_an_alias_that_names_another_relation() {
+    let mut session = TestSession::new(
+        "CREATE SCHEMA south; CREATE TABLE entry (id int); CREATE TABLE south.entry (id int)",
+    );
+    let error = session.run_sql("SELECT FROM entry AS entry, south.entry").unwrap_err();
+    assert_eq!(error.state.as_str(), "42712");
+    assert_unsupported(&mut session, "SELECT FROM entry, south.entry");
+}

@@ -46,8 +46,10 @@ impl Planner<'_> {
             let paths = self.plan_tree(input, &goal.translate_order(|key| Some(key.clone())))?;
             return Ok(paths.map(goal, |path| self.add_distinct(path, keys, true)));
         }
-        let group_keys: Vec<_> =
-            keys.iter().map(|&slot| GroupKey { input: slot, output: slot }).collect();
+        let group_keys: Vec<_> = keys
+            .iter()
+            .map(|&slot| GroupKey { input: slot, output: slot, is_dependent: false })
+            .collect();
         // PostgreSQL's hash table returns no row before it has all, which the order of calls can show.
         let must_block = input.contains(|operator| match operator {
             Operator::Project(_) => operator.get_volatility() != Volatility::Immutable,

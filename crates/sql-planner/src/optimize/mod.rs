@@ -199,6 +199,7 @@ impl Planner<'_> {
         };
         if self.modifies_rows
             && goal.order.len() > 1
+            && matches!(input.split_filter().0.operator, Operator::Scan(_))
             && projection.iter().any(|(_, value)| value.contains(&is_stable_call))
         {
             input_goal = goal.for_whole_input();

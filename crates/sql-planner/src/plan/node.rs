@@ -227,6 +227,8 @@ pub struct GroupKey {
     pub input: Slot,
     /// Null in the groups of a set that lacks the key.
     pub output: Slot,
+    /// The preceding keys determine this one. Such keys come last.
+    pub is_dependent: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -80,8 +80,11 @@ impl<'a> Translator<'a, '_> {
             uses.aggregates.is_empty() && grouping.sets.len() == 1 && !inputs.is_empty();
         let mut create_output =
             |input| if is_distinct { input } else { self.planner.create_copy_slot(input) };
-        let keys: Vec<_> =
-            inputs.iter().map(|&input| GroupKey { input, output: create_output(input) }).collect();
+        let keys = Vec::from_iter(inputs.iter().enumerate().map(|(index, &input)| GroupKey {
+            input,
+            output: create_output(input),
+            is_dependent: index >= grouping.keys.len() && grouping.sets.len() == 1,
+        }));
 
         let mut calls: Vec<AggregateCall> = Vec::new();
         let mut shared_calls = Vec::new();
