@@ -206,6 +206,9 @@ fn seeks_past_constant_keys_and_by_expressions() {
          INSERT INTO postings SELECT n, CASE WHEN n % 7 > 0 THEN 'USD' END, nullif(n % 3, 0), n / 20,
              CASE WHEN n % 9 > 0 THEN 'C' || n END FROM generate_series(1, 20000) n;
          CREATE INDEX ON postings (tenant DESC, currency, loan);
+         ALTER TABLE postings ADD sequence int;
+         UPDATE postings SET sequence = id;
+         CREATE INDEX ON postings (sequence);
          CREATE INDEX ON postings (lower(code))",
     );
     for query in [
@@ -213,8 +216,8 @@ fn seeks_past_constant_keys_and_by_expressions() {
         "SELECT id FROM postings WHERE loan > 998 ORDER BY tenant, currency DESC, loan DESC, id",
         "SELECT id FROM postings WHERE loan IN (3, 900) ORDER BY id",
         "SELECT min(lower(code)), max(lower(code)), max(id) FROM postings",
-        "SELECT count(*) FROM postings, (SELECT max(lower(code)) AS last FROM postings) bound
-         WHERE id > length(last) + 19980 AND loan > 3",
+        "SELECT count(code) FROM postings, (SELECT max(id) - 20 AS first FROM postings) bound
+         WHERE sequence >= first AND loan > 3",
     ] {
         let plan = session.query_rows(&format!("EXPLAIN (ANALYZE, TIMING OFF) {query}"));
         assert!(count_read_rows(&plan) < 100, "{}", plan.join("\n"));

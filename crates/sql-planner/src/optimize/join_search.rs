@@ -292,15 +292,20 @@ impl JoinSearch<'_> {
             return Ok(None);
         }
         // Repeating a whole scan is quadratic if the outer rows are underestimated. Without an
-        // equality, so is every other method.
+        // equality, so is every other method, and any saving counts.
         let has_equality = conditions.iter().any(|condition| condition.as_equality().is_some());
-        let max_cost_ratio = if has_equality { 0.75 } else { 0.99 };
+        let whole = input.paths.get_cheapest().estimate;
+        let max_cost = if has_equality {
+            0.75 * whole.total_cost
+        } else {
+            0.99 * whole.add_row_cost(self.planner.estimate_cost(&conditions)).total_cost
+        };
         let mut tree = input.tree.clone();
         tree.add_filter(conditions);
         push_down_all_filters(&mut tree)?;
 
         let paths = self.planner.plan_tree(&tree, &input.goal)?;
-        Ok(paths.retain_cheaper(input.paths.get_cheapest().estimate.total_cost * max_cost_ratio))
+        Ok(paths.retain_cheaper(max_cost))
     }
 
     fn add_merge_join(
