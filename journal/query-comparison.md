@@ -8,7 +8,7 @@ own test queries were written with it, so they could not show what it lacked.
 ## Method
 
 `scripts/compare_queries.py` runs each query of a file on a cell and on PostgreSQL alternately, and compares every answer.
-The six schemas in `scripts/queries` were written in three rounds, each after the previous round's fixes. Each round found
+The seven schemas in `scripts/queries` were written in four rounds, each after the previous round's fixes. Each round found
 new gaps, so a fourth would too.
 
 The machine was shared with builds throughout, at a load of 100 to 700 on 32 cores. A round trip to the cell then took 1 to
@@ -33,6 +33,9 @@ Rounds 1 and 2 were first timed on a development build.
 | 3 | `starts_with`, `~ '^x'` and `SIMILAR TO` | 23-74 | The literal prefix bounds an index |
 | 3 | `ORDER BY CASE WHEN $1 = ...` | 49 | The plan has a guard, and constant keys are removed |
 | 3 | `AT TIME ZONE` for each row | 9 | The name was searched among all abbreviations each time |
+| 4 | A look-up or a correlated subquery by `loan_id`, with an index that starts with the tenant and the currency | 74-228 | A skip scan enumerates the combinations of up to three consecutive keys |
+| 4 | `posted_at >= start`, where `start` comes from a one-row relation | 74 | A look-up had to save a quarter of a whole scan, which an inequality's default third of the rows never did. Without an equality, any saving counts. Raising the bound to the scan's own cost was not enough, because that omits the condition |
+| 4 | `min(lower(email))` | 41 | Extremes may be immutable expressions |
 
 Two estimates were plainly wrong. A sample of 127 rows counted as the whole table, which gave 118 rows per key instead of 1.
 And no index could measure a column behind a nearly constant one, which gave 2 rows per account instead of 28.
