@@ -146,6 +146,7 @@ impl Session {
     /// Makes the locks of the request that has ended count for `save_session_locks`.
     pub fn finish_request(&self) {
         self.0.advisory_locks.borrow_mut().finish_request();
+        self.0.prefetched_statement_count.set(0);
     }
 
     /// Returns whether the running request has released a lock that an earlier one acquired.

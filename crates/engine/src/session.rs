@@ -128,6 +128,8 @@ pub(crate) struct SessionState {
     is_waiting_for_advisory_lock: Cell<bool>,
     pub visible_lsn: Rc<Cell<Lsn>>,
     has_live_read: Cell<bool>,
+    /// How many of the request's next statements [`Session::prefetch_pages`] has covered.
+    pub prefetched_statement_count: Cell<usize>,
 }
 
 impl Session {
@@ -149,6 +151,7 @@ impl Session {
             has_stalled_writers: Cell::default(),
             is_waiting_for_advisory_lock: Cell::default(),
             visible_lsn: Rc::default(),
+            prefetched_statement_count: Cell::new(0),
             has_live_read: Cell::default(),
         });
         session.database.sessions.add_session(&session);
@@ -168,6 +171,7 @@ impl Session {
     /// Blocks to fetch the pages that `statements` will search, for all of them at once.
     pub fn prefetch_pages(&self, statements: &[(Arc<Plan>, Vec<Value>)]) -> SqlResult<()> {
         let SessionState { database, interrupt, .. } = &*self.0;
+        self.0.prefetched_statement_count.set(statements.len());
         let searches = statements.iter().flat_map(|(plan, values)| plan.list_key_searches(values));
         let will_commit = statements.iter().any(|(plan, _)| plan.always_writes());
         DatabaseStorage::new(database.clone(), interrupt.clone(), Rc::default())

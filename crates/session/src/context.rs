@@ -46,7 +46,7 @@ pub struct Context {
     session_key: SessionKey,
     resumption_key: Option<SessionKey>,
     /// The last value of the setting, and its meaning.
-    search_path: RefCell<Option<(String, SearchPath)>>,
+    search_path: RefCell<Option<(Option<Rc<str>>, SearchPath)>>,
     notices: RefCell<Vec<(Severity, SqlError)>>,
 }
 
@@ -88,9 +88,12 @@ impl Context {
 
     pub fn get_search_path(&self) -> SearchPath {
         let (settings, mut cached) = (self.settings.borrow(), self.search_path.borrow_mut());
-        let setting = settings.get_values().get_search_path();
-        cached.take_if(|(cached_setting, _)| cached_setting != setting);
-        let parse = || (setting.to_owned(), SearchPath::new(setting, &self.user, self.session_key));
+        let values = settings.get_values();
+        cached.take_if(|(entry, _)| *entry != values.search_path);
+        let parse = || {
+            let path = SearchPath::new(values.get_search_path(), &self.user, self.session_key);
+            (values.search_path.clone(), path)
+        };
         cached.get_or_insert_with(parse).1.clone()
     }
 

@@ -1,5 +1,6 @@
 //! The recent commits of one database, against which reads are validated.
 
+use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -7,6 +8,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use crate::key_filter::KeyHashes;
 use crate::read_set::TableReads;
 use crate::row_moves::RowMoves;
 use crate::transaction::ChangedRows;
@@ -30,6 +32,8 @@ pub(crate) struct CommittedChange {
     pub claim_time: u64,
     /// What the writer has read.
     pub writer_reads: Rc<Vec<TableReads>>,
+    /// Computed by the first validation that needs them.
+    pub key_hashes: OnceCell<KeyHashes>,
 }
 
 impl CommittedChange {

@@ -15,6 +15,7 @@ mod command;
 mod cursor;
 mod history;
 mod key;
+mod key_filter;
 mod lock_set;
 pub mod locks;
 pub mod memory;

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 
 use crate::history::{CommittedChange, History};
 use crate::key::create_row_key;
+use crate::key_filter::KeyFilter;
 use crate::read_set::{Claim, Read, ReadSet, ReadVersions, TableReads};
 use crate::rescan::{StatePair, has_equal_results};
 use crate::{
@@ -87,9 +88,13 @@ impl TableReads {
         }
         self.convert_probed_rows(context)?;
         let table = &self.table;
+        let should_sort = self.reads.len() > MAX_SCANNING_READ_COUNT;
+        let ranges = self.reads.iter().map(|(_, read)| (read.path, &read.range));
+        let key_filter = (!should_sort).then(|| KeyFilter::new(table, ranges)).flatten();
         let is_relevant = |change: &&Rc<CommittedChange>| {
             change.version <= last_version
                 && (change.affects_columns(self.columns) || !has_columns_of(change, table))
+                && key_filter.as_ref().is_none_or(|filter| filter.may_match(change, context))
         };
         let unknown_rows_version = history.borrow().get_versions(table.id).unknown_rows;
         let changes: Vec<_> = history
@@ -98,8 +103,8 @@ impl TableReads {
             .filter(is_relevant)
             .cloned()
             .collect();
+        drop(key_filter);
 
-        let should_sort = self.reads.len() > MAX_SCANNING_READ_COUNT;
         let mut trees = SmallVec::<[TreeImages; 2]>::new();
         for (_, read) in &self.reads {
             count_steps(1)?;

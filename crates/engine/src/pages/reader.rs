@@ -26,6 +26,8 @@ pub(crate) struct PageReader {
     snapshots: RefCell<SmallVec<[Weak<OwnSnapshot>; 2]>>,
     pub cached_read_count: Cell<u64>,
     pub fetched_read_count: Cell<u64>,
+    /// Whether the transaction has announced pages, and may not have read them.
+    pub has_announced_pages: Cell<bool>,
     /// The commit keeps no replaced page for its own transaction.
     pub(super) has_committed: Cell<bool>,
 }
@@ -41,6 +43,7 @@ impl PageReader {
             snapshots: RefCell::default(),
             cached_read_count: Cell::new(0),
             fetched_read_count: Cell::new(0),
+            has_announced_pages: Cell::new(false),
             has_committed: Cell::new(false),
         })
     }
@@ -156,6 +159,10 @@ impl PageSource for PageView {
     }
 
     fn announce_pages(&self, page_ids: &[PageId]) {
+        if page_ids.is_empty() {
+            return;
+        }
+        self.reader.has_announced_pages.set(true);
         let page_ids = page_ids.iter().filter(|id| (1..=self.get_page_count()).contains(id));
         let (page_numbers, pins) = (page_ids.copied().map(get_page_number), &self.reader.pins);
         self.reader.store.start_fetch(page_numbers.clone());

@@ -172,7 +172,7 @@ impl PageStore {
     }
 
     /// See [`PageSource::get_prefetch_limit`](celldb_btree::PageSource::get_prefetch_limit).
-    pub(super) fn get_prefetch_limit(&self) -> usize {
+    pub fn get_prefetch_limit(&self) -> usize {
         if self.is_cold() { self.cache.get_max_prefetch_count() } else { 0 }
     }
 

@@ -28,6 +28,7 @@ pub(crate) struct StorageCommitter<'a> {
     /// Called directly before the append, which its error prevents. It must not block.
     confirm: &'a dyn Fn() -> SqlResult<()>,
     attempt_count: u32,
+    has_prefetched_rows: bool,
     /// An error does not apply to a commit that frees pages.
     capacity: Result<(), LogError>,
     ends_transaction: bool,
@@ -44,6 +45,7 @@ impl<'a> StorageCommitter<'a> {
             receipt,
             confirm,
             attempt_count: 0,
+            has_prefetched_rows: false,
             capacity: Ok(()),
             ends_transaction: true,
         }
@@ -69,13 +71,15 @@ impl<'a> StorageCommitter<'a> {
         self.storage.database.store.commit_lock.acquire(&self.storage.reader.interrupt)
     }
 
-    /// Fetches the paths to the entries of `changes`, with one round trip per level and batch.
+    /// Fetches the paths to the receipt and to the entries of `changes`, with one round trip per level and batch.
     fn prefetch_changes(&self, changes: &[TableChanges], context: &dyn Context) -> SqlResult<()> {
         let (head, schema) = self.storage.open_head()?;
         let rows = changes
             .iter()
             .flat_map(|changes| changes.rows.iter().map(|row| (&*changes.table, row)));
-        for batch in Vec::from_iter(rows).chunks(head.pages.get_prefetch_limit().max(1)) {
+        let rows = Vec::from_iter(rows);
+        let mut batches = rows.chunks(head.pages.get_prefetch_limit().max(1));
+        for batch in [batches.next().unwrap_or_default()].into_iter().chain(batches) {
             self.storage.reader.interrupt.check()?;
             self.storage.fetch_in_rounds(&schema, |head, page_ids| {
                 for (table, change) in batch {
@@ -215,10 +219,15 @@ impl Committer for StorageCommitter<'_> {
         if let Some(draft) = &mut draft {
             draft.writer.get_pages_mut().stage_pages(StagingScope::All)?;
         }
-        if self.attempt_count == 1 && database.store.is_cold() {
-            self.prefetch_changes(changes, context)?;
-        }
         let row_count: usize = changes.iter().map(|changes| changes.rows.len()).sum();
+        // Each write has announced its first missing pages. A second attempt no longer relies on that.
+        let may_miss_rows = reader.has_announced_pages.get()
+            || row_count >= ROWS_PER_INTERRUPT_CHECK
+            || self.attempt_count > 1;
+        if !self.has_prefetched_rows && database.store.is_cold() {
+            self.has_prefetched_rows = may_miss_rows;
+            self.prefetch_changes(if may_miss_rows { changes } else { &[] }, context)?;
+        }
         if draft.is_some() || row_count >= ROWS_PER_INTERRUPT_CHECK {
             self.stop_other_commits()?;
         }

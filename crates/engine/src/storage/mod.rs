@@ -20,6 +20,7 @@ use celldb_sql_types::SqlResult;
 use celldb_transaction::{
     Draft, Snapshot, Storage, TableId, TableSchema, UsedDefinitions, Version,
 };
+use smallvec::SmallVec;
 
 pub(crate) use commit::StorageCommitter;
 use draft::StoredDraft;
@@ -124,9 +125,12 @@ impl DatabaseStorage {
     /// It needs no admission, and does nothing if the node does not have the schema yet.
     pub fn prefetch_searches(&self, searches: &[KeySearch], will_commit: bool) -> SqlResult<()> {
         let Some(schema) = self.database.find_newest_schema() else { return Ok(()) };
+        let limit = self.database.store.get_prefetch_limit();
+        let mut searches: SmallVec<[_; 16]> = searches.iter().take(limit).collect();
         self.fetch_in_rounds(&schema, |head, page_ids| {
-            let searches = searches.iter().take(head.pages.get_prefetch_limit());
-            page_ids.extend(searches.filter_map(|search| head.find_missing_page(search)));
+            searches.retain(|search| {
+                head.find_missing_page(search).inspect(|&page_id| page_ids.push(page_id)).is_some()
+            });
             let roots = receipts::find_roots(&head.directory).filter(|_| will_commit);
             let is_missing = |&root: &PageId| head.pages.find_page(root).is_none();
             page_ids.extend(roots.into_iter().flatten().filter(is_missing));
@@ -138,14 +142,16 @@ impl DatabaseStorage {
     fn fetch_in_rounds(
         &self,
         schema: &Schema,
-        list_missing_pages: impl Fn(&StoredSnapshot, &mut Vec<PageId>) -> SqlResult<()>,
+        mut list_missing_pages: impl FnMut(&StoredSnapshot, &mut Vec<PageId>) -> SqlResult<()>,
     ) -> SqlResult<()> {
+        let had_announced_pages = self.reader.has_announced_pages.get();
         for _ in 0..MAX_ROUND_TRIP_COUNT {
             let (head, mut page_ids) = (schema.attach_pages(self.reader.open_head()), Vec::new());
             if self.database.header.borrow().schema == schema.fingerprint {
                 list_missing_pages(&head, &mut page_ids)?;
             }
             if page_ids.is_empty() {
+                self.reader.has_announced_pages.set(had_announced_pages);
                 break;
             }
             page_ids.sort_unstable();

@@ -131,7 +131,10 @@ impl Transaction {
             if plan.is_ddl() {
                 context.start_stall_limit();
             }
+            let prefetched_count = context.session.prefetched_statement_count.get();
+            context.session.prefetched_statement_count.set(prefetched_count.saturating_sub(1));
             if store.is_cold()
+                && prefetched_count == 0
                 && !plan.is_row_insert()
                 && let searches @ [_, _, ..] = &plan.list_key_searches(parameters)[..]
             {

@@ -327,3 +327,34 @@ fn rescan_notices_a_parent_that_was_missing_only_during_its_check() {
         assert_eq!(client.commit_after("INSERT INTO entries VALUES (1)"), "40001");
     });
 }
+
+#[test]
+fn point_read_conflicts_with_exactly_the_changes_of_an_equal_key() {
+    // The last field is whether `change` has an image whose key equals the one that was read.
+    for (data_type, read_key, change, expected) in [
+        ("text", "'7'", "INSERT INTO keys VALUES ('7', 0)", true),
+        ("text", "'7'", "INSERT INTO keys VALUES ('70', 0)", false),
+        ("text", "'7'", "UPDATE keys SET key = '7'", true),
+        ("text", "'1'", "UPDATE keys SET key = '7'", true),
+        ("text", "'1'", "DELETE FROM keys", true),
+        ("text", "'7'", "UPDATE keys SET key = NULL", false),
+        ("int", "7", "UPDATE keys SET key = 7", true),
+        ("int", "7", "UPDATE keys SET key = 8", false),
+        ("numeric", "7.0", "INSERT INTO keys VALUES (7.00, 0)", true),
+        ("float8", "'0'", "INSERT INTO keys VALUES ('-0', 0)", true),
+        ("char(3)", "'7'", "INSERT INTO keys VALUES ('7  ', 0)", true),
+        ("interval", "'1 day'", "INSERT INTO keys VALUES ('24 hours', 0)", true),
+    ] {
+        run_test(move |fixture| {
+            fixture.connect().run_all(&format!(
+                "CREATE TABLE keys (key {data_type} UNIQUE, value int);
+                 INSERT INTO keys VALUES ('1', 0)"
+            ));
+            let [reader] = fixture.begin("BEGIN");
+            reader.run_all(&format!("SELECT value FROM keys WHERE key = {read_key}"));
+            reader.run_all("UPDATE accounts SET balance = 0 WHERE id = 1");
+            fixture.connect().run_all(change);
+            assert_eq!(reader.run("COMMIT") != "COMMIT", expected, "{data_type}: {change}");
+        });
+    }
+}

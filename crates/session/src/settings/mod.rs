@@ -46,6 +46,8 @@ pub struct Values {
     pub default_modes: TransactionModes,
     pub plan_options: PlanOptions,
     pub is_replica: bool,
+    /// The entry of a map, or `None` for the default.
+    pub search_path: Option<Rc<str>>,
 }
 
 pub struct Settings {
@@ -69,6 +71,7 @@ impl Values {
             lock_timeout: None,
             plan_options: PlanOptions::default(),
             is_replica: false,
+            search_path: None,
             idle_in_transaction_timeout: None,
             default_modes: TransactionModes {
                 isolation_level: IsolationLevel::Serializable,
@@ -96,6 +99,7 @@ impl Values {
         self.plan_options =
             PlanOptions::from_settings(|name| find_in_maps(maps, name) == Some("on"));
         self.is_replica = get_value("session_replication_role") == "replica";
+        self.search_path = maps.iter().find_map(|map| map.get("search_path")).cloned();
         self.lock_timeout = get_timeout("lock_timeout");
         self.idle_in_transaction_timeout = get_timeout("idle_in_transaction_session_timeout");
         self.default_modes = TransactionModes {

@@ -222,6 +222,7 @@ fn create_history_changes(
             updated_columns: images.map(|(old, new)| ColumnSet::from_difference(old, new)),
             claim_time: write.claim_time,
             writer_reads: writer_reads.clone(),
+            key_hashes: Default::default(),
         })
     })
 }
