@@ -12,9 +12,11 @@ use celldb_session::{Reader, SessionServer};
 use tokio::task::JoinHandle;
 
 /// Readers start at this load of the event loop and this many active sessions of one database.
-const START_LOAD: f32 = 0.6;
+const START_LOAD: f32 = 0.8;
 const START_SESSION_COUNT: usize = 16;
-/// They stop after this many consecutive samples below half of either.
+/// They stop after [`STOP_SAMPLE_COUNT`] consecutive samples below either of these.
+const STOP_LOAD: f32 = 0.55;
+const STOP_SESSION_COUNT: usize = 8;
 const STOP_SAMPLE_COUNT: u32 = 20;
 
 /// The event loop cannot pass on more look-ups than this many readers answer.
@@ -36,7 +38,7 @@ impl ReaderPolicy {
             let (database, session_count) = busiest?;
             (load >= min_load && session_count >= min_session_count).then_some(database)
         };
-        let is_needed = self.database == find_database(START_LOAD / 2.0, START_SESSION_COUNT / 2);
+        let is_needed = self.database == find_database(STOP_LOAD, STOP_SESSION_COUNT);
         self.quiet_sample_count = if is_needed { 0 } else { self.quiet_sample_count + 1 };
         if self.database.is_none() || self.quiet_sample_count >= STOP_SAMPLE_COUNT {
             *self = Self {
@@ -127,12 +129,12 @@ mod tests {
             }
             policy.database.map(|database| database.0)
         };
-        assert_eq!(add_samples(100, 0.5, 1, 100), None, "the event loop has time");
+        assert_eq!(add_samples(100, 0.7, 1, 100), None, "the event loop has time");
         assert_eq!(add_samples(100, 1.0, 1, 4), None, "few closed-loop clients");
-        assert_eq!(add_samples(1, 0.7, 1, 100), Some(1));
-        assert_eq!(add_samples(100, 0.4, 1, 10), Some(1), "the reader has lowered the load");
-        assert_eq!(add_samples(STOP_SAMPLE_COUNT - 1, 0.7, 2, 100), Some(1));
-        assert_eq!(add_samples(1, 0.7, 2, 100), Some(2));
-        assert_eq!(add_samples(STOP_SAMPLE_COUNT, 0.2, 2, 100), None);
+        assert_eq!(add_samples(1, 0.9, 1, 100), Some(1));
+        assert_eq!(add_samples(100, 0.6, 1, 10), Some(1), "the reader has lowered the load");
+        assert_eq!(add_samples(STOP_SAMPLE_COUNT - 1, 0.9, 2, 100), Some(1));
+        assert_eq!(add_samples(1, 0.9, 2, 100), Some(2));
+        assert_eq!(add_samples(STOP_SAMPLE_COUNT, 0.5, 2, 100), None);
     }
 }
