@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::Version;
+use super::buffer::recycle_page;
 
 struct OldVersion {
     /// The snapshots after the owner of the previous version, up to this one, see `page`.
@@ -107,7 +108,7 @@ impl OldVersions {
                 snapshot.owned_pages.push(page_number);
                 continue;
             }
-            versions.remove(index);
+            recycle_page(versions.remove(index).page);
             freed_count += 1;
             if versions.is_empty() {
                 self.versions.remove(&page_number);

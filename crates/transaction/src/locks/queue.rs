@@ -33,6 +33,8 @@ struct Holder {
 #[derive(Default)]
 pub(super) struct LockQueue {
     holders: SmallVec<[Holder; 2]>,
+    /// Includes the mode of each holder. A table has hundreds of holders, which rarely conflict.
+    granted_modes: ModeSet,
     /// Oldest first. These are the only lasting strong references to the requests.
     waiters: Vec<Rc<Request>>,
 }
@@ -84,7 +86,9 @@ impl LockQueue {
     }
 
     pub fn is_grantable(&self, request: &Request) -> bool {
-        self.find_blocking_holders(request).next().is_none() && !self.is_behind_waiter(request)
+        let is_blocked = self.granted_modes.conflicts_with(request.lock.mode)
+            && self.find_blocking_holders(request).next().is_some();
+        !is_blocked && !self.is_behind_waiter(request)
     }
 
     /// Makes the owner of `request` a holder. Returns whether that has revoked increment locks.
@@ -100,6 +104,7 @@ impl LockQueue {
                 waiter.held_modes.update(|modes| modes.without(Mode::INCREMENT));
             }
         }
+        self.granted_modes = self.granted_modes.with(*mode);
         self.holders.push(Holder { owner: owner.clone(), mode: *mode });
         self.update_held_modes(owner, *mode);
         revokes_locks
