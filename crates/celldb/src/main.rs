@@ -29,6 +29,7 @@ mod table;
 use std::io::{self, ErrorKind};
 use std::process::ExitCode;
 
+use celldb_event_loop::{BlockCache, enable_block_cache};
 use celldb_session::CountingAllocator;
 use clap::{Parser, Subcommand};
 use mimalloc::MiMalloc;
@@ -38,7 +39,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 use tokio::task::LocalSet;
 
 #[global_allocator]
-static ALLOCATOR: CountingAllocator<MiMalloc> = CountingAllocator(MiMalloc);
+static ALLOCATOR: CountingAllocator<BlockCache<MiMalloc>> = CountingAllocator(BlockCache(MiMalloc));
 
 #[derive(Parser)]
 #[command(version, about)]
@@ -91,6 +92,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    enable_block_cache();
     let arguments = Arguments::parse();
     raise_descriptor_limit();
     run_command(arguments.command).unwrap_or_else(|error| {

@@ -1,5 +1,6 @@
 //! Single-threaded event loops, and when they wake up.
 
+mod block_cache;
 mod clocks;
 mod idle_time;
 mod load_meter;
@@ -9,6 +10,7 @@ mod threads;
 mod timer;
 mod waiting;
 
+pub use block_cache::{BlockCache, enable_block_cache};
 pub use clocks::{read_unix_time, read_uptime};
 pub use idle_time::get_idle_time;
 pub use load_meter::{ThinkTimer, adapt_to_load, record_fetch, record_request};

@@ -18,6 +18,7 @@ use bytes::Bytes;
 use celldb_config::CellSettings;
 use celldb_engine::testing::MemoryLog;
 use celldb_engine::{Database, Engine, EngineOptions};
+use celldb_event_loop::{BlockCache, enable_block_cache};
 use celldb_postgres_wire::split_frame;
 use celldb_protocol::session::{
     Attachment, AttachmentId, Envelope, LinkId, Request, ServedGroup, SessionId, SessionMessage,
@@ -37,7 +38,7 @@ use delayed_log::DelayedLog;
 use workload::{Workload, encode_preparation};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: BlockCache<mimalloc::MiMalloc> = BlockCache(mimalloc::MiMalloc);
 
 const DATABASE: DatabaseId = DatabaseId(1);
 const LINK: LinkId =
@@ -295,6 +296,7 @@ fn run_event_loop(task: impl Future<Output = ()>) {
 }
 
 fn main() {
+    enable_block_cache();
     let names: Vec<_> = std::env::args().skip(1).filter(|name| !name.starts_with('-')).collect();
     for scenario in &SCENARIOS {
         if names.is_empty() || names.iter().any(|name| name == scenario.name) {
