@@ -37,7 +37,7 @@ use self::hold::Drain;
 pub use self::hold::RequestHold;
 use self::migration::ClosedAttachments;
 pub use self::migration::Migration;
-use self::overload::{FinishedRequest, OverloadController};
+use self::overload::{DatabaseLoad, NodeLoad};
 use self::quorum_watch::QuorumWatch;
 use self::resumption::{ProxiedSlots, Resumption};
 use self::work_timer::WorkTimer;
@@ -109,28 +109,10 @@ struct Slot {
     /// a transaction or have locks that have ended here.
     required_message_count: Cell<u64>,
     work: WorkTimer,
-    overload: Rc<RefCell<OverloadController>>,
+    load: Rc<DatabaseLoad>,
     quorum_watch: QuorumWatch,
     /// When the latest request arrived.
     arrival_time: Cell<Instant>,
-}
-
-impl Slot {
-    /// Reports a request to the overload controller. A result of several replies may have waited for
-    /// the client, and so does not count as delayed.
-    fn end_request(&self, session: &Session, is_refused: bool) {
-        let (mut overload, wait_times) =
-            (self.overload.borrow_mut(), self.attachment.engine.take_wait_times());
-        overload.end_request();
-        if !is_refused && !session.has_partial_replies() {
-            let latency = self.arrival_time.get().elapsed();
-            overload.record_request(&FinishedRequest {
-                latency,
-                wait_times,
-                has_ended_transaction: session.is_idle(),
-            });
-        }
-    }
 }
 
 struct QueuedJob {
@@ -159,8 +141,7 @@ pub struct SessionServer {
     active_slots: RefCell<FxHashMap<SessionKey, Rc<Slot>>>,
     proxied_slots: RefCell<ProxiedSlots>,
     queue: RefCell<AdmissionQueue<QueuedJob>>,
-    /// One for each database that has a slot.
-    overload_controllers: RefCell<FxHashMap<DatabaseId, Rc<RefCell<OverloadController>>>>,
+    load: NodeLoad,
     drains: RefCell<Vec<Rc<Drain>>>,
     closed_attachments: RefCell<Weak<ClosedAttachments>>,
     max_coroutine_count: Cell<usize>,
@@ -180,7 +161,7 @@ impl SessionServer {
             active_slots: RefCell::default(),
             proxied_slots: RefCell::default(),
             queue: RefCell::new(AdmissionQueue::new()),
-            overload_controllers: RefCell::default(),
+            load: NodeLoad::default(),
             drains: RefCell::default(),
             closed_attachments: RefCell::default(),
             max_coroutine_count: Cell::new(MAX_COROUTINE_COUNT),
@@ -206,7 +187,7 @@ impl SessionServer {
     /// The last quarter of the coroutines is for refusals, which may have to wait for a receipt.
     fn waits_for_resources(&self, job: &QueuedJob) -> bool {
         job.waits_for_disks()
-            || job.slot.overload.borrow().is_at_limit()
+            || self.load.is_at_limit(&job.slot.load)
             || count_coroutines() >= self.max_coroutine_count.get() / 4 * 3
     }
 
@@ -246,7 +227,7 @@ impl SessionServer {
                 self.handle_event(&sender, event);
             }
             while count_coroutines() < self.max_coroutine_count.get() {
-                let is_shedding = |job: &QueuedJob| job.slot.overload.borrow().is_shedding();
+                let is_shedding = |job: &QueuedJob| self.load.is_shedding(&job.slot.load);
                 let next = self.queue.borrow_mut().pop(|job| self.can_start(job), is_shedding);
                 let Some(admission) = next else { break };
                 self.start_job(admission);
@@ -315,10 +296,7 @@ impl SessionServer {
 
     fn handle_tick(&self) {
         self.queue.borrow_mut().handle_tick();
-        self.overload_controllers.borrow_mut().retain(|database, controller| {
-            controller.borrow_mut().handle_tick(self.queue.borrow().count_requests(*database));
-            Rc::strong_count(controller) > 1
-        });
+        self.load.handle_tick(|database| self.queue.borrow().count_requests(database));
         self.links.borrow_mut().handle_tick(self.silence_tick_count);
         self.detach_closed_links();
         let active_slots: Vec<_> = self.active_slots.borrow().values().cloned().collect();
@@ -496,8 +474,6 @@ impl SessionServer {
                 ));
             });
         let context = context.ok()?;
-        let overload =
-            Rc::clone(self.overload_controllers.borrow_mut().entry(request.database).or_default());
         let engine = database.open_session(Rc::clone(&context) as _);
         let attachment =
             Rc::new(Attachment::new(id, Rc::clone(link), request.group, database, engine));
@@ -515,7 +491,7 @@ impl SessionServer {
             was_idle: Cell::new(false),
             required_message_count: Cell::new(0),
             work: WorkTimer::default(),
-            overload,
+            load: self.load.open_database(request.database),
             quorum_watch: QuorumWatch::default(),
             arrival_time: Cell::new(Instant::now()),
         }))
@@ -541,7 +517,7 @@ impl SessionServer {
         );
         slot.has_started_job.set(true);
         slot.work.begin_work();
-        slot.overload.borrow_mut().begin_request();
+        self.load.begin_request(&slot.load);
         let is_refused = job.is_refused;
         slot.quorum_watch.restart();
         if !slot.attachment.is_closed() {
@@ -560,13 +536,18 @@ impl SessionServer {
             if !slot.was_restorable.get() || has_session_locks || session.has_partial_replies() {
                 slot.required_message_count.set(slot.attachment.link.get_sent_count());
             }
-            slot.end_request(&session, is_refused);
-            server.finish_job(&slot, session);
+            server.finish_job(&slot, session, is_refused);
         });
     }
 
-    fn finish_job(&self, slot: &Rc<Slot>, session: Box<Session>) {
+    fn finish_job(&self, slot: &Rc<Slot>, session: Box<Session>, is_refused: bool) {
         let latency = slot.arrival_time.get().elapsed();
+        let wait_times = slot.attachment.engine.take_wait_times();
+        self.load.end_request(&slot.load);
+        // A result of several replies may have waited for the client.
+        if !is_refused && !session.has_partial_replies() {
+            self.load.record_request(&slot.load, latency, wait_times, session.is_idle());
+        }
         self.activity.borrow_mut().record_request(slot.attachment.database.get_id(), latency);
         slot.attachment.finish_request(session.get_idle_timeout());
         slot.attachment.retained_state.replace(session.describe_retained_state());
@@ -641,7 +622,7 @@ impl Drop for PanicGuard<'_> {
         slot.attachment
             .terminate(&create_unknown_outcome_error("An internal error ended the session."));
         slot.attachment.finish_request(None);
-        slot.overload.borrow_mut().end_request();
+        server.load.end_request(&slot.load);
         server.remove_if_finished(slot);
     }
 }

@@ -2,7 +2,8 @@
 
 use std::collections::VecDeque;
 
-use celldb_protocol::{DatabaseId, GroupId};
+use celldb_protocol::GroupId;
+use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 
 use super::*;
 use crate::server::admission::{Admission, AdmissionQueue};
@@ -11,7 +12,9 @@ const TICK_MILLIS: u64 = HEARTBEAT_INTERVAL.as_millis() as u64;
 
 #[derive(Clone, Copy)]
 struct Workload {
+    /// Of each database.
     client_count: u32,
+    database_count: u64,
     /// Requests per second of the bottleneck.
     capacity: u64,
     /// The latency of a request that waits for no other.
@@ -24,12 +27,16 @@ struct Workload {
 
 const WORKLOAD: Workload = Workload {
     client_count: 240,
+    database_count: 1,
     capacity: 270,
     min_latency_millis: 1,
     is_lock_bound: false,
     blocked_count: 0,
     duration_millis: 20_000,
 };
+
+/// One further database has this many clients, and must get no refusal.
+const SMALL_CLIENT_COUNT: u32 = 2;
 
 /// Describes the second half of a run.
 #[derive(Debug, Default)]
@@ -40,44 +47,54 @@ struct Outcome {
 }
 
 fn run_workload(workload: Workload) -> Outcome {
-    let (mut controller, mut queue) = (OverloadController::default(), AdmissionQueue::new());
+    let (load, mut queue) = (NodeLoad::default(), AdmissionQueue::new());
     let (mut running, mut outcome) = (VecDeque::new(), Outcome::default());
-    let (group, database) = (GroupId(1), DatabaseId(1));
-    (0..workload.blocked_count).for_each(|_| controller.begin_request());
-    let mut idle_count = workload.client_count;
+    let databases =
+        Vec::from_iter((0..=workload.database_count).map(|id| load.open_database(DatabaseId(id))));
+    (0..workload.blocked_count).for_each(|_| load.begin_request(&databases[1]));
+    let count_clients = |index| if index == 0 { SMALL_CLIENT_COUNT } else { workload.client_count };
+    let mut idle_clients = Vec::from_iter(
+        (0..databases.len()).flat_map(|index| vec![index; count_clients(index) as usize]),
+    );
     for now in 0..workload.duration_millis {
         if now == workload.duration_millis / 2 {
             outcome = Outcome::default();
         }
-        (0..std::mem::take(&mut idle_count)).for_each(|_| queue.push(group, database, now));
+        for index in idle_clients.drain(..) {
+            queue.push(GroupId(1), DatabaseId(index as u64), (index, now));
+        }
         queue.reset_budget();
-        while let Some(Admission { job, is_refused }) =
-            queue.pop(|_| !controller.is_at_limit(), |_| controller.is_shedding())
-        {
+        while let Some(Admission { job: (index, arrival_time), is_refused }) = queue.pop(
+            |(index, _)| !load.is_at_limit(&databases[*index]),
+            |(index, _)| load.is_shedding(&databases[*index]),
+        ) {
+            queue.reset_budget();
             if is_refused {
-                (outcome.refusal_count, idle_count) = (outcome.refusal_count + 1, idle_count + 1);
+                assert_ne!(index, 0, "the small database was refused");
+                outcome.refusal_count += 1;
+                idle_clients.push(index);
             } else {
-                controller.begin_request();
-                running.push_back((job, now));
+                load.begin_request(&databases[index]);
+                running.push_back((index, arrival_time, now));
             }
         }
         for _ in now * workload.capacity / 1000..(now + 1) * workload.capacity / 1000 {
-            let is_ready = |(_, start): &mut (_, u64)| now - *start >= workload.min_latency_millis;
-            let Some((arrival_time, start_time)) = running.pop_front_if(is_ready) else { break };
+            let is_ready =
+                |(_, _, start): &mut (_, _, u64)| now - *start >= workload.min_latency_millis;
+            let Some((index, arrival_time, start_time)) = running.pop_front_if(is_ready) else {
+                break;
+            };
             let lock = Duration::from_millis(now - start_time) * u32::from(workload.is_lock_bound);
-            controller.end_request();
-            controller.record_request(&FinishedRequest {
-                latency: Duration::from_millis(now - arrival_time),
-                wait_times: WaitTimes { lock, deliberate: Duration::ZERO },
-                has_ended_transaction: true,
-            });
+            let (latency, deliberate) = (Duration::from_millis(now - arrival_time), Duration::ZERO);
+            load.end_request(&databases[index]);
+            load.record_request(&databases[index], latency, WaitTimes { lock, deliberate }, true);
             outcome.finished_count += 1;
             outcome.total_latency_millis += now - arrival_time;
-            idle_count += 1;
+            idle_clients.push(index);
         }
         if now % TICK_MILLIS == TICK_MILLIS - 1 {
             queue.handle_tick();
-            controller.handle_tick(queue.count_requests(database));
+            load.handle_tick(|database| queue.count_requests(database));
         }
     }
     outcome
@@ -94,11 +111,22 @@ fn standing_queue_is_shed_without_loss_of_throughput() {
 }
 
 #[test]
+fn standing_queue_of_many_small_pools_is_shed() {
+    let outcome =
+        run_workload(Workload { database_count: 50, client_count: 40, capacity: 2000, ..WORKLOAD });
+    assert!(outcome.refusal_count > 300, "{outcome:?}");
+    assert_eq!(outcome.finished_count, 20_000);
+    assert!(outcome.total_latency_millis < 150 * outcome.finished_count, "{outcome:?}");
+}
+
+#[test]
 fn pools_fast_clients_and_short_backlogs_are_not_refused() {
     let workloads = [
         Workload { client_count: 128, capacity: 50, ..WORKLOAD },
         Workload { client_count: 1000, capacity: 20_000, ..WORKLOAD },
         Workload { capacity: 1000, is_lock_bound: true, ..WORKLOAD },
+        Workload { database_count: 4, client_count: 100, ..WORKLOAD },
+        Workload { database_count: 20, client_count: 100, is_lock_bound: true, ..WORKLOAD },
         Workload { duration_millis: 3000, ..WORKLOAD },
         Workload { client_count: 20, capacity: 50, blocked_count: 500, ..WORKLOAD },
     ];

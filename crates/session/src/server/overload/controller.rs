@@ -1,33 +1,30 @@
-//! Detects that a database has a standing queue, at whichever resource, and limits its running
-//! requests until that queue is in admission. It has no clock. See `journal/overload.md`.
+//! Detects a standing queue, at whichever resource, and limits the running requests until that queue
+//! is in admission. It has no clock.
 
 use std::time::Duration;
 
-use celldb_engine::WaitTimes;
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 
-/// This many concurrent requests are never limited, so that an ordinary pool gets no refusal.
-const UNLIMITED_REQUEST_COUNT: u32 = 128;
 /// A tick is congested if the mean delay of its transactions exceeds this.
 const TARGET_DELAY: Duration = Duration::from_millis(100);
-/// Applications expect to wait for locks, so that time is divided by this.
-const LOCK_WAIT_DIVISOR: u32 = 5;
 /// A queue is standing once congested ticks outnumber the others by this count.
 const STANDING_TICK_COUNT: u32 = 30;
 /// After this many ticks without congestion, a new queue again gets the time to drain.
 const MEMORY_TICK_COUNT: u32 = 10;
 const MIN_RUNNING_LIMIT: f32 = 16.0;
-/// The factor by which the limit shrinks in a tick. It grows by the inverse.
-const LIMIT_FACTOR: f32 = 0.9;
+/// The factors by which the limit changes in a tick.
+const SHRINK_FACTOR: f32 = 0.85;
+const GROWTH_FACTOR: f32 = 1.1;
 /// The limit grows while the throughput is below this fraction of that without a limit.
 const MIN_THROUGHPUT_FRACTION: f32 = 0.9;
 /// The weight of the latest tick in the smoothed throughput.
-const THROUGHPUT_WEIGHT: f32 = 0.25;
+const THROUGHPUT_WEIGHT: f32 = 0.125;
 
 pub struct FinishedRequest {
-    /// Includes the wait for admission.
+    /// How long the request counted as concurrent.
     pub latency: Duration,
-    pub wait_times: WaitTimes,
+    /// The part of that which counts toward the target.
+    pub delay: Duration,
     pub has_ended_transaction: bool,
 }
 
@@ -36,18 +33,15 @@ pub struct FinishedRequest {
 #[derive(Default)]
 struct TickTotals {
     transaction_count: u32,
-    /// Without the waits that the statements have asked for.
     latency: Duration,
-    lock_wait: Duration,
+    delay: Duration,
 }
 
 impl TickTotals {
     /// By Little's law, the total latency per tick is the number of requests that make progress.
-    fn is_congested(&self) -> bool {
-        let delay =
-            self.latency.saturating_sub(self.lock_wait) + self.lock_wait / LOCK_WAIT_DIVISOR;
-        self.latency > HEARTBEAT_INTERVAL * UNLIMITED_REQUEST_COUNT
-            && delay > TARGET_DELAY * self.transaction_count
+    fn is_congested(&self, unlimited_count: u32) -> bool {
+        self.latency > HEARTBEAT_INTERVAL * unlimited_count
+            && self.delay > TARGET_DELAY * self.transaction_count
     }
 }
 
@@ -70,6 +64,10 @@ pub struct OverloadController {
 }
 
 impl OverloadController {
+    pub fn get_running_count(&self) -> u32 {
+        self.running_count
+    }
+
     pub fn begin_request(&mut self) {
         self.running_count += 1;
         self.peak_running_count = self.peak_running_count.max(self.running_count);
@@ -81,13 +79,14 @@ impl OverloadController {
 
     pub fn record_request(&mut self, request: &FinishedRequest) {
         self.totals.transaction_count += u32::from(request.has_ended_transaction);
-        self.totals.latency += request.latency.saturating_sub(request.wait_times.deliberate);
-        self.totals.lock_wait += request.wait_times.lock;
+        self.totals.latency += request.latency;
+        self.totals.delay += request.delay;
     }
 
-    /// Returns whether no transaction should begin.
-    pub fn is_at_limit(&self) -> bool {
-        self.limit.as_ref().is_some_and(|limit| self.running_count >= limit.request_count as u32)
+    /// Returns the limit on running requests, if they have reached it.
+    pub fn find_reached_limit(&self) -> Option<u32> {
+        let limit = self.limit.as_ref().map(|limit| limit.request_count as u32);
+        limit.filter(|limit| self.running_count >= *limit)
     }
 
     /// Returns whether a quarter of the standing queue is in admission, where the newest should go first.
@@ -95,15 +94,15 @@ impl OverloadController {
         self.is_shedding
     }
 
-    /// `queued_count` is the number of the database's requests that wait for admission.
-    pub fn handle_tick(&mut self, queued_count: u32) {
+    /// `queued_count` requests wait for admission. Up to `unlimited_count` concurrent ones have no limit.
+    pub fn handle_tick(&mut self, queued_count: u32, unlimited_count: u32) {
         let totals = std::mem::take(&mut self.totals);
         let peak_count = std::mem::replace(&mut self.peak_running_count, self.running_count);
         self.throughput += THROUGHPUT_WEIGHT * (totals.transaction_count as f32 - self.throughput);
         let limit = self.limit.take().filter(|limit| peak_count >= limit.request_count as u32);
-        let is_congested = self.running_count + queued_count > UNLIMITED_REQUEST_COUNT
+        let is_congested = self.running_count + queued_count > unlimited_count
             && totals.transaction_count > 0
-            && (totals.is_congested() || (limit.is_some() && queued_count > 0));
+            && (totals.is_congested(unlimited_count) || (limit.is_some() && queued_count > 0));
         self.congestion_score = match is_congested {
             true => (self.congestion_score + 1).min(STANDING_TICK_COUNT + MEMORY_TICK_COUNT),
             false => self.congestion_score.saturating_sub(1),
@@ -121,13 +120,10 @@ impl OverloadController {
     fn adjust_limit(&self, limit: RunningLimit) -> RunningLimit {
         let request_count =
             if self.throughput < limit.unlimited_throughput * MIN_THROUGHPUT_FRACTION {
-                limit.request_count / LIMIT_FACTOR
+                limit.request_count * GROWTH_FACTOR
             } else {
-                (limit.request_count * LIMIT_FACTOR).max(self.throughput)
+                (limit.request_count * SHRINK_FACTOR).max(self.throughput)
             };
         RunningLimit { request_count: request_count.max(MIN_RUNNING_LIMIT), ..limit }
     }
 }
-
-#[cfg(test)]
-mod tests;
