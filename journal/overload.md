@@ -1,4 +1,41 @@
-# Admission by the delay of the disks
+# Admission by delay
+
+Two decisions: a controller for standing queues at any resource, and a window for the disks, which acts at once.
+
+# Standing queues
+
+## Problem
+
+A fault test with 240 closed-loop clients on one database waited in vain for refusals. Its transactions took 0.95 s at the median, at 270 a second. The first guess, row locks, was wrong: nine tenths of them were queries of 4 ms without any lock. 128 statements waited for the thread, which is the fixed limit, and the other clients waited just under the 0.5 s of the admission queue. A slower engine had passed by luck.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A lower limit on statements that wait for the thread, or a shorter timeout | Not built. Either fails again at another speed, and sees neither locks nor the quorum |
+| The age of the oldest running request | Not built. It takes waiters for a long transaction's lock for overload |
+| The minimum latency of an interval, as in CoDel | Not built. A tenant's fast requests hide the queue of its others |
+| **The total latency of the requests that finish in a tick** | Chosen. By Little's law it counts the requests that make progress, and it costs two additions per request |
+| A limit of the throughput times 0.1 s | Alone it collapses if the latency has another cause than a queue. **It now grows while the throughput is under 90% of that without a limit** |
+| A controller per database only | With 200 databases and a saturated thread it changed nothing that could be seen: payments took 2-3 s at the 99th percentile. **The same controller now also runs per node** |
+| A database's share of the node's running requests, instead of its share of the limit | A mistake: equal pools each stayed just below the mean, so nothing was held |
+
+Drivers do not retry `53000`, so the controller is lenient. It ignores up to 128 requests of a database and 512 of a node, and queues that last under 3 s. Lock waits count one fifth for a database and not for the node: 240 clients on a row that passes 1,000 transactions a second get no refusal.
+
+## Result
+
+The fault test with a query of 15,000 rows instead of 100,000, in a test build on a busy machine, one run:
+
+| | Queries/s | p50, p99, ms | Refusals/s |
+|---|---|---|---|
+| In the first 3 s, without a limit | 710 | 297, 597 | 0 |
+| With it | 640 | 156, 316 | 200 |
+
+In a model of the queue, 240 clients are shed at 270 to 1,500 transactions a second without a loss of throughput, and accepted ones take under 150 ms on average.
+
+**Not solved.** A refusal takes 0.5 s, so a client with a fixed pool and an open-loop demand queues in its own pool. Time in a gateway's sockets is not seen.
+
+# The disks
 
 ## Problem
 
@@ -14,7 +51,6 @@ A database held its new transactions only once it had 16 fetches in flight itsel
 | A shorter timeout, or always the newest request first | Not built. Clients that wait 0.3 s in a closed loop would get errors where PostgreSQL has none |
 | **The newest request first, once one was refused and while the queue is longer than 0.5 s of admissions** | Chosen. Without the second condition, one pause would starve some clients for ever |
 | Hold a transaction at its first fetch, not at its start | Not built. It would let requests that need no disk pass, but needs state per transaction in the engine |
-| Hold a database whose transactions wait for row locks | Not built. Admission does not know a request's locks, so one hot row would refuse the tenant's other requests |
 
 ## Method
 
@@ -50,4 +86,4 @@ Three alternating runs of a release build without link-time optimization, on 32 
 
 **The guess that goodput would rise was wrong: with the disk limit it halved,** to 106-112% of the capacity. The disks read as many pages as before. Before, a request missed 1.2 pages, and now 3. The likely reason is that the small tenants' few connections used to be stuck for seconds, which left the disks to the large tenants, whose requests share pages. Equal shares end that. Holding a transaction at its first fetch should win part of it back.
 
-With the CPU limit, accepted requests still take seconds, and in the noisiest run 275 requests a second were refused before the surge, against 78. Nothing admits by the delay of the gateways or of the quorum yet. Recovery misses 5 s with both limits.
+With the CPU limit, accepted requests still take seconds, and in the noisiest run 275 requests a second were refused before the surge, against 78. These runs precede the controller for standing queues.

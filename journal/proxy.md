@@ -47,6 +47,26 @@ Any byte of any session counts as a heartbeat, so a gateway that is merely busy 
 
 20 proxies watched three gateways, with a debug build on a busy machine. At 1% packet loss in each direction, none left a gateway in 10 minutes. At 5%, there were 12 wrong suspicions in 3 minutes, which is one per proxy in 5 minutes.
 
+## CPU time
+
+`celldb demo --databases 60 --history 100 --rate 12000 --fault none --proxy --compute-nodes 1 --gateways 1`, one run each of a test build on 8 cores of a busy machine:
+
+| Threads | µs per request, a wake-up per message | Polling under load, as the gateways do |
+|---|---|---|
+| 4 | 63 | 68; no thread has enough requests to poll |
+| 1 | 54 | 48 |
+
+The benchmark had used four threads per proxy, and now uses the default of two. A polling thread spends 76% of its time in system calls: 5.4 per request, which is the two reads and two writes of each round trip. 61% is in `send`, over half of that in the receiver's TCP code, which runs on the sender's core over loopback. Only a multiplexed connection per gateway would remove calls, at most half of them. It was not built.
+
+## Terminated sessions
+
+| Option | Result |
+|---|---|
+| The owner remembers them | The first version. A takeover forgets them |
+| The gateways remember them | Not built. A gateway that restarts or has no link misses them |
+| A receipt | Not built. Its commit can wait for a lock of the next session that is to be terminated |
+| The database's header, which needs no lock | Chosen. Each reservation of a sequence logs it, so it has only the last 256 |
+
 ## What the tests found
 
 - An independent tester (a model) found three faults. A session that `pg_terminate_backend` had ended resumed and committed, because only its frozen gateway had been told; owners now remember such sessions. A cancellation of an idle session without a gateway hit the next statement. The time of a `BEGIN` was lost, which changed `now()`.
