@@ -10,17 +10,32 @@ use std::time::Duration;
 /// The longest interval of quorum rounds and of group commits.
 pub const MAX_BATCH_PERIOD: Duration = Duration::from_millis(2);
 pub(crate) const MIN_BATCHING_THINK_TIME: Duration = Duration::from_millis(2);
-/// The batch periods, each with the shortest think time that permits it. The pool of a single busy
-/// database falls between the two: its transactions hold their locks for several periods.
-const BATCH_PERIODS: [(Duration, Duration); 2] = [
-    (MAX_BATCH_PERIOD, Duration::from_millis(10)),
-    (Duration::from_millis(1), MIN_BATCHING_THINK_TIME),
+/// Ordered by descending `min_think_time`.
+const BATCH_LEVELS: [BatchLevel; 2] = [
+    // One poll of a compute node sends the round, and the other receives its replies.
+    BatchLevel {
+        min_think_time: Duration::from_millis(10),
+        batch_period: MAX_BATCH_PERIOD,
+        poll_period: Duration::from_millis(1),
+    },
+    // The pool of a single busy database. Its transactions hold their locks for several periods.
+    BatchLevel {
+        min_think_time: MIN_BATCHING_THINK_TIME,
+        batch_period: Duration::from_millis(1),
+        poll_period: Duration::from_micros(250),
+    },
 ];
-pub const POLLS_PER_BATCH: u32 = 4;
 /// A poll that finds nothing wastes a wake-up.
 const MIN_REQUESTS_PER_POLL: u32 = 2;
 /// The think time up to which a loop spins, and for how long it does so after a request.
 pub(crate) const SPIN_TIME: Duration = Duration::from_micros(750);
+
+/// The delays that clients with at least `min_think_time` can absorb.
+struct BatchLevel {
+    min_think_time: Duration,
+    batch_period: Duration,
+    poll_period: Duration,
+}
 
 /// The means of one measurement interval.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,8 +60,7 @@ pub(crate) enum WaitMode {
 impl Load {
     /// Returns the interval of rounds or group commits, or `None` if each should start at once.
     pub fn choose_batch_period(&self) -> Option<Duration> {
-        let mut periods = BATCH_PERIODS.into_iter();
-        let (period, _) = periods.find(|(_, min_think_time)| self.think_time >= *min_think_time)?;
+        let period = self.find_batch_level()?.batch_period;
         (period >= self.arrival_interval).then_some(period)
     }
 
@@ -54,10 +68,14 @@ impl Load {
         if self.think_time <= SPIN_TIME && self.arrival_interval <= 2 * SPIN_TIME {
             return WaitMode::Spin;
         }
-        self.choose_batch_period()
-            .map(|period| period / POLLS_PER_BATCH)
+        self.find_batch_level()
+            .map(|level| level.poll_period)
             .filter(|period| *period >= self.arrival_interval * MIN_REQUESTS_PER_POLL)
             .map_or(WaitMode::Block, WaitMode::Poll)
+    }
+
+    fn find_batch_level(&self) -> Option<BatchLevel> {
+        BATCH_LEVELS.into_iter().find(|level| self.think_time >= level.min_think_time)
     }
 }
 
@@ -72,7 +90,7 @@ mod tests {
             ("idle", 0, 100_000, None, WaitMode::Block),
             ("a few look-ups", 50_000, 5000, None, WaitMode::Block),
             ("light load", 30_000, 1000, Some(2000), WaitMode::Block),
-            ("peak load", 30_000, 100, Some(2000), WaitMode::Poll(micros(500))),
+            ("peak load", 30_000, 100, Some(2000), WaitMode::Poll(micros(1000))),
             ("one busy database", 7000, 150, Some(1000), WaitMode::Block),
             ("a nearly exhausted pool", 3000, 50, Some(1000), WaitMode::Poll(micros(250))),
             ("remote closed-loop clients", 1500, 300, None, WaitMode::Block),

@@ -18,21 +18,25 @@ const MAX_TICK_DELAY: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Phase {
     offset: Duration,
+    /// Whether half of the period is added to `offset`.
+    is_halfway: bool,
 }
 
 impl Phase {
-    pub const COMPUTE: Self = Self { offset: Duration::ZERO };
+    pub const COMPUTE: Self = Self { offset: Duration::ZERO, is_halfway: false };
     /// Halfway between two polls of the compute nodes.
-    pub const GATEWAY: Self = Self { offset: Duration::from_micros(250) };
+    pub const GATEWAY: Self = Self { offset: Duration::ZERO, is_halfway: true };
     /// Halfway between two polls of the gateways.
-    pub const PROXY: Self = Self { offset: Duration::ZERO };
-    /// As late as a reply still reaches the next poll of the compute nodes.
-    pub const LOG: Self = Self { offset: Duration::from_micros(375) };
+    pub const PROXY: Self = Self::COMPUTE;
+    /// Late enough for a round to arrive, and early enough for a reply to reach the next poll of the
+    /// compute nodes.
+    pub const LOG: Self = Self { offset: Duration::from_micros(375), is_halfway: false };
 
     /// Returns the first time with this phase in `period` that is more than `min_delay` away.
     pub(crate) fn find_next_time(self, period: Duration, min_delay: Duration) -> Instant {
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Instant::now() + compute_delay(unix_time.saturating_sub(self.offset), period, min_delay)
+        let offset = self.offset + if self.is_halfway { period / 2 } else { Duration::ZERO };
+        Instant::now() + compute_delay(unix_time.saturating_sub(offset), period, min_delay)
     }
 }
 

@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use celldb_event_loop::{
-    POLLS_PER_BATCH, Phase, Schedule, adapt_to_load, record_request, stop_spinning,
-};
+use celldb_event_loop::{Phase, Schedule, adapt_to_load, record_request, stop_spinning};
 use celldb_protocol::log::{LogBody, LogMessage};
 use celldb_protocol::transfer::TransferMessage;
 use celldb_protocol::{NodeId, RecordKind};
 use celldb_replication::Message;
+
+/// The group commits that may start in one batch period while a log node is silent.
+const DEGRADED_FLUSHES_PER_PERIOD: u32 = 4;
 
 #[derive(Default)]
 pub(crate) struct FlushPacer {
@@ -54,7 +55,7 @@ impl FlushPacer {
     /// Ends a measurement interval. While a log node is silent, a commit may need every remaining
     /// replica, so a round that has missed its group commit must not wait for a whole period.
     pub fn update_period(&mut self, has_silent_peer: bool) {
-        let flushes_per_period = if has_silent_peer { POLLS_PER_BATCH } else { 1 };
+        let flushes_per_period = if has_silent_peer { DEGRADED_FLUSHES_PER_PERIOD } else { 1 };
         let batch_period = adapt_to_load(Phase::LOG).choose_batch_period();
         self.period = batch_period.map(|period| period / flushes_per_period);
     }
