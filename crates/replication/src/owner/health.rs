@@ -26,6 +26,8 @@ pub(crate) struct HealthView {
     /// The zone without a healthy compute node, if both others have one.
     lost_zone: Option<ZoneId>,
     flaps: FlapHistory,
+    /// Whether the gray zone, or any report of an owner, differs from the last [`Self::take_change_flag`].
+    have_owners_changed: bool,
 }
 
 impl HealthView {
@@ -38,11 +40,22 @@ impl HealthView {
             gray_zone: None,
             lost_zone: None,
             flaps: FlapHistory::default(),
+            have_owners_changed: false,
         }
     }
 
     pub fn record_heartbeat(&mut self, log_node: NodeId, heartbeat: LogHeartbeat, now: Tick) {
+        let get_owner =
+            |report: &ReplicaReport| (report.group, report.promised, report.owner_progress);
+        self.have_owners_changed |= self.get_heartbeat(log_node).is_none_or(|previous| {
+            previous.replicas.iter().map(get_owner).ne(heartbeat.replicas.iter().map(get_owner))
+        });
         self.heartbeats.insert(log_node, (heartbeat, now));
+    }
+
+    /// Returns whether any input of a group's vacancy has changed since the last call.
+    pub fn take_change_flag(&mut self) -> bool {
+        std::mem::take(&mut self.have_owners_changed)
     }
 
     /// Expires heartbeats and recounts the votes on each node's health.
@@ -50,8 +63,10 @@ impl HealthView {
         let zone_reports = (self.heartbeats.iter())
             .filter_map(|(node, (heartbeat, _))| Some((*node, heartbeat.silent_zone?)));
         self.detector.update(zone_reports, map, now);
+        let heartbeat_count = self.heartbeats.len();
         self.heartbeats
             .retain(|node, (_, received_at)| !self.detector.has_timed_out(*node, *received_at));
+        self.have_owners_changed |= self.heartbeats.len() < heartbeat_count;
         if self.gray_zone.is_some() || now.is_multiple_of(HEARTBEAT_TICKS) {
             self.update_gray_zone(map);
         }
@@ -79,6 +94,7 @@ impl HealthView {
             .map(|(node, (heartbeat, _))| (*node, heartbeat.late_intervals.as_slice()));
         let zone = find_gray_zone(reports, self.gray_zone, map);
         if std::mem::replace(&mut self.gray_zone, zone) != zone {
+            self.have_owners_changed = true;
             tracing::info!(gray_zone = ?zone.map(|zone| zone.0), "the gray zone has changed");
         }
     }

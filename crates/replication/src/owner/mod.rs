@@ -55,6 +55,9 @@ pub struct Owner {
     map: Arc<CellMap>,
     /// The groups whose succession order contains this node.
     eligible_groups: Vec<GroupId>,
+    /// Those of them that no other node serves well, so that a tick need not visit the rest. `None`
+    /// after a change of the map.
+    candidate_groups: Option<Vec<GroupId>>,
     is_available: bool,
     misses_clients: bool,
     writers: BTreeMap<GroupId, Writer>,
@@ -81,6 +84,7 @@ impl Owner {
             failure_timeout,
             map: Arc::default(),
             eligible_groups: Vec::new(),
+            candidate_groups: None,
             is_available: true,
             misses_clients: false,
             writers: BTreeMap::new(),
@@ -122,6 +126,7 @@ impl Owner {
         let eligible =
             map.groups.iter().filter(|(_, placement)| placement.succession.contains(&self.node));
         self.eligible_groups = eligible.map(|(group, _)| *group).collect();
+        self.candidate_groups = None;
         for (group, placement) in &map.groups {
             if self.map.groups.get(group).is_some_and(|old| old.generation < placement.generation) {
                 self.succession.forget_handoff(*group);
@@ -232,8 +237,15 @@ impl Owner {
             self.non_voting_members = self.health.list_non_voting_members(&self.map);
         }
         self.fetcher.tick(&self.writers, self.now, outbox);
-        for index in 0..self.eligible_groups.len() {
-            let group = self.eligible_groups[index];
+        self.start_due_takeovers(outbox);
+    }
+
+    fn start_due_takeovers(&mut self, outbox: &mut Outbox) {
+        let is_outdated = self.health.take_change_flag();
+        let groups = self.candidate_groups.take().filter(|_| !is_outdated).unwrap_or_else(|| {
+            self.succession.select_candidates(&self.eligible_groups, &self.map, &self.health)
+        });
+        for &group in &groups {
             if self.can_start_writer(group)
                 && self.succession.should_take_over(
                     group,
@@ -246,6 +258,7 @@ impl Owner {
                 self.start_writer(group, outbox);
             }
         }
+        self.candidate_groups = Some(groups);
     }
 
     /// Starts a fetch that ends in [`OwnerEvent::Fetched`], with each page as of the commit LSN or

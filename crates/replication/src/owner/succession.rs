@@ -42,6 +42,25 @@ pub(super) fn is_eligible(node: NodeId, health: &HealthView, now: Tick) -> bool 
     health.get_healthy_since(node).is_some_and(|since| now - since >= MIN_HEALTHY_TICKS)
 }
 
+fn is_unowned(
+    report: &ReplicaReport,
+    may_preempt: bool,
+    map: &CellMap,
+    health: &HealthView,
+) -> bool {
+    report.owner_progress.is_none() || (may_preempt && health.is_gray(report.promised.node, map))
+}
+
+fn is_replaceable(
+    report: &ReplicaReport,
+    may_preempt: bool,
+    map: &CellMap,
+    health: &HealthView,
+) -> bool {
+    is_unowned(report, may_preempt, map, health)
+        || (may_preempt && report.owner_progress <= Some(Progress::Slow))
+}
+
 /// A group that this node could take over.
 #[derive(Debug)]
 struct Vacancy {
@@ -84,6 +103,22 @@ impl Succession {
         }
     }
 
+    /// Returns those of `groups` for which [`Self::should_take_over`] can hold until `map` or the
+    /// owners in `health` change, and forgets the vacancies of the others.
+    pub fn select_candidates(
+        &mut self,
+        groups: &[GroupId],
+        map: &CellMap,
+        health: &HealthView,
+    ) -> Vec<GroupId> {
+        let is_replaceable = |report: &ReplicaReport| is_replaceable(report, true, map, health);
+        let is_candidate =
+            |group: &GroupId| self.is_vacant(*group, &map.groups[group], is_replaceable, health);
+        let candidates: Vec<_> = groups.iter().copied().filter(is_candidate).collect();
+        self.vacancies.retain(|group, _| candidates.contains(group));
+        candidates
+    }
+
     /// Returns whether this node, which has no writer for `group`, should start one.
     pub fn should_take_over(
         &mut self,
@@ -95,13 +130,9 @@ impl Succession {
     ) -> bool {
         let placement = &map.groups[&group];
         let may_preempt = is_well_connected && !self.is_starved;
-        let is_unowned = |report: &ReplicaReport| {
-            report.owner_progress.is_none()
-                || (may_preempt && health.is_gray(report.promised.node, map))
-        };
-        let is_replaceable = |report: &ReplicaReport| {
-            is_unowned(report) || (may_preempt && report.owner_progress <= Some(Progress::Slow))
-        };
+        let is_unowned = |report: &ReplicaReport| is_unowned(report, may_preempt, map, health);
+        let is_replaceable =
+            |report: &ReplicaReport| is_replaceable(report, may_preempt, map, health);
         if !self.is_vacant(group, placement, is_replaceable, health)
             || self.awaits_reports(group, now)
         {

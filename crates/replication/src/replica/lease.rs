@@ -29,9 +29,13 @@ pub(super) struct Lease {
 }
 
 impl Lease {
+    pub fn is_held(&self) -> bool {
+        self.remaining_ticks > 0
+    }
+
     /// Returns whether the promise for `epoch` has to wait (LEASE-1), and if so remembers it.
     pub fn defer_promise(&mut self, writer: NodeId, epoch: Epoch) -> bool {
-        let is_deferred = self.remaining_ticks > 0 && epoch > self.epoch;
+        let is_deferred = self.is_held() && epoch > self.epoch;
         if is_deferred {
             self.deferred_prepare = Some((writer, epoch));
         }

@@ -240,6 +240,11 @@ impl Replica {
         }
     }
 
+    /// Returns whether [`Self::tick`] has any effect.
+    pub fn has_timer(&self) -> bool {
+        self.lease.is_held() || matches!(self.mode, Mode::Recovering(_))
+    }
+
     pub fn tick(&mut self, context: &mut ReplicaContext) {
         self.tick_lease(context);
         self.tick_recovery(context);

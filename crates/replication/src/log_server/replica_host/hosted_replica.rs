@@ -93,6 +93,9 @@ impl HostedReplica {
             witnessed_clocks: &disk.clock.witnessed_clocks,
         };
         action(&mut self.replica, &mut context);
+        if self.replica.has_pending_replies() {
+            disk.waiting_groups.insert(self.group);
+        }
     }
 
     pub fn is_voting(&self) -> bool {

@@ -33,6 +33,8 @@ pub struct LogDisk {
     /// A repeated request starts no second read.
     running_reads: BTreeSet<ReadKey>,
     pub new_reads: Vec<LogRead>,
+    /// The groups whose replicas have replies that wait for a flush.
+    pub(super) waiting_groups: BTreeSet<GroupId>,
     pub flush_latency: LatencyMeter,
     flush_timer: FlushTimer,
     /// Writes that no reply waits for are flushed once per heartbeat interval.
@@ -48,6 +50,7 @@ impl LogDisk {
             damaged_records: Vec::new(),
             running_reads: BTreeSet::new(),
             new_reads: Vec::new(),
+            waiting_groups: BTreeSet::new(),
             flush_latency: LatencyMeter::default(),
             flush_timer: FlushTimer::default(),
             is_flush_due: true,
@@ -121,8 +124,8 @@ impl LogDisk {
     }
 
     /// Returns whether a group commit is needed and none is running.
-    pub fn needs_flush(&self, has_pending_replies: impl FnOnce() -> bool) -> bool {
-        !self.flush_timer.is_running() && (self.is_flush_due || has_pending_replies())
+    pub fn needs_flush(&self) -> bool {
+        !self.flush_timer.is_running() && (self.is_flush_due || !self.waiting_groups.is_empty())
     }
 
     pub fn start_flush(&mut self, now: Tick) -> Option<FlushJob> {

@@ -94,14 +94,15 @@ impl ReplicaHost {
     }
 
     pub fn needs_flush(&self) -> bool {
-        self.disk
-            .needs_flush(|| self.list_replicas().any(|hosted| hosted.replica.has_pending_replies()))
+        self.disk.needs_flush()
     }
 
     pub fn tick(&mut self, peers: &PeerHealth, pages: &PageFeed, environment: &mut Environment) {
         for hosted in self.replicas.values_mut() {
             hosted.replica.end_grace_period(|peer| peers.absences.is_absent(peer, environment.now));
-            hosted.drive_replica(&mut self.disk, pages, environment, Replica::tick);
+            if hosted.replica.has_timer() {
+                hosted.drive_replica(&mut self.disk, pages, environment, Replica::tick);
+            }
             hosted.truncate_log(pages.get_feed(hosted.group), &mut self.disk, environment);
         }
     }
@@ -212,9 +213,12 @@ impl ReplicaHost {
             }
         }
         let durable_position = self.disk.store.get_durable_position();
-        for hosted in self.replicas.values_mut() {
-            hosted.replica.release_replies(durable_position, outbox);
-        }
+        self.disk.waiting_groups.retain(|group| {
+            self.replicas.get_mut(group).is_some_and(|hosted| {
+                hosted.replica.release_replies(durable_position, outbox);
+                hosted.replica.has_pending_replies()
+            })
+        });
     }
 
     /// Returns the replica of `group`, if the node has one or has become a participant.
