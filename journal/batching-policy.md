@@ -43,6 +43,40 @@ CPU µs per request, as the range of three runs.
 
 **Flushes stay on their own thread.** An inline flush saves two wake-ups, but a stalled disk would stop heartbeats, barriers and fetches. Asynchronous I/O was not built. In a loop of 8 KiB writes on a loaded machine, `O_DIRECT` with `O_DSYNC` took 194-246 µs of CPU per flush against 281-314 µs, and slept as often, 2.6-2.8 times: this ext4 has no journal and writes the inode too.
 
+## Polls and node counts on a whole machine
+
+The runs above had 8 cores, on which every loop was busy. On an idle 32-core AMD EPYC virtual machine, 40,000 requests/s spread over 15 compute nodes and 9 gateways, so a poll of 0.5 ms finds about two requests, each for another peer. The kernel then has 70% of a gateway's profile and 35% of a compute node's. No function of ours has over 1%.
+
+`celldb demo --fault none --history 20 --rate 40000`, with cached data and verified answers. These are single runs of 7 s with 4,000 databases, each with one change from the row that it names:
+
+| | Variant | µs per request (compute, gateway, log) | Pipelined payment: p50, p99 ms | Look-up: p50, p99 ms |
+|---|---|---|---|---|
+| A | Unchanged, under `perf` | 439 (222, 99, 118) | 4.7, 27.8 | 3.9, 24.8 |
+| B | A, with polls from 1,000/s instead of 4,000/s | 375 (194, 86, 95) | 4.1, 13.8 | 3.5, 8.8 |
+| C | B, with polls every 1 ms, from 500/s | 299 (148, 67, 83) | 5.3, 15.7 | 4.6, 7.7 |
+| D | C, with rounds every 4 ms | 278 (142, 67, 70) | 6.1, 18.1 | 5.6, 9.5 |
+| E | B, with 15 groups instead of 64 | 364 (188, 88, 88) | 4.1, 11.1 | 3.8, 7.5 |
+| F | A, with 12 compute nodes and 6 gateways | 338 (172, 74, 92) | 4.0, 9.9 | 3.4, 6.6 |
+| G | A, with 9 compute nodes and 3 gateways | 283 (143, 56, 84) | 4.3, 22.3 | 3.6, 15.7 |
+
+With partly cold data (`--cold --databases 2000 --history 400 --cache-mib 8`), A took 529 µs, A with 3 gateways 478, C 447 and D 443. Every such run had a p99 of 0.6 to 2.9 s.
+
+Three alternating runs then compared two polls per batch period, from one arrival per poll, with four:
+
+| Workload | Polls | µs per request | Pipelined p50, ms | Pipelined p99, ms |
+|---|---|---|---|---|
+| 2,000 databases, 40,000/s | Four | 419, 420, 422 | 4.2-4.4 | 74, 108, 27 |
+| | Two | 329, 333, 350 | 5.2-5.5 | 373, 23, 86 |
+| One database, 9,000/s | Four | 475, 482, 481 | 3.0-3.2 | 20, 22, 20 |
+| | Two | 462, 457, 457 | 3.5-3.6 | 28, 28, 30 |
+
+- **Kept: polls every 1 ms with rounds of 2 ms.** They save a fifth of the CPU time for 1 ms at the median. They begin at 2,000 arrivals/s instead of the measured 1,000, so that a node with idle CPU time adds no latency.
+- **Not kept for one busy database.** It saves 4%, and its lock queues lengthen the p99 by 40%.
+- **Not kept: rounds of 4 ms.** They save 7% for another millisecond, and nothing with cold data.
+- **A local cell has at most 6 gateways.** Three could not carry the peak through a zone loss: two survivors would each need 20,000 × 56 µs. It keeps 15 compute nodes for the same reason, since a cold request takes over 200 µs there.
+
+Neither rule met the p99 objective in these short runs, and the cause of their stalls was not found.
+
 ## Locks
 
 Batching one database raised the p99 of its pipelined payments from 4.6-6.7 ms to 11.7-13.1 ms. It has 100 accounts, and an interactive payment holds its payer's lock while its statements wait for rounds. One database at 4,000/s, contended:
@@ -89,8 +123,12 @@ Its worst runs were those in which the host withheld most. A loop therefore yiel
 
 Neither was kept. Aligning puts 100 ms of CPU time into one burst ten times a second, which I expect, but did not measure, to cost more p99 under load than a sixth of the idle cost is worth. A quiet cell needs fewer pairs that watch each other, or fewer nodes.
 
+Later, ticks stopped visiting groups without work. An owner assesses vacancies only after a report of an owner, the gray zone or the map has changed, and a log node visits only replicas with a timer or a waiting reply. Decisions fall on the same tick as before. An idle region of 19 processes on 8 Xeon cores went from 0.65, 0.64 and 0.70 cores to 0.61, 0.62 and 0.68, in alternating runs that include the other changes of a few commits. Log nodes keep 0.05 cores each, mostly for the passes over all groups that feed pages, look for holes and truncate logs.
+
+Ticks that sleep until the next deadline were not built: heartbeats and probes wake a node more often than its ticks do. Nor does the cell monitor keep its connections. It has 0.6% of the idle profile without TLS, and a new connection is what shows that a node can still accept one.
+
 ## Wrong guesses
 
-- **That the polling period was a large cost.** Halving the polls saved 3%. A loop that is busy for half of the time already handles several requests per turn.
+- **That the polling period was a large cost.** Halving the polls saved 3% on 8 cores, where a loop that is busy for half of the time already handles several requests per turn. Concluding that it never matters was wrong too: on 32 cores it saves a fifth.
 - **That a short scheduler slice would shorten the tail** on 8 shared cores. Log nodes woke more often, and nothing else changed.
 - **That think time alone would do.** A backlog exhausts a pool, whose think time then falls to zero, so batching ended and the gateways spun at saturation. They took 140-190 µs per request where release 0.1.0 took 70, and one database saturated at 13,700-16,700 requests/s against 17,500-18,600. A node now also batches from 32 requests in flight. That rule has not been timed.
