@@ -1,5 +1,9 @@
 #!/usr/bin/env bash
 # Builds dist/celldb-VERSION-TARGET.tar.gz and its SHA-256 checksum, and prints the archive's path.
+#
+# The binary is optimized with a profile of scripts/train_profile.py, which needs psycopg. LLVM_PROFDATA
+# names an llvm-profdata of the compiler's LLVM version. It defaults to that of `rustup component add
+# llvm-tools`. See journal/release-build.md.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
@@ -8,12 +12,35 @@ if [[ ! -f crates/protocol/tests/released_formats/$format_version.txt ]]; then
     echo "warning: before you publish this build, record format version $format_version (docs/upgrades.md)" >&2
 fi
 
+target=$(rustc --print host-tuple)
+profdata=${LLVM_PROFDATA:-$(rustc --print sysroot)/lib/rustlib/$target/bin/llvm-profdata}
+if ! command -v "$profdata" > /dev/null; then
+    echo "error: $profdata is missing; run 'rustup component add llvm-tools', or set LLVM_PROFDATA" >&2
+    exit 1
+fi
+python3 -c 'import psycopg'
+
 staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 
-cargo install --locked --no-track --path crates/celldb --root "$staging_directory/package" >&2
+# Builds $binary with the compiler flags $1. With --target, they do not apply to build scripts.
+binary=$staging_directory/target/$target/release/celldb
+build_binary() {
+    RUSTFLAGS="${RUSTFLAGS:-} -Cllvm-args=-disable-vp $1" CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1 \
+        cargo build --locked --release --bin celldb --target "$target" --target-dir "$staging_directory/target" >&2
+}
+
+# Nodes end by signals, so the counters are mapped from their file (%c), which all processes share (%m).
+# Such a file has no value profiles, and llvm-profdata rejects it unless -disable-vp omits their sites.
+build_binary "-Cprofile-generate -Cllvm-args=-runtime-counter-relocation"
+LLVM_PROFILE_FILE=$staging_directory/profiles/%m%c.profraw python3 scripts/train_profile.py "$binary" >&2
+"$profdata" merge --output "$staging_directory/celldb.profdata" "$staging_directory/profiles"
+rm -rf "$staging_directory/target"
+build_binary "-Cprofile-use=$staging_directory/celldb.profdata"
+
+install -D "$binary" "$staging_directory/package/bin/celldb"
 version=$("$staging_directory/package/bin/celldb" --version | cut -d ' ' -f 2)
-name="celldb-$version-$(rustc --print host-tuple)"
+name="celldb-$version-$target"
 strip --strip-debug "$staging_directory/package/bin/celldb"
 cp -r CHANGELOG.md LICENSE README.md deploy docs "$staging_directory/package"
 mv "$staging_directory/package" "$staging_directory/$name"
