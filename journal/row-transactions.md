@@ -80,5 +80,6 @@ the lock, so a later read of the balance would fail instead of waiting. The lock
 
 A foreign key's check reads the newest state. After a history overflow, the rescan compared only the snapshot with the state
 at the commit, so it missed a parent that was deleted before the check and inserted again after it. A seed of the simulated
-cell found that. Each such read now fails with 40001 if its table has changed since. That also fails a load whose parents'
-table only gains rows.
+cell found that. Failing each such read whose table has changed since was correct, but also failed a load whose parents'
+table only gained rows. A rescan now also suffices for a read of unique keys in a table that has lost none. In the remaining
+cases the transaction gets 40001. Keeping each observed state open would avoid that, at the cost of its pages; it was not built.

@@ -11,13 +11,14 @@ use std::sync::Arc;
 use celldb_sql_types::{Context, SqlResult, Type, count_steps};
 use smallvec::SmallVec;
 
-use crate::history::{CommittedChange, History};
+use crate::history::{CommittedChange, History, TableVersions};
 use crate::key::create_row_key;
 use crate::key_filter::KeyFilter;
 use crate::read_set::{Claim, Read, ReadSet, ReadVersions, TableReads};
 use crate::rescan::{StatePair, has_equal_results};
 use crate::{
-    AccessPath, Direction, Key, KeyOrder, KeyRange, Row, RowFilter, TableId, TableSchema, Version,
+    AccessPath, ColumnSet, Direction, Key, KeyOrder, KeyRange, Row, RowFilter, TableId,
+    TableSchema, Version,
 };
 
 /// With more reads of a table, the changes are sorted and searched instead of scanned.
@@ -118,14 +119,11 @@ impl TableReads {
             }
             let unknown_version = unknown_rows_version.max(trees[index].unknown_key_version);
             let mut images = trees[index].find_matches(read, versions, context);
-            // A rescan compares two states, and cannot confirm a third one between them.
-            let has_third_state = read.versions.observed > read.versions.validated
-                && history.borrow().get_versions(table.id).any_row
-                    > read.versions.observed.min(version);
             let is_valid = match &read.claim {
-                _ if unknown_version > read.versions.validated && has_third_state => false,
                 _ if unknown_version > read.versions.validated => {
-                    match open_states(table.id, self.first_version)? {
+                    let table_versions = history.borrow().get_versions(table.id);
+                    let is_sufficient = is_rescan_sufficient(table, read, table_versions, version);
+                    match open_states(table.id, self.first_version)?.filter(|_| is_sufficient) {
                         Some(states) => has_equal_results(table, read, states, context)?,
                         None => false,
                     }
@@ -292,6 +290,25 @@ impl Claim {
             true
         })
     }
+}
+
+/// A rescan compares the snapshot with the state at `version`. Returns whether equal results in those
+/// two imply the same result in the state that `read` has observed.
+fn is_rescan_sufficient(
+    table: &TableSchema,
+    read: &Read,
+    table_versions: TableVersions,
+    version: Version,
+) -> bool {
+    let ReadVersions { validated, observed } = read.versions;
+    let key_columns = table.list_unique_paths().map(|path| table.get_key_columns(path));
+    let uses_only_keys =
+        key_columns.reduce(ColumnSet::union).is_some_and(|keys| keys.union(read.columns) == keys);
+    // Without a removal, such a result only grows.
+    let is_monotonic = uses_only_keys && table_versions.key_removal <= validated;
+    observed <= validated
+        || table_versions.any_row <= observed.min(version)
+        || (is_monotonic && observed <= version)
 }
 
 /// Returns whether the images of `change` have each column of `table` at the same index.

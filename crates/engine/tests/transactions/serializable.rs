@@ -358,3 +358,18 @@ fn point_read_conflicts_with_exactly_the_changes_of_an_equal_key() {
         });
     }
 }
+
+#[test]
+fn rescan_accepts_a_parent_whose_table_has_lost_no_key() {
+    run_without_history(|fixture| {
+        let [client] = fixture.begin("BEGIN");
+        client.run_all("SELECT balance FROM accounts WHERE id = 2; SELECT txid_current()");
+        for id in [4, 5] {
+            client.run_all("INSERT INTO entries VALUES (3)");
+            fixture.connect().run_all(&format!(
+                "INSERT INTO accounts VALUES ({id}, 0); UPDATE accounts SET balance = {id} WHERE id = 1"
+            ));
+        }
+        assert_eq!(client.run("COMMIT"), "COMMIT");
+    });
+}
