@@ -39,3 +39,19 @@ would validate after each statement of every payment, and would turn a plain dup
 | Times across a takeover | Log the last time with each commit: bytes in every record, and a wrong clock persists. Log a reserved bound: `now()` runs ahead after each handoff. Correct each node's clock by the log nodes' median | The median, which needs no stored state. With owners' clocks off by 600, 0, -600 and 30 s, 2 of 3 times decreased before, and none does now |
 | The first fetch of a locking portal | Never restart: asyncpg's `fetchrow` with `FOR UPDATE` would get 40001 after every wait | It restarts, unless the transaction has written since the Bind |
 | A retry that has failed on a changed row | The database lock, which an idle writer denies for 16 attempts | It takes that row's lock before its snapshot |
+
+## Rules that excused too much
+
+An independent tester (a model) found two. A row with a shared increment absorbed any foreign change until the transaction
+locked that row again, and a wait was not required if either side was an increment. The model now makes the locks exclusive
+at the next command. A shared lock must also be respected unless a concurrent transaction has an increment that could revoke it.
+
+After any unexplained debit, the checker skipped the rest of an uncommitted transaction. The model now applies the debit to
+the snapshot's row, requires a later version that covers it, and continues.
+
+A fresh seed showed a scan that returned one account from its snapshot, and another from a later commit, through the
+transaction's own increment. Another seed showed the same through an upsert. Only the commit failed. Such a row now counts as a locked row that has changed, so the
+scan fails.
+
+One rule was too strict: `READ COMMITTED` gets 40001 if the row of a revoked increment is deleted, as the manual says.
+The checker accepts that only with a concurrent increment and a committed deletion of that account.

@@ -74,7 +74,14 @@ and a busy machine, three alternating runs gave these rates per second:
 | Row transactions | 175, 219, 195 | 152, 258, 206 |
 
 Replay kept the locks shared across an insert without a key. Here that insert's `now()` would freeze the snapshot before
-the lock, so a later read of the balance would fail instead of waiting. The lock was kept.
+the lock, so a later read of the balance would fail instead of waiting.
+
+| Option | Verdict |
+|---|---|
+| Share across any `INSERT ... VALUES` | A key lock then comes before the row's exclusive lock, which adds deadlocks that PostgreSQL lacks |
+| Share across an insert without keys, and always let `now()` freeze | A ledger that reads after its insert gets 40001 under any contention |
+| The same, but `now()` freezes only after 32 such transactions have ended there, and until one continues | Chosen. The rule model finds no wait for final appends, no abort before the count is reached, and only serial outcomes after it |
+| Keep the lock, and send the insert's tag without waiting for a quorum | Not built. Each holder still keeps the row for one round trip |
 
 ## A rescan and a third state
 
@@ -83,3 +90,10 @@ at the commit, so it missed a parent that was deleted before the check and inser
 cell found that. Failing each such read whose table has changed since was correct, but also failed a load whose parents'
 table only gained rows. A rescan now also suffices for a read of unique keys in a table that has lost none. In the remaining
 cases the transaction gets 40001. Keeping each observed state open would avoid that, at the cost of its pages; it was not built.
+
+## Pins after a takeover
+
+A statement with 20,000 locks pinned its table and stopped the writers of the tables that it read, while it fetched their
+pages. After 10 s it lost them and got 40001. Replay had run such a statement once without the pin, to fetch its pages.
+A statement cannot run twice now, so in the first minute it continues with row locks. One with 16 MiB of writes still pins,
+because it must move them to its draft.

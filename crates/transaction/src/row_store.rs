@@ -192,6 +192,9 @@ pub trait RowStore {
 pub enum CommandKind {
     /// A query or an `INSERT` that locks no existing row.
     Plain,
+    /// An `INSERT` that reads no stored row and locks no key: its table has no unique key, foreign key
+    /// or trigger. It uses no other table.
+    Append,
     /// A command that may lock, update or delete existing rows.
     Locking,
     /// An increment for which no `CHECK` can fail.
@@ -200,6 +203,13 @@ pub enum CommandKind {
     Constraint,
     /// A scan by DDL of a table that it has locked. It sees the newest commit, and is not validated.
     Definition,
+}
+
+impl CommandKind {
+    /// Such a command cannot observe the rows of earlier increments, so it needs no exclusive lock.
+    pub(crate) fn keeps_increments_shared(self) -> bool {
+        matches!(self, Self::Append | Self::SharedIncrement)
+    }
 }
 
 /// A command needs `AccessShare` to read a table, `RowShare` to lock rows, and `RowExclusive` to write.

@@ -77,7 +77,7 @@ pub trait RowExpression: Debug + Send + Sync {
 
 impl TableSchema {
     /// Returns the trees in which no two rows have the same key.
-    pub(crate) fn list_unique_paths(&self) -> impl Iterator<Item = AccessPath> {
+    pub fn list_unique_paths(&self) -> impl Iterator<Item = AccessPath> {
         let is_unique = |&number: &usize| self.indexes[number].uniqueness != Uniqueness::NotUnique;
         let indexes = (0..self.indexes.len()).filter(is_unique).map(AccessPath::Index);
         self.row_id_column.map(|_| AccessPath::Table).into_iter().chain(indexes)

@@ -50,6 +50,8 @@ pub(crate) struct PageStore {
     pub(super) head: Cell<Version>,
     /// Whether the log has the header pages, which the first commit of a database creates.
     pub(super) has_header: Cell<bool>,
+    /// Whether an earlier owner has written pages, which this one must fetch.
+    pub has_inherited_pages: Cell<bool>,
     pub(super) table: SharedPageTable,
     /// The total size of the table's pages.
     cached_bytes: Cell<usize>,
@@ -77,6 +79,7 @@ impl PageStore {
             cache,
             head: Cell::new(Version { lsn: Lsn::ZERO, page_count: HEADER_PAGE_COUNT }),
             has_header: Cell::new(false),
+            has_inherited_pages: Cell::new(false),
             table: SharedPageTable::default(),
             cached_bytes: Cell::new(0),
             spilled_snapshots: RefCell::default(),
@@ -118,6 +121,7 @@ impl PageStore {
         }
         self.head.update(|head| Version { page_count, ..head });
         self.has_header.set(true);
+        self.has_inherited_pages.set(true);
         if let Some(page) = pages.get(&HEADER_PAGE_COUNT) {
             self.reclaimer.record_loaded_first_page(page);
         }

@@ -64,6 +64,10 @@ impl TransactionContext {
             let follow = |catalog| self.rows.follow_increments(&create_context(&catalog, self));
             self.read_catalog().and_then(follow).unwrap_or_else(fail_statement);
         }
+        self.assign_transaction_time()
+    }
+
+    fn assign_transaction_time(&self) -> Timestamp {
         let times = &self.times;
         times.transaction_time.get().unwrap_or_else(|| {
             self.rows.freeze_snapshot().unwrap_or_else(fail_statement);
@@ -78,7 +82,11 @@ impl TransactionContext {
 
     /// Precedes a value that was determined when the transaction or the statement began.
     fn fix_transaction_time(&self) -> Timestamp {
-        self.times.transaction_time.get().unwrap_or_else(|| self.freeze_snapshot())
+        match self.times.transaction_time.get() {
+            Some(time) => time,
+            None if self.rows.prepare_transaction_time() => self.freeze_snapshot(),
+            None => self.assign_transaction_time(),
+        }
     }
 
     /// Raises `time` above the times of the committed transactions.

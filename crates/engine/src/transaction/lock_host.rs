@@ -7,6 +7,7 @@ use celldb_sql_types::SqlResult;
 use celldb_transaction::TransactionHost;
 use celldb_transaction::locks::{Lock, LockOwner, LockTarget, LockWaiter};
 
+use super::stall_limit::is_warming_up;
 use crate::advisory_locks::LockScope;
 use crate::memory::MemoryCharge;
 use crate::session::SessionState;
@@ -56,6 +57,10 @@ impl TransactionHost for LockHost {
         let advisory_locks = &mut *self.session.advisory_locks.borrow_mut();
         advisory_locks.remove_lock(lock, LockScope::Transaction);
         !advisory_locks.has_lock(lock)
+    }
+
+    fn is_cache_warming_up(&self) -> bool {
+        self.session.database.store.has_inherited_pages.get() && is_warming_up(&self.session)
     }
 
     fn set_memory_usage(&self, byte_count: usize) -> SqlResult<()> {

@@ -48,7 +48,7 @@ impl TransactionContext {
     }
 }
 
-fn is_warming_up(session: &SessionState) -> bool {
+pub(super) fn is_warming_up(session: &SessionState) -> bool {
     session.database.log.get_epoch_age() < WARM_UP_PERIOD
 }
 

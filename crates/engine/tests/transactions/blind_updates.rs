@@ -1,6 +1,10 @@
 //! Blind updates must not make a transaction fail that would succeed with PostgreSQL's row locks.
 
-use crate::harness::run_test;
+use std::time::Duration;
+
+use celldb_engine::Limits;
+
+use crate::harness::{BEGIN_READ_COMMITTED, Fixture, run_test};
 
 const CREDIT_FIRST: &str = "UPDATE accounts SET balance = balance + 10 WHERE id = 1";
 const CREDIT_SECOND: &str = "UPDATE accounts SET balance = balance + 10 WHERE id = 2";
@@ -90,4 +94,93 @@ fn write_fails_if_its_function_or_trigger_has_incremented_its_row() {
             assert_eq!(fixture.run(statement), "27000", "{statement}");
         });
     }
+}
+
+const CREATE_LOG: &str = "CREATE TABLE log (amount int, time timestamptz DEFAULT now())";
+const APPEND: &str = "INSERT INTO log VALUES (10)";
+
+#[test]
+fn insert_keeps_increments_shared_only_if_it_reads_no_row_and_locks_no_key() {
+    for (columns, insert, stays_shared) in [
+        ("amount int", APPEND, true),
+        ("amount int", "INSERT INTO log VALUES (1), (2) RETURNING amount", true),
+        ("amount int UNIQUE", APPEND, false),
+        ("amount int, id serial", APPEND, false),
+        ("amount int, time timestamptz DEFAULT clock_timestamp()", APPEND, false),
+        ("amount int, account int REFERENCES accounts", APPEND, false),
+        ("amount int", "INSERT INTO log SELECT count(*) FROM log", false),
+        ("amount int", "INSERT INTO log VALUES ((SELECT count(*) FROM log))", false),
+    ] {
+        for begin in ["BEGIN", BEGIN_READ_COMMITTED] {
+            run_test(move |fixture| {
+                fixture.connect().run_all(&format!("CREATE TABLE log ({columns})"));
+                let [client] = fixture.begin(&format!("{begin}; {CREDIT_FIRST}; {insert}"));
+                assert_eq!(is_lock_shared(&fixture), stays_shared, "{begin}, {columns}, {insert}");
+                assert_eq!(client.run("COMMIT"), "COMMIT");
+            });
+        }
+    }
+}
+
+/// Credits the first account, unless that would have to wait.
+fn is_lock_shared(fixture: &Fixture) -> bool {
+    let client = fixture.connect();
+    client.settings.lock_timeout.set(Some(Duration::from_millis(1)));
+    let answer = client.run(CREDIT_FIRST);
+    assert!(["UPDATE 1", "55P03"].contains(&&*answer), "{answer}");
+    answer == "UPDATE 1"
+}
+
+#[test]
+fn insert_of_the_time_keeps_increments_shared_while_such_inserts_end_their_transactions() {
+    run_test(|fixture| {
+        fixture.connect().run_all(CREATE_LOG);
+        let begin = format!("BEGIN; {CREDIT_FIRST}; {APPEND}");
+        for _ in 0..Limits::default().final_append_count {
+            let [client] = fixture.begin(&begin);
+            assert!(!is_lock_shared(&fixture));
+            client.run_all("COMMIT");
+        }
+        let [reader] = fixture.begin(&begin);
+        assert!(is_lock_shared(&fixture));
+        assert_eq!(reader.run(READ_FIRST), "40001");
+        reader.run_all(&format!("ROLLBACK; {begin}"));
+        assert!(!is_lock_shared(&fixture));
+        assert_eq!([reader.run(READ_FIRST), reader.run("COMMIT")], ["440", "COMMIT"]);
+    });
+}
+
+#[test]
+fn insert_of_the_time_keeps_increments_shared_at_read_committed() {
+    run_test(|fixture| {
+        fixture.connect().run_all(CREATE_LOG);
+        let [client] = fixture.begin(&format!("{BEGIN_READ_COMMITTED}; {CREDIT_FIRST}; {APPEND}"));
+        assert!(is_lock_shared(&fixture));
+        assert_eq!([client.run(READ_FIRST), client.run("COMMIT")], ["120", "COMMIT"]);
+    });
+}
+
+#[test]
+fn scan_does_not_return_half_of_a_later_commit_through_an_increment() {
+    for increment in [CREDIT_SECOND, DEBIT_SECOND] {
+        run_test(move |fixture| {
+            let [client] = fixture.begin("BEGIN; SELECT txid_current()");
+            fixture.connect().run_all("UPDATE accounts SET balance = 50 * id + 1");
+            client.run_all(increment);
+            assert_eq!(client.run("SELECT balance FROM accounts ORDER BY id"), "40001");
+        });
+    }
+}
+
+#[test]
+fn scan_does_not_return_half_of_a_later_commit_through_an_upsert() {
+    run_test(|fixture| {
+        fixture.connect().run_all("ALTER TABLE accounts ADD tier int DEFAULT 0");
+        let [client] = fixture.begin("BEGIN; SELECT txid_current()");
+        fixture.connect().run_all("UPDATE accounts SET tier = 1");
+        client.run_all(
+            "INSERT INTO accounts VALUES (2, 0) ON CONFLICT (id) DO UPDATE SET balance = 5",
+        );
+        assert_eq!(client.run("SELECT tier FROM accounts ORDER BY id"), "40001");
+    });
 }

@@ -175,9 +175,15 @@ fn rejects_maximum_that_a_later_commit_has_raised() {
         ("timestamptz", "'2004-01-01'", "'2004-02-02'"),
         ("date", "'2004-01-01'", "'2004-02-02'"),
     ] {
-        for write in GUARDED_WRITES {
-            let write = write.replace("$own", higher_value).replace("$old", lower_value);
-            let write = format!("{LOCK_WALLET}; {write}; INSERT INTO payments VALUES (1)");
+        // With the stored value, two of the conditions match neither version of the row.
+        // A filter omits a literal that depends on the time zone, until it has matched a row.
+        let unmatched = if data_type == "timestamptz" { "40001" } else { "COMMIT" };
+        let lower_outcomes = [unmatched, "40001", unmatched, "40001", "40001"];
+        for (write, lower_outcome) in GUARDED_WRITES.into_iter().zip(lower_outcomes) {
+            let [write, lower_write] = [higher_value, lower_value].map(|value| {
+                let write = write.replace("$own", value).replace("$old", lower_value);
+                format!("{LOCK_WALLET}; {write}; INSERT INTO payments VALUES (1)")
+            });
             // The transactions obtain a time, and the values 3 and 4 of the sequence.
             let new_value = format!(
                 "CASE WHEN nextval('up') > 0 AND now() IS NOT NULL THEN {lower_value}::{data_type} END"
@@ -185,6 +191,8 @@ fn rejects_maximum_that_a_later_commit_has_raised() {
             let source = (data_type, &*new_value.leak(), "");
             let result = commit_with_early_value(source, false, &write, &write);
             assert_eq!(result, "40001", "{data_type}, {write}");
+            let result = commit_with_early_value(source, false, &write, &lower_write);
+            assert_eq!(result, lower_outcome, "{data_type}, {lower_write}");
         }
     }
 }

@@ -4,12 +4,12 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use celldb_engine::{EngineOptions, EscalationThresholds, block_on, run_coroutine};
+use celldb_engine::{EngineOptions, EscalationThresholds, Limits, block_on, run_coroutine};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::Instant;
 
 use crate::harness::{
-    BEGIN_READ_COMMITTED, Client, Fixture, run_test, run_test_with_options, sleep,
+    BEGIN_READ_COMMITTED, Client, Fixture, PendingStatement, run_test, run_test_with_options, sleep,
 };
 
 const CREDIT: &str = "UPDATE accounts SET balance = balance + 1 WHERE id = 1";
@@ -254,13 +254,13 @@ fn read_committed_statement_sees_earlier_commits() {
     }
 }
 
-#[test]
-fn large_statement_that_waits_for_pages_stops_writers_for_a_bounded_time() {
-    let limits = celldb_engine::Limits { pinning_lock_count: 20, ..Default::default() };
+/// Calls `test` after a takeover with a statement that is waiting for pages, its text, and an update
+/// of a row that it has read.
+fn start_large_statement(limits: Limits, test: fn(&Fixture, PendingStatement, &str, &str)) {
     let escalation = EscalationThresholds { limits, ..EscalationThresholds::default() };
     let options =
         EngineOptions { time_slice: Duration::MAX, escalation, ..EngineOptions::default() };
-    run_test_with_options(options, |fixture| {
+    run_test_with_options(options, move |fixture| {
         fixture.connect().run_all(
             "CREATE TABLE archive (id int PRIMARY KEY, content text);
              INSERT INTO archive SELECT n, repeat('x', 1000) FROM generate_series(1, 8000) AS n",
@@ -272,7 +272,27 @@ fn large_statement_that_waits_for_pages_stops_writers_for_a_bounded_time() {
         let insert =
             "INSERT INTO accounts SELECT 10 + n, length(content) FROM generate_series(1, 100) AS n,
              LATERAL (SELECT (SELECT content FROM archive WHERE id = greatest(1, (n - 50) * 150))) AS found (content)";
-        let (batch, start_time) = (fixture.connect().start_blocked(insert), Instant::now());
+        test(&fixture, fixture.connect().start_blocked(insert), insert, update);
+    });
+}
+
+#[test]
+fn statement_with_many_locks_stops_no_writer_while_it_waits_for_pages() {
+    let limits = Limits { pinning_lock_count: 20, ..Limits::default() };
+    start_large_statement(limits, |fixture, batch, _, update| {
+        let start_time = Instant::now();
+        assert_eq!([fixture.run(update), fixture.run(CREDIT)], ["UPDATE 1"; 2]);
+        assert!(start_time.elapsed() < Duration::from_millis(10), "{:?}", start_time.elapsed());
+        fixture.log.set_fetches_paused(false);
+        assert_eq!(batch.finish(), "INSERT 0 100");
+    });
+}
+
+#[test]
+fn large_statement_that_waits_for_pages_stops_writers_for_a_bounded_time() {
+    let limits = Limits { pinning_lock_count: 20, waiting_factor: 1, ..Limits::default() };
+    start_large_statement(limits, |fixture, batch, insert, update| {
+        let start_time = Instant::now();
         assert_eq!(fixture.run(update), "UPDATE 1");
         assert!(start_time.elapsed() < Duration::from_secs(11), "{:?}", start_time.elapsed());
         fixture.log.set_fetches_paused(false);

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use celldb_engine::EngineOptions;
 use tokio::time::Instant;
 
-use crate::harness::{Client, Fixture, PendingStatement, run_test, sleep};
+use crate::harness::{Client, Fixture, PendingStatement, run_test, run_test_with_options, sleep};
 
 const REPORT: &str = "INSERT INTO accounts
     SELECT 10 + n, (SELECT length(content) FROM archive WHERE id = 1 + n * 2777 % 8000)
@@ -64,7 +65,10 @@ fn pinned_transaction_keeps_its_tables_without_a_waiter_or_a_recent_takeover() {
 
 #[test]
 fn pinned_transaction_without_writes_cannot_commit_after_it_has_lost_its_rows() {
-    run_test(|fixture| {
+    // After a takeover, row locks pin a table only at this multiple of their limit.
+    let mut options = EngineOptions { time_slice: Duration::MAX, ..EngineOptions::default() };
+    options.escalation.limits.waiting_factor = 1;
+    run_test_with_options(options, |fixture| {
         fixture.connect().run_all(
             "CREATE TABLE archive (id int PRIMARY KEY, content text);
              INSERT INTO archive SELECT n, repeat('x', 1000) FROM generate_series(1, 8000) AS n;

@@ -79,6 +79,7 @@ impl CompiledPlan {
         let command_kind = match statement.role {
             StatementRole::Constraint => CommandKind::Constraint,
             _ if locks_rows => CommandKind::Locking,
+            _ if is_append(plan, statement) => CommandKind::Append,
             _ => CommandKind::Plain,
         };
         Ok(Self {
@@ -98,6 +99,22 @@ fn may_lock_rows(node: &PlanNode) -> bool {
         }
         kind => matches!(kind, NodeKind::LockRows { .. }),
     }
+}
+
+/// See [`CommandKind::Append`].
+fn is_append(plan: &PhysicalPlan, statement: &DataStatement) -> bool {
+    let (NodeKind::Modify(modification), [schema]) = (&plan.root.kind, &statement.schemas[..])
+    else {
+        return false;
+    };
+    let mut has_only_values = plan.definitions.list_roots().next().is_none();
+    modification.input.visit_nodes(&mut |node| {
+        has_only_values &= matches!(node.kind, NodeKind::Values { .. } | NodeKind::Project { .. });
+    });
+    has_only_values
+        && !statement.may_run_functions
+        && schema.list_unique_paths().next().is_none()
+        && statement.catalog.get_table(schema.id).is_ok_and(|table| table.foreign_keys.is_empty())
 }
 
 fn is_set_config(scalar: &Scalar) -> bool {

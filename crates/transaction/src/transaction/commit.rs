@@ -58,6 +58,7 @@ impl Transaction {
                     committer.try_commit(draft_reference, &changes, &is_valid, context)?
             {
                 self.publish_commit(version);
+                self.record_final_append();
                 return Ok(Some(version));
             }
             drop(draft);

@@ -121,6 +121,9 @@ impl Transaction {
             self.increments.list.borrow_mut().push(shared);
             return Ok(true);
         }
+        if newest.change.is_some() && self.records_reads() {
+            self.record_outdated_lock(table.id);
+        }
         self.adopt_schema(table, context)?;
         let change = RowChange { row_id, old_row: Some(row), new_row: Some(new_row) };
         self.add_write(command_id, table, change, context)?;
@@ -139,23 +142,34 @@ impl Transaction {
         if self.records_reads() {
             let list = self.increments.list.borrow();
             for shared in &list[first_index..] {
-                self.record_later_change(shared);
+                self.record_later_change(shared)?;
             }
         }
         Ok(())
     }
 
     /// Records how other transactions have changed a row while its increment was pending.
-    fn record_later_change(&self, shared: &SharedIncrement) {
+    fn record_later_change(&self, shared: &SharedIncrement) -> SqlResult<()> {
         let SharedIncrement { table, row_id, found_row, .. } = shared;
         let stored_row = self.visit_last_write(table.id, *row_id, |write| write.stored_row.clone());
         if let Some(stored_row) = stored_row.flatten() {
-            let columns = ColumnSet::from_difference(found_row, &stored_row);
+            let mut columns = ColumnSet::from_difference(found_row, &stored_row);
+            // The snapshot may have advanced past `found_row`, to a version that differs from both.
+            let version = self.get_committed_state()?.snapshot.get_version();
+            if self.get_table_versions(table.id).any_row > version {
+                let history = self.manager.history.borrow();
+                let known_columns = history.find_changed_columns(table.id, *row_id, version);
+                columns = columns.union(known_columns.unwrap_or(ColumnSet::EMPTY));
+            }
             if !columns.is_empty() {
                 let change = NewerRow { version: self.storage.get_head_version(), columns };
                 self.reads.borrow_mut().add_newer_row(table.id, *row_id, change);
             }
+            if self.reads.borrow().find_newer_row(table.id, *row_id).is_some() {
+                self.record_outdated_lock(table.id);
+            }
         }
+        Ok(())
     }
 
     /// Requests `mode` for each pending increment, in order. Before a wait it releases the shared locks

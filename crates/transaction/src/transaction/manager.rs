@@ -5,6 +5,7 @@ use std::cell::{Cell, RefCell};
 use celldb_sql_types::{SqlResult, sql_error};
 use rustc_hash::FxHashMap;
 
+use super::appends::AppendOutcomes;
 use crate::history::History;
 use crate::locks::LockTable;
 use crate::{RowId, TableId};
@@ -22,6 +23,9 @@ pub struct Limits {
     pub read_count: usize,
     /// The row images that the database keeps for validation. Older reads are repeated instead.
     pub history_bytes: usize,
+    /// After this many transactions have ended with an append to a table, `now()` in such an append
+    /// leaves the earlier increments shared.
+    pub final_append_count: u32,
 }
 
 impl Default for Limits {
@@ -32,6 +36,7 @@ impl Default for Limits {
             waiting_factor: 50,
             read_count: 65_536,
             history_bytes: 8 << 20,
+            final_append_count: 32,
         }
     }
 }
@@ -41,6 +46,7 @@ pub struct TransactionManager {
     pub locks: LockTable,
     pub(crate) history: RefCell<History>,
     pub(crate) limits: Limits,
+    pub(super) append_outcomes: AppendOutcomes,
     row_id_counters: RefCell<FxHashMap<TableId, RowIdCounter>>,
     open_transaction_count: Cell<usize>,
 }

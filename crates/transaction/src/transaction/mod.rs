@@ -1,5 +1,6 @@
 //! One transaction. Each submodule implements one part of it.
 
+mod appends;
 mod commit;
 mod definition;
 mod increments;
@@ -28,6 +29,7 @@ use crate::read_set::ReadSet;
 use crate::row_moves::RowMoves;
 use crate::write_set::{WriteNumber, WriteSet};
 use crate::{Draft, Storage, Version};
+use appends::AppendState;
 use definition::DefinitionState;
 use increments::SharedIncrements;
 pub(crate) use index_build::ChangedRows;
@@ -69,6 +71,12 @@ pub trait TransactionHost: LockWaiter {
         true
     }
 
+    /// Returns whether statements are likely to wait for pages, during which a pinned table would stop
+    /// its other writers.
+    fn is_cache_warming_up(&self) -> bool {
+        false
+    }
+
     /// Reports the total memory of the write set, the read set and the locks.
     fn set_memory_usage(&self, _byte_count: usize) -> SqlResult<()> {
         Ok(())
@@ -84,13 +92,14 @@ pub struct Transaction {
     snapshot: SnapshotState,
     statement: StatementState,
     next_command_id: Cell<CommandId>,
-    /// Each open command has a clone of one: for `Plain`, for `SharedIncrement`, and for other kinds.
-    command_counters: [Rc<()>; 3],
+    /// Each open command has a clone of one: for `Plain`, `Append`, `SharedIncrement` or other kinds.
+    command_counters: [Rc<()>; 4],
     reads: Rc<RefCell<ReadSet>>,
     writes: RefCell<Rc<WriteSet>>,
     next_write_number: Cell<WriteNumber>,
     row_moves: RefCell<RowMoves>,
     increments: SharedIncrements,
+    appends: AppendState,
     pinning: PinningState,
     definition: DefinitionState,
     draft: RefCell<Option<Box<dyn Draft>>>,
@@ -126,6 +135,7 @@ impl Transaction {
             next_write_number: Cell::new(0),
             row_moves: RefCell::default(),
             increments: SharedIncrements::default(),
+            appends: AppendState::default(),
             pinning: PinningState::default(),
             definition: DefinitionState::default(),
             draft: RefCell::default(),

@@ -97,7 +97,10 @@ impl Transaction {
         if is_flush_due || lock_count >= limits.pinning_lock_count {
             let factor =
                 (byte_count / limits.buffered_bytes).max(lock_count / limits.pinning_lock_count);
-            if self.pin_table(table, factor >= limits.waiting_factor, context)? && is_flush_due {
+            let should_wait = factor >= limits.waiting_factor;
+            // Row locks cost only memory, whereas a pin would make writers wait for page fetches.
+            let should_pin = should_wait || is_flush_due || !self.host.is_cache_warming_up();
+            if should_pin && self.pin_table(table, should_wait, context)? && is_flush_due {
                 self.change_table(table.id, context, |_| Ok(()))?;
             }
         }

@@ -213,7 +213,8 @@ impl Transaction {
         let is_validation = self.statement.validates_constraint.get() && !self.has_open_command();
         let kind = if is_validation { CommandKind::Definition } else { kind };
         self.publish_draft(None)?;
-        if kind != CommandKind::SharedIncrement {
+        self.record_command_start(kind, tables);
+        if !kind.keeps_increments_shared() {
             self.apply_shared_increments(context)?;
         }
         if tables.iter().any(|table| table.mode != TableLockMode::AccessShare) {
@@ -235,8 +236,9 @@ impl Transaction {
         }
         let counter_index = match kind {
             CommandKind::Plain => 0,
-            CommandKind::SharedIncrement => 1,
-            _ => 2,
+            CommandKind::Append => 1,
+            CommandKind::SharedIncrement => 2,
+            _ => 3,
         };
         Ok(Command(Rc::new(CommandState {
             id: self.next_command_id.replace(self.next_command_id.get() + 1),
@@ -272,10 +274,14 @@ impl Transaction {
     }
 
     pub(super) fn has_open_locking_command(&self) -> bool {
-        self.command_counters[1..].iter().any(|counter| Rc::strong_count(counter) > 1)
+        self.command_counters[2..].iter().any(|counter| Rc::strong_count(counter) > 1)
     }
 
     pub(super) fn has_open_increment_command(&self) -> bool {
+        Rc::strong_count(&self.command_counters[2]) > 1
+    }
+
+    pub(super) fn has_open_append_command(&self) -> bool {
         Rc::strong_count(&self.command_counters[1]) > 1
     }
 }

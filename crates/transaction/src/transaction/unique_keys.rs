@@ -77,6 +77,9 @@ impl Transaction {
             if self.is_serializable() && writer_id.is_none() && newest.has_changed(used_columns) {
                 self.handle_conflict()?;
             }
+            if newest.change.is_some() && self.records_reads() {
+                self.record_outdated_lock(table.id);
+            }
             self.record_row_read(command, table, row_id, used_columns, newest.version);
             self.limit_table_size(table, context)?;
             conflict.locked_row = newest.values.map(|values| LockedRow { row_id, values });

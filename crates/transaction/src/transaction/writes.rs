@@ -13,8 +13,8 @@ use crate::key::IndexEntry;
 use crate::row_moves::RowMove;
 use crate::write_set::{SharedTableWrites, Write, WriteNumber};
 use crate::{
-    AccessPath, ColumnSet, Command, KeyOrder, LockMode, LockedRow, Row, RowChange, RowStore,
-    TableId, TableSchema, WriteOutcome,
+    AccessPath, ColumnSet, Command, CommandKind, KeyOrder, LockMode, LockedRow, Row, RowChange,
+    RowStore, TableId, TableSchema, WriteOutcome,
 };
 
 impl Transaction {
@@ -27,7 +27,9 @@ impl Transaction {
         new_row: &Row,
         context: &dyn Context,
     ) -> SqlResult<WriteOutcome> {
-        self.apply_shared_increments(context)?;
+        if command.0.kind != CommandKind::Append {
+            self.apply_shared_increments(context)?;
+        }
         self.adopt_schema(table, context)?;
         if let Some(path) = self.claim_new_keys(command, table, old_row, new_row, context)? {
             if self.records_reads() {

@@ -193,6 +193,18 @@ pub fn insert_row(
     Ok(vec![row])
 }
 
+/// Inserts an entry whose keys no other transaction uses, and calls `now()`.
+pub fn append_entry(transaction: &Transaction, row: TestRow) -> SqlResult<Vec<TestRow>> {
+    let command = begin_write(transaction, CommandKind::Append, ENTRIES)?;
+    if !transaction.is_snapshot_frozen() && transaction.prepare_transaction_time() {
+        transaction.follow_increments(&*CONTEXT)?;
+    }
+    transaction.freeze_snapshot()?;
+    let values = Row::from(row.map(Value::Int));
+    check_outcome(transaction.insert_row(&command, get_table(ENTRIES), &values, &*CONTEXT)?)?;
+    Ok(vec![row])
+}
+
 /// Inserts `row`, or adds its balance to the row that has its code. Returns the written row.
 pub fn upsert_row(
     store: &dyn RowStore,

@@ -10,7 +10,7 @@ use crate::explorer::{Counts, Program, Session, State, Workload};
 
 type Rows = SqlResult<Vec<TestRow>>;
 
-const MERCHANT: i64 = 2;
+pub const MERCHANT: i64 = 2;
 
 impl Session<'_> {
     pub fn select_rows(&self, search: Search) -> Rows {
@@ -77,7 +77,7 @@ pub fn check_workload(
     [serializable, workload.explore_schedules(ReadCommitted, default)]
 }
 
-fn has_all_credits([accounts, _]: &State, commit_count: i64) -> bool {
+pub fn has_all_credits([accounts, _]: &State, commit_count: i64) -> bool {
     accounts[MERCHANT as usize][BALANCE] == 1 + commit_count
 }
 

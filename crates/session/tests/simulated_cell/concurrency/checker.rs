@@ -10,8 +10,9 @@ use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
 use super::history::{Answer, History, Statement, Transaction};
-use super::model::{Database, Execution, Key, Row, TransactionModel, Work, have_same_key};
-use super::operation::{Operation, Table};
+use super::lock_waits::{check_lock_waits, may_lose_incremented_row};
+use super::model::{Database, Execution, Key, TransactionModel};
+use super::operation::Operation;
 use super::table_locks::check_table_locks;
 
 /// A description, and the transaction that it is about.
@@ -19,11 +20,11 @@ pub type Violation = (String, usize);
 
 /// One way to explain the statements of a transaction so far.
 #[derive(Clone, Default)]
-struct Explanation {
-    model: TransactionModel,
+pub struct Explanation {
+    pub model: TransactionModel,
     version: usize,
     /// By statement index, the [`Execution::conflicts`].
-    conflicts: Vec<(usize, Vec<Key>)>,
+    pub conflicts: Vec<(usize, Vec<Key>)>,
 }
 
 struct Checker<'a> {
@@ -54,23 +55,7 @@ pub fn check_history(history: &History) -> Result<(), Violation> {
     {
         explanations.push((index, checker.explain_transaction(index, false)?));
     }
-    for (holder_index, holder) in &explanations[..history.commit_order.len()] {
-        for (index, explanation) in &explanations {
-            let [holding, waiting] =
-                [holder_index, index].map(|index| &history.transactions[*index]);
-            if let Some(key) =
-                find_missing_wait((holding, &holder.model.work), (waiting, explanation))
-            {
-                return Err((
-                    format!(
-                        "it did not wait for the lock of transaction {holder_index} on {key:?}"
-                    ),
-                    *index,
-                ));
-            }
-        }
-    }
-    Ok(())
+    check_lock_waits(history, &explanations)
 }
 
 /// Checks what needs no model: atomicity, the kinds of errors, and that tickets are unique.
@@ -90,6 +75,7 @@ fn check_outcomes(history: &History) -> Result<(), Violation> {
                     .any(|other| matches!(other.operation, Operation::DeleteAccount { .. })),
                 (_, Answer::Error(state)) if state == "40001" => {
                     transaction.may_be_lost
+                        || may_lose_incremented_row(history, index)
                         || (transaction.is_serializable && !transaction.is_pipelined && !is_reader)
                 }
                 (_, Answer::Error(state)) => state == "40P01" && !is_reader,
@@ -149,9 +135,6 @@ impl Checker<'_> {
                     }
                 }
             }
-            if successors.is_empty() && self.is_covered_by_later_credit(index, statement_index) {
-                break;
-            }
             if successors.is_empty() {
                 return Err((
                     format!("no version explains {statement:?}\n{}", expected_answers.join("\n")),
@@ -167,6 +150,9 @@ impl Checker<'_> {
             .retain(|conflict| explanations.iter().all(|other| other.conflicts.contains(conflict)));
         explanation.model.work.locks.retain(|key, lock| {
             explanations.iter().all(|other| other.model.work.locks.get(key) == Some(lock))
+        });
+        explanation.model.work.upgrades.retain(|key, index| {
+            explanations.iter().all(|other| other.model.work.upgrades.get(key) == Some(index))
         });
         Ok(explanation)
     }
@@ -238,9 +224,13 @@ impl Checker<'_> {
         }
         let model =
             if answer.is_success() { execution.transaction } else { previous.model.clone() };
+        // The deletion of a row with a shared lock fails only the upgrade or the commit.
+        let is_checked = |key: &Key| {
+            matches!(operation, Operation::Commit) || !model.work.incremented_keys.contains(key)
+        };
+        let mut locks = model.work.locks.iter().filter(|(key, _)| is_checked(key));
         if answer.is_success()
-            && let Some((key, _)) =
-                model.work.locks.iter().find(|(key, (row, _))| snapshot.get(key) != row.as_ref())
+            && let Some((key, _)) = locks.find(|(key, (row, _))| snapshot.get(key) != row.as_ref())
         {
             return Err(format!("another transaction has changed the locked row {key:?}"));
         }
@@ -260,23 +250,6 @@ impl Checker<'_> {
             false => version,
         };
         Ok(Explanation { model, version, conflicts })
-    }
-
-    /// A debit is an increment, whose success may depend on a commit after the snapshot. The model cannot
-    /// follow such a transaction further, and accepts it only if it does not commit.
-    fn is_covered_by_later_credit(&self, index: usize, statement_index: usize) -> bool {
-        let transaction = &self.history.transactions[index];
-        let Statement { operation, answer, time } = &transaction.statements[statement_index];
-        let Operation::AddBalance { id, amount: amount @ ..0 } = *operation else { return false };
-        let is_covered = |version: usize| {
-            self.versions[version]
-                .get(&(Table::Accounts, id))
-                .is_some_and(|row| row[0] + amount >= 0)
-        };
-        transaction.is_serializable
-            && !transaction.is_committed()
-            && *answer == Answer::from_count(1)
-            && self.list_versions_during(time.clone()).any(is_covered)
     }
 
     /// As in PostgreSQL, each key is checked on the version that is the newest at that moment. That
@@ -334,64 +307,4 @@ fn may_check_newer_version(transaction: &Transaction, statement_index: usize) ->
         && !transaction.is_committed()
         && statement_index > 0
         && transaction.statements[statement_index].answer == Answer::Violation
-}
-
-/// Returns a row for which `waiter` had to wait, although a statement of it began and ended while
-/// the committed transaction `holder` locked that row.
-fn find_missing_wait(
-    (holder, work): (&Transaction, &Work),
-    (waiter, explanation): (&Transaction, &Explanation),
-) -> Option<Key> {
-    let is_held_during = |key: &Key, statement_index: usize| {
-        let Statement { operation, time, .. } = &waiter.statements[statement_index];
-        work.locks.get(key).is_some_and(|(_, holder_index)| {
-            let locking = &holder.statements[*holder_index];
-            locking.time.end < time.start
-                && time.end < holder.end_time.start
-                && !may_be_shared_increment(&locking.operation)
-                && !may_be_shared_increment(operation)
-                // The model's one row of `postings` stands for many.
-                && key.0 != Table::Postings
-        })
-    };
-    let mut locks = explanation.model.work.locks.iter();
-    let shared_lock =
-        locks.find(|(key, (_, statement_index))| is_held_during(key, *statement_index));
-    // The outcome of an insert depends on a transaction that is removing all the keys in its way.
-    let premature_conflict = explanation.conflicts.iter().find(|(statement_index, keys)| {
-        let Operation::InsertCard { id, account, is_default, code, .. } =
-            waiter.statements[*statement_index].operation
-        else {
-            return false;
-        };
-        let is_in_the_way = |key: &Key, row: Row| {
-            key.1 == id || have_same_key([account, is_default.into(), code], row)
-        };
-        let is_only_write =
-            holder.statements.iter().filter(|statement| writes_cards(&statement.operation)).count()
-                == 1;
-        is_only_write
-            && keys.iter().all(|key| {
-                is_held_during(key, *statement_index)
-                    && !work.writes[key].is_some_and(|row| is_in_the_way(key, row))
-            })
-    });
-    shared_lock.map(|(key, _)| *key).or(premature_conflict.map(|(_, keys)| keys[0]))
-}
-
-/// Another increment shares such a lock, and may then revoke it; see docs/transactions.md.
-fn may_be_shared_increment(operation: &Operation) -> bool {
-    matches!(operation, Operation::AddBalance { amount: 1.., .. } | Operation::InsertEntry { .. })
-}
-
-fn writes_cards(operation: &Operation) -> bool {
-    use Operation::*;
-    matches!(
-        operation,
-        InsertCard { .. }
-            | RecodeCard { .. }
-            | ClearDefaultCard { .. }
-            | DeleteCard { .. }
-            | DeleteAccount { .. }
-    )
 }

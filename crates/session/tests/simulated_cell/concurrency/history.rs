@@ -121,6 +121,10 @@ pub enum Workload {
     HiddenWrites,
     /// The owner fails at random times.
     Failovers,
+    /// Indexes are built all the time, and the clients mostly write their tables.
+    IndexBuilds,
+    /// The clients mostly increment, read and lock accounts.
+    Increments,
 }
 
 pub async fn record_history(cell: &SimulatedCell, workload: Workload) -> History {
@@ -136,6 +140,11 @@ pub async fn record_history(cell: &SimulatedCell, workload: Workload) -> History
         .filter(|_| environment.draw_number(1..=100) <= percent)
         .chain([3, 20])
         .chain(Operation::HIDDEN_KINDS.repeat(if has_hidden_writes { 2 } else { 0 }))
+        .chain(match workload {
+            Workload::IndexBuilds => Operation::INDEXED_KINDS.repeat(16),
+            Workload::Increments => Operation::ACCOUNT_KINDS.repeat(4),
+            _ => Vec::new(),
+        })
         // A takeover ends a session that has a session-level lock.
         .filter(|&kind| workload != Workload::Failovers || kind != Operation::SESSION_LOCK_KIND)
         .collect();
@@ -156,7 +165,7 @@ pub async fn record_history(cell: &SimulatedCell, workload: Workload) -> History
         transactions: RefCell::default(),
     };
     let clients = (0..environment.draw_number(2..=10)).map(|_| recorder.run_client());
-    let has_index_builds = environment.choose(&[false, true]);
+    let has_index_builds = environment.choose(&[false, true]) || workload == Workload::IndexBuilds;
     let index_builds = rebuild_indexes(cell, || !has_index_builds || recorder.is_finished());
     let failovers = async {
         while workload == Workload::Failovers && !recorder.is_finished() {

@@ -7,6 +7,7 @@ mod commit_order;
 mod history;
 mod index_builds;
 mod ledgers;
+mod lock_waits;
 mod low_limits;
 mod model;
 mod operation;
@@ -28,10 +29,9 @@ use crate::cell::{SimulatedCell, get_seeds, simulate_with_options};
 use crate::counters::{ANSWERED_LOOKUPS, Counters, DECLINED_LOOKUPS};
 
 /// Each counts a path that is rare with the default thresholds.
-const RARE_PATH_COUNTERS: [&str; 7] = [
+const RARE_PATH_COUNTERS: [&str; 6] = [
     "celldb_compute_commit_locks_total",
     "celldb_compute_discarded_runs_total",
-    "celldb_compute_index_catch_up_rows_total",
     "celldb_compute_page_misses_total",
     "celldb_compute_pinned_transactions_total",
     "celldb_compute_staged_pages_total",
@@ -57,6 +57,7 @@ fn draw_options(seed: u64) -> EngineOptions {
                 waiting_factor: choose([2, 1000, 1000]),
                 buffered_bytes: choose([500, 24 << 10, limits.buffered_bytes]),
                 history_bytes: choose([500, 5000, limits.history_bytes]),
+                ..limits
             },
             attempt_count: choose([1, 2, 4]) as u32,
             staging_batch_page_count: choose([1, 3, defaults.staging_batch_page_count]),
@@ -153,6 +154,16 @@ fn passes_seeds_with_writes_that_no_answer_shows() {
 #[test]
 fn passes_seeds_with_failovers() {
     check_seeds(180..220, Workload::Failovers, &["celldb_compute_resolved_requests_total"]);
+}
+
+#[test]
+fn passes_seeds_with_writes_during_index_builds() {
+    check_seeds(220..260, Workload::IndexBuilds, &["celldb_compute_index_catch_up_rows_total"]);
+}
+
+#[test]
+fn passes_seeds_with_increments_of_few_rows() {
+    check_seeds(260..320, Workload::Increments, &[]);
 }
 
 #[test]

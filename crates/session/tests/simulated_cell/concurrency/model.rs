@@ -21,7 +21,9 @@ pub struct Work {
     /// The committed version of each locked row, and the index of the statement that locked it.
     pub locks: BTreeMap<Key, (Option<Row>, usize)>,
     /// The rows that only shared increments have locked, and that other increments may change too.
-    incremented_keys: BTreeSet<Key>,
+    pub incremented_keys: BTreeSet<Key>,
+    /// The rows whose locks were shared first, with the statement that has made each exclusive.
+    pub upgrades: BTreeMap<Key, usize>,
     /// The accounts for which `check_charges` is pending.
     unchecked_accounts: BTreeSet<i64>,
     are_constraints_immediate: bool,
@@ -40,7 +42,7 @@ pub struct Execution<'a> {
     pub snapshot: &'a Database,
     /// The earlier versions in which the statement may have found a unique key taken.
     pub earlier_versions: &'a [Database],
-    /// The later versions in which a foreign key may have found its account.
+    /// The later versions in which a foreign key may have found its account, or a debit its funds.
     pub later_versions: &'a [Database],
     pub transaction: TransactionModel,
     pub statement_index: usize,
@@ -55,6 +57,9 @@ impl Execution<'_> {
     /// which rows other transactions have locked.
     pub fn run(&mut self, operation: &Operation, actual: &Answer) -> Answer {
         self.rebase_increments();
+        if self.makes_increments_exclusive(operation) {
+            self.upgrade_increments();
+        }
         let answer = self.apply(operation, actual.get_rows());
         // A rollback to a savepoint may have made a lock shared again.
         self.rebase_increments();
@@ -65,6 +70,37 @@ impl Execution<'_> {
         } else {
             Answer::Violation
         }
+    }
+
+    /// Any command does, other than a shared increment or an insert into a table without keys.
+    fn makes_increments_exclusive(&self, operation: &Operation) -> bool {
+        use Operation::*;
+        match operation {
+            AddBalance { amount, .. } => *amount < 0,
+            RecordCommit { .. } => false,
+            // These read no table, or only the pending checks and triggers of theirs do.
+            Savepoint | RollbackToSavepoint | LockTable { .. } | LockAdvisory { .. } => false,
+            ReadSession | Alter(_) | RestartTickets { .. } | CheckConstraints | Commit => false,
+            _ => true,
+        }
+    }
+
+    fn upgrade_increments(&mut self) {
+        let Work { incremented_keys, upgrades, .. } = &mut self.transaction.work;
+        let keys = std::mem::take(incremented_keys);
+        upgrades.extend(keys.into_iter().map(|key| (key, self.statement_index)));
+    }
+
+    /// Returns whether the account `id` has no negative balance with the transaction's changes. A debit
+    /// is an increment, so it applies to the newest version.
+    fn has_funds(&self, id: i64) -> bool {
+        let key = (Accounts, id);
+        let Some([balance, ..]) = self.find_row(key) else { return true };
+        let Some((Some(old), _)) = self.transaction.work.locks.get(&key) else {
+            return balance >= 0;
+        };
+        let mut versions = [self.snapshot].into_iter().chain(self.later_versions);
+        versions.any(|version| version.get(&key).unwrap_or(old)[0] + balance - old[0] >= 0)
     }
 
     /// Applies the shared increments to the rows of the snapshot.
@@ -104,7 +140,11 @@ impl Execution<'_> {
             }
             // A debit can fail the check on the balance, so it shares no lock.
             Operation::AddBalance { id, amount } => {
-                Answer::from_count(self.increment_account(id, [amount, 0, 0], amount > 0))
+                let row_count = self.increment_account(id, [amount, 0, 0], amount > 0);
+                match amount > 0 || self.has_funds(id) {
+                    true => Answer::from_count(row_count),
+                    false => Answer::Violation,
+                }
             }
             Operation::StampAccount { id } => {
                 let stamp = actual_rows.first().map_or(0, |row| row[0]);
@@ -228,6 +268,9 @@ impl Execution<'_> {
         let (work, key) = (&self.transaction.work, (Accounts, id));
         let is_shared =
             may_share && (work.incremented_keys.contains(&key) || !work.locks.contains_key(&key));
+        if is_shared {
+            self.transaction.work.incremented_keys.remove(&key);
+        }
         let add_amounts =
             |row: &mut Row| *row = std::array::from_fn(|index| row[index] + amounts[index]);
         let row_count = self.update(Accounts, |key, _| key == id, add_amounts).len();
@@ -271,7 +314,6 @@ impl Execution<'_> {
             cards.iter().any(|other| other.0 != *id && have_same_key(*card, other.1))
         };
         !cards.iter().any(is_duplicate)
-            && self.select(Accounts, |_, [balance, ..]| balance < 0).is_empty()
             && [Cards, Entries].into_iter().all(|table| self.check_foreign_key(table))
     }
 
@@ -279,6 +321,7 @@ impl Execution<'_> {
         self.check_foreign_key(Charges)
             && std::mem::take(&mut self.transaction.work.unchecked_accounts).into_iter().all(
                 |account| {
+                    self.upgrade_increments();
                     self.lock_row((Accounts, account));
                     let charges = self.select(Charges, |_, row| row[0] == account);
                     charges.iter().map(|(_, row)| row[1]).sum::<i64>() <= MAX_CHARGE_SUM
@@ -351,7 +394,9 @@ impl Execution<'_> {
     }
 
     fn lock_key(&mut self, key: Key) {
-        self.transaction.work.incremented_keys.remove(&key);
+        if self.transaction.work.incremented_keys.contains(&key) {
+            self.upgrade_increments();
+        }
         self.transaction
             .work
             .locks

@@ -215,6 +215,10 @@ impl Operation {
     pub const SESSION_LOCK_KIND: u64 = 11;
     /// The kinds whose answers do not show what they have written.
     pub const HIDDEN_KINDS: [u64; 2] = [27, 28];
+    /// The kinds that insert a row into a table whose indexes are built concurrently.
+    pub const INDEXED_KINDS: [u64; 3] = [8, 13, 16];
+    /// Scans, increments, locks and stamps of accounts.
+    pub const ACCOUNT_KINDS: [u64; 8] = [0, 0, 4, 4, 4, 5, 6, 13];
 
     /// Returns an operation whose writes the checker can infer without a serial order.
     pub fn adapt_to_read_committed(self) -> Self {
