@@ -313,7 +313,12 @@ fn closing_the_database_cancels_a_wait_for_a_page() {
 /// The pages that the scan has pinned must leave room for those that it reads ahead.
 #[test]
 fn scan_fetches_each_page_once_through_a_small_cache() {
-    let options = EngineOptions { page_cache_bytes: 4 << 20, ..EngineOptions::default() };
+    // Yields by elapsed time would make the sizes of the batches depend on the machine's load.
+    let options = EngineOptions {
+        page_cache_bytes: 4 << 20,
+        time_slice: Duration::MAX,
+        ..EngineOptions::default()
+    };
     run_test_with_options(options, |fixture| {
         // The short scans fill the cache with pages that pass probation.
         fixture.connect().run_all(&format!("{CREATE_NOTES}; {}", format_insert(1, 20_000)));
