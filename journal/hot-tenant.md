@@ -20,6 +20,8 @@ No function had more than 7%.
 
 ## More threads
 
+[Readers on a shared page table](reader-threads.md) have since replaced the design of this section.
+
 | Option | Result |
 |---|---|
 | Validate an overtaken transaction and apply its recorded rows | Not built. The statements of replays are 10% of the profile, and two thirds of a write are B-tree changes that would remain. It would save about 4%, and needs a second proof of serializability. |

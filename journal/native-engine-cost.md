@@ -71,9 +71,36 @@ They were measured together, at about 10% in three runs of four. The noise hides
 | Readers of the history are in an inline array | 1.3% to 0.5% |
 | A transaction and its snapshot are freed at their end, instead of by the next one | 4.4% to about 3% |
 
+## A busy database with cold data
+
+Consecutive runs on the shared machine differed by more than any one change. So a temporary build of `cargo bench -p celldb-session` switched each change on or off at random every 1,000 requests, and a regression over 600 such blocks gave each one's effect. Switches that did nothing came out at up to 2%, so smaller figures are noise. The build had no link-time optimization, and 200,000 payments.
+
+| Change, by itself | `cold` | `cold-reader` | `cached` | Kept |
+|---|---|---|---|---|
+| Validation compares a hash of the first key field before it computes a key | -5.3% | -4.3% | -4.1% | Yes |
+| A thread reuses the small blocks that it has freed last, ahead of mimalloc | -3.3% | -2.5% | -3.9% | Yes |
+| A commit does not search for missing pages if its writes have found none | -2.8% | -1.7% | +1.4% | Yes |
+| The search path is a parsed field of the settings | -1.9% | -0.5% | -2.4% | Yes |
+| A statement skips the prefetch that its pipeline has done | -0.9% | -0.5% | -1.2% | Yes |
+| A further round of a prefetch repeats only the searches that missed | -0.8% | +0.2% | +0.5% | Yes |
+| A page that was read since the last attempt is not packed | -1.0% | -1.3% | +1.9% | Yes |
+| A page that was read within 256 reads is not prefetched | -1.1% | -0.7% | 0.0% | Yes |
+| A lock request is tested against the union of the holders' modes | -0.6%, -0.9% | | -1.8% | Yes |
+| The buffers of freed old versions are reused | -1.1%, -0.3% | | -1.4% | Yes |
+| An eighth of the cache stays unpacked, instead of a 32nd | -3.0%, -1.3% | | +0.3% | No: it displaces pages |
+| Packing copies runs of blocks | -1.6%, +0.7% | | +1.0% | No |
+| Unpacking does so | -0.1%, -1.7% | | -0.9% | No |
+| All lines of a page are prefetched before it is packed | -1.6%, -0.5% | | -0.2% | No |
+| The same before a commit copies it | +0.3%, -0.2% | | 0.0% | No |
+
+Only the first four exceed the noise. Keeping the packed form beside the unpacked one, so that packing again is free, took 3% of the cache and failed two tests of fetch counts.
+
+The wrong guess was that cold data adds a few expensive functions. A request took 38 µs with cached data and 94 µs with cold data, but the profile kept its shape: Bind and the session table slowed down as much as the B-trees. The probable cause is that copies of pages, about 50 KB per request, displace code and session state from the second-level cache. The machine has no hardware counters to confirm it. Without huge pages for the heap, one run took 14% longer.
+
 ## Not tried
 
 - Descending all trees of a commit in step, so that their misses overlap.
 - Page addresses in interior pages' entries, which would save the two misses of the hash table per level.
 - One allocation for the parts of a session, and one for those of a database.
+- One record for several commits, so that the last leaves are copied, compared and checksummed once.
 - Recording the changed ranges of a page, instead of copying and comparing all of it.

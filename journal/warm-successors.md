@@ -42,6 +42,10 @@ Neither holds the whole latency objective at this load: the p99 of pipelined pay
 - **The guess that warmth removes the time after fencing.** It removes the wait for pages, but much of that returns as backlog: 600 ms of requests have queued, and they still have to run.
 - **The guess that the steady cost would show in CPU.** It adds work, yet both warm runs used less. Two runs cannot separate that from noise, so its CPU cost is unknown but small.
 
+## A busy tenant
+
+One cold database at 4,500 requests/s, with 8 MiB of cache and its owner's zone frozen, in one run on eight cores of a busy machine: the successor served 7,400 requests/s in its first full 100 ms, and 5,600 to 7,300 in the next three. The stall was 0.32 s, and the backlog was gone 0.7 s after the fault. In another run, a successor that had been serving for two seconds drained a backlog at 7,000 to 10,000 requests/s. A busy tenant fetches its interior pages within milliseconds, so the owner's capacity decides the recovery, and warmth would add little.
+
 ## Choice
 
 Cold. Warmth gained between nothing and 0.1 s of a 0.7 s stall, and nothing in the time until latency recovers. It took a second cache that the first could have used, and it adds a way to serve a stale page. It would be worth another look once detection takes under 200 ms, or where a fetch takes several milliseconds.
