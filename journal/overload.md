@@ -33,6 +33,20 @@ The fault test with a query of 15,000 rows instead of 100,000, in a test build o
 
 In a model of the queue, 240 clients are shed at 270 to 1,500 transactions a second without a loss of throughput, and accepted ones take under 150 ms on average.
 
+With three saturated compute threads, in three alternating runs of a release build without link-time optimization on an otherwise idle machine with 32 AMD EPYC cores:
+
+```sh
+celldb demo --json --cold --databases 200 --history 600 --compute-nodes 1 --gateways 1 --threads 4 --fault none \
+    --rate 4000 --surge-rate 40000 --pool-size 400 --request-timeout 2 --hot-spot-period 100 --duration 33 --warm-up 2
+```
+
+| In the last of the surge's 11 seconds | Goodput/s | Refusals/s | Look-up p99, s | Pipelined payment p50; p99, s | Recovery, s |
+|---|---|---|---|---|---|
+| Without the controller | 10,235; 9,785; 9,355 | 870-940 | 0.59; 0.59; 0.67 | 0.51-0.55; 8.0-8.3 | 8; 8; 8 |
+| With it | 8,658; 8,209; 7,404 | 5,500-6,000 | 0.22; 0.22; 0.22 | 0.26-0.30; 3.2-4.9 | 6; 5; 6 |
+
+Latencies are those of accepted attempts, and recovery is as defined below. The host withheld 3-11 s and 2-17 s of CPU. Two seconds later, the payments' p99 was 8.6-9.4 s without the controller and 1.8-2.0 s with it. **It costs 15-21% of the goodput,** which is then about 70% of the 11,200-12,600/s of the surge's first second, so the goal of 90% is missed. The cause was not profiled. A refusal takes a coroutine and a parse, and equal shares favor small tenants, whose pages are cold.
+
 **Not solved.** A refusal takes 0.5 s, so a client with a fixed pool and an open-loop demand queues in its own pool. Time in a gateway's sockets is not seen.
 
 # The disks

@@ -56,7 +56,7 @@ Any byte of any session counts as a heartbeat, so a gateway that is merely busy 
 | 4 | 63 | 68; no thread has enough requests to poll |
 | 1 | 54 | 48 |
 
-The benchmark had used four threads per proxy, and now uses the default of two. A polling thread spends 76% of its time in system calls: 5.4 per request, which is the two reads and two writes of each round trip. 61% is in `send`, over half of that in the receiver's TCP code, which runs on the sender's core over loopback. Only a multiplexed connection per gateway would remove calls, at most half of them. It was not built.
+The benchmark had used four threads per proxy, and now uses the default of two. At 40,000 requests/s with TLS and 500 databases, both changes together took the proxies from 102-105 to 86-90 µs, in three alternating runs on an idle machine. Neither build met the latency objective there, with look-ups at a p99 of 2.3-4.4 s. A polling thread spends 76% of its time in system calls: 5.4 per request, which is the two reads and two writes of each round trip. 61% is in `send`, over half of that in the receiver's TCP code, which runs on the sender's core over loopback. Only a multiplexed connection per gateway would remove calls, at most half of them. It was not built.
 
 ## Terminated sessions
 
