@@ -54,8 +54,8 @@ impl GroupPages {
     }
 
     fn apply_record(&mut self, record: Record) {
+        self.count_applied_bytes(record.payload.len() as u64);
         let partial_payloads = &mut self.unapplied.partial_payloads;
-        self.checkpoint.applied_bytes += record.payload.len() as u64;
         let result = match record.kind {
             RecordKind::Partial => return partial_payloads.push(record.payload),
             RecordKind::Marker => {

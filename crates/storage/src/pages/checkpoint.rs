@@ -18,12 +18,17 @@ const MIN_RETIRED_TABLE_COUNT: u64 = 8;
 const MAX_RETIRED_BYTES: u64 = 32 << 20;
 /// Long enough for the next owner of a repaired group to commit its first record.
 const EARLY_CHECKPOINT_TICKS: u64 = 200;
+/// One record keeps its whole segment of the log from being recycled. A group with few records is
+/// therefore checkpointed once this many times `checkpoint_bytes` have followed its first one.
+const MAX_LOG_SPAN_FACTOR: u64 = 2;
 
 #[derive(Default)]
 pub struct CheckpointState {
     next_tick: u64,
     /// The size of the records applied since the last checkpoint started.
-    pub applied_bytes: u64,
+    applied_bytes: u64,
+    /// What the node had applied before the first of those records.
+    first_offset: Option<u64>,
     /// It starts when no other flush of the group runs.
     pub is_flush_requested: bool,
     is_flushing: bool,
@@ -69,7 +74,7 @@ impl PageService {
             self.next_checkpoint_tick = tick + interval / self.groups.len() as u64;
         }
         (checkpoint.next_tick, checkpoint.applied_bytes) = (tick + interval, 0);
-        checkpoint.is_flush_requested = true;
+        (checkpoint.first_offset, checkpoint.is_flush_requested) = (None, true);
     }
 
     /// Frees retired tables if they are many, or if nothing is being written, as on a full disk.
@@ -90,18 +95,23 @@ impl PageService {
         }
     }
 
-    /// Returns the group with the largest part of a long log, or the next one in the schedule, or one
-    /// without a complete checkpoint, which prevents all truncation.
+    /// Returns the group with the largest or the oldest part of a long log, or the next one in the
+    /// schedule, or one without a complete checkpoint, which prevents all truncation.
     fn select_checkpoint_group(&self) -> Option<GroupId> {
         let tick = self.context.tick.get();
         let mut groups = self.list_groups().filter(|group| {
             (group.has_unflushed_changes || group.store.has_changed())
                 && !group.checkpoint.is_running()
         });
+        let max_span_bytes = MAX_LOG_SPAN_FACTOR * self.context.options.checkpoint_bytes;
         let group = if groups.clone().map(|group| group.checkpoint.applied_bytes).sum::<u64>()
             >= self.context.options.checkpoint_bytes
         {
             groups.max_by_key(|group| group.checkpoint.applied_bytes)
+        } else if let Some(group) = groups.clone().max_by_key(|group| group.get_log_span_bytes())
+            && group.get_log_span_bytes() >= max_span_bytes
+        {
+            Some(group)
         } else if self.next_checkpoint_tick <= tick
             && let Some(group) = groups.clone().min_by_key(|group| group.checkpoint.next_tick)
             && group.checkpoint.next_tick <= tick
@@ -118,6 +128,18 @@ impl PageService {
 impl GroupPages {
     pub fn get_checkpoint_lsn(&self) -> Lsn {
         self.manifest.store.state.get_checkpoint_lsn()
+    }
+
+    pub fn count_applied_bytes(&mut self, byte_count: u64) {
+        let offset = self.context.applied_bytes.get();
+        self.context.applied_bytes.set(offset + byte_count);
+        self.checkpoint.first_offset.get_or_insert(offset);
+        self.checkpoint.applied_bytes += byte_count;
+    }
+
+    /// Returns the bytes of all groups from this group's first record after its last checkpoint on.
+    fn get_log_span_bytes(&self) -> u64 {
+        self.checkpoint.first_offset.map_or(0, |offset| self.context.applied_bytes.get() - offset)
     }
 
     /// After a change of members, the former ones keep their data until the next checkpoint.

@@ -22,7 +22,7 @@ pub struct PageOptions {
     /// Time between two checkpoints of one group.
     pub checkpoint_interval_ticks: u64,
     /// Once the records applied since the groups' checkpoints reach this size in total, the group
-    /// with the most is checkpointed early.
+    /// with the most is checkpointed early. So is one whose first such record twice this size follows.
     pub checkpoint_bytes: u64,
     /// How long a request may wait for its `min_lsn` and for its first read.
     pub request_timeout_ticks: u64,

@@ -36,6 +36,8 @@ pub struct Context {
     pub space: Cell<PageSpace>,
     /// That of the last [`DiscardDeletedDatabases`](super::PageCommand::DiscardDeletedDatabases).
     pub map: RefCell<Option<Arc<CellMap>>>,
+    /// The size of the records that all groups have applied.
+    pub applied_bytes: Cell<u64>,
     pub tick: Cell<u64>,
     /// Dropping a sender resumes its task.
     tick_senders: RefCell<Vec<oneshot::Sender<()>>>,
@@ -59,6 +61,7 @@ impl Context {
             cache: PageCache::new().into(),
             space: Cell::new(PageSpace::UNLIMITED),
             map: RefCell::default(),
+            applied_bytes: Cell::new(0),
             tick: Cell::new(0),
             tick_senders: RefCell::default(),
             events: RefCell::default(),
