@@ -115,7 +115,8 @@ impl Replica {
         self.service.poll(&mut events, &mut self.jobs)?;
         for event in events {
             match event {
-                PageEvent::Progress { progress, .. } => self.progress = progress,
+                PageEvent::Progress { group: GROUP, progress } => self.progress = progress,
+                PageEvent::Progress { .. } => {}
                 PageEvent::Fetched { pages, .. } => self.fetch_results.push(pages),
                 PageEvent::Database { lsn, pages, .. } => self.databases.push((lsn, pages)),
                 PageEvent::Send { to, message } => self.outbox.push((to, message)),

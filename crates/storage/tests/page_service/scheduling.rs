@@ -1,6 +1,6 @@
 //! Which work waits for the disk, and in what order.
 
-use celldb_protocol::{DatabaseId, Lsn};
+use celldb_protocol::{DatabaseId, GroupId, Lsn};
 use celldb_storage::{PageCommand, PageOptions, SimulatedDisk};
 
 use crate::history::History;
@@ -137,4 +137,29 @@ fn completes_fetches_that_together_exceed_the_timeout() {
     assert_eq!(replica.fetch_results.len(), DATABASE_COUNT as usize);
     assert!(completed_count > 0);
     assert!(job_count <= 2 * completed_count * page_numbers.len() + READS_PER_TICK, "{job_count}");
+}
+
+#[test]
+fn quiet_group_is_checkpointed_once_a_load_has_written_far_past_it() {
+    let options = PageOptions { checkpoint_interval_ticks: 100_000, ..build_small_options() };
+    let mut replica = Replica::open_with_options(0, &SimulatedDisk::new(), options).unwrap();
+    let mut history = History::new(0);
+    history.add_commit(DATABASE, 1, &[]);
+    replica.apply(&history, usize::MAX).unwrap();
+    replica.wait_for_checkpoint();
+    history.add_commit(DATABASE, 1, &[0]);
+    replica.apply(&history, usize::MAX).unwrap();
+
+    let group = GroupId(2);
+    replica.handle(PageCommand::AddGroup { group, peers: Vec::new() }).unwrap();
+    let mut load = History::with_hexadecimal_pages(DatabaseId(7), 5);
+    let mut checkpoint_lsns = Vec::new();
+    for page_count in [5, 20] {
+        load.add_commit(DatabaseId(7), page_count, &[]);
+        replica.handle(PageCommand::Apply { group, records: load.records.clone() }).unwrap();
+        (0..20).for_each(|_| replica.run_tick().unwrap());
+        checkpoint_lsns.push(replica.progress.checkpoint_lsn);
+    }
+    assert!(checkpoint_lsns[0] < history.get_last_lsn(), "{checkpoint_lsns:?}");
+    assert_eq!(checkpoint_lsns[1], history.get_last_lsn());
 }
