@@ -19,6 +19,10 @@ pub struct UnappliedRecords {
 }
 
 impl UnappliedRecords {
+    pub fn has_queued_records(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
     pub fn count_partial_records(&self) -> u64 {
         self.partial_payloads.len() as u64
     }
@@ -51,6 +55,7 @@ impl GroupPages {
         self.context.cache.borrow_mut().remove_page(self.id, key);
         self.buffer.update_change(key, |change| *change = image);
         self.has_unflushed_changes = true;
+        self.context.is_scheduling_due.set(true);
     }
 
     fn apply_record(&mut self, record: Record) {

@@ -38,6 +38,8 @@ pub struct Context {
     pub map: RefCell<Option<Arc<CellMap>>>,
     /// The size of the records that all groups have applied.
     pub applied_bytes: Cell<u64>,
+    /// Whether a checkpoint, a flush or a merge step may have become due. Fetches alone do not set it.
+    pub is_scheduling_due: Cell<bool>,
     pub tick: Cell<u64>,
     /// Dropping a sender resumes its task.
     tick_senders: RefCell<Vec<oneshot::Sender<()>>>,
@@ -62,6 +64,7 @@ impl Context {
             space: Cell::new(PageSpace::UNLIMITED),
             map: RefCell::default(),
             applied_bytes: Cell::new(0),
+            is_scheduling_due: Cell::new(true),
             tick: Cell::new(0),
             tick_senders: RefCell::default(),
             events: RefCell::default(),

@@ -93,6 +93,7 @@ impl GroupPages {
             group.borrow_mut().store.add_run(tables, state);
             group.borrow_mut().discard_deleted_databases();
             group.borrow_mut().buffer.finish_flush();
+            context.is_scheduling_due.set(true);
             context.device.run_computation(is_long, || drop(changes)).await
         }
     }

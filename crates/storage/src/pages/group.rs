@@ -109,6 +109,7 @@ impl GroupPages {
         self.context.spawn_task(async move {
             let result = task(&group).await;
             let mut group = group.borrow_mut();
+            group.context.is_scheduling_due.set(true);
             match result {
                 Ok(()) => group.report_progress(),
                 Err(error) => drop(group.context.failure.borrow_mut().get_or_insert(error)),
@@ -116,11 +117,12 @@ impl GroupPages {
         });
     }
 
-    /// Like [`Self::spawn_task`], for a task that cannot fail.
+    /// Like [`Self::spawn_task`], for a task that cannot fail and makes no background work due.
     pub fn spawn_read(&self, task: impl AsyncFnOnce(&SharedGroup) + 'static) {
-        self.spawn_task(async |group| {
-            task(group).await;
-            Ok(())
+        let group = self.share();
+        self.context.spawn_task(async move {
+            task(&group).await;
+            group.borrow_mut().report_progress();
         });
     }
 
@@ -130,6 +132,18 @@ impl GroupPages {
 
     pub fn is_out_of_space(&self) -> bool {
         self.waiting_table_count > 0
+    }
+
+    /// Returns whether something waits for memory, for the pacer or for a timeout.
+    pub fn needs_tick(&self) -> bool {
+        self.unapplied.has_queued_records()
+            || self.copy.is_some()
+            || !self.repairs.is_empty()
+            || !self.waiting_requests.is_empty()
+            || !self.waiting_databases.is_empty()
+            || self.is_out_of_space()
+            || self.reported_progress.is_none_or(|progress| progress.is_out_of_space)
+            || self.buffer.is_flushing()
     }
 
     pub fn report_progress(&mut self) {

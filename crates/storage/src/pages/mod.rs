@@ -93,6 +93,9 @@ impl PageService {
 
     /// Executes `command`, whose results come from [`Self::poll`]. After an error, every call fails.
     pub fn handle(&mut self, command: PageCommand) -> Result<(), StorageError> {
+        if !matches!(command, PageCommand::Fetch { .. } | PageCommand::ReportLatency(..)) {
+            self.context.is_scheduling_due.set(true);
+        }
         self.run_unless_failed(|service| service.execute_command(command))
     }
 
@@ -105,9 +108,11 @@ impl PageService {
     ) -> Result<(), StorageError> {
         self.run_unless_failed(|service| {
             service.run_tasks()?;
-            service.groups.values().for_each(|group| group.borrow_mut().advance_checkpoint());
-            service.start_merge_step();
-            service.balance_memory();
+            if service.context.is_scheduling_due.take() {
+                service.groups.values().for_each(|group| group.borrow_mut().advance_checkpoint());
+                service.start_merge_step();
+                service.balance_memory();
+            }
             Ok(service.run_tasks()?)
         })?;
         events.append(&mut self.context.events.borrow_mut());
@@ -234,8 +239,10 @@ impl PageService {
         self.context.device.remove_expired_requests(tick);
         self.context.pacer.borrow_mut().start_tick(tick);
         // The budget goes to the peers' copies, in rotation, and then to this node's, in order.
-        let mut groups = Vec::from_iter(self.groups.keys().copied());
-        groups.rotate_left(tick as usize % self.groups.len().max(1));
+        let waiting_groups = self.list_groups().filter(|group| group.needs_tick());
+        let mut groups = Vec::from_iter(waiting_groups.map(|group| group.id));
+        let rotation = tick as usize % groups.len().max(1);
+        groups.rotate_left(rotation);
         groups.sort_by_cached_key(|group| {
             self.groups[group].borrow().copy.as_ref().map(|copy| copy.sequence)
         });

@@ -91,7 +91,7 @@ impl Store {
         end_key: PageKey,
         table: Option<Arc<Table>>,
     ) {
-        self.has_changed = true;
+        self.record_change();
         let inputs = output_index - self.runs[output_index].input_count..output_index;
         let removed_tables: Vec<_> = (self.runs[inputs.clone()].iter_mut())
             .flat_map(|run| run.remove_prefix(end_key))

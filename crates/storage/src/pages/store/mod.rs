@@ -84,6 +84,8 @@ pub struct Store {
     retired_bytes: u64,
     /// Since the last snapshot.
     has_changed: bool,
+    /// That of the last [`Self::plan_merge`], unless the store has changed since.
+    planned_urgency: Option<MergeUrgency>,
 }
 
 impl Store {
@@ -101,6 +103,7 @@ impl Store {
             migrated_extents: RangeSet::new(),
             retired_bytes: 0,
             has_changed: false,
+            planned_urgency: None,
         })
     }
 
@@ -159,7 +162,7 @@ impl Store {
         let mut run = Run::default();
         tables.into_iter().for_each(|table| run.push_table(table));
         self.runs.extend((!run.is_empty()).then_some(run));
-        self.has_changed = true;
+        self.record_change();
     }
 
     /// Returns whether the store had pages of a database that `is_removed`.
@@ -169,7 +172,7 @@ impl Store {
         if has_pages {
             Arc::make_mut(&mut self.state).catalog.remove_databases(is_removed);
             self.remove_unused_tables();
-            self.has_changed = true;
+            self.record_change();
         }
         has_pages
     }
@@ -191,6 +194,10 @@ impl Store {
         };
         let tables = self.runs.iter_mut().flat_map(|run| run.remove_tables(is_unused)).collect();
         self.retire_tables(tables);
+    }
+
+    fn record_change(&mut self) {
+        (self.has_changed, self.planned_urgency) = (true, None);
     }
 
     fn retire_tables(&mut self, tables: Vec<Arc<Table>>) {

@@ -24,7 +24,7 @@ const BACKLOG_RUN_COUNT: usize = 3 * MAX_RUN_COUNT;
 const BACKLOG_GARBAGE_TABLE_COUNT: u64 = 128;
 
 /// Decides how much garbage is worth a merge of all runs.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MergeUrgency {
     Active,
     Idle,
@@ -35,6 +35,9 @@ pub enum MergeUrgency {
 impl Store {
     /// Starts a merge of the runs that are in none, if one is due.
     pub fn plan_merge(&mut self, table_bytes: u64, urgency: MergeUrgency) {
+        if self.planned_urgency.replace(urgency) == Some(urgency) {
+            return;
+        }
         let first_index = (self.runs.iter().rposition(|run| run.input_count > 0))
             .map_or(usize::from(self.migration.is_some()), |index| index + 1);
         let (garbage_bytes, live_bytes) = self.estimate_garbage();
