@@ -96,7 +96,7 @@ impl Store {
             files,
             state: snapshot.state.clone(),
             space: SpaceMap::new(tables.map(|table| table.get_extent()), file_length),
-            runs: snapshot.runs.clone(),
+            runs: snapshot.runs.iter().map(Run::recount_usage).collect(),
             migration: snapshot.migration.clone(),
             file_length,
             retired_tables: Vec::new(),

@@ -20,6 +20,11 @@ pub struct Run {
 }
 
 impl Run {
+    /// Returns a copy of a run from a manifest, with the usage that its tables estimate.
+    pub fn recount_usage(&self) -> Run {
+        Run { usage: self.tables.iter().map(|table| table.estimate_usage()).sum(), ..self.clone() }
+    }
+
     pub fn list_tables(&self) -> impl ExactSizeIterator<Item = &Arc<Table>> {
         self.tables.iter()
     }
@@ -45,7 +50,7 @@ impl Run {
     pub fn push_table(&mut self, table: Arc<Table>) {
         let last_key = self.tables.back().map(|last| last.last_key);
         assert!(last_key < Some(table.first_key), "{table:?} does not follow {last_key:?}");
-        self.usage += table.usage;
+        self.usage += table.estimate_usage();
         self.tables.push_back(table);
     }
 
@@ -53,14 +58,39 @@ impl Run {
     pub fn remove_prefix(&mut self, min_key: PageKey) -> Vec<Arc<Table>> {
         self.min_key = self.min_key.max(min_key);
         let table_count = self.tables.partition_point(|table| table.last_key < min_key);
-        self.tables.drain(..table_count).inspect(|table| self.usage -= table.usage).collect()
+        let tables = self.tables.drain(..table_count);
+        tables.inspect(|table| self.usage -= table.estimate_usage()).collect()
     }
 
     pub fn remove_tables(&mut self, is_removed: impl Fn(&Table) -> bool) -> Vec<Arc<Table>> {
         let (removed, kept): (Vec<_>, _) =
             self.tables.drain(..).partition(|table| is_removed(table));
         self.tables = kept.into();
-        self.usage -= removed.iter().map(|table| table.usage).sum();
+        self.usage -= removed.iter().map(|table| table.estimate_usage()).sum();
         removed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use celldb_protocol::encoding::{decode, encode};
+    use celldb_protocol::{DatabaseId, Lsn};
+
+    use super::*;
+    use crate::pages::store::TableBuilder;
+
+    #[test]
+    fn estimates_patch_count_after_restart() {
+        let mut builder = TableBuilder::new(Lsn(1));
+        for index in 0..1000 {
+            builder.add_payload((DatabaseId(1), 20 * index), &[0; 100], index % 4 == 0);
+        }
+        let mut run = Run::default();
+        run.push_table(builder.finish().unwrap().table.into());
+        assert_eq!(run.get_usage().patch_count, 750);
+        let mut run = decode::<Run>(&encode(&run)).unwrap().recount_usage();
+        assert!((650..900).contains(&run.get_usage().patch_count), "{:?}", run.get_usage());
+        run.remove_tables(|_| true);
+        assert_eq!(run.get_usage().patch_count, 0);
     }
 }

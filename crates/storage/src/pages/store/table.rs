@@ -21,6 +21,8 @@ use crate::pages::change::{Change, PageKey};
 
 /// Bounds the size of an index, which is read whole.
 pub const MAX_RECORD_COUNT: usize = 4096;
+/// A record of scattered pages has a descriptor and a page offset, of about 2 bytes each.
+const INDEX_BYTES_PER_RECORD: u64 = 4;
 
 /// A table's entry in the manifest.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -38,6 +40,16 @@ pub struct Table {
 impl Table {
     pub fn get_extent(&self) -> Range<u64> {
         self.offset..self.offset + self.usage.extent_bytes
+    }
+
+    /// Returns `usage`. For a table from a manifest, `patch_count` follows from the size of the index.
+    pub(super) fn estimate_usage(&self) -> Usage {
+        let mut usage = self.usage;
+        if usage.patch_count == 0 && usage.patch_bytes > 0 {
+            let record_count = self.index_length / INDEX_BYTES_PER_RECORD;
+            usage.patch_count = record_count.saturating_sub(usage.image_count);
+        }
+        usage
     }
 
     pub fn list_index_ranges(&self) -> [Range<u64>; 2] {

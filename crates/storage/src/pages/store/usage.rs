@@ -12,7 +12,7 @@ pub struct Usage {
     pub image_count: u64,
     pub image_bytes: u64,
     pub patch_bytes: u64,
-    /// Manifests lack it, so the patches from before a restart count only by their size.
+    /// Manifests lack it. See [`Table::estimate_usage`](super::Table::estimate_usage).
     #[serde(skip)]
     pub patch_count: u64,
 }
