@@ -141,9 +141,6 @@ impl GroupPages {
             || !self.repairs.is_empty()
             || !self.waiting_requests.is_empty()
             || !self.waiting_databases.is_empty()
-            || self.is_out_of_space()
-            || self.reported_progress.is_none_or(|progress| progress.is_out_of_space)
-            || self.buffer.is_flushing()
     }
 
     pub fn report_progress(&mut self) {

@@ -253,6 +253,7 @@ impl PageService {
                 pages.advance_copy();
             });
         }
+        self.groups.values().for_each(|group| group.borrow_mut().report_progress());
         self.advance_scrub();
         self.plan_compaction();
         self.request_checkpoints();

@@ -91,7 +91,6 @@ impl Store {
         end_key: PageKey,
         table: Option<Arc<Table>>,
     ) {
-        self.record_change();
         let inputs = output_index - self.runs[output_index].input_count..output_index;
         let removed_tables: Vec<_> = (self.runs[inputs.clone()].iter_mut())
             .flat_map(|run| run.remove_prefix(end_key))
@@ -107,6 +106,7 @@ impl Store {
             self.runs[output_index].input_count = 0;
             self.runs.drain(inputs);
         }
+        self.record_change();
     }
 
     /// Returns whether a table that [`StepOutput::Moved`] names has not been removed meanwhile.

@@ -75,6 +75,8 @@ pub struct Store {
     pub space: SpaceMap,
     /// Oldest first.
     runs: Vec<Run>,
+    /// The sum of `runs`.
+    usage: Usage,
     migration: Option<Migration>,
     file_length: u64,
     /// Tables that are in no run, but possibly in a snapshot or a read.
@@ -92,11 +94,13 @@ impl Store {
     pub fn open(snapshot: &StoreSnapshot, files: StoreFiles) -> io::Result<Store> {
         let file_length = files.tables.get_length()?;
         let tables = snapshot.runs.iter().flat_map(Run::list_tables);
+        let runs = Vec::from_iter(snapshot.runs.iter().map(Run::recount_usage));
         Ok(Store {
             files,
             state: snapshot.state.clone(),
             space: SpaceMap::new(tables.map(|table| table.get_extent()), file_length),
-            runs: snapshot.runs.iter().map(Run::recount_usage).collect(),
+            usage: runs.iter().map(Run::get_usage).sum(),
+            runs,
             migration: snapshot.migration.clone(),
             file_length,
             retired_tables: Vec::new(),
@@ -118,7 +122,7 @@ impl Store {
     }
 
     pub fn count_table_bytes(&self) -> u64 {
-        self.sum_usage().extent_bytes
+        self.usage.extent_bytes
     }
 
     /// Includes the whole source of a migration.
@@ -196,7 +200,9 @@ impl Store {
         self.retire_tables(tables);
     }
 
+    /// Call it after each change of the runs' tables.
     fn record_change(&mut self) {
+        self.usage = self.runs.iter().map(Run::get_usage).sum();
         (self.has_changed, self.planned_urgency) = (true, None);
     }
 
@@ -208,9 +214,5 @@ impl Store {
     /// Returns the tables that may have a record for `key`, newest first.
     fn list_tables(&self, key: PageKey) -> impl Iterator<Item = &Arc<Table>> {
         self.runs.iter().rev().filter_map(move |run| run.find_table(key))
-    }
-
-    fn sum_usage(&self) -> Usage {
-        self.runs.iter().map(Run::get_usage).sum()
     }
 }

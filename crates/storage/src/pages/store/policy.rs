@@ -83,7 +83,7 @@ impl Store {
     /// Returns the bytes that a merge of all runs would remove, and those that it would keep. The
     /// former are the patches and the surplus images, which are mostly in the largest run.
     fn estimate_garbage(&self) -> (u64, u64) {
-        let total = self.sum_usage();
+        let total = self.usage;
         let surplus_count =
             total.image_count.saturating_sub(self.state.catalog.get_total_page_count());
         let surplus_bytes = (surplus_count * self.estimate_image_bytes()).min(total.image_bytes);
@@ -92,7 +92,7 @@ impl Store {
 
     /// A replica that serves no fetches gets only patches, and a failover switches to it.
     fn estimate_patch_cost(&self) -> u64 {
-        self.sum_usage().patch_count * self.estimate_image_bytes() / PATCH_COST_DIVISOR
+        self.usage.patch_count * self.estimate_image_bytes() / PATCH_COST_DIVISOR
     }
 
     fn estimate_image_bytes(&self) -> u64 {
