@@ -10,8 +10,11 @@ use super::sql;
 use crate::postgres::{Connection, QueryError, retry_errors_until};
 
 const ROWS_PER_INSERT: usize = 100;
-/// The largest tenant's round trips decide how long cold data takes to load.
-const PAYMENTS_PER_TRANSACTION: usize = 10 * ROWS_PER_INSERT;
+const MIN_PAYMENTS_PER_TRANSACTION: u32 = 1000;
+const MAX_PAYMENTS_PER_TRANSACTION: u32 = 20_000;
+/// A transaction adds at most this fraction of the loaded payments. Several rows then share the log
+/// record of a page, while the indexes stay as sparse as after random inserts.
+const GROWTH_DIVISOR: u32 = 4;
 const FEATURE_NOT_SUPPORTED: &str = "0A000";
 const DISK_FULL: &str = "53100";
 const DISK_FULL_TIMEOUT: Duration = Duration::from_secs(120);
@@ -27,7 +30,7 @@ pub async fn load_tenant(
         retry_while_disk_full(async || insert_accounts(connection, model, ids.clone()).await)
             .await?;
     }
-    for indexes in split_batches(dataset.history_count, PAYMENTS_PER_TRANSACTION) {
+    for indexes in split_history(dataset.history_count) {
         let payments: Vec<_> = indexes.map(|index| dataset.get_payment(index)).collect();
         retry_while_disk_full(async || insert_payments(connection, &payments).await).await?;
     }
@@ -82,6 +85,17 @@ fn split_batches(count: u32, batch_size: usize) -> impl Iterator<Item = Range<u3
     (0..count).step_by(batch_size).map(move |first| first..count.min(first + batch_size as u32))
 }
 
+fn split_history(history_count: u32) -> impl Iterator<Item = Range<u32>> {
+    let mut loaded_count = 0;
+    std::iter::from_fn(move || {
+        let first_index = loaded_count;
+        let batch_size = (loaded_count / GROWTH_DIVISOR)
+            .clamp(MIN_PAYMENTS_PER_TRANSACTION, MAX_PAYMENTS_PER_TRANSACTION);
+        loaded_count = history_count.min(loaded_count + batch_size);
+        (first_index < loaded_count).then_some(first_index..loaded_count)
+    })
+}
+
 /// Queues one multi-row INSERT into `target`, a table name with its column list.
 fn queue_insert<P: Display, const COLUMN_COUNT: usize>(
     connection: &mut Connection,
@@ -99,6 +113,13 @@ fn queue_insert<P: Display, const COLUMN_COUNT: usize>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn history_batches_cover_every_payment_once() {
+        for history_count in [0, 1, 1000, 1001, 250_000] {
+            assert!(split_history(history_count).flatten().eq(0..history_count));
+        }
+    }
 
     #[tokio::test]
     async fn retries_after_full_disk_but_not_after_unknown_outcome() {
