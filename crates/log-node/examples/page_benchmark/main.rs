@@ -196,6 +196,7 @@ fn main() -> anyhow::Result<()> {
     benchmark.latencies.clear();
     let initial_counters = usage::read_counters(directory.path(), &metrics)?;
     let mut stored_bytes = Vec::new();
+    let start_time = Instant::now();
     if copy {
         benchmark.replicas.replace_last_replica();
     }
@@ -221,5 +222,9 @@ fn main() -> anyhow::Result<()> {
     let [p50, p99] = [50, 99].map(|percent| latencies[latencies.len() * percent / 100]);
     println!("served {served_count} of {} requests, p50 {p50:.1?}, p99 {p99:.1?}", latencies.len());
     println!("loaded {page_count} pages in {load_time:.1?}, measured for {} s", stored_bytes.len());
+    if let Some(end_time) = benchmark.replicas.copy_end_time {
+        let copied_mib = ((page_count * PAGE_SIZE) >> 20) as f64;
+        println!("copied {:.0} MiB/s", copied_mib / (end_time - start_time).as_secs_f64());
+    }
     Ok(())
 }

@@ -41,6 +41,8 @@ impl Replica {
 pub struct Replicas {
     replicas: Vec<Replica>,
     next_tick_time: Instant,
+    /// When the last copy of a group ended.
+    pub copy_end_time: Option<Instant>,
 }
 
 impl Replicas {
@@ -56,7 +58,7 @@ impl Replicas {
             })
         };
         let replicas = (0..REPLICA_COUNT).map(start_replica).collect::<Result<_, _>>()?;
-        Ok(Replicas { replicas, next_tick_time: Instant::now() })
+        Ok(Replicas { replicas, copy_end_time: None, next_tick_time: Instant::now() })
     }
 
     /// Deletes the pages of the last replica, which then copies them from the others.
@@ -135,8 +137,8 @@ impl Replicas {
                 let groups = &mut self.replicas[index].copying_groups;
                 if progress.copy.is_some() {
                     groups.insert(group);
-                } else if progress.applied_lsn > Lsn::ZERO {
-                    groups.remove(&group);
+                } else if progress.applied_lsn > Lsn::ZERO && groups.remove(&group) {
+                    self.copy_end_time = Some(Instant::now());
                 }
             }
             _ => {}
