@@ -73,11 +73,38 @@ A merge cannot wait for a repair, and must not drop a damaged record, which woul
 
 ## Patches cost reads
 
-Merges were planned by bytes, and a patch of the sale has an eighth of an image's. A replica that serves no fetches stores only patches, so it needed 1.8 to 4.9 reads per page, exactly when a failover switched to it. A profile of `e20f9aff` weighted patch bytes by 4, which took the reads after a failover from 2.1 to 1.25, for 2.5 times the merge writes on those replicas. A weight does nothing for patches of a few bytes, so patches are now counted, each as half an image. That is the same for the sale, and was not measured again on it. Storing the count would have changed the manifests' format, so a restart forgets it for the existing tables.
+Merges were planned by bytes, and a patch of the sale has an eighth of an image's. A replica that serves no fetches stores only patches, so it needed 1.8 to 4.9 reads per page, exactly when a failover switched to it. A profile of `e20f9aff` weighted patch bytes by 4, which took the reads after a failover from 2.1 to 1.25, for 2.5 times the merge writes on those replicas. A weight does nothing for patches of a few bytes, so patches are now counted, each as half an image. That is the same for the sale, and was not measured again on it. Storing the count would have changed the manifests' format, so after a restart it is estimated from the size of each table's index, at 4 bytes per record.
 
 ## Copies
 
 The target of a copy dropped every message of its peers while it had a backlog, which the copy itself caused: 47 to 1,083 replies per copy of 720 MiB, each a timeout of 300 ms. It now accepts them, and bounds its requests instead. A first version counted requests against the buffers' memory. With a small cache that left one request in flight, and a source that dropped it while pacing stalled the copy, so the window has a minimum. The pacer also slowed down without any client, on the jitter of idle log flushes. It now gets only the flushes that carry a commit, and waits for a baseline. Pages are still decompressed and compressed again.
+
+A version in which the source verifies each page but sends its stored frame, which the target writes as it is, doubles the rate. With `--rate 8000 --pages 440000 --memory-mib 32 --warm-up-seconds 4 --sources 2 --copy`, which has no network, on the reserved machine, three alternating runs each:
+
+| | Whole pages | Stored frames |
+|---|---|---|
+| MiB/s of pages | 207-228 | **462-475** |
+| p99 of the requests meanwhile, ms | 5.6-6.2 | 4.8-5.1 |
+
+It is not merged yet. It changes the simulator's random schedule, and seed 277 with leases then loses a zone while the map has eight members. That [known wait](bug-cold-start-counts-removed-member.md) is no more frequent than before, at 1 of 1,500 other seeds with and without the change, but a test requires that none of the fixed seeds meets it.
+
+## The log role in the cold sale
+
+The whole cold model at 20,000 requests a second without a fault, on the reserved machine. One run of 20 s, from the kernel's counters per thread, per request:
+
+| Threads | CPU, µs | Context switches | KB read | KB written |
+|---|---|---|---|---|
+| Event loops | 139 | 0.78 | | |
+| Log flushes | 35 | 0.74 | | 2.4 |
+| Log maintenance | 1 | 0.02 | 0.4 | 0.3 |
+| Page threads | 75 | 0.37 | 8.1 | 3.0 |
+| Compression, merges and scrubbing | 40 | 0.09 | | |
+
+The device counted 1.23 reads, 0.54 writes and 8.8 KB written over the whole run, for 1.06 fetched pages. The targets are 1.6 operations and 4 KB. The table omits the kernel's io_uring workers, which submit some of the page threads' writes.
+
+A profile of a smaller cell at 9,000 requests a second is flat. Waking threads takes about a fifth of the role, and no function of celldb more than 1.3%. A fetch passes from the event loop to the page thread, the disk, and back through both, so the next step is a page thread that owns the sockets of fetches.
+
+Polls of the page service used to visit every group five times, and ticks planned every group's merges. They now do so only after a change.
 
 ## Pacing
 
