@@ -15,7 +15,17 @@ The training runs the sale with cached and cold data, one busy database, a zone 
 
 ## Measurements
 
-`celldb demo --databases 200 --rate 8000 --duration 6 --warm-up 1` on 8 Xeon cores of a busy machine, one run each: 534 µs per request without link-time optimization, and 361 µs with the script's build.
+The runs alternate on 8 Xeon cores of a busy machine. The plain build has no link-time optimization, so the gain includes that of thin LTO, which `cargo build --release` has too, and of one codegen unit.
+
+| Workload | Plain | The script's build |
+|---|---|---|
+| `demo --fault none --cold --history 300 --cache-mib 4 --databases 200 --rate 6000`, µs per request | 590, 600, 765 | 499, 479, 591 |
+| Its compute nodes | 217, 225, 283 | 174, 166, 208 |
+| `demo --databases 200 --rate 8000`, with a frozen zone, one run | 534 | 361 |
+| `pgbench -S -M prepared -c 16`, per second | 24,603, 22,974, 13,745 | 23,955, 22,237, 15,674 |
+| `pgbench -N -M prepared -c 16`, per second | 1,676, 1,836, 1,299 | 2,302, 1,739, 1,758 |
+
+Point reads gain nothing. They wait for six hops, and most of their profile is spinning, 69% of it on log nodes.
 
 ## What failed
 
