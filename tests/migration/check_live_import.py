@@ -8,6 +8,7 @@ import uuid
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
+from dataclasses import replace
 from functools import partial
 from threading import Event
 
@@ -125,6 +126,7 @@ def check_cutover_keeps_every_acknowledged_write(servers: Servers) -> None:
         assert fetch_rows(source_url, LEFTOVERS) == []
         assert migration.run_import("--follow", "--cutover") == url
         assert migration.start_import("--cancel").wait() == 1
+        replace(migration, name=f"{migration.name}2").check_refusal("has been cut over already")
         assert run_writer(source_url, 0, Event()) == []
 
         balance_query = "SELECT sum(balance) FROM accounts"

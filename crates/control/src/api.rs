@@ -10,7 +10,7 @@ use celldb_protocol::moves::DatabaseAddress;
 use celldb_protocol::{DatabaseId, GroupId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ControlError, DuplicateNames, StagedDatabase};
+use crate::{ControlError, DuplicateNames, StagedDatabase, StagingConflict};
 
 /// Bounds the work of one request, and the size of one change to a cell map.
 pub const MAX_NAMES_PER_REQUEST: usize = 1000;
@@ -39,6 +39,7 @@ pub(crate) enum Request {
     Stage {
         name: String,
         cell: Option<String>,
+        conflict: StagingConflict,
     },
     FindStaged {
         name: String,

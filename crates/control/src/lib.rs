@@ -38,6 +38,6 @@ pub use monitor::start_cell_monitor;
 pub use move_client::move_database;
 pub use quarantine::lift_quarantine;
 pub use server::run;
-pub use staging::{StagedDatabase, create_database_atomically};
+pub use staging::{StagedDatabase, StagingConflict, create_database_atomically};
 pub use status::get_status;
 pub use upgrade::finish_upgrade;

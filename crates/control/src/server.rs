@@ -50,11 +50,11 @@ async fn handle_request(databases: &Databases, request: Request) -> anyhow::Resu
         Request::Refresh { cells } => {
             return databases.refresh_cells(&cells).await.map(|()| Reply::Urls(Vec::new()));
         }
-        Request::Stage { name, cell } => {
+        Request::Stage { name, cell, conflict } => {
             databases.refresh_duplicates(std::slice::from_ref(&name)).await.require_empty()?;
             databases.release_unused_names(std::slice::from_ref(&name)).await;
             return databases
-                .stage_database(cell.as_deref(), &name)
+                .stage_database(cell.as_deref(), &name, conflict)
                 .await
                 .map(Some)
                 .map(Reply::Staged);

@@ -18,17 +18,27 @@ pub struct StagedDatabase {
     pub url: String,
 }
 
+/// What happens if the name belongs to a staged database, whose creator may have been killed or may
+/// still be running.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StagingConflict {
+    /// That database is discarded, and can then never be published.
+    #[default]
+    Replace,
+    Fail,
+}
+
 /// Stages the database `name`, lets `load` fill it, publishes it, and returns its URL.
 ///
-/// A failure of `load` discards the database. The staged database of an earlier call, which may
-/// have been killed or may still be running, is discarded too, and can then never be published.
+/// A failure of `load` discards the database.
 pub async fn create_database_atomically(
     config: &RegionConfig,
     cell_name: Option<&str>,
     name: &str,
+    conflict: StagingConflict,
     load: impl AsyncFnOnce(&StagedDatabase) -> anyhow::Result<()>,
 ) -> anyhow::Result<String> {
-    let staged = StagedDatabase::create(config, cell_name, name).await?;
+    let staged = StagedDatabase::create(config, cell_name, name, conflict).await?;
     if let Err(error) = load(&staged).await {
         staged.discard(config).await.with_context(|| {
             format!("{error:#}; cannot delete the unfinished database {name:?}")
@@ -40,13 +50,14 @@ pub async fn create_database_atomically(
 }
 
 impl StagedDatabase {
-    /// Replaces any staged database of that name.
     pub async fn create(
         config: &RegionConfig,
         cell_name: Option<&str>,
         name: &str,
+        conflict: StagingConflict,
     ) -> anyhow::Result<Self> {
-        let request = Request::Stage { name: name.to_owned(), cell: cell_name.map(str::to_owned) };
+        let request =
+            Request::Stage { name: name.to_owned(), cell: cell_name.map(str::to_owned), conflict };
         match send_request(config, request).await? {
             Reply::Staged(Some(staged)) => Ok(staged),
             _ => bail!("control sent an unexpected reply"),

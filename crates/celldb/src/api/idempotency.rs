@@ -88,6 +88,13 @@ impl<'a> RequestRecord<'a> {
         self.update(url, true).await
     }
 
+    /// Makes the next attempt a first one. Call it only if no attempt has had an effect.
+    pub async fn delete(&self) -> anyhow::Result<()> {
+        let Some((token_name, key)) = &self.key else { return Ok(()) };
+        let delete = "DELETE FROM requests WHERE token_name = $1 AND key = $2";
+        self.api.store.query(delete, &[token_name, key]).await.map(drop)
+    }
+
     async fn update(&self, url: &str, is_complete: bool) -> anyhow::Result<()> {
         let Some((token_name, key)) = &self.key else { return Ok(()) };
         let (fingerprint, is_complete) = (self.compute_fingerprint(url), is_complete.to_string());

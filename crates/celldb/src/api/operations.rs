@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use celldb_control::{
-    Operation, StagedDatabase, apply_operation, create_database_atomically, find_url,
+    Operation, StagedDatabase, StagingConflict, apply_operation, create_database_atomically,
+    find_url,
 };
 use celldb_event_loop::run_on_event_loop;
 use celldb_protocol::credentials::Access;
@@ -33,18 +34,38 @@ impl Api {
         self.apply_operation(operation, name).await
     }
 
-    /// Returns the URL of the database `name`, if an earlier attempt of `record` has created it.
-    async fn find_created_url(
+    /// Calls `create`, unless an earlier attempt of `record` has created the database `name`.
+    async fn create_once(
         &self,
         record: &RequestRecord<'_>,
         name: &str,
-    ) -> ApiResult<Option<String>> {
-        if !record.has_fingerprint() {
-            return Ok(None);
-        }
-        match find_url(&self.config, name).await?.filter(|url| record.matches_url(url)) {
-            None if record.is_complete => Err(create_superseded_error(name)),
-            url => Ok(url),
+        create: impl AsyncFnOnce(StagingConflict) -> anyhow::Result<String>,
+    ) -> ApiResult<String> {
+        // A staged database is this request's only if an earlier attempt has been interrupted.
+        let conflict = if record.has_fingerprint() {
+            match find_url(&self.config, name).await?.filter(|url| record.matches_url(url)) {
+                Some(url) => return Ok(record.complete(&url).await.map(|()| url)?),
+                None if record.is_complete => return Err(create_superseded_error(name)),
+                None => StagingConflict::Replace,
+            }
+        } else {
+            record.prepare("").await?;
+            StagingConflict::Fail
+        };
+        match create(conflict).await.map_err(ApiError::from) {
+            Ok(url) => Ok(record.complete(&url).await.map(|()| url)?),
+            Err(error) if matches!(error.code, ErrorCode::Unavailable | ErrorCode::NotFound) => {
+                Err(ErrorCode::Unavailable.with_message(error.message))
+            }
+            Err(error) => {
+                // The publication of the earlier attempt may have been in flight.
+                let url = find_url(&self.config, name).await?;
+                if let Some(url) = url.filter(|url| record.matches_url(url)) {
+                    return Ok(record.complete(&url).await.map(|()| url)?);
+                }
+                record.delete().await?;
+                Err(error)
+            }
         }
     }
 
@@ -55,17 +76,13 @@ impl Api {
         cell: Option<&str>,
     ) -> ApiResult<String> {
         let prepare = async |staged: &StagedDatabase| record.prepare(&staged.url).await;
-        let url = match self.find_created_url(record, name).await? {
-            Some(url) => url,
-            None if record.has_key() => {
-                create_database_atomically(&self.config, cell, name, prepare).await?
-            }
-            None => {
-                self.apply_operation(Operation::Create { cell: cell.map(Into::into) }, name).await?
+        let create = async |conflict| match record.has_key() {
+            true => create_database_atomically(&self.config, cell, name, conflict, prepare).await,
+            false => {
+                self.apply_operation(Operation::Create { cell: cell.map(Into::into) }, name).await
             }
         };
-        record.complete(&url).await?;
-        Ok(url)
+        self.create_once(record, name, create).await
     }
 
     pub async fn clone_database(
@@ -73,12 +90,11 @@ impl Api {
         record: &RequestRecord<'_>,
         arguments: RestoreArgs,
     ) -> ApiResult<String> {
-        let url = match self.find_created_url(record, &arguments.name).await? {
-            Some(url) => url,
-            None => self.restore_on_thread(record, arguments).await?,
+        let name = arguments.name.clone();
+        let restore = async |conflict| {
+            self.restore_on_thread(record, RestoreArgs { conflict, ..arguments }).await
         };
-        record.complete(&url).await?;
-        Ok(url)
+        self.create_once(record, &name, restore).await
     }
 
     /// A restore needs much CPU. It pauses before the publication, while `record` is written here.

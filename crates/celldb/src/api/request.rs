@@ -5,7 +5,8 @@ use std::sync::Arc;
 use axum::body::{Bytes, to_bytes};
 use axum::extract::{FromRequest, FromRequestParts, Query, Request};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, Method, header};
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::task::spawn_local;
 use tokio::time::timeout;
@@ -17,6 +18,10 @@ use super::{Api, READ_TIMEOUT};
 
 const MAX_BODY_BYTES: usize = 16 << 10;
 const MAX_KEY_LENGTH: usize = 255;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NoFields {}
 
 /// A request whose token is valid.
 pub struct Call {
@@ -46,7 +51,15 @@ impl FromRequest<Arc<Api>> for Call {
             let message = format!("the body exceeds {MAX_BODY_BYTES} bytes or {READ_TIMEOUT:?}");
             ErrorCode::InvalidRequest.with_message(message)
         })?;
-        Ok(Self { api: Arc::clone(api), token, parts, body })
+        let call = Self { api: Arc::clone(api), token, parts, body };
+        // An ignored parameter could make a change hit another target than its sender means.
+        if call.parts.method != Method::GET {
+            call.parse_query::<NoFields>()?;
+        }
+        if call.parts.method != Method::POST {
+            call.parse_body::<NoFields>()?;
+        }
+        Ok(call)
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use celldb_config::RegionConfig;
-use celldb_control::{create_database_atomically, find_url};
+use celldb_control::{StagingConflict, create_database_atomically, find_url};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 use tokio_postgres::types::{ToSql, Type};
@@ -42,9 +42,15 @@ impl Store {
         if find_url(config, API_DATABASE).await?.is_some() {
             return Ok(());
         }
-        let creation = create_database_atomically(config, None, API_DATABASE, async |staged| {
-            Ok(connect_to_database(config, &staged.url).await?.batch_execute(SCHEMA).await?)
-        });
+        let creation = create_database_atomically(
+            config,
+            None,
+            API_DATABASE,
+            StagingConflict::Replace,
+            async |staged| {
+                Ok(connect_to_database(config, &staged.url).await?.batch_execute(SCHEMA).await?)
+            },
+        );
         creation.await.map(drop)
     }
 

@@ -19,7 +19,7 @@ use std::process::Command;
 
 use anyhow::{Context, anyhow};
 use celldb_config::RegionConfig;
-use celldb_control::{StagedDatabase, create_database_atomically, find_url};
+use celldb_control::{StagedDatabase, StagingConflict, create_database_atomically, find_url};
 use celldb_placement::validate_database_name;
 use tokio_postgres::Client;
 use xxhash_rust::xxh3::xxh3_64;
@@ -86,7 +86,8 @@ pub async fn run(config: &RegionConfig, arguments: ImportArgs) -> anyhow::Result
                 load_snapshot(config, &mut source, &settings, staged, &mut obstacles).await;
             result.context("nothing was imported")
         };
-        create_database_atomically(config, cell.as_deref(), name, load).await?
+        create_database_atomically(config, cell.as_deref(), name, StagingConflict::Replace, load)
+            .await?
     };
     Ok(writeln!(stdout(), "{url}")?)
 }
@@ -109,7 +110,9 @@ async fn run_dry(
         descriptions.into_iter().try_for_each(|text| obstacles.record(anyhow!(text)))?;
     }
     let staged_name = format!("dry-run-{:016x}", xxh3_64(name.as_bytes()));
-    let staged = StagedDatabase::create(config, cell.as_deref(), &staged_name).await?;
+    let staged =
+        StagedDatabase::create(config, cell.as_deref(), &staged_name, StagingConflict::Replace)
+            .await?;
     let result = load_snapshot(config, source, settings, &staged, &mut obstacles).await;
     result.and(staged.discard(config).await).and(obstacles.require_none())?;
     eprintln!("found no obstacle");
@@ -152,6 +155,7 @@ async fn copy_database(
     target: &Client,
     obstacles: &mut Obstacles<'_>,
 ) -> anyhow::Result<()> {
+    live::check_not_cut_over(source).await.or_else(|error| obstacles.record(error))?;
     let mut before_data =
         Script::parse(&source.dump_section(&snapshot.id, "pre-data").await?, obstacles)?;
     let mut after_data =

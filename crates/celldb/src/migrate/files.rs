@@ -10,6 +10,8 @@ use regex_lite::Regex;
 use sha2::{Digest, Sha256};
 
 const MAX_FILE_MIB: u64 = 16;
+/// The comments with which migration tools divide a file. Both halves are valid SQL.
+const UNDO_MARKER: &str = r"(?im)^[ \t]*--[^a-z\n]*((goose|migrate)[: ]*)?(downs?|undo|create above / drop below)\b( migration| notransaction| transaction:\w+)?[^a-z\n]*$";
 
 pub struct Migration {
     pub version: i64,
@@ -49,6 +51,12 @@ fn read_migration(path: &Path, file_name: String) -> anyhow::Result<Migration> {
     let version = pattern.captures(&file_name).and_then(|captures| captures[1].parse().ok());
     let version = version.context("the name must start with a version, as in 001_name.sql")?;
     let text = read_text(path)?;
+    if let Some(marker) = Regex::new(UNDO_MARKER)?.find(&text) {
+        bail!(
+            "the line {:?} starts the statements that undo it; remove that section",
+            marker.as_str().trim()
+        );
+    }
     let statements = parse_statements(&text).map_err(|error| {
         let prefix = text.chars().take(error.position.unwrap_or(0) as usize);
         anyhow!("line {}: {}", prefix.filter(|&c| c == '\n').count() + 1, error.message)
@@ -148,6 +156,28 @@ mod tests {
         let [clean, windows] = &files.unwrap()[..] else { panic!("expected two migrations") };
         assert_eq!(clean.statements.len(), 1);
         assert_eq!((&clean.checksum, &clean.statements), (&windows.checksum, &windows.statements));
+    }
+
+    #[test]
+    fn refuses_a_section_that_undoes_the_file() {
+        let read_with_comment = |comment| {
+            read_files(&[("1.sql", format!("SELECT 1;\r\n{comment}\r\nDROP TABLE t").as_bytes())])
+        };
+        for marker in [
+            "-- +goose Down",
+            "-- migrate:down transaction:false",
+            "-- +migrate Down",
+            "-- Down Migration",
+            "-- //@UNDO",
+            "-- !Downs",
+            "---- create above / drop below ----",
+        ] {
+            assert!(
+                read_with_comment(marker).is_err_and(|error| error.contains(marker)),
+                "{marker}"
+            );
+        }
+        assert!(read_with_comment("-- Round down").is_ok());
     }
 
     #[test]

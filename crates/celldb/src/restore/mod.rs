@@ -11,7 +11,9 @@ use celldb_archive::{
     rebuild_database,
 };
 use celldb_config::RegionConfig;
-use celldb_control::{DatabaseLocation, create_database_atomically, list_databases};
+use celldb_control::{
+    DatabaseLocation, StagingConflict, create_database_atomically, list_databases,
+};
 use celldb_protocol::Lsn;
 use celldb_protocol::map_service::MapChangeError;
 
@@ -39,6 +41,8 @@ pub struct RestoreArgs {
     /// Read only the archive of this cell [default: those of all cells]
     #[arg(long, value_name = "CELL")]
     pub source_cell: Option<String>,
+    #[arg(skip)]
+    pub conflict: StagingConflict,
 }
 
 impl RestoreArgs {
@@ -78,7 +82,8 @@ pub async fn restore_database(
     mut report_progress: impl FnMut(fmt::Arguments),
     prepare: impl AsyncFnOnce(&str) -> anyhow::Result<()>,
 ) -> anyhow::Result<RestoredDatabase> {
-    let RestoreArgs { source, name, time, lsn, allow_stale, cell, source_cell } = arguments;
+    let RestoreArgs { source, name, time, lsn, allow_stale, cell, source_cell, conflict } =
+        arguments;
     let target = time.map(RestoreTarget::Time).or(lsn.map(Lsn).map(RestoreTarget::Lsn));
     let listing = list_databases(config).await?;
     let find_database = |name| listing.databases.iter().find(|database| database.name == name);
@@ -100,14 +105,15 @@ pub async fn restore_database(
     let (image, point, lag) =
         rebuild_database(config, &request, progress).await.map_err(SourceError)?;
 
-    let creation = create_database_atomically(config, cell.as_deref(), &name, async |staged| {
-        let progress =
-            |count, total| report_progress(format_args!("{count} of {total} pages loaded"));
-        import_image(config, &convert_location(&staged.location), &image, progress).await?;
-        let replacement = replace_user_alias(config, &staged.url, &source, &name);
-        replacement.await.context("cannot adapt the search paths to the new name")?;
-        prepare(&staged.url).await
-    });
+    let creation =
+        create_database_atomically(config, cell.as_deref(), &name, conflict, async |staged| {
+            let progress =
+                |count, total| report_progress(format_args!("{count} of {total} pages loaded"));
+            import_image(config, &convert_location(&staged.location), &image, progress).await?;
+            let replacement = replace_user_alias(config, &staged.url, &source, &name);
+            replacement.await.context("cannot adapt the search paths to the new name")?;
+            prepare(&staged.url).await
+        });
     Ok(RestoredDatabase { url: creation.await?, point, lag })
 }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use celldb_config::{Address, ArchiveLocation, PortReservation};
+use celldb_control::{StagedDatabase, StagingConflict};
 use celldb_transport::{create_provider, load_gateway_client_tls};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
@@ -149,6 +150,9 @@ async fn refuses_bad_requests_and_changes_nothing() {
     let admin = api.create_token(&format!("admin {ALL_SCOPES}")).await;
     let tenants = api.create_token(&format!("tenants {ALL_SCOPES} --prefix tenant_")).await;
     let signup = api.create_token("signup --scope create").await;
+    StagedDatabase::create(api.region.get_config(), None, "loading", StagingConflict::Fail)
+        .await
+        .unwrap();
     let forged = signup.replace("signup", "admin");
     let (invalid, forbidden) = ((400, "invalid_request"), (403, "forbidden"));
     for (token, request, body, expected) in [
@@ -174,6 +178,11 @@ async fn refuses_bad_requests_and_changes_nothing() {
         (&admin, "POST /databases/none/clones", json!({"name": "b"}), (422, "source_unusable")),
         (&admin, "GET /databases/%ff/url", json!({}), invalid),
         (&admin, "DELETE /databases/none key", json!({}), (404, "not_found")),
+        (&admin, "POST /databases/other/rotate-password?read_only=true", json!({}), invalid),
+        (&admin, "DELETE /databases/other", json!({"cell": "cell2"}), invalid),
+        (&admin, "POST /databases", json!({"name": "loading"}), (409, "already_exists")),
+        (&admin, "POST /databases twice", json!({"name": "loading"}), (409, "already_exists")),
+        (&admin, "POST /databases twice", json!({"name": "loading"}), (409, "already_exists")),
         (&admin, "PUT /databases", json!({}), (405, "method_not_allowed")),
     ] {
         assert_eq!(api.send(token, request, body).await.get_error(), expected, "{request}");

@@ -27,7 +27,9 @@ use self::creation::{CreationQueue, PendingNames, Visibility};
 use self::term::TermClaim;
 use crate::cell::{CellHandle, MAP_TIMEOUT};
 use crate::credentials::build_url;
-use crate::{ControlError, DatabaseListing, DatabaseLocation, compute_database_limit};
+use crate::{
+    ControlError, ControlErrorKind, DatabaseListing, DatabaseLocation, compute_database_limit,
+};
 
 const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -167,7 +169,11 @@ impl Databases {
         let new_names = BTreeSet::from_iter(names);
         let cell_maps: Vec<_> = self.list_maps().collect();
         let locations = index_databases(&cell_maps, |name| new_names.contains(name));
-        locations.values().try_for_each(Location::require_published)?;
+        let result = locations.values().try_for_each(Location::require_published);
+        result.map_err(|error| ControlError {
+            kind: ControlErrorKind::AlreadyExists,
+            message: error.to_string(),
+        })?;
         let mut used_names: BTreeSet<_> =
             entries.map(|entry| &entry.name).filter(|name| new_names.contains(name)).collect();
         for name in names {

@@ -7,18 +7,19 @@ use celldb_protocol::map_service::MapChange;
 
 use super::creation::Visibility;
 use super::{Databases, Location};
-use crate::{ControlError, ControlErrorKind, DatabaseLocation, StagedDatabase};
+use crate::{ControlError, ControlErrorKind, DatabaseLocation, StagedDatabase, StagingConflict};
 
 impl Databases {
-    /// Replaces any staged database of that name.
     pub async fn stage_database(
         &self,
         cell_name: Option<&str>,
         name: &String,
+        conflict: StagingConflict,
     ) -> anyhow::Result<StagedDatabase> {
         let names = slice::from_ref(name);
         if let Ok([earlier]) = self.locate_any_databases(names).as_deref()
             && earlier.is_staged
+            && conflict == StagingConflict::Replace
         {
             self.discard_database(&self.describe_location(earlier)).await?;
         }

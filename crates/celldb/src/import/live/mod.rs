@@ -12,13 +12,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use celldb_config::RegionConfig;
-use celldb_control::{StagedDatabase, find_url};
+use celldb_control::{StagedDatabase, StagingConflict, find_url};
 use tokio::time::sleep;
 use tokio_postgres::Client;
 
 use self::follower::{DROP_STATE, Follower, create_state, has_state};
 use self::publisher::Publisher;
-pub use self::publisher::list_obstacles;
+pub use self::publisher::{check_not_cut_over, list_obstacles};
 use super::data::{SOURCE_SETTINGS, Snapshot, continue_transaction_ids};
 use super::differences::Obstacles;
 use super::settings::SourceSettings;
@@ -29,6 +29,7 @@ use crate::sql_client::{connect_to_database, connect_with_heartbeats};
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The cutover begins once catching up takes less than this.
 const MAX_CUTOVER_LAG: Duration = Duration::from_secs(1);
+const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// Overrides the settings that the import has copied.
 const PREPARE_TARGET: &str = "SET statement_timeout = 0; SET lock_timeout = 0;
     SET idle_in_transaction_session_timeout = 0; SET default_transaction_read_only = off;
@@ -74,10 +75,14 @@ impl<'a> LiveImport<'a> {
         let target = connect_with_heartbeats(self.config, &staged.url).await?;
         target.batch_execute(PREPARE_TARGET).await?;
         let pause_start_time = self.follow_until_cutover(&staged, &target).await?;
-        staged
-            .publish(self.config)
-            .await
-            .context("the source refuses writes; run the command again")?;
+        let deadline = Instant::now() + PUBLICATION_TIMEOUT;
+        while let Err(error) = staged.publish(self.config).await {
+            if Instant::now() >= deadline {
+                return Err(error.context("the source refuses writes; run the command again"));
+            }
+            eprintln!("the source refuses writes, and the copy is not published yet: {error:#}");
+            sleep(POLL_INTERVAL).await;
+        }
         eprintln!(
             "cut over after {:.1} s without writes",
             pause_start_time.elapsed().as_secs_f64()
@@ -123,7 +128,9 @@ impl<'a> LiveImport<'a> {
         let obstacles = list_obstacles(&mut self.source).await?;
         ensure!(obstacles.is_empty(), "cannot follow the source:\n  {}", obstacles.join("\n  "));
         let ImportArgs { name, cell, .. } = self.arguments;
-        let staged = StagedDatabase::create(self.config, cell.as_deref(), name).await?;
+        let staged =
+            StagedDatabase::create(self.config, cell.as_deref(), name, StagingConflict::Replace)
+                .await?;
         let Err(error) = self.load_copy(settings, &staged).await else { return Ok(staged) };
         let cleanup = async {
             staged.discard(self.config).await?;
@@ -183,6 +190,12 @@ impl<'a> LiveImport<'a> {
             start_time = Some(Instant::now());
             follower.catch_up(source).await?;
         }
+        // Only control can end the pause.
+        let current = StagedDatabase::find(config, &arguments.name).await?;
+        ensure!(
+            current.is_some_and(|current| current.location == staged.location),
+            "the copy has been deleted or replaced"
+        );
         let pause_start_time = Instant::now();
         let cutover = async {
             publisher.refuse_writes(source).await?;

@@ -45,6 +45,17 @@ pub async fn list_obstacles(source: &mut Source) -> anyhow::Result<Vec<String>> 
     Ok(obstacles)
 }
 
+/// A copy of such a source would refuse writes too.
+pub async fn check_not_cut_over(source: &mut Source) -> anyhow::Result<()> {
+    let query = "SELECT min(nspname::text) FROM pg_namespace WHERE nspname ~ '^celldb_import_'";
+    let schema = source.run_statements(query).await?;
+    anyhow::ensure!(
+        schema.is_empty(),
+        "the source has been cut over already, as its schema {schema} shows"
+    );
+    Ok(())
+}
+
 impl ExportedSnapshot {
     pub async fn release(mut self) -> anyhow::Result<()> {
         let command = format!("DROP_REPLICATION_SLOT {}", self.slot_name);

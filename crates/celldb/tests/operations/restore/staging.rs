@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::bail;
-use celldb_control::create_database_atomically;
+use celldb_control::{StagingConflict, create_database_atomically};
 use celldb_protocol::map::Role;
 
 use super::{add_entries, count_entries, create_source, enable_archive, wait_until_archived};
@@ -46,25 +46,31 @@ async fn repeats_killed_restore_under_name_of_deleted_source() {
 async fn publishes_only_last_of_overlapping_loads_and_discards_failed_one() {
     let region = TestRegion::start(1).await;
     let config = region.get_config();
-    let result = create_database_atomically(config, None, "shop", async |first| {
-        write_value(&first.url, 1).await;
-        for arguments in ["db create shop", "db url shop", "db rotate-password shop"] {
-            let error = region.run(arguments).await.unwrap_err();
-            assert!(error.contains("has not finished"), "{error}");
-        }
-        let load = async |second: &celldb_control::StagedDatabase| {
-            write_value(&second.url, 2).await;
-            Ok(())
-        };
-        create_database_atomically(config, None, "shop", load).await.map(drop)
-    });
+    let result =
+        create_database_atomically(config, None, "shop", StagingConflict::Replace, async |first| {
+            write_value(&first.url, 1).await;
+            for arguments in ["db create shop", "db url shop", "db rotate-password shop"] {
+                let error = region.run(arguments).await.unwrap_err();
+                assert!(error.contains("has not finished"), "{error}");
+            }
+            let load = async |second: &celldb_control::StagedDatabase| {
+                write_value(&second.url, 2).await;
+                Ok(())
+            };
+            create_database_atomically(config, None, "shop", StagingConflict::Replace, load)
+                .await
+                .map(drop)
+        });
     assert_eq!(
         result.await.unwrap_err().to_string(),
         "the new database was deleted or replaced while it was being loaded"
     );
     assert_eq!(read_value(region.run("db url shop").await.unwrap().trim_end()).await, Ok(2));
 
-    let result = create_database_atomically(config, None, "other", async |_| bail!("failed"));
+    let result =
+        create_database_atomically(config, None, "other", StagingConflict::Replace, async |_| {
+            bail!("failed")
+        });
     assert_eq!(result.await.unwrap_err().to_string(), "failed");
     region.create_database("other").await;
 }
