@@ -57,7 +57,7 @@ fn reports_line_of_syntax_error_without_quoting_it() {
     assert_eq!(
         parse("zones = []\n[control]\nsecert = \"hunter2\"\n").unwrap_err(),
         "invalid configuration file /etc/region.toml: line 3, column 1: unknown field `secert`, expected one \
-         of `name`, `zone`, `address`, `data_dir`, `secret`"
+         of `name`, `zone`, `address`, `api_address`, `data_dir`, `secret`"
     );
     assert!(!format!("{:?}", Secret::new("hunter2")).contains("hunter2"));
 }

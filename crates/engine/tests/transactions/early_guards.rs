@@ -163,36 +163,61 @@ fn rejects_test_of_an_amount_or_of_an_old_bound() {
     }
 }
 
+/// Each is a type, the stored value, and the higher one of the later commit.
+const MAXIMA: [(&str, &str, &str); 7] = [
+    ("int", "5500", "9000"),
+    ("int", "3000", "9000"),
+    ("numeric", "800.25", "900.50"),
+    ("float8", "800.25", "900.50"),
+    ("bigint", "1704067200000", "1706832000000"),
+    ("timestamptz", "'2004-01-01'", "'2004-02-02'"),
+    ("date", "'2004-01-01'", "'2004-02-02'"),
+];
+
+/// Returns the result of `write` with `own_value`, behind a commit that has raised the maximum.
+fn commit_behind_maximum(
+    (data_type, lower_value, higher_value): (&'static str, &str, &str),
+    write: &str,
+    own_value: &str,
+) -> String {
+    let [later_write, write] = [higher_value, own_value].map(|value| {
+        let write = write.replace("$own", value).replace("$old", lower_value);
+        format!("{LOCK_WALLET}; {write}; INSERT INTO payments VALUES (1)")
+    });
+    // The transactions obtain a time, and the values 3 and 4 of the sequence.
+    let new_value = format!(
+        "CASE WHEN nextval('up') > 0 AND now() IS NOT NULL THEN {lower_value}::{data_type} END"
+    );
+    commit_with_early_value((data_type, &*new_value.leak(), ""), false, &later_write, &write)
+}
+
 #[test]
 fn rejects_maximum_that_a_later_commit_has_raised() {
     compare_with_postgres();
-    for (data_type, lower_value, higher_value) in [
-        ("int", "5500", "9000"),
-        ("int", "3000", "9000"),
-        ("numeric", "800.25", "900.50"),
-        ("float8", "800.25", "900.50"),
-        ("bigint", "1704067200000", "1706832000000"),
-        ("timestamptz", "'2004-01-01'", "'2004-02-02'"),
-        ("date", "'2004-01-01'", "'2004-02-02'"),
-    ] {
-        // With the stored value, two of the conditions match neither version of the row.
+    for maximum @ (data_type, _, higher_value) in MAXIMA {
+        for write in GUARDED_WRITES {
+            assert_eq!(
+                commit_behind_maximum(maximum, write, higher_value),
+                "40001",
+                "{data_type}, {write}"
+            );
+        }
+    }
+}
+
+/// PostgreSQL gives 40001 for any locked row that has changed, also if the change affects no result.
+#[test]
+fn accepts_guard_that_matches_neither_version() {
+    for maximum @ (data_type, lower_value, _) in MAXIMA {
         // A filter omits a literal that depends on the time zone, until it has matched a row.
         let unmatched = if data_type == "timestamptz" { "40001" } else { "COMMIT" };
-        let lower_outcomes = [unmatched, "40001", unmatched, "40001", "40001"];
-        for (write, lower_outcome) in GUARDED_WRITES.into_iter().zip(lower_outcomes) {
-            let [write, lower_write] = [higher_value, lower_value].map(|value| {
-                let write = write.replace("$own", value).replace("$old", lower_value);
-                format!("{LOCK_WALLET}; {write}; INSERT INTO payments VALUES (1)")
-            });
-            // The transactions obtain a time, and the values 3 and 4 of the sequence.
-            let new_value = format!(
-                "CASE WHEN nextval('up') > 0 AND now() IS NOT NULL THEN {lower_value}::{data_type} END"
+        let outcomes = [unmatched, "40001", unmatched, "40001", "40001"];
+        for (write, expected) in GUARDED_WRITES.into_iter().zip(outcomes) {
+            assert_eq!(
+                commit_behind_maximum(maximum, write, lower_value),
+                expected,
+                "{data_type}, {write}"
             );
-            let source = (data_type, &*new_value.leak(), "");
-            let result = commit_with_early_value(source, false, &write, &write);
-            assert_eq!(result, "40001", "{data_type}, {write}");
-            let result = commit_with_early_value(source, false, &write, &lower_write);
-            assert_eq!(result, lower_outcome, "{data_type}, {lower_write}");
         }
     }
 }

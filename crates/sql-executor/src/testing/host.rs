@@ -128,6 +128,10 @@ impl Host for TestHost<'_> {
         self.statement_time
     }
 
+    fn is_replica_session(&self) -> bool {
+        self.session.get_setting("session_replication_role").is_some_and(|role| role == "replica")
+    }
+
     fn get_plan_options(&self) -> celldb_sql_planner::PlanOptions {
         self.session.plan_options
     }
