@@ -9,6 +9,7 @@ A node's profile is flat: apart from the allocator and `memmove`, no function of
 | Option | Outcome |
 |---|---|
 | A profile in the repository, so that `cargo run --release` uses it | Not built. Stable Cargo cannot set compiler flags for one profile, and the file matches only one compiler version and set of symbol names |
+| Fat LTO with one codegen unit, for every release build | Not timed. Beside two other builds of lower priority, it had not ended after 10 minutes on 32 cores, where the default build alone takes 2 |
 | **Two builds in `scripts/build_release.sh`,** with `scripts/train_profile.py` between them | Chosen. CI and development builds take no longer |
 
 The training runs the sale with cached and cold data, one busy database, a zone loss, TLS, the proxy, the archive, the history checker's serializable transactions, and the loads, index builds, queries and reports of `scripts/queries`. pgbench is left out, so that it shows the gain on a workload that the compiler has not seen. The C code of zstd and mimalloc is not profiled.
