@@ -165,6 +165,15 @@ def check_unreplicated_change_prevents_cutover(servers: Servers) -> None:
         check_cancelled_import_leaves_nothing(migration)
 
 
+def check_new_difference_needs_acceptance(servers: Servers) -> None:
+    with create_migration(servers, PAYMENTS) as migration:
+        with follow_source(migration):
+            migration.run_on_source("SELECT lo_from_bytea(0, 'a')")
+        migration.check_refusal("--accept large_objects", "--follow", "--cutover")
+        migration.run_on_source("INSERT INTO payments VALUES (2)")
+        migration.run_import("--follow", "--cutover", "--accept", "large_objects")
+
+
 def check_failed_cutover_permits_writes(servers: Servers) -> None:
     """The cutover runs pg_dump inside the pause, which the wrapper detects by its triggers."""
     for action, expected_status in (("exit 1", 1), ("kill -9 $PPID", -9)):
@@ -214,6 +223,7 @@ def main() -> int:
         check_cutover_keeps_every_acknowledged_write,
         check_schema_change_prevents_cutover,
         check_unreplicated_change_prevents_cutover,
+        check_new_difference_needs_acceptance,
         check_failed_cutover_permits_writes,
         check_dry_run_lists_every_obstacle,
     )

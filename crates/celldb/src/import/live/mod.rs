@@ -21,6 +21,7 @@ use self::publisher::Publisher;
 pub use self::publisher::{check_not_cut_over, list_obstacles};
 use super::data::{SOURCE_SETTINGS, Snapshot, continue_transaction_ids};
 use super::differences::Obstacles;
+use super::objects::list_omitted_objects;
 use super::settings::SourceSettings;
 use super::source::Source;
 use super::{ImportArgs, copy_database};
@@ -201,6 +202,8 @@ impl<'a> LiveImport<'a> {
             publisher.refuse_writes(source).await?;
             follower.catch_up(source).await?;
             follower.check_schema(source, None).await?;
+            // A dump of the schema omits these, so it does not show new ones.
+            Obstacles::new(arguments).check_differences(&list_omitted_objects(source).await?)?;
             snapshot.copy_sequences(source, target).await?;
             continue_transaction_ids(source, target).await?;
             target.batch_execute(DROP_STATE).await?;
