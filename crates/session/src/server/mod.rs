@@ -499,8 +499,7 @@ impl SessionServer {
 
     fn start_job(self: &Rc<Self>, admission: Admission<QueuedJob>) {
         let QueuedJob { slot, session, mut job, predecessor } = admission.job;
-        // The request may release a lock, and pools do not repeat a refused cleanup.
-        job.is_refused = admission.is_refused && !slot.attachment.engine.has_session_locks();
+        job.is_refused = admission.is_refused;
         self.request_counter.increment(1);
         self.refusal_counter.increment(job.is_refused.into());
         // Such a job may have locks, or a transaction, of which the slot knows nothing yet.

@@ -32,26 +32,6 @@ fn requests_beyond_the_coroutine_limit_wait_and_are_refused() {
 }
 
 #[test]
-fn the_holder_of_an_advisory_lock_is_not_refused() {
-    run_scenario(async |cell| {
-        let mut holder = connect_with_table(&cell).await;
-        holder.query("SELECT pg_advisory_lock(1)").await;
-        let mut clients = Vec::new();
-        for _ in 0..4 {
-            clients.push(Client::connect(&cell, 0).await);
-        }
-        cell.get_owner().server.set_max_coroutine_count(4);
-        for client in &clients {
-            client.submit(Messages::new().query("SELECT pg_sleep(5)"));
-            sleep_millis(10).await;
-        }
-        assert_eq!(clients[3].receive().await, "ERROR 53000; idle");
-        let reply = holder.query("SELECT pg_advisory_unlock(1)").await;
-        assert_eq!(reply, "<pg_advisory_unlock>; (t); SELECT 1; idle");
-    });
-}
-
-#[test]
 fn a_request_ends_after_30_seconds_without_a_quorum_whatever_it_waits_for() {
     run_scenario(async |cell| {
         let (mut holder, mut waiter) =
