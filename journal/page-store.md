@@ -73,7 +73,7 @@ A merge cannot wait for a repair, and must not drop a damaged record, which woul
 
 ## Patches cost reads
 
-Merges were planned by bytes, and a patch of the sale has an eighth of an image's. A replica that serves no fetches stores only patches, so it needed 1.8 to 4.9 reads per page, exactly when a failover switched to it. A profile of `e20f9aff` weighted patch bytes by 4, which took the reads after a failover from 2.1 to 1.25, for 2.5 times the merge writes on those replicas. A weight does nothing for patches of a few bytes, so patches are now counted, each as half an image. That is the same for the sale, and was not measured again on it. Storing the count would have changed the manifests' format, so after a restart it is estimated from the size of each table's index, at 4 bytes per record.
+Merges were planned by bytes, and a patch of the sale has an eighth of an image's. A replica that serves no fetches stores only patches, so it needed 1.8 to 4.9 reads per page, exactly when a failover switched to it. A profile of `e20f9aff` weighted patch bytes by 4, which took the reads after a failover from 2.1 to 1.25, for 2.5 times the merge writes on those replicas. A weight does nothing for patches of a few bytes, so patches are now counted, each as half an image. That is the same for the sale, and was measured again [only in the page benchmark](#reads-per-fetch). Storing the count would have changed the manifests' format, so after a restart it is estimated from the size of each table's index, at 4 bytes per record.
 
 ## Copies
 
@@ -104,7 +104,21 @@ The device counted 1.23 reads, 0.54 writes and 8.8 KB written over the whole run
 
 A profile of a smaller cell at 9,000 requests a second is flat. Waking threads takes about a fifth of the role, and no function of celldb more than 1.3%. A fetch passes from the event loop to the page thread, the disk, and back through both, so the next step is a page thread that owns the sockets of fetches.
 
-Polls of the page service used to visit every group five times, and ticks planned every group's merges. They now do so only after a change.
+Polls of the page service used to visit every group five times, and ticks planned every group's merges. They now do so only after a change. By itself, with `--rate 13333 --pages 220000 --warm-up-seconds 5 --seconds 12`, that took the page path from 111, 123 and 125 µs per request to 107, 127 and 101 in alternating runs. The ranges overlap, so no gain is shown.
+
+## Reads per fetch
+
+The page benchmark with 1.7 GiB of pages at 8,000 requests a second, one run per column. Four ran at a time on one machine, so only the counts mean something. Those marked * were overloaded, and refused or fell short of some requests.
+
+| Memory per replica, as a share of its pages | 0.11% | 0.23% | 0.46% | 0.92% |
+|---|---|---|---|---|
+| Reads per page, all replicas serving, after 40 s | 2.40* | 1.61* | 1.20* | 1.00 |
+
+| Seconds without a fetch, at 0.46% | 15 | 30 | 45 | 60 |
+|---|---|---|---|---|
+| Reads per page in the first 2 s after a switch to that replica | 1.17* | 1.29 | 1.45 | 1.59 |
+
+The second table came from a temporary option of the benchmark. Its count was still rising. Counting patches should bound it at 1.8 plus index misses, which these runs were too short to show.
 
 ## Pacing
 
