@@ -77,6 +77,20 @@ Three alternating runs then compared two polls per batch period, from one arriva
 
 Neither rule met the p99 objective in these short runs, and the cause of their stalls was not found.
 
+The final code, which also has the engine's and the page store's changes since `e20f9aff`, in three alternating runs of 5 s with 2,000 cached databases at 40,000/s. No build used a profile.
+
+| Variant | µs per request | Pipelined p99, ms | Look-up p50; p99, ms |
+|---|---|---|---|
+| `e20f9aff` | 432, 433, 432 | 146, 807, 59 | 3.6-3.7; 146, 811, 60 |
+| Final | 301, 304, 306 | 16.0, 16.5, 16.6 | 4.5; 7.4, 7.5, 7.7 |
+| Final, with 9 gateways | 323, 305, 308 | 17.0, 16.8, 16.4 | 4.5; 7.7, 9.1, 7.6 |
+| Final, and log nodes hold barrier replies until their flush ends | 283, 302, 290 | 17.4, 19.1, 102 | 5.1-5.3; 8.3, 9.5, 101 |
+
+- **With polls of 1 ms, 6 gateways save only 3-9 µs** of gateway time against 9.
+- **Holding barrier replies** lets them share the packet of the append replies. It saves 1-6% and delays look-ups by 0.7 ms, so it was not kept.
+- **One barrier in flight per group** gained nothing for `pgbench -S -M prepared`: 23,408-25,203/s against 23,971-28,321 with 16 clients, and 26,756-27,358 against 26,748-38,411 with 64. It was not kept.
+- **With the partly cold data above and a zone frozen after 3 of 9 s,** the final code took 417-429 µs and served 33,845-33,991 of the 40,000 requests/s. The stall was 0.66-1.04 s at the surviving gateways and 5.7-6.2 s at the dark ones. The p99 did not return under 20 ms before the end. This was not run with 9 gateways.
+
 ## Locks
 
 Batching one database raised the p99 of its pipelined payments from 4.6-6.7 ms to 11.7-13.1 ms. It has 100 accounts, and an interactive payment holds its payer's lock while its statements wait for rounds. One database at 4,000/s, contended:
