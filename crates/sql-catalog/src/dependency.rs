@@ -80,6 +80,7 @@ impl Object {
                 graph.add_columns(table);
                 graph.add_indexes(table);
                 graph.add_constraints(table);
+                graph.add_partitioning(table);
             }
             Object::View(view) => graph.add_definition(item, &view.query.bindings),
             Object::Sequence(sequence) => {
@@ -194,6 +195,22 @@ impl GraphBuilder {
             index
                 .get_expressions()
                 .for_each(|expression| self.add_definition(item, &expression.bindings));
+        }
+    }
+
+    fn add_partitioning(&mut self, table: &Table) {
+        let item = Item::Object(table.id);
+        if let Some(parent) = &table.partitioning.parent {
+            self.add(item, [Item::Object(parent.table_id)], true);
+            for (&inherited, &source) in &parent.inherited_items {
+                self.add(inherited, [source], true);
+            }
+        }
+        if let Some(key) = &table.partitioning.key {
+            for expression in key.to_index().get_expressions() {
+                let used_items = expression.bindings.dependencies.iter().copied();
+                self.add(item, used_items.filter(|used| used.get_object_id() != table.id), false);
+            }
         }
     }
 

@@ -88,6 +88,8 @@ enum Addition {
     /// [`Bindings::has_legacy_comparisons`] of each expression of a table or a domain. Without this
     /// addition, it holds for all.
     LegacyComparisons(Vec<bool>),
+    /// Precedes [`Addition::Bindings`], which includes those of the partition key.
+    Partitioning(super::Partitioning),
 }
 
 fn list_additions(object: &Object) -> Vec<Addition> {
@@ -121,6 +123,9 @@ fn list_additions(object: &Object) -> Vec<Addition> {
         }
         _ => Vec::new(),
     };
+    let partitioning = object.as_table().map(|table| &table.partitioning);
+    let partitioning = partitioning.filter(|&partitioning| *partitioning != Default::default());
+    additions.extend(partitioning.cloned().map(Addition::Partitioning));
     let bindings: Vec<_> = object
         .clone()
         .get_bindings_mut()
@@ -163,6 +168,9 @@ fn apply_addition(object: &mut Object, addition: Addition) -> Option<()> {
         }
         (Object::Function(function), Addition::BoundBody) => {
             function.body.bindings = Some(Arc::default());
+        }
+        (Object::Table(table), Addition::Partitioning(partitioning)) => {
+            table.partitioning = partitioning
         }
         (object, Addition::LegacyComparisons(flags)) => set_legacy_comparisons(object, flags),
         (object, Addition::Bindings(list)) => {

@@ -23,6 +23,8 @@ pub struct Table {
     pub checks: Vec<Check>,
     /// In creation order.
     pub foreign_keys: Vec<ForeignKey>,
+    #[serde(skip)]
+    pub partitioning: super::Partitioning,
     pub comment: Option<String>,
 }
 
@@ -91,7 +93,7 @@ impl Table {
         self.get_constraints().find(|constraint| constraint.get_name() == name)
     }
 
-    /// Returns the expressions of all defaults, checks and indexes.
+    /// Returns the expressions of all defaults, checks, indexes and partition keys.
     pub fn get_expressions_mut(&mut self) -> Vec<&mut StoredExpr> {
         let mut expressions: Vec<_> = self.checks.iter_mut().map(|c| &mut c.condition).collect();
         for default in self.columns.iter_mut().filter_map(|column| column.default.as_mut()) {
@@ -105,6 +107,11 @@ impl Table {
                 if let IndexKeyValue::Expression(value) = &mut key.value {
                     expressions.push(value);
                 }
+            }
+        }
+        for key in self.partitioning.key.iter_mut().flat_map(|key| &mut key.keys) {
+            if let IndexKeyValue::Expression(value) = &mut key.value {
+                expressions.push(value);
             }
         }
         expressions
@@ -176,7 +183,7 @@ pub enum ColumnDefault {
     Generated(StoredExpr),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Index {
     pub id: Oid,
     /// Also the name of `constraint`.

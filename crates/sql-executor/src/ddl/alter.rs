@@ -131,6 +131,7 @@ impl SchemaEditor<'_> {
                 self.set_constraint_deferral(table_id, &name, deferral)?;
             }
             AlterAction::SetOwner | AlterAction::SetStorageParameters => {}
+            AlterAction::Partition(_) => return Err(SqlError::unsupported("a partitioned table")),
             AlterAction::Rename(_)
             | AlterAction::SetSequenceOptions(_)
             | AlterAction::AddEnumLabel { .. }

@@ -17,7 +17,10 @@ use crate::write::run_with_truncate_triggers;
 
 impl SchemaEditor<'_> {
     pub(super) fn create_table(&mut self, definition: &CreateTable) -> SqlResult<()> {
-        let CreateTable { name, if_not_exists, elements, constraints } = definition;
+        let CreateTable { name, if_not_exists, elements, partitioning, constraints } = definition;
+        if **partitioning != Default::default() {
+            return Err(SqlError::unsupported("a partitioned table"));
+        }
         let name = &self.qualify_new_name(name)?;
         if !self.should_create_relation(name, *if_not_exists)? {
             return Ok(());

@@ -169,6 +169,7 @@ pub struct CreateTable {
     pub elements: Vec<TableElement>,
     /// Column constraints and table constraints, in source order.
     pub constraints: Vec<ConstraintDefinition>,
+    pub partitioning: Box<super::PartitionClauses>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -406,6 +407,7 @@ pub enum AlterAction {
         new_name: String,
     },
     ValidateConstraint(String),
+    Partition(super::PartitionAction),
     /// `ENABLE TRIGGER` or `DISABLE TRIGGER`. `name` is `None` for `USER`.
     SetTriggerEnabled {
         name: Option<String>,

@@ -6,6 +6,7 @@
 mod definition;
 mod expression;
 mod modification;
+mod partition;
 pub mod procedural;
 mod query;
 mod routine;
@@ -16,6 +17,7 @@ use std::fmt;
 pub use definition::*;
 pub use expression::*;
 pub use modification::*;
+pub use partition::*;
 pub use query::*;
 pub use routine::*;
 pub use utility::*;
@@ -61,12 +63,14 @@ pub struct QualifiedName {
     pub schema: Option<String>,
     pub name: String,
     pub position: Position,
+    /// `ONLY` precedes the name, which excludes the partitions of a table.
+    pub is_only: bool,
 }
 
 impl QualifiedName {
     /// Returns a name without a schema or a source position.
     pub fn new(name: impl Into<String>) -> Self {
-        Self { schema: None, name: name.into(), position: Position::default() }
+        Self { schema: None, name: name.into(), position: Position::default(), is_only: false }
     }
 
     /// Returns the name as SQL text.

@@ -19,6 +19,9 @@ impl Parser<'_> {
             ObjectKind::Table | ObjectKind::View if self.accept("rename") => {
                 vec![self.parse_member_rename()?]
             }
+            _ if let Some(action) = self.parse_partition_action(kind)? => {
+                vec![AlterAction::Partition(action)]
+            }
             ObjectKind::Table => self.parse_list(Self::parse_table_action)?,
             ObjectKind::Type => vec![self.parse_type_action()?],
             ObjectKind::Sequence => match self.parse_sequence_options()? {

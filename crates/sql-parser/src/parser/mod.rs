@@ -14,6 +14,7 @@ mod merge;
 mod modification;
 mod name;
 mod operator;
+mod partition;
 mod primary;
 mod procedural;
 mod query;

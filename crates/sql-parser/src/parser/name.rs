@@ -109,7 +109,7 @@ impl Parser<'_> {
             let error = self.create_unsupported_error("a name that is qualified with a database");
             return Err(error.with_position(position.0));
         }
-        Ok(QualifiedName { schema: parts.pop(), name, position })
+        Ok(QualifiedName { schema: parts.pop(), name, position, is_only: false })
     }
 
     /// Parses `table.column`, where the table may have a schema.
@@ -120,12 +120,13 @@ impl Parser<'_> {
         Ok((self.create_name(parts, position)?, column))
     }
 
-    /// Parses a table name. `ONLY` and `*` have no effect because tables do not inherit.
+    /// Parses a table name with an optional `ONLY` or `*`.
     pub(super) fn parse_table_name(&mut self) -> SqlResult<QualifiedName> {
         if self.accept("only") {
             let is_parenthesized = self.is_at("(");
             let parse = Self::parse_name;
-            return if is_parenthesized { self.parse_parenthesized(parse) } else { parse(self) };
+            let name = if is_parenthesized { self.parse_parenthesized(parse) } else { parse(self) };
+            return Ok(QualifiedName { is_only: true, ..name? });
         }
         let name = self.parse_name()?;
         self.accept("*");
@@ -147,5 +148,5 @@ impl Parser<'_> {
 
 /// Returns the name of an object in `pg_catalog`, which special syntax refers to.
 pub(super) fn create_system_name(name: &str, position: Position) -> QualifiedName {
-    QualifiedName { schema: Some("pg_catalog".to_owned()), name: name.to_owned(), position }
+    QualifiedName { schema: Some("pg_catalog".to_owned()), position, ..QualifiedName::new(name) }
 }

@@ -6,7 +6,7 @@ use super::Parser;
 use crate::ast::{
     Collation, ColumnDefault, ColumnDefinition, ConstraintDefinition, ConstraintKind, CreateTable,
     CreateTableAs, Deferral, Definition, ForeignKeyDefinition, Identity, IndexOptions,
-    LikeProperty, QualifiedName, ReferentialAction, TableElement, TypeName,
+    LikeProperty, PartitionClauses, QualifiedName, ReferentialAction, TableElement, TypeName,
 };
 
 const REFERENTIAL_ACTIONS: &[(&[&str], ReferentialAction)] = &[
@@ -21,7 +21,10 @@ impl Parser<'_> {
     pub(super) fn parse_create_table(&mut self) -> SqlResult<Definition> {
         let if_not_exists = self.parse_if_not_exists();
         let name = self.parse_name()?;
-        self.refuse_keywords("CREATE TABLE ...", &["partition", "of"])?;
+        if self.accept_sequence(&["partition", "of"]) {
+            return self.parse_partition_of(name, if_not_exists).map(Definition::CreateTable);
+        }
+        self.refuse_keywords("CREATE TABLE ...", &["of"])?;
         let has_only_names =
             self.peek_category(1).is_some() && matches!(self.peek_symbol(2), "," | ")");
         if !self.is_at("(") || has_only_names {
@@ -40,10 +43,18 @@ impl Parser<'_> {
             }
             Ok(())
         })?;
-        self.refuse_keywords("CREATE TABLE ...", &["inherits", "partition", "using"])?;
+        let partitioning =
+            Box::new(PartitionClauses { key: self.parse_partition_key()?, parent: None });
+        self.refuse_keywords("CREATE TABLE ...", &["inherits", "using"])?;
         self.accept_sequence(&["without", "oids"]);
         self.parse_storage_options()?;
-        Ok(Definition::CreateTable(CreateTable { name, if_not_exists, elements, constraints }))
+        Ok(Definition::CreateTable(CreateTable {
+            name,
+            if_not_exists,
+            elements,
+            partitioning,
+            constraints,
+        }))
     }
 
     fn parse_like_clause(&mut self) -> SqlResult<TableElement> {
@@ -109,8 +120,17 @@ impl Parser<'_> {
         constraints: &mut Vec<ConstraintDefinition>,
     ) -> SqlResult<ColumnDefinition> {
         let type_name = self.parse_type_name()?;
-        let mut column =
+        let column =
             ColumnDefinition { name, type_name, collation: None, is_nullable: None, default: None };
+        self.parse_column_properties(column, constraints)
+    }
+
+    /// Parses the default and the constraints of `column`.
+    pub(super) fn parse_column_properties(
+        &mut self,
+        mut column: ColumnDefinition,
+        constraints: &mut Vec<ConstraintDefinition>,
+    ) -> SqlResult<ColumnDefinition> {
         self.refuse_keywords("a column with", &["compression", "storage"])?;
         loop {
             let name = self.parse_clause(&["constraint"], Self::parse_identifier)?;
