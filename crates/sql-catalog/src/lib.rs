@@ -8,6 +8,7 @@ mod cache;
 mod composite;
 mod dependency;
 mod domain;
+mod extension_types;
 mod id_map;
 mod legacy;
 mod object;
@@ -261,7 +262,9 @@ impl Catalog {
                 "a domain in an array, in another domain, in a stored expression or in ALTER COLUMN",
             )),
             Some(_) => Err(SqlError::unsupported("this use of a row type")),
-            None => Err(sql_error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist")),
+            None => self
+                .find_extension_type(name)
+                .ok_or_else(|| sql_error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist")),
         }
     }
 
@@ -270,7 +273,10 @@ impl Catalog {
         let suffix = if matches!(data_type, Type::Array(_)) { "[]" } else { "" };
         match self.find_type_name(data_type.get_element_type().unwrap_or(data_type).get_oid()) {
             Some(name) => name.quote() + suffix,
-            None => data_type.format_with_typmod(type_modifier),
+            None => {
+                self.get_type_qualifier(data_type).to_owned()
+                    + &data_type.format_with_typmod(type_modifier)
+            }
         }
     }
 

@@ -36,8 +36,7 @@ impl AbbreviatedKey {
             (Value::Numeric(number), _) => number.to_fixed_point()?,
             (Value::Uuid(bytes), _) => (rank_bytes(*bytes), true),
             (Value::Text(_), Type::Enum(_)) => return None,
-            (Value::Text(text), Type::Bpchar) => rank_text(text.trim_end_matches(' ')),
-            (Value::Text(text), _) => rank_text(text),
+            (Value::Text(text), _) => rank_text(&data_type.get_comparison_key(text)),
             _ => return None,
         };
         Some(Self::from_rank(rank, is_exact))

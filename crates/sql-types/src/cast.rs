@@ -58,6 +58,8 @@ fn find_cast_context(source: Type, target: Type) -> Option<CastContext> {
         (_, Oid) if source.is_object_id() => Implicit,
         (_, Int4 | Int8) if source.is_object_id() => Assignment,
         (Text | Varchar | Bpchar, Text | Varchar | Bpchar | Name) => Implicit,
+        (Citext | AsciiCitext, Text | Varchar) => Implicit,
+        (Text | Varchar | Bpchar, Citext | AsciiCitext) => Assignment,
         (Name | Char, Text) | (Text | Varchar, Regclass) => Implicit,
         (Text | Varchar | Bpchar, Char) => Assignment,
         (Date, Timestamp | Timestamptz) | (Timestamp, Timestamptz) | (Time, Interval) => Implicit,
@@ -89,7 +91,7 @@ fn is_stable(source: Type, target: Type) -> bool {
     use Type::*;
     let has_stable_text_form = |data_type: Type| {
         use Category::*;
-        matches!(data_type.get_category(), DateTime | Timespan | Enum | Array | Pseudo)
+        matches!(data_type.get_category(), DateTime | Timespan | Enum | Array | Range | Pseudo)
             || data_type.is_object_id() && data_type != Oid
     };
     match (source, target) {

@@ -26,7 +26,7 @@ pub fn compare_values(
 pub fn are_equal(left: &Value, right: &Value, data_type: Type) -> bool {
     match (left, right) {
         (Value::Int(left), Value::Int(right)) => left == right,
-        (Value::Text(left), Value::Text(right)) if data_type != Type::Bpchar => left == right,
+        (Value::Text(left), Value::Text(right)) if !data_type.has_comparison_key() => left == right,
         (Value::Uuid(left), Value::Uuid(right)) => left == right,
         _ => are_equal_by_type(left, right, data_type),
     }
@@ -34,8 +34,8 @@ pub fn are_equal(left: &Value, right: &Value, data_type: Type) -> bool {
 
 fn are_equal_by_type(left: &Value, right: &Value, data_type: Type) -> bool {
     match (data_type, left, right) {
-        (Type::Bpchar, Value::Text(left), Value::Text(right)) => {
-            left.trim_end_matches(' ') == right.trim_end_matches(' ')
+        (_, Value::Text(left), Value::Text(right)) => {
+            data_type.get_comparison_key(left) == data_type.get_comparison_key(right)
         }
         (Type::Array(element), Value::Array(left), Value::Array(right)) => {
             let is_equal = |(left, right)| are_equal(left, right, element.get_type());
@@ -52,8 +52,8 @@ fn compare_by_type(
     context: &dyn Context,
 ) -> SqlResult<Ordering> {
     Ok(match (data_type, left, right) {
-        (Type::Bpchar, Value::Text(left), Value::Text(right)) => {
-            left.trim_end_matches(' ').cmp(right.trim_end_matches(' '))
+        (_, Value::Text(left), Value::Text(right)) if data_type.has_comparison_key() => {
+            data_type.get_comparison_key(left).cmp(&data_type.get_comparison_key(right))
         }
         (Type::Enum(oid), Value::Text(left), Value::Text(right)) => {
             let enum_type = get_enum(context, oid)?;
@@ -91,6 +91,7 @@ pub(crate) fn compare_untyped(left: &Value, right: &Value) -> Ordering {
         }
         (Interval(left), Interval(right)) => left.get_span().cmp(&right.get_span()),
         (Jsonb(left), Jsonb(right)) => left.compare(right),
+        (Range(left), Range(right)) => left.compare(right),
         (Array(left), Array(right)) => compare_sequences(left, right, compare_untyped),
         (Record(left), Record(right)) => {
             compare_sequences(left, right, |left, right| compare_untyped(&left.1, &right.1))
@@ -121,8 +122,10 @@ pub fn hash_value(value: &Value, data_type: Type, hasher: &mut impl Hasher) {
         Value::Numeric(number) => number.hash(hasher),
         Value::Float4(float) => normalize_float((*float).into()).hash(hasher),
         Value::Float8(float) => normalize_float(*float).hash(hasher),
-        Value::Text(text) if data_type == Type::Bpchar => text.trim_end_matches(' ').hash(hasher),
-        Value::Text(text) | Value::Json(text) => text.hash(hasher),
+        Value::Text(text) | Value::Json(text) => data_type.get_comparison_key(text).hash(hasher),
+        Value::Range(range) => {
+            range.list_values().for_each(|bound| hash_value(bound, Type::Unknown, hasher));
+        }
         Value::Bytea(bytes) => bytes.hash(hasher),
         Value::Uuid(bytes) => bytes.hash(hasher),
         Value::Inet(address) => address.hash(hasher),
@@ -167,7 +170,9 @@ pub fn create_record_key(
 
 fn create_field_key(value: &Value, data_type: Type, context: &dyn Context) -> SqlResult<Value> {
     Ok(match (data_type, value) {
-        (Type::Bpchar, Value::Text(text)) => text.trim_end_matches(' ').into(),
+        (_, Value::Text(text)) if data_type.has_comparison_key() => {
+            Value::Text(data_type.get_comparison_key(text).into())
+        }
         (Type::Enum(oid), Value::Text(label)) => {
             Value::Int(get_enum(context, oid)?.get_rank(label)?)
         }

@@ -66,6 +66,18 @@ pub enum Type {
     Trigger,
     Inet,
     Regprocedure,
+    Int4Range,
+    Int8Range,
+    NumRange,
+    TsRange,
+    TstzRange,
+    DateRange,
+    AnyRange,
+    /// The `citext` of a database with Unicode case mapping.
+    Citext,
+    /// The `citext` of any other database.
+    AsciiCitext,
+    Jsonpath,
 }
 
 /// The OID of an array's element type, which keeps [`Type`] `Copy`.
@@ -83,6 +95,7 @@ pub enum Category {
     Network = b'I',
     Number = b'N',
     Pseudo = b'P',
+    Range = b'R',
     String = b'S',
     Timespan = b'T',
     User = b'U',
@@ -179,14 +192,25 @@ define_built_in_types! {
     Xid8 5069 271 "xid8" "xid8" 8 User;
     AnyCompatible 5077 0 "anycompatible" "anycompatible" 4 Pseudo;
     AnyCompatibleArray 5078 0 "anycompatiblearray" "anycompatiblearray" -1 Pseudo;
+    AnyRange 3831 0 "anyrange" "anyrange" -1 Pseudo;
+    Int4Range 3904 3905 "int4range" "int4range" -1 Range;
+    NumRange 3906 3907 "numrange" "numrange" -1 Range;
+    TsRange 3908 3909 "tsrange" "tsrange" -1 Range;
+    TstzRange 3910 3911 "tstzrange" "tstzrange" -1 Range;
+    DateRange 3912 3913 "daterange" "daterange" -1 Range;
+    Int8Range 3926 3927 "int8range" "int8range" -1 Range;
+    Jsonpath 4072 4073 "jsonpath" "jsonpath" -1 User;
+    // Drivers look up an OID of 10,000 or more in `pg_type`.
+    Citext 16000 16001 "citext" "citext" -1 String;
+    AsciiCitext 16002 16003 "citext" "citext" -1 String;
 }
 
 /// PostgreSQL's other built-in types, which are refused with 0A000 instead of 42704.
-const UNSUPPORTED_TYPE_NAMES: &str = "aclitem bit box cid cidr circle datemultirange daterange \
-    int4multirange int4range int8multirange int8range jsonpath line lseg macaddr \
-    macaddr8 money nummultirange numrange path pg_lsn pg_node_tree pg_snapshot point \
+const UNSUPPORTED_TYPE_NAMES: &str = "aclitem bit box cid cidr circle datemultirange \
+    int4multirange int8multirange line lseg macaddr \
+    macaddr8 money nummultirange path pg_lsn pg_node_tree pg_snapshot point \
     polygon refcursor regcollation regconfig regdictionary regoper regoperator \
-    regrole timetz tsmultirange tsquery tsrange tstzmultirange tstzrange tsvector \
+    regrole timetz tsmultirange tsquery tstzmultirange tsvector \
     txid_snapshot varbit xid xml";
 
 impl ElementOid {
@@ -204,7 +228,8 @@ impl Type {
 
     /// Returns the built-in type whose `pg_type.typname` is `name`, such as `int4` or `_text`.
     pub fn from_name(name: &str) -> Option<Type> {
-        let find_type = |name| Self::BUILT_IN.iter().copied().find(|t| t.get_name() == name);
+        let find_type =
+            |name| Self::BUILT_IN.iter().copied().find(|t| t.get_name() == name && !t.is_citext());
         match name.strip_prefix('_') {
             Some(element_name) => find_type(element_name)?.get_array_type(),
             None => find_type(name),
@@ -266,7 +291,7 @@ impl Type {
     /// Returns whether values can be compared, and therefore sorted, grouped and indexed.
     pub const fn is_comparable(self) -> bool {
         match self {
-            Type::Json | Type::Void => false,
+            Type::Json | Type::Jsonpath | Type::Void => false,
             Type::Array(element) => element.get_type().is_comparable(),
             _ => true,
         }

@@ -34,6 +34,7 @@ mod interrupt;
 mod json;
 mod numeric;
 mod offload;
+mod range;
 mod record;
 mod sql_state;
 mod text;
@@ -72,10 +73,12 @@ pub use offload::{
     ContextSnapshot, Cost, Workers, drop_in_background, offload, offload_call, run_with_context,
     run_with_cost, set_workers, should_offload,
 };
+pub use range::Range;
 pub use record::{build_record, split_record};
 pub use sql_state::SqlState;
 pub use text::CaseMapping;
 pub use text::keyword::{KeywordCategory, get_keyword_category};
 pub use text::quote::{quote_identifier, quote_literal};
+pub use text::trigram::compute_similarity;
 pub use typmod::{NO_TYPMOD, apply_typmod};
 pub use value::{MAX_VALUE_BYTES, Value, check_element_count, check_value_size};

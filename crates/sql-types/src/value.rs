@@ -5,7 +5,9 @@ use std::mem::discriminant;
 
 use crate::compare::compare_untyped;
 use crate::json::JsonbDocument;
-use crate::{Date, Inet, Interval, Numeric, SqlError, SqlResult, Timestamp, Type, hash_value};
+use crate::{
+    Date, Inet, Interval, Numeric, Range, SqlError, SqlResult, Timestamp, Type, hash_value,
+};
 
 /// The largest string that a function may build. It bounds the memory of one call.
 pub const MAX_VALUE_BYTES: usize = 64 << 20;
@@ -41,6 +43,7 @@ pub enum Value {
     Array(Vec<Value>),
     /// Field names and values.
     Record(Vec<(String, Value)>),
+    Range(Box<Range>),
 }
 
 const _: () = assert!(size_of::<Value>() == 32);
@@ -91,7 +94,8 @@ impl Value {
                 Type::Text | Type::Varchar | Type::Bpchar | Type::Char | Type::Name,
             )
             | (Value::Text(_), Type::Enum(_) | Type::Int2Vector | Type::OidVector)
-            | (Value::Text(_), Type::Unknown | Type::Void)
+            | (Value::Text(_), Type::Unknown | Type::Void | Type::Jsonpath)
+            | (Value::Text(_), Type::Citext | Type::AsciiCitext)
             | (Value::Bytea(_), Type::Bytea)
             | (Value::Uuid(_), Type::Uuid)
             | (Value::Inet(_), Type::Inet)
@@ -103,6 +107,7 @@ impl Value {
             | (Value::Json(_), Type::Json)
             | (Value::Jsonb(_), Type::Jsonb)
             | (Value::Record(_), Type::Record) => true,
+            (Value::Range(range), _) => range.data_type == data_type,
             (Value::Int(_), _) => data_type.is_integer() || data_type.is_object_id(),
             (Value::Array(elements), Type::Array(element)) => {
                 elements.iter().all(|value| value.has_type(element.get_type()))
@@ -120,6 +125,7 @@ impl Value {
                 Value::Bytea(bytes) => bytes.len(),
                 Value::Jsonb(json) => json.get_size(),
                 Value::Array(elements) => elements.iter().map(Self::get_size).sum(),
+                Value::Range(range) => range.list_values().map(Self::get_size).sum(),
                 Value::Record(fields) => {
                     fields.iter().map(|(name, value)| name.len() + value.get_size()).sum()
                 }
@@ -146,6 +152,7 @@ impl PartialEq for Value {
             (Jsonb(left), Jsonb(right)) => left.to_string() == right.to_string(),
             (Array(left), Array(right)) => left == right,
             (Record(left), Record(right)) => left == right,
+            (Range(left), Range(right)) => left == right,
             _ => discriminant(self) == discriminant(other) && compare_untyped(self, other).is_eq(),
         }
     }

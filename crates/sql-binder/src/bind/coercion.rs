@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use celldb_sql_catalog::{Column, TypeDescriptor};
 use celldb_sql_types::{
-    Cast, CastContext, Category, NO_TYPMOD, ResolvedCall, SqlResult, Type, Value, Volatility,
-    cast_value, count_steps, find_cast, select_common_type, sql_error,
+    Cast, CastContext, Category, NO_TYPMOD, ResolvedCall, SqlError, SqlResult, Type, Value,
+    Volatility, cast_value, count_steps, find_cast, select_common_type, sql_error,
 };
 
 use super::object_name::has_records;
@@ -97,6 +97,19 @@ impl Binder<'_> {
             value.data_type.get_element_type().unwrap_or(value.data_type) == Type::Bpchar
         };
         let [array, target, ..] = &mut arguments[..] else { return Ok(arguments) };
+        if array.data_type.get_element_type().is_some_and(Type::is_citext)
+            && matches!(
+                name,
+                "@>" | "<@"
+                    | "&&"
+                    | "array_position"
+                    | "array_positions"
+                    | "array_remove"
+                    | "array_replace"
+            )
+        {
+            return Err(SqlError::unsupported(format_args!("{name} on an array of citext")));
+        }
         if !has_char(array) || !has_char(target) || self.bindings.has_legacy_comparisons {
             return Ok(arguments);
         }

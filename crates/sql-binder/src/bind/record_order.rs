@@ -159,7 +159,7 @@ impl Binder<'_> {
         let needs_type = |data_type: &Type| {
             matches!(
                 data_type.get_element_type().unwrap_or(*data_type),
-                Type::Enum(_) | Type::Bpchar
+                Type::Enum(_) | Type::Bpchar | Type::Citext | Type::AsciiCitext
             )
         };
         (types.iter().any(needs_type) && !self.bindings.has_legacy_comparisons).then_some(types)

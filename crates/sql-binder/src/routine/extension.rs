@@ -4,8 +4,8 @@ use celldb_sql_catalog::Catalog;
 use celldb_sql_types::Type::{Bytea, Int4, Text, Uuid};
 use celldb_sql_types::Volatility::{self, Immutable, Volatile};
 use celldb_sql_types::{
-    BYTES_PER_STEP, Context, Cost, SqlError, SqlResult, Type, Value, count_steps, resolve_function,
-    run_with_cost, sql_error,
+    BYTES_PER_STEP, Context, Cost, SqlError, SqlResult, Type, Value, compute_similarity,
+    count_steps, resolve_function, run_with_cost, sql_error,
 };
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::{Sha224, Sha256, Sha384, Sha512};
@@ -69,6 +69,46 @@ static EXTENSIONS: &[ExtensionDefinition] = &[
             }),
         ],
         unsupported_prefixes: &["uuid_generate_", "uuid_ns_"],
+    },
+    ExtensionDefinition {
+        name: "pg_trgm",
+        version: "1.6",
+        functions: &[define(
+            "similarity",
+            &[&[Text, Text]],
+            Type::Float4,
+            Immutable,
+            |_, arguments, _, context| {
+                let [left, right] =
+                    [0, 1].map(|index| arguments[index].as_str().unwrap_or_default());
+                compute_similarity(left, right, context.get_case_mapping()).map(Value::Float4)
+            },
+        )],
+        unsupported_prefixes: &[
+            "set_limit",
+            "show_limit",
+            "show_trgm",
+            "strict_word_similarity",
+            "word_similarity",
+        ],
+    },
+    ExtensionDefinition {
+        name: "citext",
+        version: "1.6",
+        functions: &[],
+        unsupported_prefixes: &[],
+    },
+    ExtensionDefinition {
+        name: "btree_gin",
+        version: "1.3",
+        functions: &[],
+        unsupported_prefixes: &[],
+    },
+    ExtensionDefinition {
+        name: "btree_gist",
+        version: "1.7",
+        functions: &[],
+        unsupported_prefixes: &[],
     },
 ];
 

@@ -36,10 +36,6 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
     define_relation!(System "pg_publication_rel" 6106 {
         oid: Oid, prpubid: Oid, prrelid: Oid, prqual: Text, prattrs: Int2Vector,
     }),
-    define_relation!(System "pg_range" 3541 {
-        rngtypid: Oid, rngsubtype: Oid, rngmultitypid: Oid, rngcollation: Oid, rngsubopc: Oid,
-        rngcanonical: Regproc, rngsubdiff: Regproc,
-    }),
     define_relation!(System "pg_statistic_ext" 3381 {
         oid: Oid, stxrelid: Oid, stxname: Name, stxnamespace: Oid, stxowner: Oid,
         stxstattarget: Int4, stxkeys: Int2Vector, stxkind: [Char], stxexprs: Text,

@@ -1,4 +1,4 @@
-//! `pg_type` and `pg_enum`.
+//! `pg_type`, `pg_range` and `pg_enum`.
 
 use celldb_sql_catalog::{Catalog, Composite, Domain, Oid};
 use celldb_sql_types::{Category, EnumLabel, Type};
@@ -30,7 +30,12 @@ fn get_types<'a>(
     catalog: &'a Catalog,
 ) -> impl Iterator<Item = TypeEntry<'a>> {
     let enums = objects.get_enums().map(|user_enum| Type::Enum(user_enum.id));
-    let element_types = Type::BUILT_IN.iter().copied().chain(enums);
+    let element_types = Type::BUILT_IN.iter().copied();
+    let element_types = element_types
+        .filter(|&data_type| {
+            !data_type.is_citext() || catalog.find_citext_type() == Some(data_type)
+        })
+        .chain(enums);
     let data_types =
         element_types.flat_map(|element| [element].into_iter().chain(element.get_array_type()));
     let row_types = Class::get_all(objects).filter_map(|class| {
@@ -72,6 +77,7 @@ pub(super) fn describe_type(data_type: Type, catalog: &Catalog) -> TypeEntry<'_>
         Some(definition) => {
             (definition.name.as_str(), Namespace::from_object(element_type.get_oid(), catalog))
         }
+        None if element_type.is_citext() => (element_type.get_name(), Namespace::PUBLIC),
         None => (element_type.get_name(), Namespace::SYSTEM),
     };
     let name = if element_type == data_type { name.to_owned() } else { format!("_{name}") };
@@ -112,7 +118,9 @@ pub(super) fn get_storage(data_type: Type) -> &'static str {
 pub(super) fn get_collation_oid(data_type: Type) -> Oid {
     match data_type.get_element_type().unwrap_or(data_type) {
         Type::Name => C_COLLATION_OID,
-        Type::Text | Type::Varchar | Type::Bpchar => DEFAULT_COLLATION_OID,
+        Type::Text | Type::Varchar | Type::Bpchar | Type::Citext | Type::AsciiCitext => {
+            DEFAULT_COLLATION_OID
+        }
         _ => 0,
     }
 }
@@ -168,6 +176,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
             _ if relation_oid.is_some() => "c",
             _ if domain.is_some() => "d",
             Category::Enum => "e",
+            Category::Range => "r",
             Category::Pseudo | Category::Unknown => "p",
             _ => "b",
         },
@@ -209,6 +218,16 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
             domain.and_then(|domain| Some(domain.default.as_ref()?.format_explicit(catalog))).transpose()?,
         typdefault: Text = domain.and_then(Domain::get_default_text),
         typacl: [Text],
+    }),
+    define_relation!(System "pg_range" 3541 |_, _|
+    for (range, subtype) in Type::BUILT_IN.iter().filter_map(|range| Some((range, range.get_subtype()?))) => {
+        rngtypid: Oid = range.get_oid(),
+        rngsubtype: Oid = subtype.get_oid(),
+        rngmultitypid: Oid = 0,
+        rngcollation: Oid = 0,
+        rngsubopc: Oid = 0,
+        rngcanonical: Regproc = 0,
+        rngsubdiff: Regproc = 0,
     }),
     define_relation!(System "pg_enum" 3501 |catalog, _|
     for (index, (enum_oid, label)) in get_labels(catalog).enumerate() => {

@@ -5,9 +5,9 @@ use std::cmp::Ordering;
 use celldb_quota::WorkingMemory;
 use celldb_sql_binder::routine::check_row_array_size;
 use celldb_sql_types::{
-    Accumulator, AccumulatorFactory, Context, Cost, Function, Implementation, Numeric, SqlError,
-    SqlResult, Type, Value, compare_values, drop_in_background, offload, run_with_context,
-    should_offload,
+    Accumulator, AccumulatorFactory, Category, Context, Cost, Function, Implementation, Numeric,
+    SqlError, SqlResult, Type, Value, compare_values, drop_in_background, offload,
+    run_with_context, should_offload,
 };
 
 /// The size of a typical accumulator and of its box.
@@ -68,7 +68,7 @@ impl AggregateKind {
     pub fn has_fixed_size(&self) -> bool {
         match self {
             Self::Extreme { data_type, .. } => {
-                !matches!(data_type, Type::Text | Type::Bpchar | Type::Array(_))
+                !matches!(data_type.get_category(), Category::String | Category::Array)
             }
             Self::General(_) => false,
             _ => true,
@@ -122,7 +122,7 @@ impl AggregateKind {
             {
                 let ordering = compare_values(extreme, value, data_type, context)?;
                 let keeps_value =
-                    ordering == side || (ordering.is_eq() && data_type == Type::Bpchar);
+                    ordering == side || (ordering.is_eq() && data_type.has_comparison_key());
                 if extreme.is_null() || !keeps_value {
                     extreme.assign(value);
                 }

@@ -82,6 +82,9 @@ impl SchemaEditor<'_> {
 /// Describes a part of `object` that stored rows or index keys have been computed or checked with.
 fn find_evaluated_expression(object: &Object) -> Option<String> {
     match object {
+        Object::Extension(extension) if extension.name == "citext" => {
+            Some("extension citext".to_owned())
+        }
         Object::Domain(domain) => domain.checks.first().map(|_| format!("domain {}", domain.name)),
         Object::Table(Table { checks, indexes, columns, .. }) => {
             let index = indexes.iter().find(|index| {

@@ -18,7 +18,7 @@ pub(crate) fn hash_key<'a>(key: impl IntoIterator<Item = &'a Value>, types: &[Ty
     for (value, &data_type) in key.into_iter().zip(types) {
         match value {
             Value::Int(integer) => hasher.write_i64(*integer),
-            Value::Text(text) if data_type != Type::Bpchar => hasher.write(text.as_bytes()),
+            Value::Text(text) if !data_type.has_comparison_key() => hasher.write(text.as_bytes()),
             _ => run_with_cost(Cost::of_value(value), || hash_value(value, data_type, &mut hasher)),
         }
     }

@@ -29,6 +29,7 @@ const fn define_conversion(name: &'static str, body: Body) -> Builtin {
 pub(super) fn create_prefix_bounds(callee: &Callee, pattern: &Scalar) -> Option<[KeyBound; 2]> {
     let constant = pattern.as_constant();
     let pattern = match callee.get_name() {
+        _ if callee.argument_types.iter().any(|data_type| data_type.is_citext()) => return None,
         "~~" if constant.is_none_or(|pattern| !internal::get_like_prefix(pattern).is_empty()) => {
             pattern.clone()
         }

@@ -3,8 +3,8 @@
 use super::text::write_display;
 use crate::datetime::MICROS_PER_DAY;
 use crate::{
-    Cost, Date, FixedTimeContext, Interval, Numeric, SqlError, SqlResult, TimeZone, Timestamp,
-    Type, Value, decode_utf8, parse_text, run_with_cost,
+    Cost, Date, FixedTimeContext, Interval, Numeric, Range, SqlError, SqlResult, TimeZone,
+    Timestamp, Type, Value, decode_utf8, parse_text, run_with_cost,
 };
 
 const JSONB_VERSION: u8 = 1;
@@ -88,8 +88,13 @@ fn read_value(reader: &mut Reader, data_type: Type) -> SqlResult<Value> {
             Value::Interval(Interval::new(reader.read_i32()?.into(), days.into(), micros.into())?)
         }
         Type::Array(element) => Value::Array(read_elements(reader, element.get_type())?),
+        _ if data_type.get_subtype().is_some() => {
+            Value::Range(Range::read_binary(reader, data_type)?.into())
+        }
         _ => {
-            if data_type == Type::Jsonb && reader.read_array()? != [JSONB_VERSION] {
+            if matches!(data_type, Type::Jsonb | Type::Jsonpath)
+                && reader.read_array()? != [JSONB_VERSION]
+            {
                 return Err(create_format_error(data_type));
             }
             // The remaining types are sent as text, and none of them reads the context.
@@ -124,11 +129,15 @@ fn read_elements(reader: &mut Reader, element_type: Type) -> SqlResult<Vec<Value
     if lower_bound != 1 && length > 0 {
         return Err(SqlError::unsupported(format_args!("array lower bound {lower_bound}")));
     }
-    let read_element = |_| match reader.read_i32()? {
+    (0..length).map(|_| read_counted_value(reader, element_type)).collect()
+}
+
+/// Reads a length and a value of that length. The length of null is -1.
+pub(crate) fn read_counted_value(reader: &mut Reader, data_type: Type) -> SqlResult<Value> {
+    match reader.read_i32()? {
         -1 => Ok(Value::Null),
-        size => parse_binary(reader.read_slice(size.cast_unsigned() as usize)?, element_type),
-    };
-    (0..length).map(read_element).collect()
+        size => parse_binary(reader.read_slice(size.cast_unsigned() as usize)?, data_type),
+    }
 }
 
 /// Appends the binary format of a non-null `value`.
@@ -146,6 +155,11 @@ fn write_value(value: &Value, data_type: Type, output: &mut Vec<u8>) -> SqlResul
         (Value::Numeric(number), _) => number.write_binary(output),
         (Value::Float4(float), _) => output.extend(float.to_be_bytes()),
         (Value::Float8(float), _) => output.extend(float.to_be_bytes()),
+        (Value::Range(range), _) => range.write_binary(output)?,
+        (Value::Text(text), Type::Jsonpath) => {
+            output.push(JSONB_VERSION);
+            output.extend(text.as_bytes());
+        }
         (Value::Text(text), Type::Char) => output.push(text.bytes().next().unwrap_or(0)),
         (Value::Text(text) | Value::Json(text), _)
             if !data_type.is_object_id() && data_type.get_vector_element_type().is_none() =>
@@ -184,14 +198,20 @@ fn write_elements(elements: &[Value], element_type: Type, output: &mut Vec<u8>) 
         [dimension_count, has_null.into(), element_type.get_oid(), elements.len() as u32, 1];
     let header_length = if elements.is_empty() { 3 } else { 5 };
     output.extend(header[..header_length].iter().flat_map(|field| field.to_be_bytes()));
-    for element in elements {
-        output.extend((-1i32).to_be_bytes());
-        if !element.is_null() {
-            let start = output.len();
-            write_value(element, element_type, output)?;
-            let size = (output.len() - start) as u32;
-            output[start - 4..start].copy_from_slice(&size.to_be_bytes());
-        }
+    elements.iter().try_for_each(|element| write_counted_value(element, element_type, output))
+}
+
+pub(crate) fn write_counted_value(
+    value: &Value,
+    data_type: Type,
+    output: &mut Vec<u8>,
+) -> SqlResult<()> {
+    output.extend((-1i32).to_be_bytes());
+    if !value.is_null() {
+        let start = output.len();
+        write_value(value, data_type, output)?;
+        let size = (output.len() - start) as u32;
+        output[start - 4..start].copy_from_slice(&size.to_be_bytes());
     }
     Ok(())
 }

@@ -4,13 +4,15 @@ use std::cmp::Ordering;
 
 use super::composite;
 use super::storage::decode_interval;
-use crate::{Cost, Interval, Jsonb, Type, numeric, run_with_cost};
+use crate::{Category, Cost, Interval, Jsonb, Type, numeric, run_with_cost};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Collation {
     Binary,
     /// Ignores trailing spaces, for `char(n)`.
     Rtrim,
+    Citext,
+    AsciiCitext,
     Numeric,
     Interval,
     Jsonb,
@@ -20,13 +22,21 @@ pub enum Collation {
 
 impl Collation {
     /// The collations that a connection must register.
-    pub const CUSTOM: [Collation; 4] =
-        [Self::Numeric, Self::Interval, Self::Jsonb, Self::Composite];
+    pub const CUSTOM: [Collation; 6] = [
+        Self::Numeric,
+        Self::Interval,
+        Self::Jsonb,
+        Self::Composite,
+        Self::Citext,
+        Self::AsciiCitext,
+    ];
 
     pub fn get_name(self) -> &'static str {
         match self {
             Self::Binary => "BINARY",
             Self::Rtrim => "RTRIM",
+            Self::Citext => "pg_citext",
+            Self::AsciiCitext => "pg_ascii_citext",
             Self::Numeric => "pg_numeric",
             Self::Interval => "pg_interval",
             Self::Jsonb => "pg_jsonb",
@@ -38,12 +48,17 @@ impl Collation {
     #[inline]
     pub fn compare(self, left: &[u8], right: &[u8]) -> Ordering {
         let to_str = |bytes| std::str::from_utf8(bytes).unwrap_or_default();
+        let compare_keys = |data_type: Type| {
+            data_type
+                .get_comparison_key(to_str(left))
+                .cmp(&data_type.get_comparison_key(to_str(right)))
+        };
         let get_cost = || Cost::of_parsing(left.len() + right.len(), Type::Jsonb);
         match self {
             Self::Binary => left.cmp(right),
-            Self::Rtrim => {
-                to_str(left).trim_end_matches(' ').cmp(to_str(right).trim_end_matches(' '))
-            }
+            Self::Rtrim => compare_keys(Type::Bpchar),
+            Self::Citext => compare_keys(Type::Citext),
+            Self::AsciiCitext => compare_keys(Type::AsciiCitext),
             Self::Numeric => numeric::compare_formatted(left, right),
             Self::Interval => {
                 let get_span = |bytes| decode_interval(to_str(bytes)).map(Interval::get_span);
@@ -70,6 +85,9 @@ impl Type {
             Type::Interval => Collation::Interval,
             Type::Jsonb => Collation::Jsonb,
             Type::Array(_) | Type::Record => Collation::Composite,
+            Type::Citext => Collation::Citext,
+            Type::AsciiCitext => Collation::AsciiCitext,
+            _ if self.get_category() == Category::Range => Collation::Composite,
             _ => Collation::Binary,
         }
     }

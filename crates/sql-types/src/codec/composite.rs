@@ -69,6 +69,7 @@ fn infer_type(value: &Value) -> Type {
             element_type.and_then(Type::get_array_type).unwrap_or(Type::TEXT_ARRAY)
         }
         Value::Record(_) => Type::Record,
+        Value::Range(range) => range.data_type,
     }
 }
 

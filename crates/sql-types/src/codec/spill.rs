@@ -1,8 +1,8 @@
 //! The form of values in temporary files. It needs no types, and no file outlives its process.
 
 use crate::{
-    Cost, Date, Inet, Interval, JsonbDocument, Numeric, SqlError, SqlResult, Timestamp, Value,
-    run_with_cost,
+    Cost, Date, Inet, Interval, JsonbDocument, Numeric, Range, SqlError, SqlResult, Timestamp,
+    Type, Value, run_with_cost,
 };
 
 const NULL: u8 = 0;
@@ -25,6 +25,7 @@ const JSON: u8 = 16;
 const JSONB: u8 = 17;
 const ARRAY: u8 = 18;
 const RECORD: u8 = 19;
+const RANGE: u8 = 20;
 
 /// Appends `value` to `output`, for [`read_spilled`].
 pub fn write_spilled(value: &Value, output: &mut Vec<u8>) {
@@ -59,6 +60,10 @@ pub fn write_spilled(value: &Value, output: &mut Vec<u8>) {
         Value::Array(elements) => {
             write_fixed(ARRAY, (elements.len() as u32).to_le_bytes(), output);
             elements.iter().for_each(|element| write_spilled(element, output));
+        }
+        Value::Range(range) => {
+            write_fixed(RANGE, range.data_type.get_oid().to_le_bytes(), output);
+            write_spilled(&Value::Array(range.to_elements()), output);
         }
         Value::Record(fields) => {
             write_fixed(RECORD, (fields.len() as u32).to_le_bytes(), output);
@@ -115,6 +120,16 @@ pub fn read_spilled(input: &mut &[u8]) -> SqlResult<Value> {
         ARRAY => {
             let elements = (0..read_length(input)?).map(|_| read_spilled(input));
             Value::Array(elements.collect::<SqlResult<_>>()?)
+        }
+        RANGE => {
+            let data_type = Type::from_oid(u32::from_le_bytes(read_fixed(input)?));
+            let (Some(data_type), Value::Array(elements)) = (data_type, read_spilled(input)?)
+            else {
+                return Err(create_error());
+            };
+            Value::Range(
+                Range::from_elements(data_type, &elements).ok_or_else(create_error)?.into(),
+            )
         }
         RECORD => {
             let fields = (0..read_length(input)?).map(|_| match read_spilled(input)? {

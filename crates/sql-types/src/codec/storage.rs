@@ -9,7 +9,7 @@
 //! | strings, `json` | TEXT | The value |
 //! | `numeric`, `jsonb` | TEXT | The text format |
 //! | `interval` | TEXT | Months, days and microseconds, separated by spaces |
-//! | arrays, records | TEXT | See [`super::composite`] |
+//! | arrays, records, ranges | TEXT | See [`super::composite`] |
 //! | `bytea`, `uuid` | BLOB | The bytes |
 //!
 //! Under the type's [`Collation`](crate::Collation), stored values have PostgreSQL's order.
@@ -19,8 +19,8 @@ use std::borrow::Cow;
 use super::composite;
 use crate::context::get_enum;
 use crate::{
-    Context, Cost, Date, Interval, JsonbDocument, Numeric, SqlError, SqlResult, Timestamp, Type,
-    Value, run_with_context, run_with_cost,
+    Category, Context, Cost, Date, Interval, JsonbDocument, Numeric, Range, SqlError, SqlResult,
+    Timestamp, Type, Value, run_with_context, run_with_cost,
 };
 
 #[derive(Clone, Debug, PartialEq)]
@@ -72,6 +72,9 @@ pub fn encode_storage<'a>(
             }
             composite::encode_array(elements, data_type.get_element_type(), context)
         })?,
+        Value::Range(range) => {
+            encode_parts(&|context| composite::encode_array(&range.to_elements(), None, context))?
+        }
         Value::Record(fields) => {
             encode_parts(&|context| composite::encode_record(fields, context))?
         }
@@ -120,6 +123,10 @@ pub fn decode_storage(
             run_with_context(cost, context, |context| parse_stored_text(&text, data_type, context))?
         }
         (Text(text), Type::Json) => Value::Json(text.into_owned()),
+        (Text(text), _) if data_type.get_category() == Category::Range => {
+            let range = Range::from_elements(data_type, &composite::decode_array(&text, context)?);
+            Value::Range(range.ok_or_else(create_error)?.into())
+        }
         (Text(text), _) => Value::Text(text.into_owned()),
         _ => return Err(create_error()),
     })

@@ -6,9 +6,9 @@ use std::io::Write;
 use crate::datetime::{self, LocalTime};
 use crate::offload::offload_borrowing;
 use crate::{
-    Cost, FixedTimeContext, Jsonb, Numeric, SqlError, SqlResult, TimeContext, TimeZone, Type,
-    Value, array, boolean, bytea, float, integer, json, record, run_with_cost, should_offload,
-    text, uuid,
+    Cost, FixedTimeContext, Jsonb, Numeric, Range, SqlError, SqlResult, TimeContext, TimeZone,
+    Type, Value, array, boolean, bytea, float, integer, json, record, run_with_cost,
+    should_offload, text, uuid,
 };
 
 /// Validates client bytes as UTF-8 without NUL.
@@ -56,7 +56,7 @@ fn parse_value(input: &str, data_type: Type, context: &dyn TimeContext) -> SqlRe
         Numeric => Value::Numeric(self::Numeric::parse(input)?),
         Float4 => Value::Float4(float::parse(input)?),
         Float8 => Value::Float8(float::parse(input)?),
-        Text | Varchar | Bpchar | Unknown | Enum(_) => input.into(),
+        Text | Varchar | Bpchar | Citext | AsciiCitext | Unknown | Enum(_) => input.into(),
         Name => input[..input.floor_char_boundary(text::MAX_NAME_BYTES)].into(),
         Char => parse_char(input)?,
         Int2Vector => Value::Text(crate::vector::normalize(input, Int2)?),
@@ -73,7 +73,11 @@ fn parse_value(input: &str, data_type: Type, context: &dyn TimeContext) -> SqlRe
         Json => Value::Json(json::validate(input)?.to_owned()),
         Jsonb => Value::Jsonb(self::Jsonb::parse(input)?.into()),
         Array(element) => Value::Array(array::parse(input, element.get_type(), context)?),
-        Tid | Trigger | Record | Any | AnyElement | AnyNonArray | AnyArray | AnyEnum
+        Int4Range | Int8Range | NumRange | TsRange | TstzRange | DateRange => {
+            Value::Range(Range::parse(input, data_type, context)?.into())
+        }
+        Jsonpath => Value::Text(json::normalize_path(input)?),
+        AnyRange | Tid | Trigger | Record | Any | AnyElement | AnyNonArray | AnyArray | AnyEnum
         | AnyCompatible | AnyCompatibleArray => {
             return Err(SqlError::unsupported(format_args!("input of type {data_type}")));
         }
@@ -107,6 +111,7 @@ fn write_value(value: &Value, time_zone: &TimeZone, output: &mut Vec<u8>) {
         Value::Inet(address) => write_display(address, output),
         Value::Jsonb(json) => write_display(json, output),
         Value::Array(elements) => array::write(elements, time_zone, output),
+        Value::Range(range) => output.extend(range.format(time_zone).as_bytes()),
         Value::Record(fields) => record::write(fields, time_zone, output),
     }
 }

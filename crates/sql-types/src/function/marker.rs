@@ -60,7 +60,7 @@ define_parameters! {
     Numeric: &'a crate::Numeric = Value::Numeric(number) => number;
     Float4: f32 = Value::Float4(float) => *float;
     Float8: f64 = Value::Float8(float) => *float;
-    Text | Bpchar | Name | Int2Vector | OidVector: &'a str = Value::Text(text) => text.as_str();
+    Text | Bpchar | Citext | AsciiCitext | Jsonpath | Name | Int2Vector | OidVector: &'a str = Value::Text(text) => text.as_str();
     Bytea: &'a [u8] = Value::Bytea(bytes) => bytes.as_slice();
     Uuid: [u8; 16] = Value::Uuid(bytes) => *bytes;
     Date: crate::Date = Value::Date(date) => *date;
@@ -71,6 +71,8 @@ define_parameters! {
     Json: &'a str = Value::Json(text) => text.as_str();
     Jsonb: &'a crate::Jsonb = Value::Jsonb(json) => json.get_root().ok()?;
     AnyArray | AnyCompatibleArray: &'a [Value] = Value::Array(elements) => elements.as_slice();
+    AnyRange | Int4Range | Int8Range | NumRange | TsRange | TstzRange | DateRange:
+        &'a crate::Range = Value::Range(range) => range;
     Any | AnyElement | AnyNonArray | AnyCompatible | Record: &'a Value = value => value;
 }
 
@@ -116,6 +118,19 @@ define_outputs! {
     Jsonb: Jsonb(crate::json::JsonbDocument);
     AnyArray: Array(Vec<Value>);
     AnyCompatibleArray: Array(Vec<Value>);
+    AnyRange: Range(Box<crate::Range>);
+    Int4Range: Range(Box<crate::Range>);
+    Int8Range: Range(Box<crate::Range>);
+    NumRange: Range(Box<crate::Range>);
+    TsRange: Range(Box<crate::Range>);
+    TstzRange: Range(Box<crate::Range>);
+    DateRange: Range(Box<crate::Range>);
+}
+
+impl Output<Value> for AnyElement {
+    fn into_value(native: Value) -> SqlResult<Value> {
+        Ok(native)
+    }
 }
 
 /// An integer result may be computed in any wider type. It fails with 22003 if it does not fit.

@@ -22,6 +22,8 @@ pub(super) fn register_functions(registry: &mut Registry) {
         Tid,
         Xid8,
         Inet,
+        Citext,
+        AsciiCitext,
         AnyArray,
         AnyEnum,
     ];
@@ -30,7 +32,7 @@ pub(super) fn register_functions(registry: &mut Registry) {
     }
     for data_type in ordered_types
         .into_iter()
-        .chain([Bool, Numeric, Interval, Bytea, Char, Name, Uuid, Jsonb, Record])
+        .chain([Bool, Numeric, Interval, Bytea, Char, Name, Uuid, Jsonb, Record, AnyRange])
     {
         registry.add(COMPARISONS, &[data_type, data_type], Bool, Native);
     }

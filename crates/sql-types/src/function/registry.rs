@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use super::native;
 use crate::{
     Category, Function, Implementation, Type, Volatility, aggregate, array, bytea, datetime, float,
-    integer, json, numeric, text, uuid, vector,
+    integer, json, numeric, range, text, uuid, vector,
 };
 
 /// Collects definitions. `Function::name` holds the name and its aliases, separated by spaces.
@@ -50,6 +50,7 @@ static FUNCTIONS: LazyLock<Vec<Function>> = LazyLock::new(|| {
         json::register_functions,
         native::register_functions,
         numeric::register_functions,
+        range::register_functions,
         text::register_functions,
         uuid::register_functions,
         vector::register_functions,

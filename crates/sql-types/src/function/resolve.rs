@@ -1,7 +1,9 @@
 //! Overload resolution, by the rules of the chapter "Type Conversion" of PostgreSQL's manual.
 
 use super::registry::find_overloads;
-use super::unsupported::{find_unsupported_overloads, is_unsupported_name};
+use super::unsupported::{
+    find_unsupported_overloads, ignores_case_in_postgres, is_unsupported_name,
+};
 use crate::cast::is_implicit_cast;
 use crate::{Category, Function, Implementation, SqlError, SqlResult, Type, select_common_type};
 
@@ -26,6 +28,9 @@ pub fn resolve_function(name: &str, argument_types: &[Type]) -> SqlResult<Resolv
         let type_names: Vec<_> = argument_types.iter().map(Type::to_string).collect();
         format!("function {name}({})", type_names.join(", "))
     };
+    if ignores_case_in_postgres(name, argument_types) {
+        return Err(SqlError::unsupported(describe_call()).with_hint("Cast its arguments to text."));
+    }
     match select_function(name, argument_types) {
         Ok(function) => bind_call(function, argument_types),
         Err(Failure::Unsupported) => Err(SqlError::unsupported(describe_call())),
@@ -43,7 +48,10 @@ pub fn resolve_function(name: &str, argument_types: &[Type]) -> SqlResult<Resolv
 pub fn resolve_operator(symbol: &str, operand_types: &[Type]) -> SqlResult<ResolvedCall> {
     // An unknown operand is first assumed to have the type of the other operand.
     if let [Type::Unknown, known] | [known, Type::Unknown] = *operand_types {
-        let is_exact = |function: &&&Function| function.parameter_types == [known, known];
+        let is_exact = |function: &&&Function| {
+            function.parameter_types == [known, known]
+                || function.parameter_types == [Type::AnyRange; 2] && known.get_subtype().is_some()
+        };
         if let Some(function) = find_overloads(symbol).iter().find(is_exact) {
             return bind_call(function, operand_types);
         }
@@ -134,6 +142,7 @@ impl<'a> Signature<'a> {
                 Type::AnyNonArray => !matches!(argument, Type::Array(_)) && bind_element(argument),
                 Type::AnyEnum => matches!(argument, Type::Enum(_)) && bind_element(argument),
                 Type::AnyArray => bind_element(argument.get_element_type()?),
+                Type::AnyRange => bind_element(argument.get_subtype()?),
                 Type::AnyCompatible => {
                     compatible_types.push(argument);
                     true
@@ -150,6 +159,13 @@ impl<'a> Signature<'a> {
         }
         if !compatible_types.is_empty() {
             bound.compatible = Some(select_common_type(&compatible_types, "argument").ok()?);
+        }
+        // Only a range determines a range type.
+        let is_range = |(index, argument): (usize, &Type)| {
+            self.get_type(index) == Type::AnyRange && *argument != Type::Unknown
+        };
+        if self.types.contains(&Type::AnyRange) && !arguments.iter().enumerate().any(is_range) {
+            bound.element = None;
         }
         (bound.element.is_some() || !self.types.contains(&Type::AnyEnum)).then_some(bound)
     }
@@ -275,6 +291,11 @@ impl PolymorphicTypes {
         match declared_type {
             Type::AnyElement | Type::AnyNonArray | Type::AnyEnum => get_element(),
             Type::AnyArray => get_array(get_element()?),
+            Type::AnyRange => {
+                let element = get_element()?;
+                let feature = format_args!("a range of {element}");
+                element.get_range_type().ok_or_else(|| SqlError::unsupported(feature))
+            }
             Type::AnyCompatible => Ok(compatible),
             Type::AnyCompatibleArray => get_array(compatible),
             _ => Ok(declared_type),

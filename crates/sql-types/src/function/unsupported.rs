@@ -6,7 +6,7 @@ use crate::Type::{self, *};
 /// Functions and operators of which no overload is implemented here.
 const NAMES: &str = include_str!("unsupported_functions.txt");
 
-/// Stands for a type that has no [`Type`], such as a range. Only an unknown argument matches it.
+/// Stands for a type that has no [`Type`], such as a multirange. Only an unknown argument matches it.
 const OTHER: Type = Void;
 
 /// Missing overloads of implemented names. They take part in overload resolution.
@@ -19,6 +19,7 @@ const OVERLOADS: &[(&str, &[Type])] = &[
     ("age trunc unnest ~", &[OTHER]),
     ("~~ !~~ like_escape btrim ltrim rtrim", &[Bytea, Bytea]),
     ("length", &[Bytea, Name]),
+    ("%", &[Text, Text]),
     ("<< >> && & | -", &[Inet, Inet]),
     ("+ -", &[Inet, Int8]),
     ("+", &[Int8, Inet]),
@@ -52,6 +53,16 @@ pub(super) fn is_unsupported_name(name: &str) -> bool {
     name.starts_with("pg_")
         || Type::from_name(name).is_some()
         || NAMES.split_whitespace().any(|candidate| candidate == name)
+}
+
+/// Returns whether the call selects an overload of the extension `citext`, which is not implemented.
+pub(super) fn ignores_case_in_postgres(name: &str, argument_types: &[Type]) -> bool {
+    const NAMES: &str = "regexp_match regexp_matches regexp_replace regexp_split_to_array \
+        regexp_split_to_table replace split_part strpos translate";
+    let [first, second, ..] = *argument_types else { return false };
+    (first.is_citext() && (second.is_citext() || second == Unknown)
+        || first == Unknown && second.is_citext())
+        && NAMES.split(' ').any(|candidate| candidate == name)
 }
 
 pub(super) fn find_unsupported_overloads(name: &str) -> impl Iterator<Item = &'static [Type]> {

@@ -7,12 +7,14 @@ mod modify;
 mod node;
 mod output;
 mod parser;
+mod path;
 mod subscript;
 
 use std::cmp::Ordering;
 
 pub use node::JsonbNode;
 pub(crate) use parser::validate;
+pub(crate) use path::normalize_path;
 
 pub use self::document::JsonbDocument;
 pub use self::subscript::assign_json_subscripts;
@@ -40,6 +42,7 @@ pub(crate) fn register_functions(registry: &mut Registry) {
     access::register_functions(registry);
     build::register_functions(registry);
     modify::register_functions(registry);
+    path::register_functions(registry);
 }
 
 impl Jsonb {

@@ -66,7 +66,7 @@ impl Cost {
     #[inline]
     pub fn of_parsing(byte_count: usize, data_type: Type) -> Self {
         match data_type {
-            Type::Numeric => Self::of_digits(byte_count),
+            Type::Numeric | Type::NumRange => Self::of_digits(byte_count),
             _ => Self::of_bytes(2 * byte_count),
         }
     }
@@ -79,6 +79,7 @@ impl Cost {
             Value::Bytea(bytes) => Self(bytes.len()),
             Value::Numeric(number) => Self::of_number(number),
             Value::Jsonb(document) => document.get_cost(),
+            Value::Range(range) => range.list_values().map(Self::of_value).sum(),
             Value::Array(_) | Value::Record(_) => Self::of_parts(value),
             _ => Self(0),
         }

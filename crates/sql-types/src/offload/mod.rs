@@ -160,6 +160,7 @@ impl Value {
             Value::Numeric(number) => number.estimate_long_digit_count().is_none(),
             Value::Text(text) | Value::Json(text) => text.len() <= MAX_SMALL_BYTES,
             Value::Bytea(_) | Value::Jsonb(_) | Value::Array(_) | Value::Record(_) => false,
+            Value::Range(range) => range.list_values().all(Value::is_small),
             _ => true,
         }
     }

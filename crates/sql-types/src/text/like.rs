@@ -139,6 +139,13 @@ pub(super) fn register_functions(registry: &mut Registry) {
         })+};
     }
     define_operators!(Text, Bpchar, Name);
+    macro_rules! define_citext_operators {
+        ($($type:ident),+) => {$(define_functions! { registry, context;
+            "~~ ~~*"(text: $type, pattern: Text) -> Bool = match_ilike(text, pattern, context)?;
+            "!~~ !~~*"(text: $type, pattern: Text) -> Bool = !match_ilike(text, pattern, context)?;
+        })+};
+    }
+    define_citext_operators!(Citext, AsciiCitext);
     define_functions! { registry;
         "like_escape"(pattern: Text, escape: Text) -> Text = convert_like_escape(pattern, escape)?;
         "similar_to_escape"(pattern: Text) -> Text = convert_similar_pattern(pattern, "\\")?;

@@ -1,18 +1,20 @@
 //! The string types, in UTF-8 under the C collation.
 
 mod case;
+mod comparison;
 mod format;
 mod functions;
 mod hash;
 pub(crate) mod keyword;
 mod like;
 pub(crate) mod quote;
-mod regex;
+pub(crate) mod regex;
 mod regex_alphabet;
 mod regex_ambiguity;
 mod regex_search;
 mod regex_syntax;
 pub(crate) mod template;
+pub(crate) mod trigram;
 mod unicode;
 
 use std::ops::Range;

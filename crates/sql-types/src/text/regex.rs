@@ -236,7 +236,7 @@ impl Flags {
     }
 }
 
-fn is_match(
+pub(crate) fn is_match(
     context: &dyn Context,
     text: &str,
     pattern: &str,
@@ -330,6 +330,13 @@ pub(super) fn register_functions(registry: &mut Registry) {
         })+};
     }
     define_operators!(Text, Bpchar, Name);
+    macro_rules! define_citext_operators {
+        ($($type:ident),+) => {$(define_functions! { registry, context;
+            "~ ~*"(text: $type, pattern: Text) -> Bool = is_match(context, text, pattern, true)?;
+            "!~ !~*"(text: $type, pattern: Text) -> Bool = !is_match(context, text, pattern, true)?;
+        })+};
+    }
+    define_citext_operators!(Citext, AsciiCitext);
     define_functions! { registry, context;
         "regexp_like"(text: Text, pattern: Text) -> Bool =
             is_match(context, text, pattern, false)?;

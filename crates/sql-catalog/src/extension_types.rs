@@ -1,0 +1,40 @@
+//! The types that extensions add to the schema `public`.
+
+use celldb_sql_parser::ast::QualifiedName;
+use celldb_sql_types::Type;
+
+use super::{Catalog, Oid, PUBLIC_SCHEMA};
+
+const CITEXT: &str = "citext";
+
+impl Catalog {
+    pub fn find_citext_extension_id(&self) -> Option<Oid> {
+        self.get_extensions()
+            .find(|extension| extension.name == CITEXT)
+            .map(|extension| extension.id)
+    }
+
+    /// Returns `None` unless the extension is installed.
+    pub fn find_citext_type(&self) -> Option<Type> {
+        let data_type = self.get_settings().get_case_mapping().get_citext_type();
+        self.find_citext_extension_id().map(|_| data_type)
+    }
+
+    fn is_public_schema_searched(&self) -> bool {
+        self.search_path.iter().any(|schema| schema == PUBLIC_SCHEMA)
+    }
+
+    pub(crate) fn find_extension_type(&self, name: &QualifiedName) -> Option<Type> {
+        let is_visible = match &name.schema {
+            Some(schema) => schema == PUBLIC_SCHEMA,
+            None => self.is_public_schema_searched(),
+        };
+        self.find_citext_type().filter(|_| name.name == CITEXT && is_visible)
+    }
+
+    /// Returns what must precede the name of the built-in or extension type `data_type`.
+    pub fn get_type_qualifier(&self, data_type: Type) -> &'static str {
+        let is_extension_type = data_type.get_element_type().unwrap_or(data_type).is_citext();
+        if is_extension_type && !self.is_public_schema_searched() { "public." } else { "" }
+    }
+}
