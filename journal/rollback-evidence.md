@@ -56,4 +56,19 @@ Two rollbacks of a cell without an archive stayed healthy, because the compute n
 
 The compute node must answer with its old value before it merges the new one.
 
-**Still open.** If the log disks are rolled back under running compute nodes, an owner continues its epoch, and every replica takes the lost records for a hole that a peer can fill. A replica could refuse a writer that does not know its incarnation and is ahead of its recovered log. That fails because a rolled-back replica announces the same incarnation numbers again.
+## A rollback under a running owner
+
+The owner continued its epoch, and every replica skipped to its commit LSN. No peer could fill that hole, so no page replica applied another record, and connections timed out after `accept-state` and after every restart.
+
+| Option | Verdict |
+|---|---|
+| A replica refuses a writer that does not know its incarnation | Rejected. A rolled-back replica announces the same numbers again |
+| A cold start raises the promise | Rejected. The disks do not know how many takeovers followed their snapshots |
+| The writer ends its epoch when its connections break | Rejected. It learns of that later than its appends arrive |
+| The disk counters decide | Rejected. A compute node's report can follow its append, and the finding expires after 10 s |
+| `accept-state` removes the records after a hole | Rejected. The owner would first acknowledge commits that are then removed |
+| The first hole after a recovery needs a peer that has its last record | Chosen. It needs no new message, since `Recover` returns the peer's log |
+
+The check delays a restarted replica by a round trip and up to one probe interval, and only while the writer commits without it. The refusal is not stored, and until a writer has continued its log the replica ignores generations that its map lacks. Otherwise a promise from the lost history could outrank every later owner. No test covers that last rule.
+
+**Tests.** `rollback_under_running_owner.py`, and two scenarios in `safety_rules`.

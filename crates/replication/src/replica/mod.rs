@@ -8,7 +8,9 @@
 //! - **LOG-5** The placement of the map group cannot be read by quorum before that group votes, so
 //!   it may be stale. A replica of the map votes only in a generation whose placement it has,
 //!   recovers only from a majority that knows no later one, and also recovers when it is enlisted.
+//! - **LOG-6** The first hole after a recovery needs a peer that has its last record.
 
+mod hole_check;
 mod lease;
 mod log;
 mod recovery;
@@ -25,6 +27,7 @@ use celldb_protocol::map::{GroupPlacement, Member};
 use celldb_protocol::{BootId, Epoch, GroupId, Lsn, NodeId, Record};
 use celldb_storage::LogPosition;
 
+use self::hole_check::HoleCheck;
 use self::lease::Lease;
 pub use self::log::{ReplicaLog, ReplicaMetadata};
 pub(crate) use self::log::{decode_metadata, encode_metadata};
@@ -87,6 +90,7 @@ pub struct Replica {
     pending_replies: VecDeque<PendingReply>,
     last_request: RecoveryRequestId,
     lease: Lease,
+    hole_check: HoleCheck,
 }
 
 impl Replica {
@@ -116,6 +120,7 @@ impl Replica {
             pending_replies: VecDeque::new(),
             last_request: RecoveryRequestId { boot, sequence: 0 },
             lease: Lease::default(),
+            hole_check: HoleCheck::Passed,
         }
     }
 
@@ -177,7 +182,8 @@ impl Replica {
         self.members.clone_from(&placement.members);
         match self.mode {
             _ if placement.list_participants().all(|member| member.node != self.node) => {
-                (self.mode, self.proven_incarnation) = (Mode::Retired, None)
+                (self.mode, self.proven_incarnation) = (Mode::Retired, None);
+                self.hole_check = HoleCheck::Passed;
             }
             Mode::Starting => self.start_recovery(context),
             Mode::Recovering(_) if is_new_generation => self.start_recovery(context),
@@ -242,12 +248,15 @@ impl Replica {
 
     /// Returns whether [`Self::tick`] has any effect.
     pub fn has_timer(&self) -> bool {
-        self.lease.is_held() || matches!(self.mode, Mode::Recovering(_))
+        self.lease.is_held()
+            || matches!(self.mode, Mode::Recovering(_))
+            || matches!(self.hole_check, HoleCheck::Running(_))
     }
 
     pub fn tick(&mut self, context: &mut ReplicaContext) {
         self.tick_lease(context);
         self.tick_recovery(context);
+        self.tick_hole_check(context);
     }
 
     /// Sends the replies whose writes are covered by `durable_position` (LOG-1).
@@ -305,6 +314,7 @@ impl Replica {
         }
         if !self.admit_epoch(writer, epoch, context)
             || !are_records_valid(self.group, previous_lsn.next(), &records)
+            || !self.admit_hole(writer, epoch, previous_lsn.min(commit_lsn), context)
         {
             return;
         }
@@ -317,6 +327,7 @@ impl Replica {
         let is_connected = self.metadata.history.get_last_epoch() == Some(epoch)
             && previous_lsn <= self.get_last_lsn().max(commit_lsn);
         if is_connected {
+            self.hole_check = HoleCheck::Passed;
             self.extend_log(previous_lsn, &records, commit_lsn, context.log);
             self.advance_truncation(truncate_lsn, context.log);
         }
@@ -350,7 +361,9 @@ impl Replica {
         if epoch < promised {
             context.outbox.send_log(writer, self.group, LogBody::Refusal { promised });
         }
-        let has_placement = self.group != GroupId::MAP || epoch.generation <= self.generation;
+        // No later writer could outrank a generation that a rollback has removed from the map.
+        let has_placement = epoch.generation <= self.generation
+            || (self.group != GroupId::MAP && self.hole_check == HoleCheck::Passed);
         epoch >= promised && matches!(self.mode, Mode::Voting(_)) && has_placement
     }
 

@@ -18,7 +18,7 @@ use celldb_protocol::log::{
 use celldb_protocol::map::Member;
 use celldb_protocol::{GroupId, Lsn, NodeId};
 
-use super::{Mode, Replica, ReplicaContext, are_records_valid};
+use super::{HoleCheck, Mode, Replica, ReplicaContext, are_records_valid};
 use crate::quorum::{get_read_quorum, get_write_quorum, is_within_fault_budget, select_log};
 use crate::time::{RETRY_TICKS, TICKS_PER_SECOND, Tick};
 
@@ -49,6 +49,10 @@ struct Response {
 impl Replica {
     pub(super) fn start_recovery(&mut self, context: &mut ReplicaContext) {
         self.acknowledged = None;
+        // The writer of the map is a log node, which a rollback stops.
+        if self.group != GroupId::MAP {
+            self.hole_check = HoleCheck::Required;
+        }
         self.start_phase(None, 0, context);
     }
 
@@ -142,6 +146,7 @@ impl Replica {
         context: &mut ReplicaContext,
     ) {
         self.merge_incarnations(&reply.incarnations, context);
+        self.handle_hole_reply(peer, &reply, context);
 
         let Mode::Recovering(recovery) = &mut self.mode else { return };
         // A peer that has not closed the earlier generations may still let them commit a record that
@@ -187,6 +192,7 @@ impl Replica {
             && let Some(incarnation) = self.find_intact_incarnation()
         {
             tracing::info!(group = %self.group, "resuming without a recovery: the disk has lost nothing");
+            self.hole_check = HoleCheck::Passed;
             self.start_voting(incarnation, context);
         }
     }
@@ -349,7 +355,7 @@ impl Replica {
         self.send_recover(context);
     }
 
-    fn send_recover(&self, context: &mut ReplicaContext) {
+    pub(super) fn send_recover(&self, context: &mut ReplicaContext) {
         for peer in self.members.iter().filter(|member| member.node != self.node) {
             let request = LogBody::Recover {
                 request: self.last_request,

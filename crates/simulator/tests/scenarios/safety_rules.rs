@@ -381,3 +381,36 @@ fn former_member_keeps_its_pages_current() -> TestResult {
         get_status(cell).applied_lsn == Some(commit_lsn)
     })
 }
+
+#[test]
+fn rolled_back_replicas_do_not_skip_to_the_commits_of_a_running_writer() {
+    let (mut group, members) = (start_group(), [0, 1, 2, 3, 4, 5]);
+    let lsn = append_to(&mut group, 0, &members);
+    group.packets.clear();
+    members.into_iter().for_each(|node| group.restart_node(node, DiskContent::RolledBack));
+    for node in members.repeat(2) {
+        recover_from(&mut group, node, &members);
+    }
+    for _ in 0..3 {
+        group.retry_requests(0);
+        group.exchange_with_writer(0, &members);
+        members.into_iter().for_each(|node| group.exchange_packets(NodeId(node), &members));
+    }
+    for node in &group.nodes[..members.len()] {
+        assert_eq!(node.replica.get_state(), ReplicaState::Voting);
+        assert_eq!(node.replica.get_last_lsn(), lsn.previous());
+    }
+}
+
+#[test]
+fn recovered_replica_skips_records_that_a_peer_has() {
+    let mut group = start_group();
+    replace_disk(&mut group, 0, DiskContent::Empty, &[3, 4, 5]);
+    let lsn = append_to(&mut group, 0, &[2, 3, 4, 5]);
+    group.packets.clear();
+    group.retry_requests(0);
+    group.exchange_with_writer(0, &[0]);
+    group.exchange_packets(NodeId(0), &[1, 2]);
+    group.exchange_with_writer(0, &[0]);
+    assert_eq!(group.nodes[0].replica.get_last_lsn(), lsn);
+}

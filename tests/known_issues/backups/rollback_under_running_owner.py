@@ -1,4 +1,4 @@
-"""If log disks are rolled back under running compute nodes, `accept-state` succeeds and no query ends.
+"""After `accept-state`, a cell whose log disks were rolled back under running compute nodes serves.
 
 With --control, all nodes of the cell are stopped for the rollback, as the manual asks.
 """
@@ -16,9 +16,13 @@ def test_rollback():
         wait_until(lambda: "rolled back" in run_query(url, "TABLE account"), 30, "a refusal")
         region.require_command("accept-state", "--cell", "cell1")
         region.run_command("status", "--wait", "15")
-        result = run_query(url, "TABLE account")
-        print(f"expected the balance 1 or 2, got {result}")
-        return result in ([(1,)], [(2,)])
+        result = run_query(url, "UPDATE account SET balance = balance + 10 RETURNING balance")
+        if result == [(11,)]:
+            stop_nodes(region, "^cell1-")
+            region.start_cell("cell1")
+            result = run_query(url, "TABLE account")
+        print(f"expected the snapshots' balance plus 10, also after a restart, got {result}")
+        return result == [(11,)]
 
 
 run_test(test_rollback)
