@@ -98,6 +98,7 @@ impl Session {
     ) -> SqlResult<Rc<PreparedStatement>> {
         // A Parse may wait for a table lock.
         self.report_statement(text);
+        self.detect_lock_release(text);
         let (mut plan, mut text) = (None, Cow::Borrowed(text));
         if let Some(query_text) = command.find_query_text(&text) {
             let plan = plan.insert(self.compile_on_locked_schema(|session, catalog| {
@@ -153,6 +154,7 @@ impl Session {
         let Some(text) = statement.command.find_query_text(&statement.text) else {
             return Ok(None);
         };
+        self.detect_lock_release(&statement.text);
         let catalog = self.get_catalog()?;
         let cached_plan = statement.plan.borrow().clone();
         let kept_plan = match cached_plan {

@@ -171,6 +171,7 @@ impl Session {
         let mut bound = self.portals.get_portal("portal", name)?.take_binding();
         if let Some(Binding { statement, .. }) = &bound {
             self.report_statement(&statement.text);
+            self.detect_lock_release(&statement.text);
             self.detect_reset(&statement.command, &statement.text);
         }
         let timer = self.begin_statement(

@@ -12,6 +12,7 @@ mod delegation;
 mod execution;
 mod explain;
 mod extended;
+mod lock_release;
 mod login;
 mod portals;
 mod prefetch;
@@ -47,7 +48,7 @@ use self::copy::CopyIn;
 use self::portals::PortalTable;
 use self::statements::StatementTable;
 pub use self::transaction::create_takeover_error;
-use self::transaction::{Status, TransactionBlock};
+use self::transaction::{Status, TransactionBlock, create_overload_error};
 use crate::attachment::{Attachment, create_unknown_outcome_error};
 use crate::context::Context;
 use crate::notifications::{Listener, ListenerTable};
@@ -363,6 +364,7 @@ impl Session {
         if self.output.progress.phase == Phase::SkipToSync && frame.tag != b'S' {
             return Ok(());
         }
+        self.block.is_releasing_locks = false;
         // A reset lasts until its Sync, unless another statement joins its transaction.
         self.is_resetting &= matches!(frame.tag, b'C' | b'H' | b'S');
         let message = FrontendMessage::decode(frame).inspect_err(|_| self.is_resetting = false)?;
@@ -686,10 +688,7 @@ fn find_refusal(is_overloaded: bool, retry: Option<Retry>) -> Option<SqlError> {
                 .with_detail("Several compute nodes failed while they ran this request."),
         );
     }
-    is_overloaded.then(|| {
-        sql_error!(INSUFFICIENT_RESOURCES, "the compute node is overloaded")
-            .with_hint("Retry the transaction after a delay.")
-    })
+    is_overloaded.then(create_overload_error)
 }
 
 /// Where a message lies in its request.

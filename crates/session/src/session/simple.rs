@@ -45,6 +45,7 @@ impl Session {
             }
             self.is_multi_statement = count > 1;
             self.is_last_statement = index + 1 == count;
+            self.detect_lock_release(command_text);
             let timer = self.begin_statement(command)?;
             let completion = self.run_simple_command(command, command_text, text)?;
             let has_more_statements = index + 1 < count;

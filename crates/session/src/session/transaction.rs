@@ -57,6 +57,10 @@ pub struct TransactionBlock {
     pub database_lock_timeout: Option<Duration>,
     /// Why the current request may not use the database.
     pub refusal: Option<SqlError>,
+    /// The current statement only releases advisory locks, so overload does not refuse it.
+    pub is_releasing_locks: bool,
+    /// Only such a statement has opened `transaction`. Its later requests skip admission.
+    is_unadmitted: bool,
     /// Also present in an idle session that has read the catalog for a Parse or Describe.
     transaction: Option<Transaction>,
     has_snapshot: bool,
@@ -83,6 +87,8 @@ impl TransactionBlock {
             is_exclusive: false,
             database_lock_timeout: None,
             refusal: None,
+            is_releasing_locks: false,
+            is_unadmitted: false,
             transaction: None,
             has_snapshot: false,
             has_utility_snapshot: false,
@@ -233,11 +239,21 @@ impl TransactionBlock {
         self.has_statements = true;
     }
 
+    /// Returns whether overload refuses the current request, or the block has not been admitted.
+    pub fn is_overloaded(&self) -> bool {
+        (self.refusal.as_ref())
+            .map_or(self.is_unadmitted, |error| error.state == SqlState::INSUFFICIENT_RESOURCES)
+    }
+
     /// Returns the transaction for reading or writing. The gate learns of every access.
     pub fn access_database(&mut self, gate: &mut OutputGate) -> SqlResult<&mut Transaction> {
         self.check_not_lost()?;
-        if let Some(error) = &self.refusal {
+        if self.is_releasing_locks {
+            self.is_unadmitted |= !self.has_snapshot;
+        } else if let Some(error) = &self.refusal {
             return Err(error.clone());
+        } else if self.is_unadmitted {
+            return Err(create_overload_error());
         }
         if let Some(timeout) = self.database_lock_timeout
             && !self.has_snapshot
@@ -276,7 +292,7 @@ impl TransactionBlock {
 
     /// Dropping the result rolls the transaction back.
     pub fn take_transaction(&mut self) -> Option<Transaction> {
-        self.has_snapshot = false;
+        (self.has_snapshot, self.is_unadmitted) = (false, false);
         self.transaction.take()
     }
 
@@ -414,6 +430,11 @@ impl TransactionBlock {
 
 fn is_quota_error(error: &SqlError) -> bool {
     [SqlState::OUT_OF_MEMORY, SqlState::PROGRAM_LIMIT_EXCEEDED].contains(&error.state)
+}
+
+pub fn create_overload_error() -> SqlError {
+    sql_error!(INSUFFICIENT_RESOURCES, "the compute node is overloaded")
+        .with_hint("Retry the transaction after a delay.")
 }
 
 pub fn create_takeover_error() -> SqlError {

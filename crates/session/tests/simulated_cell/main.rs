@@ -17,6 +17,7 @@ mod handoffs;
 mod interleavings;
 mod load_limits;
 mod local_time_guards;
+mod lock_releases;
 mod log;
 mod migrations;
 mod network;

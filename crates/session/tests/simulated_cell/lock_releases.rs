@@ -1,0 +1,71 @@
+//! Overload refuses no release of an advisory lock, and every other statement of its holder.
+
+use crate::cell::{SimulatedCell, run_scenario, sleep_millis};
+use crate::client::{Client, Messages};
+use crate::failover::connect_with_table;
+
+const UNLOCK: &str = "SELECT pg_advisory_unlock(1)";
+
+/// Returns the holder of lock 1 and the clients that overload its node for 5 s.
+async fn overload_holder(cell: &SimulatedCell) -> (Client, Vec<Client>) {
+    let mut holder = connect_with_table(cell).await;
+    holder.query(&format!("SELECT pg_advisory_lock(1); PREPARE unlock AS {UNLOCK}")).await;
+    let mut busy_clients = Vec::new();
+    for _ in 0..3 {
+        let busy_client = Client::connect(cell, 0).await;
+        busy_client.submit(Messages::new().query("SELECT pg_sleep(5)"));
+        busy_clients.push(busy_client);
+    }
+    sleep_millis(100).await;
+    cell.get_owner().server.set_max_coroutine_count(4);
+    (holder, busy_clients)
+}
+
+#[test]
+fn overload_refuses_no_release() {
+    let query = |text: &str| Messages::new().query(text);
+    let parse = || Messages::new().parse("", "SELECT pg_advisory_unlock($1::bigint)");
+    let derived_key = "/* job */ SELECT pg_catalog.pg_advisory_unlock(
+        hashtext(substr(md5('job'), 1, 16))::bigint * 0 + 1) AS unlocked;";
+    for requests in [
+        vec![query(UNLOCK)],
+        vec![query(derived_key)],
+        vec![query("EXECUTE unlock")],
+        vec![query("/* pool */ SELECT pg_advisory_unlock_all()")],
+        vec![Messages::new().run(UNLOCK).sync()],
+        vec![parse().sync(), Messages::new().run_prepared("", &["1"]).sync()],
+        vec![query("BEGIN"), query(UNLOCK), query("COMMIT")],
+    ] {
+        run_scenario(async |cell| {
+            let (mut holder, _busy_clients) = overload_holder(&cell).await;
+            for request in requests {
+                let reply = holder.send(request).await;
+                assert!(!reply.contains("ERROR") && !reply.contains("FATAL"), "{reply}");
+            }
+            assert_eq!(holder.query("TABLE items").await, "ERROR 53000; idle");
+            sleep_millis(6000).await;
+            let mut other = Client::connect(&cell, 1).await;
+            let reply = other.query("SELECT pg_try_advisory_lock(1)").await;
+            assert!(reply.contains("(t)"), "{reply}");
+        });
+    }
+}
+
+#[test]
+fn a_release_admits_no_other_work() {
+    for requests in [
+        &["SELECT pg_advisory_unlock(2), pg_sleep(1)"][..],
+        &["SELECT pg_advisory_unlock((SELECT count(*) FROM items))"],
+        &["SELECT pg_advisory_unlock(2); INSERT INTO items VALUES (1)"],
+        &["BEGIN", "SELECT pg_advisory_unlock(2)", "INSERT INTO items VALUES (1)"],
+        &[UNLOCK, UNLOCK],
+    ] {
+        run_scenario(async |cell| {
+            let (mut holder, _busy_clients) = overload_holder(&cell).await;
+            for (index, request) in requests.iter().enumerate() {
+                let reply = holder.query(request).await;
+                assert_eq!(reply.contains("ERROR 53000"), index + 1 == requests.len(), "{reply}");
+            }
+        });
+    }
+}
