@@ -166,7 +166,11 @@ impl PageSource for PageView {
         let page_ids = page_ids.iter().filter(|id| (1..=self.get_page_count()).contains(id));
         let (page_numbers, pins) = (page_ids.copied().map(get_page_number), &self.reader.pins);
         self.reader.store.start_fetch(page_numbers.clone());
-        // A buffered write announces pages that only its commit reads.
-        page_numbers.for_each(|number| self.base.0.pin_page(number, &mut pins.borrow_mut()));
+        for page_number in page_numbers {
+            // The fetched pages would otherwise evict the cached ones before those are read.
+            self.reader.store.record_use(page_number);
+            // A buffered write announces pages that only its commit reads.
+            self.base.0.pin_page(page_number, &mut pins.borrow_mut());
+        }
     }
 }

@@ -313,23 +313,27 @@ fn closing_the_database_cancels_a_wait_for_a_page() {
 /// The pages that the scan has pinned must leave room for those that it reads ahead.
 #[test]
 fn scan_fetches_each_page_once_through_a_small_cache() {
-    // Yields by elapsed time would make the sizes of the batches depend on the machine's load.
-    let options = EngineOptions {
-        page_cache_bytes: 4 << 20,
-        time_slice: Duration::MAX,
-        ..EngineOptions::default()
-    };
-    run_test_with_options(options, |fixture| {
-        // The short scans fill the cache with pages that pass probation.
-        fixture.connect().run_all(&format!("{CREATE_NOTES}; {}", format_insert(1, 20_000)));
-        let fixture = fixture.take_over();
-        for _ in 0..3 {
-            count_fetches(&fixture, "SELECT max(body) FROM notes WHERE id <= 3600");
-        }
-        let (fetch_count, page_count) = count_fetches(&fixture, CHECK_NOTES);
-        assert!(
-            fetch_count < 250 && page_count < 5100,
-            "{fetch_count} fetches of {page_count} pages"
-        );
-    });
+    // Yields change the sizes of the batches.
+    for time_slice in [
+        Duration::ZERO,
+        Duration::from_micros(20),
+        EngineOptions::default().time_slice,
+        Duration::MAX,
+    ] {
+        let options =
+            EngineOptions { page_cache_bytes: 4 << 20, time_slice, ..EngineOptions::default() };
+        run_test_with_options(options, move |fixture| {
+            // The short scans fill the cache with pages that pass probation.
+            fixture.connect().run_all(&format!("{CREATE_NOTES}; {}", format_insert(1, 20_000)));
+            let fixture = fixture.take_over();
+            for _ in 0..3 {
+                count_fetches(&fixture, "SELECT max(body) FROM notes WHERE id <= 3600");
+            }
+            let (fetch_count, page_count) = count_fetches(&fixture, CHECK_NOTES);
+            assert!(
+                fetch_count < 250 && page_count < 5100,
+                "time_slice={time_slice:?}: {fetch_count} fetches of {page_count} pages"
+            );
+        });
+    }
 }
