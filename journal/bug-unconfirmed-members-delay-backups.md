@@ -6,4 +6,4 @@
 
 **Cause.** The writer waits 15 s for members that cannot confirm their samples, and keeps no views meanwhile. Its next round therefore has undated records, and waits again.
 
-**Open.** The wait stays, although those restores succeeded without it: it keeps the times of a partition between all zones restorable, and those of the groups without the connected node. Keeping the views that arrive during the wait should fix it, and has not been tried. There is no test.
+**Fix.** Records now have their own times, so the writer waits for no member. `one_connected_log_node_archives.py` restores times 4 s old during such a partition. The groups without the connected node wait until it ends.

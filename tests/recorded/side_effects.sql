@@ -160,6 +160,10 @@ SELECT FROM claim LEFT JOIN pay(1) ON false;
 SELECT FROM claim LEFT JOIN (SELECT DISTINCT pay(id) FROM claim) AS paid ON pay = id;
 -- => 0
 
+SELECT FROM claim WHERE pay(id) NOT IN (SELECT id FROM archive);
+-- => 0
+-- => celldb: 5
+
 SELECT max(id) FROM claim WHERE pay(id) > 0;
 -- => 1
 -- => 5
@@ -226,6 +230,10 @@ SELECT FROM pay(1) WHERE NOT EXISTS (SELECT FROM claim);
 
 SELECT pay(id) FROM claim ORDER BY random() LIMIT 2;
 -- => ?
+
+SELECT (SELECT pay(id)) FROM claim ORDER BY note LIMIT 2;
+-- => 2 1
+-- => celldb: 1 2
 
 SELECT (SELECT pay(id)) FROM claim ORDER BY note, -id LIMIT 2;
 -- => 5 4
@@ -571,6 +579,13 @@ SELECT FROM (SELECT amount FROM request ORDER BY amount) AS due, debit(amount);
 
 WITH due AS (SELECT amount FROM request ORDER BY amount) SELECT FROM due, debit(amount);
 -- => 50
+
+-- check
+SELECT result FROM request;
+
+UPDATE request SET result = debit(amount) WHERE get_balance() >= amount;
+-- => NULL 40
+-- => celldb: 40 NULL
 
 -- check
 SELECT result FROM request ORDER BY id;

@@ -44,12 +44,22 @@ impl Cell {
         duration: Step,
         timeout: Step,
     ) -> Result<Step, Violation> {
-        let (start_time, mut max_stall) = (self.get_time(), 0);
+        Ok(self.measure_stalls(duration, timeout)?.into_iter().max().unwrap_or(0))
+    }
+
+    /// Like [`Self::verify_availability`], but returns the longest time of each client.
+    pub fn measure_stalls(
+        &mut self,
+        duration: Step,
+        timeout: Step,
+    ) -> Result<Vec<Step>, Violation> {
+        let (start_time, mut max_stalls) = (self.get_time(), vec![0; self.clients.len()]);
         while self.clients.iter().any(|client| client.last_commit.0 <= start_time + duration) {
             self.run_step()?;
-            for client in &self.clients {
-                max_stall = max_stall.max(self.get_time() - client.last_commit.1.max(start_time));
-                if max_stall > timeout {
+            for (client, max_stall) in self.clients.iter().zip(&mut max_stalls) {
+                *max_stall =
+                    (self.get_time() - client.last_commit.1.max(start_time)).max(*max_stall);
+                if *max_stall > timeout {
                     self.log_statuses();
                     let (database, gateway) = (client.database, client.gateways[0]);
                     return Err(Violation::Unavailable {
@@ -60,6 +70,6 @@ impl Cell {
                 }
             }
         }
-        Ok(max_stall)
+        Ok(max_stalls)
     }
 }

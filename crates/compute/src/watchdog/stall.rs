@@ -166,6 +166,11 @@ mod tests {
     }
 
     #[test]
+    fn known_issue_request_with_under_3_percent_of_a_core_is_not_reported() {
+        assert_eq!(run_until_stalled(|elapsed| elapsed / 50), (ATTRIBUTION_TIMEOUT, None));
+    }
+
+    #[test]
     fn may_report_only_a_long_request_until_its_report() {
         let mut monitor = create_monitor();
         while monitor.record_sample(false, REQUEST, Some(monitor.stall_duration)).is_none() {

@@ -69,6 +69,15 @@ fn refuses_to_change_more_existing_pages_than_the_limit() {
 }
 
 #[test]
+fn known_issue_loaded_rows_count_as_existing_pages() {
+    run_large_test(|fixture| {
+        fixture.connect().run_all(CREATE_NOTES);
+        let [client] = fixture.begin(&format!("BEGIN; {}", format_insert(1, 10_000)));
+        assert_eq!(client.run("UPDATE notes SET body = repeat('x', 896)"), "54000");
+    });
+}
+
+#[test]
 fn hides_staged_pages_from_readers_and_from_the_next_owner() {
     run_large_test(|fixture| {
         fixture.connect().run_all(CREATE_NOTES);

@@ -290,7 +290,8 @@ fn statement_with_many_locks_stops_no_writer_while_it_waits_for_pages() {
 
 #[test]
 fn large_statement_that_waits_for_pages_stops_writers_for_a_bounded_time() {
-    let limits = Limits { pinning_lock_count: 20, waiting_factor: 1, ..Limits::default() };
+    // The statement has `waiting_factor` times as many locks when it misses a page.
+    let limits = Limits { pinning_lock_count: 1, ..Limits::default() };
     start_large_statement(limits, |fixture, batch, insert, update| {
         let start_time = Instant::now();
         assert_eq!(fixture.run(update), "UPDATE 1");

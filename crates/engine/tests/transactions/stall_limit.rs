@@ -65,9 +65,9 @@ fn pinned_transaction_keeps_its_tables_without_a_waiter_or_a_recent_takeover() {
 
 #[test]
 fn pinned_transaction_without_writes_cannot_commit_after_it_has_lost_its_rows() {
-    // After a takeover, row locks pin a table only at this multiple of their limit.
-    let mut options = EngineOptions { time_slice: Duration::MAX, ..EngineOptions::default() };
-    options.escalation.limits.waiting_factor = 1;
+    // After a takeover, row locks pin a table only at `waiting_factor` times their limit.
+    let mut options = EngineOptions::default();
+    options.escalation.limits.pinning_lock_count = 400;
     run_test_with_options(options, |fixture| {
         fixture.connect().run_all(
             "CREATE TABLE archive (id int PRIMARY KEY, content text);

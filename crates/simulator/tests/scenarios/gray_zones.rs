@@ -10,6 +10,8 @@ use celldb_simulator::{
 use crate::harness::*;
 
 const GROUP_COUNT: u16 = 12;
+/// A client writes every 500 ms, and a lost packet would add 200 ms.
+const MAX_STALL: u64 = SECOND * 6 / 10;
 
 fn start_cell_with_clients(seed: u64) -> Result<Cell, Violation> {
     start_cell(seed, Cell::start_clients)
@@ -36,6 +38,18 @@ fn count_groups_by_zone(cell: &Cell) -> [u32; 3] {
 fn count_clients_in_first_zone(cell: &Cell) -> usize {
     let nodes = cell.list_zone(ZoneId(0));
     cell.list_client_sessions().iter().filter(|(gateway, _)| nodes.contains(gateway)).count()
+}
+
+/// Returns the longest stall within 40 s of the clients that begin in the first zone, and of the others.
+fn measure_stalls_by_zone(cell: &mut Cell) -> Result<[u64; 2], Violation> {
+    let (nodes, sessions) = (cell.list_zone(ZoneId(0)), cell.list_client_sessions());
+    let stalls = cell.measure_stalls(40 * SECOND, COMMIT_TIMEOUT)?;
+    let mut max_stalls = [0; 2];
+    for ((gateway, _), stall) in sessions.into_iter().zip(stalls) {
+        let max_stall = &mut max_stalls[usize::from(!nodes.contains(&gateway))];
+        *max_stall = stall.max(*max_stall);
+    }
+    Ok(max_stalls)
 }
 
 fn count_takeovers(cell: &Cell) -> u32 {
@@ -69,9 +83,8 @@ fn lossy_zone_loses_its_groups_and_proxied_clients_within_5_s_until_it_recovers(
         assert_eq!(count_groups_by_zone(&cell)[0], 0, "{case}");
         let takeover_count = count_takeovers(&cell);
         cell.verify_availability(0, COMMIT_TIMEOUT)?;
-        // A client writes every 500 ms, and a lost packet would add 200 ms.
         let max_stall = cell.verify_availability(40 * SECOND, COMMIT_TIMEOUT)?;
-        assert!(max_stall < SECOND * 6 / 10, "{case}, max_stall={max_stall}");
+        assert!(max_stall < MAX_STALL, "{case}, max_stall={max_stall}");
         assert_eq!(count_takeovers(&cell), takeover_count, "{case}");
         assert_eq!(count_clients_in_first_zone(&cell), 0, "{case}");
 
@@ -93,7 +106,9 @@ fn direct_clients_keep_their_sessions_while_a_lossy_zone_loses_its_groups() -> T
         cell.run_for(5 * SECOND)?;
         assert_eq!(count_groups_by_zone(&cell)[0], 0, "{case}");
         let takeover_count = count_takeovers(&cell);
-        cell.verify_availability(40 * SECOND, COMMIT_TIMEOUT)?;
+        cell.verify_availability(0, COMMIT_TIMEOUT)?;
+        let [_, healthy_stall] = measure_stalls_by_zone(&mut cell)?;
+        assert!(healthy_stall < MAX_STALL, "{case}, healthy_stall={healthy_stall}");
         assert_eq!(count_takeovers(&cell), takeover_count, "{case}");
 
         faults.iter().for_each(|fault| cell.end_fault(fault));
@@ -105,6 +120,19 @@ fn direct_clients_keep_their_sessions_while_a_lossy_zone_loses_its_groups() -> T
             assert!(after == before || cut_off_nodes.contains(&before.0), "{case}: {after:?}");
         }
     }
+    Ok(())
+}
+
+#[test]
+fn known_issue_direct_clients_of_a_lossy_zone_stay_slow() -> TestResult {
+    let mut cell = start_cell_with_clients(1)?;
+    drop_zone_packets(&mut cell, 12);
+    cell.run_for(10 * SECOND)?;
+    let [lossy_stall, _] = measure_stalls_by_zone(&mut cell)?;
+    assert!(
+        lossy_stall > MAX_STALL,
+        "the README's known issue is fixed: lossy_stall={lossy_stall}"
+    );
     Ok(())
 }
 

@@ -44,7 +44,11 @@ fn find_difference(case: &str, directives: &Directives, memory_bytes: usize) -> 
         let actual = run_step(&text, directives, &mut session);
         let is_expected = match expected[..] {
             ["?"] => !actual.starts_with("ERROR"),
-            _ => expected.iter().any(|text| text.trim_start_matches("celldb: ") == actual.trim()),
+            // A known difference must show, so that its fix removes the line.
+            [.., last] if let Some(difference) = last.strip_prefix("celldb: ") => {
+                difference == actual.trim()
+            }
+            _ => expected.contains(&actual.trim()),
         };
         if !is_expected {
             return Some(format!("{text}\n  expected {expected:?}, actual {actual:?}"));

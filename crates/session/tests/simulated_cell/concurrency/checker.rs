@@ -11,7 +11,7 @@ use std::ops::{Range, RangeInclusive};
 
 use super::history::{Answer, History, Statement, Transaction};
 use super::lock_waits::{check_lock_waits, may_lose_incremented_row};
-use super::model::{Database, Execution, Key, TransactionModel};
+use super::model::{Database, Execution, Key, Row, TransactionModel};
 use super::operation::Operation;
 use super::table_locks::check_table_locks;
 
@@ -63,9 +63,6 @@ fn check_outcomes(history: &History) -> Result<(), Violation> {
     let mut tickets = BTreeSet::new();
     for (index, transaction) in history.transactions.iter().enumerate() {
         let mut expected_count = 0;
-        let is_reader = (transaction.statements.iter()).all(|Statement { operation, .. }| {
-            operation.is_query() || matches!(operation, Operation::Commit)
-        });
         for Statement { operation, answer, .. } in &transaction.statements {
             let is_valid = match (operation, answer) {
                 // As in PostgreSQL, a table with a pending check cannot be altered.
@@ -73,12 +70,9 @@ fn check_outcomes(history: &History) -> Result<(), Violation> {
                     .statements
                     .iter()
                     .any(|other| matches!(other.operation, Operation::DeleteAccount { .. })),
-                (_, Answer::Error(state)) if state == "40001" => {
-                    transaction.may_be_lost
-                        || may_lose_incremented_row(history, index)
-                        || (transaction.is_serializable && !transaction.is_pipelined && !is_reader)
-                }
-                (_, Answer::Error(state)) => state == "40P01" && !is_reader,
+                // `explain_statement` checks its cause.
+                (_, Answer::Error(state)) if state == "40001" => true,
+                (_, Answer::Error(state)) => state == "40P01" && !is_reader(transaction),
                 (Operation::DrawTicket, _) => tickets.insert(answer.get_rows()),
                 _ => true,
             };
@@ -200,7 +194,15 @@ impl Checker<'_> {
     ) -> Result<Explanation, String> {
         let Statement { operation, answer, time } =
             &self.history.transactions[index].statements[statement_index];
-        if matches!(answer, Answer::Error(_)) {
+        let may_lose_row =
+            |key: &Key| may_lose_incremented_row(self.history, index, *key, time.end);
+        if let Answer::Error(state) = answer {
+            if state == "40001"
+                && !may_conflict(&self.history.transactions[index])
+                && !previous.model.work.incremented_keys.iter().any(may_lose_row)
+            {
+                return Err("40001 without a conflict, a takeover or a deleted row".to_owned());
+            }
             // The error of a takeover shows no version.
             let is_lost = self.history.transactions[index].may_be_lost && statement_index > 0;
             let version = if is_lost { previous.version } else { version };
@@ -224,13 +226,17 @@ impl Checker<'_> {
         }
         let model =
             if answer.is_success() { execution.transaction } else { previous.model.clone() };
-        // The deletion of a row with a shared lock fails only the upgrade or the commit.
-        let is_checked = |key: &Key| {
-            matches!(operation, Operation::Commit) || !model.work.incremented_keys.contains(key)
+        let is_changed = |key: &Key, row: Option<Row>| {
+            if !model.work.incremented_keys.contains(key) {
+                return snapshot.get(key) != row.as_ref();
+            }
+            // Other increments may change such a row. Its deletion needs the loss of the lock, and
+            // fails the upgrade or the commit.
+            let is_commit = matches!(operation, Operation::Commit) && answer.is_success();
+            !snapshot.contains_key(key) && (is_commit || !may_lose_row(key))
         };
-        let mut locks = model.work.locks.iter().filter(|(key, _)| is_checked(key));
-        if answer.is_success()
-            && let Some((key, _)) = locks.find(|(key, (row, _))| snapshot.get(key) != row.as_ref())
+        if let Some((key, _)) =
+            model.work.locks.iter().find(|(key, (row, _))| is_changed(key, *row))
         {
             return Err(format!("another transaction has changed the locked row {key:?}"));
         }
@@ -298,6 +304,17 @@ impl Checker<'_> {
                 && transaction.statements.iter().any(is_locking)
         })
     }
+}
+
+fn is_reader(transaction: &Transaction) -> bool {
+    let mut operations = transaction.statements.iter().map(|statement| &statement.operation);
+    operations.all(|operation| operation.is_query() || matches!(operation, Operation::Commit))
+}
+
+/// Returns whether any statement of `transaction` may get 40001.
+fn may_conflict(transaction: &Transaction) -> bool {
+    transaction.may_be_lost
+        || (transaction.is_serializable && !transaction.is_pipelined && !is_reader(transaction))
 }
 
 /// As in PostgreSQL, a constraint is checked on the newest version. A serializable transaction in

@@ -1,7 +1,7 @@
 //! Checks that no statement has passed a row lock of another transaction.
 
 use super::checker::{Explanation, Violation};
-use super::history::{History, Statement, Transaction};
+use super::history::{Answer, History, Statement, Transaction};
 use super::model::{Key, Row, Work, have_same_key};
 use super::operation::{Operation, Table};
 
@@ -11,10 +11,9 @@ pub fn check_lock_waits(
     explanations: &[(usize, Explanation)],
 ) -> Result<(), Violation> {
     for (holder_index, holder) in &explanations[..history.commit_order.len()] {
-        let holding = &history.transactions[*holder_index];
-        let may_be_revoked = list_concurrent_transactions(history, *holder_index)
-            .any(|other| list_incremented_accounts(other).next().is_some());
-        let holder = Holder { transaction: holding, work: &holder.model.work, may_be_revoked };
+        let transaction = &history.transactions[*holder_index];
+        let holder =
+            Holder { history, index: *holder_index, transaction, work: &holder.model.work };
         for (index, explanation) in explanations.iter().filter(|(index, _)| index != holder_index) {
             if let Some(key) = holder.find_missing_wait(&history.transactions[*index], explanation)
             {
@@ -28,63 +27,84 @@ pub fn check_lock_waits(
     Ok(())
 }
 
-/// Returns whether another transaction may have revoked a shared lock of the one at `index`, and the
-/// row has then been deleted. That gives 40001 at both levels; see docs/transactions.md.
-pub fn may_lose_incremented_row(history: &History, index: usize) -> bool {
-    list_incremented_accounts(&history.transactions[index]).any(|account| {
-        let is_deletion = |statement: &Statement| {
-            matches!(statement.operation, Operation::DeleteAccount { id } if id == account)
-                && statement.answer.is_success()
-        };
-        let list_others = || list_concurrent_transactions(history, index);
-        list_others().any(|other| list_incremented_accounts(other).next().is_some())
-            && list_others()
-                .any(|other| other.is_committed() && other.statements.iter().any(is_deletion))
-    })
-}
-
-fn list_concurrent_transactions(
-    history: &History,
-    index: usize,
-) -> impl Iterator<Item = &Transaction> {
-    let begins_before_end = |left: &Transaction, right: &Transaction| {
-        left.statements.first().is_some_and(|first| first.time.start < right.end_time.end)
-    };
+/// Returns whether the transaction at `index` may have lost its shared lock on `key` before `end_time`.
+///
+/// Only another incrementer of that row revokes the lock, by a later statement. The holder also
+/// releases it while it waits for a row that it has incremented earlier.
+pub fn may_lose_shared_lock(history: &History, index: usize, key: Key, end_time: u64) -> bool {
     let own = &history.transactions[index];
-    history.transactions.iter().filter(move |other| {
-        !std::ptr::eq(*other, own) && begins_before_end(other, own) && begins_before_end(own, other)
+    let increments = Vec::from_iter(list_increments(own));
+    let Some(last_index) = increments.iter().rposition(|(other_key, _)| *other_key == key) else {
+        return false;
+    };
+    let mut others = history.transactions.iter().filter(|other| !std::ptr::eq(*other, own));
+    others.any(|other| {
+        increments[..=last_index].iter().any(|(own_key, own_increment)| {
+            own_increment.time.start < other.end_time.end
+                && list_increments(other).any(|(other_key, other_increment)| {
+                    other_key == *own_key && other_increment.time.start < end_time
+                })
+        })
     })
 }
 
-fn list_incremented_accounts(transaction: &Transaction) -> impl Iterator<Item = i64> {
-    transaction.statements.iter().filter_map(|statement| match statement.operation {
+/// Returns whether the row `key` may have been deleted between the loss of the shared lock and
+/// `end_time`. That gives 40001 at both levels; see docs/transactions.md.
+pub fn may_lose_incremented_row(history: &History, index: usize, key: Key, end_time: u64) -> bool {
+    let own = &history.transactions[index];
+    let Some((_, increment)) = list_increments(own).find(|(own_key, _)| *own_key == key) else {
+        return false;
+    };
+    let is_deletion = |Statement { operation, answer, time }: &Statement| {
+        matches!(*operation, Operation::DeleteAccount { id } if id == key.1)
+            && *answer == Answer::from_count(1)
+            && increment.time.start < time.end
+            && may_lose_shared_lock(history, index, key, time.end)
+    };
+    history.transactions.iter().any(|other| {
+        !std::ptr::eq(other, own)
+            && other.is_committed()
+            && other.end_time.start < end_time
+            && other.statements.iter().any(is_deletion)
+    })
+}
+
+/// Returns the row that `operation` locks in the shared mode of increments.
+fn find_incremented_key(operation: &Operation) -> Option<Key> {
+    match *operation {
         Operation::AddBalance { id, amount: 1.. } | Operation::InsertEntry { account: id, .. } => {
-            Some(id)
+            Some((Table::Accounts, id))
         }
         _ => None,
-    })
+    }
+}
+
+fn list_increments(transaction: &Transaction) -> impl Iterator<Item = (Key, &Statement)> {
+    let statements = transaction.statements.iter();
+    statements
+        .filter_map(|statement| Some((find_incremented_key(&statement.operation)?, statement)))
 }
 
 /// A committed transaction.
 struct Holder<'a> {
+    history: &'a History,
+    index: usize,
     transaction: &'a Transaction,
     work: &'a Work,
-    /// Only a transaction with an increment can take a shared lock from it.
-    may_be_revoked: bool,
 }
 
 impl Holder<'_> {
     /// Returns whether `statement` began and ended while the holder locked `key`.
     fn is_held_during(&self, key: &Key, statement: &Statement) -> bool {
         let Some(&(_, first_index)) = self.work.locks.get(key) else { return false };
-        let was_shared = matches!(
-            self.transaction.statements[first_index].operation,
-            Operation::AddBalance { amount: 1.., .. } | Operation::InsertEntry { .. }
-        ) && key.0 == Table::Accounts;
-        let index = match was_shared && self.may_be_revoked {
-            true => self.work.upgrades.get(key).copied(),
-            false => Some(first_index),
-        };
+        let first_operation = &self.transaction.statements[first_index].operation;
+        let was_shared = find_incremented_key(first_operation) == Some(*key);
+        let end_time = statement.time.end;
+        let index =
+            match was_shared && may_lose_shared_lock(self.history, self.index, *key, end_time) {
+                true => self.work.upgrades.get(key).copied(),
+                false => Some(first_index),
+            };
         index.is_some_and(|index| self.transaction.statements[index].time.end < statement.time.start)
             && statement.time.end < self.transaction.end_time.start
             // The model's one row of `postings` stands for many.
