@@ -28,8 +28,8 @@ const MAX_NOTICE_COUNT: usize = 1000;
 
 pub struct Context {
     pub settings: RefCell<Settings>,
-    /// Set when `set_config` changes `TimeZone`.
-    pub has_new_time_zone: Cell<bool>,
+    /// The value of `TimeZone` before the running statement first changed it.
+    old_time_zone: RefCell<Option<String>>,
     pub access: Access,
     pub activity: RefCell<Activity>,
     pub attachment: RefCell<Weak<Attachment>>,
@@ -63,7 +63,7 @@ impl Context {
         }
         Ok(Self {
             settings: RefCell::new(Settings::new(&state.user, &startup_settings)?),
-            has_new_time_zone: Cell::new(false),
+            old_time_zone: RefCell::default(),
             access: state.login.access,
             activity: RefCell::new(Activity::new(state.process_id)),
             attachment: RefCell::default(),
@@ -95,6 +95,11 @@ impl Context {
             (values.search_path.clone(), path)
         };
         cached.get_or_insert_with(parse).1.clone()
+    }
+
+    /// Returns whether the last statement has left another `TimeZone` than it began with.
+    pub fn take_time_zone_change(&self) -> bool {
+        self.old_time_zone.take().is_some_and(|zone| Some(zone) != self.get_setting("timezone"))
     }
 
     pub fn add_notice(&self, severity: Severity, notice: SqlError) {
@@ -164,22 +169,16 @@ impl SessionContext for Context {
     fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String> {
         let name = name.to_ascii_lowercase();
         let mut settings = self.settings.borrow_mut();
-        let old_zone = (name == "timezone").then(|| settings.find_value(&name));
-        settings.set_value(&name, value, is_local)?;
-        let new_value = settings.find_value(&name);
-        if old_zone.is_some_and(|old_zone| old_zone != new_value) {
-            self.has_new_time_zone.set(true);
+        if name == "timezone" && self.old_time_zone.borrow().is_none() {
+            self.old_time_zone.replace(settings.find_value(&name));
         }
-        Ok(new_value.unwrap_or_default())
+        settings.set_value(&name, value, is_local)?;
+        Ok(settings.find_value(&name).unwrap_or_default())
     }
 
     fn save_settings(self: Rc<Self>) -> SettingsRestorer {
         let values = Rc::clone(self.settings.borrow().get_values());
-        let has_new_time_zone = self.has_new_time_zone.get();
-        Box::new(move || {
-            self.settings.borrow_mut().restore_values(values);
-            self.has_new_time_zone.set(has_new_time_zone);
-        })
+        Box::new(move || self.settings.borrow_mut().restore_values(values))
     }
 
     fn send_raised(&self, level: RaiseLevel, message: SqlError) {

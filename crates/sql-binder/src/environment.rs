@@ -22,6 +22,8 @@ pub trait Environment: Context {
     /// Like [`Environment::call_user_function`], for a function that is used as a table.
     fn open_user_function(&self, callee: &Callee, arguments: Vec<Value>) -> SqlResult<RowIterator>;
     fn get_trigger_depth(&self) -> u32;
+    /// Returns the new or the old rows of the innermost running trigger that has transition tables.
+    fn open_transition_table(&self, is_new: bool) -> SqlResult<RowIterator>;
 
     /// Implements `current_setting`. A running function may have its own `search_path`.
     fn get_setting(&self, name: &str) -> Option<String> {

@@ -151,6 +151,11 @@ pub fn find_definition(name: &str) -> Option<&'static Definition> {
     DEFINITIONS.iter().find(|definition| definition.name.eq_ignore_ascii_case(name))
 }
 
+/// Returns the spelling of the lowercase `name` that `SHOW` uses.
+pub fn get_display_name(name: &str) -> &str {
+    find_definition(name).map_or(name, |definition| definition.name)
+}
+
 pub fn create_unknown_setting_error(name: &str) -> SqlError {
     if is_unsupported_name(name) {
         return SqlError::unsupported(format!("the setting {name}"));

@@ -98,6 +98,11 @@ impl Object {
                     types.filter_map(ValueType::get_object_id).map(Item::Object),
                     false,
                 );
+                if let Some(aggregate) = &function.aggregate {
+                    let ids =
+                        aggregate.list_function_ids().chain(aggregate.state_type.get_object_id());
+                    graph.add(item, ids.map(Item::Object), false);
+                }
                 let defaults = function.parameters.iter().flat_map(|input| &input.default);
                 for bindings in
                     defaults.map(|default| &default.bindings).chain(&function.body.bindings)

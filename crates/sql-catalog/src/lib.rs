@@ -42,13 +42,16 @@ pub use object::{Enum, Object, Relation, Sequence, SequenceOwner, View, ViewColu
 use object_index::{ObjectIndex, ObjectKey};
 pub use partition::{BoundValue, PartitionBound, PartitionKey, PartitionParent, Partitioning};
 pub use result_column::ResultColumn;
-pub use routine::{Extension, Function, FunctionResult, Parameter, StoredBody, Trigger, ValueType};
+pub use routine::{
+    Aggregate, AggregateStep, Extension, Function, FunctionResult, Parameter, StoredBody, Trigger,
+    ValueType,
+};
 use schema::SchemaIndex;
 pub use schema::{
     BUILT_IN_SCHEMAS, PUBLIC_SCHEMA, SYSTEM_SCHEMA, Schema, TEMPORARY_SCHEMA,
     format_temporary_schema, parse_temporary_schema,
 };
-pub use search_path::SearchPath;
+pub use search_path::{SearchPath, split_schemas};
 pub use settings::{CASE_MAPPING_SETTING, DatabaseSettings};
 use storage::Entry;
 pub use storage::{CatalogReader, CatalogWriter};

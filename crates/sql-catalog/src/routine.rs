@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use celldb_sql_parser::ast::procedural::{Body, Command, Embedded, Instruction};
-use celldb_sql_parser::ast::{Deferral, Language, ParameterMode, TriggerOperation};
-
-use celldb_sql_parser::{parse_body, quote_identifier};
+use celldb_sql_parser::ast::{
+    Deferral, Language, ParameterMode, RoutineKind, TransitionTables, TriggerOperation,
+};
+use celldb_sql_parser::parse_body;
 use celldb_sql_types::{SqlError, SqlResult, Type, Volatility};
 use serde::{Deserialize, Serialize};
 
@@ -25,10 +26,37 @@ pub struct Function {
     pub volatility: Volatility,
     pub is_strict: bool,
     pub body: StoredBody,
-    /// The schemas of `SET search_path`.
+    /// The lowercase name and the value of each `SET` clause.
     #[serde(skip)]
-    pub search_path: Option<Vec<String>>,
+    pub settings: Vec<(String, String)>,
+    #[serde(skip)]
+    pub is_procedure: bool,
+    /// An aggregate has an empty `body`.
+    #[serde(skip)]
+    pub aggregate: Option<Aggregate>,
     pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Aggregate {
+    pub transition_function: AggregateStep,
+    pub final_function: Option<AggregateStep>,
+    pub state_type: ValueType,
+    pub initial_state: Option<String>,
+}
+
+/// A function that an [`Aggregate`] calls.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AggregateStep {
+    User(Oid),
+    BuiltIn(String),
+}
+
+impl Aggregate {
+    pub fn list_function_ids(&self) -> impl Iterator<Item = Oid> {
+        let steps = [&self.transition_function].into_iter().chain(&self.final_function);
+        steps.filter_map(|step| if let AggregateStep::User(id) = *step { Some(id) } else { None })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,6 +87,18 @@ pub enum FunctionResult {
 }
 
 impl ValueType {
+    /// The inverse of [`ValueType::describe`].
+    pub fn from_descriptor(descriptor: TypeDescriptor) -> Self {
+        match (descriptor.data_type, descriptor.nominal_oid) {
+            (data_type, None) => Self::Scalar(data_type),
+            (Type::Record, Some(oid)) => Self::Row(super::get_row_type_owner(oid)),
+            (Type::RECORD_ARRAY, Some(oid)) => {
+                Self::CompositeArray(oid - Composite::ARRAY_OID_OFFSET)
+            }
+            (data_type, Some(id)) => Self::Domain(id, data_type),
+        }
+    }
+
     pub fn get_type(self) -> Type {
         match self {
             Self::Scalar(data_type) | Self::Domain(_, data_type) => data_type,
@@ -110,14 +150,26 @@ impl Function {
     pub fn get_result_type(&self) -> Option<ValueType> {
         match (self.result, &self.get_outputs().collect::<Vec<_>>()[..]) {
             (FunctionResult::Value(value_type), _) => Some(value_type),
-            (FunctionResult::Outputs, [only]) => Some(only.value_type),
+            (FunctionResult::Outputs, [only]) if !self.is_procedure => Some(only.value_type),
             _ => None,
         }
     }
 
-    pub fn format_search_path(&self) -> Option<String> {
-        let names = self.search_path.as_ref()?.iter().map(|name| quote_identifier(name));
-        Some(names.collect::<Vec<_>>().join(", "))
+    pub fn find_search_path(&self) -> Option<&str> {
+        self.settings.iter().find(|(name, _)| name == "search_path").map(|(_, value)| &**value)
+    }
+
+    pub fn get_kind(&self) -> RoutineKind {
+        match self.aggregate {
+            Some(_) => RoutineKind::Aggregate,
+            None if self.is_procedure => RoutineKind::Procedure,
+            None => RoutineKind::Function,
+        }
+    }
+
+    /// Returns the parameters for which a call has arguments. `CALL` also lists the outputs.
+    pub fn get_call_parameters(&self) -> impl Iterator<Item = &Parameter> {
+        self.parameters.iter().filter(|parameter| self.is_procedure || parameter.mode.is_input())
     }
 
     pub fn returns_row(&self) -> bool {
@@ -165,6 +217,8 @@ pub struct Trigger {
     pub function_id: Oid,
     pub arguments: Vec<String>,
     pub is_enabled: bool,
+    #[serde(skip)]
+    pub transition_tables: TransitionTables,
     pub comment: Option<String>,
 }
 

@@ -31,7 +31,8 @@ impl SearchPath {
     }
 }
 
-fn split_schemas(setting: &str) -> Vec<String> {
+/// Returns the names in a value of `search_path`.
+pub fn split_schemas(setting: &str) -> Vec<String> {
     let mut is_quoted = false;
     let names = setting.split(|character| {
         is_quoted ^= character == '"';

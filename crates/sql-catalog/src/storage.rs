@@ -80,6 +80,7 @@ enum Addition {
     IndexOptions(Oid, IndexOptions),
     /// The columns of a view are numbered from 1.
     ColumnDomain(ColumnId, Oid),
+    /// Only read: [`Addition::FunctionSettings`] has replaced it.
     SearchPath(Vec<String>),
     /// The body of the function has bindings.
     BoundBody,
@@ -90,6 +91,11 @@ enum Addition {
     LegacyComparisons(Vec<bool>),
     /// Precedes [`Addition::Bindings`], which includes those of the partition key.
     Partitioning(super::Partitioning),
+    FunctionSettings(Vec<(String, String)>),
+    Procedure,
+    Aggregate(super::Aggregate),
+    TransitionTables(celldb_sql_parser::ast::TransitionTables),
+    CommitAction(celldb_sql_parser::ast::CommitAction),
 }
 
 fn list_additions(object: &Object) -> Vec<Addition> {
@@ -111,13 +117,15 @@ fn list_additions(object: &Object) -> Vec<Addition> {
             .zip(&view.columns)
             .filter_map(|(id, column)| describe_domain(id, column.domain_id))
             .collect(),
+        Object::Trigger(trigger) if !trigger.transition_tables.is_empty() => {
+            vec![Addition::TransitionTables(trigger.transition_tables.clone())]
+        }
         Object::Function(function) => {
             let bound_body = function.body.bindings.as_ref().map(|_| Addition::BoundBody);
-            function
-                .search_path
-                .clone()
-                .map(Addition::SearchPath)
-                .into_iter()
+            let settings = Some(function.settings.clone()).filter(|settings| !settings.is_empty());
+            (settings.map(Addition::FunctionSettings).into_iter())
+                .chain(function.is_procedure.then_some(Addition::Procedure))
+                .chain(function.aggregate.clone().map(Addition::Aggregate))
                 .chain(bound_body)
                 .collect()
         }
@@ -126,6 +134,9 @@ fn list_additions(object: &Object) -> Vec<Addition> {
     let partitioning = object.as_table().map(|table| &table.partitioning);
     let partitioning = partitioning.filter(|&partitioning| *partitioning != Default::default());
     additions.extend(partitioning.cloned().map(Addition::Partitioning));
+    additions.extend(
+        object.as_table().and_then(|table| table.commit_action).map(Addition::CommitAction),
+    );
     let bindings: Vec<_> = object
         .clone()
         .get_bindings_mut()
@@ -164,7 +175,22 @@ fn apply_addition(object: &mut Object, addition: Addition) -> Option<()> {
                 Some(domain_id);
         }
         (Object::Function(function), Addition::SearchPath(schemas)) => {
-            function.search_path = Some(schemas);
+            let value =
+                celldb_sql_parser::ast::join_setting_values("search_path", &schemas).ok()??;
+            function.settings = vec![("search_path".to_owned(), value)];
+        }
+        (Object::Function(function), Addition::FunctionSettings(settings)) => {
+            function.settings = settings;
+        }
+        (Object::Function(function), Addition::Procedure) => function.is_procedure = true,
+        (Object::Function(function), Addition::Aggregate(aggregate)) => {
+            function.aggregate = Some(aggregate);
+        }
+        (Object::Trigger(trigger), Addition::TransitionTables(tables)) => {
+            trigger.transition_tables = tables;
+        }
+        (Object::Table(table), Addition::CommitAction(action)) => {
+            table.commit_action = Some(action)
         }
         (Object::Function(function), Addition::BoundBody) => {
             function.body.bindings = Some(Arc::default());

@@ -24,6 +24,8 @@ pub struct Table {
     /// In creation order.
     pub foreign_keys: Vec<ForeignKey>,
     #[serde(skip)]
+    pub commit_action: Option<celldb_sql_parser::ast::CommitAction>,
+    #[serde(skip)]
     pub partitioning: super::Partitioning,
     pub comment: Option<String>,
 }

@@ -12,6 +12,7 @@ use celldb_sql_types::{
 };
 use celldb_transaction::{Command, RowStore};
 
+use crate::procedural::{CatalogVersion, RunningStatement};
 use crate::{ExecutorState, Host, ddl, procedural};
 
 #[derive(Clone, Copy)]
@@ -22,12 +23,25 @@ pub(crate) struct Environment<'a> {
     pub state: &'a ExecutorState,
     /// Absent outside a query or a modification, and in one that cannot reach a table.
     pub command: Option<&'a Command>,
+    /// Tells whether a function has outdated `catalog`.
+    pub catalog_version: CatalogVersion,
+    /// The innermost enclosing statement that may run functions.
+    pub running_statement: Option<&'a RunningStatement<'a>>,
 }
 
 impl<'a> Environment<'a> {
     pub fn new(catalog: &'a Arc<Catalog>, host: &'a dyn Host) -> Self {
         let (store, state) = (host.get_row_store(), host.get_executor_state());
-        Self { catalog, host, store, state, command: None }
+        let catalog_version = state.procedural.catalog_version.get();
+        Self {
+            catalog,
+            host,
+            store,
+            state,
+            command: None,
+            catalog_version,
+            running_statement: None,
+        }
     }
 
     pub fn get_command(&self) -> SqlResult<&'a Command> {
@@ -62,14 +76,15 @@ impl celldb_sql_binder::Environment for Environment<'_> {
     }
 
     fn get_setting(&self, name: &str) -> Option<String> {
-        let is_search_path = name.eq_ignore_ascii_case("search_path");
-        let own_value =
-            is_search_path.then(|| self.state.procedural.find_search_path(self.catalog));
-        own_value.flatten().or_else(|| self.host.get_setting(name))
+        self.state.procedural.settings.get_setting(self.host, name)
     }
 
     fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String> {
-        self.state.procedural.settings.set_setting(self.host, name, value, is_local)
+        self.state.procedural.set_setting(self.host, name, value, is_local)
+    }
+
+    fn open_transition_table(&self, is_new: bool) -> SqlResult<RowIterator> {
+        self.state.procedural.open_transition_table(is_new)
     }
 
     fn check_sequence_use(&self, sequence: &Sequence, is_assignment: bool) -> SqlResult<()> {

@@ -12,6 +12,7 @@ use celldb_transaction::TableLockMode;
 
 use crate::environment::Environment;
 use crate::plan::{Plan, PlanKind};
+use crate::procedural::{CallMode, CallOutcome, Continuation};
 use crate::statement::SuspendedQuery;
 use crate::{CommandTag, Host, ResultColumn, RowSink, ddl, procedural, write};
 
@@ -51,10 +52,12 @@ pub(crate) fn execute_with_search_path(
                 statement.run(&parameters, environment, sink)
             })?);
         }
-        PlanKind::Definition(definition) if let Definition::Do(body) = &**definition => {
-            procedural::run_anonymous_block(body, environment)?;
+        PlanKind::Definition(definition) if !plan.is_block() => {
+            return procedural::run_definition(definition, environment);
         }
-        PlanKind::Definition(definition) => return ddl::execute(definition, environment),
+        PlanKind::Definition(_) | PlanKind::Call { .. } => {
+            run_block(plan, parameters, CallMode::Atomic, environment, sink)?;
+        }
         PlanKind::Channel(command) => environment.state.add_channel_command(command.clone())?,
         PlanKind::SetConstraints { constraint_ids, is_deferred } => {
             write::set_constraints(constraint_ids.as_deref(), *is_deferred, environment)?;
@@ -64,6 +67,65 @@ pub(crate) fn execute_with_search_path(
         }
     }
     Ok(CommandTag { command: plan.get_command(), row_count })
+}
+
+/// The outcome of the part of `CALL` or `DO` that belongs to one transaction.
+pub enum Segment {
+    Finished(CommandTag),
+    /// The caller ends the transaction as [`Continuation::end`] says, and resumes in a new one.
+    Suspended(Box<Continuation>),
+}
+
+/// Like [`execute`], for `CALL` or `DO` outside a transaction block. It runs from the start or from
+/// `continuation`, up to the end or to the next `COMMIT` or `ROLLBACK`. After a rollback, the same
+/// segment can run again.
+pub fn execute_segment(
+    plan: &Plan,
+    parameters: &[Value],
+    continuation: Option<&Continuation>,
+    host: &dyn Host,
+    sink: &mut dyn RowSink,
+) -> SqlResult<Segment> {
+    let environment = &Environment::new(plan.get_catalog(), host);
+    let mode = continuation.map_or(CallMode::NonAtomic, CallMode::Resumed);
+    Ok(match run_block(plan, parameters, mode, environment, sink)? {
+        Some(continuation) => Segment::Suspended(continuation),
+        None => Segment::Finished(CommandTag { command: plan.get_command(), row_count: None }),
+    })
+}
+
+/// Runs `CALL` or `DO`.
+fn run_block(
+    plan: &Plan,
+    parameters: &[Value],
+    mode: CallMode,
+    environment: &Environment,
+    sink: &mut dyn RowSink,
+) -> SqlResult<Option<Box<Continuation>>> {
+    let outcome = match plan.get_kind() {
+        PlanKind::Call { procedure_id, arguments } => {
+            let compute_inputs = || {
+                let types = plan.get_parameter_types();
+                let (parameters, mut rows) =
+                    (check_parameters(parameters, types, environment)?, Vec::new());
+                arguments.run(&parameters, environment, &mut rows)?;
+                Ok((*procedure_id, rows.pop().unwrap_or_default()))
+            };
+            procedural::run_procedure(compute_inputs, mode, environment)?
+        }
+        PlanKind::Definition(definition) if let Definition::Do(body) = &**definition => {
+            procedural::run_anonymous_block(body, mode, environment)?
+        }
+        _ => return Err(SqlError::internal("the plan is neither CALL nor DO")),
+    };
+    match outcome {
+        CallOutcome::Suspended(continuation) => Ok(Some(continuation)),
+        CallOutcome::Finished(_) if !plan.returns_rows() => Ok(None),
+        CallOutcome::Finished(outputs) => {
+            let write_outputs = |sink: &mut dyn RowSink| sink.write_row(&outputs).map(|()| 1);
+            run_with_object_names(plan, environment, sink, write_outputs).map(|_| None)
+        }
+    }
 }
 
 /// Runs the deferred checks and triggers of the transaction, as its last statement before the commit.

@@ -27,13 +27,15 @@ mod write;
 
 pub use celldb_sql_catalog::ResultColumn;
 pub use celldb_sql_planner::PlanOptions;
+pub use ddl::list_commit_statements;
 pub use environment::create_context;
-pub use execute::{Portal, execute, explain, run_deferred_constraints};
+pub use execute::{Portal, Segment, execute, execute_segment, explain, run_deferred_constraints};
 pub use host::{Host, PageReads, RaiseLevel, RowSink};
 pub use plan::{
     CommandTag, Plan, PlanCache, compile, compile_row_insert, compile_row_insert_completion,
     is_data_statement,
 };
+pub use procedural::Continuation;
 pub use rows::{WorkLimits, WorkSpace};
 pub use state::{ExecutorState, TransactionState};
 pub use table_schema::create_table_schema;

@@ -81,6 +81,11 @@ impl ExecutorState {
         }
     }
 
+    /// Returns whether a function or a block has changed the schema since the last call.
+    pub fn take_nested_schema_change(&self) -> bool {
+        self.procedural.has_changed_schema.take()
+    }
+
     /// Returns whether the commit needs [`run_deferred_constraints`](crate::run_deferred_constraints).
     pub fn has_deferred_events(&self) -> bool {
         self.transaction_state.borrow().constraints.has_deferred_events()

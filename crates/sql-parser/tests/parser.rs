@@ -134,7 +134,7 @@ fn reports_syntax_errors_with_character_positions() {
 #[test]
 fn names_unsupported_features() {
     for (text, feature) in [
-        ("CREATE OR REPLACE PROCEDURE f()", "CREATE PROCEDURE"),
+        ("CREATE OR REPLACE RULE r", "CREATE RULE"),
         ("CREATE MATERIALIZED VIEW v AS SELECT 1", "a materialized view"),
         ("CREATE INDEX ON t USING gist (a)", "index method \"gist\""),
         ("ALTER TABLE t ENABLE ROW LEVEL SECURITY", "ALTER TABLE ... ENABLE ROW"),

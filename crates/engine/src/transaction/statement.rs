@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use celldb_sql_executor::{CommandTag, Plan, RowSink, create_context, execute, explain};
+use celldb_sql_executor::{
+    CommandTag, Continuation, Plan, RowSink, Segment, create_context, execute, execute_segment,
+    explain,
+};
 use celldb_sql_parser::ast::Explain;
 use celldb_sql_planner::Explanation;
 use celldb_sql_types::{SqlResult, Value};
@@ -69,6 +72,25 @@ impl Transaction {
             let tag = execute(plan, parameters, context, &mut output)?;
             output.flush_rows().map(|()| tag)
         })
+    }
+
+    /// Runs `CALL` or `DO` from `continuation` to its next `COMMIT` or `ROLLBACK`, or to its end. Also
+    /// returns the row of its output parameters, if it has ended and has any.
+    pub fn execute_segment(
+        &mut self,
+        plan: &Arc<Plan>,
+        parameters: &[Value],
+        continuation: Option<&Continuation>,
+    ) -> SqlResult<(Segment, Option<Vec<Value>>)> {
+        self.run_plan(plan, parameters, |context, plan| {
+            let mut rows = Vec::new();
+            Ok((execute_segment(plan, parameters, continuation, context, &mut rows)?, rows.pop()))
+        })
+    }
+
+    /// Returns whether a function or a block has changed the schema since the last call.
+    pub fn take_nested_schema_change(&self) -> bool {
+        self.context.session.executor_state.take_nested_schema_change()
     }
 
     /// Implements `EXPLAIN`.

@@ -94,7 +94,7 @@ impl Session {
             .map(|destination| destination.open_sink(&mut self.output, columns, time_zone));
         client.iter_mut().for_each(ClientSink::write_pending_description);
         let row_count = transaction.fetch_rows(portal, &mut FetchSink { client, row_limit })?;
-        if self.context.has_new_time_zone.take() {
+        if self.context.take_time_zone_change() {
             check_independent_of_time_zone(plan)?;
         }
         let command = plan.get_command();

@@ -12,7 +12,8 @@ use celldb_sql_parser::ast::{self, ChannelCommand, TransactionStatement};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::Session;
-use super::transaction::{SessionMark, Status};
+use super::procedure::create_partial_call_error;
+use super::transaction::{SessionMark, Status, create_takeover_error};
 use crate::receipt;
 
 /// How a statement has ended. The client learns of it only after any commit that follows.
@@ -27,6 +28,11 @@ pub enum Completion {
     /// A `COMMIT` that is still to be carried out.
     Commit {
         is_chained: bool,
+    },
+    /// A procedure's own `COMMIT`. Only its receipt has the reply, which is the error for a failover
+    /// before the end of the call. No output can be sent after the call's first commit.
+    PartialCall {
+        is_first: bool,
     },
     /// Nothing is sent: this is a Sync, or a `COPY FROM` that awaits its data.
     Silent,
@@ -48,6 +54,10 @@ impl Completion {
             }
             Self::Message(message) => backend::write_empty(output, message),
             Self::Commit { .. } => backend::write_command_complete(output, "COMMIT", None),
+            Self::PartialCall { .. } => {
+                let error = create_partial_call_error(&create_takeover_error());
+                backend::write_error(output, Severity::Error, &error);
+            }
             Self::Silent => {}
         }
     }
@@ -201,6 +211,14 @@ impl Session {
             .inspect_err(|_| self.block.status = Status::Implicit)?;
         // Deferred triggers have run after the command tag was written.
         self.context.write_notices(&mut self.output.buffer);
+        self.finish_commit();
+        if let Some(modes) = chained_modes {
+            self.block.begin_explicit(modes, &mut self.output.gate);
+        }
+        Ok(())
+    }
+
+    pub(super) fn finish_commit(&mut self) {
         self.context.settings.borrow_mut().commit();
         self.portals.commit();
         self.attachment.engine.finish_sequence_creations(true);
@@ -208,10 +226,6 @@ impl Session {
         self.finish_temporary_changes(true);
         self.block.finish();
         self.restart_point = None;
-        if let Some(modes) = chained_modes {
-            self.block.begin_explicit(modes, &mut self.output.gate);
-        }
-        Ok(())
     }
 
     fn advance_position(&mut self, completion: Completion, next: Position) {
@@ -221,7 +235,7 @@ impl Session {
     }
 
     /// Writes the reply as it will be after the commit, and commits it as the receipt.
-    fn commit_transaction(
+    pub(super) fn commit_transaction(
         &mut self,
         completion: Completion,
         next: Position,
@@ -229,6 +243,8 @@ impl Session {
     ) -> SqlResult<()> {
         self.block.check_not_lost()?;
         self.spool_holdable_cursors()?;
+        self.context.write_notices(&mut self.output.buffer);
+        self.run_commit_actions()?;
         self.context.write_notices(&mut self.output.buffer);
         let channel_commands = self.block.list_channel_commands();
         self.prepare_listener(&channel_commands)?;
@@ -260,7 +276,10 @@ impl Session {
                 );
                 reply = reply.and_then(|reply| receipt::append_change(&reply, change));
             }
-            if reply.is_some() || !has_earlier_output {
+            if reply.is_some()
+                || !has_earlier_output
+                || completion == (Completion::PartialCall { is_first: false })
+            {
                 break (mark, Some(receipt::create_receipt(self.key, self.sequence, reply)));
             }
             // Earlier output makes the receipt too large, so that output goes first.
@@ -273,9 +292,11 @@ impl Session {
                 self.output.flush(true)?;
             }
         };
-        let channel_commands = self.commit_in_engine(receipt).inspect_err(|_| {
+        let result = self.commit_in_engine(receipt);
+        if result.is_err() || matches!(completion, Completion::PartialCall { .. }) {
             self.output.roll_back(mark);
-        })?;
+        }
+        let channel_commands = result?;
         // A deferred trigger may have run other commands, and it is too late to refuse them.
         let _ = self.prepare_listener(&channel_commands);
         self.run_channel_commands(&channel_commands);

@@ -259,6 +259,9 @@ impl Session {
         parameters: &[Value],
         destination: &mut Destination,
     ) -> SqlResult<CommandTag> {
+        if plan.is_block() && !self.is_in_block() {
+            return self.run_non_atomic_call(plan, parameters, destination);
+        }
         let transaction = self.block.access_database(&mut self.output.gate)?;
         self.output.gate.record_plan(plan);
         if self.attachment.engine.take_live_read() {
@@ -268,7 +271,7 @@ impl Session {
         let mut sink =
             destination.open_sink(&mut self.output, columns, self.context.get_time_zone());
         let result = transaction.execute(plan, parameters, &mut sink);
-        if self.context.has_new_time_zone.take() && result.is_ok() {
+        if self.context.take_time_zone_change() && result.is_ok() {
             check_independent_of_time_zone(plan)?;
         }
         let result = result.inspect(|_| sink.write_pending_description());
@@ -277,6 +280,10 @@ impl Session {
             (true, true) => _ = self.attachment.engine.take_live_read(),
             (true, false) => self.output.gate.record_live_read(),
             (false, _) => {}
+        }
+        if transaction.take_nested_schema_change() && result.is_ok() {
+            // This notices new temporary objects before another session can see them.
+            self.get_catalog()?;
         }
         result
     }

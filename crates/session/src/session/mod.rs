@@ -16,6 +16,7 @@ mod lock_release;
 mod login;
 mod portals;
 mod prefetch;
+mod procedure;
 mod reset;
 mod simple;
 mod statements;

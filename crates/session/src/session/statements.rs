@@ -30,7 +30,7 @@ const MAX_EXEMPT_BYTES: usize = 1024;
 /// One statement, parsed as far as is necessary to dispatch it.
 pub enum Command {
     Empty,
-    /// A query, `INSERT`, `UPDATE` or `DELETE`. The plan cache finds it by its text.
+    /// A query, a modification or `CALL`. The plan cache finds it by its text.
     Data,
     /// Anything else. It is checked against the catalog only when it runs.
     Utility(Box<Statement>),
@@ -58,7 +58,8 @@ impl Command {
             | Statement::Insert(_)
             | Statement::Update(_)
             | Statement::Delete(_)
-            | Statement::Merge(_) => Self::Data,
+            | Statement::Merge(_)
+            | Statement::Call(_) => Self::Data,
             statement => Self::Utility(Box::new(statement)),
         }
     }

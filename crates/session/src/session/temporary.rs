@@ -5,6 +5,7 @@
 
 use celldb_engine::SessionContext;
 use celldb_sql_catalog::{Catalog, parse_temporary_schema};
+use celldb_sql_executor::list_commit_statements;
 use celldb_sql_parser::ast::{Definition, DropObjects, ObjectKind, QualifiedName, Statement};
 use celldb_sql_types::SqlResult;
 
@@ -86,10 +87,38 @@ impl Session {
             is_concurrent: false,
             is_internal: true,
         };
-        let plan =
-            self.compile_statement(&Statement::Definition(Box::new(Definition::Drop(schemas))))?;
-        self.block.access_database(&mut self.output.gate)?.execute(&plan, &[], &mut Vec::new())?;
+        self.run_internal_statement(&Statement::Definition(Box::new(Definition::Drop(schemas))))?;
         self.context.discard_notices();
         Ok(())
+    }
+
+    fn run_internal_statement(&mut self, statement: &Statement) -> SqlResult<()> {
+        let plan = self.compile_statement(statement)?;
+        let transaction = self.block.access_database(&mut self.output.gate)?;
+        transaction.execute(&plan, &[], &mut Vec::new()).map(drop)
+    }
+
+    /// Precedes a commit, and implements `ON COMMIT DROP` and `ON COMMIT DELETE ROWS`.
+    pub(super) fn run_commit_actions(&mut self) -> SqlResult<()> {
+        // A function in a cursor or in `COPY` may have created the first temporary object.
+        let has_new_schema = self.block.take_nested_schema_change();
+        if !(self.has_temporary_objects || has_new_schema) || !self.block.has_writes() {
+            return Ok(());
+        }
+        // Like the commit, this is not a statement that overload can refuse.
+        let refusal = self.block.refusal.take();
+        let result = self.run_commit_statements();
+        self.block.refusal = refusal;
+        result
+    }
+
+    fn run_commit_statements(&mut self) -> SqlResult<()> {
+        let statements = list_commit_statements(&*self.get_catalog()?)?;
+        let Some((deferred_triggers, actions)) = statements.split_first() else { return Ok(()) };
+        self.run_internal_statement(deferred_triggers)?;
+        self.context.write_notices(&mut self.output.buffer);
+        actions.iter().try_for_each(|statement| self.run_internal_statement(statement))?;
+        self.context.discard_notices();
+        self.get_catalog().map(drop)
     }
 }

@@ -115,6 +115,11 @@ impl TransactionBlock {
         self.transaction.as_ref().is_some_and(Transaction::has_writes)
     }
 
+    /// See [`Transaction::take_nested_schema_change`].
+    pub fn take_nested_schema_change(&self) -> bool {
+        self.transaction.as_ref().is_some_and(Transaction::take_nested_schema_change)
+    }
+
     /// Returns whether the block is implicit, and has run only queries that wrote and notified nothing.
     pub fn has_only_reads(&self) -> bool {
         self.status == Status::Implicit

@@ -54,6 +54,7 @@ impl Session {
                 }
             }
             Statement::Channel(_)
+            | Statement::Call(_)
             | Statement::Query(_)
             | Statement::Insert(_)
             | Statement::Update(_)
@@ -66,7 +67,7 @@ impl Session {
             self.drop_orphaned_objects()?;
         }
         let tag = self.run_plan(&plan, &[], destination)?;
-        if is_definition {
+        if is_definition && !plan.is_block() {
             // This notices new temporary objects before another session can see them.
             self.get_catalog()?;
         }

@@ -10,7 +10,9 @@ use celldb_sql_binder::SettingDescription;
 use celldb_sql_binder::settings::{
     DEFINITIONS, ISOLATION_LEVEL_NAMES, find_definition, normalize_value, parse_timeout,
 };
-pub use celldb_sql_binder::settings::{create_unknown_setting_error, format_bool, parse_bool};
+pub use celldb_sql_binder::settings::{
+    create_unknown_setting_error, format_bool, get_display_name, parse_bool,
+};
 use celldb_sql_catalog::CASE_MAPPING_SETTING;
 use celldb_sql_executor::PlanOptions;
 use celldb_sql_types::{IntervalStyle, SqlResult, TimeZone, sql_error};
@@ -372,11 +374,6 @@ impl Settings {
             (Severity::Notice, Some("warning" | "error")) | (Severity::Warning, Some("error"))
         )
     }
-}
-
-/// Returns the column name that `SHOW name` uses.
-pub fn get_display_name(name: &str) -> &str {
-    find_definition(name).map_or(name, |definition| definition.name)
 }
 
 pub fn parse_isolation_level(text: &str) -> Option<IsolationLevel> {

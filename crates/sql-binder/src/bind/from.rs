@@ -117,6 +117,9 @@ impl Binder<'_> {
         if let Some(reference) = self.bind_common_table_reference(name)? {
             return Ok(reference);
         }
+        if let Some(table) = self.bind_transition_table(name) {
+            return Ok(table);
+        }
         if let Some(relation) = system_catalog::find_relation(name)? {
             let SystemRelation { oid, name, columns, .. } = *relation;
             return Ok(self.bind_computed_relation(

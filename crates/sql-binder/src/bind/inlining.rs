@@ -90,7 +90,7 @@ impl Binder<'_> {
         let body = &function.body;
         let is_plain = body.tree.name_priority == NamePriority::SqlFunction
             && !body.tree.writes_rows
-            && function.search_path.is_none();
+            && function.settings.is_empty();
         let statement = &body.find_query().filter(|_| is_plain)?.statement;
         let (mut variables, mut types) = (Vec::new(), Vec::new());
         let qualifier = Some(function.name.as_str().into());

@@ -24,6 +24,7 @@ mod name_use;
 mod naming;
 mod object_name;
 mod parameters;
+mod procedure_call;
 mod query;
 mod range_frame;
 mod record;
@@ -36,6 +37,7 @@ mod select;
 mod sort_keys;
 mod subscript_assignment;
 mod table;
+mod transition_table;
 mod user_call;
 mod variable;
 
@@ -83,6 +85,8 @@ pub struct Binder<'a> {
     pub bindings: Arc<Bindings>,
     /// The text is bound only to be printed, so the refusals of its comparisons do not apply.
     pub is_printing: bool,
+    /// The trigger whose transition tables the statement can read.
+    pub trigger_id: Option<Oid>,
     /// Enables [`Findings::refused_call`].
     pub probes_calls: bool,
     /// Nonzero inside an operand that a preceding constant may leave unevaluated.
@@ -118,6 +122,8 @@ pub struct Findings {
     pub usage: Usage,
     pub tables: TableUse,
     pub locks_rows: bool,
+    /// The procedure of `CALL`, which is bound as the query of its input arguments.
+    pub procedure_id: Option<Oid>,
     pub calls_user_function: bool,
     /// The statement calls a volatile function of the user, which may write or lock rows.
     pub calls_writing_function: bool,
@@ -195,6 +201,7 @@ impl<'a> Binder<'a> {
             size: TreeSize::default(),
             bindings: Arc::default(),
             is_printing: false,
+            trigger_id: None,
             probes_calls: false,
             conditional_depth: 0,
             subquery_depth: 0,
@@ -212,7 +219,7 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// Binds a query, `INSERT`, `UPDATE`, `DELETE` or `MERGE`.
+    /// Binds a query, `INSERT`, `UPDATE`, `DELETE`, `MERGE` or `CALL`.
     pub fn bind_statement(&mut self, statement: &ast::Statement) -> SqlResult<Statement> {
         self.function_queries = Some(BTreeMap::new());
         let with = get_with_clause(statement).map(|with| self.bind_with(with, true)).transpose()?;
@@ -221,6 +228,7 @@ impl<'a> Binder<'a> {
                 let query = self.bind_query_body(query, None)?;
                 Step::Query(self.resolve_unknown_columns(query)?)
             }
+            ast::Statement::Call(call) => Step::Query(self.bind_procedure_call(call)?),
             _ => Step::Modification(Box::new(self.bind_modification(statement)?)),
         };
         main.get_columns()

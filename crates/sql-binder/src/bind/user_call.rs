@@ -31,7 +31,7 @@ struct Candidate<'a> {
 
 impl<'a> Candidate<'a> {
     fn new(function: &'a Function, call: &ast::FunctionCall) -> Option<Self> {
-        let inputs: Vec<_> = function.get_inputs().collect();
+        let inputs: Vec<_> = function.get_call_parameters().collect();
         let find_input =
             |(name, _): &(String, _)| inputs.iter().position(|input| input.name == *name);
         let variadic_index = inputs
@@ -67,7 +67,7 @@ impl<'a> Candidate<'a> {
 
     /// Returns false if one of `arguments` has another row type than its parameter.
     fn accepts_row_types(&self, arguments: &[Expr], catalog: &Catalog) -> bool {
-        let inputs: Vec<_> = self.function.get_inputs().collect();
+        let inputs: Vec<_> = self.function.get_call_parameters().collect();
         arguments.iter().zip(&self.input_indexes).all(|(argument, &index)| {
             let expected = inputs[index].value_type.describe(catalog);
             !has_records(argument.data_type)
@@ -94,13 +94,22 @@ fn list_casts(argument_types: &[Type], parameter_types: &[Type]) -> ArgumentCast
 impl<'a> Binder<'a> {
     /// Returns `None` if neither the user nor an extension has a function with the name of `call`.
     pub(super) fn bind_user_call(&mut self, call: &ast::FunctionCall) -> SqlResult<Option<Expr>> {
+        self.bind_user_routine(call, false)
+    }
+
+    /// Like [`Binder::bind_user_call`]. A procedure is valid only if `is_call_statement`.
+    pub(super) fn bind_user_routine(
+        &mut self,
+        call: &ast::FunctionCall,
+        is_call_statement: bool,
+    ) -> SqlResult<Option<Expr>> {
         let name = &call.name.name;
         if name == "count" && call.is_star {
             return Ok(None);
         }
         // JDBC passes a parameter of type `void` for each output.
         let is_void = |argument: &ast::Expr| matches!(argument.kind, ast::ExprKind::Parameter(number) if self.parameters.is_void(number));
-        if call.arguments.iter().any(is_void) {
+        if !is_call_statement && call.arguments.iter().any(is_void) {
             let arguments =
                 call.arguments.iter().filter(|argument| !is_void(argument)).cloned().collect();
             return self.bind_user_call(&ast::FunctionCall { arguments, ..call.clone() });
@@ -214,6 +223,10 @@ impl<'a> Binder<'a> {
             Some(index)
                 if signatures.iter().filter(|types| **types == signatures[index]).count() == 1 =>
             {
+                if candidates[index].function.is_procedure && !is_call_statement {
+                    return Err(sql_error!(WRONG_OBJECT_TYPE, "{name} is a procedure")
+                        .with_hint("To call a procedure, use CALL."));
+                }
                 check_plain_call(call)?;
                 self.findings.usage.has_converted_arguments |= candidates[index].types != types;
                 self.record_call(call.name.position, candidates[index].describe_call(&types));
@@ -256,12 +269,12 @@ impl<'a> Binder<'a> {
                 _ => create_array(self.coerce_all(elements, &types[index..])?, array_type),
             });
         }
-        let mut values = vec![None; function.get_inputs().count()];
+        let mut values = vec![None; function.get_call_parameters().count()];
         for (index, argument) in input_indexes.into_iter().zip(arguments) {
             values[index] = Some(argument);
         }
         let mut arguments = Vec::new();
-        for (value, input) in values.into_iter().zip(function.get_inputs()) {
+        for (value, input) in values.into_iter().zip(function.get_call_parameters()) {
             let bind_default = |binder: &mut Self, default| {
                 binder.descend(|binder| binder.bind_stored(default, None, Clause::Definition))
             };

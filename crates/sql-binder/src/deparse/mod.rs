@@ -19,6 +19,7 @@ pub use explicit::PrintStoredExpr;
 pub use printer::{Style, format_expression};
 pub use routine::{
     format_function, format_function_arguments, format_function_result, format_return_clause,
-    format_trigger, format_trigger_action, format_trigger_condition, format_value_type,
+    format_trigger, format_trigger_action, format_trigger_condition, format_type_descriptor,
+    format_value_type,
 };
 pub use view::{format_equivalent_view, format_view};

@@ -1,9 +1,10 @@
 //! Prints functions and triggers as `pg_get_functiondef` and `pg_get_triggerdef` do.
 
 use celldb_sql_catalog::{
-    Catalog, Function, FunctionResult, Parameter, StoredBody, Trigger, ValueType,
+    Catalog, Function, FunctionResult, Parameter, StoredBody, Trigger, TypeDescriptor, ValueType,
+    split_schemas,
 };
-use celldb_sql_parser::ast::{Deferral, ParameterMode, TriggerOperation};
+use celldb_sql_parser::ast::{Deferral, ParameterMode, TransitionTables, TriggerOperation};
 use celldb_sql_parser::{quote_identifier, quote_literal};
 use celldb_sql_types::{NO_TYPMOD, SqlResult, Type, Volatility};
 
@@ -11,6 +12,7 @@ use super::Style;
 use super::bound_text::BoundText;
 use super::definition::{format_columns, format_table};
 use crate::deparse::PrintStoredExpr;
+use crate::settings::get_display_name;
 
 pub fn format_value_type(value_type: ValueType, catalog: &Catalog) -> String {
     match value_type {
@@ -23,8 +25,22 @@ pub fn format_value_type(value_type: ValueType, catalog: &Catalog) -> String {
     }
 }
 
-fn format_parameter(parameter: &Parameter, catalog: &Catalog, has_default: bool) -> String {
+/// Returns the name of a type, with its modifier.
+pub fn format_type_descriptor(descriptor: TypeDescriptor, catalog: &Catalog) -> String {
+    match ValueType::from_descriptor(descriptor) {
+        ValueType::Scalar(data_type) => catalog.format_type(data_type, descriptor.type_modifier),
+        value_type => format_value_type(value_type, catalog),
+    }
+}
+
+fn format_parameter(
+    parameter: &Parameter,
+    function: &Function,
+    catalog: &Catalog,
+    has_default: bool,
+) -> String {
     let mode = match parameter.mode {
+        ParameterMode::In if function.is_procedure => "IN ",
         ParameterMode::In | ParameterMode::Table => "",
         ParameterMode::Out => "OUT ",
         ParameterMode::Variadic => "VARIADIC ",
@@ -59,7 +75,7 @@ fn format_parameter_list(
         .iter()
         .filter(|parameter| (parameter.mode == ParameterMode::Table) == is_table);
     parameters
-        .map(|parameter| format_parameter(parameter, catalog, has_defaults))
+        .map(|parameter| format_parameter(parameter, function, catalog, has_defaults))
         .collect::<Vec<_>>()
         .join(", ")
 }
@@ -96,8 +112,8 @@ pub fn format_return_clause(function: &Function, catalog: &Catalog) -> SqlResult
     Ok(format_bound_body(&function.body, catalog)?.map(|expression| format!("RETURN {expression}")))
 }
 
-fn quote_body(body: &str) -> String {
-    let mut tag = "$function".to_owned();
+fn quote_body(body: &str, kind: &str) -> String {
+    let mut tag = format!("${kind}");
     while body.contains(&tag) {
         tag.push('x');
     }
@@ -112,17 +128,23 @@ pub fn format_function(function: &Function, catalog: &Catalog) -> SqlResult<Stri
     };
     let mut options = format!("{volatility}{}", if function.is_strict { " STRICT" } else { "" });
     options += if options.is_empty() { "" } else { "\n" };
-    if let Some(schemas) = &function.search_path {
-        let schemas: Vec<_> = schemas.iter().map(|schema| quote_literal(schema)).collect();
-        options += &format!(" SET search_path TO {}\n", schemas.join(", "));
+    for (name, value) in &function.settings {
+        let values = if name == "search_path" { split_schemas(value) } else { vec![value.clone()] };
+        let values = Vec::from_iter(values.iter().map(|value| quote_literal(value))).join(", ");
+        options += &format!(" SET {} TO {values}\n", quote_identifier(get_display_name(name)));
     }
+    let kind = function.get_kind().get_name();
+    let result = match function.is_procedure {
+        true => String::new(),
+        false => format!(" RETURNS {}\n", format_function_result(function, catalog)),
+    };
     let body = format_return_clause(function, catalog)?
-        .unwrap_or_else(|| format!("AS {}", quote_body(&function.body.text)));
+        .unwrap_or_else(|| format!("AS {}", quote_body(&function.body.text, kind)));
     Ok(format!(
-        "CREATE OR REPLACE FUNCTION {}({})\n RETURNS {}\n LANGUAGE {}\n{options}{body}\n",
+        "CREATE OR REPLACE {} {}({})\n{result} LANGUAGE {}\n{options}{body}\n",
+        kind.to_ascii_uppercase(),
         catalog.qualify_name(function.id, &function.name).quote(),
         format_function_arguments(function, catalog, true),
-        format_function_result(function, catalog),
         function.body.language.get_name()
     ))
 }
@@ -155,8 +177,16 @@ pub fn format_trigger(trigger: &Trigger, catalog: &Catalog, style: Style) -> Sql
         Some(Deferral::InitiallyImmediate) => ("CONSTRAINT ", " DEFERRABLE INITIALLY IMMEDIATE"),
         Some(Deferral::InitiallyDeferred) => ("CONSTRAINT ", " DEFERRABLE INITIALLY DEFERRED"),
     };
+    let TransitionTables { old_name, new_name } = &trigger.transition_tables;
+    let mut referencing =
+        if trigger.transition_tables.is_empty() { "" } else { " REFERENCING" }.to_owned();
+    for (version, name) in [("OLD", old_name), ("NEW", new_name)] {
+        referencing.extend(
+            name.iter().map(|name| format!(" {version} TABLE AS {}", quote_identifier(name))),
+        );
+    }
     Ok(format!(
-        "CREATE {kind}TRIGGER {} {} {} ON {}{deferral} FOR EACH {} {}{}",
+        "CREATE {kind}TRIGGER {} {} {} ON {}{deferral}{referencing} FOR EACH {} {}{}",
         quote_identifier(&trigger.name),
         if trigger.is_before { "BEFORE" } else { "AFTER" },
         trigger.operations.iter().map(format_operation).collect::<Vec<_>>().join(" OR "),

@@ -62,7 +62,9 @@ const FUNCTIONS: &[CatalogFunction] = &[
         Ok(function.map(|function| format_function(function, catalog)).transpose()?.into_value())
     }),
     define("pg_get_function_result", &[OidType], Text, |catalog, _, oid| {
-        describe_function(catalog, oid, format_function_result)
+        describe_function(catalog, oid, |function, catalog| {
+            (!function.is_procedure).then(|| format_function_result(function, catalog))
+        })
     }),
     define("pg_get_function_arguments", &[OidType], Text, |catalog, _, oid| {
         describe_function(catalog, oid, |function, catalog| {

@@ -11,6 +11,7 @@ use super::definition::{define_relation, format_vector};
 use super::{Namespace, OWNER_OID, SystemRelation};
 use crate::deparse::{format_trigger_action, format_trigger_condition};
 use crate::routine::extension::find_extension;
+use crate::settings::get_display_name;
 
 pub(super) const PG_PROC_OID: Oid = 1255;
 pub(super) const PG_TRIGGER_OID: Oid = 2620;
@@ -50,6 +51,12 @@ fn list_parameters<'a, T>(
         .iter()
         .any(is_notable)
         .then(|| function.parameters.iter().map(get_value).collect())
+}
+
+/// Returns `proconfig`.
+fn list_settings(function: &Function) -> Option<Vec<String>> {
+    let format = |(name, value): &(String, String)| format!("{}={value}", get_display_name(name));
+    (!function.settings.is_empty()).then(|| function.settings.iter().map(format).collect())
 }
 
 fn find_variadic_type(function: &Function) -> Option<Type> {
@@ -123,7 +130,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         prorows: Float4 = if function.returns_set { 1000.0 } else { 0.0 },
         provariadic: Oid = find_variadic_type(function).map_or(0, Type::get_oid),
         prosupport: Regproc = 0,
-        prokind: Char = "f",
+        prokind: Char = &function.get_kind().get_name()[..1],
         prosecdef: Bool = false,
         proleakproof: Bool = false,
         proisstrict: Bool = function.is_strict,
@@ -149,7 +156,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         probin: Text,
         prosqlbody: Text,
         proconfig: [Text] =
-            function.format_search_path().map(|value| vec![format!("search_path={value}")]),
+            list_settings(function),
         proacl: [Text],
     }),
     define_relation!(System "pg_language" 2612
@@ -183,8 +190,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         tgargs: Bytea =
             Value::Bytea(trigger.arguments.iter().flat_map(|text| text.bytes().chain([0])).collect()),
         tgqual: Text = format_trigger_condition(trigger, catalog)?,
-        tgoldtable: Name,
-        tgnewtable: Name,
+        tgoldtable: Name = trigger.transition_tables.old_name.as_ref(),
+        tgnewtable: Name = trigger.transition_tables.new_name.as_ref(),
     }),
     define_relation!(System "pg_extension" 3079
         |catalog, _| for (oid, name, schema, version) in get_extensions(catalog) => {
@@ -211,8 +218,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         action_statement: Varchar = format_trigger_action(trigger, catalog)?,
         action_orientation: Varchar = if trigger.is_per_row { "ROW" } else { "STATEMENT" },
         action_timing: Varchar = if trigger.is_before { "BEFORE" } else { "AFTER" },
-        action_reference_old_table: Name,
-        action_reference_new_table: Name,
+        action_reference_old_table: Name = trigger.transition_tables.old_name.as_ref(),
+        action_reference_new_table: Name = trigger.transition_tables.new_name.as_ref(),
         action_reference_old_row: Name,
         action_reference_new_row: Name,
         created: Timestamptz,

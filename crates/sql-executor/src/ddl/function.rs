@@ -11,9 +11,11 @@ use celldb_sql_catalog::{
 };
 use celldb_sql_parser::ast::{
     CodeObject, CreateFunction, Language, ParameterDefinition, ParameterMode, QualifiedName,
-    TypeName,
+    RoutineKind, TypeName,
 };
-use celldb_sql_types::{Category, NO_TYPMOD, SqlError, SqlResult, SqlState, Type, sql_error};
+use celldb_sql_types::{
+    Category, NO_TYPMOD, SqlError, SqlResult, SqlState, Type, Volatility, sql_error,
+};
 
 use super::SchemaEditor;
 use super::naming::find_duplicate;
@@ -26,6 +28,10 @@ fn create_definition_error(message: &str) -> SqlError {
     SqlError::new(SqlState::INVALID_FUNCTION_DEFINITION, message)
 }
 
+fn create_kind_error(name: &QualifiedName, expected_kind: RoutineKind) -> SqlError {
+    sql_error!(WRONG_OBJECT_TYPE, "the routine {name} is no {}", expected_kind.get_name())
+}
+
 impl SchemaEditor<'_> {
     pub(super) fn create_function(&mut self, definition: &CreateFunction) -> SqlResult<()> {
         let name = &self.qualify_new_name(&definition.name)?;
@@ -34,19 +40,24 @@ impl SchemaEditor<'_> {
             .iter()
             .map(|parameter| self.define_parameter(parameter))
             .collect::<SqlResult<Vec<_>>>()?;
-        check_parameters(&parameters, definition.language)?;
+        check_parameters(&parameters, definition)?;
         let mut function = Function {
             id: 0,
             name: definition.name.name.clone(),
             result: self.resolve_result(definition, &parameters)?,
             parameters,
             returns_set: definition.returns_set,
-            volatility: definition.volatility,
-            is_strict: definition.is_strict,
+            volatility: Volatility::Volatile,
+            is_strict: false,
             body: (definition.language, definition.body.clone()).try_into()?,
-            search_path: definition.search_path.clone(),
+            settings: Vec::new(),
+            is_procedure: definition.kind == RoutineKind::Procedure,
+            aggregate: None,
             comment: None,
         };
+        for option in &definition.options {
+            self.apply_function_option(&mut function, option)?;
+        }
         let is_same = |other: &&Function| other.get_input_types() == function.get_input_types();
         self.check_overloads(&function)?;
         let old_function = self.catalog.find_functions(name).into_iter().find(is_same);
@@ -109,7 +120,7 @@ impl SchemaEditor<'_> {
     }
 
     /// Calls are resolved by base types, which must therefore tell the overloads apart.
-    fn check_overloads(&self, function: &Function) -> SqlResult<()> {
+    pub(super) fn check_overloads(&self, function: &Function) -> SqlResult<()> {
         let has_domain = |function: &Function| {
             function.get_inputs().any(|input| matches!(input.value_type, ValueType::Domain(..)))
         };
@@ -171,7 +182,9 @@ impl SchemaEditor<'_> {
             ));
         }
         let Some(type_name) = &definition.result else {
-            return if outputs.is_empty() {
+            return if outputs.is_empty() && definition.kind == RoutineKind::Procedure {
+                Ok(FunctionResult::Value(ValueType::Scalar(Type::Void)))
+            } else if outputs.is_empty() {
                 Err(create_definition_error("function result type must be specified"))
             } else {
                 Ok(FunctionResult::Outputs)
@@ -226,7 +239,11 @@ impl SchemaEditor<'_> {
             .transpose()?;
         self.catalog.check_schema_exists(name)?;
         let mut functions = self.catalog.find_functions(name).into_iter().filter(|function| {
-            types.as_ref().is_none_or(|types| function.get_input_types() == *types)
+            let call_types =
+                || function.get_call_parameters().map(|parameter| &parameter.value_type);
+            types
+                .as_ref()
+                .is_none_or(|types| function.get_input_types() == *types || call_types().eq(types))
         });
         match (functions.next(), functions.next()) {
             (Some(function), None) => Ok(function),
@@ -237,8 +254,14 @@ impl SchemaEditor<'_> {
 
     pub(super) fn resolve_code_object(&self, object: &CodeObject) -> SqlResult<Oid> {
         match object {
-            CodeObject::Function { name, input_types } => {
-                Ok(self.resolve_function(name, input_types.as_deref())?.id)
+            CodeObject::Function { kind, name, input_types } => {
+                let function = self.resolve_function(name, input_types.as_deref())?;
+                match kind.filter(|&kind| kind != function.get_kind()) {
+                    // As in PostgreSQL, only `DROP FUNCTION` rejects an aggregate.
+                    Some(RoutineKind::Function) if function.aggregate.is_some() => Ok(function.id),
+                    Some(kind) => Err(create_kind_error(name, kind)),
+                    None => Ok(function.id),
+                }
             }
             CodeObject::Trigger { name, table } => {
                 Ok(self.resolve_trigger(self.resolve_table(table)?, name)?.id)
@@ -271,6 +294,12 @@ impl SchemaEditor<'_> {
         let mut items = Vec::new();
         for object in objects {
             match self.resolve_code_object(object) {
+                Ok(id)
+                    if let CodeObject::Function { kind: Some(kind), name, .. } = object
+                        && *kind != self.catalog.get_function(id)?.get_kind() =>
+                {
+                    return Err(create_kind_error(name, *kind));
+                }
                 Ok(id) => items.push(Item::Object(id)),
                 Err(error) => self
                     .skip_or_fail(if_exists && error.message.ends_with("does not exist"), error)?,
@@ -298,7 +327,8 @@ impl SchemaEditor<'_> {
     }
 }
 
-fn check_parameters(parameters: &[Parameter], language: Language) -> SqlResult<()> {
+fn check_parameters(parameters: &[Parameter], definition: &CreateFunction) -> SqlResult<()> {
+    let (language, is_procedure) = (definition.language, definition.kind == RoutineKind::Procedure);
     if parameters.len() > MAX_PARAMETER_COUNT {
         return Err(sql_error!(
             TOO_MANY_ARGUMENTS,
@@ -325,8 +355,11 @@ fn check_parameters(parameters: &[Parameter], language: Language) -> SqlResult<(
         ));
     }
     let mut optional_parameters =
-        parameters.iter().skip_while(|parameter| parameter.default.is_none());
-    if optional_parameters.any(|parameter| parameter.mode.is_input() != parameter.default.is_some())
+        (parameters.iter()).skip_while(|parameter| parameter.default.is_none()).filter(
+            |parameter| is_procedure || parameter.mode.is_input() || parameter.default.is_some(),
+        );
+    if optional_parameters
+        .any(|parameter| !parameter.mode.is_input() || parameter.default.is_none())
     {
         return Err(create_definition_error("only the last input parameters can have defaults"));
     }
@@ -335,6 +368,13 @@ fn check_parameters(parameters: &[Parameter], language: Language) -> SqlResult<(
 
 /// Checks that every call of `old` is still valid, and has a result of the same type.
 fn check_replacement(old: &Function, new: &Function) -> SqlResult<()> {
+    if old.get_kind() != new.get_kind() {
+        return Err(sql_error!(
+            WRONG_OBJECT_TYPE,
+            "cannot change the kind of routine {}",
+            old.name
+        ));
+    }
     let describe_result = |function: &Function| {
         let outputs: Vec<_> = function
             .get_outputs()

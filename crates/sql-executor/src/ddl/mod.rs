@@ -7,6 +7,7 @@ mod alter;
 mod column;
 mod column_type;
 mod comment;
+mod commit_action;
 mod composite;
 mod constraint;
 mod database;
@@ -16,6 +17,7 @@ mod enum_type;
 mod expression;
 mod foreign_key;
 mod function;
+mod function_options;
 mod identity;
 mod index;
 mod index_build;
@@ -36,10 +38,14 @@ use std::sync::Arc;
 
 use celldb_sql_binder::{system_catalog, tree::Expr};
 use celldb_sql_catalog::{Catalog, Oid, Relation, Table};
-use celldb_sql_parser::ast::{CodeObject, Definition, ObjectKind, QualifiedName, Statement};
+use celldb_sql_parser::ast::{
+    CodeObject, Definition, ObjectKind, QualifiedName, RoutineKind, Statement,
+};
 use celldb_sql_types::{SqlError, SqlResult, SqlState, Value, sql_error};
 use celldb_transaction::{RowStore, TableSchema};
 
+pub(crate) use self::commit_action::find_skipped_temporary_table;
+pub use self::commit_action::list_commit_statements;
 pub(crate) use self::locking::{list_explicit_locks, list_named_locks, lock_tables_explicitly};
 pub(crate) use self::reload::list_reload_failures;
 use crate::environment::Environment;
@@ -67,7 +73,12 @@ pub(crate) fn get_command(definition: &Definition) -> &'static str {
         Definition::CreateSequence { .. } => "CREATE SEQUENCE",
         Definition::CreateView(_) => "CREATE VIEW",
         Definition::CreateComposite { .. } | Definition::CreateEnum { .. } => "CREATE TYPE",
+        Definition::CreateFunction(function) if function.kind == RoutineKind::Procedure => {
+            "CREATE PROCEDURE"
+        }
         Definition::CreateFunction(_) => "CREATE FUNCTION",
+        Definition::CreateAggregate(_) => "CREATE AGGREGATE",
+        Definition::AlterFunction { function, .. } => function_options::get_commands(function).0,
         Definition::CreateTrigger(_) => "CREATE TRIGGER",
         Definition::CreateExtension { .. } => "CREATE EXTENSION",
         Definition::CreateDomain { .. } => "CREATE DOMAIN",
@@ -75,12 +86,12 @@ pub(crate) fn get_command(definition: &Definition) -> &'static str {
         Definition::AddDomainCheck { .. } | Definition::SetCodeOwner(CodeObject::Domain(_)) => {
             "ALTER DOMAIN"
         }
-        Definition::SetCodeOwner(_) => "ALTER FUNCTION",
+        Definition::SetCodeOwner(object) => function_options::get_commands(object).0,
         Definition::DropCode { objects, .. } => match objects.first() {
             Some(CodeObject::Trigger { .. }) => "DROP TRIGGER",
             Some(CodeObject::Extension(_)) => "DROP EXTENSION",
             Some(CodeObject::Domain(_)) => "DROP DOMAIN",
-            _ => "DROP FUNCTION",
+            object => object.map_or("DROP", |object| function_options::get_commands(object).1),
         },
         Definition::Do(_) => "DO",
         Definition::AlterDatabase { .. } => "ALTER DATABASE",
@@ -113,6 +124,10 @@ pub(crate) fn execute(definition: &Definition, environment: &Environment) -> Sql
     let catalog = environment.catalog;
     check_list_length(definition)?;
     database::check_column_collations(definition, catalog)?;
+    if let Some(name) = find_skipped_temporary_table(definition, catalog) {
+        SchemaEditor::new(environment).should_create_relation(name, true)?;
+        return Ok(CommandTag { command: get_command(definition), row_count: None });
+    }
     if !matches!(definition, Definition::Maintain { .. }) {
         let locks = list_named_locks(definition, catalog);
         environment.store.begin_definition(&locks, locking::is_temporary(definition, catalog))?;
@@ -141,6 +156,10 @@ pub(crate) fn execute(definition: &Definition, environment: &Environment) -> Sql
         }
         Definition::AlterDatabase { name, change } => editor.alter_database(name, change)?,
         Definition::CreateFunction(function) => editor.create_function(function)?,
+        Definition::CreateAggregate(_) => return Err(SqlError::unsupported("CREATE AGGREGATE")),
+        Definition::AlterFunction { function, options } => {
+            editor.alter_function(function, options)?
+        }
         Definition::CreateTrigger(trigger) => editor.create_trigger(trigger)?,
         Definition::CreateExtension { name, if_not_exists } => {
             editor.create_extension(name, *if_not_exists)?

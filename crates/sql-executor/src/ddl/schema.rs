@@ -67,8 +67,8 @@ impl SchemaEditor<'_> {
             if !self.catalog.has_schema(&schema) {
                 self.add_schema(schema.clone())?;
             }
-            if let Some(catalog) = self.catalog.replace_search_path(&self.host.get_search_path().0)
-            {
+            let search_path = self.state.procedural.settings.get_search_path(self.host);
+            if let Some(catalog) = self.catalog.replace_search_path(&search_path.0) {
                 self.catalog = catalog.into();
             }
         } else if schema != PUBLIC_SCHEMA

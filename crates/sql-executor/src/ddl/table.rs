@@ -17,7 +17,8 @@ use crate::write::run_with_truncate_triggers;
 
 impl SchemaEditor<'_> {
     pub(super) fn create_table(&mut self, definition: &CreateTable) -> SqlResult<()> {
-        let CreateTable { name, if_not_exists, elements, partitioning, constraints } = definition;
+        let CreateTable { commit_action, name, if_not_exists, elements, partitioning, constraints } =
+            definition;
         if **partitioning != Default::default() {
             return Err(SqlError::unsupported("a partitioned table"));
         }
@@ -40,6 +41,7 @@ impl SchemaEditor<'_> {
         }
         check_distinct_columns(columns.iter().map(|column| &column.name))?;
         let mut table = self.create_empty_table(name)?;
+        self.set_commit_action(&mut table, *commit_action)?;
         for column in &columns {
             append_column(&mut table, &column.name, self.describe_column_type(&column.type_name)?)?;
         }
@@ -74,7 +76,8 @@ impl SchemaEditor<'_> {
 
     /// Returns the number of rows if the query has run.
     pub(super) fn create_table_as(&mut self, definition: &CreateTableAs) -> SqlResult<Option<u64>> {
-        let CreateTableAs { name, if_not_exists, column_names, query, has_data } = definition;
+        let CreateTableAs { commit_action, name, if_not_exists, column_names, query, has_data } =
+            definition;
         let description = self.describe_named_query(query, column_names)?;
         let name = &self.qualify_new_name(name)?;
         if !self.should_create_relation(name, *if_not_exists)? {
@@ -84,6 +87,7 @@ impl SchemaEditor<'_> {
             return Err(SqlError::unsupported("a column that is an array of a domain"));
         }
         let mut table = self.create_empty_table(name)?;
+        self.set_commit_action(&mut table, *commit_action)?;
         for column in description.columns {
             append_column(&mut table, &column.name, column.get_type())?;
         }
@@ -95,17 +99,7 @@ impl SchemaEditor<'_> {
         // Under its own name, the table could hide one that the query reads from a later schema.
         self.edit_catalog()
             .put_object(Object::Table(Table { name: String::new(), ..table.clone() }));
-        let insert = Insert {
-            with: None,
-            table: self.catalog.qualify_name(table.id, ""),
-            alias: None,
-            columns: Vec::new(),
-            overriding: None,
-            source: Some(query.clone()),
-            copy_filter: None,
-            on_conflict: None,
-            returning: Vec::new(),
-        };
+        let insert = Insert::from_query(self.catalog.qualify_name(table.id, ""), query.clone());
         let (tag, _) = self
             .run_statement(&Statement::Insert(Box::new(insert)), Catalog::clone(&self.catalog))?;
         self.edit_catalog().put_object(Object::Table(table));

@@ -2,7 +2,7 @@
 
 use celldb_sql_binder::schema_support::record_trigger_condition;
 use celldb_sql_catalog::{FunctionResult, Object, Oid, Relation, StoredBody, Table, Trigger};
-use celldb_sql_parser::ast::{CreateTrigger, Language, TriggerOperation};
+use celldb_sql_parser::ast::{CreateTrigger, Language, TransitionTables, TriggerOperation};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::SchemaEditor;
@@ -27,6 +27,7 @@ impl SchemaEditor<'_> {
         if is_per_row && operations.contains(&TriggerOperation::Truncate) {
             return Err(SqlError::unsupported("a TRUNCATE trigger with FOR EACH ROW"));
         }
+        check_transition_tables(definition)?;
         let function = self.resolve_function(&definition.function, Some(&[])).map_err(|error| {
             match BUILT_IN_FUNCTIONS.contains(&definition.function.name.as_str()) {
                 true => SqlError::unsupported(format!("the function {}", definition.function)),
@@ -67,6 +68,7 @@ impl SchemaEditor<'_> {
             function_id: function.id,
             arguments: definition.arguments.clone(),
             is_enabled: true,
+            transition_tables: definition.transition_tables.clone(),
             comment,
         };
         if let Some(condition) = &definition.condition {
@@ -119,4 +121,33 @@ impl SchemaEditor<'_> {
         }
         Ok(())
     }
+}
+
+fn check_transition_tables(definition: &CreateTrigger) -> SqlResult<()> {
+    let TransitionTables { old_name, new_name } = &definition.transition_tables;
+    let problem = match definition.operations[..] {
+        _ if definition.transition_tables.is_empty() => return Ok(()),
+        _ if definition.is_before => {
+            "a transition table can only be specified for an AFTER trigger"
+        }
+        [TriggerOperation::Truncate] | [_, _, ..] => {
+            return Err(SqlError::unsupported(
+                "a transition table for TRUNCATE or for more than one event",
+            ));
+        }
+        _ if !definition.columns.is_empty() => {
+            return Err(SqlError::unsupported(
+                "a transition table for a trigger with a column list",
+            ));
+        }
+        [TriggerOperation::Insert] if old_name.is_some() => {
+            "OLD TABLE can only be specified for a DELETE or UPDATE trigger"
+        }
+        [TriggerOperation::Delete] if new_name.is_some() => {
+            "NEW TABLE can only be specified for an INSERT or UPDATE trigger"
+        }
+        _ if old_name == new_name => "OLD TABLE name and NEW TABLE name cannot be the same",
+        _ => return Ok(()),
+    };
+    Err(sql_error!(INVALID_OBJECT_DEFINITION, "{problem}"))
 }

@@ -82,6 +82,11 @@ enum PlanSource {
 
 pub(crate) enum PlanKind {
     Data(Box<DataStatement>),
+    /// `arguments` is the query of the procedure's inputs.
+    Call {
+        procedure_id: Oid,
+        arguments: Box<DataStatement>,
+    },
     Definition(Box<Definition>),
     Channel(ChannelCommand),
     /// `constraint_ids` is `None` for `ALL`.
@@ -145,6 +150,7 @@ impl Plan {
             Statement::Update(_) => "UPDATE",
             Statement::Delete(_) => "DELETE",
             Statement::Merge(_) => "MERGE",
+            Statement::Call(_) => "CALL",
             Statement::Definition(definition) => {
                 let writes_rows = !matches!(**definition, Definition::Maintain { .. });
                 let kind = PlanKind::Definition(definition.clone());
@@ -189,11 +195,20 @@ impl Plan {
         }
         let bound = binder.bind_statement(&statement)?;
         binder.check_parameter_domains()?;
-        let (parameter_types, columns) =
+        let (parameter_types, mut columns) =
             (binder.parameters.get_types()?, bound.main.get_columns().to_vec());
         let data = Box::new(DataStatement::new(bound, &binder, catalog)?);
         let Binder { parameters, findings, .. } = binder;
         let writes_rows = data.writes_rows() || findings.calls_writing_function;
+        let kind = match findings.procedure_id {
+            Some(procedure_id) => {
+                let procedure = catalog.get_function(procedure_id)?;
+                columns = procedure.get_columns(catalog);
+                columns.truncate(procedure.get_outputs().count());
+                PlanKind::Call { procedure_id, arguments: data }
+            }
+            None => PlanKind::Data(data),
+        };
         Ok(Self {
             parameter_types,
             described_types: parameters.get_described_types(),
@@ -204,7 +219,7 @@ impl Plan {
             has_time_literals: findings.usage.has_time_literals,
             has_converted_arguments: findings.usage.has_converted_arguments,
             needs_literals: findings.needs_literals,
-            ..create(PlanKind::Data(data), command, writes_rows)
+            ..create(kind, command, writes_rows)
         })
     }
 
@@ -298,9 +313,10 @@ impl Plan {
         self.writes_rows && !self.is_data_statement() && !self.is_block()
     }
 
-    /// Returns whether the statement is `DO`.
+    /// Returns whether the statement is `DO` or `CALL`.
     pub fn is_block(&self) -> bool {
-        matches!(self.find_definition(), Some(Definition::Do(_)))
+        matches!(self.kind, PlanKind::Call { .. })
+            || matches!(self.find_definition(), Some(Definition::Do(_)))
     }
 
     /// Returns whether the statement is a query or a modification.

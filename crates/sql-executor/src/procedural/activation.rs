@@ -6,23 +6,37 @@ use std::sync::Arc;
 
 use celldb_sql_binder::bind::Shape;
 use celldb_sql_catalog::{Bindings, Catalog, Oid, ResultColumn, TypeDescriptor};
-use celldb_sql_parser::ast::procedural::NamePriority;
+use celldb_sql_parser::ast::procedural::{NamePriority, TransactionEnd};
 use celldb_sql_types::{SqlError, SqlResult, Value};
 use rustc_hash::FxHashMap;
 
+use super::call::ResumePoint;
 use super::compilation::Prepared;
 use super::frame::Frame;
-use super::{BodyKey, Interpreter, ResultKind};
+use super::{BodyKey, CatalogVersion, Interpreter, ResultKind};
 use crate::environment::Environment;
 use crate::rows::RowBuffer;
 
 const MAX_IDLE_COUNT: usize = 16;
 
 pub(super) struct Activation {
-    /// Replaces the caller's catalog in a function with `SET search_path`, and once `DO` has
-    /// changed the schema.
+    /// Replaces the caller's catalog in a function with `SET search_path`, and once a body has
+    /// changed the schema or the search path.
     pub new_catalog: Option<Arc<Catalog>>,
-    /// Identifies the body in the node's statement cache. Absent for `DO`.
+    pub catalog_version: CatalogVersion,
+    /// The value of `SET search_path`.
+    pub search_path: Option<Arc<str>>,
+    /// The trigger, if it has transition tables.
+    pub trigger_id: Option<Oid>,
+    /// The call cannot end the transaction.
+    pub is_atomic: bool,
+    /// A block with handlers is running its instructions.
+    pub is_in_subtransaction: bool,
+    /// Present while a suspension unwinds the call.
+    pub transaction_end: Option<TransactionEnd>,
+    /// Grows during a suspension, and shrinks while the call resumes. Innermost first.
+    pub resume_points: Vec<ResumePoint>,
+    /// Identifies the body in the node's statement cache. Absent for `DO` and for a replaced body.
     pub cache_key: Option<BodyKey>,
     /// By the id of the statement, modulo the maximum length.
     pub prepared: Vec<Option<Prepared>>,
@@ -98,7 +112,11 @@ pub(super) fn run_call<'a, T>(
         None => (key, Arc::clone(caller.catalog), create().activation),
     };
     let mut interpreter = Interpreter { caller, activation };
+    interpreter.catalog_version = caller.catalog_version;
     let result = state.enter_call(|| run(&mut interpreter))?;
+    if interpreter.catalog_version != caller.catalog_version {
+        return Ok(result);
+    }
     interpreter.frame.clear_values();
     interpreter.row_count = 0;
     let mut idle = idle.borrow_mut();

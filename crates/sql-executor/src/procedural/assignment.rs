@@ -20,6 +20,7 @@ use celldb_sql_catalog::{Oid, TypeDescriptor, ValueType, get_row_type_oid};
 impl Interpreter<'_> {
     pub(super) fn declare_variable(&mut self, declaration: &Declaration) -> SqlResult<()> {
         let Declaration { name, declared_type, is_constant, is_not_null, default } = declaration;
+        self.refresh_catalog()?;
         // The default cannot see its own variable.
         let result = default.as_ref().map(|default| self.evaluate(default)).transpose()?;
         let (value, value_type) = result.unwrap_or((Value::Null, Type::Unknown.into()));

@@ -26,7 +26,7 @@ pub(crate) fn check_function_support(
     }
     let triggers = environment.catalog.get_triggers();
     triggers.filter(|trigger| trigger.function_id == function.id).try_for_each(|trigger| {
-        Interpreter::for_trigger(environment, function, trigger.table_id).check_block(block)
+        Interpreter::for_trigger(environment, function, trigger).check_block(block)
     })
 }
 
@@ -100,7 +100,7 @@ impl Interpreter<'_> {
             }
             Instruction::Run { command, targets, .. } => self.check_command(command, targets),
             Instruction::Perform(query) => self.check_all([query]),
-            Instruction::GetDiagnostics(_) => Ok(()),
+            Instruction::GetDiagnostics(_) | Instruction::EndTransaction(_) => Ok(()),
         }
     }
 

@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
-use celldb_sql_binder::bind::{Recording, Shape, Variable};
+use celldb_sql_binder::bind::{Recording, Variable};
 use celldb_sql_binder::tree::{self, Expr, ExprKind, QueryBody, Select, Step};
 use celldb_sql_binder::{Binder, Parameters, TableUse};
-use celldb_sql_catalog::{Bindings, Catalog, ResultColumn};
+use celldb_sql_catalog::{Bindings, Catalog, Oid, ResultColumn};
 use celldb_sql_parser::ast::Statement;
 use celldb_sql_parser::ast::procedural::{Body, Command, Embedded, Instruction};
 use celldb_sql_types::{CastContext, NO_TYPMOD, SqlError, SqlResult, Type, find_cast, sql_error};
 
 use super::BodyKey;
+use super::frame::Frame;
 use super::{Interpreter, ResultKind};
 use crate::registers::RegisterFile;
 use crate::statement::{CacheEntry, CompiledExpressions, DataStatement, StatementCache};
@@ -30,6 +31,9 @@ pub(crate) struct Compiled {
     pub columns: Arc<[ResultColumn]>,
     pub tables: TableUse,
     pub locks_rows: bool,
+    pub has_nominal_array: bool,
+    /// Present for `CALL`. `statement` then computes the inputs of this procedure.
+    pub procedure_id: Option<Oid>,
     /// The fields of the only output, if that is a record and they are known.
     pub fields: Arc<[ResultColumn]>,
 }
@@ -68,6 +72,7 @@ pub(super) fn is_data_statement(statement: &Statement) -> bool {
             | Statement::Update(_)
             | Statement::Delete(_)
             | Statement::Merge(_)
+            | Statement::Call(_)
     )
 }
 
@@ -101,10 +106,6 @@ fn find_output_fields(binder: &Binder, statement: &tree::Statement) -> Arc<[Resu
         .collect()
 }
 
-pub(super) fn create_utility_error() -> SqlError {
-    SqlError::unsupported("a statement other than SELECT, INSERT, UPDATE or DELETE in a function")
-}
-
 /// Errors in a body have no position in the client's statement.
 pub(super) fn remove_position(mut error: SqlError) -> SqlError {
     error.position = None;
@@ -122,6 +123,7 @@ impl Interpreter<'_> {
         let catalog = self.get_catalog();
         let mut binder = Binder::new(catalog, Parameters::new(parameter_types));
         binder.bindings = bindings.cloned().unwrap_or_default();
+        binder.trigger_id = self.trigger_id;
         let bound = binder
             .bind_with_variables(statement, variables, self.name_priority)
             .map_err(remove_position)?;
@@ -140,14 +142,28 @@ impl Interpreter<'_> {
         let compile_expression = |outputs| CompiledExpressions::new(outputs, None, catalog).ok();
         Ok(Compiled {
             variables: variables.to_vec(),
-            expression: find_expression(&bound).and_then(compile_expression),
+            expression: find_expression(&bound)
+                .filter(|_| binder.findings.procedure_id.is_none())
+                .and_then(compile_expression),
             fields: find_output_fields(&binder, &bound),
             locks_rows: binder.findings.locks_rows,
+            has_nominal_array: (bound.main.get_columns().iter())
+                .any(|column| binder.may_be_nominal_array(column.get_type())),
+            procedure_id: binder.findings.procedure_id,
             columns: bound.main.get_columns().into(),
             statement: DataStatement::new(bound, &binder, catalog)?,
             tables: binder.findings.tables,
             search_path: Arc::clone(catalog.get_search_path()),
         })
+    }
+
+    /// Compiles a statement that runs once, and sees the variables of `frame`.
+    pub(super) fn compile_in_frame(
+        &self,
+        statement: &Statement,
+        frame: &Frame,
+    ) -> SqlResult<Compiled> {
+        self.compile(statement, &frame.list_input_types(), &frame.variables, None)
     }
 
     pub(super) fn replace_catalog(&mut self, catalog: Option<Arc<Catalog>>) {
@@ -158,6 +174,7 @@ impl Interpreter<'_> {
 
     #[inline]
     pub(super) fn prepare_statement(&mut self, embedded: &Embedded) -> SqlResult<&mut Prepared> {
+        self.refresh_catalog()?;
         let index = embedded.id % MAX_PREPARED_COUNT;
         let is_current = |prepared: &Prepared| {
             prepared.statement_id == embedded.id
@@ -197,17 +214,8 @@ impl Interpreter<'_> {
         let variables = &self.frame.variables;
         self.find_or_insert((self.cache_key, embedded.id), variables, || {
             let bindings = self.bindings.as_ref();
-            self.compile(&embedded.statement, &self.list_input_types(), variables, bindings)
+            self.compile(&embedded.statement, &self.frame.list_input_types(), variables, bindings)
         })
-    }
-
-    /// Returns the types of the variables that have a number.
-    fn list_input_types(&self) -> Vec<Type> {
-        let get_type = |input: &Variable| match input.shape {
-            Shape::Scalar(descriptor) => descriptor.data_type,
-            Shape::Row { .. } => Type::Record,
-        };
-        self.frame.variables[..self.frame.numbered_count].iter().map(get_type).collect()
     }
 
     /// Fails if a call in `embedded` has a constant argument that is not supported.
@@ -215,8 +223,10 @@ impl Interpreter<'_> {
         if !is_data_statement(&embedded.statement) {
             return Ok(());
         }
-        let mut binder = Binder::new(self.get_catalog(), Parameters::new(&self.list_input_types()));
+        let mut binder =
+            Binder::new(self.get_catalog(), Parameters::new(&self.frame.list_input_types()));
         (binder.bindings, binder.probes_calls) = (self.bindings.clone().unwrap_or_default(), true);
+        binder.trigger_id = self.trigger_id;
         binder.bind_with_variables(
             &embedded.statement,
             &self.frame.variables,
@@ -226,7 +236,7 @@ impl Interpreter<'_> {
     }
 
     pub(super) fn record_bindings(&self, query: &Embedded) -> SqlResult<Recording> {
-        let parameters = Parameters::new(&self.list_input_types());
+        let parameters = Parameters::new(&self.frame.list_input_types());
         Recording::create(self.get_catalog(), parameters, |binder| {
             binder.bind_with_variables(&query.statement, &self.frame.variables, self.name_priority)
         })
@@ -286,13 +296,15 @@ impl Interpreter<'_> {
 
     /// Returns the columns of a statement of a function, without running it.
     pub(super) fn describe_embedded(&self, embedded: &Embedded) -> SqlResult<Arc<[ResultColumn]>> {
-        match &embedded.statement {
-            Statement::Channel(_) => Ok(Arc::default()),
-            statement if is_data_statement(statement) => {
-                Ok(Arc::clone(&self.find_or_compile(embedded)?.columns))
-            }
-            _ => Err(create_utility_error()),
+        if !is_data_statement(&embedded.statement) {
+            return Ok(Arc::default());
         }
+        let compiled = self.find_or_compile(embedded)?;
+        Ok(if compiled.procedure_id.is_some() {
+            Arc::default()
+        } else {
+            Arc::clone(&compiled.columns)
+        })
     }
 
     pub(super) fn check_sql_body(&self, body: &Body) -> SqlResult<()> {
@@ -301,10 +313,7 @@ impl Interpreter<'_> {
             if let Instruction::Perform(embedded)
             | Instruction::ReturnQuery(Command::Static(embedded)) = instruction
             {
-                if !is_data_statement(&embedded.statement) {
-                    return Err(create_utility_error());
-                }
-                columns = Arc::clone(&self.find_or_compile(embedded)?.columns);
+                columns = self.describe_embedded(embedded)?;
             }
         }
         if self.result_kind == ResultKind::Nothing {

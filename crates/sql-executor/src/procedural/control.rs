@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use celldb_sql_parser::ast::procedural::{Block, Command, Embedded, Instruction, LoopKind, Target};
+use celldb_sql_parser::ast::procedural::{Block, Command, Embedded, Instruction, Target};
 use celldb_sql_types::{
     SqlError, SqlResult, Type, Value, check_value_size, count_steps, sql_error,
 };
 
+use super::call::{ResumePoint, is_nested_call};
+use super::compilation::is_data_statement;
 use super::statement::{Outcome, RowLimit};
 use super::{Interpreter, ResultKind};
 
@@ -23,18 +25,24 @@ const MAX_UNMEASURED_ELEMENT_BYTES: usize = 128;
 #[derive(Clone, Copy)]
 pub(super) enum Flow<'b> {
     Next,
-    Exit { label: Option<&'b str>, is_continue: bool },
+    Exit {
+        label: Option<&'b str>,
+        is_continue: bool,
+    },
     Return,
+    /// The call waits for the end of its transaction.
+    Suspend,
 }
 
 impl Interpreter<'_> {
     pub(super) fn run_block<'b>(&mut self, block: &'b Block) -> SqlResult<Flow<'b>> {
         let flow = self.run_in_scope(|interpreter| {
-            interpreter.frame.qualifier = block.label.as_deref().map(Into::into);
-            block
-                .declarations
-                .iter()
-                .try_for_each(|declaration| interpreter.declare_variable(declaration))?;
+            if !interpreter.is_resuming() {
+                interpreter.frame.qualifier = block.label.as_deref().map(Into::into);
+                for declaration in &block.declarations {
+                    interpreter.declare_variable(declaration)?;
+                }
+            }
             match block.handlers.is_empty() {
                 true => interpreter.run_instructions(&block.instructions),
                 false => interpreter.run_with_handlers(block),
@@ -52,10 +60,16 @@ impl Interpreter<'_> {
 
     /// Runs `run`, and then removes the variables that it has declared.
     pub(super) fn run_in_scope<T>(&mut self, run: impl FnOnce(&mut Self) -> T) -> T {
-        let variable_count = self.frame.variables.len();
+        let variable_count = match self.resume_points.pop() {
+            Some(ResumePoint::Scope(variable_count)) => variable_count,
+            _ => self.frame.variables.len(),
+        };
         self.frame.qualifier = None;
         let result = run(self);
-        self.frame.truncate(variable_count);
+        match self.transaction_end {
+            Some(_) => self.resume_points.push(ResumePoint::Scope(variable_count)),
+            None => self.frame.truncate(variable_count),
+        }
         result
     }
 
@@ -64,11 +78,15 @@ impl Interpreter<'_> {
         instructions: &'b [Instruction],
     ) -> SqlResult<Flow<'b>> {
         count_steps(STEPS_PER_INSTRUCTION)?;
-        for instruction in instructions {
+        let first_index = match self.resume_points.pop() {
+            Some(ResumePoint::Instruction(index)) => index,
+            _ => 0,
+        };
+        for (index, instruction) in instructions.iter().enumerate().skip(first_index) {
             count_steps(STEPS_PER_INSTRUCTION)?;
             match self.run_instruction(instruction)? {
                 Flow::Next => {}
-                flow => return Ok(flow),
+                flow => return Ok(self.pass_flow(flow, || ResumePoint::Instruction(index))),
             }
         }
         Ok(Flow::Next)
@@ -108,6 +126,12 @@ impl Interpreter<'_> {
             Instruction::Raise(raise) => self.run_raise(raise),
             Instruction::Assert { condition, message } => {
                 self.run_assert(condition, message.as_ref())
+            }
+            Instruction::EndTransaction(end) => return self.run_transaction_end(*end),
+            Instruction::Run { command: Command::Static(embedded), targets, .. }
+                if targets.is_empty() && is_nested_call(&embedded.statement) =>
+            {
+                return self.run_nested_call(embedded);
             }
             Instruction::Run { command, targets, is_strict } => {
                 self.run_statement(command, targets, *is_strict)
@@ -179,14 +203,22 @@ impl Interpreter<'_> {
         branches: &'b [(Embedded, Vec<Instruction>)],
         otherwise: Option<&'b [Instruction]>,
     ) -> SqlResult<Flow<'b>> {
-        for (condition, instructions) in branches {
-            if self.test(condition)? {
-                return self.run_instructions(instructions);
+        let index = match self.resume_points.pop() {
+            Some(ResumePoint::Branch(index)) => index,
+            _ => {
+                let mut index = 0;
+                while index < branches.len() && !self.test(&branches[index].0)? {
+                    index += 1;
+                }
+                index
             }
-        }
-        self.run_instructions(
-            otherwise.ok_or_else(|| sql_error!(CASE_NOT_FOUND, "case not found"))?,
-        )
+        };
+        let instructions =
+            branches.get(index).map(|(_, instructions)| &instructions[..]).or(otherwise);
+        let instructions =
+            instructions.ok_or_else(|| sql_error!(CASE_NOT_FOUND, "case not found"))?;
+        let flow = self.run_instructions(instructions)?;
+        Ok(self.pass_flow(flow, || ResumePoint::Branch(index)))
     }
 
     fn run_statement(
@@ -228,113 +260,10 @@ impl Interpreter<'_> {
             }
         }
         self.row_count = row_count;
-        if is_static {
+        if matches!(command, Command::Static(embedded) if is_data_statement(&embedded.statement)) {
             self.frame.set_found(row_count > 0);
         }
         Ok(())
-    }
-
-    fn run_loop<'b>(
-        &mut self,
-        label: Option<&str>,
-        kind: &LoopKind,
-        instructions: &'b [Instruction],
-    ) -> SqlResult<Flow<'b>> {
-        let mut iteration_count = 0u64;
-        let mut iterate =
-            |interpreter: &mut Self, advance: &mut dyn FnMut(&mut Self) -> SqlResult<bool>| {
-                while advance(interpreter)? {
-                    iteration_count += 1;
-                    match interpreter.run_instructions(instructions)? {
-                        Flow::Next => {}
-                        Flow::Exit { label: target, is_continue }
-                            if target.is_none() || target == label =>
-                        {
-                            if !is_continue {
-                                break;
-                            }
-                        }
-                        flow => return Ok(flow),
-                    }
-                }
-                Ok(Flow::Next)
-            };
-        let flow = match kind {
-            LoopKind::Endless => return iterate(self, &mut |_| Ok(true)),
-            LoopKind::While(condition) => {
-                return iterate(self, &mut |interpreter| interpreter.test(condition));
-            }
-            LoopKind::Integers { variable, is_reverse, first, last, step } => {
-                let mut integers = self.evaluate_range(first, last, step.as_ref(), *is_reverse)?;
-                self.frame.qualifier = label.map(Into::into);
-                let index = self.frame.declare_value(variable, Type::Int4, Value::Null);
-                iterate(self, &mut |interpreter| {
-                    Ok(integers
-                        .next()
-                        .map(|integer| interpreter.frame.set_value(index, Value::Int(integer)))
-                        .is_some())
-                })?
-            }
-            LoopKind::Rows { targets, command } => {
-                let mut rows = self.open_loop_rows(command)?;
-                iterate(self, &mut |interpreter| interpreter.assign_next_row(&mut rows, targets))?
-            }
-            LoopKind::Elements { target, array } => {
-                let (elements, element_type) = self.evaluate_array(array)?;
-                let mut elements = elements.into_iter();
-                iterate(self, &mut |interpreter| {
-                    Ok(elements
-                        .next()
-                        .map(|element| {
-                            interpreter.assign_target(target, element, element_type.into())
-                        })
-                        .transpose()?
-                        .is_some())
-                })?
-            }
-        };
-        self.frame.set_found(iteration_count > 0);
-        Ok(flow)
-    }
-
-    fn evaluate_range(
-        &mut self,
-        first: &Embedded,
-        last: &Embedded,
-        step: Option<&Embedded>,
-        is_reverse: bool,
-    ) -> SqlResult<impl Iterator<Item = i64> + use<>> {
-        let mut evaluate = |bound| {
-            self.evaluate_as(bound, Type::Int4)?.as_int().ok_or_else(|| {
-                sql_error!(NULL_VALUE_NOT_ALLOWED, "a bound of a FOR loop cannot be null")
-            })
-        };
-        let (first, last, step) =
-            (evaluate(first)?, evaluate(last)?, step.map_or(Ok(1), evaluate)?);
-        if step <= 0 {
-            return Err(sql_error!(
-                INVALID_PARAMETER_VALUE,
-                "BY value of FOR loop must be greater than zero"
-            ));
-        }
-        let sign = if is_reverse { -1 } else { 1 };
-        Ok((0..=(last - first) * sign)
-            .step_by(step as usize)
-            .map(move |distance| first + sign * distance))
-    }
-
-    fn evaluate_array(&mut self, array: &Embedded) -> SqlResult<(Vec<Value>, Type)> {
-        let (array, array_type) = self.evaluate(array)?;
-        match (array, array_type.data_type) {
-            (Value::Array(elements), Type::Array(element)) => Ok((elements, element.get_type())),
-            (Value::Null, _) => {
-                Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "FOREACH expression must not be null"))
-            }
-            (_, data_type) => Err(sql_error!(
-                DATATYPE_MISMATCH,
-                "FOREACH expression must yield an array, not type {data_type}"
-            )),
-        }
     }
 
     fn check_returns_set(&self) -> SqlResult<()> {

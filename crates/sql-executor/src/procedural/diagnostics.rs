@@ -6,6 +6,7 @@ use celldb_sql_parser::ast::procedural::{
 use celldb_sql_types::{SqlError, SqlResult, SqlState, Type, Value, check_value_size, sql_error};
 
 use super::Interpreter;
+use super::call::ResumePoint;
 use super::control::Flow;
 use super::subtransaction::Subtransaction;
 use celldb_sql_binder::bind::create_object_field_error;
@@ -33,29 +34,42 @@ fn create_no_handler_error(instruction: &str) -> SqlError {
 
 impl Interpreter<'_> {
     pub(super) fn run_with_handlers<'b>(&mut self, block: &'b Block) -> SqlResult<Flow<'b>> {
+        if let Some(ResumePoint::Handler(index, error)) = self.resume_points.pop() {
+            return self.run_handler(block, index, *error);
+        }
         let subtransaction = Subtransaction::begin(self.caller)?;
-        let catalog = self.new_catalog.clone();
+        let was_in_subtransaction = std::mem::replace(&mut self.is_in_subtransaction, true);
         let result = self.run_instructions(&block.instructions);
-        let handler = result
-            .as_ref()
-            .err()
-            .filter(|error| self.is_catchable(error))
-            .and_then(|error| block.handlers.iter().find(|handler| is_caught(error, handler)));
-        let (Some(handler), Err(error)) = (handler, &result) else {
-            return result;
+        self.is_in_subtransaction = was_in_subtransaction;
+        let error = match result {
+            Err(error) if self.is_catchable(&error) => error,
+            _ => return result,
+        };
+        let Some(index) = block.handlers.iter().position(|handler| is_caught(&error, handler))
+        else {
+            return Err(error);
         };
         subtransaction.roll_back().map_err(|failure| failure.with_detail(error.to_string()))?;
-        if self.cache_key.is_none() {
-            self.replace_catalog(catalog);
-        }
+        self.run_handler(block, index, error)
+    }
+
+    fn run_handler<'b>(
+        &mut self,
+        block: &'b Block,
+        index: usize,
+        error: SqlError,
+    ) -> SqlResult<Flow<'b>> {
         let outer_error = self.caught_error.replace(error.clone());
         let result = self.run_in_scope(|interpreter| {
-            interpreter.frame.declare_value("sqlstate", Type::Text, error.state.as_str().into());
-            interpreter.frame.declare_value("sqlerrm", Type::Text, error.message.as_str().into());
-            interpreter.run_instructions(&handler.instructions)
+            if !interpreter.is_resuming() {
+                let frame = &mut interpreter.frame;
+                frame.declare_value("sqlstate", Type::Text, error.state.as_str().into());
+                frame.declare_value("sqlerrm", Type::Text, error.message.as_str().into());
+            }
+            interpreter.run_instructions(&block.handlers[index].instructions)
         });
         self.caught_error = outer_error;
-        result
+        Ok(self.pass_flow(result?, || ResumePoint::Handler(index, Box::new(error))))
     }
 
     pub(super) fn run_raise(&mut self, raise: &Raise) -> SqlResult<()> {

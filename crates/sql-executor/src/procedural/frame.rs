@@ -11,7 +11,7 @@ use celldb_sql_catalog::TypeDescriptor;
 
 pub(super) type Columns = Arc<[ResultColumn]>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Frame {
     /// Innermost last.
     pub variables: Vec<Variable>,
@@ -87,6 +87,15 @@ impl Frame {
     /// Returns the values from the first field of the row variable at `index` on.
     pub fn get_fields_mut(&mut self, index: usize) -> &mut [Value] {
         &mut self.values[self.variables[index].first_index + 1..]
+    }
+
+    /// Returns the types of the variables that have a number.
+    pub fn list_input_types(&self) -> Vec<Type> {
+        let get_type = |input: &Variable| match input.shape {
+            Shape::Scalar(descriptor) => descriptor.data_type,
+            Shape::Row { .. } => Type::Record,
+        };
+        self.variables[..self.numbered_count].iter().map(get_type).collect()
     }
 
     pub fn find_variable(&self, name: &str) -> Option<usize> {

@@ -6,20 +6,23 @@
 
 mod activation;
 mod assignment;
+mod call;
 mod check;
 mod compilation;
 mod control;
 mod diagnostics;
 mod frame;
-mod row_loop;
+mod loops;
+mod schema_change;
+mod settings;
 mod statement;
 mod subtransaction;
 mod trigger_call;
+mod utility;
 
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
-use celldb_quota::WorkingMemory;
 use celldb_sql_binder::bind::{Recording, Shape};
 use celldb_sql_binder::routine::{Callee, has_null};
 use celldb_sql_catalog::{
@@ -30,14 +33,20 @@ use celldb_sql_parser::ast::procedural::Body;
 use celldb_sql_types::{RowIterator, SqlError, SqlResult, Type, Value, Volatility, sql_error};
 
 use self::activation::{Activation, CallKey, IdleActivations, run_call};
+pub use self::call::Continuation;
+pub(crate) use self::call::{
+    CallMode, CallOutcome, is_nested_call, run_anonymous_block, run_procedure,
+};
 pub(crate) use self::check::{check_function_support, check_trigger_condition};
 pub(crate) use self::compilation::FunctionStatementCache;
 use self::control::Flow;
 use self::frame::Frame;
-use self::subtransaction::SettingLog;
+pub(crate) use self::schema_change::{CatalogVersion, RunningStatement, run_definition};
+use self::settings::SettingState;
 pub(crate) use self::trigger_call::{TriggerEvent, fire_trigger, test_trigger_condition};
 use crate::environment::Environment;
 use crate::rows::RowBuffer;
+use crate::write::TransitionRows;
 
 /// The stack that nested calls may use. The rest of a coroutine's 8 MiB is left for compiling and
 /// running the innermost statement.
@@ -48,20 +57,36 @@ const MAX_STACK_BYTES: usize = 1536 << 10;
 pub(crate) struct ProceduralState {
     /// An address in the stack frame of the outermost running call.
     stack_base: Cell<Option<usize>>,
-    pub settings: SettingLog,
+    pub settings: SettingState,
+    pub catalog_version: Cell<CatalogVersion>,
+    /// See [`ExecutorState::take_nested_schema_change`](crate::ExecutorState::take_nested_schema_change).
+    pub has_changed_schema: Cell<bool>,
+    /// Names the running code, if that cannot run DDL.
+    definition_refusal: Cell<Option<&'static str>>,
     idle_activations: IdleActivations,
     /// The last error from `RAISE` with an SQLSTATE that would be uncatchable if the server raised it.
     raised_error: RefCell<Option<SqlError>>,
     /// The value of `pg_trigger_depth`.
     trigger_depth: Cell<u32>,
-    /// The innermost running function that has `SET search_path`.
-    search_path_owner_id: Cell<Option<Oid>>,
+    /// Those of the innermost running trigger that has transition tables.
+    transition_rows: RefCell<Option<TransitionRows>>,
 }
 
 impl ProceduralState {
-    /// Returns the value with which a running function has replaced the session's `search_path`.
-    pub(crate) fn find_search_path(&self, catalog: &Catalog) -> Option<String> {
-        catalog.get_object(self.search_path_owner_id.get()?)?.as_function()?.format_search_path()
+    pub(crate) fn run_with_transition_rows<T>(
+        &self,
+        rows: Option<TransitionRows>,
+        run: impl FnOnce() -> T,
+    ) -> T {
+        let outer_rows = self.transition_rows.replace(rows);
+        let result = run();
+        self.transition_rows.replace(outer_rows);
+        result
+    }
+
+    pub(crate) fn open_transition_table(&self, is_new: bool) -> SqlResult<RowIterator> {
+        let rows = self.transition_rows.borrow().as_ref().map(|rows| rows.read_rows(is_new));
+        rows.ok_or_else(|| SqlError::internal("no running trigger has transition tables"))
     }
 
     pub(crate) fn get_trigger_depth(&self) -> u32 {
@@ -89,7 +114,8 @@ impl ProceduralState {
     }
 }
 
-/// A function or a trigger, and the table for which it runs, or 0.
+/// A function or a trigger, and the table for which it runs, the trigger whose transition tables it
+/// reads, or 0.
 type BodyKey = (Oid, Oid);
 
 /// What `RETURN` accepts.
@@ -114,6 +140,13 @@ impl<'a> Interpreter<'a> {
             prepared: Vec::new(),
             declared_shapes: Default::default(),
             new_catalog: None,
+            catalog_version: caller.catalog_version,
+            search_path: None,
+            trigger_id: None,
+            is_atomic: true,
+            is_in_subtransaction: false,
+            transaction_end: None,
+            resume_points: Vec::new(),
             cache_key,
             name_priority: body.name_priority,
             bindings: None,
@@ -134,11 +167,13 @@ impl<'a> Interpreter<'a> {
         Self { caller, activation: Box::new(activation) }
     }
 
-    /// Applies the attributes of `function`. `table_id` is that of a trigger's table, or 0.
-    fn from_attributes(caller: &'a Environment<'a>, function: &Function, table_id: Oid) -> Self {
+    /// Applies the attributes of `function`. `context_id` completes its [`BodyKey`].
+    fn from_attributes(caller: &'a Environment<'a>, function: &Function, context_id: Oid) -> Self {
         let search_path =
-            function.format_search_path().map(|setting| caller.host.parse_search_path(&setting));
-        let mut interpreter = Self::new(caller, &function.body.tree, Some((function.id, table_id)));
+            function.find_search_path().map(|setting| caller.host.parse_search_path(setting));
+        let mut interpreter =
+            Self::new(caller, &function.body.tree, Some((function.id, context_id)));
+        interpreter.search_path = function.find_search_path().map(Into::into);
         interpreter.new_catalog =
             search_path.and_then(|path| caller.catalog.replace_search_path(&path.0)).map(Arc::new);
         interpreter.is_volatile = function.volatility == Volatility::Volatile;
@@ -219,7 +254,7 @@ impl<'a> Interpreter<'a> {
     fn compute_value(&mut self, function: &Function) -> SqlResult<Value> {
         if self.is_sql
             && self.result_kind == ResultKind::Value
-            && function.search_path.is_none()
+            && function.settings.is_empty()
             && let Some(query) = function.body.find_query()
             && let Some((value, source)) = self.evaluate_directly(query)?
         {
@@ -248,24 +283,28 @@ impl<'a> Interpreter<'a> {
     }
 
     fn run_function(&mut self, function: &Function) -> SqlResult<Option<Value>> {
-        let owner_id = &self.get_state().search_path_owner_id;
-        let own_id = function.search_path.as_ref().map(|_| function.id);
-        let outer_id = owner_id.replace(own_id.or(owner_id.get()));
-        let result = self.run_body(&function.body.tree);
-        owner_id.set(outer_id);
-        result
+        if function.settings.is_empty() {
+            return self.run_body(&function.body.tree);
+        }
+        let (search_path, host) = (self.search_path.clone(), self.caller.host);
+        self.get_state().settings.run_with_clauses(&function.settings, search_path, host, || {
+            self.run_body(&function.body.tree)
+        })
     }
 
     /// Returns the scalar value of `RETURN`. Any other result is in `result_rows`, where a null row is
     /// no row.
     fn run_body(&mut self, body: &Body) -> SqlResult<Option<Value>> {
-        self.frame.set_found(false);
+        if !self.is_resuming() {
+            self.frame.set_found(false);
+        }
         let flow = self.run_block(&body.block)?;
         if let Some((value, source)) = self.returned_value.take() {
             return self.convert(value, source, self.result_columns[0].get_type()).map(Some);
         }
         if !self.is_sql && !self.returns_set {
             match (self.result_kind, flow) {
+                (_, Flow::Suspend) => {}
                 (ResultKind::Outputs, _) => self.add_result(None)?,
                 (ResultKind::Nothing, _) => {
                     self.result_rows.push(vec![Value::Text(String::new())])?
@@ -331,15 +370,6 @@ pub(crate) fn call_for_rows(
     Ok(rows.into_row_iterator())
 }
 
-/// Runs `DO`.
-pub(crate) fn run_anonymous_block(body: &Body, environment: &Environment) -> SqlResult<()> {
-    let mut memory = WorkingMemory::default();
-    memory.resize(body.byte_count)?;
-    let mut interpreter = Interpreter::new(environment, body, None);
-    interpreter.frame.declare_found();
-    environment.state.procedural.enter_call(|| interpreter.run_body(body)).map(drop)
-}
-
 /// Compiles the statements of a function in the language `sql`, to report their errors.
 pub(crate) fn check_sql_function(function: &Function, environment: &Environment) -> SqlResult<()> {
     Interpreter::for_function(environment, function).check_sql_body(&function.body.tree)
@@ -354,6 +384,6 @@ pub(crate) fn record_return_clause(
         sql_error!(INVALID_FUNCTION_DEFINITION, "RETURN is valid only in the language sql")
     })?;
     // The names are those of the creating session, even with `SET search_path`.
-    let function = &Function { search_path: None, ..function.clone() };
+    let function = &Function { settings: Vec::new(), ..function.clone() };
     Interpreter::for_function(environment, function).record_bindings(query)
 }

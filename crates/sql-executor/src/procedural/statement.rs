@@ -5,14 +5,13 @@ use std::sync::Arc;
 use celldb_sql_catalog::{Domain, ResultColumn, TypeDescriptor};
 use celldb_sql_parser::ast::procedural::{Command, Embedded};
 use celldb_sql_parser::ast::{self, Statement};
-use celldb_sql_parser::{parse_query, parse_statements};
+use celldb_sql_parser::{ParsedStatement, parse_query, parse_statements};
 use celldb_sql_types::{SqlResult, Type, Value, sql_error};
 
 use super::Interpreter;
 use super::activation::Activation;
 use super::compilation::{
-    Compiled, MAX_PREPARED_COUNT, Prepared, create_utility_error, is_data_statement,
-    remove_position,
+    Compiled, MAX_PREPARED_COUNT, Prepared, is_data_statement, remove_position,
 };
 use super::frame::Frame;
 use crate::RowSink;
@@ -29,6 +28,12 @@ pub(super) struct Outcome {
     pub is_query: bool,
     /// The query of [`RowLimit::Cursor`], whose rows have yet to be fetched.
     pub query: Option<SuspendedQuery>,
+}
+
+impl Outcome {
+    pub fn from_row(columns: Arc<[ResultColumn]>, row: Vec<Value>) -> Self {
+        Self { columns, rows: vec![row], row_count: 1, is_query: true, query: None }
+    }
 }
 
 /// How many rows of a statement are needed.
@@ -68,7 +73,8 @@ impl RowSink for LimitedSink {
 impl Interpreter<'_> {
     pub(super) fn create_environment(&self) -> Environment<'_> {
         let command = self.caller.command.filter(|_| !self.is_volatile);
-        Environment { catalog: self.get_catalog(), command, ..*self.caller }
+        let (catalog, catalog_version) = (self.get_catalog(), self.catalog_version);
+        Environment { catalog, catalog_version, command, ..*self.caller }
     }
 
     /// Fails unless `value`, which has the base type, satisfies the constraints of `domain`.
@@ -83,7 +89,7 @@ impl Interpreter<'_> {
         self.run_compiled(&compiled, std::slice::from_ref(value), RowLimit::Keep(0)).map(drop)
     }
 
-    fn run_compiled(
+    pub(super) fn run_compiled(
         &self,
         compiled: &Compiled,
         parameters: &[Value],
@@ -109,21 +115,33 @@ impl Interpreter<'_> {
         Ok(Outcome { columns, rows: sink.rows.into_rows(), row_count, is_query, query })
     }
 
+    /// Like [`run_compiled`](Self::run_compiled), and also runs the procedure of `CALL`.
+    fn run_with_procedure(
+        &self,
+        compiled: &Compiled,
+        parameters: &[Value],
+        row_limit: RowLimit,
+    ) -> SqlResult<Outcome> {
+        match compiled.procedure_id {
+            Some(id) => {
+                self.call_for_row(id, self.run_compiled(compiled, parameters, RowLimit::Keep(1))?)
+            }
+            None => self.run_compiled(compiled, parameters, row_limit),
+        }
+    }
+
     pub(super) fn run_embedded(
         &mut self,
         embedded: &Embedded,
         row_limit: RowLimit,
     ) -> SqlResult<Outcome> {
         if !is_data_statement(&embedded.statement) {
-            return self.run_utility(&embedded.statement);
+            return self.run_utility(&embedded.statement, None);
         }
         let compiled = Arc::clone(&self.prepare_statement(embedded)?.compiled);
         match self.evaluate_directly(embedded)? {
-            Some((value, _)) => {
-                let (columns, rows) = (Arc::clone(&compiled.columns), vec![vec![value]]);
-                Ok(Outcome { columns, rows, row_count: 1, is_query: true, query: None })
-            }
-            None => self.run_compiled(&compiled, &self.frame.values, row_limit),
+            Some((value, _)) => Ok(Outcome::from_row(Arc::clone(&compiled.columns), vec![value])),
+            None => self.run_with_procedure(&compiled, &self.frame.values, row_limit),
         }
     }
 
@@ -165,63 +183,26 @@ impl Interpreter<'_> {
                 "query string argument of EXECUTE is null"
             ));
         };
-        let (mut frame, mut types) = (Frame::default(), Vec::new());
+        let mut frame = Frame::default();
         for argument in arguments {
             let (value, descriptor) = self.evaluate(argument)?;
             frame.declare_value("", descriptor, value);
-            types.push(descriptor.data_type);
         }
+        frame.numbered_count = arguments.len();
         let mut outcome = Outcome::default();
-        for parsed in parse_statements(&text).map_err(remove_position)? {
-            outcome = match &parsed.statement {
-                statement if is_data_statement(statement) => self.run_compiled(
-                    &self.compile(statement, &types, &frame.variables, None)?,
+        for ParsedStatement { statement, .. } in parse_statements(&text).map_err(remove_position)? {
+            self.refresh_catalog()?;
+            outcome = if is_data_statement(&statement) {
+                self.run_with_procedure(
+                    &self.compile_in_frame(&statement, &frame)?,
                     &frame.values,
                     row_limit,
-                )?,
-                statement => self.run_utility(statement)?,
+                )?
+            } else {
+                self.run_utility(&statement, Some(&frame))?
             };
         }
         Ok(outcome)
-    }
-
-    /// Runs a statement of `DO` that may change the schema.
-    fn run_utility(&mut self, statement: &Statement) -> SqlResult<Outcome> {
-        if let Statement::Channel(command) = statement {
-            return self
-                .caller
-                .state
-                .add_channel_command(command.clone())
-                .map(|()| Outcome::default());
-        }
-        if self.cache_key.is_some() {
-            return Err(create_utility_error());
-        }
-        statement.check_embeddable()?;
-        if let Statement::Definition(definition) = statement
-            && let Some(command) = definition.get_non_transactional_command()
-        {
-            return Err(sql_error!(
-                ACTIVE_SQL_TRANSACTION,
-                "{command} cannot be executed from a function"
-            ));
-        }
-        let Environment { state, host, .. } = *self.caller;
-        let plan = crate::compile(statement, &[], self.get_catalog()).map_err(remove_position)?;
-        if plan.always_writes() {
-            host.check_writable(plan.get_command())?;
-        }
-        let tag = crate::execute(&plan, &[], host, &mut Vec::new()).map_err(remove_position)?;
-        let catalog = host.load_catalog()?.with_search_path(&host.get_search_path());
-        let new_labels = &state.transaction_state.borrow().new_enum_labels;
-        let catalog = Some(if new_labels.is_empty() {
-            catalog
-        } else {
-            Arc::new(catalog.restrict_enum_labels(new_labels))
-        });
-        self.replace_catalog(catalog);
-        self.check_row_shapes()?;
-        Ok(Outcome { row_count: tag.row_count.unwrap_or_default(), ..Outcome::default() })
     }
 
     /// Returns the value and the type of an expression.

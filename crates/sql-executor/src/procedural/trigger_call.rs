@@ -38,9 +38,13 @@ impl<'a> Interpreter<'a> {
     pub(super) fn for_trigger(
         caller: &'a Environment<'a>,
         function: &Function,
-        table_id: Oid,
+        trigger: &Trigger,
     ) -> Self {
-        let mut interpreter = Self::from_attributes(caller, function, table_id);
+        let trigger_id = (!trigger.transition_tables.is_empty()).then_some(trigger.id);
+        let table_id = trigger.table_id;
+        let mut interpreter =
+            Self::from_attributes(caller, function, trigger_id.unwrap_or(table_id));
+        interpreter.trigger_id = trigger_id;
         interpreter.result_kind = ResultKind::Row;
         interpreter.declare_rows(table_id);
         // A name can also be written with Unicode escapes.
@@ -129,7 +133,7 @@ pub(crate) fn fire_trigger(
 ) -> SqlResult<Option<Vec<Value>>> {
     let function = environment.catalog.get_function(trigger.function_id)?;
     let table = environment.catalog.get_table(trigger.table_id)?;
-    let create = || Interpreter::for_trigger(environment, function, table.id);
+    let create = || Interpreter::for_trigger(environment, function, trigger);
     run_call(CallKey::Trigger(trigger.id), environment, create, |interpreter| {
         interpreter.assign_rows(event);
         interpreter.assign_special_variables(trigger, table, event);

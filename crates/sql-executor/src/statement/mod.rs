@@ -24,6 +24,7 @@ pub(crate) use self::expressions::CompiledExpressions;
 pub(crate) use self::key_search::{has_same_form, list_full_indexes};
 pub(crate) use self::run::{CompiledPlan, PlanRun};
 use crate::environment::Environment;
+use crate::procedural::RunningStatement;
 use crate::write::{EventQueue, StatementRole};
 use crate::{RowSink, create_table_schema};
 
@@ -112,6 +113,8 @@ impl DataStatement {
         environment: &Environment,
         sink: &mut dyn RowSink,
     ) -> SqlResult<u64> {
+        let running = RunningStatement::new(&self.table_locks, environment);
+        let environment = &Environment { running_statement: Some(&running), ..*environment };
         let variant = self.choose_plan(parameters, environment)?;
         loop {
             let mut run = PlanRun::start(&variant.plan, self, parameters, environment)?;

@@ -17,13 +17,14 @@ use celldb_sql_binder::settings::create_unknown_setting_error;
 use celldb_sql_catalog::physical::TreeSnapshot;
 use celldb_sql_catalog::{Catalog, CatalogCache, CatalogReader, Oid};
 use celldb_sql_parser::ast::{ExplainTarget, SessionStatement, Statement};
-use celldb_sql_parser::parse_statements;
+use celldb_sql_parser::{ParsedStatement, parse_statements};
 use celldb_sql_planner::PlanOptions;
 use celldb_sql_types::{SqlError, SqlResult, Type, Value, format_text};
 
 use self::transaction_block::Block;
 pub use self::transaction_block::TransactionStatus;
 use self::trees::TreeDatabase;
+use crate::procedural::is_nested_call;
 use crate::{
     CommandTag, Host, Plan, PlanCache, ResultColumn, WorkLimits, WorkSpace, execute, explain,
 };
@@ -177,10 +178,16 @@ impl TestSession {
     /// Runs statements like the simple query protocol, and returns the answer to the last.
     pub fn run_script(&mut self, text: &str) -> SqlResult<Answer> {
         self.run_request(|session| {
-            let run = |_, parsed: &celldb_sql_parser::ParsedStatement| {
-                session.run_statement(&parsed.statement, parsed.text)
-            };
-            parse_statements(text)?.iter().try_fold(Answer::from_command(""), run)
+            let statements = parse_statements(text)?;
+            if let [ParsedStatement { statement, text }] = &statements[..]
+                && is_nested_call(statement)
+                && session.get_transaction_status() == TransactionStatus::Idle
+            {
+                return session.run_non_atomic_call(text);
+            }
+            let run =
+                |_, parsed: &ParsedStatement| session.run_statement(&parsed.statement, parsed.text);
+            statements.iter().try_fold(Answer::from_command(""), run)
         })
     }
 
@@ -242,7 +249,7 @@ fn run_session_statement(
 ) -> SqlResult<Answer> {
     match statement {
         SessionStatement::Set { name, values, is_local } => {
-            let value = (!values.is_empty()).then(|| values.join(", "));
+            let value = celldb_sql_parser::ast::join_setting_values(name, values)?;
             host.set_setting(name, value.as_deref(), *is_local).map(|_| Answer::from_command("SET"))
         }
         SessionStatement::Reset(Some(name)) => {

@@ -12,11 +12,14 @@ use celldb_sql_parser::ast::{IsolationLevel, TransactionModes, TransactionStatem
 use celldb_sql_types::{SqlResult, Timestamp, sql_error};
 use celldb_transaction::{Isolation, RowStore, Savepoint, Transaction};
 
-use super::TestSession;
 use super::host::{TestHost, read_clock};
 use super::timeout::run_with_timeout;
 use super::trees::TreeCommitter;
-use crate::{ExecutorState, Host, TransactionState, create_context, run_deferred_constraints};
+use super::{Answer, TestSession};
+use crate::{
+    ExecutorState, Host, Segment, TransactionState, compile, create_context, execute,
+    execute_segment, list_commit_statements, run_deferred_constraints,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TransactionStatus {
@@ -106,7 +109,41 @@ impl TestSession {
         })
     }
 
+    /// Runs `CALL` or `DO`, which may end transactions.
+    pub(super) fn run_non_atomic_call(&mut self, text: &str) -> SqlResult<Answer> {
+        let mut continuation = None;
+        let plan =
+            self.run_in_block(|host, catalog| host.get_plan_cache().prepare(text, &[], catalog))?;
+        loop {
+            let mut rows = Vec::new();
+            let segment = self.run_in_block(|host, catalog| {
+                let plan = plan.recompile(catalog)?;
+                execute_segment(&plan, &[], continuation.as_deref(), host, &mut rows)
+            })?;
+            match segment {
+                Segment::Finished(tag) => {
+                    let columns = plan.returns_rows().then(|| plan.get_columns().to_vec());
+                    return Ok(Answer { columns, rows, tag });
+                }
+                Segment::Suspended(next) if continuation.insert(next.clone()).end.is_commit => {
+                    self.commit_block()?
+                }
+                Segment::Suspended(_) => self.block = None,
+            }
+        }
+    }
+
+    fn run_commit_actions(&mut self) -> SqlResult<()> {
+        for statement in self.run_in_block(|_, catalog| list_commit_statements(catalog))? {
+            self.run_in_block(|host, catalog| {
+                execute(&*compile(&statement, &[], catalog)?, &[], host, &mut Vec::new())
+            })?;
+        }
+        Ok(())
+    }
+
     fn commit_block(&mut self) -> SqlResult<()> {
+        self.run_commit_actions().inspect_err(|_| self.block = None)?;
         let context = self.run_in_block(|host, catalog| {
             run_deferred_constraints(catalog, host).map(|()| Arc::clone(catalog))
         });

@@ -114,6 +114,8 @@ pub(crate) fn fire_deferred_events(environment: &Environment) -> SqlResult<()> {
 /// The statements of a deferred trigger can defer further events.
 fn fire_due_events(is_commit: bool, environment: &Environment) -> SqlResult<()> {
     let take_events = || borrow_constraints(environment).take_due_events(is_commit);
-    std::iter::from_fn(take_events)
-        .try_for_each(|events| events.process_events(is_commit, environment))
+    environment.state.procedural.forbid_definitions("a deferred trigger", || {
+        std::iter::from_fn(take_events)
+            .try_for_each(|events| events.process_events(is_commit, environment))
+    })
 }

@@ -34,7 +34,8 @@ pub(super) struct EventHeader {
     pub owner_id: Oid,
     /// The table to which `owner_id` belongs.
     pub table_id: Oid,
-    /// The written row, for [`EventKind::ReferencingKey`].
+    /// The written row, for [`EventKind::ReferencingKey`]. For a trigger with transition tables, their
+    /// index in the statement's list.
     pub row_id: RowId,
 }
 

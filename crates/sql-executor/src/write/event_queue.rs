@@ -13,6 +13,7 @@ use celldb_transaction::Command;
 use super::deferral::{ConstraintTiming, borrow_constraints, defer_event};
 use super::event_log::{Event, EventHeader, EventKind, EventLog, EventReader};
 use super::foreign_key::{KeyChecker, KeyPrefetcher};
+use super::transition::TransitionList;
 use super::trigger::fire_queued_trigger;
 use crate::environment::Environment;
 use crate::rows::WorkSpace;
@@ -30,6 +31,7 @@ pub(crate) struct EventQueue {
     statement_events: Vec<(StatementTrigger, usize)>,
     /// The statement is a `COPY` that continues in a later execution.
     pub(super) expects_more_rows: bool,
+    pub(super) transitions: TransitionList,
 }
 
 /// How an execution relates to the statement at whose end its events fire.
@@ -154,7 +156,7 @@ impl EventQueue {
                     EventKind::RowMove => {}
                     EventKind::StatementTrigger if self.is_replaced(&event) => {}
                     EventKind::RowTrigger | EventKind::StatementTrigger => {
-                        fire_queued_trigger(&event, environment)?
+                        fire_queued_trigger(&event, &mut self.transitions, environment)?
                     }
                     EventKind::ReferencingKey | EventKind::ReferencedKey => {
                         key_prefetcher.prefetch_batch(&self.log, event.position, environment)?;

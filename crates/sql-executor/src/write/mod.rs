@@ -20,6 +20,7 @@ mod row_rules;
 mod row_search;
 mod table_writer;
 mod target;
+mod transition;
 mod trigger;
 mod update;
 mod violation;
@@ -35,6 +36,7 @@ pub(crate) use self::event_queue::{EventQueue, StatementRole};
 pub(crate) use self::foreign_key::KeyStatementCache;
 pub(crate) use self::increment::SharingTest;
 use self::target::{TargetCompiler, TargetProgram};
+pub(crate) use self::transition::TransitionRows;
 use self::trigger::TriggerSet;
 pub(crate) use self::trigger::run_with_truncate_triggers;
 

@@ -14,6 +14,7 @@ use super::event_log::{Event, EventHeader, EventKind};
 use super::event_queue::{EventQueue, fire_events};
 use super::table_writer::RowVersions;
 use super::target::ColumnIndexes;
+use super::transition::TransitionList;
 use crate::environment::Environment;
 use crate::procedural::{TriggerEvent, fire_trigger, test_trigger_condition};
 
@@ -29,6 +30,8 @@ pub(super) struct TriggerSet {
     /// The number of elements of `after_row` that precede the foreign keys.
     key_position: usize,
     after_statement: Vec<Oid>,
+    /// The table, if a trigger has transition tables.
+    transition_table_id: Option<Oid>,
 }
 
 pub(super) fn find_trigger(catalog: &Catalog, id: Oid) -> Option<&Trigger> {
@@ -81,6 +84,9 @@ impl TriggerSet {
                 .filter(|trigger| *trigger.name < *KEY_TRIGGER_NAME)
                 .count(),
             after_statement: select_ids(false, false),
+            transition_table_id: (triggers.iter())
+                .find(|trigger| !trigger.transition_tables.is_empty())
+                .map(|trigger| trigger.table_id),
         }
     }
 
@@ -92,8 +98,11 @@ impl TriggerSet {
         !self.before_row.is_empty()
     }
 
+    /// Returns whether a trigger can read the written rows.
     pub fn has_row_triggers(&self) -> bool {
-        !self.before_row.is_empty() || !self.after_row.is_empty()
+        !self.before_row.is_empty()
+            || !self.after_row.is_empty()
+            || self.transition_table_id.is_some()
     }
 
     /// Skips the triggers that have already fired for the statement of `events`.
@@ -150,6 +159,9 @@ impl TriggerSet {
         let [old_row, new_row] =
             [versions.old_row, versions.new_row].map(|row| row.map(|row| &row.values[..]));
         let event = &TriggerEvent { operation: self.operation, old_row, new_row };
+        if let Some(table_id) = self.transition_table_id {
+            events.borrow_mut().transitions.add_row(table_id, event, &environment.state.space)?;
+        }
         let (earlier_ids, later_ids) = self.after_row.split_at(self.key_position);
         queue_triggers(earlier_ids, event, events, environment)?;
         queue_key_events()?;
@@ -190,7 +202,13 @@ fn queue_triggers(
             deferral: trigger.deferral.unwrap_or(Deferral::NotDeferrable),
             owner_id: trigger.id,
             table_id: trigger.table_id,
-            row_id: 0,
+            row_id: match trigger.transition_tables.is_empty() {
+                true => 0,
+                false => {
+                    events.borrow_mut().transitions.open_rows(trigger.table_id, event.operation)
+                        as i64
+                }
+            },
         };
         events.borrow_mut().push(
             header,
@@ -203,13 +221,22 @@ fn queue_triggers(
 }
 
 /// Does nothing if the transaction has dropped the trigger since it queued `event`.
-pub(super) fn fire_queued_trigger(event: &Event, environment: &Environment) -> SqlResult<()> {
+pub(super) fn fire_queued_trigger(
+    event: &Event,
+    transitions: &mut TransitionList,
+    environment: &Environment,
+) -> SqlResult<()> {
     let EventHeader { operation, owner_id, .. } = event.header;
     let Some(trigger) = find_trigger(environment.catalog, owner_id) else { return Ok(()) };
     let has_row = |absent_operation| trigger.is_per_row && operation != absent_operation;
     let old_row = has_row(TriggerOperation::Insert).then_some(event.old_values);
     let new_row = has_row(TriggerOperation::Delete).then_some(event.new_values);
-    fire_trigger(trigger, &TriggerEvent { operation, old_row, new_row }, environment).map(drop)
+    let fire = || fire_trigger(trigger, &TriggerEvent { operation, old_row, new_row }, environment);
+    if trigger.transition_tables.is_empty() {
+        return fire().map(drop);
+    }
+    let rows = transitions.close_rows(event.header.row_id as usize);
+    environment.state.procedural.run_with_transition_rows(rows, fire).map(drop)
 }
 
 /// Runs `truncate`, which empties the tables `table_ids`, between their triggers.

@@ -44,6 +44,11 @@ pub enum Definition {
         name: QualifiedName,
     },
     CreateFunction(CreateFunction),
+    CreateAggregate(super::CreateAggregate),
+    AlterFunction {
+        function: CodeObject,
+        options: Vec<super::FunctionOption>,
+    },
     CreateTrigger(CreateTrigger),
     CreateExtension {
         name: String,
@@ -95,6 +100,7 @@ impl Definition {
             | Self::AlterDatabase { .. }
             | Self::CreateExtension { .. }
             | Self::SetCodeOwner(_)
+            | Self::AlterFunction { .. }
             | Self::DropCode { .. }
             | Self::Do(_)
             | Self::Comment { target: CommentTarget::Code(_), .. }
@@ -111,6 +117,7 @@ impl Definition {
             | Self::CreateDomain { name, .. }
             | Self::AddDomainCheck { name, .. }
             | Self::Reindex { name }
+            | Self::CreateAggregate(super::CreateAggregate { name, .. })
             | Self::CreateFunction(CreateFunction { name, .. })
             | Self::CreateTrigger(CreateTrigger { table: name, .. })
             | Self::Alter { name, .. }
@@ -164,6 +171,7 @@ impl ObjectKind {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct CreateTable {
+    pub commit_action: Option<super::CommitAction>,
     pub name: QualifiedName,
     pub if_not_exists: bool,
     pub elements: Vec<TableElement>,
@@ -195,6 +203,7 @@ pub enum LikeProperty {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct CreateTableAs {
+    pub commit_action: Option<super::CommitAction>,
     pub name: QualifiedName,
     pub if_not_exists: bool,
     pub column_names: Vec<String>,
@@ -477,7 +486,7 @@ pub enum CommentTarget {
     Constraint { table: QualifiedName, name: String },
 }
 
-/// The action of `ALTER DATABASE`. Names and values are as in [`super::SessionStatement::Set`].
+/// The action of `ALTER DATABASE`, or a clause of a function. Names and values are as in [`super::SessionStatement::Set`].
 #[derive(Clone, Debug, PartialEq)]
 pub enum SettingChange {
     /// `values` is empty for `RESET` and `SET ... TO DEFAULT`.

@@ -31,6 +31,8 @@ pub enum Statement {
     Update(Box<Update>),
     Delete(Box<Delete>),
     Merge(Box<Merge>),
+    /// `CALL`.
+    Call(Box<FunctionCall>),
     Definition(Box<Definition>),
     Copy(Box<CopyStatement>),
     Transaction(TransactionStatement),

@@ -113,3 +113,20 @@ pub enum MergeAction {
     /// An insert of one row into the table of the statement.
     Insert(Box<Insert>),
 }
+
+impl Insert {
+    /// Returns `INSERT INTO table query`.
+    pub fn from_query(table: QualifiedName, query: Query) -> Self {
+        Self {
+            with: None,
+            table,
+            alias: None,
+            columns: Vec::new(),
+            overriding: None,
+            source: Some(query),
+            copy_filter: None,
+            on_conflict: None,
+            returning: Vec::new(),
+        }
+    }
+}

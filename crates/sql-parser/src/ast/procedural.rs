@@ -2,7 +2,7 @@
 
 use celldb_sql_types::{Cost, SqlError, SqlResult, SqlState, drop_in_background};
 
-use super::{Definition, QualifiedName, Statement, TypeName};
+use super::{QualifiedName, SessionStatement, Statement, TypeName};
 
 #[derive(Debug, Default, PartialEq)]
 pub struct Body {
@@ -91,9 +91,13 @@ impl Statement {
     pub fn check_embeddable(&self) -> SqlResult<()> {
         let feature = match self {
             Self::Copy(_) => "COPY",
-            Self::Transaction(_) => "transaction control",
-            Self::Session(_) => "a command on settings, cursors or prepared statements",
-            Self::Definition(definition) if matches!(**definition, Definition::Do(_)) => "DO",
+            Self::Transaction(_) => "this form of transaction control",
+            Self::Session(
+                SessionStatement::Set { .. }
+                | SessionStatement::Reset(Some(_))
+                | SessionStatement::Show(Some(_)),
+            ) => return Ok(()),
+            Self::Session(_) => "a command on all settings, cursors or prepared statements",
             _ => return Ok(()),
         };
         Err(SqlError::unsupported(format_args!("{feature} in a function or in DO")))
@@ -163,6 +167,14 @@ pub enum Instruction {
     /// Runs a statement and discards its rows.
     Perform(Embedded),
     GetDiagnostics(Vec<(Target, Diagnostic)>),
+    EndTransaction(TransactionEnd),
+}
+
+/// `COMMIT` or `ROLLBACK`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TransactionEnd {
+    pub is_commit: bool,
+    pub is_chained: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -3,10 +3,12 @@
 use celldb_sql_types::Volatility;
 use serde::{Deserialize, Serialize};
 
-use super::{Deferral, Expr, QualifiedName, TypeName};
+use super::{Deferral, Expr, QualifiedName, SettingChange, TypeName};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct CreateFunction {
+    /// Never [`RoutineKind::Aggregate`].
+    pub kind: RoutineKind,
     pub name: QualifiedName,
     pub is_replacing: bool,
     /// The columns of `RETURNS TABLE` come last.
@@ -14,14 +16,73 @@ pub struct CreateFunction {
     /// `None` if the output parameters are the result.
     pub result: Option<TypeName>,
     pub returns_set: bool,
-    pub volatility: Volatility,
-    pub is_strict: bool,
-    /// The schemas of `SET search_path`.
-    pub search_path: Option<Vec<String>>,
+    pub options: Vec<FunctionOption>,
     pub language: Language,
     pub body: String,
     /// `body` is `SELECT` and the expression of a `RETURN` clause.
     pub has_return_clause: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum RoutineKind {
+    #[default]
+    Function,
+    Procedure,
+    Aggregate,
+}
+
+impl RoutineKind {
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Function => "function",
+            Self::Procedure => "procedure",
+            Self::Aggregate => "aggregate",
+        }
+    }
+}
+
+/// A clause of `CREATE FUNCTION`, or an action of `ALTER FUNCTION`.
+#[derive(Clone, Debug, PartialEq)]
+pub enum FunctionOption {
+    Volatility(Volatility),
+    Strict(bool),
+    Setting(SettingChange),
+    /// Only in `ALTER FUNCTION`.
+    Rename(String),
+    /// `COST`, `ROWS`, `PARALLEL` and the like.
+    Ignored,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CreateAggregate {
+    pub name: QualifiedName,
+    pub is_replacing: bool,
+    pub parameters: Vec<ParameterDefinition>,
+    pub transition_function: QualifiedName,
+    pub state_type: TypeName,
+    pub final_function: Option<QualifiedName>,
+    pub initial_state: Option<String>,
+}
+
+/// The names of `REFERENCING`. Stored in the catalog.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransitionTables {
+    pub old_name: Option<String>,
+    pub new_name: Option<String>,
+}
+
+impl TransitionTables {
+    pub fn is_empty(&self) -> bool {
+        self.old_name.is_none() && self.new_name.is_none()
+    }
+}
+
+/// What a commit does to a temporary table. Stored in the catalog, so the order of the variants is
+/// part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CommitAction {
+    DeleteRows,
+    Drop,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -85,6 +146,7 @@ pub struct CreateTrigger {
     pub condition: Option<String>,
     /// Present for a constraint trigger.
     pub deferral: Option<Deferral>,
+    pub transition_tables: TransitionTables,
     pub function: QualifiedName,
     pub arguments: Vec<String>,
 }
@@ -112,8 +174,16 @@ impl TriggerOperation {
 /// Identifies an existing function, trigger, extension or domain.
 #[derive(Clone, Debug, PartialEq)]
 pub enum CodeObject {
-    Function { name: QualifiedName, input_types: Option<Vec<TypeName>> },
-    Trigger { name: String, table: QualifiedName },
+    /// `kind` is `None` for `ROUTINE`.
+    Function {
+        kind: Option<RoutineKind>,
+        name: QualifiedName,
+        input_types: Option<Vec<TypeName>>,
+    },
+    Trigger {
+        name: String,
+        table: QualifiedName,
+    },
     Extension(String),
     Domain(QualifiedName),
 }

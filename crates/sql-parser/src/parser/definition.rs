@@ -4,8 +4,8 @@ use celldb_sql_types::{SqlResult, sql_error};
 
 use super::Parser;
 use crate::ast::{
-    CommentTarget, CreateIndex, CreateTable, CreateTableAs, CreateView, Definition, DropObjects,
-    IndexKeyDefinition, IndexMethod, IndexOptions, ObjectKind, SequenceOption,
+    CommentTarget, CommitAction, CreateIndex, CreateTable, CreateTableAs, CreateView, Definition,
+    DropObjects, IndexKeyDefinition, IndexMethod, IndexOptions, ObjectKind, SequenceOption,
 };
 
 const OBJECT_KINDS: &[(&[&str], ObjectKind)] = &[
@@ -45,7 +45,7 @@ impl Parser<'_> {
     pub(super) fn parse_definition(&mut self) -> SqlResult<Definition> {
         match self.parse_label()?.as_str() {
             "create" => self.parse_create(),
-            "alter" if self.is_at_any(&["function", "domain"]) => self.parse_alter_code(),
+            "alter" if self.is_at_routine() || self.is_at("domain") => self.parse_alter_code(),
             "alter" if self.accept("database") => self.parse_alter_database(),
             "reindex" => self.parse_reindex(),
             "alter" => self.parse_alter(),
@@ -105,7 +105,10 @@ impl Parser<'_> {
 
     fn parse_created_object(&mut self, is_replacing: bool) -> SqlResult<Definition> {
         match self.peek_symbol(0) {
-            "function" => {
+            "aggregate" => {
+                return self.parse_create_aggregate(is_replacing).map(Definition::CreateAggregate);
+            }
+            "function" | "procedure" => {
                 return self.parse_create_function(is_replacing).map(Definition::CreateFunction);
             }
             "trigger" | "constraint" => {
@@ -235,9 +238,20 @@ impl Parser<'_> {
         if self.peek_symbol(1) == "(" && self.accept("with") {
             self.parse_storage_parameters()?;
         }
-        self.accept_sequence(&["on", "commit", "preserve", "rows"]);
-        self.refuse(&["on", "commit"], "ON COMMIT DROP or ON COMMIT DELETE ROWS")?;
         self.refuse(&["tablespace"], "TABLESPACE")
+    }
+
+    /// Like [`parse_storage_options`](Self::parse_storage_options), with `ON COMMIT`.
+    pub(super) fn parse_table_options(&mut self) -> SqlResult<Option<CommitAction>> {
+        self.parse_storage_options()?;
+        let action = self.parse_clause(&["on", "commit"], |parser| {
+            parser.expect_choice(&[
+                (&["preserve", "rows"], None),
+                (&["delete", "rows"], Some(CommitAction::DeleteRows)),
+                (&["drop"], Some(CommitAction::Drop)),
+            ])
+        })?;
+        self.parse_storage_options().map(|()| action.flatten())
     }
 
     pub(super) fn parse_storage_parameters(&mut self) -> SqlResult<()> {

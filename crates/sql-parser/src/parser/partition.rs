@@ -54,8 +54,15 @@ impl Parser<'_> {
         let column_options = elements.into_iter().flatten().collect();
         let parent = Some(PartitionOf { table, column_options, bound: self.parse_bound()? });
         let partitioning = Box::new(PartitionClauses { key: self.parse_partition_key()?, parent });
-        self.parse_storage_options()?;
-        Ok(CreateTable { name, if_not_exists, elements: Vec::new(), constraints, partitioning })
+        let commit_action = self.parse_table_options()?;
+        Ok(CreateTable {
+            commit_action,
+            name,
+            if_not_exists,
+            elements: Vec::new(),
+            constraints,
+            partitioning,
+        })
     }
 
     pub(super) fn parse_partition_action(

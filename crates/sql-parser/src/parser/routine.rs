@@ -1,10 +1,12 @@
-//! `CREATE FUNCTION`, `DO` and `CREATE EXTENSION`, and the statements that name such objects.
+//! The definitions of functions, procedures, aggregates and extensions, the statements that name
+//! such objects, `CALL` and `DO`.
 
 use celldb_sql_types::{KeywordCategory, SqlResult, Volatility, sql_error};
 
 use super::Parser;
 use crate::ast::{
-    CodeObject, CreateFunction, Definition, Language, ParameterDefinition, ParameterMode,
+    CodeObject, CreateAggregate, CreateFunction, Definition, FunctionCall, FunctionOption,
+    Language, ParameterDefinition, ParameterMode, RoutineKind,
 };
 use crate::parse_body;
 
@@ -28,28 +30,42 @@ const STRICTNESSES: &[(&[&str], bool)] = &[
     (&["called", "on", "null", "input"], false),
 ];
 
+const ROUTINE_KINDS: [RoutineKind; 3] =
+    [RoutineKind::Function, RoutineKind::Procedure, RoutineKind::Aggregate];
+
+/// The options of an aggregate that change no result.
+#[rustfmt::skip]
+const IGNORED_AGGREGATE_OPTIONS: &[&str] = &[
+    "combinefunc", "finalfunc_modify", "mfinalfunc", "mfinalfunc_modify", "minitcond", "minvfunc",
+    "msfunc", "msspace", "mstype", "parallel", "sspace",
+];
+
 impl Parser<'_> {
     pub(super) fn parse_create_function(
         &mut self,
         is_replacing: bool,
     ) -> SqlResult<CreateFunction> {
-        self.expect("function")?;
+        let kind = self.expect_choice(&[
+            (&["function"], RoutineKind::Function),
+            (&["procedure"], RoutineKind::Procedure),
+        ])?;
         let name = self.parse_name_from(Self::parse_function_name)?;
         self.expect("(")?;
         let mut function = CreateFunction {
+            kind,
             name,
             is_replacing,
             parameters: self.parse_list_until(")", Self::parse_parameter)?,
             result: None,
             returns_set: false,
-            volatility: Volatility::Volatile,
-            is_strict: false,
-            search_path: None,
+            options: Vec::new(),
             language: Language::Sql,
             body: String::new(),
             has_return_clause: false,
         };
-        if self.accept_sequence(&["returns", "table"]) {
+        if kind == RoutineKind::Procedure {
+            // Its result is its output parameters.
+        } else if self.accept_sequence(&["returns", "table"]) {
             let columns = self.parse_parenthesized_list(Self::parse_parameter)?.into_iter();
             function.parameters.extend(
                 columns.map(|column| ParameterDefinition { mode: ParameterMode::Table, ..column }),
@@ -102,16 +118,8 @@ impl Parser<'_> {
                 body = Some(format!("SELECT {}", self.parse_with_text(Self::parse_expression)?.1));
                 function.has_return_clause = true;
                 language = language.or(Some(Language::Sql));
-            } else if let Some(volatility) = self.accept_choice(VOLATILITIES) {
-                function.volatility = volatility;
-            } else if let Some(is_strict) = self.accept_choice(STRICTNESSES) {
-                function.is_strict = is_strict;
-            } else if self.accept_sequence(&["set", "search_path"]) {
-                self.refuse(&["from"], "SET search_path FROM CURRENT")?;
-                self.expect_choice(&[(&["="], ()), (&["to"], ())])?;
-                function.search_path = Some(self.parse_list(Self::parse_option_value)?);
             } else {
-                self.parse_ineffective_option()?;
+                function.options.push(self.parse_function_option()?);
             }
         }
         (function.language, function.body) = language.zip(body).ok_or_else(|| {
@@ -123,17 +131,86 @@ impl Parser<'_> {
         Ok(())
     }
 
-    /// Parses an option that changes nothing in a database  with one role.
-    fn parse_ineffective_option(&mut self) -> SqlResult<()> {
-        if self.accept_any(&["security", "parallel", "cost", "rows", "not"]) {
-            return self.parse_option_value().map(drop);
+    fn parse_function_option(&mut self) -> SqlResult<FunctionOption> {
+        if let Some(volatility) = self.accept_choice(VOLATILITIES) {
+            return Ok(FunctionOption::Volatility(volatility));
         }
-
+        if let Some(is_strict) = self.accept_choice(STRICTNESSES) {
+            return Ok(FunctionOption::Strict(is_strict));
+        }
+        if self.is_at_any(&["set", "reset"]) {
+            return self.parse_setting_change().map(FunctionOption::Setting);
+        }
+        self.accept("external");
+        if self.accept_any(&["security", "parallel", "cost", "rows", "not"]) {
+            return self.parse_option_value().map(|_| FunctionOption::Ignored);
+        }
         self.refuse_keywords(
             "a function with",
-            &["begin", "set", "support", "transform", "window"],
+            &["begin", "depends", "no", "support", "transform", "window"],
         )?;
-        self.expect("leakproof")
+        self.expect("leakproof").map(|()| FunctionOption::Ignored)
+    }
+
+    pub(super) fn parse_create_aggregate(
+        &mut self,
+        is_replacing: bool,
+    ) -> SqlResult<CreateAggregate> {
+        self.expect("aggregate")?;
+        let name = self.parse_name_from(Self::parse_function_name)?;
+        self.expect("(")?;
+        if self.peek_symbol(1) == "=" {
+            return Err(self.create_unsupported_error("CREATE AGGREGATE with BASETYPE"));
+        }
+        self.refuse(&["*"], "an aggregate without arguments")?;
+        self.refuse(&["order"], "an ordered-set aggregate")?;
+        let parameters = self.parse_list(Self::parse_parameter)?;
+        self.refuse(&["order"], "an ordered-set aggregate")?;
+        self.expect(")")?;
+        let (mut transition_function, mut final_function) = (None, None);
+        let (mut state_type, mut initial_state) = (None, None);
+        self.parse_parenthesized_list(|parser| {
+            let option = parser.parse_label()?;
+            parser.accept("=");
+            match option.as_str() {
+                "sfunc" => transition_function = Some(parser.parse_name_from(Self::parse_label)?),
+                "finalfunc" => final_function = Some(parser.parse_name_from(Self::parse_label)?),
+                "stype" => state_type = Some(parser.parse_type_name()?),
+                "initcond" => initial_state = Some(parser.parse_option_value()?),
+                "mstype" | "combinefunc" | "mfinalfunc" | "minvfunc" | "msfunc" => {
+                    parser.parse_type_name()?;
+                }
+                _ if IGNORED_AGGREGATE_OPTIONS.contains(&option.as_str()) => {
+                    parser.parse_option_value()?;
+                }
+                _ => {
+                    let option = option.to_ascii_uppercase();
+                    return Err(
+                        parser.create_unsupported_error(format!("an aggregate with {option}"))
+                    );
+                }
+            }
+            Ok(())
+        })?;
+        let (transition_function, state_type) =
+            transition_function.zip(state_type).ok_or_else(|| {
+                sql_error!(INVALID_FUNCTION_DEFINITION, "an aggregate needs SFUNC and STYPE")
+            })?;
+        Ok(CreateAggregate {
+            name,
+            is_replacing,
+            parameters,
+            transition_function,
+            state_type,
+            final_function,
+            initial_state,
+        })
+    }
+
+    pub(super) fn parse_procedure_call(&mut self) -> SqlResult<Box<FunctionCall>> {
+        self.expect("call")?;
+        let name = self.parse_name_from(Self::parse_function_name)?;
+        self.parse_call(name)
     }
 
     fn parse_language(&mut self) -> SqlResult<Language> {
@@ -170,7 +247,11 @@ impl Parser<'_> {
     }
 
     pub(super) fn is_at_code_object(&self) -> bool {
-        self.is_at_any(&["function", "trigger", "extension", "domain"])
+        self.is_at_routine() || self.is_at_any(&["trigger", "extension", "domain"])
+    }
+
+    pub(super) fn is_at_routine(&self) -> bool {
+        self.is_at_any(&["function", "procedure", "aggregate", "routine"])
     }
 
     /// Parses the name that follows the keyword `kind`.
@@ -194,7 +275,8 @@ impl Parser<'_> {
                 .map(|parameter| parameter.type_name)
                 .collect())
         })?;
-        Ok(CodeObject::Function { name, input_types })
+        let kind = ROUTINE_KINDS.into_iter().find(|candidate| candidate.get_name() == kind);
+        Ok(CodeObject::Function { kind, name, input_types })
     }
 
     pub(super) fn parse_drop_code(&mut self) -> SqlResult<Definition> {
@@ -211,6 +293,17 @@ impl Parser<'_> {
         {
             let constraint = self.parse_table_constraint()?;
             return Ok(Definition::AddDomainCheck { name: name.clone(), constraint });
+        }
+        if matches!(object, CodeObject::Function { .. }) && !self.is_at("owner") {
+            self.refuse(&["set", "schema"], "SET SCHEMA for a function")?;
+            let mut options = Vec::new();
+            if self.accept_sequence(&["rename", "to"]) {
+                options.push(FunctionOption::Rename(self.parse_identifier()?));
+            }
+            while options.is_empty() || !(self.accept("restrict") || self.is_at_statement_end()) {
+                options.push(self.parse_function_option()?);
+            }
+            return Ok(Definition::AlterFunction { function: object, options });
         }
         if !self.accept_sequence(&["owner", "to"]) {
             return Err(self.create_unsupported_error(format!(

@@ -66,14 +66,16 @@ impl Parser<'_> {
         ];
         self.refuse_keywords("ALTER DATABASE ...", &actions)?;
         self.refuse(&["set", "tablespace"], "a tablespace")?;
-        let change = if self.accept("reset") {
+        Ok(Definition::AlterDatabase { name, change: self.parse_setting_change()? })
+    }
+
+    pub(super) fn parse_setting_change(&mut self) -> SqlResult<SettingChange> {
+        if self.accept("reset") {
             let create_reset = |name| SettingChange::Set { name, values: Vec::new() };
-            self.parse_setting_or_all()?.map_or(SettingChange::ResetAll, create_reset)
-        } else {
-            self.expect("set")?;
-            self.parse_setting_assignment()?
-        };
-        Ok(Definition::AlterDatabase { name, change })
+            return Ok(self.parse_setting_or_all()?.map_or(SettingChange::ResetAll, create_reset));
+        }
+        self.expect("set")?;
+        self.parse_setting_assignment()
     }
 
     fn parse_setting_assignment(&mut self) -> SqlResult<SettingChange> {

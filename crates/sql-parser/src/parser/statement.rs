@@ -11,7 +11,7 @@ use crate::ast::{
 
 #[rustfmt::skip]
 const UNSUPPORTED_COMMANDS: &[&str] = &[
-    "call", "checkpoint", "cluster", "grant", "import", "load",
+    "checkpoint", "cluster", "grant", "import", "load",
     "reassign", "refresh", "revoke", "security",
 ];
 
@@ -69,6 +69,7 @@ impl<'a> Parser<'a> {
             ("listen" | "unlisten" | "notify", _) => {
                 self.parse_channel_command().map(Statement::Channel)
             }
+            ("call", _) => self.parse_procedure_call().map(Statement::Call),
             ("explain", _) => self.parse_explain().map(Statement::Session),
             ("copy", _) => self.parse_copy().map(|copy| Statement::Copy(Box::new(copy))),
             ("lock", _) => self.parse_lock().map(Statement::Lock),
@@ -104,7 +105,7 @@ impl<'a> Parser<'a> {
         self.parse_identifier()
     }
 
-    fn parse_chaining(&mut self) -> bool {
+    pub(super) fn parse_chaining(&mut self) -> bool {
         !self.accept_sequence(&["and", "no", "chain"]) && self.accept_sequence(&["and", "chain"])
     }
 

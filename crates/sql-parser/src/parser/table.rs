@@ -47,8 +47,9 @@ impl Parser<'_> {
             Box::new(PartitionClauses { key: self.parse_partition_key()?, parent: None });
         self.refuse_keywords("CREATE TABLE ...", &["inherits", "using"])?;
         self.accept_sequence(&["without", "oids"]);
-        self.parse_storage_options()?;
+        let commit_action = self.parse_table_options()?;
         Ok(Definition::CreateTable(CreateTable {
+            commit_action,
             name,
             if_not_exists,
             elements,
@@ -87,13 +88,13 @@ impl Parser<'_> {
         if_not_exists: bool,
     ) -> SqlResult<CreateTableAs> {
         let column_names = self.parse_optional_list(Self::parse_identifier)?;
-        self.parse_storage_options()?;
+        let commit_action = self.parse_table_options()?;
         self.expect("as")?;
         self.refuse(&["execute"], "CREATE TABLE AS EXECUTE")?;
         let query = self.parse_query()?;
         let has_data = self.accept_sequence(&["with", "data"])
             || !self.accept_sequence(&["with", "no", "data"]);
-        Ok(CreateTableAs { name, if_not_exists, column_names, query, has_data })
+        Ok(CreateTableAs { commit_action, name, if_not_exists, column_names, query, has_data })
     }
 
     /// Parses a column, and appends its key, check and foreign key constraints to `constraints`.

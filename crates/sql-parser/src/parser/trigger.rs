@@ -1,9 +1,9 @@
 //! `CREATE TRIGGER`.
 
-use celldb_sql_types::SqlResult;
+use celldb_sql_types::{SqlResult, sql_error};
 
 use super::Parser;
-use crate::ast::{CreateTrigger, TriggerOperation};
+use crate::ast::{CreateTrigger, TransitionTables, TriggerOperation};
 
 const OPERATIONS: &[(&[&str], TriggerOperation)] = &[
     (&["insert"], TriggerOperation::Insert),
@@ -25,8 +25,11 @@ impl Parser<'_> {
         let (operations, columns) = self.parse_trigger_operations()?;
         self.expect("on")?;
         let table = self.parse_name()?;
-        self.refuse_keywords("a trigger with", &["from", "referencing"])?;
+        self.refuse_keywords("a trigger with", &["from"])?;
         let deferral = is_constraint.then(|| self.parse_deferral()).transpose()?;
+        let has_transition_tables = !is_constraint && self.accept("referencing");
+        let transition_tables =
+            has_transition_tables.then(|| self.parse_transition_tables()).transpose()?;
         let is_per_row = self.parse_clause(&["for"], |parser| {
             parser.accept("each");
             parser.expect_choice(&[(&["row"], true), (&["statement"], false)])
@@ -53,9 +56,28 @@ impl Parser<'_> {
             columns,
             condition,
             deferral,
+            transition_tables: transition_tables.unwrap_or_default(),
             function,
             arguments,
         })
+    }
+
+    fn parse_transition_tables(&mut self) -> SqlResult<TransitionTables> {
+        let mut tables = TransitionTables::default();
+        while tables.is_empty() || self.is_at_any(&["old", "new"]) {
+            let is_old = self.expect_choice(&[(&["old"], true), (&["new"], false)])?;
+            self.refuse(&["row"], "ROW in the REFERENCING clause")?;
+            self.expect("table")?;
+            self.accept("as");
+            let name = if is_old { &mut tables.old_name } else { &mut tables.new_name };
+            if name.replace(self.parse_identifier()?).is_some() {
+                return Err(sql_error!(
+                    INVALID_OBJECT_DEFINITION,
+                    "a transition table cannot be specified multiple times"
+                ));
+            }
+        }
+        Ok(tables)
     }
 
     /// Returns the operations in ascending order, and the columns of `UPDATE OF`.

@@ -4,7 +4,7 @@ use celldb_sql_types::{SqlResult, sql_error};
 
 use super::BodyParser;
 use crate::ast::procedural::{
-    Block, Declaration, DeclaredType, Embedded, Instruction, LoopKind, Target,
+    Block, Declaration, DeclaredType, Embedded, Instruction, LoopKind, Target, TransactionEnd,
 };
 
 /// The variable that holds the operand of `CASE`.
@@ -46,6 +46,11 @@ impl BodyParser<'_, '_> {
             "raise" => self.parse_raise().map(Instruction::Raise),
             "assert" => self.parse_assert(),
             "get" => self.parse_get_diagnostics(),
+            "commit" | "rollback" if matches!(self.sql.peek_symbol(1), ";" | "and") => {
+                let is_commit = self.sql.parse_label()? == "commit";
+                let is_chained = self.sql.parse_chaining();
+                Ok(Instruction::EndTransaction(TransactionEnd { is_commit, is_chained }))
+            }
             "perform" => {
                 self.sql.advance();
                 self.parse_expression(&[";"]).map(Instruction::Perform)
