@@ -84,7 +84,6 @@ DIFFERENCES = [
 
 # Scripts that follow `PAYMENTS`, by the note that must list their object `noted`.
 NOTES = {
-    "gin_indexes": "CREATE TABLE t (data jsonb); CREATE INDEX noted ON t USING gin (data)",
     "index_methods": "CREATE INDEX noted ON payments USING brin (id)",
     "included_columns": "CREATE TABLE t (a int, b int); CREATE UNIQUE INDEX noted ON t (a) INCLUDE (b)",
     "security_definer": "CREATE FUNCTION noted() RETURNS int SECURITY DEFINER RETURN 1",

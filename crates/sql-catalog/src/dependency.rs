@@ -80,6 +80,9 @@ impl Object {
                 graph.add_columns(table);
                 graph.add_indexes(table);
                 graph.add_constraints(table);
+                if let Some(materialization) = &table.materialization {
+                    graph.add_definition(item, &materialization.query.bindings);
+                }
                 graph.add_partitioning(table);
             }
             Object::View(view) => graph.add_definition(item, &view.query.bindings),

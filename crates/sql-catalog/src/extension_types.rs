@@ -8,16 +8,14 @@ use super::{Catalog, Oid, PUBLIC_SCHEMA};
 const CITEXT: &str = "citext";
 
 impl Catalog {
-    pub fn find_citext_extension_id(&self) -> Option<Oid> {
-        self.get_extensions()
-            .find(|extension| extension.name == CITEXT)
-            .map(|extension| extension.id)
+    pub fn find_extension_id(&self, name: &str) -> Option<Oid> {
+        self.get_extensions().find(|extension| extension.name == name).map(|extension| extension.id)
     }
 
     /// Returns `None` unless the extension is installed.
     pub fn find_citext_type(&self) -> Option<Type> {
         let data_type = self.get_settings().get_case_mapping().get_citext_type();
-        self.find_citext_extension_id().map(|_| data_type)
+        self.find_extension_id(CITEXT).map(|_| data_type)
     }
 
     fn is_public_schema_searched(&self) -> bool {
@@ -35,6 +33,11 @@ impl Catalog {
     /// Returns what must precede the name of the built-in or extension type `data_type`.
     pub fn get_type_qualifier(&self, data_type: Type) -> &'static str {
         let is_extension_type = data_type.get_element_type().unwrap_or(data_type).is_citext();
-        if is_extension_type && !self.is_public_schema_searched() { "public." } else { "" }
+        if is_extension_type { self.get_extension_qualifier() } else { "" }
+    }
+
+    /// Returns what must precede the name of an object of an extension.
+    pub fn get_extension_qualifier(&self) -> &'static str {
+        if self.is_public_schema_searched() { "" } else { "public." }
     }
 }

@@ -111,6 +111,13 @@ impl Object {
     pub fn get_bindings_mut(&mut self) -> Vec<&mut Arc<Bindings>> {
         match self {
             Self::View(view) => vec![&mut view.query.bindings],
+            Self::Table(Table { materialization: Some(materialization), indexes, .. }) => {
+                let expressions = indexes.iter_mut().flat_map(Index::get_expressions_mut);
+                expressions
+                    .map(|stored| &mut stored.bindings)
+                    .chain([&mut materialization.query.bindings])
+                    .collect()
+            }
             Self::Trigger(Trigger { condition, .. }) => {
                 condition.iter_mut().map(|body| body.bindings.get_or_insert_default()).collect()
             }
@@ -182,6 +189,7 @@ impl<'a> Relation<'a> {
 
     pub fn get_kind(self) -> ObjectKind {
         match self {
+            Self::Table(Table { materialization: Some(_), .. }) => ObjectKind::MaterializedView,
             Self::Table(_) => ObjectKind::Table,
             Self::View(_) => ObjectKind::View,
             Self::Sequence(_) => ObjectKind::Sequence,

@@ -89,6 +89,8 @@ enum Addition {
     /// [`Bindings::has_legacy_comparisons`] of each expression of a table or a domain. Without this
     /// addition, it holds for all.
     LegacyComparisons(Vec<bool>),
+    ExclusionElements(Oid, Vec<super::ExclusionElement>),
+    Materialization(Box<super::Materialization>),
     /// Precedes [`Addition::Bindings`], which includes those of the partition key.
     Partitioning(super::Partitioning),
     FunctionSettings(Vec<(String, String)>),
@@ -111,6 +113,10 @@ fn list_additions(object: &Object) -> Vec<Addition> {
             indexes
                 .map(|index| Addition::IndexOptions(index.id, index.options))
                 .chain(domains)
+                .chain(table.indexes.iter().filter(|index| index.is_exclusion()).map(|index| {
+                    Addition::ExclusionElements(index.id, index.get_exclusion_elements().to_vec())
+                }))
+                .chain(table.materialization.clone().map(Addition::Materialization))
                 .collect()
         }
         Object::View(view) => (1..)
@@ -166,6 +172,13 @@ fn apply_addition(object: &mut Object, addition: Addition) -> Option<()> {
     match (object, addition) {
         (Object::Table(table), Addition::IndexOptions(id, options)) => {
             table.indexes.iter_mut().find(|index| index.id == id)?.options = options;
+        }
+        (Object::Table(table), Addition::ExclusionElements(id, elements)) => {
+            let index = table.indexes.iter_mut().find(|index| index.id == id)?;
+            index.constraint.as_mut()?.exclusion_elements = elements;
+        }
+        (Object::Table(table), Addition::Materialization(materialization)) => {
+            table.materialization = Some(materialization);
         }
         (Object::Table(table), Addition::ColumnDomain(id, domain_id)) => {
             table.get_column_mut(id).ok()?.domain_id = Some(domain_id);

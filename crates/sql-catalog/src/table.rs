@@ -24,6 +24,8 @@ pub struct Table {
     /// In creation order.
     pub foreign_keys: Vec<ForeignKey>,
     #[serde(skip)]
+    pub materialization: Option<Box<super::Materialization>>,
+    #[serde(skip)]
     pub commit_action: Option<celldb_sql_parser::ast::CommitAction>,
     #[serde(skip)]
     pub partitioning: super::Partitioning,
@@ -103,14 +105,7 @@ impl Table {
                 expressions.push(value);
             }
         }
-        for index in &mut self.indexes {
-            expressions.extend(&mut index.predicate);
-            for key in &mut index.keys {
-                if let IndexKeyValue::Expression(value) = &mut key.value {
-                    expressions.push(value);
-                }
-            }
-        }
+        expressions.extend(self.indexes.iter_mut().flat_map(Index::get_expressions_mut));
         for key in self.partitioning.key.iter_mut().flat_map(|key| &mut key.keys) {
             if let IndexKeyValue::Expression(value) = &mut key.value {
                 expressions.push(value);
@@ -202,10 +197,9 @@ pub struct Index {
 }
 
 impl Index {
-    /// A GIN index is only listed, so queries that it would serve scan the table. Every other
-    /// method is a B-tree.
+    /// Returns whether the index has a tree.
     pub fn is_built(&self) -> bool {
-        self.options.method != IndexMethod::Gin
+        self.options.method != IndexMethod::UnbuiltGin
     }
 
     pub fn is_primary_key(&self) -> bool {
@@ -219,6 +213,15 @@ impl Index {
             IndexKeyValue::Expression(expression) => Some(expression),
         });
         keys.chain(&self.predicate)
+    }
+
+    /// The order of the result is part of the disk format.
+    pub(crate) fn get_expressions_mut(&mut self) -> impl Iterator<Item = &mut StoredExpr> {
+        let keys = self.keys.iter_mut().filter_map(|key| match &mut key.value {
+            IndexKeyValue::Column(_) => None,
+            IndexKeyValue::Expression(expression) => Some(expression),
+        });
+        self.predicate.iter_mut().chain(keys)
     }
 
     /// Returns the key columns, or `None` if a key is an expression.
@@ -251,7 +254,9 @@ impl<'a> Constraint<'a> {
     /// Returns the columns of `table` that the constraint restricts.
     pub fn get_column_ids(self, table: &Table) -> Vec<ColumnId> {
         match self {
-            Self::Key(index, _) => index.get_column_ids().unwrap_or_default(),
+            Self::Key(index, _) => {
+                index.list_declared_keys().into_iter().filter_map(IndexKey::get_column_id).collect()
+            }
             Self::Check(check) => table.get_used_column_ids(&check.condition),
             Self::ForeignKey(key) => key.column_ids.clone(),
         }
@@ -274,11 +279,13 @@ impl<'a> Constraint<'a> {
     }
 }
 
-/// The `PRIMARY KEY` or `UNIQUE` constraint that an index implements.
+/// The `PRIMARY KEY`, `UNIQUE` or `EXCLUDE` constraint that an index implements.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct KeyConstraint {
     pub id: Oid,
     pub is_primary: bool,
+    #[serde(skip)]
+    pub exclusion_elements: Vec<super::ExclusionElement>,
     pub comment: Option<String>,
 }
 

@@ -5,10 +5,12 @@ use std::sync::Arc;
 use celldb_sql_binder::tree::Expr;
 use celldb_sql_binder::{Binder, Parameters};
 use celldb_sql_catalog::{Catalog, Index, Oid, Table};
-use celldb_sql_types::{SqlError, SqlResult};
+use celldb_sql_types::{
+    Context, Cost, SqlError, SqlResult, Term, TermKey, Type, Value, run_with_cost,
+};
 use celldb_transaction::{
     AccessPath, ColumnSchema, ColumnSet, IndexSchema, KeySchema, KeySource, RowExpression,
-    TableSchema, Uniqueness,
+    TableSchema, TermSource, Uniqueness,
 };
 
 use crate::compiler::plan_expressions;
@@ -68,6 +70,15 @@ fn create_index_schema(
             is_descending: key.is_descending,
         });
     }
+    if index.is_inverted() {
+        let term_keys =
+            index.keys.iter().zip(keys).enumerate().map(|(key_index, (definition, key))| {
+                let (class, data_type) = (definition.get_term_class(key.data_type), key.data_type);
+                (TermKey { key_index, class, data_type }, key)
+            });
+        let source = KeySource::Terms(Arc::new(InvertedKeys(term_keys.collect())));
+        keys = vec![KeySchema { source, data_type: Type::Int8, is_descending: false }];
+    }
     let predicate = bound
         .predicate
         .map(|expr| compile_expression(&expr, table, catalog, &mut used_columns))
@@ -78,6 +89,21 @@ fn create_index_schema(
         (true, true) => Uniqueness::NullsNotDistinct,
     };
     Ok(IndexSchema { id: index.id, keys, uniqueness, predicate, used_columns })
+}
+
+#[derive(Debug)]
+struct InvertedKeys(Vec<(TermKey, KeySchema)>);
+
+impl TermSource for InvertedKeys {
+    fn list_terms(&self, row: &[Value], context: &dyn Context) -> SqlResult<Vec<Term>> {
+        let mut terms = Vec::new();
+        for (term_key, key) in &self.0 {
+            term_key.add_terms(&key.evaluate(row, context)?, &mut terms, context)?;
+        }
+        run_with_cost(Cost::of_sort(terms.len(), Cost::of_bytes(1)), || terms.sort_unstable());
+        terms.dedup();
+        Ok(terms)
+    }
 }
 
 fn compile_expression(

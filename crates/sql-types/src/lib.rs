@@ -37,6 +37,7 @@ mod offload;
 mod range;
 mod record;
 mod sql_state;
+mod terms;
 mod text;
 mod typmod;
 mod uuid;
@@ -76,6 +77,7 @@ pub use offload::{
 pub use range::Range;
 pub use record::{build_record, split_record};
 pub use sql_state::SqlState;
+pub use terms::{Term, TermClass, TermKey};
 pub use text::CaseMapping;
 pub use text::keyword::{KeywordCategory, get_keyword_category};
 pub use text::quote::{quote_identifier, quote_literal};

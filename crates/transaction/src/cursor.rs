@@ -5,10 +5,11 @@ use std::ops::Bound;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use celldb_sql_types::{Context, SqlResult, Value, count_steps};
+use celldb_sql_types::{Context, SqlResult, Term, Value, count_steps};
 
 use crate::key::{IndexEntry, create_row_key};
 use crate::read_set::{Claim, Read, ReadNumber, ReadSet, ReadVersions};
+use crate::term_cursor::TermCursor;
 use crate::write_set::SharedTableWrites;
 use crate::{
     AccessPath, ColumnSet, Command, Direction, Key, KeyOrder, KeyRange, Row, RowFilter, RowId,
@@ -123,6 +124,21 @@ impl Cursor {
             written.remaining = IndexEntry::from_range(&KeyOrder::new(table, *path), &self.range);
             written.position = Position::BeforeFirst;
         }
+        Ok(())
+    }
+
+    /// Starts a scan of a whole table, which may omit the rows that lack all terms of one of the
+    /// `groups` in the inverted index `index_number`. The filter must reject those rows.
+    pub fn seek_terms(
+        &mut self,
+        index_number: usize,
+        groups: &[Vec<Term>],
+        context: &dyn Context,
+    ) -> SqlResult<()> {
+        let _access = SharedAccess::begin();
+        self.seek(KeyRange::ALL, Direction::Forward, context)?;
+        let snapshot = self.command.0.select_snapshot(self.scan.table.id);
+        self.stored = TermCursor::open(snapshot, &self.scan, index_number, groups)?;
         Ok(())
     }
 

@@ -26,6 +26,7 @@ mod row_store;
 mod schema;
 mod shared_access;
 mod storage;
+mod term_cursor;
 mod transaction;
 mod validation;
 mod write_set;
@@ -37,13 +38,13 @@ pub use cursor::Cursor;
 pub use key::{Key, KeyOrder, KeyRange};
 pub use locks::LockMode;
 pub use row_store::{
-    AccessPath, CommandKind, Increment, KeyConflict, LockOutcome, LockedRow, NewIndex, RowFilter,
-    RowLockRequest, RowStore, ScanColumn, ScanSpec, TableLock, WriteOutcome, create_restart_error,
-    is_restart,
+    AccessPath, CommandKind, ExclusionCheck, Increment, KeyConflict, LockOutcome, LockedRow,
+    NewIndex, RowFilter, RowLockRequest, RowStore, ScanColumn, ScanSpec, TableLock, WriteOutcome,
+    create_restart_error, is_restart,
 };
 pub use schema::{
     ColumnSchema, ColumnSet, IndexSchema, KeySchema, KeySource, Row, RowExpression, RowId, TableId,
-    TableSchema, Uniqueness,
+    TableSchema, TermSource, Uniqueness,
 };
 pub use shared_access::SharedAccess;
 pub use storage::{

@@ -128,6 +128,16 @@ pub trait RowStore {
         context: &dyn Context,
     ) -> SqlResult<Option<KeyConflict>>;
 
+    /// Returns a row that conflicts with a new one, once no other transaction is changing it. If there
+    /// is none, no other transaction can write one until this one ends.
+    fn check_exclusion(
+        &self,
+        command: &Command,
+        table: &Arc<TableSchema>,
+        check: ExclusionCheck<'_>,
+        context: &dyn Context,
+    ) -> SqlResult<Option<RowId>>;
+
     /// Applies `increment` to a row without reading the assigned columns. A cursor of `command` that
     /// uses only the key columns has returned `row_id`. Returns whether the row still has that key.
     ///
@@ -225,6 +235,18 @@ pub struct NewIndex<'a> {
     pub table: &'a TableSchema,
     pub index_number: usize,
     pub carried_columns: &'a [CarriedColumn],
+}
+
+/// The test of one new row against an exclusion constraint.
+#[derive(Clone, Copy)]
+pub struct ExclusionCheck<'a> {
+    pub index_number: usize,
+    /// The row's leading keys, which a conflicting row has too.
+    pub prefix: &'a [Value],
+    /// Looks for a conflicting row with a new command of [`CommandKind::Constraint`].
+    pub search_row: &'a dyn Fn() -> SqlResult<Option<RowId>>,
+    /// Whether a conflict skips the row, instead of failing the statement.
+    pub is_arbiter: bool,
 }
 
 /// A tree of a table.

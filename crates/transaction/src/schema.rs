@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 use std::sync::Arc;
 
-use celldb_sql_types::{Context, SqlResult, StoredValue, Type, Value};
+use celldb_sql_types::{Context, SqlResult, StoredValue, Term, Type, Value};
 
 use crate::AccessPath;
 use crate::key::{Key, create_row_key, encode_field};
@@ -68,6 +68,14 @@ pub struct KeySchema {
 pub enum KeySource {
     Column(usize),
     Expression(Arc<dyn RowExpression>),
+    /// The only key of an inverted index, which has an entry for each term of a row.
+    Terms(Arc<dyn TermSource>),
+}
+
+/// Like a [`RowExpression`], but with any number of results.
+pub trait TermSource: Debug + Send + Sync {
+    /// Returns distinct terms in ascending order.
+    fn list_terms(&self, row: &[Value], context: &dyn Context) -> SqlResult<Vec<Term>>;
 }
 
 /// An immutable expression over a whole row. It is also evaluated outside statements, at commit.
@@ -132,6 +140,17 @@ impl TableSchema {
     }
 }
 
+impl KeySchema {
+    /// The key of an inverted index has no single value, and gives null.
+    pub fn evaluate(&self, row: &[Value], context: &dyn Context) -> SqlResult<Value> {
+        match &self.source {
+            KeySource::Column(index) => Ok(row[*index].copy()),
+            KeySource::Expression(expression) => expression.evaluate(row, context),
+            KeySource::Terms(_) => Ok(Value::Null),
+        }
+    }
+}
+
 impl IndexSchema {
     /// Returns whether at most one row may have `key`.
     pub fn requires_uniqueness(&self, key: &Key) -> bool {
@@ -142,11 +161,24 @@ impl IndexSchema {
         }
     }
 
-    /// Returns the key of `row`, or `None` if the predicate excludes the row.
+    pub fn includes_row(&self, row: &[Value], context: &dyn Context) -> SqlResult<bool> {
+        let Some(predicate) = &self.predicate else { return Ok(true) };
+        Ok(matches!(predicate.evaluate(row, context)?, Value::Bool(true)))
+    }
+
+    /// Returns `None` unless the index is inverted.
+    #[inline]
+    pub fn get_term_source(&self) -> Option<&dyn TermSource> {
+        if let KeySource::Terms(source) = &self.keys.first()?.source {
+            Some(&**source)
+        } else {
+            None
+        }
+    }
+
+    /// Returns the key of `row`, or `None` if the predicate excludes the row or the index is inverted.
     pub fn compute_key(&self, row: &[Value], context: &dyn Context) -> SqlResult<Option<Key>> {
-        if let Some(predicate) = &self.predicate
-            && !matches!(predicate.evaluate(row, context)?, Value::Bool(true))
-        {
+        if !self.includes_row(row, context)? {
             return Ok(None);
         }
         let mut fields = Key::with_capacity(self.keys.len());
@@ -156,6 +188,7 @@ impl IndexSchema {
                 KeySource::Expression(expression) => {
                     encode_field(&expression.evaluate(row, context)?, key.data_type, context)?
                 }
+                KeySource::Terms(source) => return source.list_terms(row, context).map(|_| None),
             });
         }
         Ok(Some(fields))
@@ -168,7 +201,7 @@ impl IndexSchema {
 
     pub(crate) fn has_expression(&self) -> bool {
         self.predicate.is_some()
-            || self.keys.iter().any(|key| matches!(key.source, KeySource::Expression(_)))
+            || self.keys.iter().any(|key| !matches!(key.source, KeySource::Column(_)))
     }
 }
 

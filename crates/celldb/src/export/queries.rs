@@ -16,7 +16,7 @@ pub const OBJECTS: &[&str] =
     &[SCHEMAS, EXTENSIONS, ENUMS, COMPOSITES, SEQUENCES, DOMAINS, TABLES, IDENTITIES];
 
 /// Like [`OBJECTS`]. They and [`KEYS_AND_INDEXES`] follow the data if they can.
-pub const CODE: &[&str] = &[FUNCTIONS, VIEWS];
+pub const CODE: &[&str] = &[FUNCTIONS, VIEWS, MATERIALIZED_VIEWS];
 
 pub const KEYS_AND_INDEXES: &[&str] = &[KEYS, INDEXES];
 
@@ -27,7 +27,7 @@ pub const CHECKS: &[&str] = &[DOMAIN_CHECKS, TABLE_CHECKS];
 pub const STUBS: &[&str] = &[FUNCTION_STUBS, VIEW_STUBS];
 
 /// Nothing depends on these statements.
-pub const AFTER_DATA: &[&str] = &[SEQUENCE_OWNERS, DEFAULTS, FOREIGN_KEYS, TRIGGERS];
+pub const AFTER_DATA: &[&str] = &[SEQUENCE_OWNERS, DEFAULTS, FOREIGN_KEYS, TRIGGERS, REFRESHES];
 
 pub const COMMENTS: &[&str] =
     &[SCHEMA_COMMENTS, RELATION_COMMENTS, CONSTRAINT_COMMENTS, TYPE_COMMENTS, CODE_COMMENTS];
@@ -46,7 +46,7 @@ pub const OBJECT_NAME_COLUMNS: &str = "
 pub const CODE_NAMES: &str = "
     SELECT proname::text, oid FROM functions
     UNION ALL
-    SELECT relname::text, oid FROM relations WHERE relkind = 'v'";
+    SELECT relname::text, oid FROM relations WHERE relkind IN ('v', 'm')";
 
 const SCHEMAS: &str = "
     SELECT format('CREATE SCHEMA %I', nspname), oid FROM schemas WHERE nspname <> 'public'";
@@ -220,7 +220,7 @@ const KEYS: &str = "
     SELECT format('ALTER TABLE %s ADD CONSTRAINT %I %s',
         relation_name, conname, pg_get_constraintdef(k.oid)), conindid
     FROM pg_catalog.pg_constraint k JOIN relations c ON c.oid = conrelid
-    WHERE contype IN ('p', 'u')";
+    WHERE contype IN ('p', 'u', 'x')";
 
 const TABLE_CHECKS: &str = "
     SELECT format('ALTER TABLE %s ADD CONSTRAINT %I %s',
@@ -272,6 +272,18 @@ const VIEWS: &str = r"
     FROM relations c
     WHERE relkind = 'v' ORDER BY c.oid";
 
+const MATERIALIZED_VIEWS: &str = r"
+    SELECT format(E'CREATE MATERIALIZED VIEW %s%s AS\n%s WITH NO DATA', relation_name, (
+        SELECT ' (' || string_agg(quote_ident(attname), ', ' ORDER BY attnum) || ')'
+        FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attnum > 0),
+        rtrim(pg_get_viewdef(c.oid), ';')), c.oid
+    FROM relations c
+    WHERE relkind = 'm' ORDER BY c.oid";
+
+const REFRESHES: &str = "
+    SELECT format('REFRESH MATERIALIZED VIEW %s', relation_name)
+    FROM relations WHERE relkind = 'm' AND relispopulated ORDER BY oid";
+
 const VIEW_STUBS: &str = concat!(
     "SELECT format('CREATE VIEW %s AS SELECT %s', relation_name, outputs), c.oid, ",
     select_type_owners!("t.oid = ANY (type_oids)"),
@@ -295,7 +307,8 @@ pub const WIDE_VIEWS: &str = "
 const RELATION_COMMENTS: &str = "
     SELECT format('COMMENT ON %s %s%s IS %L',
         CASE WHEN objsubid > 0 THEN 'COLUMN' WHEN relkind = 'r' THEN 'TABLE'
-            WHEN relkind = 'v' THEN 'VIEW' WHEN relkind = 'i' THEN 'INDEX' ELSE 'SEQUENCE' END,
+            WHEN relkind = 'v' THEN 'VIEW' WHEN relkind = 'm' THEN 'MATERIALIZED VIEW'
+            WHEN relkind = 'i' THEN 'INDEX' ELSE 'SEQUENCE' END,
         relation_name, '.' || quote_ident(attname), description)
     FROM pg_catalog.pg_description
     JOIN relations c ON c.oid = objoid

@@ -38,10 +38,10 @@ SELECT 'security_definer', oid::regprocedure::text FROM pg_proc WHERE prosecdef
 UNION ALL
 SELECT CASE
         WHEN NOT indisvalid THEN 'unfinished_indexes'
-        WHEN amname = 'gin' THEN 'gin_indexes'
         WHEN amname <> 'btree' THEN 'index_methods'
         ELSE 'included_columns'
     END, indexrelid::regclass::text
 FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid JOIN pg_am ON pg_am.oid = relam
-WHERE NOT indisvalid OR amname <> 'btree' OR indisunique AND indnkeyatts < indnatts
+WHERE NOT indisvalid OR amname NOT IN ('btree', 'gin') AND NOT indisexclusion
+    OR indisunique AND indnkeyatts < indnatts
 ORDER BY 1, 2

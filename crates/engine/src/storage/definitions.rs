@@ -39,6 +39,6 @@ fn has_new_constraint(catalogs: [&Catalog; 2], table_id: Oid) -> bool {
     };
     new.checks.iter().any(|check| !old.checks.contains(check))
         || new.foreign_keys.iter().any(|key| !old.foreign_keys.contains(key))
-        || new.indexes.iter().any(|index| index.is_unique && !old.indexes.contains(index))
+        || new.indexes.iter().any(|index| index.restricts_rows() && !old.indexes.contains(index))
         || new.columns.iter().any(is_newly_required)
 }

@@ -47,7 +47,15 @@ impl Binder<'_> {
             (inference, &mut modification.action)
         {
             *on_conflict = Some(OnConflict {
-                arbiters: self.find_arbiters(&inference, &modification.rules.unique_keys)?,
+                arbiters: match list_exclusion_arbiters(&inference, table, update.is_some())? {
+                    arbiters if !arbiters.is_empty() && !matches!(inference, Inference::Any) => {
+                        arbiters
+                    }
+                    arbiters => {
+                        [self.find_arbiters(&inference, &modification.rules.unique_keys)?, arbiters]
+                            .concat()
+                    }
+                },
                 update,
             });
         }
@@ -306,4 +314,25 @@ impl Binder<'_> {
         }
         Ok(arbiters)
     }
+}
+
+fn list_exclusion_arbiters(
+    inference: &Inference,
+    table: &Table,
+    has_update: bool,
+) -> SqlResult<Vec<Arbiter>> {
+    let indexes = table.indexes.iter().filter(|index| {
+        index.is_exclusion()
+            && matches!(inference, Inference::Any)
+                | matches!(inference, Inference::Index(id) if *id == index.id)
+    });
+    let arbiters =
+        Vec::from_iter(indexes.map(|index| Arbiter { index_id: index.id, condition: None }));
+    if has_update && !arbiters.is_empty() {
+        return Err(sql_error!(
+            WRONG_OBJECT_TYPE,
+            "ON CONFLICT DO UPDATE not supported with exclusion constraints"
+        ));
+    }
+    Ok(arbiters)
 }

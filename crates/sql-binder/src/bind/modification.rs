@@ -37,6 +37,9 @@ impl<'a> Binder<'a> {
             return Err(SqlError::unsupported("modifying a system catalog"));
         }
         match self.catalog.resolve_relation(name)? {
+            Relation::Table(Table { materialization: Some(_), .. }) => {
+                Err(sql_error!(WRONG_OBJECT_TYPE, "cannot change materialized view \"{name}\""))
+            }
             Relation::Table(table) => Ok(table),
             Relation::View(_) => Err(SqlError::unsupported("modifying a view")),
             _ => Err(sql_error!(WRONG_OBJECT_TYPE, "\"{name}\" is not a table")),

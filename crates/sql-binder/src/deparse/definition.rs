@@ -1,8 +1,8 @@
 //! Prints constraints and indexes as `pg_get_constraintdef` and `pg_get_indexdef` do.
 
 use celldb_sql_catalog::{
-    Catalog, Check, ColumnId, Constraint, Domain, ForeignKey, Index, IndexKey, IndexKeyValue,
-    Relation, Table,
+    Catalog, Check, ColumnId, Constraint, Domain, ExclusionElement, ForeignKey, Index, IndexKey,
+    IndexKeyValue, Relation, Table,
 };
 use celldb_sql_parser::ast::{Deferral, Expr, ExprKind, ReferentialAction};
 use celldb_sql_parser::lexer::{Lexer, TokenKind};
@@ -19,6 +19,9 @@ pub fn format_constraint(
     style: Style,
 ) -> SqlResult<String> {
     let text = match constraint {
+        Constraint::Key(index, _) if index.is_exclusion() => {
+            format_exclusion(table, index, catalog, style)?
+        }
         Constraint::Key(index, key) => {
             let keyword = if key.is_primary { "PRIMARY KEY" } else { "UNIQUE" };
             let columns = format_columns(table, &constraint.get_column_ids(table))?;
@@ -35,6 +38,28 @@ pub fn format_constraint(
         Constraint::ForeignKey(key) => format_foreign_key(key, table, catalog)?,
     };
     Ok(if constraint.is_validated() { text } else { text + " NOT VALID" })
+}
+
+fn format_exclusion(
+    table: &Table,
+    index: &Index,
+    catalog: &Catalog,
+    style: Style,
+) -> SqlResult<String> {
+    let format_element = |ExclusionElement { key_index, operator }: &_| {
+        Ok(format!(
+            "{} WITH {operator}",
+            format_index_key(table, &index.keys[*key_index], catalog, style)?
+        ))
+    };
+    let elements: Vec<_> =
+        index.get_exclusion_elements().iter().map(format_element).collect::<SqlResult<_>>()?;
+    let text =
+        format!("EXCLUDE USING {} ({})", index.options.method.get_name(), elements.join(", "));
+    Ok(match &index.predicate {
+        Some(predicate) => format!("{text} WHERE ({})", predicate.format_in_style(catalog, style)?),
+        None => text,
+    })
 }
 
 /// [`Style::Full`] has the schema even if the search path has it.
@@ -76,8 +101,9 @@ pub fn format_index(
     style: Style,
 ) -> SqlResult<String> {
     let format_key =
-        |key| Ok(format_index_key(table, key, catalog, style)? + &format_key_options(key));
-    let keys: Vec<_> = index.keys.iter().map(format_key).collect::<SqlResult<_>>()?;
+        |key| Ok(format_index_key(table, key, catalog, style)? + &format_key_options(key, catalog));
+    let keys: Vec<_> =
+        index.list_declared_keys().into_iter().map(format_key).collect::<SqlResult<_>>()?;
     let mut text = format!(
         "CREATE {}INDEX {} ON {} USING {} ({}){}{}",
         if index.is_unique { "UNIQUE " } else { "" },
@@ -151,8 +177,9 @@ pub fn format_domain_check(check: &Check, catalog: &Catalog, style: Style) -> Sq
     Ok(format!("CHECK ({text}){}", if check.is_validated { "" } else { " NOT VALID" }))
 }
 
-fn format_key_options(key: &IndexKey) -> String {
-    let operator_class = key.operator_class.as_ref().map(|name| format!(" {name}"));
+fn format_key_options(key: &IndexKey, catalog: &Catalog) -> String {
+    let qualifier = if key.has_trigram_class() { catalog.get_extension_qualifier() } else { "" };
+    let operator_class = key.operator_class.as_ref().map(|name| format!(" {qualifier}{name}"));
     operator_class.unwrap_or_default()
         + match (key.is_descending, key.is_nulls_first) {
             (false, false) => "",

@@ -14,10 +14,6 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
     define_relation!(System "pg_inherits" 2611 {
         inhrelid: Oid, inhparent: Oid, inhseqno: Int4, inhdetachpending: Bool,
     }),
-    define_relation!(System "pg_matviews" 12038 {
-        schemaname: Name, matviewname: Name, matviewowner: Name, tablespace: Name, hasindexes: Bool,
-        ispopulated: Bool, definition: Text,
-    }),
     define_relation!(System "pg_partitioned_table" 3350 {
         partrelid: Oid, partstrat: Char, partnatts: Int2, partdefid: Oid, partattrs: Int2Vector,
         partclass: OidVector, partcollation: OidVector, partexprs: Text,

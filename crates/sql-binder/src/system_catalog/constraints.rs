@@ -42,6 +42,10 @@ const OPERATOR_CLASSES: &[(Oid, &str, Type)] = &[
     (4218, "varchar_pattern_ops", Type::Text),
     (4219, "bpchar_pattern_ops", Type::Bpchar),
     (10091, "jsonb_path_ops", Type::Jsonb),
+    (10076, "range_ops", Type::AnyRange),
+    (16004, "citext_ops", Type::Citext),
+    (16005, "gin_trgm_ops", Type::Text),
+    (16006, "gist_trgm_ops", Type::Text),
 ];
 
 fn get_operator_class_oid(declared_name: Option<&str>, data_type: Type) -> Oid {
@@ -49,6 +53,8 @@ fn get_operator_class_oid(declared_name: Option<&str>, data_type: Type) -> Oid {
         Type::Varchar => Type::Text,
         Type::Enum(_) => Type::AnyEnum,
         Type::Array(_) => Type::AnyArray,
+        Type::AsciiCitext => Type::Citext,
+        _ if data_type.get_subtype().is_some() => Type::AnyRange,
         _ => data_type,
     };
     let class = OPERATOR_CLASSES.iter().find(|&&(_, name, class_type)| {
@@ -121,6 +127,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
             Namespace::from_object(owner.table.map_or(owner.domain_id, |table| table.id), catalog).oid,
         contype: Char = match constraint {
             Constraint::Key(index, _) if index.is_primary_key() => "p",
+            Constraint::Key(index, _) if index.is_exclusion() => "x",
             Constraint::Key(..) => "u",
             Constraint::Check(_) => "c",
             Constraint::ForeignKey(_) => "f",
@@ -163,7 +170,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         indisunique: Bool = index.is_unique,
         indnullsnotdistinct: Bool = index.options.are_nulls_equal,
         indisprimary: Bool = index.is_primary_key(),
-        indisexclusion: Bool = false,
+        indisexclusion: Bool = index.is_exclusion(),
         indimmediate: Bool = true,
         indisclustered: Bool = false,
         indisvalid: Bool = true,

@@ -44,8 +44,8 @@ fn describe_use(
     defaults: &[Item],
     catalog: &Catalog,
 ) -> Option<Dependency> {
-    let dependent = match catalog.get_object(dependent.get_object_id())? {
-        Object::View(view) => {
+    let dependent = match catalog.get_object(dependent.get_object_id())?.find_view_definition() {
+        Some(view) if dependent == Item::Object(view.id) => {
             let is_column = |item: &Item| matches!(*item, Item::Column(id, _) if Item::Object(id) == referenced);
             let uses_column = view.query.bindings.dependencies.iter().any(is_column);
             (!uses_column).then_some((PG_REWRITE_OID, view.id, 0))?
@@ -68,7 +68,7 @@ fn get_dependencies(catalog: &Catalog) -> impl Iterator<Item = Dependency> {
             kind: if owner.is_identity { "i" } else { "a" },
         })
     });
-    let rules = catalog.get_views().map(|view| Dependency {
+    let rules = catalog.list_view_definitions().map(|view| Dependency {
         dependent: (PG_REWRITE_OID, view.id, 0),
         referenced: (PG_CLASS_OID, view.id, 0),
         kind: "i",
@@ -94,7 +94,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         deptype: Char = kind,
     }),
     define_relation!(System "pg_rewrite" 2618 |_, _| @selection by (oid, ev_class)
-        for view in selection.objects.get_views() => {
+        for view in selection.objects.list_view_definitions() => {
         oid: Oid = view.id,
         rulename: Name = "_RETURN",
         ev_class: Oid = view.id,

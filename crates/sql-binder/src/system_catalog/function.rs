@@ -304,8 +304,8 @@ fn get_view_definition(
         [Value::Text(name), ..] => parse_object_name(name, Regclass, catalog)?,
         _ => get_oid(arguments),
     };
-    let view = catalog.get_object(oid).and_then(Object::as_view);
-    Ok(view.map(|view| format_view(view, catalog)).transpose()?.into_value())
+    let view = catalog.get_object(oid).and_then(Object::find_view_definition);
+    Ok(view.map(|view| format_view(&view, catalog)).transpose()?.into_value())
 }
 
 fn get_trigger_definition(

@@ -98,7 +98,7 @@ fn get_standard_constraints<'a>(
     objects: &'a Catalog,
     catalog: &'a Catalog,
 ) -> impl Iterator<Item = StandardConstraint<'a>> {
-    let declared_constraints = objects.get_constraints().map(|(table, constraint)| {
+    let declared_constraints = objects.get_constraints().filter(|(_, constraint)| !matches!(constraint, Constraint::Key(index, _) if index.is_exclusion())).map(|(table, constraint)| {
         let (kind, check_clause) = match constraint {
             Constraint::Key(index, _) if index.is_primary_key() => ("PRIMARY KEY", None),
             Constraint::Key(..) => ("UNIQUE", None),

@@ -24,7 +24,8 @@ pub(super) fn get_method_oid(method: IndexMethod) -> Oid {
         IndexMethod::Btree => BTREE_OID,
         IndexMethod::Hash => 405,
         IndexMethod::Brin => 3580,
-        IndexMethod::Gin => 2742,
+        IndexMethod::UnbuiltGin | IndexMethod::Gin => 2742,
+        IndexMethod::Gist => 783,
     }
 }
 
@@ -80,6 +81,7 @@ impl<'a> Class<'a> {
     /// Returns `relkind`. PostgreSQL's system views have OIDs from 12000.
     pub fn get_kind(self) -> &'static str {
         match self {
+            Self::User(Relation::Table(Table { materialization: Some(_), .. })) => "m",
             Self::User(Relation::Table(_)) | Self::System(SystemRelation { oid: ..12000, .. }) => {
                 "r"
             }
@@ -230,7 +232,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         relowner: Oid = OWNER_OID,
         relam: Oid = match class {
             Class::User(Relation::Index(_, index)) => get_method_oid(index.options.method),
-            _ if class.get_kind() == "r" => HEAP_OID,
+            _ if matches!(class.get_kind(), "r" | "m") => HEAP_OID,
             _ => 0,
         },
         relfilenode: Oid = if class.get_kind() == "v" { 0 } else { class.get_oid() },
@@ -246,12 +248,12 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         relkind: Char = class.get_kind(),
         relnatts: Int2 = class.get_column_count(),
         relchecks: Int2 = class.as_table().map_or(0, |table| table.checks.len()),
-        relhasrules: Bool = class.get_kind() == "v",
+        relhasrules: Bool = matches!(class.get_kind(), "v" | "m"),
         relhastriggers: Bool = class.has_triggers(catalog),
         relhassubclass: Bool = false,
         relrowsecurity: Bool = false,
         relforcerowsecurity: Bool = false,
-        relispopulated: Bool = true,
+        relispopulated: Bool = class.as_table().is_none_or(Table::is_populated),
         relreplident: Char = if class.as_table().is_some() { "d" } else { "n" },
         relispartition: Bool = false,
         relrewrite: Oid = 0,
@@ -313,6 +315,16 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         viewname: Name = &view.name,
         viewowner: Name = host.get_user_name(),
         definition: Text = format_view(view, catalog)?,
+    }),
+    define_relation!(System "pg_matviews" 12038 |catalog, host|
+        for (table, view) in catalog.get_tables().filter_map(|table| Some((table, table.to_view()?))) => {
+        schemaname: Name = catalog.get_schema_name(table.id),
+        matviewname: Name = &table.name,
+        matviewowner: Name = host.get_user_name(),
+        tablespace: Name,
+        hasindexes: Bool = !table.indexes.is_empty(),
+        ispopulated: Bool = table.is_populated(),
+        definition: Text = format_view(&view, catalog)?,
     }),
     define_relation!(System "pg_indexes" 12043 |catalog, _| @selection by (indexname, tablename)
         for (table, index) in selection.objects.get_indexes() => {

@@ -20,7 +20,7 @@ const MAX_COVERING_INDEX_COUNT: usize = 2;
 /// Returns the columns that follow the keys of `index`, which need not be in `table` yet.
 pub fn list_carried_columns(table: &Table, index: &Index) -> Vec<CarriedColumn> {
     // A unique index is read one row at a time.
-    if index.is_unique {
+    if index.is_unique || index.is_inverted() {
         return Vec::new();
     }
     let is_covering = should_cover_table(table, index);

@@ -66,7 +66,7 @@ pub(super) fn format_index(
     let keys = index.keys.iter().map(|key| {
         let value = match key.source {
             KeySource::Column(column_index) => format!("c{}", table.columns[column_index].id),
-            KeySource::Expression(_) => EXPRESSION_PLACEHOLDER.to_owned(),
+            KeySource::Expression(_) | KeySource::Terms(_) => EXPRESSION_PLACEHOLDER.to_owned(),
         };
         let direction = if key.is_descending { "DESC" } else { "ASC" };
         format!("{value} COLLATE {} {direction}", key.data_type.get_collation().get_name())

@@ -72,8 +72,7 @@ impl<'a> IndexCodec<'a> {
         let IndexSchema { keys, predicate, .. } = self.index;
         entry.clear();
         let Some(row) = row else { return Ok(()) };
-        if predicate.is_some()
-            || keys.iter().any(|key| matches!(key.source, KeySource::Expression(_)))
+        if predicate.is_some() || keys.iter().any(|key| !matches!(key.source, KeySource::Column(_)))
         {
             let Some(key) = self.index.compute_key(row.values, context)? else { return Ok(()) };
             *computed_key = key;
@@ -85,7 +84,7 @@ impl<'a> IndexCodec<'a> {
                     row.slots
                         [self.table_layout.get_slot_index(self.table.columns[column_index].id)?]
                 }
-                KeySource::Expression(_) => (&computed_key[key_index]).into(),
+                KeySource::Expression(_) | KeySource::Terms(_) => (&computed_key[key_index]).into(),
             });
         }
         for carried in &self.layout.carried_slots {

@@ -20,6 +20,7 @@ mod roots;
 mod row_codec;
 mod schema_change;
 mod snapshot;
+mod term_entries;
 mod writer;
 
 pub use carried_columns::{is_chronological, list_carried_columns};

@@ -11,6 +11,7 @@ use celldb_transaction::{AccessPath, Key, RowChange, TableSchema};
 
 use super::index_entry::{IndexCodec, RowImage, list_key_orders};
 use super::row_codec::{Fields, borrow_fields, encode_slots};
+use super::term_entries::list_changed_terms;
 use super::{Directory, TreeSnapshot, TreeWriter};
 
 /// A descent that a statement is likely to make. No answer depends on it.
@@ -133,6 +134,14 @@ fn list_missing_pages(
     let slots = values.each_ref().map(|values| borrow_fields(values));
     for index_number in 0..table.indexes.len() {
         let codec = IndexCodec::new(table, layout, index_number)?;
+        if codec.index.get_term_source().is_some() {
+            for term in list_changed_terms(codec.index, rows, context)?.concat() {
+                let entry = [Field::Integer(term), Field::Integer(row_id)];
+                page_ids
+                    .extend(find_page(codec.layout.tree, TreeKey::Prefix(&entry, &codec.orders)));
+            }
+            continue;
+        }
         let mut keys = [Key::new(), Key::new()];
         let mut entries = [Fields::new(), Fields::new()];
         for (index, (key, entry)) in keys.iter_mut().zip(&mut entries).enumerate() {

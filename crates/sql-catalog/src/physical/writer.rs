@@ -6,13 +6,17 @@ use celldb_btree::{
     Appender, Cursor, Direction, Field, FieldOrder, Key as TreeKey, PageId, PageSink, Position,
     compare_record, delete_entry, encode_record, put_entry,
 };
-use celldb_sql_types::{Context, SqlError, SqlResult, Value, sql_error};
+use celldb_sql_types::{Context, SqlError, SqlResult, Value, count_steps, sql_error};
 use celldb_transaction::{Key, RowChange, RowId, RowWriter, TableSchema, Uniqueness};
 
 use super::index_entry::{IndexCodec, RowImage};
 use super::row_codec::{Fields, borrow_fields, encode_row, encode_slots, read_slots};
+use super::term_entries::list_changed_terms;
 use super::{Directory, SystemTree};
 use crate::Oid;
+
+/// The cost of changing one entry of an inverted index, in the steps of [`count_steps`].
+const STEPS_PER_TERM: usize = 16;
 
 /// After an error, the caller must discard the pages that the call has changed.
 pub struct TreeWriter<P> {
@@ -73,6 +77,17 @@ impl<P: PageSink> TreeWriter<P> {
     ) -> SqlResult<()> {
         let layout = self.directory.get_table(table.id)?;
         let codec = IndexCodec::new(table, layout, index_number)?;
+        if codec.index.get_term_source().is_some() {
+            let root = self.directory.get_root(codec.layout.tree);
+            return replace_terms(
+                &mut self.pages,
+                root,
+                &codec,
+                row_id,
+                [Some(row), None],
+                context,
+            );
+        }
         let values = encode_slots(table, layout, row, context)?;
         let (slots, mut computed_key) = (borrow_fields(&values), Key::new());
         let (row, mut entry) = (RowImage { row_id, values: row, slots: &slots }, Fields::new());
@@ -98,6 +113,11 @@ impl<P: PageSink> TreeWriter<P> {
         let Self { pages, directory, record, appender } = self;
         let layout = directory.get_table(table.id)?;
         let codec = IndexCodec::new(table, layout, index_number)?;
+        if codec.index.get_term_source().is_some() {
+            let root = directory.get_root(codec.layout.tree);
+            return replace_terms(pages, root, &codec, row_id, [None, Some(row)], context)
+                .map(|()| true);
+        }
         let values = encode_slots(table, layout, row, context)?;
         let (slots, mut computed_key) = (borrow_fields(&values), Key::new());
         let (row, mut entry) = (RowImage { row_id, values: row, slots: &slots }, Fields::new());
@@ -191,6 +211,18 @@ impl<P: PageSink> RowWriter for TreeWriter<P> {
             new_row.as_deref().map(|values| RowImage { row_id, values, slots: &new_slots });
         for index_number in 0..table.indexes.len() {
             let codec = IndexCodec::new(table, layout, index_number)?;
+            if codec.index.get_term_source().is_some() {
+                let rows = [old_row, new_row].map(|row| row.map(|row| row.values));
+                replace_terms(
+                    pages,
+                    directory.get_root(codec.layout.tree),
+                    &codec,
+                    row_id,
+                    rows,
+                    context,
+                )?;
+                continue;
+            }
             let (mut old_key, mut new_key) = (Key::new(), Key::new());
             let (mut old_entry, mut new_entry) = (Fields::new(), Fields::new());
             codec.compute_entry(old_row, &mut old_key, &mut old_entry, context)?;
@@ -216,6 +248,29 @@ impl<P: PageSink> RowWriter for TreeWriter<P> {
         }
         Ok(())
     }
+}
+
+/// Replaces the entries that the old one of `rows` has in an inverted index with those of the new one.
+fn replace_terms(
+    pages: &mut dyn PageSink,
+    root: PageId,
+    codec: &IndexCodec,
+    row_id: RowId,
+    rows: [Option<&[Value]>; 2],
+    context: &dyn Context,
+) -> SqlResult<()> {
+    let mut record = Vec::new();
+    let [removed_terms, added_terms] = list_changed_terms(codec.index, rows, context)?;
+    let create_entry = |term| [Field::Integer(term), Field::Integer(row_id)];
+    for entry in removed_terms.into_iter().map(create_entry) {
+        count_steps(STEPS_PER_TERM)?;
+        replace_entry(pages, root, &codec.orders, [&entry, &[]], &mut record)?;
+    }
+    for entry in added_terms.into_iter().map(create_entry) {
+        count_steps(STEPS_PER_TERM)?;
+        replace_entry(pages, root, &codec.orders, [&[], &entry], &mut record)?;
+    }
+    Ok(())
 }
 
 /// Replaces one entry of an index with another. Either may be empty. `record` is a buffer.

@@ -54,7 +54,15 @@ impl SchemaEditor<'_> {
                 self.rename_relation(relation.get_id(), new_name)
             }
             (_, [AlterAction::SetOwner | AlterAction::SetStorageParameters]) => Ok(()),
-            (Relation::Table(table), _) => self.alter_table(table.id, actions),
+            (Relation::Table(table), _)
+                if table.materialization.is_none()
+                    || matches!(
+                        actions,
+                        [AlterAction::AlterColumn { change: ColumnChange::Rename(_), .. }]
+                    ) =>
+            {
+                self.alter_table(table.id, actions)
+            }
             (Relation::Sequence(sequence), [AlterAction::SetSequenceOptions(options)]) => {
                 self.alter_sequence(sequence.id, options)
             }
@@ -156,7 +164,9 @@ fn get_phase(action: &AlterAction) -> Phase {
         },
         AlterAction::AddColumn { .. } => Phase::AddColumn,
         AlterAction::AddConstraint(constraint) => match constraint.kind {
-            ConstraintKind::Key { .. } | ConstraintKind::KeyUsingIndex { .. } => Phase::AddKey,
+            ConstraintKind::Exclusion(_)
+            | ConstraintKind::Key { .. }
+            | ConstraintKind::KeyUsingIndex { .. } => Phase::AddKey,
             _ => Phase::Other,
         },
         _ => Phase::Other,

@@ -27,6 +27,7 @@ impl SchemaEditor<'_> {
             ConstraintKind::Key { is_primary, columns, included_columns, options } => {
                 self.add_key(table_id, name, *is_primary, columns, included_columns, *options)
             }
+            ConstraintKind::Exclusion(exclusion) => self.add_exclusion(table_id, name, exclusion),
             ConstraintKind::KeyUsingIndex { is_primary, index_name } => self.add_key_using_index(
                 table_id,
                 name.unwrap_or(index_name),
@@ -119,7 +120,12 @@ impl SchemaEditor<'_> {
                 table.name
             ));
         }
-        Ok(KeyConstraint { id: self.edit_catalog().allocate_id()?, is_primary, comment: None })
+        Ok(KeyConstraint {
+            id: self.edit_catalog().allocate_id()?,
+            is_primary,
+            exclusion_elements: Vec::new(),
+            comment: None,
+        })
     }
 
     fn set_primary_key_not_null(&mut self, table_id: Oid) -> SqlResult<()> {

@@ -293,6 +293,9 @@ impl SchemaEditor<'_> {
     ) -> SqlResult<()> {
         let mut items = Vec::new();
         for object in objects {
+            if let CodeObject::Extension(name) = object {
+                self.check_extension_unused(name, is_cascade)?;
+            }
             match self.resolve_code_object(object) {
                 Ok(id)
                     if let CodeObject::Function { kind: Some(kind), name, .. } = object

@@ -2,20 +2,24 @@
 
 use celldb_sql_binder::deparse::get_key_name;
 use celldb_sql_binder::schema_support::bind_table_expression;
-use celldb_sql_catalog::{Index, IndexKey, IndexKeyValue, Oid, Table};
+use celldb_sql_catalog::{Index, IndexKey, IndexKeyValue, Object, Oid, Relation, Table};
 use celldb_sql_parser::ast::{
-    Collation, CreateIndex, Expr, ExprKind, IndexKeyDefinition, IndexMethod,
+    Collation, CreateIndex, Expr, ExprKind, IndexKeyDefinition, IndexMethod, IndexOptions,
+    QualifiedName,
 };
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
+use celldb_transaction::TableLockMode;
+
 use super::SchemaEditor;
 use super::column::{resolve_column, resolve_column_ids};
+use super::operator_class::check_operator_class;
 
 const MAX_INDEX_COLUMN_COUNT: usize = 32;
 
 impl SchemaEditor<'_> {
     pub(super) fn create_index(&mut self, definition: &CreateIndex) -> SqlResult<()> {
-        let table = self.resolve_table(&definition.table)?;
+        let table = self.resolve_stored_relation(&definition.table)?;
         self.check_no_deferred_checks(table.id)?;
         let keys = definition.keys.iter().map(|key| self.create_index_key(table, key));
         let keys = keys.collect::<SqlResult<_>>()?;
@@ -41,7 +45,12 @@ impl SchemaEditor<'_> {
             keys,
             included_column_ids,
             predicate,
-            options: definition.options,
+            options: match definition.options.method {
+                IndexMethod::UnbuiltGin => {
+                    IndexOptions { method: IndexMethod::Gin, ..definition.options }
+                }
+                _ => definition.options,
+            },
             comment: None,
         };
         self.add_index(table_id, index, definition.is_concurrent)
@@ -55,11 +64,6 @@ impl SchemaEditor<'_> {
     ) -> SqlResult<()> {
         let table = self.get_table(table_id)?;
         self.check_index(table, &index)?;
-        if !index.is_built() {
-            let warning =
-                sql_error!(WARNING, "the GIN index \"{}\" is recorded but not built", index.name);
-            self.host.send_notice(warning.with_hint("Its queries scan the table. Index an expression such as details ->> 'key' instead."));
-        }
         self.edit_catalog().update_table(table_id, |table| {
             table.indexes.push(index.clone());
             Ok(())
@@ -67,7 +71,7 @@ impl SchemaEditor<'_> {
         self.create_stored_index(self.get_table(table_id)?, &index, is_concurrent)
     }
 
-    fn create_index_key(
+    pub(super) fn create_index_key(
         &self,
         table: &Table,
         definition: &IndexKeyDefinition,
@@ -121,55 +125,55 @@ impl SchemaEditor<'_> {
         for expression in index.get_expressions() {
             self.check_immutable(expression, table, "an index")?;
         }
-        index.keys.iter().try_for_each(|key| {
+        index.keys.iter().enumerate().try_for_each(|(key_index, key)| {
             let data_type = match &key.value {
                 IndexKeyValue::Column(id) => table.get_column(*id)?.data_type,
                 IndexKeyValue::Expression(stored) => {
                     bind_table_expression(stored, table, &self.catalog)?.data_type
                 }
             };
-            match (method, key.operator_class.as_deref(), data_type) {
-                (IndexMethod::Gin, None | Some("array_ops"), Type::Array(_))
-                | (IndexMethod::Gin, None | Some("jsonb_ops" | "jsonb_path_ops"), Type::Jsonb) => {
-                    Ok(())
-                }
-                (IndexMethod::Gin, ..) => Err(sql_error!(
-                    UNDEFINED_OBJECT,
-                    "data type {data_type} has no such operator class for access method \"gin\""
-                )),
-                (_, name, _) => check_operator_class(name, data_type),
-            }
+            check_operator_class(index, key_index, data_type, &self.catalog)
         })
     }
 
     fn generate_index_name(&self, table: &Table, definition: &CreateIndex) -> String {
-        let key_names = definition.keys.iter().map(|key| get_key_name(&key.value));
-        let mut names: Vec<String> = Vec::new();
-        for base_name in key_names.chain(definition.included_columns.iter().map(String::as_str)) {
-            let numbered_names = (1..).map(|number| format!("{base_name}{number}"));
-            let mut candidates = [base_name.to_owned()].into_iter().chain(numbered_names);
-            names.extend(candidates.find(|candidate| !names.contains(candidate)));
-        }
+        let names = list_key_names(definition.keys.iter(), &definition.included_columns);
         self.generate_name(table, &names.iter().map(String::as_str).collect::<Vec<_>>(), "idx")
+    }
+
+    /// Builds the GIN indexes of the table or the index `name` that have no tree.
+    pub(super) fn reindex_relation(&mut self, name: &QualifiedName) -> SqlResult<()> {
+        let relation = self.resolve_relation(name)?;
+        let (Relation::Table(table) | Relation::Index(table, _)) = relation else { return Ok(()) };
+        let is_named = |index: &Index| [table.id, index.id].contains(&relation.get_id());
+        let indexes = table.indexes.iter().filter(|index| !index.is_built() && is_named(index));
+        let (table_id, index_ids) = (table.id, Vec::from_iter(indexes.map(|index| index.id)));
+        for index_id in index_ids {
+            self.lock_table(table_id, TableLockMode::AccessExclusive)?;
+            let mut table = self.get_table(table_id)?.clone();
+            let Some(mut index) = table.indexes.extract_if(.., |index| index.id == index_id).next()
+            else {
+                continue;
+            };
+            index.options.method = IndexMethod::Gin;
+            self.edit_catalog().put_object(Object::Table(table));
+            self.add_index(table_id, index, false)?;
+        }
+        Ok(())
     }
 }
 
-/// The pattern classes compare bytes, as the default classes do under the C collation.
-fn check_operator_class(name: Option<&str>, data_type: Type) -> SqlResult<()> {
-    match (name, data_type) {
-        (None, _) if data_type.is_comparable() => Ok(()),
-        (None, _) => Err(sql_error!(
-            UNDEFINED_OBJECT,
-            "data type {data_type} has no default operator class for access method \"btree\""
-        )),
-        (Some("text_pattern_ops" | "varchar_pattern_ops"), Type::Text | Type::Varchar) => Ok(()),
-        (Some("bpchar_pattern_ops"), Type::Bpchar) => Ok(()),
-        (Some(name), _) if !name.ends_with("_pattern_ops") => {
-            Err(SqlError::unsupported(format!("operator class \"{name}\"")))
-        }
-        (Some(name), _) => Err(sql_error!(
-            DATATYPE_MISMATCH,
-            "operator class \"{name}\" does not accept data type {data_type}"
-        )),
+/// Returns distinct names for the columns of an index.
+pub(super) fn list_key_names<'a>(
+    keys: impl Iterator<Item = &'a IndexKeyDefinition>,
+    included_columns: &'a [String],
+) -> Vec<String> {
+    let key_names = keys.map(|key| get_key_name(&key.value));
+    let mut names: Vec<String> = Vec::new();
+    for base_name in key_names.chain(included_columns.iter().map(String::as_str)) {
+        let numbered_names = (1..).map(|number| format!("{base_name}{number}"));
+        let mut candidates = [base_name.to_owned()].into_iter().chain(numbered_names);
+        names.extend(candidates.find(|candidate| !names.contains(candidate)));
     }
+    names
 }

@@ -3,7 +3,7 @@
 use celldb_sql_catalog::physical::list_carried_columns;
 use celldb_sql_catalog::{Index, Table};
 use celldb_sql_types::{SqlError, SqlResult, Type, Value, sql_error};
-use celldb_transaction::{IndexSchema, KeySource, NewIndex, SchemaChange, TableSchema};
+use celldb_transaction::{IndexSchema, NewIndex, SchemaChange, TableSchema};
 
 use super::SchemaEditor;
 use crate::rows::{OrderKey, Sorter};
@@ -43,7 +43,7 @@ impl SchemaEditor<'_> {
                 sql_error!(UNIQUE_VIOLATION, "could not create unique index \"{}\"", index.name);
             return Err(error.with_table(&table.name).with_constraint(&index.name));
         }
-        Ok(())
+        self.validate_exclusion(table, index)
     }
 
     /// Returns `false` if a unique key is taken.
@@ -70,17 +70,12 @@ impl SchemaEditor<'_> {
             Sorter::new(order.len() + read_indexes.len(), &order, usize::MAX, &self.state.space);
         let (mut scan, mut key_values) = (self.scan_table(table, is_read)?, Vec::new());
         while let Some((row_id, row)) = scan.fetch_row(&environment)? {
-            if let Some(predicate) = &stored_index.predicate
-                && predicate.evaluate(row, &environment)? != Value::Bool(true)
-            {
+            if !stored_index.includes_row(row, &environment)? {
                 continue;
             }
             key_values.clear();
             for key in &stored_index.keys {
-                key_values.push(match &key.source {
-                    KeySource::Column(column_index) => row[*column_index].copy(),
-                    KeySource::Expression(expression) => expression.evaluate(row, &environment)?,
-                });
+                key_values.push(key.evaluate(row, &environment)?);
             }
             key_values.push(Value::Int(row_id));
             let get_value = |index: usize| {

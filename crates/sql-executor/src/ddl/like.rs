@@ -6,8 +6,8 @@ use celldb_sql_catalog::{
     Sequence, Table,
 };
 use celldb_sql_parser::ast::{
-    self, ColumnDefinition, ConstraintDefinition, ConstraintKind, CreateIndex, Identity,
-    IndexKeyDefinition, LikeProperty, QualifiedName, SequenceOption,
+    self, ColumnDefinition, ConstraintDefinition, ConstraintKind, CreateIndex, ExclusionDefinition,
+    Identity, IndexKeyDefinition, LikeProperty, QualifiedName, SequenceOption,
 };
 use celldb_sql_parser::parse_type_name;
 use celldb_sql_types::{SqlError, SqlResult};
@@ -120,6 +120,24 @@ impl SchemaEditor<'_> {
             Ok(source.get_column_names(ids)?.into_iter().map(str::to_owned).collect())
         };
         let included_columns = get_names(&index.included_column_ids)?;
+        if index.is_exclusion() {
+            let elements = index.get_exclusion_elements().iter().map(|element| {
+                Ok((
+                    copy_index_key(source, &index.keys[element.key_index], &self.catalog)?,
+                    element.operator.clone(),
+                ))
+            });
+            let definition = ExclusionDefinition {
+                method: index.options.method,
+                elements: elements.collect::<SqlResult<_>>()?,
+                predicate: index
+                    .predicate
+                    .as_ref()
+                    .map(|stored| stored.create_syntax(&self.catalog))
+                    .transpose()?,
+            };
+            return self.add_exclusion(table_id, None, &definition);
+        }
         if index.constraint.is_some() {
             let columns = get_names(&index.get_column_ids().unwrap_or_default())?;
             let kind = ConstraintKind::Key {

@@ -22,6 +22,7 @@ fn select_mode(definition: &Definition) -> TableLockMode {
         Definition::Comment { .. } => ShareUpdateExclusive,
         Definition::CreateIndex(index) if index.is_concurrent => ShareUpdateExclusive,
         Definition::CreateIndex(_) => Share,
+        Definition::Refresh { is_concurrent: true, .. } => TableLockMode::Exclusive,
         Definition::CreateTrigger(_) => ShareRowExclusive,
         Definition::Alter { actions, .. } => {
             actions.iter().map(select_action_mode).max().unwrap_or(AccessExclusive)
@@ -54,6 +55,7 @@ pub(crate) fn list_named_locks(definition: &Definition, catalog: &Catalog) -> Ve
         | Definition::CreateIndex(_)
         | Definition::CreateTrigger(_)
         | Definition::Drop(_)
+        | Definition::Refresh { .. }
         | Definition::Truncate { .. } => definition.get_object_names(),
         _ => &[],
     };

@@ -14,7 +14,9 @@ mod database;
 mod domain;
 mod drop;
 mod enum_type;
+mod exclusion;
 mod expression;
+mod extension_use;
 mod foreign_key;
 mod function;
 mod function_options;
@@ -23,7 +25,9 @@ mod index;
 mod index_build;
 mod like;
 mod locking;
+mod materialized_view;
 mod naming;
+mod operator_class;
 mod physical;
 mod reload;
 mod rename;
@@ -72,6 +76,8 @@ pub(crate) fn get_command(definition: &Definition) -> &'static str {
         Definition::CreateIndex(_) => "CREATE INDEX",
         Definition::CreateSequence { .. } => "CREATE SEQUENCE",
         Definition::CreateView(_) => "CREATE VIEW",
+        Definition::CreateMaterializedView { .. } => "CREATE MATERIALIZED VIEW",
+        Definition::Refresh { .. } => "REFRESH MATERIALIZED VIEW",
         Definition::CreateComposite { .. } | Definition::CreateEnum { .. } => "CREATE TYPE",
         Definition::CreateFunction(function) if function.kind == RoutineKind::Procedure => {
             "CREATE PROCEDURE"
@@ -101,6 +107,7 @@ pub(crate) fn get_command(definition: &Definition) -> &'static str {
             ObjectKind::Index => "ALTER INDEX",
             ObjectKind::Sequence => "ALTER SEQUENCE",
             ObjectKind::View => "ALTER VIEW",
+            ObjectKind::MaterializedView => "ALTER MATERIALIZED VIEW",
             ObjectKind::Type => "ALTER TYPE",
         },
         Definition::Drop(drop) => match drop.kind {
@@ -109,6 +116,7 @@ pub(crate) fn get_command(definition: &Definition) -> &'static str {
             ObjectKind::Index => "DROP INDEX",
             ObjectKind::Sequence => "DROP SEQUENCE",
             ObjectKind::View => "DROP VIEW",
+            ObjectKind::MaterializedView => "DROP MATERIALIZED VIEW",
             ObjectKind::Type => "DROP TYPE",
         },
         Definition::Truncate { .. } => "TRUNCATE TABLE",
@@ -148,6 +156,14 @@ pub(crate) fn execute(definition: &Definition, environment: &Environment) -> Sql
         Definition::CreateSequence { name, options, if_not_exists } => {
             editor.create_sequence(name, options, *if_not_exists)?;
         }
+        Definition::CreateMaterializedView { table, text } => {
+            if let Some(row_count) = editor.create_materialized_view(table, text)? {
+                tag = CommandTag { command: "SELECT", row_count: Some(row_count) };
+            }
+        }
+        Definition::Refresh { name, is_concurrent, has_data } => {
+            editor.refresh_view(name, *is_concurrent, *has_data)?
+        }
         Definition::CreateView(view) => editor.create_view(view)?,
         Definition::CreateComposite { name, fields } => editor.create_composite(name, fields)?,
         Definition::CreateEnum { name, labels } => editor.create_enum(name, labels)?,
@@ -168,7 +184,7 @@ pub(crate) fn execute(definition: &Definition, environment: &Environment) -> Sql
             editor.create_domain(name, column, constraints)?
         }
         Definition::AddDomainCheck { name, constraint } => editor.alter_domain(name, constraint)?,
-        Definition::Reindex { name } => editor.resolve_relation(name).map(drop)?,
+        Definition::Reindex { name } => editor.reindex_relation(name)?,
         Definition::SetCodeOwner(object) => editor.resolve_code_object(object).map(drop)?,
         Definition::DropCode { objects, if_exists, is_cascade } => {
             editor.drop_code_objects(objects, *if_exists, *is_cascade)?
@@ -286,6 +302,14 @@ impl<'a> SchemaEditor<'a> {
     }
 
     fn resolve_table(&self, name: &QualifiedName) -> SqlResult<&Table> {
+        match self.resolve_stored_relation(name)? {
+            table if table.materialization.is_none() => Ok(table),
+            view => Err(create_wrong_kind_error(Relation::Table(view), ObjectKind::Table)),
+        }
+    }
+
+    /// Returns a table or a materialized view.
+    fn resolve_stored_relation(&self, name: &QualifiedName) -> SqlResult<&Table> {
         match self.resolve_relation(name)? {
             Relation::Table(table) => Ok(table),
             relation => Err(create_wrong_kind_error(relation, ObjectKind::Table)),

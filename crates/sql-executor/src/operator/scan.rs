@@ -3,9 +3,9 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use celldb_sql_planner::plan::{Slot, TableScan};
-use celldb_sql_types::{SqlResult, Value, count_steps};
-use celldb_transaction::{Cursor, KeyRange, ScanColumn, ScanSpec};
+use celldb_sql_planner::plan::{Slot, TableScan, TermCondition};
+use celldb_sql_types::{SqlResult, Value, count_steps, sql_error};
+use celldb_transaction::{AccessPath, Cursor, KeyRange, ScanColumn, ScanSpec};
 
 use super::key_ranges::{RangeQueue, RangesNode};
 use super::read_filter::{LateConditions, LateFilter, ScanExpression};
@@ -21,6 +21,7 @@ struct ScanNode {
     spec: Arc<ScanSpec>,
     row_id: Option<Register>,
     ranges: RangesNode,
+    term_search: Option<TermSearch>,
     filter: Program,
     has_filter: bool,
     id: ScanId,
@@ -28,6 +29,12 @@ struct ScanNode {
     late_conditions: Option<LateConditions>,
     is_unique: bool,
     skips_locked_rows: bool,
+}
+
+/// The operands of the `conditions` are in the registers of [`RangesNode::equal_key`].
+struct TermSearch {
+    index_number: usize,
+    conditions: Vec<TermCondition>,
 }
 
 struct Scan<'p> {
@@ -56,11 +63,28 @@ impl Compiler<'_> {
             output_index: slot.get_index(),
         };
         let columns = scan.columns.iter().map(create_column).collect();
-        let spec = ScanSpec { path: find_access_path(&table, scan.index_id)?, table, columns };
+        let definition = self.catalog.get_table(scan.table_id)?;
+        if !definition.is_populated() {
+            let name = &definition.name;
+            return Err(sql_error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "materialized view \"{name}\" has not been populated"
+            )
+            .with_hint("Use the REFRESH MATERIALIZED VIEW command."));
+        }
+        let (path, term_search) = match find_access_path(&table, scan.index_id)? {
+            AccessPath::Index(index_number) if !scan.term_conditions.is_empty() => (
+                AccessPath::Table,
+                Some(TermSearch { index_number, conditions: scan.term_conditions.clone() }),
+            ),
+            path => (path, None),
+        };
+        let spec = ScanSpec { path, table, columns };
         Ok(Box::new(ScanNode {
             row_id: scan.row_id.map(Slot::get_index),
             ranges: self.compile_ranges(scan, &spec),
             spec: Arc::new(spec),
+            term_search,
             filter: self.compile_conditions(&scan.filter),
             has_filter: !scan.filter.is_empty(),
             id: ScanId::new(scan),
@@ -135,6 +159,15 @@ impl Scan<'_> {
                 cursor.set_filter(filters.narrow_filter(self.node.id, filter));
             }
             if let Some(key) = ranges.equal_key.clone() {
+                if let Some(TermSearch { index_number, conditions }) = &self.node.term_search {
+                    let mut groups = Vec::new();
+                    for (TermCondition { key, symbol }, operand) in
+                        conditions.iter().zip(&registers[key])
+                    {
+                        groups.extend(key.list_required_terms(symbol, operand, context)?);
+                    }
+                    return cursor.seek_terms(*index_number, &groups, context).map(|()| true);
+                }
                 let Some(range) = create_equal_range(&registers[key]) else { return Ok(false) };
                 return cursor.seek(range, ranges.direction, context).map(|()| true);
             }
@@ -226,7 +259,8 @@ impl Operator for Scan<'_> {
         let copy_range = |range: KeyRange<&[Value]>| {
             [range.start, range.end].map(|bound| bound.map(<[_]>::to_vec))
         };
-        while ranges.skipped_keys.is_none() && starts(registers) {
+        while ranges.skipped_keys.is_none() && self.node.term_search.is_none() && starts(registers)
+        {
             // The start itself reports the error, if it is ever reached.
             if ranges.program.run(registers, execution).is_err() {
                 break;

@@ -197,7 +197,7 @@ impl SearchCollector<'_> {
 }
 
 pub(crate) fn list_full_indexes(table: &Table) -> impl Iterator<Item = &Index> {
-    table.indexes.iter().filter(|index| index.is_built() && index.predicate.is_none())
+    table.indexes.iter().filter(|index| index.is_ordered() && index.predicate.is_none())
 }
 
 /// Returns the values of which `condition` requires the column `id` to have one.

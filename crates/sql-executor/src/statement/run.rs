@@ -114,7 +114,9 @@ fn is_append(plan: &PhysicalPlan, statement: &DataStatement) -> bool {
     has_only_values
         && !statement.may_run_functions
         && schema.list_unique_paths().next().is_none()
-        && statement.catalog.get_table(schema.id).is_ok_and(|table| table.foreign_keys.is_empty())
+        && statement.catalog.get_table(schema.id).is_ok_and(|table| {
+            table.foreign_keys.is_empty() && !table.indexes.iter().any(|index| index.is_exclusion())
+        })
 }
 
 fn is_set_config(scalar: &Scalar) -> bool {

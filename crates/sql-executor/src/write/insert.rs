@@ -167,7 +167,13 @@ impl Insert {
         let (command, context) = (execution.get_command()?, &execution.environment);
         let request = clause.update.as_ref().map(|update| update.change.lock_request);
         for (path, condition) in &clause.arbiters {
-            if condition.test(registers, execution)?
+            if let Some(rule) =
+                self.writer.exclusion_rules.iter().find(|rule| rule.get_path() == *path)
+            {
+                if rule.find_conflict(None, row, true, execution)?.is_some() {
+                    return Ok(Some(KeyConflict { locked_row: None }));
+                }
+            } else if condition.test(registers, execution)?
                 && let Some(conflict) = execution.store.find_conflict(
                     command,
                     &self.writer.schema,

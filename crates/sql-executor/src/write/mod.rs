@@ -12,6 +12,7 @@
 mod deferral;
 mod event_log;
 mod event_queue;
+pub(crate) mod exclusion;
 mod foreign_key;
 mod increment;
 mod insert;

@@ -9,6 +9,7 @@ use celldb_transaction::{
     WaitPolicy, WriteOutcome,
 };
 
+use super::exclusion::ExclusionRule;
 use super::foreign_key::KeyWatcher;
 use super::row_rules::RowRules;
 use super::target::{ColumnIndexes, TargetCompiler};
@@ -23,6 +24,7 @@ pub(super) struct TableWriter {
     assigned_columns: ColumnIndexes,
     rules: RowRules,
     keys: KeyWatcher,
+    pub exclusion_rules: Vec<Arc<ExclusionRule>>,
 }
 
 /// The versions of a written row.
@@ -56,6 +58,9 @@ impl TargetCompiler<'_, '_> {
             assigned_columns,
             rules: self.compile_rules(&written_columns),
             keys: KeyWatcher::new(catalog, table, operation, &written_columns)?,
+            exclusion_rules: (table.indexes.iter())
+                .filter_map(|index| ExclusionRule::new(table, index, &self.schema).transpose())
+                .collect::<SqlResult<_>>()?,
         })
     }
 
@@ -87,6 +92,7 @@ impl TargetCompiler<'_, '_> {
         let unique_indexes =
             self.schema.indexes.iter().filter(|index| index.uniqueness != Uniqueness::NotUnique);
         let used_columns = (unique_indexes.map(|index| index.used_columns))
+            .chain(writer.exclusion_rules.iter().map(|rule| rule.list_used_columns().collect()))
             .filter(|key_columns| key_columns.intersects(rule_columns))
             .fold(rule_columns, ColumnSet::union)
             .union(
@@ -152,6 +158,12 @@ impl TableWriter {
         execution: &Execution,
     ) -> SqlResult<LockedRow> {
         let (command, environment) = (execution.get_command()?, &execution.environment);
+        for rule in &self.exclusion_rules {
+            if let Some(conflict) = rule.find_conflict(old_row, &row, false, execution)? {
+                let table = environment.catalog.get_table(self.schema.id)?;
+                return Err(rule.create_violation(table, &conflict, false, environment));
+            }
+        }
         let outcome = match old_row {
             Some(old_row) => {
                 execution.store.update_row(command, &self.schema, old_row, &row, environment)?

@@ -2,7 +2,7 @@
 
 use celldb_sql_catalog::{Index, IndexKeyValue, Table};
 use celldb_sql_types::{Context, SqlError, SqlResult, Value, format_text, sql_error};
-use celldb_transaction::{AccessPath, KeySchema, KeySource, TableSchema};
+use celldb_transaction::{AccessPath, KeySchema, TableSchema};
 
 /// PostgreSQL's limit for each value of a failing row.
 const MAX_ROW_VALUE_BYTES: usize = 64;
@@ -84,10 +84,7 @@ pub(super) fn create_unique_violation(
     let index = index.ok_or_else(|| {
         SqlError::internal(format_args!("table \"{}\" has no index for {path:?}", table.name))
     })?;
-    let compute_value = |key: &KeySchema| match &key.source {
-        KeySource::Column(index) => Ok(row[*index].copy()),
-        KeySource::Expression(expression) => expression.evaluate(row, context),
-    };
+    let compute_value = |key: &KeySchema| key.evaluate(row, context);
     let key: Vec<_> = match path {
         AccessPath::Table => schema.row_id_column.iter().map(|&index| row[index].copy()).collect(),
         AccessPath::Index(number) => {

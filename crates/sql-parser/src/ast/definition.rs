@@ -21,6 +21,16 @@ pub enum Definition {
         if_not_exists: bool,
     },
     CreateView(CreateView),
+    CreateMaterializedView {
+        table: CreateTableAs,
+        /// The source of the query.
+        text: String,
+    },
+    Refresh {
+        name: QualifiedName,
+        is_concurrent: bool,
+        has_data: bool,
+    },
     CreateEnum {
         name: QualifiedName,
         labels: Vec<String>,
@@ -39,7 +49,7 @@ pub enum Definition {
         name: QualifiedName,
         constraint: ConstraintDefinition,
     },
-    /// `REINDEX`, which has no effect because indexes do not bloat.
+    /// `REINDEX`. Indexes do not bloat, so it only builds those that have no tree.
     Reindex {
         name: QualifiedName,
     },
@@ -112,6 +122,8 @@ impl Definition {
             | Self::CreateIndex(CreateIndex { table: name, .. })
             | Self::CreateSequence { name, .. }
             | Self::CreateView(CreateView { name, .. })
+            | Self::CreateMaterializedView { table: CreateTableAs { name, .. }, .. }
+            | Self::Refresh { name, .. }
             | Self::CreateEnum { name, .. }
             | Self::CreateComposite { name, .. }
             | Self::CreateDomain { name, .. }
@@ -152,6 +164,7 @@ pub enum ObjectKind {
     Index,
     Sequence,
     View,
+    MaterializedView,
     Type,
 }
 
@@ -164,6 +177,7 @@ impl ObjectKind {
             Self::Index => "index",
             Self::Sequence => "sequence",
             Self::View => "view",
+            Self::MaterializedView => "materialized view",
             Self::Type => "type",
         }
     }
@@ -259,6 +273,19 @@ pub enum ConstraintKind {
         index_name: String,
     },
     ForeignKey(ForeignKeyDefinition),
+    Exclusion(Box<ExclusionDefinition>),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct ExclusionDefinition {
+    pub method: IndexMethod,
+    /// Each key with its operator.
+    pub elements: Vec<(IndexKeyDefinition, String)>,
+    pub predicate: Option<Expr>,
+}
+
+impl ExclusionDefinition {
+    pub const OPERATORS: [&str; 4] = ["=", "<>", "&&", "-|-"];
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -331,18 +358,22 @@ pub enum IndexMethod {
     Btree,
     Hash,
     Brin,
+    /// A GIN index that an earlier release only recorded. `REINDEX` builds it.
+    UnbuiltGin,
     Gin,
+    Gist,
 }
 
 impl IndexMethod {
-    pub const ALL: [Self; 4] = [Self::Btree, Self::Hash, Self::Brin, Self::Gin];
+    pub const ALL: [Self; 5] = [Self::Btree, Self::Hash, Self::Brin, Self::Gin, Self::Gist];
 
     pub fn get_name(self) -> &'static str {
         match self {
             Self::Btree => "btree",
             Self::Hash => "hash",
             Self::Brin => "brin",
-            Self::Gin => "gin",
+            Self::UnbuiltGin | Self::Gin => "gin",
+            Self::Gist => "gist",
         }
     }
 }

@@ -16,7 +16,9 @@ impl Parser<'_> {
             _ if self.accept_sequence(&["rename", "to"]) => {
                 vec![AlterAction::Rename(self.parse_identifier()?)]
             }
-            ObjectKind::Table | ObjectKind::View if self.accept("rename") => {
+            ObjectKind::Table | ObjectKind::View | ObjectKind::MaterializedView
+                if self.accept("rename") =>
+            {
                 vec![self.parse_member_rename()?]
             }
             _ if let Some(action) = self.parse_partition_action(kind)? => {
@@ -39,7 +41,8 @@ impl Parser<'_> {
             self.parse_label()?;
             return Ok(AlterAction::SetOwner);
         }
-        let has_storage = matches!(kind, ObjectKind::Table | ObjectKind::Index);
+        let has_storage =
+            matches!(kind, ObjectKind::Table | ObjectKind::Index | ObjectKind::MaterializedView);
         if has_storage && self.peek_symbol(1) == "(" && self.accept_any(&["set", "reset"]) {
             self.parse_storage_parameters()?;
             return Ok(AlterAction::SetStorageParameters);

@@ -14,6 +14,7 @@ const OBJECT_KINDS: &[(&[&str], ObjectKind)] = &[
     (&["index"], ObjectKind::Index),
     (&["sequence"], ObjectKind::Sequence),
     (&["view"], ObjectKind::View),
+    (&["materialized", "view"], ObjectKind::MaterializedView),
     (&["type"], ObjectKind::Type),
 ];
 
@@ -47,6 +48,7 @@ impl Parser<'_> {
             "create" => self.parse_create(),
             "alter" if self.is_at_routine() || self.is_at("domain") => self.parse_alter_code(),
             "alter" if self.accept("database") => self.parse_alter_database(),
+            "refresh" => self.parse_refresh(),
             "reindex" => self.parse_reindex(),
             "alter" => self.parse_alter(),
             "do" => self.parse_do(),
@@ -60,7 +62,6 @@ impl Parser<'_> {
 
     /// Parses the kind of object that follows `command`.
     pub(super) fn parse_object_kind(&mut self, command: &str) -> SqlResult<ObjectKind> {
-        self.refuse(&["materialized", "view"], "a materialized view")?;
         self.refuse_keywords(command, UNSUPPORTED_OBJECT_KINDS)?;
         self.expect_choice(OBJECT_KINDS)
     }
@@ -125,6 +126,7 @@ impl Parser<'_> {
         match self.parse_object_kind("CREATE")? {
             ObjectKind::View => self.parse_create_view(is_replacing).map(Definition::CreateView),
             _ if is_replacing => Err(self.create_syntax_error()),
+            ObjectKind::MaterializedView => self.parse_create_materialized_view(),
             ObjectKind::Table => self.parse_create_table(),
             ObjectKind::Index => self.parse_create_index(is_unique).map(Definition::CreateIndex),
             ObjectKind::Type => self.parse_create_type(),
@@ -194,7 +196,7 @@ impl Parser<'_> {
         })
     }
 
-    fn parse_index_method(&mut self) -> SqlResult<IndexMethod> {
+    pub(super) fn parse_index_method(&mut self) -> SqlResult<IndexMethod> {
         let name = self.parse_identifier()?;
         let method = IndexMethod::ALL.into_iter().find(|method| method.get_name() == name);
         method.ok_or_else(|| self.create_unsupported_error(format!("index method \"{name}\"")))

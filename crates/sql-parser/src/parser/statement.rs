@@ -12,7 +12,7 @@ use crate::ast::{
 #[rustfmt::skip]
 const UNSUPPORTED_COMMANDS: &[&str] = &[
     "checkpoint", "cluster", "grant", "import", "load",
-    "reassign", "refresh", "revoke", "security",
+    "reassign", "revoke", "security",
 ];
 
 const ISOLATION_LEVELS: &[(&[&str], IsolationLevel)] = &[
@@ -63,7 +63,7 @@ impl<'a> Parser<'a> {
                 self.parse_session_statement().map(Statement::Session)
             }
             ("create" | "alter" | "drop" | "truncate" | "comment" | "do" | "reindex", _)
-            | ("vacuum" | "analyze" | "analyse", _) => self
+            | ("refresh" | "vacuum" | "analyze" | "analyse", _) => self
                 .parse_definition()
                 .map(|definition| Statement::Definition(Box::new(definition))),
             ("listen" | "unlisten" | "notify", _) => {

@@ -92,8 +92,7 @@ impl Parser<'_> {
         self.expect("as")?;
         self.refuse(&["execute"], "CREATE TABLE AS EXECUTE")?;
         let query = self.parse_query()?;
-        let has_data = self.accept_sequence(&["with", "data"])
-            || !self.accept_sequence(&["with", "no", "data"]);
+        let has_data = self.parse_data_clause();
         Ok(CreateTableAs { commit_action, name, if_not_exists, column_names, query, has_data })
     }
 
@@ -250,9 +249,10 @@ impl Parser<'_> {
 
     pub(super) fn parse_table_constraint(&mut self) -> SqlResult<ConstraintDefinition> {
         let name = self.parse_clause(&["constraint"], Self::parse_identifier)?;
-        self.refuse(&["exclude"], "an exclusion constraint")?;
         let kind = if let Some((is_primary, options)) = self.parse_key_kind()? {
             self.parse_table_key(is_primary, options)?
+        } else if self.accept("exclude") {
+            self.parse_exclusion()?
         } else if self.accept("check") {
             ConstraintKind::Check(self.parse_parenthesized(Self::parse_expression)?)
         } else {
@@ -329,7 +329,7 @@ impl Parser<'_> {
                     .with_position(position.0));
             }
             _ => {
-                let feature = "a DEFERRABLE primary key or unique constraint";
+                let feature = "a DEFERRABLE primary key, unique or exclusion constraint";
                 return Err(self.create_unsupported_error(feature).with_position(position.0));
             }
         }

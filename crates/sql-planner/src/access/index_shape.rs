@@ -57,7 +57,7 @@ impl Planner<'_> {
             row_id_key: None,
         }];
         for index in
-            table.indexes.iter().filter(|index| index.is_built() && !table.is_rowid_index(index))
+            table.indexes.iter().filter(|index| index.is_ordered() && !table.is_rowid_index(index))
         {
             let (values, predicate) = self.translate_index(table, index, scan)?;
             let keys = values.into_iter().zip(&index.keys).map(|(value, key)| {
@@ -87,7 +87,7 @@ impl Planner<'_> {
     }
 
     /// Returns the keys and the predicate.
-    fn translate_index(
+    pub(super) fn translate_index(
         &self,
         table: &Table,
         index: &Index,

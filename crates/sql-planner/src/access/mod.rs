@@ -10,6 +10,7 @@ mod key_ranges;
 mod local_time;
 mod scan_order;
 mod system_scan;
+mod term_search;
 mod text_prefix;
 
 use celldb_sql_catalog::Table;
@@ -80,6 +81,11 @@ impl<'a> ScanPlanner<'a> {
         let candidates = self.list_candidates(conditions, goal)?;
         let row_count = self.estimate_rows(&candidates, conditions);
         let mut paths = PathSet::default();
+        if candidates.iter().all(|candidate| !candidate.matched.is_unique) {
+            self.plan_term_searches(conditions, row_count)?
+                .into_iter()
+                .for_each(|path| paths.add(path, goal));
+        }
         for candidate in candidates {
             paths.add(self.create_path(candidate, row_count), goal);
         }
@@ -234,6 +240,7 @@ impl<'a> ScanPlanner<'a> {
                 .collect(),
             row_id: Some(self.scan.row_id),
             ranges: matched.ranges,
+            term_conditions: Vec::new(),
             is_backward,
             filter: matched.filter.into_iter().cloned().collect(),
             is_unique: matched.is_unique,

@@ -151,7 +151,7 @@ fn find_prefix(
     rows: &[Row],
 ) -> Option<Vec<usize>> {
     let mut prefix = Vec::new();
-    for key in index.keys.iter().filter(|_| index.is_built() && index.predicate.is_none()) {
+    for key in index.keys.iter().filter(|_| index.is_ordered() && index.predicate.is_none()) {
         let column_index = table.get_column_index(key.get_column_id()?).ok()?;
         let is_dominated =
             || group_rows(rows, &[column_index]).values().any(|group| 2 * group.len() > rows.len());

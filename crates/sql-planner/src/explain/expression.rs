@@ -160,6 +160,13 @@ impl<'a> ExpressionPrinter<'a> {
         let row_id_name =
             table.rowid_column_id.map_or(Ok("ctid"), |id| Ok(&table.get_column(id)?.name[..]));
         let names = keys.chain([row_id_name]).collect::<SqlResult<Vec<_>>>()?;
+        if !scan.term_conditions.is_empty() {
+            let conditions = scan.term_conditions.iter().zip(scan.ranges.list_scalars());
+            return Ok(Vec::from_iter(conditions.map(|(condition, operand)| {
+                let name = names[condition.key.key_index];
+                format!("({name} {} {})", condition.symbol, self.format_scalar(operand))
+            })));
+        }
         let mut terms = Vec::from_iter(scan.ranges.prefix.iter().zip(&names).map(
             |(values, name)| match values {
                 KeyValues::Equal(value) => format!("({name} = {})", self.format_scalar(value)),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use celldb_sql_catalog::Oid;
+use celldb_sql_types::TermKey;
 
 use super::{Conditions, Scalar, Slot};
 
@@ -16,6 +17,9 @@ pub struct TableScan {
     pub columns: Vec<(usize, Slot)>,
     pub row_id: Option<Slot>,
     pub ranges: KeyRanges,
+    /// Not empty if the index is inverted. `ranges.prefix` then has the operand of each, and the scan
+    /// returns rows in the order of the table.
+    pub term_conditions: Vec<TermCondition>,
     pub is_backward: bool,
     /// The conditions that `ranges` does not already enforce.
     pub filter: Conditions,
@@ -23,6 +27,13 @@ pub struct TableScan {
     pub is_unique: bool,
     /// The estimated number of entries that one start reads, under any limit. It sizes read-ahead.
     pub expected_entry_count: f64,
+}
+
+/// A condition `key <symbol> operand`, which is also in the filter.
+#[derive(Clone, Debug, PartialEq)]
+pub struct TermCondition {
+    pub key: TermKey,
+    pub symbol: Arc<str>,
 }
 
 /// One range of entries for each combination of the values in `prefix`.

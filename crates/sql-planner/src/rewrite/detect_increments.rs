@@ -145,7 +145,7 @@ fn has_dependents(table: &Table, column_ids: &[ColumnId], catalog: &Catalog) -> 
     table
         .indexes
         .iter()
-        .any(|index| index.is_unique && overlaps(&table.get_index_column_ids(index)))
+        .any(|index| index.restricts_rows() && overlaps(&table.get_index_column_ids(index)))
         || table.foreign_keys.iter().any(|key| overlaps(&key.column_ids))
         || catalog.list_table_triggers(table.id).into_iter().any(|trigger| {
             trigger.is_enabled

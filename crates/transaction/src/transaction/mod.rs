@@ -3,6 +3,7 @@
 mod appends;
 mod commit;
 mod definition;
+mod exclusion;
 mod increments;
 mod index_build;
 mod manager;

@@ -7,9 +7,10 @@ use celldb_sql_types::{Context, SqlResult, Value};
 
 use super::Transaction;
 use crate::{
-    AccessPath, Command, CommandKind, Cursor, Increment, KeyConflict, KeyRange, LockOutcome,
-    LockedRow, NewIndex, RangeEstimate, Row, RowFilter, RowId, RowLockRequest, RowStore, Savepoint,
-    ScanSpec, SchemaChange, SharedAccess, TableId, TableLock, TableSchema, WriteOutcome,
+    AccessPath, Command, CommandKind, Cursor, ExclusionCheck, Increment, KeyConflict, KeyRange,
+    LockOutcome, LockedRow, NewIndex, RangeEstimate, Row, RowFilter, RowId, RowLockRequest,
+    RowStore, Savepoint, ScanSpec, SchemaChange, SharedAccess, TableId, TableLock, TableSchema,
+    WriteOutcome,
 };
 
 impl RowStore for Transaction {
@@ -155,6 +156,21 @@ impl RowStore for Transaction {
     ) -> SqlResult<Option<KeyConflict>> {
         let _access = SharedAccess::begin();
         self.find_key_conflict(command, table, arbiter, row, request, context)
+    }
+
+    fn check_exclusion(
+        &self,
+        command: &Command,
+        table: &Arc<TableSchema>,
+        check: ExclusionCheck<'_>,
+        context: &dyn Context,
+    ) -> SqlResult<Option<RowId>> {
+        let _access = SharedAccess::begin();
+        let search_row = &|| {
+            let _suspension = SharedAccess::suspend();
+            (check.search_row)()
+        };
+        self.find_excluding_row(command, table, ExclusionCheck { search_row, ..check }, context)
     }
 
     fn increment_row(

@@ -1,0 +1,261 @@
+//! Enforcement of exclusion constraints.
+
+use std::ops::Bound;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use celldb_sql_catalog::{Index, IndexKeyValue, Table};
+use celldb_sql_types::{
+    Context, Function, SqlError, SqlResult, Value, are_equal, count_steps, resolve_operator,
+    sql_error,
+};
+use celldb_transaction::{
+    AccessPath, CommandKind, Direction, ExclusionCheck, IndexSchema, KeyRange, LockedRow,
+    RowFilter, RowId, ScanColumn, ScanSpec, TableSchema,
+};
+
+use super::violation::format_values;
+use crate::environment::Environment;
+use crate::execution::Execution;
+
+/// One constraint of one table.
+pub(crate) struct ExclusionRule {
+    index: Index,
+    index_number: usize,
+    scan: Arc<ScanSpec>,
+    /// The number of leading keys that are compared with `=`.
+    prefix_length: usize,
+    /// For each later key, its operator, or `None` for `<>`.
+    operators: Vec<Option<&'static Function>>,
+}
+
+/// Matches the rows that conflict with `key`.
+struct ConflictFilter {
+    rule: Arc<ExclusionRule>,
+    key: Vec<Value>,
+}
+
+/// Another row, and the keys of the checked row and of that one.
+pub(crate) struct Conflict {
+    row_id: RowId,
+    keys: [Vec<Value>; 2],
+}
+
+impl RowFilter for ConflictFilter {
+    fn matches_row(&self, row: &[Value], context: &dyn Context) -> SqlResult<bool> {
+        let Some(other_key) = self.rule.compute_key(row, context)? else { return Ok(false) };
+        self.rule.have_conflict(&self.key, &other_key, context)
+    }
+}
+
+impl ExclusionRule {
+    /// Returns `None` unless `index` is an exclusion constraint.
+    pub fn new(
+        table: &Table,
+        index: &Index,
+        schema: &Arc<TableSchema>,
+    ) -> SqlResult<Option<Arc<Self>>> {
+        let index_number = schema.indexes.iter().position(|stored| stored.id == index.id);
+        let Some(index_number) = index_number.filter(|_| index.is_exclusion()) else {
+            return Ok(None);
+        };
+        let mut elements = index.get_exclusion_elements().to_vec();
+        elements.sort_by_key(|element| element.key_index);
+        let prefix_length = elements.iter().take_while(|element| element.operator == "=").count();
+        let mut operators = Vec::new();
+        for (element, key) in
+            elements.iter().zip(&schema.indexes[index_number].keys).skip(prefix_length)
+        {
+            let call = resolve_operator(&element.operator, &[key.data_type; 2])?;
+            operators.push((element.operator != "<>").then_some(call.function));
+        }
+        let used_ids = table.get_index_column_ids(index);
+        let columns =
+            (0..table.columns.len()).filter(|&index| used_ids.contains(&table.columns[index].id));
+        let scan = Arc::new(ScanSpec {
+            table: Arc::clone(schema),
+            path: AccessPath::Index(index_number),
+            columns: columns
+                .map(|index| ScanColumn { column_index: index, output_index: index })
+                .collect(),
+        });
+        Ok(Some(Arc::new(Self {
+            index: index.clone(),
+            index_number,
+            scan,
+            prefix_length,
+            operators,
+        })))
+    }
+
+    pub fn get_path(&self) -> AccessPath {
+        self.scan.path
+    }
+
+    pub fn list_used_columns(&self) -> impl Iterator<Item = usize> {
+        self.scan.columns.iter().map(|column| column.column_index)
+    }
+
+    fn get_schema(&self) -> &IndexSchema {
+        &self.scan.table.indexes[self.index_number]
+    }
+
+    /// Returns `None` if `row` can conflict with no other.
+    fn compute_key(&self, row: &[Value], context: &dyn Context) -> SqlResult<Option<Vec<Value>>> {
+        if !self.get_schema().includes_row(row, context)? {
+            return Ok(None);
+        }
+        let key = self.get_schema().keys.iter().map(|key| key.evaluate(row, context));
+        Ok(Some(key.collect::<SqlResult<Vec<_>>>()?).filter(|key| !key.iter().any(Value::is_null)))
+    }
+
+    fn have_conflict(
+        &self,
+        left: &[Value],
+        right: &[Value],
+        context: &dyn Context,
+    ) -> SqlResult<bool> {
+        for (index, key) in self.get_schema().keys.iter().enumerate() {
+            let (left, right) = (&left[index], &right[index]);
+            let is_true =
+                match index.checked_sub(self.prefix_length).map(|index| self.operators[index]) {
+                    None => are_equal(left, right, key.data_type),
+                    Some(None) => !are_equal(left, right, key.data_type),
+                    Some(Some(operator)) => {
+                        operator.call(&[left.copy(), right.copy()], context)? == Value::Bool(true)
+                    }
+                };
+            if !is_true {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns a row of the newest state, other than `own_id`, that conflicts with `key`.
+    fn search_conflict(
+        self: &Arc<Self>,
+        key: &[Value],
+        own_id: Option<RowId>,
+        kind: CommandKind,
+        environment: &Environment,
+    ) -> SqlResult<Option<Conflict>> {
+        let command = environment.store.begin_command(kind, &[], environment)?;
+        let filter = Rc::new(ConflictFilter { rule: Arc::clone(self), key: key.to_vec() });
+        let mut cursor = environment.store.open_cursor(&command, &self.scan, Some(filter))?;
+        let group = match &key[..self.prefix_length] {
+            [] => Bound::Unbounded,
+            prefix => Bound::Included(prefix),
+        };
+        // The ranges of a group are then disjoint, so only the two neighbors of `key` can overlap it.
+        let is_disjoint = matches!(self.operators[..], [Some(Function { name: "&&", .. })]);
+        let searches = match is_disjoint {
+            true => vec![
+                (KeyRange { start: Bound::Included(key), end: group }, Direction::Forward),
+                (KeyRange { start: group, end: Bound::Excluded(key) }, Direction::Backward),
+            ],
+            false => vec![(KeyRange { start: group, end: group }, Direction::Forward)],
+        };
+        let mut row = vec![Value::Null; self.scan.table.columns.len()];
+        for (range, direction) in searches {
+            cursor.seek(range, direction, environment)?;
+            while let Some(row_id) = cursor.fetch_row(&mut row, environment)? {
+                count_steps(1)?;
+                match self.compute_key(&row, environment)? {
+                    _ if Some(row_id) == own_id => {}
+                    Some(other_key) if self.have_conflict(key, &other_key, environment)? => {
+                        return Ok(Some(Conflict { row_id, keys: [key.to_vec(), other_key] }));
+                    }
+                    _ if is_disjoint => break,
+                    _ => {}
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Tests `row`, which is about to be inserted or to replace `old_row`.
+    pub fn find_conflict(
+        self: &Arc<Self>,
+        old_row: Option<&LockedRow>,
+        row: &[Value],
+        is_arbiter: bool,
+        execution: &Execution,
+    ) -> SqlResult<Option<Conflict>> {
+        let environment = &execution.environment;
+        let is_unchanged =
+            |old: &LockedRow| self.list_used_columns().all(|index| old.values[index] == row[index]);
+        if old_row.is_some_and(is_unchanged) {
+            return Ok(None);
+        }
+        let Some(key) = self.compute_key(row, environment)? else { return Ok(None) };
+        let conflict = std::cell::Cell::new(None);
+        let search_row = &|| {
+            let own_id = old_row.map(|old| old.row_id);
+            let found = self.search_conflict(&key, own_id, CommandKind::Constraint, environment)?;
+            let row_id = found.as_ref().map(|conflict| conflict.row_id);
+            conflict.set(found);
+            Ok(row_id)
+        };
+        let (index_number, prefix) = (self.index_number, &key[..self.prefix_length]);
+        let check = ExclusionCheck { index_number, prefix, search_row, is_arbiter };
+        execution.store.check_exclusion(
+            execution.get_command()?,
+            &self.scan.table,
+            check,
+            environment,
+        )?;
+        Ok(conflict.take())
+    }
+
+    /// Tests a stored row of a table that DDL has locked.
+    pub fn find_stored_conflict(
+        self: &Arc<Self>,
+        row_id: RowId,
+        row: &[Value],
+        environment: &Environment,
+    ) -> SqlResult<Option<Conflict>> {
+        let Some(key) = self.compute_key(row, environment)? else { return Ok(None) };
+        self.search_conflict(&key, Some(row_id), CommandKind::Definition, environment)
+    }
+
+    #[cold]
+    pub fn create_violation(
+        &self,
+        table: &Table,
+        conflict: &Conflict,
+        is_stored: bool,
+        context: &dyn Context,
+    ) -> SqlError {
+        let names =
+            Vec::from_iter(self.index.list_declared_keys().into_iter().map(
+                |key| match &key.value {
+                    IndexKeyValue::Column(id) => {
+                        table.get_column(*id).map_or("", |column| &column.name)
+                    }
+                    IndexKeyValue::Expression(stored) => &stored.text,
+                },
+            ));
+        let [own_key, other_key] = conflict.keys.each_ref().map(|key| {
+            let values = self
+                .index
+                .get_exclusion_elements()
+                .iter()
+                .map(|element| key[element.key_index].copy());
+            format!("({})=({})", names.join(", "), format_values(&Vec::from_iter(values), context))
+        });
+        let name = &self.index.name;
+        let error = match is_stored {
+            true => {
+                sql_error!(EXCLUSION_VIOLATION, "could not create exclusion constraint \"{name}\"")
+                    .with_detail(format!("Key {own_key} conflicts with key {other_key}."))
+            }
+            false => sql_error!(
+                EXCLUSION_VIOLATION,
+                "conflicting key value violates exclusion constraint \"{name}\""
+            )
+            .with_detail(format!("Key {own_key} conflicts with existing key {other_key}.")),
+        };
+        error.with_constraint(name).with_table(&table.name)
+    }
+}

@@ -1,0 +1,29 @@
+-- kind: setup
+CREATE EXTENSION IF NOT EXISTS citext;
+DROP TABLE IF EXISTS citext_logins, citext_users;
+CREATE TABLE citext_users (id integer, email public.citext PRIMARY KEY);
+INSERT INTO citext_users VALUES (1, 'Ann@Example.com'), (2, 'bob@example.com'), (3, 'Cy@example.com'), (4, '_x'), (5, 'É'), (6, 'é');
+
+-- kind: comparisons
+-- error: 23505
+INSERT INTO citext_users VALUES (7, 'ANN@example.COM');
+INSERT INTO citext_users VALUES (7, 'BOB@example.com') ON CONFLICT (email) DO UPDATE SET id = 20 RETURNING id, email::text;
+SELECT id FROM citext_users ORDER BY email;
+SELECT id FROM citext_users WHERE email = 'ann@example.com';
+SELECT id FROM citext_users WHERE email = 'ann@example.com'::text;
+SELECT id FROM citext_users WHERE email IN ('CY@EXAMPLE.COM', '_X');
+SELECT id FROM citext_users WHERE email = ANY ('{CY@EXAMPLE.COM}');
+SELECT id FROM citext_users WHERE email LIKE 'a%' OR email ~ '^C';
+SELECT id FROM citext_users WHERE email > 'B' AND email < 'CZ';
+SELECT min(email)::text, max(length(email)), max(lower(email)) FROM citext_users;
+SELECT count(DISTINCT name), count(DISTINCT ROW(name)) FROM unnest('{a,A,b}'::citext[]) name;
+CREATE TABLE citext_logins (email citext REFERENCES citext_users ON DELETE CASCADE);
+INSERT INTO citext_logins VALUES ('ANN@EXAMPLE.COM'), ('ann@example.com');
+-- error: 23503
+INSERT INTO citext_logins VALUES ('nobody');
+SELECT id, count(*) FROM citext_users JOIN citext_logins USING (email) GROUP BY id;
+DELETE FROM citext_users WHERE id = 1;
+SELECT count(*) FROM citext_logins;
+SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'citext_users'::regclass AND attnum = 2;
+-- error: 2BP01
+DROP EXTENSION citext;
