@@ -9,6 +9,7 @@ pub mod bind;
 pub mod deparse;
 mod environment;
 mod host;
+pub mod partition;
 pub mod routine;
 pub mod schema_support;
 pub mod settings;

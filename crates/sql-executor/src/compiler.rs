@@ -26,6 +26,8 @@ pub(crate) struct Compiler<'a> {
     /// The table and the row id of each lock so far that has `SKIP LOCKED`.
     pub skipping_locks: Vec<(Oid, Slot)>,
     pub schemas: Vec<Arc<TableSchema>>,
+    /// Those of the statement. A partition is locked in the mode of its table.
+    pub table_locks: &'a [celldb_transaction::TableLock],
 }
 
 impl<'a> Compiler<'a> {
@@ -38,6 +40,7 @@ impl<'a> Compiler<'a> {
             profile: None,
             skipping_locks: Vec::new(),
             schemas: Vec::new(),
+            table_locks: &[],
         }
     }
 

@@ -14,6 +14,7 @@ mod expression;
 mod host;
 mod notification;
 mod operator;
+mod partition_router;
 mod plan;
 mod procedural;
 mod refused_calls;

@@ -26,6 +26,9 @@ const MAX_OBSERVATION_COUNT: usize = 200;
 /// Each guard can double the number of plans for one statement.
 const MAX_GUARD_COUNT: usize = 24;
 
+/// By the row id of a scan, and by its table or a partition of that.
+type ShapeCache = FxHashMap<(Slot, celldb_sql_catalog::Oid), Rc<[IndexShape]>>;
+
 pub(crate) struct Planner<'a> {
     pub request: &'a PlanRequest<'a>,
     slot_types: RefCell<Vec<Type>>,
@@ -42,10 +45,11 @@ pub(crate) struct Planner<'a> {
     pub used_slots: SlotSet,
     /// The subplans and common tables that have been optimized.
     pub definitions: Definitions,
-    /// By the row id of a scan.
-    pub index_shapes: RefCell<FxHashMap<Slot, Rc<[IndexShape]>>>,
+    pub index_shapes: RefCell<ShapeCache>,
     pub assumptions: RefCell<Assumptions>,
     pub uses_statistics: bool,
+    /// Suspends `uses_statistics` for one of many partitions.
+    pub ignores_statistics: Cell<bool>,
     pub modifies_rows: bool,
     /// Some table has several access paths, or is joined.
     pub has_choices: Cell<bool>,
@@ -79,6 +83,7 @@ impl<'a> Planner<'a> {
             index_shapes: RefCell::default(),
             assumptions: RefCell::default(),
             uses_statistics: false,
+            ignores_statistics: Cell::new(false),
             modifies_rows: false,
             has_choices: Cell::new(false),
             short_scans: RefCell::default(),
@@ -173,7 +178,8 @@ impl<'a> Planner<'a> {
     }
 
     pub fn observe(&self, scan: &Scan, create_measure: impl FnOnce() -> Measure) -> Option<f64> {
-        let measure = self.uses_statistics.then(create_measure)?;
+        let measure =
+            (self.uses_statistics && !self.ignores_statistics.get()).then(create_measure)?;
         let needs_sample = !matches!(measure, Measure::RowCount | Measure::EntryCount { .. });
         if needs_sample && self.short_scans.borrow().contains(&scan.row_id) {
             return None;

@@ -27,7 +27,7 @@ pub const CHECKS: &[&str] = &[DOMAIN_CHECKS, TABLE_CHECKS];
 pub const STUBS: &[&str] = &[FUNCTION_STUBS, VIEW_STUBS];
 
 /// Nothing depends on these statements.
-pub const AFTER_DATA: &[&str] = &[SEQUENCE_OWNERS, DEFAULTS, FOREIGN_KEYS, TRIGGERS, REFRESHES];
+pub const AFTER_DATA: &[&str] = &[SEQUENCE_OWNERS, DEFAULTS, PARTITIONS, FOREIGN_KEYS, TRIGGERS, INHERITED_TRIGGERS, REFRESHES];
 
 pub const COMMENTS: &[&str] =
     &[SCHEMA_COMMENTS, RELATION_COMMENTS, CONSTRAINT_COMMENTS, TYPE_COMMENTS, CODE_COMMENTS];
@@ -116,7 +116,16 @@ const TRIGGERS: &str = r"
     SELECT pg_get_triggerdef(t.oid) || CASE WHEN tgenabled = 'D'
         THEN format(E';\nALTER TABLE %s DISABLE TRIGGER %I', relation_name, tgname) ELSE '' END
     FROM pg_catalog.pg_trigger t JOIN relations c ON c.oid = tgrelid
-    ORDER BY relation_name, tgname";
+    WHERE tgparentid = 0 ORDER BY relation_name, tgname";
+
+/// A partition has inherited each trigger in the state of its parent's.
+const INHERITED_TRIGGERS: &str = "
+    SELECT format('ALTER TABLE %s %s TRIGGER %I',
+        relation_name, CASE WHEN t.tgenabled = 'D' THEN 'DISABLE' ELSE 'ENABLE' END, t.tgname)
+    FROM pg_catalog.pg_trigger t
+    JOIN pg_catalog.pg_trigger p ON p.oid = t.tgparentid AND p.tgenabled <> t.tgenabled
+    JOIN relations c ON c.oid = t.tgrelid
+    ORDER BY (SELECT count(*) FROM pg_partition_ancestors(c.oid)), relation_name, t.tgname";
 
 const CODE_COMMENTS: &str = "
     SELECT format('COMMENT ON FUNCTION %s(%s) IS %L',
@@ -152,17 +161,17 @@ const SEQUENCES: &str = "
 
 /// Leaves out the defaults, which may use the sequence of an identity column.
 const TABLES: &str = r"
-    SELECT format(E'CREATE TABLE %s (%s\n)', relation_name, string_agg(
+    SELECT format(E'CREATE TABLE %s (%s\n)%s', relation_name, string_agg(
         E'\n    ' || quote_ident(attname) || ' ' || format_type(atttypid, atttypmod)
             || CASE WHEN attgenerated = 's'
                 THEN ' GENERATED ALWAYS AS (' || pg_get_expr(adbin, adrelid) || ') STORED'
                 ELSE '' END
             || CASE WHEN attnotnull THEN ' NOT NULL' ELSE '' END,
-        ',' ORDER BY attnum)), c.oid
+        ',' ORDER BY attnum), ' PARTITION BY ' || pg_get_partkeydef(c.oid)), c.oid
     FROM relations c
     LEFT JOIN pg_catalog.pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped
     LEFT JOIN pg_catalog.pg_attrdef ON adrelid = attrelid AND adnum = attnum
-    WHERE relkind = 'r'
+    WHERE relkind IN ('r', 'p')
     GROUP BY c.oid, relation_name ORDER BY relation_name";
 
 const SEQUENCE_OWNERS: &str = "
@@ -198,6 +207,15 @@ const DEFAULTS: &str = "
     JOIN relations c ON c.oid = adrelid
     JOIN pg_catalog.pg_attribute ON attrelid = adrelid AND attnum = adnum
     WHERE attgenerated <> 's' ORDER BY relation_name, attnum";
+
+/// A partition is attached with its indexes and checks, which its parent then adopts.
+const PARTITIONS: &str = "
+    SELECT format('ALTER TABLE %s ATTACH PARTITION %s %s',
+        p.relation_name, c.relation_name, pg_get_expr(c.relpartbound, c.oid))
+    FROM pg_catalog.pg_inherits
+    JOIN relations c ON c.oid = inhrelid
+    JOIN relations p ON p.oid = inhparent AND p.relkind = 'p'
+    ORDER BY c.relpartbound = 'DEFAULT', c.relation_name";
 
 /// Each row is a `COPY` statement without its direction.
 pub const COPY_PREFIXES: &str = "
@@ -257,12 +275,14 @@ const INDEXES: &str = "
     WHERE indexrelid NOT IN (SELECT conindid FROM pg_catalog.pg_constraint WHERE contype <> 'f')
     ORDER BY 1";
 
-/// The actions of foreign keys run in the order of their creation.
+/// The actions of foreign keys run in the order of their creation. A partitioned table adopts the
+/// keys of its partitions, which therefore come first.
 const FOREIGN_KEYS: &str = "
     SELECT format('ALTER TABLE %s ADD CONSTRAINT %I %s',
         relation_name, conname, pg_get_constraintdef(k.oid))
     FROM pg_catalog.pg_constraint k JOIN relations c ON c.oid = conrelid
-    WHERE contype = 'f' ORDER BY k.oid";
+    WHERE contype = 'f'
+    ORDER BY (SELECT count(*) FROM pg_partition_ancestors(conrelid) WHERE conparentid <> 0) DESC, k.oid";
 
 const VIEWS: &str = r"
     SELECT format(E'CREATE OR REPLACE VIEW %s%s AS\n%s', relation_name, (
@@ -306,9 +326,9 @@ pub const WIDE_VIEWS: &str = "
 
 const RELATION_COMMENTS: &str = "
     SELECT format('COMMENT ON %s %s%s IS %L',
-        CASE WHEN objsubid > 0 THEN 'COLUMN' WHEN relkind = 'r' THEN 'TABLE'
+        CASE WHEN objsubid > 0 THEN 'COLUMN' WHEN relkind IN ('r', 'p') THEN 'TABLE'
             WHEN relkind = 'v' THEN 'VIEW' WHEN relkind = 'm' THEN 'MATERIALIZED VIEW'
-            WHEN relkind = 'i' THEN 'INDEX' ELSE 'SEQUENCE' END,
+            WHEN relkind IN ('i', 'I') THEN 'INDEX' ELSE 'SEQUENCE' END,
         relation_name, '.' || quote_ident(attname), description)
     FROM pg_catalog.pg_description
     JOIN relations c ON c.oid = objoid

@@ -13,7 +13,7 @@ SELECT 'large_objects', count(*) || ' in pg_largeobject_metadata'
 FROM pg_largeobject_metadata HAVING count(*) > 0
 UNION ALL
 SELECT 'system_schema_objects', pg_describe_object(classid, objid, 0) FROM (
-    SELECT tableoid, oid, relnamespace FROM pg_class WHERE relkind <> 'i'
+    SELECT tableoid, oid, relnamespace FROM pg_class WHERE relkind NOT IN ('i', 'I')
     UNION ALL SELECT tableoid, oid, pronamespace FROM pg_proc
     UNION ALL SELECT tableoid, oid, oprnamespace FROM pg_operator
     UNION ALL SELECT tableoid, oid, typnamespace FROM pg_type WHERE typtype IN ('d', 'e', 'r')

@@ -18,9 +18,10 @@ const ENTRY_SEPARATOR: &str = "\n--\n-- Name: ";
 
 /// The start of the statement with which `pg_dump` adds each unique index and foreign key, oldest first.
 const KEYS: &str = r"SELECT prefix, is_foreign FROM (
-        SELECT format(E'ALTER TABLE ONLY %s\n    ADD CONSTRAINT %I ', conrelid::regclass, conname),
-            contype = 'f', CASE contype WHEN 'f' THEN oid ELSE conindid END
-        FROM pg_constraint WHERE contype IN ('f', 'p', 'u')
+        SELECT format(E'ALTER TABLE %s%s\n    ADD CONSTRAINT %I ',
+                CASE WHEN contype <> 'f' OR relkind <> 'p' THEN 'ONLY ' END, conrelid::regclass, conname),
+            contype = 'f', CASE contype WHEN 'f' THEN k.oid ELSE conindid END
+        FROM pg_constraint k JOIN pg_class c ON c.oid = conrelid WHERE contype IN ('f', 'p', 'u')
         UNION ALL
         SELECT format('CREATE UNIQUE INDEX %I ON %s ', relname, indrelid::regclass), false, oid
         FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indisunique

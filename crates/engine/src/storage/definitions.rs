@@ -15,6 +15,7 @@ pub(super) fn has_equal_definitions(old: &Catalog, new: &Catalog, used: &UsedDef
     !old.list_changed_ids(new).into_iter().any(has_changed_code)
         && !used.probed_table_ids.iter().any(|&id| has_new_constraint([old, new], id))
         && used.tables.iter().all(|(id, columns)| has_equal_names([old, new], *id, columns))
+        && used.tables.iter().all(|(id, _)| has_equal_partitions([old, new], *id))
 }
 
 fn has_equal_names(catalogs: [&Catalog; 2], table_id: Oid, columns: &[ColumnSchema]) -> bool {
@@ -41,4 +42,19 @@ fn has_new_constraint(catalogs: [&Catalog; 2], table_id: Oid) -> bool {
         || new.foreign_keys.iter().any(|key| !old.foreign_keys.contains(key))
         || new.indexes.iter().any(|index| index.restricts_rows() && !old.indexes.contains(index))
         || new.columns.iter().any(is_newly_required)
+}
+
+/// A statement may have read `table_id` through any of its ancestors.
+fn has_equal_partitions(catalogs: [&Catalog; 2], table_id: Oid) -> bool {
+    let Ok(table) = catalogs[0].get_table(table_id) else { return true };
+    let root = catalogs[0].list_ancestors(table).last().filter(|root| root.is_partitioned());
+    root.is_none_or(|root| {
+        let [old, new] = catalogs.map(|catalog| {
+            let links = catalog.list_descendants(root.id).into_iter();
+            Vec::from_iter(links.map(|table| {
+                (table.id, table.partitioning.parent.as_ref().map(|link| &link.bound))
+            }))
+        });
+        old == new
+    })
 }

@@ -154,8 +154,10 @@ impl Binder<'_> {
                 return Err(sql_error!(WRONG_OBJECT_TYPE, "\"{name}\" is an index"));
             }
         };
+        let is_empty =
+            name.is_only && matches!(relation, Relation::Table(table) if table.is_partitioned());
         Ok((
-            item,
+            if is_empty { self.exclude_partitions(item) } else { item },
             Range {
                 name: name.name.clone(),
                 relation_id: Some(relation.get_id()),

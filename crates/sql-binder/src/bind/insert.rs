@@ -47,6 +47,7 @@ impl Binder<'_> {
             (inference, &mut modification.action)
         {
             *on_conflict = Some(OnConflict {
+                has_target: !matches!(inference, Inference::Any),
                 arbiters: match list_exclusion_arbiters(&inference, table, update.is_some())? {
                     arbiters if !arbiters.is_empty() && !matches!(inference, Inference::Any) => {
                         arbiters

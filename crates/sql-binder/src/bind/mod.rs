@@ -24,6 +24,7 @@ mod name_use;
 mod naming;
 mod object_name;
 mod parameters;
+mod partition;
 mod procedure_call;
 mod query;
 mod range_frame;

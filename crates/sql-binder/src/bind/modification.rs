@@ -23,13 +23,14 @@ impl<'a> Binder<'a> {
         &mut self,
         statement: &ast::Statement,
     ) -> SqlResult<Modification> {
-        self.enter_scope(Clause::Values, |binder| match statement {
+        let modification = self.enter_scope(Clause::Values, |binder| match statement {
             ast::Statement::Insert(insert) => binder.bind_insert(insert),
             ast::Statement::Update(update) => binder.bind_update(update),
             ast::Statement::Delete(delete) => binder.bind_delete(delete),
             ast::Statement::Merge(merge) => binder.bind_merge(merge),
             _ => Err(SqlError::internal("the session must execute this statement itself")),
-        })
+        })?;
+        self.restrict_target(statement, modification)
     }
 
     pub fn resolve_target(&mut self, name: &QualifiedName) -> SqlResult<&'a Table> {
@@ -88,6 +89,12 @@ impl<'a> Binder<'a> {
         } else {
             self.bind_table_rules(table)?
         };
+        let mut partition_rules = Vec::new();
+        if table.is_partitioned() && !matches!(action, Action::Delete { .. }) {
+            for leaf in self.catalog.list_leaves(table.id) {
+                partition_rules.push(self.bind_table_rules(leaf)?);
+            }
+        }
         let (returning, returning_columns) = returning;
         Ok(Modification {
             leading_columns: Vec::new(),
@@ -95,6 +102,7 @@ impl<'a> Binder<'a> {
             action,
             copy_filter: None,
             rules,
+            partition_rules,
             returning,
             returning_columns,
         })

@@ -449,7 +449,8 @@ impl Binder<'_> {
         match table {
             _ if name == row_identifier::COLUMN_NAME => self.bind_row_identifier(table),
             _ if name == "tableoid"
-                && let Some(oid) = self.find_table_oid(table) =>
+                && let Some(oid) =
+                    self.find_table_oid(table).or_else(|| self.find_stored_table_oid(table)) =>
             {
                 Ok(NamedColumn { name: name.to_owned(), expr: oid, origin: None })
             }

@@ -122,7 +122,9 @@ impl Binder<'_> {
         for check in &table.checks {
             rules.checks.push(self.bind_stored(&check.condition, Some(table), Clause::Check)?);
         }
-        for index in table.indexes.iter().filter(|index| index.is_unique) {
+        for index in
+            table.indexes.iter().filter(|index| index.is_unique && table.is_valid_index(index))
+        {
             rules.unique_keys.push(self.bind_index(table, index)?);
         }
         Ok(rules)

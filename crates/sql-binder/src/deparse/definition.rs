@@ -105,9 +105,10 @@ pub fn format_index(
     let keys: Vec<_> =
         index.list_declared_keys().into_iter().map(format_key).collect::<SqlResult<_>>()?;
     let mut text = format!(
-        "CREATE {}INDEX {} ON {} USING {} ({}){}{}",
+        "CREATE {}INDEX {} ON {}{} USING {} ({}){}{}",
         if index.is_unique { "UNIQUE " } else { "" },
         quote_identifier(&index.name),
+        if table.is_partitioned() { "ONLY " } else { "" },
         format_table(table, catalog, style),
         index.options.method.get_name(),
         keys.join(", "),

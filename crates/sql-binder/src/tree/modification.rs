@@ -21,6 +21,8 @@ pub struct Modification {
     /// follow in the order of the table.
     pub leading_columns: Vec<usize>,
     pub rules: TableRules,
+    /// Those of each leaf of a partitioned table, unless the statement only deletes.
+    pub partition_rules: Vec<TableRules>,
     pub returning: Vec<Expr>,
     pub returning_columns: Vec<ResultColumn>,
 }
@@ -96,6 +98,8 @@ pub struct Assignment {
 
 #[derive(Clone, Debug, Default)]
 pub struct OnConflict {
+    /// If false, every unique index is an arbiter, also those of a partition.
+    pub has_target: bool,
     pub arbiters: Vec<Arbiter>,
     /// `None` for `DO NOTHING`.
     pub update: Option<ConflictUpdate>,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use celldb_sql_binder::partition::split_row_id;
 use celldb_sql_planner::plan::{LockStrength, PlanNode, RecheckStep, RowLock, WaitPolicy};
 use celldb_sql_types::{SqlResult, Value};
 use celldb_transaction::{LockMode, LockOutcome, RowLockRequest, TableSchema};
@@ -27,6 +28,8 @@ enum Recheck {
 
 struct Lock {
     table: Arc<TableSchema>,
+    /// Those of a partitioned table.
+    leaves: Box<[Arc<TableSchema>]>,
     row_id: Register,
     request: RowLockRequest,
     /// The index in the table and the register of each used column.
@@ -75,11 +78,18 @@ impl Compiler<'_> {
             LockStrength::NoKeyUpdate => LockMode::NoKeyLock,
             LockStrength::Update => LockMode::Update,
         };
-        self.skipping_locks
-            .extend((wait_policy == WaitPolicy::SkipLocked).then_some((table_id, row_id)));
+        let leaves = self.catalog.list_leaves(table_id);
+        if wait_policy == WaitPolicy::SkipLocked {
+            let table_ids = leaves.iter().map(|leaf| leaf.id).chain([table_id]);
+            self.skipping_locks.extend(table_ids.map(|id| (id, row_id)));
+        }
         let used_columns = columns.iter().map(|&(index, _)| index).collect();
         Ok(Lock {
             table: self.get_table_schema(table_id)?,
+            leaves: leaves
+                .iter()
+                .map(|leaf| self.get_table_schema(leaf.id))
+                .collect::<SqlResult<_>>()?,
             row_id: row_id.get_index(),
             request: RowLockRequest { mode, wait_policy, used_columns },
             columns: columns.iter().map(|&(index, slot)| (index, slot.get_index())).collect(),
@@ -97,8 +107,12 @@ impl Node for LockRowsNode {
 impl LockRows<'_> {
     /// Returns whether the input's row is in the result.
     fn lock_row(&mut self, registers: &mut [Value], execution: &Execution) -> SqlResult<bool> {
-        for Lock { table, row_id, request, columns } in &self.node.locks {
+        for Lock { table, leaves, row_id, request, columns } in &self.node.locks {
             let Some(row_id) = registers[*row_id].as_int() else { continue };
+            let (table, row_id) = match (!leaves.is_empty()).then(|| split_row_id(row_id)) {
+                Some((leaf_number, row_id)) => (&leaves[leaf_number], row_id),
+                None => (table, row_id),
+            };
             match execution.lock_row(table, row_id, *request)? {
                 LockOutcome::Locked(_) => {}
                 LockOutcome::Changed(row) => {

@@ -24,6 +24,7 @@ mod lock_rows;
 mod merge_append;
 mod merge_join;
 mod nested_loop;
+mod partition_scan;
 mod profile;
 mod project;
 mod read_ahead;
@@ -97,6 +98,7 @@ impl Compiler<'_> {
         count_steps(1)?;
         let node = match &plan.kind {
             NodeKind::Scan(scan) => self.compile_scan(scan),
+            NodeKind::PartitionScan(scan) => self.compile_partition_scan(scan, &plan.output),
             NodeKind::Values { columns, rows } => self.compile_values(columns, rows),
             NodeKind::FunctionScan { calls, ordinality } => {
                 self.compile_set_calls(None, calls, *ordinality)

@@ -121,6 +121,10 @@ impl Compiler<'_> {
                 }
                 self.collect_sources(input, keys, sources)
             }
+            NodeKind::PartitionScan(scan) => scan
+                .inputs
+                .iter()
+                .for_each(|input| self.collect_sources(input, keys.clone(), sources)),
             NodeKind::Append { inputs, columns, .. } => {
                 for input in inputs {
                     let find_value = |slot| {

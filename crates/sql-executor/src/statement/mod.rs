@@ -4,6 +4,7 @@ mod cache;
 mod expressions;
 mod folding;
 mod key_search;
+mod partition_sample;
 mod planning;
 mod run;
 mod statistics;
@@ -22,6 +23,7 @@ use self::cache::VariantCharge;
 pub(crate) use self::cache::{CacheEntry, StatementCache, estimate_statement_bytes};
 pub(crate) use self::expressions::CompiledExpressions;
 pub(crate) use self::key_search::{has_same_form, list_full_indexes};
+use self::partition_sample::PartitionSample;
 pub(crate) use self::run::{CompiledPlan, PlanRun};
 use crate::environment::Environment;
 use crate::procedural::RunningStatement;
@@ -39,7 +41,9 @@ pub(crate) struct DataStatement {
     eager_calls: Option<SqlResult<CompiledExpressions>>,
     variants: PlanVariants<CompiledPlan>,
     variant_charge: VariantCharge,
+    /// Those of `table_locks`, and then those of their leaves.
     schemas: Vec<Arc<TableSchema>>,
+    partition_samples: Vec<PartitionSample>,
     pub table_locks: Vec<TableLock>,
     /// It calls a function of the user's, or writes a table that has a trigger.
     pub may_run_functions: bool,
@@ -66,12 +70,20 @@ impl DataStatement {
             .map(|lock| TableLock { table_id: lock.table_id, mode: lock.mode });
         let has_trigger = catalog
             .get_triggers()
-            .any(|trigger| findings.tables.written.contains(&trigger.table_id));
+            .filter_map(|trigger| catalog.get_table(trigger.table_id).ok())
+            .flat_map(|table| catalog.list_ancestors(table))
+            .any(|table| findings.tables.written.contains(&table.id));
         let tables =
             tree.table_locks.iter().filter_map(|lock| catalog.get_table(lock.table_id).ok());
+        let partitioned_tables = tables.clone().filter(|table| table.is_partitioned());
         let calls = &findings.eager_calls;
         Ok(Self {
+            partition_samples: partitioned_tables
+                .clone()
+                .map(|table| PartitionSample::new(table, catalog))
+                .collect(),
             schemas: tables
+                .chain(partitioned_tables.flat_map(|table| catalog.list_leaves(table.id)))
                 .map(|table| create_table_schema(table, catalog))
                 .collect::<SqlResult<_>>()?,
             catalog: Arc::clone(catalog),

@@ -20,6 +20,10 @@ pub(super) struct Estimator<'a> {
 }
 
 impl Estimator<'_> {
+    fn find_partition_sample(&self, table: &Table) -> Option<&super::PartitionSample> {
+        self.statement.partition_samples.iter().find(|sample| sample.table_id == table.id)
+    }
+
     fn find_schema(&self, table: &Table) -> Option<&Arc<TableSchema>> {
         self.statement.schemas.iter().find(|schema| schema.id == table.id)
     }
@@ -36,6 +40,9 @@ impl Statistics for Estimator<'_> {
         index_id: Option<Oid>,
         range: KeyRange<&[Value]>,
     ) -> Option<f64> {
+        if let Some(sample) = self.find_partition_sample(table) {
+            return sample.estimate_range(self, &self.statement.catalog, index_id, range);
+        }
         let schema = self.find_schema(table)?;
         let path = find_access_path(schema, index_id).ok()?;
         Some(self.environment.store.estimate_range(schema, path, range, self).ok()?.entry_count)
@@ -48,7 +55,7 @@ impl Statistics for Estimator<'_> {
         key: &[Value],
         row_count: usize,
     ) -> Option<Vec<Row>> {
-        let table = Arc::clone(self.find_schema(table)?);
+        let table = Arc::clone(self.find_schema(table).filter(|_| !table.is_partitioned())?);
         let columns = (0..table.columns.len())
             .map(|index| ScanColumn { column_index: index, output_index: index })
             .collect();
@@ -59,9 +66,14 @@ impl Statistics for Estimator<'_> {
 
     fn sample_rows(&self, table: &Table) -> Option<Arc<[Row]>> {
         let Environment { store, host, .. } = self.environment;
-        let schema = self.find_schema(table)?;
-        let read_sample = || store.sample_rows(schema, SAMPLE_ROW_COUNT, self).ok().map(Into::into);
         let catalog = &self.statement.catalog;
+        let sample_table = |table: &Table, row_count| {
+            store.sample_rows(self.find_schema(table)?, row_count, self).ok()
+        };
+        let read_sample = || match self.find_partition_sample(table) {
+            Some(sample) => sample.sample_rows(self, catalog, sample_table).map(Into::into),
+            None => sample_table(table, SAMPLE_ROW_COUNT).map(Into::into),
+        };
         if catalog.is_edited() {
             return read_sample();
         }

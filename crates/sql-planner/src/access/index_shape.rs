@@ -32,6 +32,20 @@ pub(super) struct KeyShape {
     pub is_nullable: bool,
 }
 
+impl IndexShape {
+    pub(super) fn from_keys(scan: Scan, keys: Vec<KeyShape>) -> Self {
+        Self {
+            scan,
+            index_id: None,
+            keys,
+            predicate: Vec::new(),
+            is_unique: false,
+            carried_columns: Vec::new(),
+            row_id_key: None,
+        }
+    }
+}
+
 impl Planner<'_> {
     /// The first shape is that of the table's own tree.
     pub(super) fn get_index_shapes(
@@ -39,7 +53,7 @@ impl Planner<'_> {
         table: &Table,
         scan: &Scan,
     ) -> SqlResult<Rc<[IndexShape]>> {
-        if let Some(shapes) = self.index_shapes.borrow().get(&scan.row_id) {
+        if let Some(shapes) = self.index_shapes.borrow().get(&(scan.row_id, table.id)) {
             return Ok(shapes.clone());
         }
         let row_id_column =
@@ -48,17 +62,12 @@ impl Planner<'_> {
             self.read_slot(row_id_column.map_or(scan.row_id, |index| scan.row.get_slot(index)));
         let row_id_key = KeyShape { value, is_descending: false, is_nullable: false };
         let mut shapes = vec![IndexShape {
-            scan: *scan,
-            index_id: None,
-            keys: vec![row_id_key.clone()],
-            predicate: Vec::new(),
             is_unique: true,
-            carried_columns: Vec::new(),
-            row_id_key: None,
+            ..IndexShape::from_keys(*scan, vec![row_id_key.clone()])
         }];
-        for index in
-            table.indexes.iter().filter(|index| index.is_ordered() && !table.is_rowid_index(index))
-        {
+        for index in table.indexes.iter().filter(|index| {
+            index.is_ordered() && !table.is_rowid_index(index) && table.is_valid_index(index)
+        }) {
             let (values, predicate) = self.translate_index(table, index, scan)?;
             let keys = values.into_iter().zip(&index.keys).map(|(value, key)| {
                 let is_nullable =
@@ -82,7 +91,7 @@ impl Planner<'_> {
             });
         }
         let shapes: Rc<[IndexShape]> = shapes.into();
-        self.index_shapes.borrow_mut().insert(scan.row_id, shapes.clone());
+        self.index_shapes.borrow_mut().insert((scan.row_id, table.id), shapes.clone());
         Ok(shapes)
     }
 

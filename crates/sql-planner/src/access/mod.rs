@@ -8,6 +8,7 @@ mod index_union;
 mod join_skew;
 mod key_ranges;
 mod local_time;
+mod partitions;
 mod scan_order;
 mod system_scan;
 mod term_search;
@@ -50,6 +51,21 @@ struct Candidate<'a> {
 impl Planner<'_> {
     /// `conditions` are in the order of evaluation.
     pub(crate) fn plan_scan(
+        &self,
+        scan: &Scan,
+        conditions: &[Scalar],
+        goal: &Goal,
+    ) -> SqlResult<PathSet> {
+        match self.request.catalog.get_table(scan.table_id)? {
+            table if table.is_partitioned() => {
+                self.plan_partitioned_scan(table, scan, conditions, goal)
+            }
+            _ => self.plan_table_scan(scan, conditions, goal),
+        }
+    }
+
+    /// Plans a scan of the trees of the table itself.
+    fn plan_table_scan(
         &self,
         scan: &Scan,
         conditions: &[Scalar],

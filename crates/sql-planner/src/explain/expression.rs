@@ -38,7 +38,8 @@ impl<'a> ExpressionPrinter<'a> {
             root.visit_nodes(&mut |node| operators.push(&node.kind));
         }
         let mut tables = operators.iter().filter_map(|kind| {
-            if let NodeKind::Scan(scan) = kind { Some((scan.table_id, &scan.alias)) } else { None }
+            let NodeKind::Scan(scan) = kind else { return None };
+            Some((find_root(scan.table_id, catalog)?.id, &scan.alias))
         });
         let is_qualified = tables.next().is_some_and(|first| tables.any(|table| table != first));
         let mut printer = Self { plan, catalog, sources: FxHashMap::default() };
@@ -72,6 +73,7 @@ impl<'a> ExpressionPrinter<'a> {
         match kind {
             NodeKind::Scan(scan) => {
                 let table = self.catalog.get_table(scan.table_id)?;
+                let table = find_root(table.id, self.catalog).unwrap_or(table);
                 let names = scan
                     .columns
                     .iter()
@@ -343,4 +345,12 @@ fn format_constant(value: &Value) -> String {
         Value::Int(_) | Value::Numeric(_) => format_text(value, &TimeZone::default()),
         _ => quote_literal(&format_text(value, &TimeZone::default())),
     }
+}
+
+/// All partitions of a scan write the same slots, which therefore get the names of their root.
+fn find_root(
+    table_id: celldb_sql_catalog::Oid,
+    catalog: &Catalog,
+) -> Option<&celldb_sql_catalog::Table> {
+    catalog.list_ancestors(catalog.get_table(table_id).ok()?).last()
 }

@@ -119,7 +119,7 @@ impl StepBuilder<'_> {
         step.describe_operator(&node.kind, &self.printer)?;
         for (index, input) in node.list_inputs().into_iter().enumerate() {
             let relationship = match (&node.kind, index) {
-                (NodeKind::Append { .. }, _) => "Member",
+                (NodeKind::Append { .. } | NodeKind::PartitionScan(_), _) => "Member",
                 (_, 0) => "Outer",
                 _ => "Inner",
             };

@@ -69,13 +69,8 @@ impl Step {
             }
             NodeKind::ProjectSet { .. } => self.set_type("ProjectSet"),
             NodeKind::Limit { .. } => self.set_type("Limit"),
-            NodeKind::Append { merge_keys, .. } => {
-                self.set_type(if merge_keys.is_empty() { "Append" } else { "Merge Append" });
-                self.add_list(
-                    "Sort Key",
-                    merge_keys.iter().map(|key| printer.format_sort_key(key)),
-                );
-            }
+            NodeKind::PartitionScan(scan) => self.describe_append(&scan.merge_keys, printer),
+            NodeKind::Append { merge_keys, .. } => self.describe_append(merge_keys, printer),
             NodeKind::RecursiveUnion { .. } => self.set_type("Recursive Union"),
             NodeKind::WorkTableScan { .. } => self.set_type("WorkTable Scan"),
             NodeKind::LockRows { .. } => self.set_type("LockRows"),
@@ -141,6 +136,15 @@ impl Step {
             }
         }
         Ok(())
+    }
+
+    fn describe_append(
+        &mut self,
+        merge_keys: &[crate::plan::SortKey],
+        printer: &ExpressionPrinter,
+    ) {
+        self.set_type(if merge_keys.is_empty() { "Append" } else { "Merge Append" });
+        self.add_list("Sort Key", merge_keys.iter().map(|key| printer.format_sort_key(key)));
     }
 
     fn describe_scan(&mut self, scan: &TableScan, printer: &ExpressionPrinter) -> SqlResult<()> {

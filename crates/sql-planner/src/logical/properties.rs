@@ -111,8 +111,9 @@ impl Scan {
         let has_column = |id| {
             table.get_column_index(id).is_ok_and(|index| slots.contains(&self.row.get_slot(index)))
         };
-        let mut indexes =
-            table.indexes.iter().filter(|index| index.is_unique && index.predicate.is_none());
+        let mut indexes = table.indexes.iter().filter(|index| {
+            index.is_unique && index.predicate.is_none() && table.is_valid_index(index)
+        });
         slots.contains(&self.row_id)
             || indexes.any(|index| {
                 index.keys.iter().all(|key| key.get_column_id().is_some_and(has_column))

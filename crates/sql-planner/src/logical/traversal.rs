@@ -74,6 +74,10 @@ macro_rules! define_scalar_visitors {
                         }
                     }
                 }
+                for rules in self.partition_rules.$iter() {
+                    assignment_lists.push(&$($mutable)? rules.generated_columns);
+                    rules.checks.$iter().for_each(&mut *visit);
+                }
                 for SetClause { row_values, assignments } in set_clauses {
                     row_values.$iter().for_each(|(_, value)| visit(value));
                     assignment_lists.push(assignments);

@@ -46,6 +46,16 @@ fn assign_output(node: &mut PlanNode, read_slots: &mut SlotSet) {
                 output.extend(&join.inner.output);
             }
         }
+        NodeKind::PartitionScan(scan) => {
+            let mut input_reads = SlotSet::default();
+            for input in &mut scan.inputs {
+                let mut own_slots = read_slots.clone();
+                assign_output(input, &mut own_slots);
+                output.extend(&input.output);
+                input_reads.extend(own_slots);
+            }
+            read_slots.extend(input_reads);
+        }
         NodeKind::Aggregate(aggregate) => assign_output(&mut aggregate.input, read_slots),
         _ => {
             for input in node.list_inputs_mut() {
@@ -123,6 +133,7 @@ fn visit_read_slots(kind: &NodeKind, visit: &mut dyn FnMut(Slot)) {
         | NodeKind::Distinct { keys, .. } => {
             keys.iter().copied().for_each(visit);
         }
+        NodeKind::PartitionScan(scan) => scan.merge_keys.iter().for_each(|key| visit(key.slot)),
         NodeKind::Aggregate(aggregate) => aggregate.keys.iter().for_each(|key| visit(key.input)),
         NodeKind::Window { partition_keys, order_keys, .. } => {
             partition_keys

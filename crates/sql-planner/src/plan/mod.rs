@@ -6,6 +6,7 @@
 
 mod modification;
 mod node;
+mod partition;
 mod scalar;
 mod scan;
 mod traversal;
@@ -14,6 +15,7 @@ use celldb_sql_types::Type;
 
 pub use modification::*;
 pub use node::*;
+pub use partition::*;
 pub use scalar::*;
 pub use scan::*;
 

@@ -23,6 +23,8 @@ pub struct WriteTarget {
     pub row_id: Option<Slot>,
     pub action: WriteAction,
     pub rules: TableRules,
+    /// Those of each leaf of a partitioned table, unless the statement only deletes.
+    pub partition_rules: Vec<TableRules>,
     pub returning: Projection,
 }
 
@@ -125,6 +127,8 @@ pub struct Increment {
 
 #[derive(Clone, Debug)]
 pub struct OnConflict {
+    /// If false, every unique index is an arbiter, also those of a partition.
+    pub has_target: bool,
     pub arbiters: Vec<Arbiter>,
     /// Receives the row that was proposed for insertion.
     pub excluded: RowSlots,

@@ -28,6 +28,7 @@ pub struct Estimate {
 #[derive(Clone, Debug)]
 pub enum NodeKind {
     Scan(Box<TableScan>),
+    PartitionScan(Box<super::PartitionScan>),
     /// Evaluates each row when it is fetched. There may be no rows, or no columns.
     Values {
         columns: Vec<Slot>,

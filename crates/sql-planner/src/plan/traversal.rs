@@ -22,6 +22,7 @@ macro_rules! list_inputs {
             | NodeKind::Window { input, .. }
             | NodeKind::ResetCommonTables { input, .. }
             | NodeKind::LockRows { input, .. } => vec![&$($mutable)? **input],
+            NodeKind::PartitionScan(scan) => scan.inputs.$iter().collect(),
             NodeKind::Join(join) => vec![&$($mutable)? join.outer, &$($mutable)? join.inner],
             NodeKind::Aggregate(aggregate) => vec![&$($mutable)? aggregate.input],
             NodeKind::Modify(modification) => vec![&$($mutable)? modification.input],
@@ -63,6 +64,7 @@ impl NodeKind {
     pub fn visit_scalars(&self, visit: &mut dyn FnMut(&Scalar)) {
         match self {
             Self::Scan(scan) => scan.ranges.list_scalars().chain(&scan.filter).for_each(visit),
+            Self::PartitionScan(scan) => scan.pruning.operands.iter().for_each(visit),
             Self::Values { rows, .. } => rows.iter().flatten().for_each(visit),
             Self::FunctionScan { calls, .. } | Self::ProjectSet { calls, .. } => {
                 calls.iter().for_each(|call| call.visit_scalars(visit));

@@ -42,6 +42,9 @@ fn convert_update(
     planner: &Planner,
 ) -> Option<WriteTarget> {
     let table = planner.request.catalog.get_table(original.table_id).ok()?;
+    if table.is_partitioned() || table.get_parent_id().is_some() {
+        return None;
+    }
     let key_column_indexes = find_key_columns(table, scan, conditions)?;
     let mut target = original.clone();
     let WriteAction::Update { set, increment, .. } = &mut target.action else { return None };

@@ -59,11 +59,21 @@ impl<'a> Translator<'a, '_> {
             },
         };
         let rules = self.translate_rules(&modification.rules)?;
+        let partition_rules =
+            modification.partition_rules.iter().map(|rules| self.translate_rules(rules));
+        let partition_rules = partition_rules.collect::<SqlResult<_>>()?;
         let values = self.translate_list(&modification.returning)?;
         let columns = self.create_slots(values.iter().map(|value| value.data_type));
         let returning = columns.iter().copied().zip(values).collect();
-        let mut target =
-            WriteTarget { table_id: table.id, row, row_id: Some(row_id), action, rules, returning };
+        let mut target = WriteTarget {
+            table_id: table.id,
+            row,
+            row_id: Some(row_id),
+            action,
+            rules,
+            partition_rules,
+            returning,
+        };
         remove_unread_slots(&mut target);
         tree.add_operator(Operator::Modify(Box::new(target)));
         Ok((tree, columns))
@@ -204,7 +214,7 @@ impl<'a> Translator<'a, '_> {
             }),
             None => None,
         };
-        Ok(OnConflict { arbiters, excluded, has_conflict, update })
+        Ok(OnConflict { has_target: clause.has_target, arbiters, excluded, has_conflict, update })
     }
 
     fn translate_merge_clause(&mut self, clause: &'a tree::MergeClause) -> SqlResult<MergeClause> {
