@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use celldb_sql_binder::partition::{PartitionMap, get_key};
 use celldb_sql_catalog::{Catalog, Oid, Table};
-use celldb_sql_types::{Context, SqlResult, Value};
+use celldb_sql_types::{Context, SqlError, SqlResult, Value};
 use celldb_transaction::{KeySchema, KeySource};
 use rustc_hash::FxHashMap;
 
@@ -79,6 +79,7 @@ impl PartitionRouter {
             let compute_value = |key: &KeySchema| match &key.source {
                 KeySource::Column(index) => Ok(row[*index].copy()),
                 KeySource::Expression(expression) => expression.evaluate(row, context),
+                KeySource::Terms(_) => Err(SqlError::internal("a partition key is inverted")),
             };
             let key = match keys[..] {
                 [KeySchema { source: KeySource::Column(index), .. }] => &row[index..=index],

@@ -40,7 +40,10 @@ impl ScanPlanner<'_> {
         row_count: f64,
     ) -> SqlResult<Vec<Path>> {
         let is_enabled = self.planner.request.options.enable_index_scan;
-        let indexes = self.table.indexes.iter().filter(|index| is_enabled && index.is_inverted());
+        let indexes =
+            self.table.indexes.iter().filter(|index| {
+                is_enabled && index.is_inverted() && self.table.is_valid_index(index)
+            });
         indexes
             .filter_map(|index| self.plan_term_search(index, conditions, row_count).transpose())
             .collect()
