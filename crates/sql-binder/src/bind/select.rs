@@ -62,6 +62,14 @@ impl Binder<'_> {
                 }
                 _ => return Ok((outputs, columns)),
             };
+        if table.is_partitioned() {
+            let error = sql_error!(
+                WRONG_OBJECT_TYPE,
+                "cannot copy from partitioned table \"{}\"",
+                table.name
+            );
+            return Err(error.with_hint("Try the COPY (SELECT ...) TO variant."));
+        }
         if let [SelectItem::Expr { .. }, ..] = items {
             columns.iter().try_for_each(|column| check_copied_column(table, &column.name))?;
         }

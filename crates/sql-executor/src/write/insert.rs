@@ -23,6 +23,8 @@ pub(super) struct Insert {
     row: RowSlots,
     copy_filter: Option<TargetProgram>,
     writer: TableWriter,
+    /// Present if the table is partitioned. `writer` then only has the statement triggers.
+    destinations: Option<std::sync::Arc<super::partition::Destinations>>,
     on_conflict: Option<OnConflict>,
 }
 
@@ -81,6 +83,7 @@ impl TargetCompiler<'_, '_> {
         }
         Ok(Insert {
             values: builder.finish(),
+            destinations: self.partition.destinations.clone(),
             row,
             copy_filter: copy_filter
                 .map(|filter| self.compile_conditions(std::slice::from_ref(filter))),
@@ -135,6 +138,21 @@ impl RowAction for Insert {
         {
             return Ok(None);
         }
+        match &self.destinations {
+            Some(destinations) => destinations.insert_row(row, registers, execution),
+            None => self.insert_row(row, registers, execution),
+        }
+    }
+}
+
+impl Insert {
+    #[inline]
+    pub fn insert_row(
+        &self,
+        row: Row,
+        registers: &mut [Value],
+        execution: &Execution,
+    ) -> WriteResult {
         let Some(row) = self.writer.prepare_row(None, row, registers, execution)? else {
             return Ok(None);
         };
@@ -153,9 +171,7 @@ impl RowAction for Insert {
         }
         self.writer.store_row(None, row, execution).map(Some)
     }
-}
 
-impl Insert {
     /// If there is no conflict, the keys of `row` in all arbiters stay locked.
     fn find_conflict(
         &self,

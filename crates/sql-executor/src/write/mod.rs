@@ -17,6 +17,7 @@ mod foreign_key;
 mod increment;
 mod insert;
 mod merge;
+mod partition;
 mod row_rules;
 mod row_search;
 mod table_writer;
@@ -82,22 +83,9 @@ impl Compiler<'_> {
         let Modification { input, target } = modification;
         let input = self.compile_node(input)?;
         let mut compiler = TargetCompiler::new(self, target)?;
-        let action: Box<dyn RowAction> = match &target.action {
-            WriteAction::Insert { values, copy_filter, on_conflict } => Box::new(
-                compiler.compile_insert(values, copy_filter.as_ref(), on_conflict.as_ref())?,
-            ),
-            WriteAction::Update { search, set, increment: Some(increment) } => {
-                compiler.compile_increment(search, set, increment)?
-            }
-            WriteAction::Update { search, set, increment: None } => {
-                Box::new(compiler.compile_searched_change(search, Some(set))?)
-            }
-            WriteAction::Delete { search } => {
-                Box::new(compiler.compile_searched_change(search, None)?)
-            }
-            WriteAction::Merge { search, clauses } => {
-                Box::new(compiler.compile_merge(search, clauses)?)
-            }
+        let action = match compiler.table.is_partitioned() {
+            true => compiler.compile_partitioned_action()?,
+            false => compiler.compile_action()?,
         };
         let returning = compiler.compile_projection(&target.returning);
         Ok(Box::new(ModifyNode {
@@ -107,6 +95,26 @@ impl Compiler<'_> {
             trigger_sets: compiler.into_trigger_sets(),
             returning,
         }))
+    }
+}
+
+impl TargetCompiler<'_, '_> {
+    fn compile_action(&mut self) -> SqlResult<Box<dyn RowAction>> {
+        Ok(match &self.target.action {
+            WriteAction::Insert { values, copy_filter, on_conflict } => {
+                Box::new(self.compile_insert(values, copy_filter.as_ref(), on_conflict.as_ref())?)
+            }
+            WriteAction::Update { search, set, increment: Some(increment) } => {
+                self.compile_increment(search, set, increment)?
+            }
+            WriteAction::Update { search, set, increment: None } => {
+                Box::new(self.compile_searched_change(search, Some(set))?)
+            }
+            WriteAction::Delete { search } => Box::new(self.compile_searched_change(search, None)?),
+            WriteAction::Merge { search, clauses } => {
+                Box::new(self.compile_merge(search, clauses)?)
+            }
+        })
     }
 }
 

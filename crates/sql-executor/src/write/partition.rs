@@ -32,8 +32,8 @@ pub(super) struct PartitionScope {
     router: Option<Arc<PartitionRouter>>,
     /// Present if the table is a leaf of the named one.
     pub leaf_number: Option<usize>,
-/// Present with `leaf_number`.
-named_table_id: Option<Oid>,
+    /// Present with `leaf_number`.
+    named_table_id: Option<Oid>,
     /// Present if a new row must be routed.
     pub destinations: Option<Arc<Destinations>>,
 }
@@ -68,8 +68,8 @@ pub(super) struct BoundGuard {
 pub(super) struct RowMover {
     deletion: TableWriter,
     updated_keys: KeyWatcher,
-/// The named table, if its update triggers have transition tables.
-transition_table_id: Option<Oid>,
+    /// The named table, if its update triggers have transition tables.
+    transition_table_id: Option<Oid>,
     destinations: Arc<Destinations>,
 }
 
@@ -86,7 +86,9 @@ impl TargetCompiler<'_, '_> {
         let router = self.get_router()?;
         let leaves = self.compiler.catalog.list_leaves(self.table.id);
         let template = WriteTarget { partition_rules: Vec::new(), ..self.target.clone() };
-let create_target = |(number, leaf): (usize, &&Table)| self.create_leaf_target(template.clone(), number, leaf);
+        let create_target = |(number, leaf): (usize, &&Table)| {
+            self.create_leaf_target(template.clone(), number, leaf)
+        };
         let targets = Vec::from_iter(leaves.iter().enumerate().map(create_target));
         if !matches!(self.target.action, WriteAction::Delete { .. }) {
             let inserts = self.compile_leaves(&targets, |compiler| {
@@ -110,15 +112,21 @@ let create_target = |(number, leaf): (usize, &&Table)| self.create_leaf_target(t
         }))
     }
 
-    fn create_leaf_target(&self, mut target: WriteTarget, number: usize, leaf: &Table) -> WriteTarget {
-target.table_id = leaf.id;
-if let Some(rules) = self.target.partition_rules.get(number) {
-target.rules.checks.clone_from(&rules.checks);
-target.rules.generated_columns.clone_from(&rules.generated_columns);
-}
+    fn create_leaf_target(
+        &self,
+        mut target: WriteTarget,
+        number: usize,
+        leaf: &Table,
+    ) -> WriteTarget {
+        target.table_id = leaf.id;
+        if let Some(rules) = self.target.partition_rules.get(number) {
+            target.rules.checks.clone_from(&rules.checks);
+            target.rules.generated_columns.clone_from(&rules.generated_columns);
+        }
         if let WriteAction::Insert { on_conflict: Some(clause), .. } = &mut target.action {
             if !clause.has_target {
-                let indexes = leaf.indexes.iter().filter(|index| index.is_unique || index.is_exclusion());
+                let indexes =
+                    leaf.indexes.iter().filter(|index| index.is_unique || index.is_exclusion());
                 let arbiters = indexes.map(|index| Arbiter { index_id: index.id, condition: None });
                 clause.arbiters = arbiters.collect();
             }
@@ -138,25 +146,34 @@ target.rules.generated_columns.clone_from(&rules.generated_columns);
         let compile_leaf = |(number, target)| {
             count_steps(64)?;
             let mut compiler = TargetCompiler::new(self.compiler, target)?;
-            compiler.partition =
-                PartitionScope { leaf_number: Some(number), named_table_id: Some(self.table.id), ..self.partition.clone() };
+            compiler.partition = PartitionScope {
+                leaf_number: Some(number),
+                named_table_id: Some(self.table.id),
+                ..self.partition.clone()
+            };
             compile(&mut compiler)
         };
         targets.iter().enumerate().map(compile_leaf).collect()
     }
 
-/// Makes a leaf add its rows to the transition tables of the table that the statement names.
-pub fn redirect_transition_rows(&self, mut triggers: TriggerSet) -> SqlResult<TriggerSet> {
-if let Some(table_id) = self.partition.named_table_id {
-triggers.transition_table_id = self.find_transition_table(table_id, triggers.operation)?;
-}
-Ok(triggers)
-}
+    /// Makes a leaf add its rows to the transition tables of the table that the statement names.
+    pub fn redirect_transition_rows(&self, mut triggers: TriggerSet) -> SqlResult<TriggerSet> {
+        if let Some(table_id) = self.partition.named_table_id {
+            triggers.transition_table_id =
+                self.find_transition_table(table_id, triggers.operation)?;
+        }
+        Ok(triggers)
+    }
 
-fn find_transition_table(&self, table_id: Oid, operation: TriggerOperation) -> SqlResult<Option<Oid>> {
-let (catalog, columns) = (self.compiler.catalog, &ColumnIndexes::new());
-Ok(TriggerSet::new(catalog, catalog.get_table(table_id)?, operation, columns).transition_table_id)
-}
+    fn find_transition_table(
+        &self,
+        table_id: Oid,
+        operation: TriggerOperation,
+    ) -> SqlResult<Option<Oid>> {
+        let (catalog, columns) = (self.compiler.catalog, &ColumnIndexes::new());
+        Ok(TriggerSet::new(catalog, catalog.get_table(table_id)?, operation, columns)
+            .transition_table_id)
+    }
 
     /// Returns `None` if no write of `written_columns` can leave the bounds of the table.
     pub fn compile_bound_guard(
@@ -165,7 +182,8 @@ Ok(TriggerSet::new(catalog, catalog.get_table(table_id)?, operation, columns).tr
         written_columns: &ColumnIndexes,
         has_before_triggers: bool,
     ) -> SqlResult<Option<Box<BoundGuard>>> {
-        let is_routed = self.partition.leaf_number.is_some() && operation == TriggerOperation::Insert;
+        let is_routed =
+            self.partition.leaf_number.is_some() && operation == TriggerOperation::Insert;
         if self.table.get_parent_id().is_none()
             || self.table.is_partitioned()
             || (is_routed && !has_before_triggers)
@@ -180,7 +198,8 @@ Ok(TriggerSet::new(catalog, catalog.get_table(table_id)?, operation, columns).tr
         Ok(Some(Box::new(BoundGuard {
             table_id: self.table.id,
             router,
-            is_conflict_update: is_update && matches!(self.target.action, WriteAction::Insert { .. }),
+            is_conflict_update: is_update
+                && matches!(self.target.action, WriteAction::Insert { .. }),
             mover: destinations.map(|destinations| self.compile_mover(destinations)).transpose()?,
         })))
     }
@@ -191,11 +210,16 @@ Ok(TriggerSet::new(catalog, catalog.get_table(table_id)?, operation, columns).tr
         let table_ids = Vec::from_iter(tables.map(|table| table.id));
         let mut deletion = self.compile_writer(TriggerOperation::Delete, ColumnIndexes::new())?;
         deletion.keys.retain_referenced_keys(|id| !table_ids.contains(&id));
-        let mut updated_keys =
-            KeyWatcher::new(catalog, self.table, TriggerOperation::Update, &self.list_all_columns())?;
+        let mut updated_keys = KeyWatcher::new(
+            catalog,
+            self.table,
+            TriggerOperation::Update,
+            &self.list_all_columns(),
+        )?;
         updated_keys.retain_referenced_keys(|id| table_ids.contains(&id));
-        let transition_table_id = self.find_transition_table(destinations.table_id, TriggerOperation::Update)?;
-Ok(RowMover { transition_table_id, deletion, updated_keys, destinations })
+        let transition_table_id =
+            self.find_transition_table(destinations.table_id, TriggerOperation::Update)?;
+        Ok(RowMover { transition_table_id, deletion, updated_keys, destinations })
     }
 }
 
@@ -204,7 +228,12 @@ fn add_leaf_number(number: usize, row: LockedRow) -> LockedRow {
 }
 
 impl Destinations {
-    pub fn insert_row(&self, row: Row, registers: &mut [Value], execution: &Execution) -> WriteResult {
+    pub fn insert_row(
+        &self,
+        row: Row,
+        registers: &mut [Value],
+        execution: &Execution,
+    ) -> WriteResult {
         let environment = &execution.environment;
         if !self.router.contains_row(self.table_id, &row, environment)? {
             return Err(create_bound_violation(self.table_id, &row, execution)?);
@@ -270,29 +299,30 @@ impl RowMover {
         registers: &mut [Value],
         execution: &Execution,
     ) -> WriteResult {
-        let (Self { deletion, updated_keys, transition_table_id, destinations }, environment) = (self, &execution.environment);
+        let (Self { deletion, updated_keys, transition_table_id, destinations }, environment) =
+            (self, &execution.environment);
         if !deletion.triggers.fire_before_row(Some(&old_row.values), None, environment)? {
             return Ok(None);
         }
         if deletion.find_later_write(old_row.row_id, execution)?.is_some() {
             return Err(super::violation::create_triggered_change_error("deleted"));
         }
-let events = &execution.shared.events;
-events.borrow_mut().transitions.is_suspended = true;
+        let events = &execution.shared.events;
+        events.borrow_mut().transitions.is_suspended = true;
         deletion.delete_row(old_row, execution)?;
         let new_row = destinations.insert_row(row, registers, execution)?;
-events.borrow_mut().transitions.is_suspended = false;
+        events.borrow_mut().transitions.is_suspended = false;
         if !environment.host.is_replica_session() {
             if new_row.is_none() && updated_keys.list_columns().next().is_some() {
                 return Err(SqlError::unsupported(
                     "a trigger that skips a referenced row which moves to its partition",
                 ));
             }
-if let Some((table_id, new_row)) = transition_table_id.zip(new_row.as_ref()) {
-let (old_row, new_row) = (Some(&old_row.values[..]), Some(&new_row.values[..]));
-let event = TriggerEvent { operation: TriggerOperation::Update, old_row, new_row };
-events.borrow_mut().transitions.add_row(table_id, &event, execution.get_space())?;
-}
+            if let Some((table_id, new_row)) = transition_table_id.zip(new_row.as_ref()) {
+                let (old_row, new_row) = (Some(&old_row.values[..]), Some(&new_row.values[..]));
+                let event = TriggerEvent { operation: TriggerOperation::Update, old_row, new_row };
+                events.borrow_mut().transitions.add_row(table_id, &event, execution.get_space())?;
+            }
             let versions = RowVersions { old_row: Some(old_row), new_row: new_row.as_ref() };
             updated_keys.queue_events(versions, &mut events.borrow_mut(), environment)?;
         }
@@ -301,16 +331,26 @@ events.borrow_mut().transitions.add_row(table_id, &event, execution.get_space())
 }
 
 #[cold]
-fn create_bound_violation(table_id: Oid, row: &[Value], execution: &Execution) -> SqlResult<SqlError> {
+fn create_bound_violation(
+    table_id: Oid,
+    row: &[Value],
+    execution: &Execution,
+) -> SqlResult<SqlError> {
     let table = execution.catalog.get_table(table_id)?;
     let name = &table.name;
-    let error =
-        sql_error!(CHECK_VIOLATION, "new row for relation \"{name}\" violates partition constraint");
+    let error = sql_error!(
+        CHECK_VIOLATION,
+        "new row for relation \"{name}\" violates partition constraint"
+    );
     Ok(add_failing_row(error, table, row, &execution.environment))
 }
 
 #[cold]
-fn create_routing_error(table_id: Oid, key: &[Value], execution: &Execution) -> SqlResult<SqlError> {
+fn create_routing_error(
+    table_id: Oid,
+    key: &[Value],
+    execution: &Execution,
+) -> SqlResult<SqlError> {
     let (catalog, table) = (execution.catalog, execution.catalog.get_table(table_id)?);
     let format_name = |key| format_index_key(table, key, catalog, Style::Pretty);
     let names = get_key(table)?.keys.iter().map(format_name).collect::<SqlResult<Vec<_>>>()?;

@@ -11,6 +11,7 @@ use celldb_transaction::{
 
 use super::exclusion::ExclusionRule;
 use super::foreign_key::KeyWatcher;
+use super::partition::{BoundGuard, RowMover};
 use super::row_rules::RowRules;
 use super::target::{ColumnIndexes, TargetCompiler};
 use super::trigger::{TriggerSet, has_before_update_trigger};
@@ -23,7 +24,8 @@ pub(super) struct TableWriter {
     pub triggers: Arc<TriggerSet>,
     assigned_columns: ColumnIndexes,
     rules: RowRules,
-    keys: KeyWatcher,
+    pub keys: KeyWatcher,
+    bound_guard: Option<Box<BoundGuard>>,
     pub exclusion_rules: Vec<Arc<ExclusionRule>>,
 }
 
@@ -42,8 +44,8 @@ impl TargetCompiler<'_, '_> {
         assigned_columns: ColumnIndexes,
     ) -> SqlResult<TableWriter> {
         let (catalog, table) = (self.compiler.catalog, self.table);
-        let triggers =
-            Arc::new(TriggerSet::new(catalog, table, operation, &self.list_updated_columns()));
+        let triggers = TriggerSet::new(catalog, table, operation, &self.list_updated_columns());
+        let triggers = Arc::new(self.redirect_transition_rows(triggers)?);
         self.trigger_sets.push(Arc::clone(&triggers));
         let mut written_columns = match operation {
             TriggerOperation::Update if triggers.has_before_row_triggers() => {
@@ -53,6 +55,11 @@ impl TargetCompiler<'_, '_> {
         };
         self.add_generated_columns(&mut written_columns);
         Ok(TableWriter {
+            bound_guard: self.compile_bound_guard(
+                operation,
+                &written_columns,
+                triggers.has_before_row_triggers(),
+            )?,
             schema: Arc::clone(&self.schema),
             triggers,
             assigned_columns,
@@ -146,8 +153,27 @@ impl TableWriter {
                 execution,
             )?;
         }
+        // The rules of the other partition apply to a row that moves.
+        if self.find_mover(&row, execution)?.is_some() {
+            return Ok(Some(row));
+        }
+        let check_bound = |row: &Row| {
+            self.bound_guard.iter().try_for_each(|guard| guard.check_row(row, execution))
+        };
+        if old_row.is_some() {
+            check_bound(&row)?;
+        }
         self.rules.complete_row(Arc::make_mut(&mut row), registers, execution)?;
+        if old_row.is_none() {
+            check_bound(&row)?;
+        }
         Ok(Some(row))
+    }
+
+    /// Returns `None` unless the updated `row` belongs to another partition.
+    #[inline]
+    pub fn find_mover(&self, row: &[Value], execution: &Execution) -> SqlResult<Option<&RowMover>> {
+        self.bound_guard.as_ref().map_or(Ok(None), |guard| guard.find_mover(row, execution))
     }
 
     /// Inserts a prepared `row`, or replaces `old_row` with it.

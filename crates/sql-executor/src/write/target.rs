@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use celldb_sql_binder::partition::combine_row_id;
 use celldb_sql_catalog::Table;
 use celldb_sql_parser::ast::TriggerOperation::{Delete, Insert, Update};
 use celldb_sql_planner::plan::{RowSlots, Scalar, Slot, WriteTarget};
@@ -24,6 +25,7 @@ pub(super) struct TargetCompiler<'c, 'a> {
     pub schema: Arc<TableSchema>,
     /// Those of the writers that have been compiled.
     pub trigger_sets: Vec<Arc<TriggerSet>>,
+    pub partition: super::partition::PartitionScope,
 }
 
 /// The columns of a row that some expressions read, each with its register.
@@ -33,6 +35,8 @@ pub(super) struct RowInput(pub Vec<ScanColumn>);
 pub(super) struct TargetProgram {
     pub input: RowInput,
     row_id: Option<Register>,
+    /// Makes the row id that of the partitioned table which the statement names.
+    leaf_number: Option<usize>,
     program: Program,
 }
 
@@ -40,7 +44,14 @@ impl<'c, 'a> TargetCompiler<'c, 'a> {
     pub fn new(compiler: &'c mut Compiler<'a>, target: &'c WriteTarget) -> SqlResult<Self> {
         let table = compiler.catalog.get_table(target.table_id)?;
         let schema = compiler.get_table_schema(table.id)?;
-        Ok(Self { compiler, target, table, schema, trigger_sets: Vec::new() })
+        Ok(Self {
+            compiler,
+            target,
+            table,
+            schema,
+            trigger_sets: Vec::new(),
+            partition: Default::default(),
+        })
     }
 
     /// Returns the columns of the target that `scalars` read.
@@ -55,7 +66,12 @@ impl<'c, 'a> TargetCompiler<'c, 'a> {
     /// `program` reads no other columns of the target than `columns`.
     pub fn attach_program(&self, program: Program, columns: &ColumnIndexes) -> TargetProgram {
         let row_id = self.target.row_id.map(Slot::get_index);
-        TargetProgram { input: RowInput::new(self.target.row, columns), row_id, program }
+        TargetProgram {
+            input: RowInput::new(self.target.row, columns),
+            row_id,
+            leaf_number: self.partition.leaf_number,
+            program,
+        }
     }
 
     pub fn compile_conditions(&mut self, conditions: &[Scalar]) -> TargetProgram {
@@ -131,7 +147,8 @@ impl TargetProgram {
         host: &impl ProgramHost,
     ) -> SqlResult<bool> {
         if let Some(register) = self.row_id {
-            registers[register] = Value::Int(row.row_id);
+            let row_id = self.leaf_number.map(|number| combine_row_id(number, row.row_id));
+            registers[register] = Value::Int(row_id.unwrap_or(row.row_id));
         }
         self.test_row(&row.values, registers, host)
     }

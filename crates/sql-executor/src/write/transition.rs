@@ -22,7 +22,11 @@ pub(crate) struct TransitionRows {
 
 /// The transition tables of one statement.
 #[derive(Clone, Default)]
-pub(super) struct TransitionList(Vec<TransitionRows>);
+pub(super) struct TransitionList {
+    tables: Vec<TransitionRows>,
+    /// A row is moving to another partition, which counts as neither a deletion nor an insertion.
+    pub is_suspended: bool,
+}
 
 impl TransitionList {
     /// Returns the index of the rows to which `operation` on `table_id` adds.
@@ -30,10 +34,10 @@ impl TransitionList {
         let is_open = |rows: &TransitionRows| {
             (rows.table_id, rows.operation, rows.is_closed) == (table_id, operation, false)
         };
-        self.0.iter().rposition(is_open).unwrap_or_else(|| {
+        self.tables.iter().rposition(is_open).unwrap_or_else(|| {
             let log = EventLog::default();
-            self.0.push(TransitionRows { table_id, operation, log, is_closed: false });
-            self.0.len() - 1
+            self.tables.push(TransitionRows { table_id, operation, log, is_closed: false });
+            self.tables.len() - 1
         })
     }
 
@@ -43,6 +47,9 @@ impl TransitionList {
         event: &TriggerEvent,
         space: &Rc<WorkSpace>,
     ) -> SqlResult<()> {
+        if self.is_suspended {
+            return Ok(());
+        }
         let header = EventHeader {
             kind: EventKind::RowTrigger,
             operation: event.operation,
@@ -54,11 +61,11 @@ impl TransitionList {
         let [old_values, new_values] =
             [event.old_row, event.new_row].map(|row| row.unwrap_or_default().iter());
         let index = self.open_rows(table_id, event.operation);
-        self.0[index].log.push(header, old_values, new_values, space)
+        self.tables[index].log.push(header, old_values, new_values, space)
     }
 
     pub fn close_rows(&mut self, index: usize) -> Option<TransitionRows> {
-        let rows = self.0.get_mut(index)?;
+        let rows = self.tables.get_mut(index)?;
         rows.is_closed = true;
         Some(rows.clone())
     }

@@ -31,7 +31,7 @@ pub(super) struct TriggerSet {
     key_position: usize,
     after_statement: Vec<Oid>,
     /// The table, if a trigger has transition tables.
-    transition_table_id: Option<Oid>,
+    pub transition_table_id: Option<Oid>,
 }
 
 pub(super) fn find_trigger(catalog: &Catalog, id: Oid) -> Option<&Trigger> {

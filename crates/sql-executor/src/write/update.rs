@@ -169,6 +169,12 @@ impl RowChange {
             return Ok(ChangeOutcome::AlreadyModified { is_same_command });
         }
         Ok(ChangeOutcome::Written(match new_row {
+            Some(row) if let Some(mover) = writer.find_mover(&row, execution)? => {
+                match mover.move_row(&old_row, row, registers, execution)? {
+                    Some(row) => row,
+                    None => return Ok(ChangeOutcome::SkippedByTrigger),
+                }
+            }
             Some(row) => writer.store_row(Some(&old_row), row, execution)?,
             None => writer.delete_row(&old_row, execution).map(|()| old_row)?,
         }))

@@ -48,7 +48,7 @@ pub(super) fn create_type_error(table: &Table, column_index: usize) -> SqlError 
     ))
 }
 
-fn add_failing_row(
+pub(super) fn add_failing_row(
     error: SqlError,
     table: &Table,
     row: &[Value],

@@ -1,7 +1,7 @@
 //! Detection of the row changes that concern a foreign key.
 
 use celldb_sql_binder::routine::is_distinct;
-use celldb_sql_catalog::{Catalog, ColumnId, ForeignKey, Oid, Table};
+use celldb_sql_catalog::{Catalog, ColumnId, ForeignKey, Item, Oid, Table};
 use celldb_sql_parser::ast::{Deferral, ReferentialAction, TriggerOperation};
 use celldb_sql_types::{Context, SqlResult, Type, Value};
 
@@ -26,23 +26,25 @@ pub(in crate::write) struct KeyWatcher {
 
 struct WatchedKey {
     header: EventHeader,
+    referenced_table_id: Oid,
     is_match_full: bool,
     is_validated: bool,
     columns: KeyColumns,
 }
 
 impl KeyWatcher {
-    pub fn new(
-        catalog: &Catalog,
-        table: &Table,
+    pub fn new<'a>(
+        catalog: &'a Catalog,
+        table: &'a Table,
         operation: TriggerOperation,
         written_columns: &ColumnIndexes,
     ) -> SqlResult<Self> {
-        let watch_key = |kind, table_id, key: &ForeignKey, column_ids, deferral| {
+        let watch_key = |kind, table_id, key: &ForeignKey, (owner, column_ids), deferral| {
             let header =
                 EventHeader { kind, operation, deferral, owner_id: key.id, table_id, row_id: 0 };
             let is_match_full = key.is_match_full && kind == EventKind::ReferencingKey;
-            locate_columns(table, column_ids).map(|columns| WatchedKey {
+            locate_columns(owner, column_ids).map(|columns| WatchedKey {
+                referenced_table_id: key.referenced_table_id,
                 header,
                 is_match_full,
                 is_validated: key.is_validated,
@@ -51,7 +53,15 @@ impl KeyWatcher {
         };
         let mut keys = Vec::new();
         if operation != TriggerOperation::Insert {
-            for (referencing, key) in catalog.get_referencing_keys(table.id) {
+            let list_keys = |owner: &'a Table| {
+                catalog.get_referencing_keys(owner.id).into_iter().map(move |pair| (owner, pair))
+            };
+            for (owner, (referencing, key)) in catalog.list_ancestors(table).flat_map(list_keys) {
+                // The key of a partitioned table also acts on its partitions.
+                if referencing.find_parent_item(Item::ForeignKey(referencing.id, key.id)).is_some()
+                {
+                    continue;
+                }
                 let deferral = match get_action(key, operation) {
                     ReferentialAction::NoAction => key.deferral,
                     _ => Deferral::NotDeferrable,
@@ -60,7 +70,7 @@ impl KeyWatcher {
                     EventKind::ReferencedKey,
                     referencing.id,
                     key,
-                    &key.referenced_column_ids,
+                    (owner, &key.referenced_column_ids),
                     deferral,
                 )?);
             }
@@ -70,7 +80,7 @@ impl KeyWatcher {
                 EventKind::ReferencingKey,
                 table.id,
                 key,
-                &key.column_ids,
+                (table, &key.column_ids),
                 key.deferral,
             )?);
         }
@@ -81,6 +91,14 @@ impl KeyWatcher {
             referencing_table_id: (!table.foreign_keys.is_empty()).then_some(table.id),
             keys,
         })
+    }
+
+    /// Keeps only the keys that refer to this table or to an ancestor whose id `is_kept` accepts.
+    pub fn retain_referenced_keys(&mut self, is_kept: impl Fn(Oid) -> bool) {
+        self.referencing_table_id = None;
+        self.keys.retain(|key| {
+            key.header.kind == EventKind::ReferencedKey && is_kept(key.referenced_table_id)
+        });
     }
 
     pub fn list_columns(&self) -> impl Iterator<Item = usize> {
