@@ -22,8 +22,8 @@ const TERMINATE_SESSIONS: &str = "
     SELECT pid, pg_terminate_backend(pid) FROM pg_stat_activity
     WHERE pid <> pg_backend_pid() AND pid = coalesce($1, pid)";
 
-async fn connect(config: &RegionConfig, name: String) -> anyhow::Result<Client> {
-    let url = get_url(config, &name).await?;
+pub async fn connect_as_operator(config: &RegionConfig, name: &str) -> anyhow::Result<Client> {
+    let url = get_url(config, name).await?;
     let url = format!("{url}&application_name={OPERATOR_APPLICATION_NAME}");
     let client = connect_to_database(config, &url).await?;
     // The tenant's settings and functions must not affect the operator's statements.
@@ -32,7 +32,7 @@ async fn connect(config: &RegionConfig, name: String) -> anyhow::Result<Client> 
 }
 
 pub async fn print_connections(config: &RegionConfig, name: String) -> anyhow::Result<()> {
-    let rows = connect(config, name).await?.query(LIST_SESSIONS, &[]).await?;
+    let rows = connect_as_operator(config, &name).await?.query(LIST_SESSIONS, &[]).await?;
     // A tenant's text must not control the operator's terminal.
     let format_cell = |text: Option<&str>| text.unwrap_or_default().replace(char::is_control, " ");
     let rows = rows.iter().map(|row| std::array::from_fn(|index| format_cell(row.get(index))));
@@ -45,7 +45,8 @@ pub async fn disconnect(
     name: String,
     process_id: Option<i32>,
 ) -> anyhow::Result<()> {
-    let rows = connect(config, name).await?.query(TERMINATE_SESSIONS, &[&process_id]).await?;
+    let rows =
+        connect_as_operator(config, &name).await?.query(TERMINATE_SESSIONS, &[&process_id]).await?;
     if let Some(process_id) = process_id {
         ensure!(!rows.is_empty(), "the database has no connection with the PID {process_id}");
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use celldb_config::RegionConfig;
 use celldb_control::{
     MAX_NAMES_PER_REQUEST, Operation, apply_operation, lift_quarantine, list_databases,
+    suspend_database,
 };
 use celldb_protocol::credentials::Access;
 
@@ -14,7 +15,7 @@ use crate::import::{self, ImportArgs};
 use crate::migrate::{self, MigrateArgs};
 use crate::moves::{self, MoveArgs};
 use crate::restore::{self, RestoreArgs};
-use crate::{connections, export};
+use crate::{connections, export, usage};
 
 #[derive(clap::Args)]
 pub struct DbArgs {
@@ -83,7 +84,15 @@ enum DbCommand {
     Move(MoveArgs),
     /// Apply versioned SQL files to many databases, and print those that have failed
     Migrate(MigrateArgs),
-    /// Let a database that has crashed its owners serve again; works while control is down
+    /// Print the CPU time, pages and bytes that databases have used
+    Usage(Names),
+    /// Refuse all requests to a database, and keep its data; works while control is down
+    Suspend {
+        /// The database name
+        name: String,
+    },
+    /// Let a suspended database, or one that has crashed its owners, serve again; works while control is down
+    #[command(visible_alias = "resume")]
     Unquarantine {
         /// The database name
         name: String,
@@ -139,6 +148,8 @@ pub async fn run(arguments: DbArgs) -> anyhow::Result<()> {
         DbCommand::Disconnect { pid, name } => {
             return connections::disconnect(&config, name, pid).await;
         }
+        DbCommand::Usage(Names { names }) => return usage::print_usage(&config, names).await,
+        DbCommand::Suspend { name } => return suspend_database(&config, &name).await,
         DbCommand::Unquarantine { name } => return lift_quarantine(&config, &name).await,
         DbCommand::Create { cell, template: Some(template), names } => {
             for name in names.names {

@@ -25,6 +25,7 @@ mod restore;
 mod sql_client;
 mod status;
 mod table;
+mod usage;
 
 use std::io::{self, ErrorKind};
 use std::process::ExitCode;

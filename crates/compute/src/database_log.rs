@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use celldb_engine::{DatabaseLog, LogError};
+use celldb_engine::{DatabaseLog, LogError, LogTraffic};
 use celldb_event_loop::read_uptime;
 use celldb_protocol::page::FetchedPages;
 use celldb_protocol::{DatabaseId, Lsn, PageNumber, Round};
@@ -22,6 +22,7 @@ pub(crate) struct DatabaseLogHandle {
     pub database: DatabaseId,
     admission: WriteAdmission,
     fetch_backlog: FetchBacklog,
+    traffic: Cell<LogTraffic>,
     /// The round that the newest request will wait for at the output gate.
     arrival_round: Cell<Round>,
 }
@@ -34,6 +35,7 @@ impl DatabaseLogHandle {
             database,
             admission,
             fetch_backlog: FetchBacklog::default(),
+            traffic: Cell::default(),
             arrival_round: Cell::default(),
         }
     }
@@ -59,6 +61,13 @@ impl DatabaseLogHandle {
         tracker
     }
 
+    fn append_admitted(&self, payload: Bytes) -> Result<Lsn, LogError> {
+        let appended_bytes = self.traffic.get().appended_bytes + payload.len() as u64;
+        let lsn = self.group_log.append(payload)?;
+        self.traffic.update(|traffic| LogTraffic { appended_bytes, ..traffic });
+        Ok(lsn)
+    }
+
     pub fn stop_tracking(&self) {
         self.group_log.trackers.borrow_mut().remove(&self.database);
     }
@@ -73,12 +82,12 @@ impl DatabaseLog for DatabaseLogHandle {
 
     fn append(&self, payload: Bytes) -> Result<Lsn, LogError> {
         self.admission.admit_commit(&self.group_log, &payload)?;
-        self.group_log.append(payload)
+        self.append_admitted(payload)
     }
 
     fn append_freeing_commit(&self, payload: Bytes) -> Result<Lsn, LogError> {
         self.admission.admit_freeing_commit(&self.group_log, &payload)?;
-        self.group_log.append(payload)
+        self.append_admitted(payload)
     }
 
     fn get_committed_lsn(&self) -> Lsn {
@@ -101,7 +110,13 @@ impl DatabaseLog for DatabaseLogHandle {
         let round = if client.pacer.is_batching() { Round(0) } else { self.arrival_round.get() };
         self.group_log.use_writer(|writer| writer.request_round(round))?;
         let _running_fetch = self.fetch_backlog.start_fetch(&client.fetch_window);
+        let fetched_page_count = self.traffic.get().fetched_page_count + pages.len() as u64;
+        self.traffic.update(|traffic| LogTraffic { fetched_page_count, ..traffic });
         client.fetch_pages(group, self.database, pages, min_lsn).await
+    }
+
+    fn get_traffic(&self) -> LogTraffic {
+        self.traffic.get()
     }
 
     fn get_epoch_age(&self) -> Duration {

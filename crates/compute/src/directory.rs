@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 use crate::database_log::DatabaseLogHandle;
 use crate::group_log::GroupLog;
 use crate::log_client::LogClient;
+use crate::metering::log_usage;
 use crate::write_admission::LogQuota;
 
 struct OpenGroup {
@@ -70,7 +71,16 @@ impl Directory {
         let Some(open_group) = self.groups.borrow_mut().remove(&group) else { return };
         open_group.log.fail_waiters();
         self.client.cancel_fetches(group);
-        open_group.databases.values().for_each(Database::close);
+        open_group.databases.values().for_each(|database| self.close_database(database));
+    }
+
+    fn close_database(&self, database: &Database) {
+        database.close();
+        log_usage(database, &self.client.get_map());
+    }
+
+    pub fn list_open_databases(&self) -> Vec<Database> {
+        self.groups.borrow().values().flat_map(|group| group.databases.values().cloned()).collect()
     }
 
     pub fn find_log(&self, group: GroupId) -> Option<Rc<GroupLog>> {
@@ -110,7 +120,7 @@ impl Directory {
         let open_group = open_group.filter(|open| Rc::ptr_eq(&open.log, &log.group_log));
         let database = open_group.and_then(|open| open.databases.remove(&log.database));
         drop(groups);
-        database.iter().for_each(Database::close);
+        database.iter().for_each(|database| self.close_database(database));
         Suspension {
             directory: Rc::clone(self),
             log: DatabaseLogHandle::new(log.group_log.clone(), log.database),

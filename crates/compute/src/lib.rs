@@ -16,6 +16,7 @@ mod import;
 mod load;
 mod log_client;
 mod member_change;
+mod metering;
 mod moves;
 mod pacing;
 mod reader_thread;
@@ -90,6 +91,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     );
     let busy_load = load::estimate_load(settings.busy_cpu_percent as f32 / 100.0);
     let balancer = Rc::new(RefCell::new(Balancer::new(node.id, busy_load)));
+    tokio::task::spawn_local(metering::report_usage(client.clone(), directory.clone()));
     tokio::task::spawn_local(load::exchange_loads(
         node.id,
         network.clone(),

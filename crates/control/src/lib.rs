@@ -36,7 +36,7 @@ pub use error::{ControlError, ControlErrorKind};
 pub use membership::Membership;
 pub use monitor::start_cell_monitor;
 pub use move_client::move_database;
-pub use quarantine::lift_quarantine;
+pub use quarantine::{lift_quarantine, suspend_database};
 pub use server::run;
 pub use staging::{StagedDatabase, StagingConflict, create_database_atomically};
 pub use status::get_status;

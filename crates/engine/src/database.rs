@@ -48,6 +48,7 @@ pub(crate) struct DatabaseState {
     /// which follows those of all earlier owners.
     pub last_commit_time: Cell<Timestamp>,
     pub migration: MigrationBarrier,
+    pub usage: crate::usage::Usage,
     loaded: OnceCell<()>,
 }
 
@@ -75,6 +76,7 @@ impl Database {
             header_lsn: Cell::default(),
             last_commit_time: Cell::new(read_clock()),
             migration: MigrationBarrier::default(),
+            usage: Default::default(),
             loaded: OnceCell::new(),
         }))
     }

@@ -31,6 +31,7 @@ mod session_table;
 mod storage;
 pub mod testing;
 mod transaction;
+mod usage;
 mod workers;
 
 pub use async_trait::async_trait;
@@ -40,7 +41,7 @@ pub use coroutine::{block_on, count_coroutines, is_on_coroutine, run_coroutine};
 pub use database::Database;
 pub use engine::{Engine, EngineOptions, EngineStatistics, EscalationThresholds};
 pub use interrupt::WaitTimes;
-pub use log::{DatabaseLog, LogError};
+pub use log::{DatabaseLog, LogError, LogTraffic};
 pub use pages::{FIRST_PAGE_NUMBER, HEADER_PAGE_COUNT, has_unreclaimed_pages};
 pub use preemption::{is_in_host, is_running_sql_code, run_in_host};
 pub use receipts::{MAX_RECEIPT_RESULT_SIZE, Receipt, ReceiptStatus, remove_receipts};
@@ -48,4 +49,5 @@ pub use session::{Session, SessionContext, SettingsRestorer};
 pub use transaction::{
     Isolation, Portal, Savepoint, Transaction, TransactionOptions, read_clock, set_clock_correction,
 };
+pub use usage::MAX_TEXT_BYTES;
 pub use workers::{dedicate_thread, find_job_database, find_newest_job_database};

@@ -28,6 +28,12 @@ impl From<LogError> for SqlError {
     }
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LogTraffic {
+    pub appended_bytes: u64,
+    pub fetched_page_count: u64,
+}
+
 /// The log of one database during one ownership epoch.
 #[async_trait(?Send)]
 pub trait DatabaseLog {
@@ -61,6 +67,11 @@ pub trait DatabaseLog {
     /// Returns whether so many fetches wait for the disks that no transaction should begin.
     fn has_fetch_backlog(&self) -> bool {
         false
+    }
+
+    /// Returns the totals of this handle.
+    fn get_traffic(&self) -> LogTraffic {
+        LogTraffic::default()
     }
 
     /// Returns the time since the takeover that began the epoch.

@@ -73,6 +73,7 @@ pub(crate) struct Tenant {
     shared_until: Cell<Instant>,
     /// Grows until the node reads it, to compare the load of its databases.
     pub running_time: Cell<Duration>,
+    pub total_running_time: Cell<Duration>,
     /// Triggered when the database is closed.
     pub cancellation: Cancellation,
     /// For its transactions and its running statements.
@@ -96,6 +97,7 @@ impl Tenant {
             window_start: Cell::new(now),
             used_time: Cell::default(),
             running_time: Cell::default(),
+            total_running_time: Cell::default(),
             cancellation: Cancellation::default(),
         }
     }
@@ -123,6 +125,7 @@ impl Tenant {
             self.start_window(start);
         }
         self.running_time.update(|total| total + (now - start));
+        self.total_running_time.update(|total| total + (now - start));
         self.used_time.update(|used| used.saturating_add(now - start));
         Some(now - resumed_at)
     }

@@ -184,6 +184,11 @@ impl Session {
         self.0.interrupt.cancellation.trigger(error);
     }
 
+    /// Blocks to list all sessions of the database.
+    pub fn list_sessions(&self) -> SqlResult<Vec<celldb_sql_binder::SessionActivity>> {
+        self.0.list_sessions()
+    }
+
     pub fn clear_cancellation(&self) {
         self.0.interrupt.cancellation.clear();
     }

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
+use celldb_sql_binder::SessionActivity;
 use celldb_sql_types::{SqlResult, sql_error};
 
 use crate::session::SessionState;
@@ -15,6 +16,25 @@ pub(crate) struct SessionTable(RefCell<BTreeMap<(i32, usize), Weak<SessionState>
 
 fn get_key(session: &SessionState) -> (i32, usize) {
     (session.context.get_backend_pid(), std::ptr::from_ref(session).addr())
+}
+
+impl SessionState {
+    /// Blocks to list the sessions of the database, including those that only their gateways know.
+    pub(crate) fn list_sessions(&self) -> SqlResult<Vec<SessionActivity>> {
+        let mut detached_rows = self.context.list_detached_sessions()?;
+        let mut rows = Vec::new();
+        for session in self.database.sessions.list_sessions() {
+            let Some(mut row) = session.context.describe_activity() else { continue };
+            row.awaited_lock = session.lock_owner.find_awaited_object();
+            rows.push(row);
+        }
+        // A session may have attached since its gateway answered. Both lists are ordered.
+        detached_rows.retain(|detached| {
+            rows.binary_search_by_key(&detached.process_id, |row| row.process_id).is_err()
+        });
+        rows.append(&mut detached_rows);
+        Ok(rows)
+    }
 }
 
 impl SessionTable {

@@ -130,6 +130,10 @@ fn check_rollback(map: &CellMap) -> SqlResult<()> {
 /// Fails with 55000, which PostgreSQL gives for a database that accepts no connections.
 fn check_quarantine(map: &CellMap, id: DatabaseId) -> SqlResult<()> {
     let Some(cause) = map.find_quarantine(id) else { return Ok(()) };
+    if cause == celldb_protocol::quarantine::CrashCause::Suspension {
+        return Err(sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "the database is suspended")
+            .with_hint("An operator can resume it with `celldb db resume`."));
+    }
     Err(sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "the database is quarantined")
         .with_detail(format!("Two compute nodes failed in its requests, the second by {cause}."))
         .with_hint("An operator can lift the quarantine with `celldb db unquarantine`."))

@@ -3,7 +3,9 @@
 use std::time::SystemTime;
 
 use celldb_postgres_wire::backend::{self, Authentication, create_password_error};
-use celldb_postgres_wire::startup::{ProxyPurpose, ProxyRequest, Startup, StartupPacket};
+use celldb_postgres_wire::startup::{
+    ProxyPurpose, ProxyRequest, Startup, StartupPacket, TLS_HANDSHAKE_BYTE,
+};
 use celldb_postgres_wire::{Reader, split_frame};
 use celldb_protocol::DatabaseId;
 use celldb_protocol::credentials::{Access, Login};
@@ -17,9 +19,6 @@ use crate::gateway::Gateway;
 use crate::proxied::{Ticket, receive_ticket};
 use crate::scram::{self, ScramExchange};
 use crate::stream::{ClientStream, ConnectionEnd, SMALL_INPUT_BYTES};
-
-/// The first byte of a TLS handshake record. No startup packet is long enough to begin with it.
-const TLS_HANDSHAKE_BYTE: u8 = 0x16;
 
 /// What a connection is for.
 pub enum Opening {
@@ -103,6 +102,13 @@ pub async fn open_connection(
     is_tls_required: bool,
 ) -> Result<Opening, ConnectionEnd> {
     let (mut has_tls, mut channel_binding, mut is_proxied) = (false, None, false);
+    if stream.get_input().is_empty() {
+        stream.read_input().await?;
+    }
+    if let (Some(tls), Some(&TLS_HANDSHAKE_BYTE)) = (&gateway.tls, stream.get_input().first()) {
+        channel_binding = stream.start_tls(tls, &gateway.login_thread).await?;
+        has_tls = true;
+    }
     loop {
         match receive_packet(stream).await? {
             StartupPacket::TlsRequest => match gateway.tls.as_ref().filter(|_| !has_tls) {
@@ -167,7 +173,7 @@ pub async fn open_connection(
 async fn receive_packet(stream: &mut ClientStream) -> Result<StartupPacket, ConnectionEnd> {
     loop {
         if stream.get_input().first() == Some(&TLS_HANDSHAKE_BYTE) {
-            // Direct TLS negotiation. The client could not read a plaintext error.
+            // An unexpected TLS handshake. The client could not read a plaintext error.
             return Err(ConnectionEnd::Closed);
         }
         if let Some((packet, length)) = StartupPacket::decode(stream.get_input())? {

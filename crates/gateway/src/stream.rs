@@ -208,7 +208,16 @@ impl ClientStream {
         tls: &ClientTls,
         thread: &LoginThread,
     ) -> io::Result<Option<Vec<u8>>> {
-        let socket = std::mem::replace(&mut self.socket, Box::new(tokio::io::empty()));
+        let mut socket = std::mem::replace(&mut self.socket, Box::new(tokio::io::empty()));
+        // In a direct negotiation, the input has the start of the handshake.
+        if !self.input.is_empty() {
+            let (reader, writer) = tokio::io::split(socket);
+            let reader = tokio::io::AsyncReadExt::chain(
+                io::Cursor::new(std::mem::take(&mut self.input)),
+                reader,
+            );
+            socket = Box::new(tokio::io::join(reader, writer));
+        }
         let identity = tls.get_identity();
         let handshake = Box::pin(async move { identity.accept(socket).await });
         let (socket, channel_binding) = thread.run_handshake(handshake).await?;

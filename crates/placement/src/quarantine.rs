@@ -1,6 +1,6 @@
 //! When a database is quarantined.
 
-use celldb_protocol::quarantine::{Crash, CrashRecord};
+use celldb_protocol::quarantine::{Crash, CrashCause, CrashRecord};
 use celldb_protocol::{CellMap, DatabaseId};
 
 /// Crashes that are further apart are taken for coincidence.
@@ -9,19 +9,19 @@ const CRASH_WINDOW_SECONDS: u64 = 3600;
 /// Quarantines `database` at the second process that it makes fail. One failure proves little, since
 /// any bug strikes while some database runs, and the smallest cell has only three compute nodes.
 pub(crate) fn record_crash(map: &mut CellMap, database: DatabaseId, crash: Crash) {
-    let is_quarantined = map.crashes.get(&database).is_some_and(|record| {
-        let previous = record.last_crash;
-        record.is_quarantined
-            || (previous.boot != crash.boot
-                && previous.unix_seconds.abs_diff(crash.unix_seconds) <= CRASH_WINDOW_SECONDS)
-    });
+    let is_quarantined = crash.cause == CrashCause::Suspension
+        || map.crashes.get(&database).is_some_and(|record| {
+            let previous = record.last_crash;
+            record.is_quarantined
+                || (previous.boot != crash.boot
+                    && previous.unix_seconds.abs_diff(crash.unix_seconds) <= CRASH_WINDOW_SECONDS)
+        });
     map.crashes.insert(database, CrashRecord { last_crash: crash, is_quarantined });
 }
 
 #[cfg(test)]
 mod tests {
     use celldb_protocol::BootId;
-    use celldb_protocol::quarantine::CrashCause;
 
     use super::*;
 

@@ -13,6 +13,9 @@ const GSS_ENCRYPTION_CODE: i32 = 80_877_104;
 /// PostgreSQL assigns its codes in order, and is far from this one.
 const PROXY_CODE: i32 = 80_878_000;
 
+/// The first byte of a TLS handshake record. No startup packet is long enough to begin with it.
+pub const TLS_HANDSHAKE_BYTE: u8 = 0x16;
+
 /// The encoding of [`StartupPacket::TlsRequest`]: its length and its code.
 pub const TLS_REQUEST: [u8; 8] = (8 << 32 | TLS_CODE as u64).to_be_bytes();
 

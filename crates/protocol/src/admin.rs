@@ -71,6 +71,8 @@ pub struct Activity {
     pub p99_latency: Duration,
     /// Requests per second of at most [`MAX_BUSIEST_DATABASE_COUNT`] databases, highest first.
     pub busiest_databases: Vec<(DatabaseId, f64)>,
+    /// Likewise, the part of one core that their statements have used.
+    pub cpu_shares: Vec<(DatabaseId, f64)>,
     /// The groups that the process has acquired since it started, by takeover or by handoff.
     pub takeover_count: u64,
     /// The groups that the process has handed to other nodes since it started.

@@ -22,6 +22,8 @@ pub enum CrashCause {
     Abort,
     Stall,
     MemoryExhaustion,
+    /// No node has failed: an operator has suspended the database.
+    Suspension,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -37,6 +39,7 @@ impl fmt::Display for CrashCause {
             Self::Abort => "an abort",
             Self::Stall => "a stalled event loop",
             Self::MemoryExhaustion => "memory exhaustion",
+            Self::Suspension => "a suspension",
         })
     }
 }

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use celldb_postgres_wire::startup::StartupPacket;
+use celldb_postgres_wire::startup::{StartupPacket, TLS_HANDSHAKE_BYTE};
 use celldb_transport::{ClientTls, TlsIdentity, configure_client_socket};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -30,15 +30,18 @@ pub async fn receive_startup(
     tls: Option<&ClientTls>,
 ) -> io::Result<(StartupPacket, StartedClient)> {
     configure_client_socket(&socket);
+    if let Some(tls) = tls {
+        let mut first_byte = [0];
+        socket.peek(&mut first_byte).await?;
+        if first_byte == [TLS_HANDSHAKE_BYTE] {
+            return receive_encrypted_startup(socket, tls).await;
+        }
+    }
     loop {
         match (read_packet(&mut socket).await?, tls) {
             ((StartupPacket::TlsRequest, _), Some(tls)) => {
                 socket.write_all(b"S").await?;
-                let identity = tls.get_identity();
-                let mut stream = TlsStream::from(identity.accept(socket).await?.0);
-                let (packet, packet_bytes) = read_packet(&mut stream).await?;
-                let (stream, identity) = (Box::new(stream), Some(identity));
-                return Ok((packet, StartedClient { stream, packet_bytes, identity }));
+                return receive_encrypted_startup(socket, tls).await;
             }
             ((StartupPacket::TlsRequest | StartupPacket::GssEncryptionRequest, _), _) => {
                 socket.write_all(b"N").await?;
@@ -49,6 +52,16 @@ pub async fn receive_startup(
             }
         }
     }
+}
+
+async fn receive_encrypted_startup(
+    socket: TcpStream,
+    tls: &ClientTls,
+) -> io::Result<(StartupPacket, StartedClient)> {
+    let identity = tls.get_identity();
+    let mut stream = TlsStream::from(identity.accept(socket).await?.0);
+    let (packet, packet_bytes) = read_packet(&mut stream).await?;
+    Ok((packet, StartedClient { stream: Box::new(stream), packet_bytes, identity: Some(identity) }))
 }
 
 /// A decoded packet, and its bytes for the gateway.

@@ -37,6 +37,11 @@ pub enum SessionSignal {
 /// It covers only the statement's own database.
 pub trait ActivityHost {
     fn list_sessions(&self) -> SqlResult<Vec<SessionActivity>>;
+    fn describe_usage(&self) -> crate::DatabaseUsage;
+    /// Returns the inserted, updated and deleted rows of a table.
+    fn get_row_counts(&self, table_id: u32) -> [u64; 3];
+    fn list_statements(&self) -> Vec<crate::StatementUsage>;
+    fn reset_statements(&self) -> SqlResult<()>;
     fn list_locks(&self) -> SqlResult<Vec<LockStatus>>;
     /// Returns the sessions for whose locks or earlier requests the session `process_id` waits.
     fn list_blocking_sessions(&self, process_id: i32) -> SqlResult<Vec<i32>>;

@@ -16,6 +16,7 @@ pub mod settings;
 pub mod system_catalog;
 pub mod tree;
 mod upgrade;
+mod usage;
 
 pub use activity::{ActivityHost, ActivityState, SessionActivity, SessionSignal};
 pub use bind::{Binder, Findings, Parameters, TableUse};
@@ -24,3 +25,4 @@ pub use environment::{CompileContext, Environment, create_context_snapshot};
 pub use host::{AdvisoryRequest, SessionHost, SettingDescription};
 pub use tree::{TableLock, TableLockMode};
 pub use upgrade::{bind_legacy_definitions, bind_legacy_time_literals, find_clock_literal};
+pub use usage::{DatabaseUsage, STATEMENT_STATISTICS, StatementUsage};

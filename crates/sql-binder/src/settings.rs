@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use celldb_sql_catalog::CASE_MAPPING_SETTING;
+use celldb_sql_catalog::{CASE_MAPPING_SETTING, CONNECTION_LIMIT_SETTING};
 use celldb_sql_types::{SqlError, SqlResult, TimeZone, sql_error};
 
 use crate::SettingDescription;
@@ -23,6 +23,8 @@ enum Kind {
     Bool,
     /// A duration that defaults to milliseconds.
     Timeout,
+    /// A timeout, or -1 for none.
+    Threshold,
     /// A size that defaults to kilobytes.
     Memory,
     Enum(&'static [&'static str]),
@@ -70,6 +72,7 @@ pub static DEFINITIONS: &[Definition] = &[
     define("default_transaction_isolation", "serializable", ISOLATION_KIND),
     define("idle_in_transaction_session_timeout", "5min", Kind::Timeout),
     define("lock_timeout", "0", Kind::Timeout),
+    define("log_min_duration_statement", "-1", Kind::Threshold),
     define("search_path", "\"$user\", public", Kind::Text),
     define("statement_timeout", "0", Kind::Timeout),
     define("transaction_isolation", "serializable", ISOLATION_KIND),
@@ -173,6 +176,14 @@ pub fn normalize_database_value(
     if name == "session_authorization" {
         return Err(SqlError::unsupported("session_authorization as a setting of a database"));
     }
+    if let (CONNECTION_LIMIT_SETTING, Some(limit)) = (name, value) {
+        return match limit.parse::<i32>() {
+            Ok(-1) => Ok(None),
+            Ok(0) => Err(SqlError::unsupported("a connection limit of 0")),
+            Ok(limit @ 1..) => Ok(Some(limit.to_string())),
+            _ => Err(sql_error!(INVALID_PARAMETER_VALUE, "invalid connection limit: {limit}")),
+        };
+    }
     let definition = find_definition(name);
     let text = value.or(definition.map(|definition| definition.default)).unwrap_or_default();
     let normalized_value = match definition {
@@ -214,7 +225,7 @@ impl Definition {
 
     pub fn describe_value(&self, value: &str) -> SettingDescription {
         let (type_name, unit) = match self.kind {
-            Kind::Timeout | Kind::Fixed(Kind::Timeout) => ("integer", Some("ms")),
+            Kind::Timeout | Kind::Threshold | Kind::Fixed(Kind::Timeout) => ("integer", Some("ms")),
             Kind::Memory => ("integer", Some("kB")),
             Kind::Enum(_) => ("enum", None),
             _ if matches!(self.default, "on" | "off") => ("bool", None),
@@ -263,7 +274,8 @@ impl Definition {
             }
             Kind::Text => Ok(value.to_owned()),
             Kind::Bool => parse_bool(value).map(format_bool).ok_or_else(create_invalid_error),
-            Kind::Timeout => {
+            Kind::Threshold if value.trim() == self.default => Ok(self.default.to_owned()),
+            Kind::Timeout | Kind::Threshold => {
                 parse_timeout(value).map(format_timeout).ok_or_else(create_invalid_error)
             }
             Kind::Memory => parse_kilobytes(value)

@@ -56,7 +56,7 @@ pub use schema::{
     format_temporary_schema, parse_temporary_schema,
 };
 pub use search_path::{SearchPath, split_schemas};
-pub use settings::{CASE_MAPPING_SETTING, DatabaseSettings};
+pub use settings::{CASE_MAPPING_SETTING, CONNECTION_LIMIT_SETTING, DatabaseSettings};
 use storage::Entry;
 pub use storage::{CatalogReader, CatalogWriter};
 pub use stored_text::{StoredExpr, StoredQuery};

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+pub use celldb_sql_parser::ast::CONNECTION_LIMIT_SETTING;
 use celldb_sql_types::CaseMapping;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +25,10 @@ pub const CASE_MAPPING_SETTING: &str = "celldb.case_mapping";
 const TRANSACTION_ID_SETTING: &str = "celldb.transaction_id_offset";
 
 impl DatabaseSettings {
+    pub fn get_connection_limit(&self) -> Option<u32> {
+        self.values.get(CONNECTION_LIMIT_SETTING)?.parse().ok().filter(|&limit| limit > 0)
+    }
+
     /// Returns `None` unless the offset leaves half of the ids free.
     pub fn get_transaction_id_offset(&self) -> Option<i64> {
         let offset = self.values.get(TRANSACTION_ID_SETTING).map_or(Ok(0), |text| text.parse());
@@ -32,7 +37,7 @@ impl DatabaseSettings {
 
     /// As in PostgreSQL, this leaves the locale as it is.
     pub fn reset_all(&mut self) {
-        let kept_names = [CASE_MAPPING_SETTING, TRANSACTION_ID_SETTING];
+        let kept_names = [CASE_MAPPING_SETTING, CONNECTION_LIMIT_SETTING, TRANSACTION_ID_SETTING];
         self.values.retain(|name, _| kept_names.contains(&name.as_str()));
     }
 

@@ -34,7 +34,7 @@ pub use execute::{Portal, Segment, execute, execute_segment, explain, run_deferr
 pub use host::{Host, PageReads, RaiseLevel, RowSink};
 pub use plan::{
     CommandTag, Plan, PlanCache, compile, compile_row_insert, compile_row_insert_completion,
-    is_data_statement,
+    is_data_statement, redact_literals,
 };
 pub use procedural::Continuation;
 pub use rows::{WorkLimits, WorkSpace};

@@ -55,7 +55,7 @@ pub use codec::text::{decode_utf8, format_text, parse_text, write_text};
 pub use compare::{are_equal, compare_values, create_record_key, hash_value};
 pub use context::{Context, FixedTimeContext, TimeContext};
 pub use data_type::{Category, ElementOid, FIRST_USER_OID, Type};
-pub use datetime::{Date, Interval, IntervalStyle, TimeZone, Timestamp};
+pub use datetime::{Date, Interval, IntervalStyle, TimeZone, Timestamp, list_time_zones};
 pub use enumeration::{EnumLabel, EnumType, LabelPosition};
 pub use error::{ErrorFields, SqlError, SqlResult};
 pub use function::registry::{find_overloads, list_functions};

@@ -21,6 +21,7 @@ pub mod locks;
 pub mod memory;
 mod read_set;
 mod rescan;
+mod row_counts;
 mod row_moves;
 mod row_store;
 mod schema;
@@ -37,6 +38,7 @@ pub use command::Command;
 pub use cursor::Cursor;
 pub use key::{Key, KeyOrder, KeyRange};
 pub use locks::LockMode;
+pub use row_counts::{RowCounter, RowCounts};
 pub use row_store::{
     AccessPath, CommandKind, ExclusionCheck, Increment, KeyConflict, LockOutcome, LockedRow,
     NewIndex, RowFilter, RowLockRequest, RowStore, ScanColumn, ScanSpec, TableLock, WriteOutcome,

@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 
 const WINDOW: Duration = Duration::from_secs(2);
 const MAX_LATENCY_MICROSECONDS: u64 = 3600 * 1_000_000;
+const MIN_CPU_SHARE: f64 = 0.01;
 const LATENCY_DIGIT_COUNT: u8 = 2;
 
 static PUBLISHED: Mutex<Option<Activity>> = Mutex::new(None);
@@ -55,8 +56,9 @@ impl ActivityMeter {
             metrics::gauge!("celldb_compute_latency_seconds", "quantile" => quantile).set(latency);
         }
         let mut published = lock_published();
-        let Activity { takeover_count, handoff_count, .. } = published.take().unwrap_or_default();
-        *published = Some(Activity { takeover_count, handoff_count, ..activity });
+        let Activity { takeover_count, handoff_count, cpu_shares, .. } =
+            published.take().unwrap_or_default();
+        *published = Some(Activity { takeover_count, handoff_count, cpu_shares, ..activity });
     }
 
     fn finish_window(&mut self, elapsed: Duration) -> Activity {
@@ -80,6 +82,14 @@ impl ActivityMeter {
         self.start_time = Instant::now();
         activity
     }
+}
+
+/// Publishes the highest of `shares`, each the part of one core that a database has used.
+pub fn publish_cpu_shares(shares: impl Iterator<Item = (DatabaseId, f64)>) {
+    let mut shares = Vec::from_iter(shares.filter(|&(_, share)| share >= MIN_CPU_SHARE));
+    shares.sort_unstable_by(|left, right| right.1.total_cmp(&left.1));
+    shares.truncate(MAX_BUSIEST_DATABASE_COUNT);
+    lock_published().get_or_insert_default().cpu_shares = shares;
 }
 
 /// Counts a group that this process has acquired.

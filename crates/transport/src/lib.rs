@@ -47,7 +47,7 @@ mod stream;
 mod tls;
 mod versions;
 
-pub use activity::{ActivityMeter, record_handoff, record_takeover};
+pub use activity::{ActivityMeter, publish_cpu_shares, record_handoff, record_takeover};
 pub use cell_digests::can_dial_cell;
 pub use channel::{Message, Receiver, Sender};
 pub use client_socket::{configure_client_socket, limit_unsent_bytes, run_while_client_answers};

@@ -20,6 +20,7 @@ use super::error::{ApiError, ApiResult, ErrorCode};
 use super::request::Call;
 use super::tokens::Scope;
 use crate::restore::{RestoreArgs, parse_time};
+use crate::usage::{Usage, read_usage};
 
 const PAGE_LENGTH: usize = 1000;
 
@@ -33,6 +34,7 @@ pub fn build_router(api: Arc<Api>) -> Router {
         .routes(routes!(delete_database))
         .routes(routes!(clone_database))
         .routes(routes!(get_url))
+        .routes(routes!(get_usage))
         .routes(routes!(rotate_password))
         .routes(routes!(revoke_old_passwords))
         .split_for_parts();
@@ -203,6 +205,18 @@ struct User {
 
 fn get_access(is_read_only: bool) -> Access {
     if is_read_only { Access::ReadOnly } else { Access::ReadWrite }
+}
+
+/// Get what a database has used
+///
+/// Needs the scope `read`.
+#[utoipa::path(get, path = "/v1/databases/{name}/usage", params(("name" = String, Path)),
+    responses((status = OK, description = "Success", body = Usage),
+        (status = "default", description = "An error", body = ApiError)))]
+async fn get_usage(mut call: Call) -> ApiResult<Json<Usage>> {
+    let name = call.parse_name().await?;
+    call.token.authorize(Scope::Read, &[&name])?;
+    Ok(Json(read_usage(&call.api.config, &name).await?))
 }
 
 /// Get a database's connection URL

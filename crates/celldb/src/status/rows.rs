@@ -27,7 +27,7 @@ pub const ZONE_HEADER: [&str; 11] = [
     "INDEXES",
 ];
 pub const ACTIVITY_HEADER: [&str; 5] = ["COMPUTE NODE", "REQUESTS/S", "MEDIAN", "P99", "TAKEOVERS"];
-pub const DATABASE_HEADER: [&str; 2] = ["BUSIEST DATABASES", "REQUESTS/S"];
+pub const DATABASE_HEADER: [&str; 3] = ["BUSIEST DATABASES", "CPU", "REQUESTS/S"];
 
 pub fn format_summary(cell: &CellStatus) -> String {
     let owned_count = cell.groups.iter().filter(|group| group.owner.is_some()).count();
@@ -39,6 +39,7 @@ pub fn format_summary(cell: &CellStatus) -> String {
     let notes: String = [
         ("missing replicas of the cell map", missing_map_count),
         ("log nodes verifying pages", cell.verifying_node_count),
+        ("suspended databases", cell.suspended_database_count),
         ("nodes with old addresses", cell.outdated_node_count),
     ]
     .iter()
@@ -78,10 +79,15 @@ pub fn format_activities(cell: &CellStatus) -> impl Iterator<Item = [String; 5]>
     cell.activities.iter().map(format_activity)
 }
 
-pub fn format_busiest_databases(cell: &CellStatus) -> impl Iterator<Item = [String; 2]> {
+pub fn format_busiest_databases(cell: &CellStatus) -> impl Iterator<Item = [String; 3]> {
     let databases = cell.busiest_databases.iter();
-    databases
-        .map(|database| [database.name.clone(), format!("{:.1}", database.requests_per_second)])
+    databases.map(|database| {
+        [
+            database.name.clone(),
+            format!("{:.0}%", database.cpu_percent),
+            format!("{:.1}", database.requests_per_second),
+        ]
+    })
 }
 
 pub fn format_zone(zone: &ZoneStatus) -> [String; 11] {

@@ -50,6 +50,7 @@ pub struct CellStatus {
     pub activities: Vec<ActivityStatus>,
     /// Highest rate first.
     pub busiest_databases: Vec<DatabaseLoad>,
+    pub suspended_database_count: usize,
     pub quarantined_databases: Vec<QuarantinedDatabase>,
     pub aborted_group_moves: Vec<AbortedGroupMove>,
 }
@@ -84,7 +85,10 @@ pub struct ActivityStatus {
 #[derive(Debug, Serialize)]
 pub struct DatabaseLoad {
     pub name: String,
+    /// Zero unless the database is among the first ten of its node by this measure.
     pub requests_per_second: f64,
+    /// Of one core. Zero likewise, and below 1%.
+    pub cpu_percent: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

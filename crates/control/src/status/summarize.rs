@@ -14,6 +14,7 @@ use celldb_protocol::log::ReplicaState;
 use celldb_protocol::map::{GroupPlacement, MAP_MEMBERS_PER_ZONE, Member, Role};
 use celldb_protocol::map_service::{LogNodeStatus, ReplicaStatus};
 use celldb_protocol::moves::MoveState;
+use celldb_protocol::quarantine::CrashCause;
 use celldb_protocol::{CellMap, GroupId, Lsn, NodeId, ZONE_COUNT, ZoneId};
 use celldb_transport::can_dial_cell;
 
@@ -82,6 +83,10 @@ pub(super) fn add_cell(
         groups,
         activities: summarizer.list_activities().map(summarize_activity).collect(),
         busiest_databases: summarizer.list_busiest_databases(),
+        suspended_database_count: (report.map.iter())
+            .flat_map(|map| map.crashes.values())
+            .filter(|record| record.last_crash.cause == CrashCause::Suspension)
+            .count(),
         quarantined_databases: report
             .map
             .iter()
@@ -318,18 +323,24 @@ impl Summarizer<'_> {
 
     /// A database that has just changed its owner is in the lists of two nodes.
     fn list_busiest_databases(&self) -> Vec<DatabaseLoad> {
-        let mut rates = BTreeMap::<_, f64>::new();
-        for (database, rate) in
-            self.list_activities().flat_map(|(_, activity)| &activity.busiest_databases)
-        {
-            *rates.entry(database).or_default() += rate;
+        let mut totals = BTreeMap::<_, (f64, f64)>::new();
+        for (_, activity) in self.list_activities() {
+            for (database, rate) in &activity.busiest_databases {
+                totals.entry(database).or_default().0 += rate;
+            }
+            for (database, share) in &activity.cpu_shares {
+                totals.entry(database).or_default().1 += 100.0 * share;
+            }
         }
-        let add_name = |(database, requests_per_second)| {
+        let add_name = |(database, (requests_per_second, cpu_percent))| {
             let name = self.report.map.as_ref()?.databases.get(database)?.name.clone();
-            Some(DatabaseLoad { name, requests_per_second })
+            Some(DatabaseLoad { name, requests_per_second, cpu_percent })
         };
-        let mut loads: Vec<_> = rates.into_iter().filter_map(add_name).collect();
-        loads.sort_by(|left, right| right.requests_per_second.total_cmp(&left.requests_per_second));
+        let mut loads: Vec<_> = totals.into_iter().filter_map(add_name).collect();
+        loads.sort_by(|left, right| {
+            (right.cpu_percent.total_cmp(&left.cpu_percent))
+                .then(right.requests_per_second.total_cmp(&left.requests_per_second))
+        });
         loads.truncate(MAX_BUSIEST_DATABASE_COUNT);
         loads
     }
@@ -448,7 +459,10 @@ fn list_aborted_group_moves(map: &CellMap, cell: &str) -> impl Iterator<Item = A
 
 fn list_quarantined_databases(map: &CellMap) -> impl Iterator<Item = QuarantinedDatabase> {
     map.crashes.keys().filter_map(|database| {
-        let cause = map.find_quarantine(*database)?.to_string();
+        let cause = map
+            .find_quarantine(*database)
+            .filter(|&cause| cause != CrashCause::Suspension)?
+            .to_string();
         Some(QuarantinedDatabase { name: map.databases.get(database)?.name.clone(), cause })
     })
 }

@@ -1,6 +1,8 @@
 //! The other sessions and the locks of the database, as a statement sees them.
 
-use celldb_sql_binder::{ActivityHost, LockStatus, SessionActivity, SessionSignal};
+use celldb_sql_binder::{
+    ActivityHost, DatabaseUsage, LockStatus, SessionActivity, SessionSignal, StatementUsage,
+};
 use celldb_sql_types::{SqlResult, sql_error};
 
 use super::TransactionContext;
@@ -14,22 +16,39 @@ impl TransactionContext {
 
 impl ActivityHost for TransactionContext {
     fn list_sessions(&self) -> SqlResult<Vec<SessionActivity>> {
-        let mut detached_rows = self.session.context.list_detached_sessions()?;
-        let mut rows = Vec::new();
-        for session in self.session.database.sessions.list_sessions() {
-            let Some(mut row) = session.context.describe_activity() else { continue };
-            row.awaited_lock = session.lock_owner.find_awaited_object();
-            rows.push(row);
-        }
-        // A session may have attached since its gateway answered. Both lists are ordered.
-        detached_rows.retain(|detached| {
-            rows.binary_search_by_key(&detached.process_id, |row| row.process_id).is_err()
-        });
-        rows.append(&mut detached_rows);
+        let mut rows = self.session.list_sessions()?;
         for row in rows.iter_mut().filter(|row| !self.has_privileges_of(&row.user_name)) {
             row.query = "<insufficient privilege>".to_owned();
         }
         Ok(rows)
+    }
+
+    fn describe_usage(&self) -> DatabaseUsage {
+        self.session.database.describe_usage()
+    }
+
+    fn get_row_counts(&self, table_id: u32) -> [u64; 3] {
+        let counts = self.session.database.transactions.row_counter.get_table_counts(table_id);
+        [counts.inserted_count, counts.updated_count, counts.deleted_count]
+    }
+
+    fn list_statements(&self) -> Vec<StatementUsage> {
+        let mut rows = self.session.database.usage.statements.borrow().list_entries();
+        for row in rows.iter_mut().filter(|row| !self.has_privileges_of(&row.user_name)) {
+            (row.text, row.query_id) = ("<insufficient privilege>".to_owned(), 0);
+        }
+        rows
+    }
+
+    fn reset_statements(&self) -> SqlResult<()> {
+        if !self.session.context.is_owner() {
+            return Err(sql_error!(
+                INSUFFICIENT_PRIVILEGE,
+                "permission denied for function pg_stat_statements_reset"
+            ));
+        }
+        self.session.database.usage.statements.take();
+        Ok(())
     }
 
     fn list_locks(&self) -> SqlResult<Vec<LockStatus>> {

@@ -31,6 +31,9 @@ impl Transaction {
         if self.has_run_statement || receipt.is_some() {
             context.append_writes(receipt.as_ref())?;
         }
+        if std::mem::take(&mut self.has_run_statement) {
+            session.database.usage.commit_count.update(|count| count + 1);
+        }
         Ok(self.get_sql_state())
     }
 }

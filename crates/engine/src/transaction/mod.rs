@@ -122,6 +122,13 @@ impl Drop for TransactionContext {
     }
 }
 
+impl Drop for Transaction {
+    fn drop(&mut self) {
+        let usage = &self.context.session.database.usage;
+        usage.rollback_count.update(|count| count + u64::from(self.has_run_statement));
+    }
+}
+
 /// Methods that return a `Result` may block. Dropping the transaction rolls it back, and does not.
 pub struct Transaction {
     savepoints: Vec<SavepointMark>,

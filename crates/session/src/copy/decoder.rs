@@ -8,7 +8,7 @@ use super::{BINARY_SIGNATURE, BINARY_TRAILER, END_MARKER};
 use celldb_postgres_wire::{MAX_MESSAGE_BYTES, Reader};
 use celldb_sql_executor::ResultColumn;
 use celldb_sql_types::{
-    SqlError, SqlResult, TimeContext, Type, Value, decode_utf8, parse_binary, parse_text, sql_error,
+    SqlError, SqlResult, TimeContext, Type, Value, parse_binary, parse_text, sql_error,
 };
 use memchr::{memchr2, memchr3};
 
@@ -246,7 +246,11 @@ impl CopyDecoder {
                 if self.section == Section::Header { Type::Text } else { column.data_type };
             row.push(match field.is_null {
                 true => Value::Null,
-                false => parse_text(decode_utf8(&self.content)?, data_type, &*self.time_context)?,
+                false => parse_text(
+                    &self.options.encoding.decode_field(&self.content)?,
+                    data_type,
+                    &*self.time_context,
+                )?,
             });
         }
         if is_finished {

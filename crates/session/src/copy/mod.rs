@@ -2,6 +2,7 @@
 
 mod decoder;
 mod encoder;
+mod encoding;
 mod fields;
 mod options;
 

@@ -6,6 +6,7 @@ use celldb_sql_executor::ResultColumn;
 use celldb_sql_parser::ast::{CopyOption, CopyOptionValue};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
+use super::encoding::Encoding;
 use crate::settings::parse_bool;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +32,7 @@ pub struct CopyOptions {
     pub null_text: String,
     pub quote: u8,
     pub escape: u8,
+    pub encoding: Encoding,
     // One flag per column.
     pub force_quote: Vec<bool>,
     pub force_not_null: Vec<bool>,
@@ -63,6 +65,8 @@ impl CopyOptions {
             delimiter: get_byte("delimiter", delimiter)?,
             null_text: find_option("null").map_or(Ok(null_text), get_text)?.to_owned(),
             quote,
+            encoding: find_option("encoding")
+                .map_or(Ok(Encoding::Utf8), |option| Encoding::from_name(get_text(option)?))?,
             escape: get_byte("escape", quote)?,
             force_quote: get_flags("force_quote")?,
             force_not_null: get_flags("force_not_null")?,
@@ -117,7 +121,10 @@ fn check_applicable(
         "quote" | "escape" => is_csv,
         "force_quote" => is_csv && !is_input,
         "force_not_null" | "force_null" => is_csv && is_input,
-        "encoding" => matches!(get_text(option)?.to_ascii_lowercase().as_str(), "utf8" | "utf-8"),
+        "encoding" => {
+            Encoding::from_name(get_text(option)?)? == Encoding::Utf8
+                || is_input && format != CopyFormat::Binary
+        }
         "default" | "on_error" | "log_verbosity" | "reject_limit" => false,
         _ => return Err(sql_error!(SYNTAX_ERROR, "option \"{name}\" not recognized")),
     };

@@ -20,6 +20,7 @@ impl Session {
         self.get_backoff(statement.as_deref()).record_attempt(is_answered);
         let Outcome::Answered { output, visible_lsn } = outcome else { return false };
 
+        self.attachment.database.record_commit();
         self.output.buffer = output;
         self.output.begin_request(job.arrival_round, None);
         self.output.gate.record_detached_read(visible_lsn);
@@ -39,7 +40,8 @@ impl Session {
     ) -> Option<(Option<Rc<PreparedStatement>>, oneshot::Receiver<Outcome>)> {
         let reader = self.shared.reader.borrow().upgrade()?;
         let is_ready = self.is_idle() && self.output.progress.phase == Phase::Ready;
-        let is_ordinary = job.restoration.is_none() && !job.is_refused;
+        let is_ordinary =
+            job.restoration.is_none() && !job.is_refused && !self.records_statements();
         if !(is_ready && is_ordinary && reader.accepts_lookup(&self.attachment.database)) {
             return None;
         }

@@ -260,12 +260,12 @@ impl Session {
         Binding { statement, plan, parameters }: &Binding,
         mut destination: Destination,
     ) -> SqlResult<Completion> {
-        let completion = match plan {
+        let completion = self.run_recorded(&statement.text, |session| match plan {
             Some(plan) => {
-                self.run_command(&Command::Data, Some((plan, parameters)), &mut destination)
+                session.run_command(&Command::Data, Some((plan, parameters)), &mut destination)
             }
-            None => self.run_prepared(statement, parameters, &mut destination),
-        }?;
+            None => session.run_prepared(statement, parameters, &mut destination),
+        })?;
         let rows = destination.overflow.finish_spool()?;
         if let Some(portal) = self.portals.find_portal(name) {
             portal.state = match (completion, &portal.columns) {

@@ -1,11 +1,29 @@
 //! What a session reads from its database at login.
 
-use celldb_protocol::session::StateChange;
-use celldb_sql_types::{CaseMapping, SqlResult, SqlState};
+use celldb_engine::SessionContext;
+use celldb_protocol::session::{OPERATOR_APPLICATION_NAME, StateChange};
+use celldb_sql_types::{CaseMapping, SqlResult, SqlState, sql_error};
 
 use super::Session;
 
 impl Session {
+    /// Operators' commands are exempt, so that they can end other sessions.
+    fn check_connection_limit(&self, limit: u32) -> SqlResult<()> {
+        let application_name = self.context.get_setting("application_name");
+        if self.context.is_owner() && application_name.as_deref() == Some(OPERATOR_APPLICATION_NAME)
+        {
+            return Ok(());
+        }
+        if self.attachment.engine.list_sessions()?.len() > limit as usize {
+            let name = self.context.get_database_name();
+            return Err(sql_error!(
+                TOO_MANY_CONNECTIONS,
+                "too many connections for database \"{name}\""
+            ));
+        }
+        Ok(())
+    }
+
     /// Returns the settings of `ALTER DATABASE`. As in PostgreSQL, a later change does not affect
     /// this session, so the gateway saves them for the next owner.
     pub(super) fn load_database_settings(&mut self) -> SqlResult<Vec<(String, String)>> {
@@ -18,6 +36,9 @@ impl Session {
         }
         let catalog = catalog?;
         let stored_settings = catalog.get_settings();
+        if let Some(limit) = stored_settings.get_connection_limit() {
+            self.check_connection_limit(limit)?;
+        }
         let mut settings = Vec::from_iter(stored_settings.values.clone());
         if stored_settings.get_case_mapping() != CaseMapping::default() {
             settings.push(("lc_ctype".into(), stored_settings.get_character_type().into()));

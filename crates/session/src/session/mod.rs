@@ -20,6 +20,7 @@ mod procedure;
 mod reset;
 mod simple;
 mod statements;
+mod statistics;
 mod temporary;
 mod transaction;
 mod utility;

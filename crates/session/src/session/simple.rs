@@ -47,7 +47,9 @@ impl Session {
             self.is_last_statement = index + 1 == count;
             self.detect_lock_release(command_text);
             let timer = self.begin_statement(command)?;
-            let completion = self.run_simple_command(command, command_text, text)?;
+            let completion = self.run_recorded(command_text, |session| {
+                session.run_simple_command(command, command_text, text)
+            })?;
             let has_more_statements = index + 1 < count;
             if let Some(copy) = &mut self.copy {
                 copy.timer = timer;

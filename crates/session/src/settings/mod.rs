@@ -44,6 +44,7 @@ pub struct Values {
     pub time_zone: TimeZone,
     pub statement_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
+    pub slow_statement_threshold: Option<Duration>,
     pub idle_in_transaction_timeout: Option<Duration>,
     pub default_modes: TransactionModes,
     pub plan_options: PlanOptions,
@@ -71,6 +72,7 @@ impl Values {
             time_zone: TimeZone::default(),
             statement_timeout: None,
             lock_timeout: None,
+            slow_statement_threshold: None,
             plan_options: PlanOptions::default(),
             is_replica: false,
             search_path: None,
@@ -102,6 +104,7 @@ impl Values {
             PlanOptions::from_settings(|name| find_in_maps(maps, name) == Some("on"));
         self.is_replica = get_value("session_replication_role") == "replica";
         self.search_path = maps.iter().find_map(|map| map.get("search_path")).cloned();
+        self.slow_statement_threshold = parse_timeout(get_value("log_min_duration_statement"));
         self.lock_timeout = get_timeout("lock_timeout");
         self.idle_in_transaction_timeout = get_timeout("idle_in_transaction_session_timeout");
         self.default_modes = TransactionModes {

@@ -115,6 +115,16 @@ impl Binder<'_> {
         self.bind_built_in_call(call, arguments)
     }
 
+    /// Returns the enum that `call` names, if it has one plain argument and is no built-in function.
+    fn find_cast_target(&self, call: &ast::FunctionCall, arguments: &[Expr]) -> Option<Type> {
+        let types = get_types(arguments);
+        let is_cast =
+            matches!(types[..], [Type::Unknown | Type::Text | Type::Varchar | Type::Enum(_)])
+                && check_plain_call(call).is_ok()
+                && find_built_in_signature(&call.name.name, &types).is_none();
+        Some(Type::Enum(self.catalog.find_type(&call.name).filter(|_| is_cast)?.as_enum()?.id))
+    }
+
     pub(super) fn bind_built_in_call(
         &mut self,
         call: &ast::FunctionCall,
@@ -125,6 +135,14 @@ impl Binder<'_> {
             return Err(SqlError::unsupported(format!("VARIADIC in this call of {name}")));
         }
         self.catalog.check_schema_exists(&call.name)?;
+        if let Some(target) = self.find_cast_target(call, &arguments) {
+            if self.get_recording().is_some() {
+                return Err(SqlError::unsupported(
+                    "a cast that is written as a call in a stored definition",
+                ));
+            }
+            return self.apply_resolution(Resolution::Cast(target), arguments);
+        }
         if !matches!(call.name.schema.as_deref(), None | Some(SYSTEM_SCHEMA | "information_schema"))
         {
             return Err(create_undefined_error(&call.name.to_string(), &get_types(&arguments)));

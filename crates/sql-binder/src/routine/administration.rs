@@ -18,6 +18,9 @@ pub(super) static ADMINISTRATION_FUNCTIONS: &[SessionFunction] = &[
     define("pg_terminate_backend", &[&[Int4], &[Int4, Int8]], Bool, Volatile, signal_session),
     // Each scan of `pg_stat_activity` shows the current state.
     define("pg_stat_clear_snapshot", NO_ARGUMENTS, Void, Volatile, |_, _, _| Ok(VOID)),
+    define("pg_stat_statements_reset", NO_ARGUMENTS, Void, Volatile, |_, _, environment| {
+        environment.get_host().get_activity_host()?.reset_statements().map(|()| VOID)
+    }),
     define("pg_database_size", &[&[Name], &[Oid]], Int8, Volatile, measure_database),
     define("pg_relation_size", &[&[Regclass], &[Regclass, Text]], Int8, Volatile, measure_relation),
     define("pg_table_size", &[&[Regclass]], Int8, Volatile, measure_relation),

@@ -93,6 +93,12 @@ static EXTENSIONS: &[ExtensionDefinition] = &[
         ],
     },
     ExtensionDefinition {
+        name: crate::STATEMENT_STATISTICS,
+        version: "1.10",
+        functions: &[],
+        unsupported_prefixes: &[],
+    },
+    ExtensionDefinition {
         name: "citext",
         version: "1.6",
         functions: &[],
@@ -111,6 +117,10 @@ static EXTENSIONS: &[ExtensionDefinition] = &[
         unsupported_prefixes: &[],
     },
 ];
+
+pub fn list_extensions() -> &'static [ExtensionDefinition] {
+    EXTENSIONS
+}
 
 pub fn find_extension(name: &str) -> Option<&'static ExtensionDefinition> {
     EXTENSIONS.iter().find(|extension| extension.name == name)

@@ -1,6 +1,6 @@
 //! The relations that are the same for every schema: the database, its role and so on.
 
-use celldb_sql_catalog::{Catalog, Oid};
+use celldb_sql_catalog::{CONNECTION_LIMIT_SETTING, Catalog, Oid};
 use celldb_sql_parser::ast::IndexMethod;
 
 use super::definition::define_relation;
@@ -26,8 +26,9 @@ fn get_access_methods() -> impl Iterator<Item = (Oid, &'static str, &'static str
 /// Returns each setting of the database as `name=value`, or `None` if there is none.
 fn format_settings(catalog: &Catalog) -> Option<Vec<String>> {
     let values = &catalog.get_settings().values;
-    let assignments = values.iter().map(|(name, value)| format!("{name}={value}"));
-    (!values.is_empty()).then(|| assignments.collect())
+    let settings = values.iter().filter(|(name, _)| *name != CONNECTION_LIMIT_SETTING);
+    let assignments = Vec::from_iter(settings.map(|(name, value)| format!("{name}={value}")));
+    (!assignments.is_empty()).then_some(assignments)
 }
 
 pub(super) const RELATIONS: &[SystemRelation] = &[
@@ -41,7 +42,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         datlocprovider: Char = "c",
         datistemplate: Bool = false,
         datallowconn: Bool = true,
-        datconnlimit: Int4 = -1,
+        datconnlimit: Int4 = catalog.get_settings().get_connection_limit().map_or(-1, i64::from),
         datfrozenxid: Oid = 0,
         datminmxid: Oid = 0,
         dattablespace: Oid = DEFAULT_TABLESPACE_OID,
@@ -111,6 +112,13 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         sourcefile: Text,
         sourceline: Int4,
         pending_restart: Bool = false,
+    }),
+    define_relation!(System "pg_timezone_names" 12122 |_, host|
+    for zone in celldb_sql_types::list_time_zones(host.get_clock_time()) => {
+        name: Text = zone.name,
+        abbrev: Text = zone.abbreviation,
+        utc_offset: Interval = celldb_sql_types::Value::Interval(zone.offset),
+        is_dst: Bool = zone.is_daylight_saving,
     }),
     define_relation!(System "pg_am" 2601 |_, _|
     for (oid, name, kind) in get_access_methods() => {

@@ -17,6 +17,7 @@ mod object_name;
 mod relations;
 mod routines;
 mod types;
+mod usage;
 
 use celldb_sql_parser::ast::QualifiedName;
 use celldb_sql_types::{SqlError, SqlResult};
@@ -75,6 +76,7 @@ fn get_system_relations() -> impl Iterator<Item = &'static SystemRelation> {
         types::RELATIONS,
         database::RELATIONS,
         activity::RELATIONS,
+        usage::RELATIONS,
         absent_features::RELATIONS,
         information_schema::RELATIONS,
     ]
@@ -87,6 +89,7 @@ pub fn find_relation(name: &QualifiedName) -> SqlResult<Option<&'static SystemRe
     let schema = match name.schema.as_deref() {
         Some("information_schema") => Namespace::INFORMATION,
         None | Some("pg_catalog") if name.name.starts_with("pg_") => Namespace::SYSTEM,
+        Some(PUBLIC_SCHEMA) if name.name == crate::STATEMENT_STATISTICS => Namespace::SYSTEM,
         _ => return Ok(None),
     };
     let relation = get_system_relations().find(|r| r.schema == schema && r.name == name.name);

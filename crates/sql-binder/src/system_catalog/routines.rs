@@ -10,7 +10,7 @@ use celldb_sql_types::{Type, Value, Volatility};
 use super::definition::{define_relation, format_vector};
 use super::{Namespace, OWNER_OID, SystemRelation};
 use crate::deparse::{format_trigger_action, format_trigger_condition};
-use crate::routine::extension::find_extension;
+use crate::routine::extension::{find_extension, list_extensions};
 use crate::settings::get_display_name;
 
 pub(super) const PG_PROC_OID: Oid = 1255;
@@ -119,6 +119,14 @@ fn get_extensions(catalog: &Catalog) -> impl Iterator<Item = (Oid, &str, Namespa
 }
 
 pub(super) const RELATIONS: &[SystemRelation] = &[
+    define_relation!(System "pg_available_extensions" 12082 |catalog, _|
+    for (name, version) in list_extensions().iter().map(|extension| (extension.name, extension.version))
+        .chain([(Language::PlPgSql.get_name(), "1.0")]) => {
+        name: Name = name,
+        default_version: Text = version,
+        installed_version: Text = get_extensions(catalog).any(|installed| installed.1 == name).then_some(version),
+        comment: Text,
+    }),
     define_relation!(System "pg_proc" 1255 |catalog, _| @selection by (oid, proname)
         for function in selection.objects.get_functions() => {
         oid: Oid = function.id,

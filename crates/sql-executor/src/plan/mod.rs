@@ -3,6 +3,7 @@
 mod cache;
 mod normalize;
 mod preparation;
+mod redaction;
 mod row_insert;
 
 use std::fmt;
@@ -19,6 +20,7 @@ use celldb_transaction::TableLock;
 
 pub use self::cache::PlanCache;
 pub use self::normalize::is_data_statement;
+pub use self::redaction::redact_literals;
 pub use self::row_insert::{compile_row_insert, compile_row_insert_completion};
 use crate::ddl;
 use crate::statement::DataStatement;

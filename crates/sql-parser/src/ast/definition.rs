@@ -6,6 +6,9 @@ use super::{
     CodeObject, Collation, CreateFunction, CreateTrigger, Expr, QualifiedName, Query, TypeName,
 };
 
+/// The setting that `ALTER DATABASE ... CONNECTION LIMIT` changes.
+pub const CONNECTION_LIMIT_SETTING: &str = "celldb.connection_limit";
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Definition {
     CreateSchema {

@@ -43,6 +43,13 @@ impl Parser<'_> {
         }
         let has_storage =
             matches!(kind, ObjectKind::Table | ObjectKind::Index | ObjectKind::MaterializedView);
+        // Tables have no physical order to maintain.
+        if has_storage && self.accept_sequence(&["cluster", "on"]) {
+            return self.parse_identifier().map(|_| AlterAction::SetStorageParameters);
+        }
+        if has_storage && self.accept_sequence(&["set", "without", "cluster"]) {
+            return Ok(AlterAction::SetStorageParameters);
+        }
         if has_storage && self.peek_symbol(1) == "(" && self.accept_any(&["set", "reset"]) {
             self.parse_storage_parameters()?;
             return Ok(AlterAction::SetStorageParameters);

@@ -4,7 +4,8 @@ use celldb_sql_types::{KeywordCategory, SqlResult};
 
 use super::Parser;
 use crate::ast::{
-    Definition, DiscardTarget, SessionStatement, SettingChange, Statement, TransactionStatement,
+    CONNECTION_LIMIT_SETTING, Definition, DiscardTarget, SessionStatement, SettingChange,
+    Statement, TransactionStatement,
 };
 
 /// The settings that `SHOW` and `RESET` name with keywords.
@@ -55,15 +56,17 @@ impl Parser<'_> {
 
     pub(super) fn parse_alter_database(&mut self) -> SqlResult<Definition> {
         let name = self.parse_identifier()?;
-        let actions = [
-            "allow_connections",
-            "connection",
-            "is_template",
-            "owner",
-            "refresh",
-            "rename",
-            "with",
-        ];
+        if self.accept_sequence(&["connection", "limit"])
+            || self.accept_sequence(&["with", "connection", "limit"])
+        {
+            self.accept("=");
+            let change = SettingChange::Set {
+                name: CONNECTION_LIMIT_SETTING.into(),
+                values: vec![self.parse_integer::<i64>()?.to_string()],
+            };
+            return Ok(Definition::AlterDatabase { name, change });
+        }
+        let actions = ["allow_connections", "is_template", "owner", "refresh", "rename", "with"];
         self.refuse_keywords("ALTER DATABASE ...", &actions)?;
         self.refuse(&["set", "tablespace"], "a tablespace")?;
         Ok(Definition::AlterDatabase { name, change: self.parse_setting_change()? })

@@ -21,7 +21,7 @@ pub(crate) use input::{parse_date, parse_time, parse_timestamp, parse_timestampt
 pub use interval::{Interval, IntervalStyle};
 pub(crate) use interval_input::parse_interval;
 pub(crate) use output::{LocalTime, write_date, write_time};
-pub use time_zone::TimeZone;
+pub use time_zone::{TimeZone, list_time_zones};
 
 use crate::{SqlError, SqlResult};
 

@@ -79,6 +79,30 @@ enum Rules {
     Iana(tz::TimeZone),
 }
 
+/// A row of `pg_timezone_names`.
+pub struct TimeZoneDescription {
+    pub name: String,
+    pub abbreviation: String,
+    pub offset: Interval,
+    pub is_daylight_saving: bool,
+}
+
+/// Describes each IANA zone at `instant`.
+pub fn list_time_zones(instant: Timestamp) -> impl Iterator<Item = TimeZoneDescription> {
+    let instant = jiff::Timestamp::from_second(instant.0 / MICROS_PER_SECOND + EPOCH_UNIX_SECONDS)
+        .unwrap_or_default();
+    DATABASE.available().filter_map(move |name| {
+        let zone = DATABASE.get(name.as_str()).ok()?;
+        let info = zone.to_offset_info(instant);
+        Some(TimeZoneDescription {
+            name: name.as_str().to_owned(),
+            abbreviation: info.abbreviation().to_owned(),
+            offset: Interval::from_micros(i64::from(info.offset().seconds()) * MICROS_PER_SECOND),
+            is_daylight_saving: info.dst().is_dst(),
+        })
+    })
+}
+
 impl Default for TimeZone {
     fn default() -> Self {
         Self::from_offset(0)

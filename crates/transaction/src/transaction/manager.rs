@@ -44,6 +44,7 @@ impl Default for Limits {
 #[derive(Default)]
 pub struct TransactionManager {
     pub locks: LockTable,
+    pub row_counter: crate::RowCounter,
     pub(crate) history: RefCell<History>,
     pub(crate) limits: Limits,
     pub(super) append_outcomes: AppendOutcomes,

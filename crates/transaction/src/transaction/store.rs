@@ -119,7 +119,11 @@ impl RowStore for Transaction {
         context: &dyn Context,
     ) -> SqlResult<WriteOutcome> {
         let _access = SharedAccess::begin();
-        self.write_row(command, table, None, row, context)
+        let outcome = self.write_row(command, table, None, row, context)?;
+        if matches!(outcome, WriteOutcome::Written(_)) {
+            self.manager.row_counter.count_row(table, |counts| &mut counts.inserted_count);
+        }
+        Ok(outcome)
     }
 
     fn update_row(
@@ -131,6 +135,7 @@ impl RowStore for Transaction {
         context: &dyn Context,
     ) -> SqlResult<WriteOutcome> {
         let _access = SharedAccess::begin();
+        self.manager.row_counter.count_row(table, |counts| &mut counts.updated_count);
         self.write_row(command, table, Some(old_row), new_row, context)
     }
 
@@ -142,6 +147,7 @@ impl RowStore for Transaction {
         context: &dyn Context,
     ) -> SqlResult<()> {
         let _access = SharedAccess::begin();
+        self.manager.row_counter.count_row(table, |counts| &mut counts.deleted_count);
         self.remove_row(command, table, old_row, context)
     }
 
@@ -182,6 +188,7 @@ impl RowStore for Transaction {
         context: &dyn Context,
     ) -> SqlResult<bool> {
         let _access = SharedAccess::begin();
+        self.manager.row_counter.count_row(table, |counts| &mut counts.updated_count);
         self.add_increment(command, table, row_id, increment, context)
     }
 
@@ -215,6 +222,9 @@ impl RowStore for Transaction {
 
     fn change_schema(&self, change: SchemaChange<'_>, context: &dyn Context) -> SqlResult<()> {
         let _access = SharedAccess::begin();
+        if let SchemaChange::DropTable(table_id) = change {
+            self.manager.row_counter.remove_table(table_id);
+        }
         self.change_trees(change, context)
     }
 
