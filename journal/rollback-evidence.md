@@ -69,6 +69,6 @@ The owner continued its epoch, and every replica skipped to its commit LSN. No p
 | `accept-state` removes the records after a hole | Rejected. The owner would first acknowledge commits that are then removed |
 | The first hole after a recovery needs a peer that has its last record | Chosen. It needs no new message, since `Recover` returns the peer's log |
 
-The check delays a restarted replica by a round trip and up to one probe interval, and only while the writer commits without it. The refusal is not stored, and until a writer has continued its log the replica ignores generations that its map lacks. Otherwise a promise from the lost history could outrank every later owner. No test covers that last rule.
+The check delays a restarted replica by a round trip and up to one probe interval, and only while the writer commits without it. The refusal is not stored, and until a writer has continued its log the replica ignores generations that its map lacks. Otherwise a promise from the lost history could outrank every later owner.
 
-**Tests.** `rollback_under_running_owner.py`, and two scenarios in `safety_rules`.
+**Tests.** `rollback_under_running_owner.py`, and three scenarios in `safety_rules`.

@@ -360,3 +360,14 @@ fn cold_start_without_a_zone_needs_an_operator_only_if_all_evidence_is_missing()
     }
     Ok(())
 }
+
+/// The compute nodes' counters vouch for the three members that are left.
+#[test]
+fn group_starts_after_the_loss_of_a_zone_and_a_disk_during_a_cold_start() -> TestResult {
+    let mut cell = start_cell()?;
+    cut_power(&mut cell)?;
+    stop_nodes(&mut cell, &[0, 1, 2], Crash::PowerLoss);
+    cell.restart_nodes(&[NodeId(3)], Crash::EmptyDisk);
+    assert_eq!(read_write_count(&mut cell)?, 1);
+    Ok(())
+}

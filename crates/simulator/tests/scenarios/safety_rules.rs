@@ -414,3 +414,15 @@ fn recovered_replica_skips_records_that_a_peer_has() {
     group.exchange_with_writer(0, &[0]);
     assert_eq!(group.nodes[0].replica.get_last_lsn(), lsn);
 }
+
+#[test]
+fn recovered_replica_promises_no_generation_that_its_map_lacks() {
+    let mut group = start_group();
+    replace_disk(&mut group, 0, DiskContent::Intact, &[3, 4, 5]);
+    begin_repair(&mut group, &[0, 1, 2, 3, 4, 6]);
+    let writer = take_over(&mut group, &[0], &[]);
+    assert_eq!(group.nodes[0].replica.get_min_epoch(), group.writers[0].get_epoch());
+    group.learn_placement(0);
+    group.exchange_with_writer(writer, &[0]);
+    assert_eq!(group.nodes[0].replica.get_min_epoch(), group.writers[writer].get_epoch());
+}
