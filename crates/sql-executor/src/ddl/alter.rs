@@ -54,6 +54,9 @@ impl SchemaEditor<'_> {
                 self.rename_relation(relation.get_id(), new_name)
             }
             (_, [AlterAction::SetOwner | AlterAction::SetStorageParameters]) => Ok(()),
+            (_, [AlterAction::Partition(action)]) => {
+                self.run_partition_action(relation.get_id(), action)
+            }
             (Relation::Table(table), _)
                 if table.materialization.is_none()
                     || matches!(
@@ -139,8 +142,8 @@ impl SchemaEditor<'_> {
                 self.set_constraint_deferral(table_id, &name, deferral)?;
             }
             AlterAction::SetOwner | AlterAction::SetStorageParameters => {}
-            AlterAction::Partition(_) => return Err(SqlError::unsupported("a partitioned table")),
-            AlterAction::Rename(_)
+            AlterAction::Partition(_)
+            | AlterAction::Rename(_)
             | AlterAction::SetSequenceOptions(_)
             | AlterAction::AddEnumLabel { .. }
             | AlterAction::RenameEnumLabel { .. } => {

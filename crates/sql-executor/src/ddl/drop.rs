@@ -61,6 +61,7 @@ impl SchemaEditor<'_> {
     /// Drops `items` and what depends on them. Without `is_cascade`, a dependent item that is not
     /// dropped automatically is 2BP01.
     pub(super) fn drop_items(&mut self, items: Vec<Item>, is_cascade: bool) -> SqlResult<()> {
+        let items = self.extend_dropped_items(items, is_cascade)?;
         let all_items = find_dependents(&self.catalog, &items, |_| true);
         let automatic_items = find_dependents(&self.catalog, &items, |edge| edge.is_automatic);
         let describe = |item: &Item| self.describe_item(*item);
@@ -201,10 +202,10 @@ fn create_required_error(kind: ObjectKind, name: &QualifiedName, owner: &str) ->
 }
 
 /// Returns `items` and everything that reaches them through the dependencies that `is_followed` accepts.
-fn find_dependents(
+pub(super) fn find_dependents(
     catalog: &Catalog,
     items: &[Item],
-    is_followed: fn(&Dependency) -> bool,
+    is_followed: impl Fn(&Dependency) -> bool,
 ) -> BTreeSet<Item> {
     let (mut dependents, mut object_ids) = (BTreeMap::<Item, Vec<Item>>::new(), BTreeSet::new());
     let (mut found_items, mut pending_items) = (BTreeSet::new(), items.to_vec());
@@ -212,7 +213,7 @@ fn find_dependents(
         found_items.insert(item);
         if object_ids.insert(item.get_object_id()) {
             for edge in
-                catalog.list_dependencies_on(item.get_object_id()).into_iter().filter(is_followed)
+                catalog.list_dependencies_on(item.get_object_id()).into_iter().filter(&is_followed)
             {
                 dependents.entry(edge.referenced).or_default().push(edge.dependent);
             }

@@ -22,10 +22,17 @@ impl SchemaEditor<'_> {
         let column_names: Vec<_> = definition.columns.iter().map(String::as_str).collect();
         let name = self.choose_constraint_name(name, table, &column_names, "fkey")?;
         let parent = self.resolve_table(&definition.referenced_table)?;
-        self.lock_table(parent.id, TableLockMode::ShareRowExclusive)?;
+        self.lock_with_partitions(parent.id, TableLockMode::ShareRowExclusive)?;
         let column_ids = resolve_column_ids(table, &definition.columns)?;
         let (index, referenced_column_ids) =
             find_referenced_key(parent, &definition.referenced_columns)?;
+        if !parent.is_valid_index(index) {
+            return Err(sql_error!(
+                INVALID_FOREIGN_KEY,
+                "the referenced index \"{}\" is not valid",
+                index.name
+            ));
+        }
         let key = ForeignKey {
             id,
             name,

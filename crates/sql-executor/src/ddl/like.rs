@@ -115,7 +115,12 @@ impl SchemaEditor<'_> {
         Ok(())
     }
 
-    fn copy_index(&mut self, table_id: Oid, source: &Table, index: &Index) -> SqlResult<()> {
+    pub(super) fn copy_index(
+        &mut self,
+        table_id: Oid,
+        source: &Table,
+        index: &Index,
+    ) -> SqlResult<()> {
         let get_names = |ids: &[ColumnId]| -> SqlResult<Vec<String>> {
             Ok(source.get_column_names(ids)?.into_iter().map(str::to_owned).collect())
         };

@@ -36,6 +36,8 @@ fn select_action_mode(action: &AlterAction) -> TableLockMode {
         AlterAction::ValidateConstraint(_) | AlterAction::SetStorageParameters => {
             ShareUpdateExclusive
         }
+        // The parent is locked exclusively only after the rows have been checked.
+        AlterAction::Partition(ast::PartitionAction::AttachTable { .. }) => ShareUpdateExclusive,
         AlterAction::SetTriggerEnabled { .. } | AlterAction::SetSequenceOptions(_) => {
             ShareRowExclusive
         }
@@ -93,6 +95,10 @@ pub(crate) fn list_explicit_locks(
             _ => return Err(sql_error!(WRONG_OBJECT_TYPE, "cannot lock relation \"{name}\"")),
         }
     }
+    let named_ids =
+        table_ids.clone().into_iter().zip(&lock.tables).filter(|(_, name)| !name.is_only);
+    table_ids
+        .extend(named_ids.flat_map(|(id, _)| catalog.list_descendants(id)).map(|table| table.id));
     let (mut listed_ids, mut index) = (BTreeSet::from_iter(table_ids.iter().copied()), 0);
     while let Some(&id) = table_ids.get(index) {
         if let Some(view @ Object::View(_)) = catalog.get_object(id) {

@@ -28,6 +28,7 @@ mod locking;
 mod materialized_view;
 mod naming;
 mod operator_class;
+mod partition;
 mod physical;
 mod reload;
 mod rename;
@@ -137,10 +138,12 @@ pub(crate) fn execute(definition: &Definition, environment: &Environment) -> Sql
         return Ok(CommandTag { command: get_command(definition), row_count: None });
     }
     if !matches!(definition, Definition::Maintain { .. }) {
-        let locks = list_named_locks(definition, catalog);
+        let locks =
+            partition::extend_locks(definition, list_named_locks(definition, catalog), catalog);
         environment.store.begin_definition(&locks, locking::is_temporary(definition, catalog))?;
     }
     let mut editor = SchemaEditor::new(environment);
+    editor.prepare_partitions(definition)?;
     let mut tag = CommandTag { command: get_command(definition), row_count: None };
     match definition {
         Definition::CreateSchema { name, if_not_exists } => {
@@ -200,6 +203,7 @@ pub(crate) fn execute(definition: &Definition, environment: &Environment) -> Sql
             tables.iter().try_for_each(|name| editor.resolve_relation(name).map(|_| ()))?;
         }
     }
+    editor.update_partitions(definition, catalog)?;
     editor.lock_changed_objects(definition, catalog)?;
     editor.check_temporary_dependencies()?;
     if editor.catalog.is_edited() {

@@ -19,15 +19,17 @@ impl SchemaEditor<'_> {
     pub(super) fn create_table(&mut self, definition: &CreateTable) -> SqlResult<()> {
         let CreateTable { commit_action, name, if_not_exists, elements, partitioning, constraints } =
             definition;
-        if **partitioning != Default::default() {
-            return Err(SqlError::unsupported("a partitioned table"));
-        }
         let name = &self.qualify_new_name(name)?;
         if !self.should_create_relation(name, *if_not_exists)? {
             return Ok(());
         }
         // Sources and types are resolved before the new table exists, because it can hide them.
         let (mut columns, mut sources) = (Vec::new(), Vec::new());
+        let mut parent_id = None;
+        if let Some(parent) = &partitioning.parent {
+            columns = self.list_inherited_columns(parent)?;
+            parent_id = Some(self.resolve_table(&parent.table)?.id);
+        }
         for element in elements {
             match element {
                 TableElement::Column(column) => columns.push(column.clone()),
@@ -47,6 +49,8 @@ impl SchemaEditor<'_> {
         }
         let constraints = order_constraints(constraints, &table.name)?;
         table.rowid_column_id = constraints.iter().find_map(|c| find_rowid_column(&table, &c.kind));
+        // PARTITION-3.
+        table.rowid_column_id.take_if(|_| **partitioning != Default::default());
         self.create_stored_table(&table)?;
         let table_id = table.id;
         self.edit_catalog().put_object(Object::Table(table));
@@ -59,6 +63,7 @@ impl SchemaEditor<'_> {
             columns.for_each(|(column, is_not_null)| column.is_not_null = is_not_null);
             Ok(())
         })?;
+        self.define_partitioning(table_id, partitioning, parent_id)?;
         for (source, properties) in sources {
             self.copy_table_members(table_id, &source, properties)?;
         }
@@ -158,9 +163,17 @@ impl SchemaEditor<'_> {
     ) -> SqlResult<Vec<Oid>> {
         let get_id = |name| Ok(self.resolve_table(name)?.id);
         let mut table_ids = names.iter().map(get_id).collect::<SqlResult<Vec<_>>>()?;
+        let descendants = table_ids.iter().flat_map(|&id| self.catalog.list_descendants(id));
+        let descendant_ids =
+            std::collections::BTreeSet::from_iter(descendants.map(|table| table.id));
+        table_ids.retain(|id| !descendant_ids.contains(id));
+        table_ids.extend(descendant_ids);
         let mut pending_ids = table_ids.clone();
         while let Some(table_id) = pending_ids.pop() {
-            for (child, _) in self.catalog.get_referencing_keys(table_id) {
+            let ancestors = self.catalog.list_ancestors(self.get_table(table_id)?);
+            for (child, _) in
+                ancestors.flat_map(|table| self.catalog.get_referencing_keys(table.id))
+            {
                 if table_ids.contains(&child.id) {
                     continue;
                 }

@@ -17,14 +17,18 @@ impl SchemaEditor<'_> {
         parent: &Table,
         name: &str,
     ) -> SqlResult<PartitionBound> {
-        let (bound, context) = (self.evaluate_bound(definition, parent)?, &self.create_environment());
+        let (bound, context) =
+            (self.evaluate_bound(definition, parent)?, &self.create_environment());
         let map = PartitionMap::new(parent, &self.catalog)?;
         let problem = match &bound {
-            PartitionBound::Range { lower, upper } if map.is_empty_range([lower, upper], context)? => {
+            PartitionBound::Range { lower, upper }
+                if map.is_empty_range([lower, upper], context)? =>
+            {
                 format!("empty range bound specified for partition \"{name}\"")
             }
             PartitionBound::Hash { modulus, .. } if !map.accepts_modulus(*modulus) => {
-                "every hash partition modulus must be a factor of the next larger modulus".to_owned()
+                "every hash partition modulus must be a factor of the next larger modulus"
+                    .to_owned()
             }
             _ => {
                 let Some(other_id) = map.find_overlap(&bound, context)? else { return Ok(bound) };
@@ -32,17 +36,26 @@ impl SchemaEditor<'_> {
                     PartitionBound::Default => "conflicts with existing default",
                     _ => "would overlap",
                 };
-                format!("partition \"{name}\" {relation} partition \"{}\"", self.get_table(other_id)?.name)
+                format!(
+                    "partition \"{name}\" {relation} partition \"{}\"",
+                    self.get_table(other_id)?.name
+                )
             }
         };
         Err(sql_error!(INVALID_OBJECT_DEFINITION, "{problem}"))
     }
 
-    fn evaluate_bound(&self, definition: &PartitionBoundDefinition, parent: &Table) -> SqlResult<PartitionBound> {
+    fn evaluate_bound(
+        &self,
+        definition: &PartitionBoundDefinition,
+        parent: &Table,
+    ) -> SqlResult<PartitionBound> {
         use PartitionStrategy::{Hash, List, Range};
         let (strategy, types) = (get_key(parent)?.strategy, list_key_types(parent, &self.catalog)?);
         let problem = match (definition, strategy) {
-            (PartitionBoundDefinition::Default, Range | List) => return Ok(PartitionBound::Default),
+            (PartitionBoundDefinition::Default, Range | List) => {
+                return Ok(PartitionBound::Default);
+            }
             (PartitionBoundDefinition::Default, Hash) => {
                 "a hash-partitioned table may not have a default partition".to_owned()
             }
@@ -56,9 +69,14 @@ impl SchemaEditor<'_> {
             }
             (PartitionBoundDefinition::Range { lower, upper }, Range) => {
                 let lower = self.evaluate_limits(lower, &types, "FROM")?;
-                return Ok(PartitionBound::Range { lower, upper: self.evaluate_limits(upper, &types, "TO")? });
+                return Ok(PartitionBound::Range {
+                    lower,
+                    upper: self.evaluate_limits(upper, &types, "TO")?,
+                });
             }
-            (&PartitionBoundDefinition::Hash { modulus, remainder }, Hash) if remainder < modulus => {
+            (&PartitionBoundDefinition::Hash { modulus, remainder }, Hash)
+                if remainder < modulus =>
+            {
                 return Ok(PartitionBound::Hash { modulus, remainder });
             }
             (PartitionBoundDefinition::Hash { .. }, Hash) => {
@@ -69,7 +87,12 @@ impl SchemaEditor<'_> {
         Err(sql_error!(INVALID_TABLE_DEFINITION, "{problem}"))
     }
 
-    fn evaluate_limits(&self, expressions: &[Expr], types: &[(Type, i32)], keyword: &str) -> SqlResult<Vec<BoundValue>> {
+    fn evaluate_limits(
+        &self,
+        expressions: &[Expr],
+        types: &[(Type, i32)],
+        keyword: &str,
+    ) -> SqlResult<Vec<BoundValue>> {
         if expressions.len() != types.len() {
             return Err(sql_error!(
                 INVALID_TABLE_DEFINITION,
@@ -85,11 +108,17 @@ impl SchemaEditor<'_> {
             };
             match limits.last() {
                 _ if limit == BoundValue::Null => {
-                    return Err(sql_error!(INVALID_OBJECT_DEFINITION, "cannot specify NULL in range bound"));
+                    return Err(sql_error!(
+                        INVALID_OBJECT_DEFINITION,
+                        "cannot specify NULL in range bound"
+                    ));
                 }
                 Some(last @ (BoundValue::Minimum | BoundValue::Maximum)) if *last != limit => {
                     let name = if *last == BoundValue::Minimum { "MINVALUE" } else { "MAXVALUE" };
-                    return Err(sql_error!(DATATYPE_MISMATCH, "every bound following {name} must also be {name}"));
+                    return Err(sql_error!(
+                        DATATYPE_MISMATCH,
+                        "every bound following {name} must also be {name}"
+                    ));
                 }
                 _ => limits.push(limit),
             }
@@ -97,13 +126,20 @@ impl SchemaEditor<'_> {
         Ok(limits)
     }
 
-    fn evaluate_bound_value(&self, expression: &Expr, (data_type, type_modifier): (Type, i32)) -> SqlResult<BoundValue> {
+    fn evaluate_bound_value(
+        &self,
+        expression: &Expr,
+        (data_type, type_modifier): (Type, i32),
+    ) -> SqlResult<BoundValue> {
         let mut has_column = false;
-        expression.clone().visit_mut(&mut |node| has_column |= matches!(node.kind, ExprKind::Column { .. }));
+        expression
+            .clone()
+            .visit_mut(&mut |node| has_column |= matches!(node.kind, ExprKind::Column { .. }));
         if has_column {
             return Err(SqlError::unsupported("a column reference in a partition bound"));
         }
-        let (scope, column) = (Table::default(), Column::new(1, "partition key", data_type, type_modifier));
+        let (scope, column) =
+            (Table::default(), Column::new(1, "partition key", data_type, type_modifier));
         let bound = bind_column_value(expression, &scope, &column, &self.catalog)?;
         let environment = &self.create_environment();
         let value = self.compile_expressions(&[bound], &scope)?.evaluate_first(&[], environment)?;
@@ -112,7 +148,11 @@ impl SchemaEditor<'_> {
 
     pub(super) fn find_default_partition(&self, parent_id: Oid) -> Option<&Table> {
         self.catalog.list_partitions(parent_id).find(|table| {
-            table.partitioning.parent.as_ref().is_some_and(|link| link.bound == PartitionBound::Default)
+            table
+                .partitioning
+                .parent
+                .as_ref()
+                .is_some_and(|link| link.bound == PartitionBound::Default)
         })
     }
 

@@ -36,7 +36,11 @@ fn find_table(catalog: &Catalog, id: Oid) -> Option<&Table> {
 
 impl<'e> SchemaEditor<'e> {
     /// Follows each statement. `previous` is the catalog before it.
-    pub(in crate::ddl) fn update_partitions(&mut self, definition: &Definition, previous: &Catalog) -> SqlResult<()> {
+    pub(in crate::ddl) fn update_partitions(
+        &mut self,
+        definition: &Definition,
+        previous: &Catalog,
+    ) -> SqlResult<()> {
         let (mut root_ids, mut parent_ids) = (BTreeSet::new(), BTreeMap::new());
         for id in self.catalog.list_changed_ids(previous) {
             let [old_parent_id, parent_id] =
@@ -46,7 +50,9 @@ impl<'e> SchemaEditor<'e> {
                 parent_ids.extend(parent_id.map(|id| (id, true)));
             }
             let trigger = self.catalog.get_object(id).and_then(Object::as_trigger);
-            for id in [trigger.map_or(id, |trigger| trigger.table_id)].into_iter().chain(old_parent_id) {
+            for id in
+                [trigger.map_or(id, |trigger| trigger.table_id)].into_iter().chain(old_parent_id)
+            {
                 let table = find_table(&self.catalog, id);
                 let root = table.and_then(|table| self.catalog.list_ancestors(table).last());
                 root_ids.extend(root.filter(|root| root.is_partitioned()).map(|root| root.id));
@@ -59,7 +65,12 @@ impl<'e> SchemaEditor<'e> {
         self.finish_bound_changes(parent_ids)
     }
 
-    fn update_hierarchy(&mut self, root_id: Oid, previous: &Catalog, is_only: bool) -> SqlResult<()> {
+    fn update_hierarchy(
+        &mut self,
+        root_id: Oid,
+        previous: &Catalog,
+        is_only: bool,
+    ) -> SqlResult<()> {
         let descendants = self.catalog.list_descendants(root_id).into_iter();
         let descendants = descendants.filter(|table| table.is_partitioned()).map(|table| table.id);
         let parent_ids = Vec::from_iter([root_id].into_iter().chain(descendants));
@@ -70,7 +81,13 @@ impl<'e> SchemaEditor<'e> {
             Self::inherit_indexes,
             Self::inherit_triggers,
             Self::inherit_foreign_keys,
-|editor, link| check_inherited_definitions(editor.get_table(link.table_id)?, link.parent, link.is_only),
+            |editor, link| {
+                check_inherited_definitions(
+                    editor.get_table(link.table_id)?,
+                    link.parent,
+                    link.is_only,
+                )
+            },
         ];
         for step in steps {
             for &parent_id in &parent_ids {
@@ -78,7 +95,8 @@ impl<'e> SchemaEditor<'e> {
                 check_partitioned_table(parent)?;
                 let partitions = self.catalog.list_partitions(parent_id).map(|table| table.id);
                 for table_id in Vec::from_iter(partitions) {
-                    let old_parent_id = find_table(previous, table_id).and_then(Table::get_parent_id);
+                    let old_parent_id =
+                        find_table(previous, table_id).and_then(Table::get_parent_id);
                     let old_parent = old_parent_id.and_then(|id| find_table(previous, id));
                     let is_only = is_only && old_parent.is_some();
                     step(self, &Link { parent, old_parent, table_id, previous, is_only })?;
@@ -88,7 +106,12 @@ impl<'e> SchemaEditor<'e> {
         parent_ids.into_iter().rev().try_for_each(|id| self.update_index_validity(id))
     }
 
-    pub(super) fn record_inheritance(&mut self, table_id: Oid, item: Item, source: Item) -> SqlResult<()> {
+    pub(super) fn record_inheritance(
+        &mut self,
+        table_id: Oid,
+        item: Item,
+        source: Item,
+    ) -> SqlResult<()> {
         self.edit_catalog().update_table(table_id, |table| {
             let links = table.partitioning.parent.iter_mut();
             links.for_each(|link| _ = link.inherited_items.insert(item, source));
@@ -125,7 +148,13 @@ impl<'e> SchemaEditor<'e> {
         Ok(())
     }
 
-    fn inherit_column_change(&mut self, table_id: Oid, index: usize, [old, new]: [&Column; 2], link: &Link) -> SqlResult<()> {
+    fn inherit_column_change(
+        &mut self,
+        table_id: Oid,
+        index: usize,
+        [old, new]: [&Column; 2],
+        link: &Link,
+    ) -> SqlResult<()> {
         if old.name != new.name {
             return self.alter_column(table_id, &old.name, &ColumnChange::Rename(new.name.clone()));
         }
@@ -134,15 +163,21 @@ impl<'e> SchemaEditor<'e> {
         }
         // The renaming of a sequence or of a column also changes the text of a default.
         let catalog = &self.catalog.with_default_search_path();
-        let old_default = old.get_expression().and_then(|default| default.update_names(catalog).ok());
+        let old_default =
+            old.get_expression().and_then(|default| default.update_names(catalog).ok());
         let own_column = self.get_table(table_id)?.columns[index].clone();
         let is_changed = old_default.as_ref().map(|default| &default.text)
             != new.get_expression().map(|default| &default.text)
             || old_default.is_some() != old.get_expression().is_some();
-        let is_default = |column: &Column| matches!(column.default, None | Some(ColumnDefault::Expression(_)));
+        let is_default =
+            |column: &Column| matches!(column.default, None | Some(ColumnDefault::Expression(_)));
         if is_changed && old.default != new.default && is_default(new) && is_default(&own_column) {
             let default = new.get_expression().map(|default| default.create_syntax(&self.catalog));
-            self.alter_column(link.table_id, &new.name, &ColumnChange::SetDefault(default.transpose()?))?;
+            self.alter_column(
+                link.table_id,
+                &new.name,
+                &ColumnChange::SetDefault(default.transpose()?),
+            )?;
         }
         Ok(())
     }
@@ -153,7 +188,9 @@ impl<'e> SchemaEditor<'e> {
             let old_checks = link.old_parent.map_or(&[][..], |old_parent| &old_parent.checks);
             match old_checks.iter().find(|old_check| old_check.id == check.id) {
                 Some(old_check) if link.is_only => {
-                    if (&old_check.name, old_check.is_validated) != (&check.name, check.is_validated) {
+                    if (&old_check.name, old_check.is_validated)
+                        != (&check.name, check.is_validated)
+                    {
                         return Err(create_only_error("constraint"));
                     }
                 }
@@ -184,25 +221,38 @@ impl<'e> SchemaEditor<'e> {
                     self.get_table(table_id)?.name
                 ));
             }
-            Some(own) if check.is_validated && !own.is_validated => self.validate_constraint(table_id, name)?,
+            Some(own) if check.is_validated && !own.is_validated => {
+                self.validate_constraint(table_id, name)?
+            }
             Some(_) => {}
             None if is_attached => {
-                return Err(sql_error!(DATATYPE_MISMATCH, "child table is missing constraint \"{name}\""));
+                return Err(sql_error!(
+                    DATATYPE_MISMATCH,
+                    "child table is missing constraint \"{name}\""
+                ));
             }
             None => {
                 let kind = ConstraintKind::Check(check.condition.create_syntax(&self.catalog)?);
                 let is_not_valid = !check.is_validated && link.old_parent.is_some();
-                self.add_constraint(table_id, &ConstraintDefinition { name: Some(name.clone()), kind, is_not_valid })?;
+                self.add_constraint(
+                    table_id,
+                    &ConstraintDefinition { name: Some(name.clone()), kind, is_not_valid },
+                )?;
             }
         }
         let own = find_check(self.get_table(table_id)?).ok_or_else(create_missing_copy_error)?;
-        self.record_inheritance(table_id, Item::Check(table_id, own.id), Item::Check(link.parent.id, check.id))
+        self.record_inheritance(
+            table_id,
+            Item::Check(table_id, own.id),
+            Item::Check(link.parent.id, check.id),
+        )
     }
 
     fn inherit_indexes(&mut self, link: &Link) -> SqlResult<()> {
         let Link { parent, table_id, .. } = *link;
         let old_indexes = link.old_parent.map_or(&[][..], |old_parent| &old_parent.indexes);
-        let is_new = |index: &&Index| !link.is_only && old_indexes.iter().all(|old| old.id != index.id);
+        let is_new =
+            |index: &&Index| !link.is_only && old_indexes.iter().all(|old| old.id != index.id);
         for index in parent.indexes.iter().filter(is_new) {
             let table = self.get_table(table_id)?;
             let matching_index = table.indexes.iter().find(|own| {
@@ -213,12 +263,20 @@ impl<'e> SchemaEditor<'e> {
                 Some(own) => own.id,
                 None => {
                     self.copy_index(table_id, parent, index)?;
-                    self.get_table(table_id)?.indexes.last().ok_or_else(create_missing_copy_error)?.id
+                    self.get_table(table_id)?
+                        .indexes
+                        .last()
+                        .ok_or_else(create_missing_copy_error)?
+                        .id
                 }
             };
-            self.record_inheritance(table_id, Item::Index(table_id, own_id), Item::Index(parent.id, index.id))?;
+            self.record_inheritance(
+                table_id,
+                Item::Index(table_id, own_id),
+                Item::Index(parent.id, index.id),
+            )?;
         }
-Ok(())
+        Ok(())
     }
 
     fn update_index_validity(&mut self, table_id: Oid) -> SqlResult<()> {
@@ -229,7 +287,8 @@ Ok(())
                 own_id.is_none_or(|id| partition.partitioning.invalid_index_ids.contains(&id))
             })
         };
-        let invalid_ids = BTreeSet::from_iter(table.indexes.iter().map(|index| index.id).filter(is_invalid));
+        let invalid_ids =
+            BTreeSet::from_iter(table.indexes.iter().map(|index| index.id).filter(is_invalid));
         if invalid_ids == table.partitioning.invalid_index_ids {
             return Ok(());
         }
@@ -241,20 +300,35 @@ Ok(())
 
     fn inherit_triggers(&mut self, link: &Link) -> SqlResult<()> {
         let Link { parent, table_id, .. } = *link;
-let triggers = [parent.id, table_id].into_iter().flat_map(|id| self.catalog.list_table_triggers(id));
-if triggers.filter(|trigger| trigger.is_per_row).any(|trigger| !trigger.transition_tables.is_empty()) {
-return Err(SqlError::unsupported("a row trigger with a transition table on a partition"));
-}
+        let triggers =
+            [parent.id, table_id].into_iter().flat_map(|id| self.catalog.list_table_triggers(id));
+        if triggers
+            .filter(|trigger| trigger.is_per_row)
+            .any(|trigger| !trigger.transition_tables.is_empty())
+        {
+            return Err(SqlError::unsupported(
+                "a row trigger with a transition table on a partition",
+            ));
+        }
         let get_old = |id| link.old_parent.and(link.previous.get_object(id)?.as_trigger());
-        let is_changed = |trigger: &&Trigger| trigger.is_per_row && get_old(trigger.id) != Some(trigger);
+        let is_changed =
+            |trigger: &&Trigger| trigger.is_per_row && get_old(trigger.id) != Some(trigger);
         let triggers = self.catalog.list_table_triggers(parent.id).filter(is_changed).cloned();
         for source in Vec::from_iter(triggers) {
             let table = self.get_table(table_id)?;
             let column_ids = map_column_ids(&source.column_ids, parent, table)?;
             let own = self.catalog.find_trigger(table_id, &source.name);
             let (id, comment) = match (table.find_inherited_item(Item::Object(source.id)), own) {
-                (Some(_), _) if link.is_only && get_old(source.id).is_some_and(|old| old.is_enabled != source.is_enabled) => continue,
-                (Some(item), own) => (item.get_object_id(), own.and_then(|own| own.comment.clone())),
+                (Some(_), _)
+                    if link.is_only
+                        && get_old(source.id)
+                            .is_some_and(|old| old.is_enabled != source.is_enabled) =>
+                {
+                    continue;
+                }
+                (Some(item), own) => {
+                    (item.get_object_id(), own.and_then(|own| own.comment.clone()))
+                }
                 (None, Some(_)) => {
                     return Err(sql_error!(
                         DUPLICATE_OBJECT,
@@ -286,7 +360,8 @@ return Err(SqlError::unsupported("a row trigger with a transition table on a par
                     let own_item = self.get_table(table_id)?.find_inherited_item(source);
                     self.edit_catalog().update_table(table_id, |table| {
                         let keys = table.foreign_keys.iter_mut();
-                        let own_keys = keys.filter(|own| Some(Item::ForeignKey(table_id, own.id)) == own_item);
+                        let own_keys =
+                            keys.filter(|own| Some(Item::ForeignKey(table_id, own.id)) == own_item);
                         own_keys.for_each(|own| own.deferral = key.deferral);
                         Ok(())
                     })?;
@@ -353,7 +428,9 @@ pub(super) fn can_inherit_index(own: (&Table, &Index), source: (&Table, &Index))
     let [own_form, source_form] = [own, source].map(|(table, index)| {
         let describe_key = |key: &IndexKey| {
             let text = match &key.value {
-                IndexKeyValue::Column(id) => table.get_column(*id).ok().map(|column| column.name.clone()),
+                IndexKeyValue::Column(id) => {
+                    table.get_column(*id).ok().map(|column| column.name.clone())
+                }
                 IndexKeyValue::Expression(stored) => Some(format!("({})", stored.text)),
             };
             (text, key.is_descending, key.is_nulls_first, key.operator_class.clone())

@@ -11,9 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use celldb_sql_binder::TableLockMode::{AccessExclusive, ShareRowExclusive};
 use celldb_sql_binder::partition::{MAX_LEAF_COUNT, is_hashable, list_key_types};
-use celldb_sql_catalog::{
-    Item, Object, Oid, PartitionKey, PartitionParent, Relation, Table,
-};
+use celldb_sql_catalog::{Item, Object, Oid, PartitionKey, PartitionParent, Relation, Table};
 use celldb_sql_parser::ast::{
     ColumnDefinition, LikeProperty, PartitionAction, PartitionBoundDefinition, PartitionClauses,
     PartitionKeyDefinition, PartitionOf, PartitionStrategy, QualifiedName,
@@ -26,9 +24,13 @@ use super::naming::find_duplicate;
 
 impl SchemaEditor<'_> {
     /// Returns the columns of a new partition.
-    pub(super) fn list_inherited_columns(&self, parent: &PartitionOf) -> SqlResult<Vec<ColumnDefinition>> {
+    pub(super) fn list_inherited_columns(
+        &self,
+        parent: &PartitionOf,
+    ) -> SqlResult<Vec<ColumnDefinition>> {
         let mut columns = self.copy_inherited_columns(self.resolve_table(&parent.table)?)?;
-        if let Some(name) = find_duplicate(parent.column_options.iter().map(|column| &column.name)) {
+        if let Some(name) = find_duplicate(parent.column_options.iter().map(|column| &column.name))
+        {
             return Err(sql_error!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once"));
         }
         for ColumnDefinition { name, is_nullable, default, .. } in &parent.column_options {
@@ -43,7 +45,9 @@ impl SchemaEditor<'_> {
                     column.default.clone_from(default)
                 }
                 Some(_) => {
-                    return Err(SqlError::unsupported("an identity or generated column of a partition"));
+                    return Err(SqlError::unsupported(
+                        "an identity or generated column of a partition",
+                    ));
                 }
                 None => {}
             }
@@ -71,11 +75,17 @@ impl SchemaEditor<'_> {
         }
     }
 
-    fn define_partition_key(&mut self, table_id: Oid, definition: &PartitionKeyDefinition) -> SqlResult<()> {
+    fn define_partition_key(
+        &mut self,
+        table_id: Oid,
+        definition: &PartitionKeyDefinition,
+    ) -> SqlResult<()> {
         let (table, strategy) = (self.get_table(table_id)?, definition.strategy);
         let create_error = |message: &str| Err(sql_error!(INVALID_OBJECT_DEFINITION, "{message}"));
         if strategy == PartitionStrategy::List && definition.keys.len() > 1 {
-            return create_error("cannot use \"list\" partition strategy with more than one column");
+            return create_error(
+                "cannot use \"list\" partition strategy with more than one column",
+            );
         }
         let keys = definition.keys.iter().map(|key| self.create_index_key(table, key));
         let key = PartitionKey { strategy, keys: keys.collect::<SqlResult<_>>()? };
@@ -85,7 +95,11 @@ impl SchemaEditor<'_> {
             return create_error("cannot use constant expression as partition key");
         }
         let column_ids = table.get_index_column_ids(&index);
-        if table.columns.iter().any(|column| column.is_generated() && column_ids.contains(&column.id)) {
+        if table
+            .columns
+            .iter()
+            .any(|column| column.is_generated() && column_ids.contains(&column.id))
+        {
             return create_error("cannot use generated column in partition key");
         }
         self.edit_catalog().update_table(table_id, |table| {
@@ -101,7 +115,12 @@ impl SchemaEditor<'_> {
         }
     }
 
-    fn link_partition(&mut self, table_id: Oid, parent_id: Oid, bound: &PartitionBoundDefinition) -> SqlResult<()> {
+    fn link_partition(
+        &mut self,
+        table_id: Oid,
+        parent_id: Oid,
+        bound: &PartitionBoundDefinition,
+    ) -> SqlResult<()> {
         let (table, parent) = (self.get_table(table_id)?, self.get_table(parent_id)?);
         check_partitioned(parent)?;
         if self.catalog.is_temporary(table_id) != self.catalog.is_temporary(parent_id) {
@@ -116,17 +135,25 @@ impl SchemaEditor<'_> {
         let root_id = self.catalog.list_ancestors(parent).last().unwrap_or(parent).id;
         self.edit_catalog().update_table(table_id, |table| {
             let inherited_items = BTreeMap::new();
-            table.partitioning.parent = Some(PartitionParent { table_id: parent_id, bound, inherited_items });
+            table.partitioning.parent =
+                Some(PartitionParent { table_id: parent_id, bound, inherited_items });
             Ok(())
         })?;
         if self.catalog.list_leaves(root_id).len() > MAX_LEAF_COUNT {
-            return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "a table can have at most {MAX_LEAF_COUNT} partitions"));
+            return Err(sql_error!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "a table can have at most {MAX_LEAF_COUNT} partitions"
+            ));
         }
         Ok(())
     }
 
     /// `id` is the table or the index that the statement names.
-    pub(super) fn run_partition_action(&mut self, id: Oid, action: &PartitionAction) -> SqlResult<()> {
+    pub(super) fn run_partition_action(
+        &mut self,
+        id: Oid,
+        action: &PartitionAction,
+    ) -> SqlResult<()> {
         match action {
             PartitionAction::AttachTable { name, bound } => self.attach_table(id, name, bound),
             PartitionAction::DetachTable { name, is_concurrent } => {
@@ -138,7 +165,8 @@ impl SchemaEditor<'_> {
 
     fn resolve_parent(&self, id: Oid) -> SqlResult<&Table> {
         let table = self.catalog.get_object(id).and_then(Object::as_table);
-        let table = table.ok_or_else(|| sql_error!(WRONG_OBJECT_TYPE, "only a table has partitions"))?;
+        let table =
+            table.ok_or_else(|| sql_error!(WRONG_OBJECT_TYPE, "only a table has partitions"))?;
         check_partitioned(table).map(|()| table)
     }
 
@@ -150,7 +178,12 @@ impl SchemaEditor<'_> {
         })
     }
 
-    fn attach_table(&mut self, parent_id: Oid, name: &QualifiedName, bound: &PartitionBoundDefinition) -> SqlResult<()> {
+    fn attach_table(
+        &mut self,
+        parent_id: Oid,
+        name: &QualifiedName,
+        bound: &PartitionBoundDefinition,
+    ) -> SqlResult<()> {
         let (parent, table) = (self.resolve_parent(parent_id)?, self.resolve_table(name)?);
         let table_id = table.id;
         self.lock_hierarchy(table_id)?;
@@ -181,9 +214,16 @@ impl SchemaEditor<'_> {
         Ok(())
     }
 
-    fn detach_table(&mut self, parent_id: Oid, name: &QualifiedName, is_concurrent: bool) -> SqlResult<()> {
+    fn detach_table(
+        &mut self,
+        parent_id: Oid,
+        name: &QualifiedName,
+        is_concurrent: bool,
+    ) -> SqlResult<()> {
         let (parent, table) = (self.resolve_parent(parent_id)?, self.resolve_table(name)?);
-        let Some(link) = table.partitioning.parent.clone().filter(|link| link.table_id == parent_id) else {
+        let Some(link) =
+            table.partitioning.parent.clone().filter(|link| link.table_id == parent_id)
+        else {
             return Err(sql_error!(
                 UNDEFINED_TABLE,
                 "relation \"{}\" is not a partition of relation \"{}\"",
@@ -203,8 +243,10 @@ impl SchemaEditor<'_> {
             table.partitioning.parent = None;
             Ok(())
         })?;
-        let triggers = link.inherited_items.into_keys().filter(|item| matches!(item, Item::Object(_)));
-        let triggers = triggers.filter(|item| self.catalog.get_object(item.get_object_id()).is_some());
+        let triggers =
+            link.inherited_items.into_keys().filter(|item| matches!(item, Item::Object(_)));
+        let triggers =
+            triggers.filter(|item| self.catalog.get_object(item.get_object_id()).is_some());
         self.drop_items(triggers.collect(), false)?;
         self.check_detached_keys(parent_id, &name.name)
     }
@@ -229,29 +271,38 @@ impl SchemaEditor<'_> {
     }
 
     fn attach_index(&mut self, parent_index_id: Oid, name: &QualifiedName) -> SqlResult<()> {
-        let relations = (self.catalog.find_relation_by_id(parent_index_id), self.resolve_relation(name)?);
-        let (Some(Relation::Index(parent, parent_index)), Relation::Index(table, index)) = relations else {
+        let relations =
+            (self.catalog.find_relation_by_id(parent_index_id), self.resolve_relation(name)?);
+        let (Some(Relation::Index(parent, parent_index)), Relation::Index(table, index)) =
+            relations
+        else {
             return Err(sql_error!(INVALID_OBJECT_DEFINITION, "\"{name}\" is not an index"));
         };
         if !parent.is_partitioned() {
-            return Err(sql_error!(WRONG_OBJECT_TYPE, "\"{}\" is not a partitioned index", parent_index.name));
+            return Err(sql_error!(
+                WRONG_OBJECT_TYPE,
+                "\"{}\" is not a partitioned index",
+                parent_index.name
+            ));
         }
-        let (item, parent_item) = (Item::Index(table.id, index.id), Item::Index(parent.id, parent_index_id));
-        let (state, problem) = match (table.find_parent_item(item), table.find_inherited_item(parent_item)) {
-            (Some(source), _) if source == parent_item => return Ok(()),
-            _ if table.get_parent_id() != Some(parent.id) => (
-                SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
-                "Its table is not a partition of the table of that index.",
-            ),
-            (Some(_), _) | (_, Some(_)) => (
-                SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
-                "One of the indexes is already attached to another.",
-            ),
-            _ if !inheritance::can_inherit_index((table, index), (parent, parent_index)) => {
-                (SqlState::INVALID_OBJECT_DEFINITION, "The index definitions do not match.")
-            }
-            _ => return self.record_inheritance(table.id, item, parent_item),
-        };
+        let (item, parent_item) =
+            (Item::Index(table.id, index.id), Item::Index(parent.id, parent_index_id));
+        let (state, problem) =
+            match (table.find_parent_item(item), table.find_inherited_item(parent_item)) {
+                (Some(source), _) if source == parent_item => return Ok(()),
+                _ if table.get_parent_id() != Some(parent.id) => (
+                    SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "Its table is not a partition of the table of that index.",
+                ),
+                (Some(_), _) | (_, Some(_)) => (
+                    SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "One of the indexes is already attached to another.",
+                ),
+                _ if !inheritance::can_inherit_index((table, index), (parent, parent_index)) => {
+                    (SqlState::INVALID_OBJECT_DEFINITION, "The index definitions do not match.")
+                }
+                _ => return self.record_inheritance(table.id, item, parent_item),
+            };
         let message = format!(
             "cannot attach index \"{}\" as a partition of index \"{}\"",
             index.name, parent_index.name
@@ -290,6 +341,10 @@ impl SchemaEditor<'_> {
 fn check_partitioned(table: &Table) -> SqlResult<()> {
     match table.is_partitioned() {
         true => Ok(()),
-        false => Err(sql_error!(INVALID_OBJECT_DEFINITION, "table \"{}\" is not partitioned", table.name)),
+        false => Err(sql_error!(
+            INVALID_OBJECT_DEFINITION,
+            "table \"{}\" is not partitioned",
+            table.name
+        )),
     }
 }

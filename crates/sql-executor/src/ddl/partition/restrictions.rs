@@ -3,8 +3,12 @@
 use std::collections::BTreeSet;
 
 use celldb_sql_binder::partition::get_key;
-use celldb_sql_catalog::{Catalog, Column, ColumnDefault, Constraint, Item, Object, Oid, Relation, Table};
-use celldb_sql_parser::ast::{AlterAction, ColumnChange, Definition, PartitionAction, QualifiedName};
+use celldb_sql_catalog::{
+    Catalog, Column, ColumnDefault, Constraint, Item, Object, Oid, Relation, Table,
+};
+use celldb_sql_parser::ast::{
+    AlterAction, ColumnChange, Definition, PartitionAction, QualifiedName,
+};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use celldb_transaction::{TableLock, TableLockMode};
 
@@ -26,7 +30,9 @@ pub(in crate::ddl) fn extend_locks(
             locks.extend(parent.map(|parent| TableLock { table_id: parent.get_id(), mode }));
             (true, false)
         }
-        Definition::Alter { actions, .. } if let [AlterAction::Partition(action)] = &actions[..] => {
+        Definition::Alter { actions, .. }
+            if let [AlterAction::Partition(action)] = &actions[..] =>
+        {
             (matches!(action, PartitionAction::DetachTable { .. }), false)
         }
         Definition::Drop(drop) => (drop.kind == celldb_sql_parser::ast::ObjectKind::Table, true),
@@ -56,8 +62,11 @@ fn has_same_type(left: &Column, right: &Column) -> bool {
 
 /// Checks that `table` has the columns of `parent` (PARTITION-1).
 pub(super) fn check_attached_table(table: &Table, parent: &Table) -> SqlResult<()> {
-    let (table_name, create_error) = (&table.name, |text| Err(sql_error!(DATATYPE_MISMATCH, "{text}")));
-    if let Some(Column { name, .. }) = table.columns.iter().find(|own| parent.find_column(&own.name).is_none()) {
+    let (table_name, create_error) =
+        (&table.name, |text| Err(sql_error!(DATATYPE_MISMATCH, "{text}")));
+    if let Some(Column { name, .. }) =
+        table.columns.iter().find(|own| parent.find_column(&own.name).is_none())
+    {
         return create_error(format!(
             "table \"{table_name}\" contains column \"{name}\" not found in parent \"{}\"",
             parent.name
@@ -83,14 +92,20 @@ pub(super) fn check_attached_table(table: &Table, parent: &Table) -> SqlResult<(
         });
     }
     if table.columns.iter().zip(&parent.columns).any(|(own, column)| own.name != column.name) {
-        let error = SqlError::unsupported("a partition whose columns are in another order than its parent's");
+        let error = SqlError::unsupported(
+            "a partition whose columns are in another order than its parent's",
+        );
         return Err(error.with_hint("Copy its rows to a table that is created with LIKE."));
     }
     Ok(())
 }
 
 /// Refuses a statement after which the partition `table` lacks a definition of `parent`.
-pub(super) fn check_inherited_definitions(table: &Table, parent: &Table, is_only: bool) -> SqlResult<()> {
+pub(super) fn check_inherited_definitions(
+    table: &Table,
+    parent: &Table,
+    is_only: bool,
+) -> SqlResult<()> {
     if table.columns.len() != parent.columns.len() {
         return Err(sql_error!(WRONG_OBJECT_TYPE, "cannot add column to a partition"));
     }
@@ -105,12 +120,22 @@ pub(super) fn check_inherited_definitions(table: &Table, parent: &Table, is_only
         };
         return Err(sql_error!(INVALID_TABLE_DEFINITION, "{problem}"));
     }
-    if let Some(check) = parent.checks.iter().find(|check| table.checks.iter().all(|own| own.name != check.name)) {
-        return Err(sql_error!(INVALID_TABLE_DEFINITION, "cannot rename inherited constraint \"{}\"", check.name));
+    if let Some(check) =
+        parent.checks.iter().find(|check| table.checks.iter().all(|own| own.name != check.name))
+    {
+        return Err(sql_error!(
+            INVALID_TABLE_DEFINITION,
+            "cannot rename inherited constraint \"{}\"",
+            check.name
+        ));
     }
     for key in &table.foreign_keys {
-        if let Some(Item::ForeignKey(_, source_id)) = table.find_parent_item(Item::ForeignKey(table.id, key.id))
-            && parent.foreign_keys.iter().any(|source| source.id == source_id && source.deferral != key.deferral)
+        if let Some(Item::ForeignKey(_, source_id)) =
+            table.find_parent_item(Item::ForeignKey(table.id, key.id))
+            && parent
+                .foreign_keys
+                .iter()
+                .any(|source| source.id == source_id && source.deferral != key.deferral)
         {
             return Err(sql_error!(
                 OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -135,9 +160,9 @@ pub(super) fn check_partitioned_table(table: &Table) -> SqlResult<()> {
             ));
         }
     }
-if table.indexes.iter().any(|index| index.is_exclusion()) {
-return Err(SqlError::unsupported("an exclusion constraint on a partitioned table"));
-}
+    if table.indexes.iter().any(|index| index.is_exclusion()) {
+        return Err(SqlError::unsupported("an exclusion constraint on a partitioned table"));
+    }
     if table.foreign_keys.iter().any(|key| !key.is_validated) {
         return Err(sql_error!(
             WRONG_OBJECT_TYPE,
@@ -149,7 +174,8 @@ return Err(SqlError::unsupported("an exclusion constraint on a partitioned table
 }
 
 fn is_key_column(table: &Table, name: &str) -> bool {
-    let ids = table.partitioning.key.as_ref().map(|key| table.get_index_column_ids(&key.to_index()));
+    let ids =
+        table.partitioning.key.as_ref().map(|key| table.get_index_column_ids(&key.to_index()));
     table.find_column(name).zip(ids).is_some_and(|(column, ids)| ids.contains(&column.id))
 }
 
@@ -162,14 +188,20 @@ fn create_key_column_error(verb: &str, table: &Table, name: &str) -> SqlError {
 }
 
 impl SchemaEditor<'_> {
-    pub(in crate::ddl) fn lock_with_partitions(&self, table_id: Oid, mode: TableLockMode) -> SqlResult<()> {
+    pub(in crate::ddl) fn lock_with_partitions(
+        &self,
+        table_id: Oid,
+        mode: TableLockMode,
+    ) -> SqlResult<()> {
         self.lock_table(table_id, mode)?;
         let descendants = self.catalog.list_descendants(table_id);
         descendants.iter().try_for_each(|table| self.lock_table(table.id, mode))
     }
 
     fn find_partitioned_table(&self, name: &QualifiedName) -> Option<&Table> {
-        let (Relation::Table(table) | Relation::Index(table, _)) = self.catalog.find_relation(name)? else {
+        let (Relation::Table(table) | Relation::Index(table, _)) =
+            self.catalog.find_relation(name)?
+        else {
             return None;
         };
         table.is_partitioned().then_some(table)
@@ -182,31 +214,47 @@ impl SchemaEditor<'_> {
             let Some(table) = self.find_partitioned_table(name) else { continue };
             match definition {
                 Definition::CreateIndex(index) if index.is_concurrent => {
-                    return Err(SqlError::unsupported("CREATE INDEX CONCURRENTLY on a partitioned table"));
+                    return Err(SqlError::unsupported(
+                        "CREATE INDEX CONCURRENTLY on a partitioned table",
+                    ));
                 }
                 Definition::Drop(drop) if drop.is_concurrent => {
-                    return Err(SqlError::unsupported("DROP INDEX CONCURRENTLY on a partitioned table"));
+                    return Err(SqlError::unsupported(
+                        "DROP INDEX CONCURRENTLY on a partitioned table",
+                    ));
                 }
                 Definition::Truncate { .. } if name.is_only => {
-                    return Err(sql_error!(WRONG_OBJECT_TYPE, "cannot truncate only a partitioned table"));
+                    return Err(sql_error!(
+                        WRONG_OBJECT_TYPE,
+                        "cannot truncate only a partitioned table"
+                    ));
                 }
-                Definition::Alter { actions, .. } => self.prepare_actions(table.id, actions, name.is_only)?,
+                Definition::Alter { actions, .. } => {
+                    self.prepare_actions(table.id, actions, name.is_only)?
+                }
                 _ => {}
             }
         }
         Ok(())
     }
 
-    fn prepare_actions(&mut self, table_id: Oid, actions: &[AlterAction], is_only: bool) -> SqlResult<()> {
-        let (table, descendants) = (self.get_table(table_id)?, self.catalog.list_descendants(table_id));
+    fn prepare_actions(
+        &mut self,
+        table_id: Oid,
+        actions: &[AlterAction],
+        is_only: bool,
+    ) -> SqlResult<()> {
+        let (table, descendants) =
+            (self.get_table(table_id)?, self.catalog.list_descendants(table_id));
         let mut type_changes = Vec::new();
         for action in actions {
             match action {
                 AlterAction::DropColumn { .. }
                 | AlterAction::DropConstraint { .. }
-                | AlterAction::AlterColumn { change: ColumnChange::SetType { .. } | ColumnChange::SetNotNull(false), .. }
-                    if is_only && !descendants.is_empty() =>
-                {
+                | AlterAction::AlterColumn {
+                    change: ColumnChange::SetType { .. } | ColumnChange::SetNotNull(false),
+                    ..
+                } if is_only && !descendants.is_empty() => {
                     return Err(sql_error!(
                         INVALID_TABLE_DEFINITION,
                         "cannot apply this action to only the partitioned table when partitions exist"
@@ -219,20 +267,33 @@ impl SchemaEditor<'_> {
                     }
                     let column_id = table.find_column(name).map(|column| column.id);
                     let keys = self.catalog.get_referencing_keys(table_id).into_iter();
-                    if keys.flat_map(|(_, key)| &key.referenced_column_ids).any(|&id| Some(id) == column_id) {
-                        return Err(SqlError::unsupported("changing the type of a referenced column of a partitioned table"));
+                    if keys
+                        .flat_map(|(_, key)| &key.referenced_column_ids)
+                        .any(|&id| Some(id) == column_id)
+                    {
+                        return Err(SqlError::unsupported(
+                            "changing the type of a referenced column of a partitioned table",
+                        ));
                     }
                     type_changes.push(action.clone());
                 }
                 AlterAction::AddConstraint(constraint)
-                    if matches!(constraint.kind, celldb_sql_parser::ast::ConstraintKind::KeyUsingIndex { .. }) =>
+                    if matches!(
+                        constraint.kind,
+                        celldb_sql_parser::ast::ConstraintKind::KeyUsingIndex { .. }
+                    ) =>
                 {
-                    return Err(SqlError::unsupported("ADD CONSTRAINT USING INDEX on a partitioned table"));
+                    return Err(SqlError::unsupported(
+                        "ADD CONSTRAINT USING INDEX on a partitioned table",
+                    ));
                 }
                 _ => {}
             }
         }
-        if !actions.iter().any(|action| matches!(action, AlterAction::Partition(_) | AlterAction::Rename(_))) {
+        if !actions
+            .iter()
+            .any(|action| matches!(action, AlterAction::Partition(_) | AlterAction::Rename(_)))
+        {
             descendants.iter().try_for_each(|table| self.check_no_deferred_checks(table.id))?;
         }
         for id in Vec::from_iter(descendants.iter().rev().map(|table| table.id)) {
@@ -244,18 +305,29 @@ impl SchemaEditor<'_> {
 
     /// Refuses to drop `items` if a partition needs one. Adds the foreign keys that `is_cascade` drops
     /// with a partition of their referenced table.
-    pub(in crate::ddl) fn extend_dropped_items(&self, mut items: Vec<Item>, is_cascade: bool) -> SqlResult<Vec<Item>> {
-        let all_items = find_dependents(&self.catalog, &items, |edge| is_cascade || edge.is_automatic);
+    pub(in crate::ddl) fn extend_dropped_items(
+        &self,
+        mut items: Vec<Item>,
+        is_cascade: bool,
+    ) -> SqlResult<Vec<Item>> {
+        let all_items =
+            find_dependents(&self.catalog, &items, |edge| is_cascade || edge.is_automatic);
         let mut referencing_keys = BTreeSet::new();
         for &item in &all_items {
             let object = self.catalog.get_object(item.get_object_id());
-            let table_id = object.and_then(Object::as_trigger).map_or(item.get_object_id(), |trigger| trigger.table_id);
-            let Some(table) = self.catalog.get_object(table_id).and_then(Object::as_table) else { continue };
+            let table_id = object
+                .and_then(Object::as_trigger)
+                .map_or(item.get_object_id(), |trigger| trigger.table_id);
+            let Some(table) = self.catalog.get_object(table_id).and_then(Object::as_table) else {
+                continue;
+            };
             if item == Item::Object(table_id) {
                 let ancestors = self.catalog.list_ancestors(table).skip(1);
-                let ancestors = ancestors.filter(|table| !all_items.contains(&Item::Object(table.id)));
+                let ancestors =
+                    ancestors.filter(|table| !all_items.contains(&Item::Object(table.id)));
                 let keys = ancestors.flat_map(|table| self.catalog.get_referencing_keys(table.id));
-                referencing_keys.extend(keys.map(|(table, key)| Item::ForeignKey(table.id, key.id)));
+                referencing_keys
+                    .extend(keys.map(|(table, key)| Item::ForeignKey(table.id, key.id)));
             } else if !all_items.contains(&Item::Object(table_id)) {
                 self.check_droppable(item, table, &all_items)?;
             }
@@ -272,21 +344,33 @@ impl SchemaEditor<'_> {
         Ok(items)
     }
 
-    fn check_droppable(&self, item: Item, table: &Table, all_items: &BTreeSet<Item>) -> SqlResult<()> {
-        if let Some(source) = table.find_parent_item(item).filter(|source| !all_items.contains(source)) {
+    fn check_droppable(
+        &self,
+        item: Item,
+        table: &Table,
+        all_items: &BTreeSet<Item>,
+    ) -> SqlResult<()> {
+        if let Some(source) =
+            table.find_parent_item(item).filter(|source| !all_items.contains(source))
+        {
             let is_key = |constraint| matches!(constraint, Constraint::Key(index, _) if item == Item::Index(table.id, index.id));
             let description = self.describe_item(item);
             return Err(match item {
-                Item::Object(_) | Item::Index(..) if !table.get_constraints().any(is_key) => sql_error!(
-                    DEPENDENT_OBJECTS_STILL_EXIST,
-                    "cannot drop {description} because {} requires it",
-                    self.describe_item(source)
-                ),
+                Item::Object(_) | Item::Index(..) if !table.get_constraints().any(is_key) => {
+                    sql_error!(
+                        DEPENDENT_OBJECTS_STILL_EXIST,
+                        "cannot drop {description} because {} requires it",
+                        self.describe_item(source)
+                    )
+                }
                 _ => sql_error!(INVALID_TABLE_DEFINITION, "cannot drop inherited {description}"),
             });
         }
         match item {
-            Item::Column(_, id) if let Column { name, .. } = table.get_column(id)? && is_key_column(table, name) => {
+            Item::Column(_, id)
+                if let Column { name, .. } = table.get_column(id)?
+                    && is_key_column(table, name) =>
+            {
                 Err(create_key_column_error("drop", table, name))
             }
             _ => Ok(()),
