@@ -61,7 +61,11 @@ fn resolve(name: &str, types: &[Type]) -> SqlResult<Resolution> {
         list_session_functions().filter(|function| function.builtin.name == name);
     let session_callees = session_functions.flat_map(|function| {
         function.signatures.iter().map(|signature| {
-            Callee::from_builtin(&function.builtin, signature.to_vec(), vec![function.result_type])
+            let result_types = match system_catalog::partitions::find_result_columns(name) {
+                Some(columns) => columns.iter().map(|&(_, data_type)| data_type).collect(),
+                None => vec![function.result_type],
+            };
+            Callee::from_builtin(&function.builtin, signature.to_vec(), result_types)
         })
     });
     let catalog_callees = system_catalog::find_functions(name).map(|function| Callee {

@@ -384,6 +384,11 @@ impl Binder<'_> {
         let type_name = &*self.bind_type_name(type_name);
         let (value_type, type_modifier) = self.catalog.resolve_value_type(type_name)?;
         let target = value_type.get_type();
+        if matches!(value_type, ValueType::Scalar(_))
+            && let Some(integer) = self.bind_bit_string_cast(operand, target)?
+        {
+            return Ok(integer);
+        }
         let operand = match (&operand.kind, target.get_element_type()) {
             (Syntax::Array(elements), _) if let ValueType::CompositeArray(_) = value_type => {
                 create_internal_call(&internal::ARRAY, self.bind_exprs(elements)?, target)

@@ -1,6 +1,7 @@
 //! The binder, which turns a syntax tree into a typed tree by PostgreSQL's rules.
 
 mod aggregate;
+mod bit_string;
 mod call;
 mod call_probe;
 mod coercion;

@@ -16,7 +16,7 @@ use celldb_sql_types::{
 };
 
 use celldb_sql_catalog::Catalog;
-pub use session::list_session_functions;
+pub use session::{SessionFunction, list_session_functions};
 
 use crate::environment::{CompileContext, Environment};
 use crate::system_catalog::{CatalogFunction, SystemRelation};

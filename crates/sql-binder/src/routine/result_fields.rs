@@ -53,6 +53,10 @@ impl Callee {
 
 /// Returns the named result columns of a set-returning function, which may have none.
 fn get_declared_columns(callee: &Callee) -> &'static [(&'static str, Type)] {
+    if let Some(columns) = crate::system_catalog::partitions::find_result_columns(callee.get_name())
+    {
+        return columns;
+    }
     let Routine::Function(function) = callee.routine else { return &[] };
     if let Implementation::Set { columns, .. } = function.implementation { columns } else { &[] }
 }

@@ -42,7 +42,10 @@ const fn define_advisory(name: &'static str, result_type: Type) -> SessionFuncti
 pub(super) const NO_ARGUMENTS: &[&[Type]] = &[&[]];
 
 pub fn list_session_functions() -> impl Iterator<Item = &'static SessionFunction> {
-    SESSION_FUNCTIONS.iter().chain(super::administration::ADMINISTRATION_FUNCTIONS)
+    SESSION_FUNCTIONS
+        .iter()
+        .chain(crate::system_catalog::partitions::SET_FUNCTIONS)
+        .chain(super::administration::ADMINISTRATION_FUNCTIONS)
 }
 
 static SESSION_FUNCTIONS: &[SessionFunction] = &[
@@ -65,17 +68,6 @@ static SESSION_FUNCTIONS: &[SessionFunction] = &[
     define("pg_backend_pid", NO_ARGUMENTS, Int4, Stable, |_, _, environment| {
         Ok(Value::Int(environment.get_host().get_backend_pid().into()))
     }),
-    // No table is a partition. psql calls this function to find inherited foreign keys.
-    SessionFunction {
-        builtin: Builtin {
-            name: "pg_partition_ancestors",
-            volatility: Stable,
-            is_strict: true,
-            body: Body::Set(|_, _, _| Ok(Box::new(std::iter::empty()))),
-        },
-        signatures: &[&[Regclass]],
-        result_type: Regclass,
-    },
     define("txid_current", NO_ARGUMENTS, Int8, Stable, get_transaction_id),
     define("pg_current_xact_id", NO_ARGUMENTS, Xid8, Stable, get_transaction_id),
     define("pg_trigger_depth", NO_ARGUMENTS, Int4, Stable, |_, _, environment| {

@@ -11,13 +11,6 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
     define_relation!(System "pg_foreign_table" 3118 {
         ftrelid: Oid, ftserver: Oid, ftoptions: [Text],
     }),
-    define_relation!(System "pg_inherits" 2611 {
-        inhrelid: Oid, inhparent: Oid, inhseqno: Int4, inhdetachpending: Bool,
-    }),
-    define_relation!(System "pg_partitioned_table" 3350 {
-        partrelid: Oid, partstrat: Char, partnatts: Int2, partdefid: Oid, partattrs: Int2Vector,
-        partclass: OidVector, partcollation: OidVector, partexprs: Text,
-    }),
     define_relation!(System "pg_policy" 3256 {
         oid: Oid, polname: Name, polrelid: Oid, polcmd: Char, polpermissive: Bool, polroles: [Oid],
         polqual: Text, polwithcheck: Text,

@@ -9,6 +9,7 @@ use celldb_sql_types::{NO_TYPMOD, SqlResult, Type};
 use super::SystemRelation;
 use super::definition::{define_relation, get_row_oid};
 use super::lookup::Selection;
+use super::partitions::is_inherited;
 use super::relations::Class;
 use super::types::{get_alignment, get_collation_oid, get_storage, is_passed_by_value};
 use crate::deparse::PrintStoredExpr;
@@ -149,8 +150,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         },
         attgenerated: Char = if column.is_generated() { "s" } else { "" },
         attisdropped: Bool = type_oid == 0,
-        attislocal: Bool = true,
-        attinhcount: Int4 = 0,
+        attislocal: Bool = !is_inherited(relation_oid, &column, catalog),
+        attinhcount: Int4 = i32::from(is_inherited(relation_oid, &column, catalog)),
         attcollation: Oid = get_collation_oid(column.data_type),
         attacl: [Text],
         attoptions: [Text],

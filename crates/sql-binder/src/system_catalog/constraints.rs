@@ -48,7 +48,7 @@ const OPERATOR_CLASSES: &[(Oid, &str, Type)] = &[
     (16006, "gist_trgm_ops", Type::Text),
 ];
 
-fn get_operator_class_oid(declared_name: Option<&str>, data_type: Type) -> Oid {
+pub(super) fn get_operator_class_oid(declared_name: Option<&str>, data_type: Type) -> Oid {
     let input_type = match data_type {
         Type::Varchar => Type::Text,
         Type::Enum(_) => Type::AnyEnum,
@@ -64,7 +64,7 @@ fn get_operator_class_oid(declared_name: Option<&str>, data_type: Type) -> Oid {
 }
 
 /// Returns a vector with `get_oid` of each key of `index` and its type.
-fn format_key_oids(
+pub(super) fn format_key_oids(
     table: &Table,
     index: &Index,
     catalog: &Catalog,
@@ -74,7 +74,7 @@ fn format_key_oids(
     Ok(format_vector(keys.map(|(key, column)| get_oid(key, column.data_type))))
 }
 
-fn format_key_expressions(index: &Index) -> Option<String> {
+pub(super) fn format_key_expressions(index: &Index) -> Option<String> {
     let get_text = |key: &'_ IndexKey| match &key.value {
         IndexKeyValue::Expression(stored) => Some(stored.text.clone()),
         IndexKeyValue::Column(_) => None,
@@ -90,6 +90,13 @@ fn get_option_flags(key: &IndexKey) -> u8 {
 struct Owner<'a> {
     table: Option<&'a Table>,
     domain_id: Oid,
+}
+
+impl Owner<'_> {
+    /// Returns the OID of the constraint from which a partition has inherited `constraint`.
+    fn find_source(&self, constraint: Constraint, catalog: &Catalog) -> Option<Oid> {
+        super::partitions::find_parent_constraint(self.table?, constraint.get_id(), catalog)
+    }
 }
 
 fn get_constraints(
@@ -141,13 +148,14 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
             Constraint::Key(index, _) => index.id,
             _ => key.map_or(0, |key| key.referenced_index_id),
         },
-        conparentid: Oid = 0,
+        conparentid: Oid = owner.find_source(constraint, catalog)
+            .filter(|_| !matches!(constraint, Constraint::Check(_))).unwrap_or(0),
         confrelid: Oid = key.map_or(0, |key| key.referenced_table_id),
         confupdtype: Char = key.map_or(" ", |key| get_action_code(key.on_update)),
         confdeltype: Char = key.map_or(" ", |key| get_action_code(key.on_delete)),
         confmatchtype: Char = key.map_or(" ", |key| if key.is_match_full { "f" } else { "s" }),
-        conislocal: Bool = true,
-        coninhcount: Int4 = 0,
+        conislocal: Bool = owner.find_source(constraint, catalog).is_none(),
+        coninhcount: Int4 = i32::from(owner.find_source(constraint, catalog).is_some()),
         connoinherit: Bool = !matches!(constraint, Constraint::Check(_)),
         conkey: [Int2] = owner.table.map(|table| constraint.get_column_ids(table)).filter(|ids| !ids.is_empty()),
         confkey: [Int2] = key.map(|key| key.referenced_column_ids.clone()),
@@ -173,7 +181,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         indisexclusion: Bool = index.is_exclusion(),
         indimmediate: Bool = true,
         indisclustered: Bool = false,
-        indisvalid: Bool = true,
+        indisvalid: Bool = table.is_valid_index(index),
         indcheckxmin: Bool = false,
         indisready: Bool = true,
         indislive: Bool = true,

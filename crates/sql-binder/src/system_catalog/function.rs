@@ -88,6 +88,14 @@ const FUNCTIONS: &[CatalogFunction] = &[
             .transpose()?
             .into_value())
     }),
+    define("pg_get_partkeydef", &[OidType], Text, super::partitions::get_key_definition),
+    define(
+        "pg_get_partition_constraintdef",
+        &[OidType],
+        Text,
+        super::partitions::get_constraint_definition,
+    ),
+    define("pg_partition_root", &[Regclass], Regclass, super::partitions::get_root),
     define("pg_get_serial_sequence", &[Text, Text], Text, get_serial_sequence),
     define("pg_get_userbyid", &[OidType], Name, get_role_name),
     define("pg_encoding_to_char", &[Int4], Name, get_encoding_name),
@@ -149,7 +157,6 @@ const FUNCTIONS: &[CatalogFunction] = &[
     }),
     // These describe objects that cannot exist.
     define("shobj_description", &[OidType, Name], Text, get_null),
-    define("pg_get_partkeydef", &[OidType], Text, get_null),
     define("pg_get_ruledef", &[OidType, Bool], Text, get_null),
     define("pg_get_statisticsobjdef_columns", &[OidType], Text, get_null),
 ];

@@ -14,6 +14,7 @@ mod function;
 mod information_schema;
 mod lookup;
 mod object_name;
+pub(crate) mod partitions;
 mod relations;
 mod routines;
 mod types;
@@ -72,6 +73,7 @@ fn get_system_relations() -> impl Iterator<Item = &'static SystemRelation> {
         columns::RELATIONS,
         constraints::RELATIONS,
         dependencies::RELATIONS,
+        partitions::RELATIONS,
         routines::RELATIONS,
         types::RELATIONS,
         database::RELATIONS,

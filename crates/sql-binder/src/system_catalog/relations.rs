@@ -8,6 +8,7 @@ use celldb_sql_parser::ast::IndexMethod;
 use celldb_sql_types::SqlResult;
 
 use super::definition::define_relation;
+use super::partitions;
 use super::routines::{PG_EXTENSION_OID, PG_PROC_OID, PG_TRIGGER_OID};
 use super::{Namespace, OWNER_OID, SystemRelation, get_system_relations};
 use crate::SessionHost;
@@ -222,7 +223,7 @@ fn get_used_value(sequence: &Sequence, host: &dyn SessionHost) -> SqlResult<Opti
 }
 
 pub(super) const RELATIONS: &[SystemRelation] = &[
-    define_relation!(System "pg_class" 1259 |catalog, _| @selection by (oid, relname)
+    define_relation!(System "pg_class" 1259 |catalog, host| @selection by (oid, relname)
         for class in selection.list_classes() => {
         oid: Oid = class.get_oid(),
         relname: Name = class.get_name(),
@@ -232,10 +233,10 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         relowner: Oid = OWNER_OID,
         relam: Oid = match class {
             Class::User(Relation::Index(_, index)) => get_method_oid(index.options.method),
-            _ if matches!(class.get_kind(), "r" | "m") => HEAP_OID,
+            _ if matches!(partitions::get_kind(class), "r" | "m") => HEAP_OID,
             _ => 0,
         },
-        relfilenode: Oid = if class.get_kind() == "v" { 0 } else { class.get_oid() },
+        relfilenode: Oid = if matches!(partitions::get_kind(class), "v" | "p" | "I") { 0 } else { class.get_oid() },
         reltablespace: Oid = 0,
         relpages: Int4 = 0,
         // -1 means that the table has never been analyzed.
@@ -245,23 +246,23 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         relhasindex: Bool = class.has_index(),
         relisshared: Bool = false,
         relpersistence: Char = if class.is_temporary(catalog) { "t" } else { "p" },
-        relkind: Char = class.get_kind(),
+        relkind: Char = partitions::get_kind(class),
         relnatts: Int2 = class.get_column_count(),
         relchecks: Int2 = class.as_table().map_or(0, |table| table.checks.len()),
         relhasrules: Bool = matches!(class.get_kind(), "v" | "m"),
         relhastriggers: Bool = class.has_triggers(catalog),
-        relhassubclass: Bool = false,
+        relhassubclass: Bool = partitions::has_partitions(class, catalog),
         relrowsecurity: Bool = false,
         relforcerowsecurity: Bool = false,
         relispopulated: Bool = class.as_table().is_none_or(Table::is_populated),
         relreplident: Char = if class.as_table().is_some() { "d" } else { "n" },
-        relispartition: Bool = false,
+        relispartition: Bool = partitions::is_partition(class),
         relrewrite: Oid = 0,
         relfrozenxid: Oid = 0,
         relminmxid: Oid = 0,
         relacl: [Text],
         reloptions: [Text],
-        relpartbound: Text,
+        relpartbound: Text = partitions::format_class_bound(class, catalog, host)?,
     }),
     define_relation!(System "pg_description" 2609 |_, _| @selection by (objoid)
         for description in selection.objects.get_objects().flat_map(get_descriptions).chain([PUBLIC_COMMENT]) => {
