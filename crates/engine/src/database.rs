@@ -48,6 +48,7 @@ pub(crate) struct DatabaseState {
     /// which follows those of all earlier owners.
     pub last_commit_time: Cell<Timestamp>,
     pub migration: MigrationBarrier,
+    pub is_freeing_tables: Cell<bool>,
     pub usage: crate::usage::Usage,
     loaded: OnceCell<()>,
 }
@@ -76,6 +77,7 @@ impl Database {
             header_lsn: Cell::default(),
             last_commit_time: Cell::new(read_clock()),
             migration: MigrationBarrier::default(),
+            is_freeing_tables: Cell::new(false),
             usage: Default::default(),
             loaded: OnceCell::new(),
         }))

@@ -13,6 +13,7 @@ mod advisory_locks;
 mod background_drop;
 mod coroutine;
 mod database;
+mod discarded_tables;
 mod engine;
 pub mod follower;
 mod header;

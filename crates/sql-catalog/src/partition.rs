@@ -23,6 +23,8 @@ pub struct Partitioning {
     pub parent: Option<PartitionParent>,
     /// The indexes of a partitioned table that some partition lacks, after `ON ONLY`.
     pub invalid_index_ids: BTreeSet<Oid>,
+    /// The table is a partition or has been one, so its trees are freed after its `DROP`.
+    pub is_freed_later: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -15,6 +15,9 @@ pub(crate) const SETTINGS_ID: Oid = 1;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct DatabaseSettings {
     pub values: BTreeMap<String, String>,
+    /// The dropped partitions whose trees have not been freed yet.
+    #[serde(skip)]
+    pub discarded_table_ids: Vec<Oid>,
 }
 
 /// Unlike the other settings, it applies to open sessions too, and none can override it. It is
@@ -59,7 +62,8 @@ impl DatabaseSettings {
 
 impl Catalog {
     pub fn get_settings(&self) -> &DatabaseSettings {
-        static EMPTY: DatabaseSettings = DatabaseSettings { values: BTreeMap::new() };
+        static EMPTY: DatabaseSettings =
+            DatabaseSettings { values: BTreeMap::new(), discarded_table_ids: Vec::new() };
         match self.get_object(SETTINGS_ID) {
             Some(Object::Settings(settings)) => settings,
             _ => &EMPTY,

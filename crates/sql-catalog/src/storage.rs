@@ -98,6 +98,7 @@ enum Addition {
     Aggregate(super::Aggregate),
     TransitionTables(celldb_sql_parser::ast::TransitionTables),
     CommitAction(celldb_sql_parser::ast::CommitAction),
+    DiscardedTables(Vec<Oid>),
 }
 
 fn list_additions(object: &Object) -> Vec<Addition> {
@@ -134,6 +135,9 @@ fn list_additions(object: &Object) -> Vec<Addition> {
                 .chain(function.aggregate.clone().map(Addition::Aggregate))
                 .chain(bound_body)
                 .collect()
+        }
+        Object::Settings(settings) if !settings.discarded_table_ids.is_empty() => {
+            vec![Addition::DiscardedTables(settings.discarded_table_ids.clone())]
         }
         _ => Vec::new(),
     };
@@ -210,6 +214,9 @@ fn apply_addition(object: &mut Object, addition: Addition) -> Option<()> {
         }
         (Object::Table(table), Addition::Partitioning(partitioning)) => {
             table.partitioning = partitioning
+        }
+        (Object::Settings(settings), Addition::DiscardedTables(ids)) => {
+            settings.discarded_table_ids = ids
         }
         (object, Addition::LegacyComparisons(flags)) => set_legacy_comparisons(object, flags),
         (object, Addition::Bindings(list)) => {

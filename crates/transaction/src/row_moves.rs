@@ -13,7 +13,8 @@ const MAX_MOVE_COUNT: usize = 16_384;
 pub(crate) struct RowMove {
     pub table_id: TableId,
     pub old_row_id: RowId,
-    pub new_row_id: RowId,
+    /// `None` if the row has moved to another partition.
+    pub new_row_id: Option<RowId>,
 }
 
 /// The latest moves in order, each with the version of its commit or the number of its write.
@@ -50,15 +51,16 @@ impl RowMoves {
         commit.discarded.into_iter().for_each(|(id, _)| self.mark_discarded(id, version));
     }
 
-    /// Returns the id after the moves that follow `position`, or `None` if some of them are unknown.
+    /// Returns the id after the moves that follow `position`, or `None` if some of them are unknown
+    /// or lead to another table.
     pub fn follow_row(&self, table_id: TableId, row_id: RowId, position: u64) -> Option<RowId> {
         if self.discarded.iter().any(|&(id, last)| id == table_id && last > position) {
             return None;
         }
-        let moves = self.moves.range(self.moves.partition_point(|entry| entry.0 <= position)..);
-        Some(moves.fold(row_id, |row_id, (_, row_move)| {
+        let mut moves = self.moves.range(self.moves.partition_point(|entry| entry.0 <= position)..);
+        moves.try_fold(row_id, |row_id, (_, row_move)| {
             let is_moved = (row_move.table_id, row_move.old_row_id) == (table_id, row_id);
-            if is_moved { row_move.new_row_id } else { row_id }
-        }))
+            if is_moved { row_move.new_row_id } else { Some(row_id) }
+        })
     }
 }

@@ -116,6 +116,10 @@ pub trait RowStore {
         context: &dyn Context,
     ) -> SqlResult<()>;
 
+    /// Precedes the deletion of a row that moves to another partition. A concurrent statement that has
+    /// found the row and cannot restart then fails with 40001, instead of skipping it.
+    fn record_partition_move(&self, table_id: TableId, row_id: RowId);
+
     /// Implements the test of `ON CONFLICT`: locks the key that `row` has in the unique index
     /// `arbiter`, and looks it up in the newest state. `DO UPDATE` passes a `request` for that row.
     fn find_conflict(

@@ -159,6 +159,7 @@ impl<'a> StorageCommitter<'a> {
         database.last_lsn.set(lsn);
         self.storage.observe_database();
         database.engine.commit_count.update(|count| count + u64::from(self.ends_transaction));
+        database.start_freeing_tables();
         database.store.start_due_reclamation(&database.tenant);
         Ok(Some(lsn.0))
     }

@@ -13,7 +13,7 @@ use crate::large_transactions::{
 const PASS_DELAY: Duration = Duration::from_secs(5);
 
 /// Counts the pages of the replica that are not all zeros.
-fn count_stored_pages(fixture: &Fixture) -> usize {
+pub fn count_stored_pages(fixture: &Fixture) -> usize {
     let fetch = fixture.log.fetch_pages((0..10_000).collect(), fixture.log.get_committed_lsn());
     let pages = block_on(fetch).unwrap().pages.into_iter().flatten();
     pages.filter(|page| page[..PAGE_CONTENT_SIZE] != [0; PAGE_CONTENT_SIZE]).count()

@@ -16,6 +16,7 @@ mod locked_transfers;
 mod narrowed_reads;
 mod old_snapshots;
 mod ordered_inputs;
+mod partitions;
 mod postgres;
 mod random_histories;
 mod random_ledgers;

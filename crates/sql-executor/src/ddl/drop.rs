@@ -12,6 +12,9 @@ use super::{SchemaEditor, create_wrong_kind_error};
 
 impl SchemaEditor<'_> {
     pub(super) fn drop_objects(&mut self, definition: &DropObjects) -> SqlResult<()> {
+        if definition.is_internal && definition.kind == ObjectKind::Table {
+            return self.free_discarded_table();
+        }
         let mut items = Vec::new();
         for name in &definition.names {
             if definition.kind == ObjectKind::Schema && !definition.is_internal {
@@ -108,7 +111,7 @@ impl SchemaEditor<'_> {
     fn remove_object(&mut self, id: Oid) -> SqlResult<()> {
         if let Some(Object::Table(_)) = self.catalog.get_object(id) {
             self.check_no_deferred_checks(id)?;
-            self.change_schema(SchemaChange::DropTable(id))?;
+            self.drop_stored_table(id)?;
         }
         self.edit_catalog().remove_object(id);
         Ok(())

@@ -40,7 +40,7 @@ impl SchemaEditor<'_> {
     }
 
     /// Describes `table` without its indexes, whose expressions may be in the middle of a change.
-    fn describe_columns(&self, table: &Table) -> SqlResult<Arc<TableSchema>> {
+    pub(super) fn describe_columns(&self, table: &Table) -> SqlResult<Arc<TableSchema>> {
         let Table { id, rowid_column_id, .. } = *table;
         self.describe_table(&Table {
             id,

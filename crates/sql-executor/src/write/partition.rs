@@ -309,6 +309,7 @@ impl RowMover {
         }
         let events = &execution.shared.events;
         events.borrow_mut().transitions.is_suspended = true;
+        execution.store.record_partition_move(deletion.schema.id, old_row.row_id);
         deletion.delete_row(old_row, execution)?;
         let new_row = destinations.insert_row(row, registers, execution)?;
         events.borrow_mut().transitions.is_suspended = false;

@@ -151,6 +151,11 @@ impl RowStore for Transaction {
         self.remove_row(command, table, old_row, context)
     }
 
+    fn record_partition_move(&self, table_id: TableId, old_row_id: RowId) {
+        let row_move = crate::row_moves::RowMove { table_id, old_row_id, new_row_id: None };
+        self.row_moves.borrow_mut().add_move(self.next_write_number.get(), row_move);
+    }
+
     fn find_conflict(
         &self,
         command: &Command,

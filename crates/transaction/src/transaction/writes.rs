@@ -55,8 +55,11 @@ impl Transaction {
                 change.old_row = Some(old_row.values.clone())
             }
             Some(old_row) => {
-                let row_move =
-                    RowMove { table_id: table.id, old_row_id: old_row.row_id, new_row_id: row_id };
+                let row_move = RowMove {
+                    table_id: table.id,
+                    old_row_id: old_row.row_id,
+                    new_row_id: Some(row_id),
+                };
                 self.row_moves.borrow_mut().add_move(self.next_write_number.get(), row_move);
                 self.add_write(command.0.id, table, create_deletion(old_row), context)?
             }

@@ -4,6 +4,7 @@
 //! the partitions into line with their parents.
 
 mod bound;
+mod discard;
 mod inheritance;
 mod restrictions;
 
@@ -135,6 +136,7 @@ impl SchemaEditor<'_> {
         let root_id = self.catalog.list_ancestors(parent).last().unwrap_or(parent).id;
         self.edit_catalog().update_table(table_id, |table| {
             let inherited_items = BTreeMap::new();
+            table.partitioning.is_freed_later = true;
             table.partitioning.parent =
                 Some(PartitionParent { table_id: parent_id, bound, inherited_items });
             Ok(())
