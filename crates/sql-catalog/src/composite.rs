@@ -1,5 +1,6 @@
 //! Composite types. A value of one is a record with its fields.
 
+use celldb_sql_types::Type;
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, Column, Object, ObjectKey, Oid, TypeDescriptor, get_row_type_owner};
@@ -29,5 +30,27 @@ impl Catalog {
     pub fn find_element_composite(&self, descriptor: TypeDescriptor) -> Option<&Composite> {
         self.get_object(descriptor.get_oid().checked_sub(Composite::ARRAY_OID_OFFSET)?)?
             .as_composite()
+    }
+}
+
+impl Catalog {
+    /// Returns the composite type of `descriptor`, or of its elements.
+    pub fn find_stored_composite(&self, descriptor: TypeDescriptor) -> Option<&Composite> {
+        self.find_composite(descriptor).or_else(|| self.find_element_composite(descriptor))
+    }
+
+    /// Returns whether a value of `descriptor` has a field, at any depth, of an enum or of an array of
+    /// one, whose id `is_selected`. Such a field is stored as its label.
+    pub fn has_enum_field(
+        &self,
+        descriptor: TypeDescriptor,
+        is_selected: &impl Fn(Oid) -> bool,
+    ) -> bool {
+        let mut fields =
+            self.find_stored_composite(descriptor).into_iter().flat_map(|found| &found.fields);
+        fields.any(|field| match field.data_type.get_element_type().unwrap_or(field.data_type) {
+            Type::Enum(id) => is_selected(id),
+            _ => self.has_enum_field(field.get_type(), is_selected),
+        })
     }
 }

@@ -141,7 +141,10 @@ impl Object {
                 schema.member_ids.iter().for_each(|&id| graph.add(Item::Object(id), [item], false));
             }
             Object::Composite(composite) => {
-                let types = composite.fields.iter().map(|field| ValueType::Scalar(field.data_type));
+                let types = composite
+                    .fields
+                    .iter()
+                    .map(|field| ValueType::from_descriptor(field.get_type()));
                 graph.add(
                     item,
                     types.filter_map(ValueType::get_object_id).map(Item::Object),
@@ -183,7 +186,13 @@ impl GraphBuilder {
             {
                 self.add(item, [Item::Object(id)], false);
             }
-            self.add(item, column.domain_id.map(Item::Object), false);
+            let nominal_type =
+                column.domain_id.map(|_| ValueType::from_descriptor(column.get_type()));
+            self.add(
+                item,
+                nominal_type.and_then(ValueType::get_object_id).map(Item::Object),
+                false,
+            );
             let Some(expression) = column.get_expression() else { continue };
             if column.is_generated() {
                 let operands = table.get_used_column_ids(expression).into_iter();

@@ -17,6 +17,7 @@ mod object;
 mod object_index;
 mod partition;
 pub mod physical;
+mod polymorphism;
 mod result_column;
 mod routine;
 mod schema;
@@ -45,6 +46,7 @@ pub use materialized_view::Materialization;
 pub use object::{Enum, Object, Relation, Sequence, SequenceOwner, View, ViewColumn};
 use object_index::{ObjectIndex, ObjectKey};
 pub use partition::{BoundValue, PartitionBound, PartitionKey, PartitionParent, Partitioning};
+pub use polymorphism::TypeArguments;
 pub use result_column::ResultColumn;
 pub use routine::{
     Aggregate, AggregateStep, Extension, Function, FunctionResult, Parameter, StoredBody, Trigger,

@@ -38,7 +38,7 @@ impl ResultColumn {
     /// Returns the OID that a `RowDescription` has. For a domain it is that of the base type.
     pub fn get_type_oid(&self) -> u32 {
         self.nominal_oid
-            .filter(|_| self.data_type == Type::Record)
+            .filter(|_| matches!(self.data_type, Type::Record | Type::RECORD_ARRAY))
             .unwrap_or(self.data_type.get_oid())
     }
 }

@@ -187,7 +187,9 @@ impl Function {
             ResultColumn::from_type(&name, output.value_type.describe(catalog))
         };
         match self.result {
-            FunctionResult::Value(ValueType::Row(id)) => catalog.get_row_columns(id),
+            _ if let Some(ValueType::Row(id)) = self.get_result_type() => {
+                catalog.get_row_columns(id)
+            }
             FunctionResult::Value(value_type) => {
                 vec![ResultColumn::from_type("", value_type.describe(catalog))]
             }

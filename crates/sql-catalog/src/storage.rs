@@ -127,6 +127,9 @@ fn list_additions(object: &Object) -> Vec<Addition> {
         Object::Trigger(trigger) if !trigger.transition_tables.is_empty() => {
             vec![Addition::TransitionTables(trigger.transition_tables.clone())]
         }
+        Object::Composite(composite) => (composite.fields.iter())
+            .filter_map(|field| describe_domain(field.id, field.domain_id))
+            .collect(),
         Object::Function(function) => {
             let bound_body = function.body.bindings.as_ref().map(|_| Addition::BoundBody);
             let settings = Some(function.settings.clone()).filter(|settings| !settings.is_empty());
@@ -190,6 +193,9 @@ fn apply_addition(object: &mut Object, addition: Addition) -> Option<()> {
         (Object::View(view), Addition::ColumnDomain(id, domain_id)) => {
             view.columns.get_mut(usize::try_from(id).ok()?.checked_sub(1)?)?.domain_id =
                 Some(domain_id);
+        }
+        (Object::Composite(composite), Addition::ColumnDomain(id, type_oid)) => {
+            composite.fields.iter_mut().find(|field| field.id == id)?.domain_id = Some(type_oid);
         }
         (Object::Function(function), Addition::SearchPath(schemas)) => {
             let value =

@@ -131,7 +131,7 @@ pub struct Column {
     #[serde(with = "super::storage::type_as_oid")]
     pub data_type: Type,
     pub type_modifier: i32,
-    /// The domain of which `data_type` is the base type.
+    /// The OID of the domain, the composite type or the array of one, that `data_type` represents.
     #[serde(skip)]
     pub domain_id: Option<Oid>,
     pub is_not_null: bool,

@@ -124,6 +124,23 @@ fn get_byte(bytes: &[u8], index: i64) -> SqlResult<u8> {
     })
 }
 
+fn set_byte(bytes: &[u8], index: i64, value: u8) -> SqlResult<Vec<u8>> {
+    get_byte(bytes, index)?;
+    let mut changed = bytes.to_vec();
+    changed[index as usize] = value;
+    Ok(changed)
+}
+
+/// The bits of each byte are numbered from the lowest.
+fn set_bit(bytes: &[u8], index: i64, value: i64) -> SqlResult<Vec<u8>> {
+    let (byte, mask) = (get_byte(bytes, index >> 3)?, 1 << (index & 7));
+    match value {
+        0 => set_byte(bytes, index >> 3, byte & !mask),
+        1 => set_byte(bytes, index >> 3, byte | mask),
+        _ => Err(sql_error!(INVALID_PARAMETER_VALUE, "new bit must be 0 or 1")),
+    }
+}
+
 pub(crate) fn register_functions(registry: &mut Registry) {
     define_functions! { registry;
         "int2send"(value: Int2) -> Bytea = value.to_be_bytes()[6..].to_vec();
@@ -142,6 +159,9 @@ pub(crate) fn register_functions(registry: &mut Registry) {
             get_subsequence(bytes, start, Some(length))?;
         "position"(bytes: Bytea, pattern: Bytea) -> Int4 = find_position(bytes, pattern);
         "get_byte"(bytes: Bytea, index: Int4) -> Int4 = get_byte(bytes, index)?;
+        "set_byte"(bytes: Bytea, index: Int4, value: Int4) -> Bytea = set_byte(bytes, index, value as u8)?;
+        "get_bit"(bytes: Bytea, index: Int8) -> Int4 = get_byte(bytes, index >> 3)? >> (index & 7) & 1;
+        "set_bit"(bytes: Bytea, index: Int8, value: Int4) -> Bytea = set_bit(bytes, index, value)?;
         "encode"(bytes: Bytea, format: Text) -> Text = encode(bytes, format)?;
         "decode"(text: Text, format: Text) -> Bytea = decode(text, format)?;
         #[Stable] "convert_to"(text: Text, encoding: Name) -> Bytea =

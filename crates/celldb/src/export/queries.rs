@@ -82,7 +82,13 @@ macro_rules! select_type_owners {
 }
 
 const FUNCTIONS: &str = "
-    SELECT rtrim(pg_get_functiondef(oid), chr(10)), oid FROM functions ORDER BY oid";
+    SELECT CASE WHEN prokind <> 'a' THEN rtrim(pg_get_functiondef(oid), chr(10)) ELSE (
+        SELECT format('CREATE OR REPLACE AGGREGATE %s(%s) (SFUNC = %s, STYPE = %s%s%s)',
+            function_name, pg_get_function_arguments(p.oid), aggtransfn,
+            format_type(aggtranstype, NULL), ', FINALFUNC = ' || nullif(aggfinalfn::text, '-'),
+            ', INITCOND = ' || quote_literal(agginitval))
+        FROM pg_catalog.pg_aggregate WHERE aggfnoid = p.oid) END, oid
+    FROM functions p ORDER BY oid";
 
 /// A parameter's default may be part of the cycle, so it is null in the stub.
 const FUNCTION_STUBS: &str = concat!(
@@ -104,7 +110,7 @@ const FUNCTION_STUBS: &str = concat!(
     select_type_owners!(
         "t.oid = prorettype OR t.oid = ANY (coalesce(proallargtypes, proargtypes::oid[]))"
     ),
-    " FROM functions p ORDER BY p.oid"
+    " FROM functions p WHERE prokind = 'f' ORDER BY p.oid"
 );
 
 const DOMAINS: &str = "
@@ -129,7 +135,8 @@ const INHERITED_TRIGGERS: &str = "
     ORDER BY (SELECT count(*) FROM pg_partition_ancestors(c.oid)), relation_name, t.tgname";
 
 const CODE_COMMENTS: &str = "
-    SELECT format('COMMENT ON FUNCTION %s(%s) IS %L',
+    SELECT format('COMMENT ON %s %s(%s) IS %L',
+        CASE prokind WHEN 'p' THEN 'PROCEDURE' WHEN 'a' THEN 'AGGREGATE' ELSE 'FUNCTION' END,
         function_name, pg_get_function_identity_arguments(p.oid), description)
     FROM pg_catalog.pg_description JOIN functions p ON p.oid = objoid
     UNION ALL
@@ -149,7 +156,7 @@ const COMPOSITES: &str = "
         SELECT string_agg(format('%I %s', attname, format_type(atttypid, atttypmod)), ', '
             ORDER BY attnum)
         FROM pg_catalog.pg_attribute WHERE attrelid = c.oid)), c.oid
-    FROM relations c WHERE relkind = 'c' ORDER BY relation_name";
+    FROM relations c WHERE relkind = 'c' ORDER BY c.oid";
 
 const SEQUENCES: &str = "
     SELECT format(

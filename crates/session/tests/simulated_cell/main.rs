@@ -25,6 +25,7 @@ mod outcomes;
 mod pool_resets;
 mod portals;
 mod prefetch;
+mod procedures;
 mod protocol;
 mod proxy;
 mod reader;

@@ -51,7 +51,34 @@ impl Binder<'_> {
         check_call_clauses(call, &resolved)?;
         let original_types: Vec<_> = arguments.iter().map(|argument| argument.data_type).collect();
         let nominal_oid = self.find_nominal_result(resolved.function.name, &arguments);
-        let mut arguments = self.coerce_arguments(arguments, &resolved)?;
+        let arguments = self.coerce_arguments(arguments, &resolved)?;
+        let callee = Callee::from_resolved(Routine::Function, resolved);
+        Ok(Expr { nominal_oid, ..self.create_aggregate(call, callee, arguments, original_types)? })
+    }
+
+    /// `arguments` have the types of the parameters of `callee`.
+    pub(super) fn bind_user_aggregate(
+        &mut self,
+        call: &ast::FunctionCall,
+        callee: Callee,
+        arguments: Vec<Expr>,
+    ) -> SqlResult<Expr> {
+        if !call.within_group.is_empty() {
+            return Err(create_within_group_error(&call.name.name));
+        }
+        check_window_order(call)?;
+        let original_types = vec![Type::Unknown; arguments.len()];
+        self.create_aggregate(call, callee, arguments, original_types)
+    }
+
+    /// `original_types` are those of `arguments` before their implicit casts.
+    fn create_aggregate(
+        &mut self,
+        call: &ast::FunctionCall,
+        callee: Callee,
+        mut arguments: Vec<Expr>,
+        original_types: Vec<Type>,
+    ) -> SqlResult<Expr> {
         let mut sort_keys = self.bind_sort_keys(&call.order_by)?;
         if call.is_distinct {
             // The keys of records follow the check of the keys against the arguments.
@@ -73,13 +100,13 @@ impl Binder<'_> {
                 }
             }
             check_distinct_arguments(&arguments, &sort_keys)?;
-            self.order_distinct_records(resolved.function.name, &mut arguments, &mut sort_keys)?;
+            self.order_distinct_records(callee.get_name(), &mut arguments, &mut sort_keys)?;
         }
         for (key, argument) in call.within_group.iter().zip(arguments.last()) {
             sort_keys.push(create_sort_key(self.copy_expr(argument)?, key));
         }
         let aggregate = Aggregate {
-            callee: Arc::new(Callee::from_resolved(Routine::Function, resolved)),
+            callee: Arc::new(callee),
             arguments,
             is_distinct: call.is_distinct,
             order_by: sort_keys,
@@ -87,7 +114,7 @@ impl Binder<'_> {
             filter: None,
             window: self.bind_over(call)?,
         };
-        Ok(Expr { nominal_oid, ..self.finish_aggregate(call, aggregate)? })
+        self.finish_aggregate(call, aggregate)
     }
 
     /// Makes the aggregate `name` with `DISTINCT` compare its record `arguments` by their field types.
@@ -126,6 +153,7 @@ impl Binder<'_> {
         let (first, last) = (arguments.first()?.nominal_oid, arguments.last()?.nominal_oid);
         self.has_nominal_array |= name == "array_agg" && first.is_some();
         match name {
+            "array_agg" => self.find_composite_array_oid(arguments[0].get_type()),
             "lag" | "lead" if arguments.len() == 3 => first.filter(|_| first == last),
             "lag" | "lead" | "first_value" | "last_value" | "nth_value" => first,
             "mode" => last,
@@ -298,10 +326,7 @@ fn check_call_clauses(call: &ast::FunctionCall, resolved: &ResolvedCall) -> SqlR
     let name = resolved.function.name;
     let is_window_function = matches!(resolved.function.implementation, Implementation::Window);
     if ORDERED_SET_AGGREGATES.contains(&name) != (call.within_group.len() == 1) {
-        return Err(sql_error!(
-            WRONG_OBJECT_TYPE,
-            "WITHIN GROUP does not match the aggregate {name}"
-        ));
+        return Err(create_within_group_error(name));
     }
     if !call.within_group.is_empty() && (call.is_distinct || !call.order_by.is_empty()) {
         return Err(sql_error!(
@@ -321,12 +346,21 @@ fn check_call_clauses(call: &ast::FunctionCall, resolved: &ResolvedCall) -> SqlR
             "window function {name} requires an OVER clause"
         ));
     }
+    check_window_order(call)?;
+    if is_window_function && call.filter.is_some() {
+        return Err(SqlError::unsupported("FILTER in a non-aggregate window function call"));
+    }
+    Ok(())
+}
+
+fn create_within_group_error(name: &str) -> SqlError {
+    sql_error!(WRONG_OBJECT_TYPE, "WITHIN GROUP does not match the aggregate {name}")
+}
+
+fn check_window_order(call: &ast::FunctionCall) -> SqlResult<()> {
     let is_sorted = call.is_distinct || !call.order_by.is_empty() || !call.within_group.is_empty();
     if call.over.is_some() && is_sorted {
         return Err(SqlError::unsupported("DISTINCT or ORDER BY in a window function call"));
-    }
-    if is_window_function && call.filter.is_some() {
-        return Err(SqlError::unsupported("FILTER in a non-aggregate window function call"));
     }
     Ok(())
 }

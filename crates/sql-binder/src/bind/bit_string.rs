@@ -1,63 +1,80 @@
-//! `text::bit(n)::bigint`, with which applications turn a hash into the key of an advisory lock. The
-//! type `bit` has no other use here.
+//! `value::bit(n)::integer`, with which functions take bits from a number or read hexadecimal digits.
+//! No value has the type `bit`, so the two casts are one call.
 
-use celldb_sql_parser::ast::{self, ExprKind};
+use celldb_sql_parser::ast;
 use celldb_sql_types::{Category, Context, SqlResult, Type, Value, Volatility, sql_error};
 
 use super::Binder;
 use crate::routine::{Body, Builtin, Callee};
 use crate::tree::Expr;
 
-/// Options: the number of bits.
-static PARSE_BITS: Builtin = Builtin {
-    name: "parse_bits",
+/// Option: the length of the bit string.
+static CAST_THROUGH_BITS: Builtin = Builtin {
+    name: "cast_through_bits",
     volatility: Volatility::Immutable,
     is_strict: true,
-    body: Body::Pure(parse_bits),
+    body: Body::Pure(cast_through_bits),
 };
 
 impl Binder<'_> {
-    /// Returns `None` unless `operand` casts a string to bits that fit the integer type `target`.
-    pub(super) fn bind_bit_string_cast(
+    /// Returns `None` unless `operand` casts an integer or a string to `bit`, and `type_name` is
+    /// `integer` or `bigint`.
+    pub(super) fn bind_cast_through_bits(
         &mut self,
         operand: &ast::Expr,
-        target: Type,
+        type_name: &ast::TypeName,
     ) -> SqlResult<Option<Expr>> {
-        let ExprKind::Cast { operand, type_name } = &operand.kind else { return Ok(None) };
-        let bit_count = match (target, &type_name.modifiers[..]) {
-            _ if type_name.name.name != "bit" || type_name.is_array => return Ok(None),
-            (Type::Int4, &[count @ 1..=32]) | (Type::Int8, &[count @ 1..=64]) => count,
-            _ => return Ok(None),
+        let ast::ExprKind::Cast { operand, type_name: bit_type } = &operand.kind else {
+            return Ok(None);
         };
-        let text = self.bind_expr(operand)?;
-        let text = self.resolve_unknown(text)?;
-        Ok((text.data_type.get_category() == Category::String).then(|| {
-            let callee = Callee::from_builtin(&PARSE_BITS, vec![text.data_type], vec![target]);
-            Expr::from_call(callee.with_options(vec![bit_count.into()]), vec![text])
-        }))
+        if bit_type.name.name != "bit"
+            || bit_type.name.schema.as_deref() != Some("pg_catalog")
+            || bit_type.is_array
+        {
+            return Ok(None);
+        }
+        let length = bit_type.modifiers.first().copied().unwrap_or(1);
+        let (Ok((target @ (Type::Int4 | Type::Int8), _)), 1..) =
+            (self.catalog.resolve_type(type_name), length)
+        else {
+            return Ok(None);
+        };
+        let mut value = self.bind_expr(operand)?;
+        if matches!(value.data_type.get_category(), Category::String | Category::Unknown) {
+            value = self.coerce(value, Type::Text)?;
+        } else if !matches!(value.data_type, Type::Int4 | Type::Int8) {
+            return Err(sql_error!(CANNOT_COERCE, "cannot cast type {} to bit", value.data_type));
+        }
+        let callee = Callee::from_builtin(&CAST_THROUGH_BITS, vec![value.data_type], vec![target]);
+        Ok(Some(Expr::from_call(callee.with_options(vec![length.into()]), vec![value])))
     }
 }
 
-/// The cast to `bit(n)` truncates the string, or appends zeros.
-fn parse_bits(callee: &Callee, arguments: &[Value], _: &dyn Context) -> SqlResult<Value> {
-    let text = arguments[0].as_str().unwrap_or_default();
-    let (digits, digit_bits, noun) = match text.strip_prefix(['x', 'X']) {
+fn cast_through_bits(callee: &Callee, arguments: &[Value], _: &dyn Context) -> SqlResult<Value> {
+    let (length, target) = (callee.options[0] as u32, callee.get_result_type());
+    let bits = match arguments {
+        [Value::Int(integer)] => *integer as u64 & (u64::MAX >> 64u32.saturating_sub(length)),
+        [Value::Text(text)] => {
+            parse_leading_bits(text)?.unbounded_shr(64u32.saturating_sub(length))
+        }
+        _ => return Err(callee.create_misuse_error()),
+    };
+    if length > 8 * target.get_size() as u32 {
+        return Err(sql_error!(NUMERIC_VALUE_OUT_OF_RANGE, "{target} out of range"));
+    }
+    Ok(Value::Int(if target == Type::Int4 { (bits as i32).into() } else { bits as i64 }))
+}
+
+/// Returns the first 64 bits of a bit string, which is padded with zeros on the right.
+fn parse_leading_bits(text: &str) -> SqlResult<u64> {
+    let (digits, digit_bits, kind) = match text.strip_prefix(['x', 'X']) {
         Some(digits) => (digits, 4, "hexadecimal"),
         None => (text.strip_prefix(['b', 'B']).unwrap_or(text), 1, "binary"),
     };
-    let mut bits = 0_u64;
-    for (index, digit) in digits.chars().enumerate() {
+    digits.chars().zip(0..).try_fold(0, |bits, (digit, index): (char, u32)| {
         let value = digit.to_digit(1 << digit_bits).ok_or_else(|| {
-            sql_error!(INVALID_TEXT_REPRESENTATION, "\"{digit}\" is not a valid {noun} digit")
+            sql_error!(INVALID_TEXT_REPRESENTATION, "\"{digit}\" is not a valid {kind} digit")
         })?;
-        if let Some(shift) = 64_usize.checked_sub((index + 1) * digit_bits) {
-            bits |= u64::from(value) << shift;
-        }
-    }
-    let integer = (bits >> (64 - callee.options[0])) as i64;
-    Ok(Value::Int(if callee.get_result_type() == Type::Int4 {
-        (integer as i32).into()
-    } else {
-        integer
-    }))
+        Ok(bits | (u64::from(value) << (64 - digit_bits)).unbounded_shr(index * digit_bits))
+    })
 }

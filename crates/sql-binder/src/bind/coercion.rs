@@ -158,7 +158,19 @@ impl Binder<'_> {
 
     /// Casts `expr` for storage in `column`.
     pub fn coerce_to_column(&mut self, expr: Expr, column: &Column) -> SqlResult<Expr> {
-        if !can_cast(expr.data_type, column.data_type, CastContext::Assignment) {
+        if let Some(composite) = self.catalog.find_stored_composite(column.get_type())
+            && self.is_assignable_to_rows(&expr, column.get_type())
+        {
+            return self.cast_to_rows(
+                expr,
+                composite.id,
+                column.get_type(),
+                CastContext::Assignment,
+            );
+        }
+        if has_records(column.data_type) && column.domain_id.is_some()
+            || !can_cast(expr.data_type, column.data_type, CastContext::Assignment)
+        {
             let (source, target) =
                 (self.format_type(expr.data_type), self.format_type(column.data_type));
             let name = &column.name;

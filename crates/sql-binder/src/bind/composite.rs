@@ -33,7 +33,12 @@ impl Binder<'_> {
             let source = self.format_type(source);
             return Err(sql_error!(CANNOT_COERCE, "cannot cast type {source} to a row type"));
         }
-        if self.catalog.get_row_columns(id).iter().any(|column| column.nominal_oid.is_some()) {
+        if self
+            .catalog
+            .get_row_columns(id)
+            .iter()
+            .any(|column| self.catalog.find_type_domain(column.get_type()).is_some())
+        {
             return Err(SqlError::unsupported(
                 "converting a value to a row type that has a domain",
             ));
@@ -73,6 +78,21 @@ impl Binder<'_> {
         Ok(result)
     }
 
+    /// Returns whether a column of the type `target` accepts `value`. A parameter that is cast to a row
+    /// type is described as `text`, and has that type when its statement is compiled again.
+    pub(super) fn is_assignable_to_rows(&self, value: &Expr, target: TypeDescriptor) -> bool {
+        value.data_type == Type::Unknown
+            || (self.get_variable_priority().is_none() && self.parameters.is_text_parameter(value))
+            || (value.data_type == target.data_type
+                && value.nominal_oid.is_none_or(|oid| Some(oid) == target.nominal_oid))
+    }
+
+    /// Returns the OID of the array of `element`, if that is a composite type.
+    pub(super) fn find_composite_array_oid(&self, element: TypeDescriptor) -> Option<Oid> {
+        let composite = self.catalog.find_composite(element)?;
+        ValueType::CompositeArray(composite.id).describe(self.catalog).nominal_oid
+    }
+
     /// Fails if the `operands` of `construct` have different row types, or if one has a row type and
     /// another is a row constructor without a cast.
     pub(super) fn check_row_types(&self, operands: &[&Expr], construct: &str) -> SqlResult<()> {
@@ -109,6 +129,7 @@ impl Binder<'_> {
             if matches!(field.kind, ast::ExprKind::Parameter(_))
                 && let parameter = self.bind_expr(field)?
                 && parameter.data_type == Type::Unknown
+                && self.catalog.find_stored_composite(column.get_type()).is_none()
             {
                 self.coerce(parameter, column.data_type)?;
             }
@@ -149,6 +170,11 @@ impl Binder<'_> {
         }
         let mut values = Vec::new();
         for (mut field, column) in fields.into_iter().zip(&columns) {
+            if let Some(composite) = self.catalog.find_stored_composite(column.get_type()) {
+                let value = self.cast_to_rows(field, composite.id, column.get_type(), context)?;
+                values.push((column.name.as_str(), value));
+                continue;
+            }
             // The constructor has given `text` to untyped literals and parameters.
             if field.data_type == Type::Text && field.position.0 != 0 {
                 field.data_type = Type::Unknown;

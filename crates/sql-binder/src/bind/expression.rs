@@ -231,7 +231,8 @@ impl Binder<'_> {
         let query = self.bind_column_query(query)?;
         self.has_nominal_array |= query.columns[0].nominal_oid.is_some();
         let array_type = get_array_type(query.columns[0].data_type)?;
-        Ok(Expr::new(ExprKind::ArrayQuery(Box::new(query)), array_type))
+        let nominal_oid = self.find_composite_array_oid(query.columns[0].get_type());
+        Ok(Expr { nominal_oid, ..Expr::new(ExprKind::ArrayQuery(Box::new(query)), array_type) })
     }
 
     /// Binds `ARRAY[...]`. An enclosing cast supplies `element_type`.
@@ -381,14 +382,12 @@ impl Binder<'_> {
     }
 
     fn bind_cast(&mut self, operand: &ast::Expr, type_name: &ast::TypeName) -> SqlResult<Expr> {
+        if let Some(integer) = self.bind_cast_through_bits(operand, type_name)? {
+            return Ok(integer);
+        }
         let type_name = &*self.bind_type_name(type_name);
         let (value_type, type_modifier) = self.catalog.resolve_value_type(type_name)?;
         let target = value_type.get_type();
-        if matches!(value_type, ValueType::Scalar(_))
-            && let Some(integer) = self.bind_bit_string_cast(operand, target)?
-        {
-            return Ok(integer);
-        }
         let operand = match (&operand.kind, target.get_element_type()) {
             (Syntax::Array(elements), _) if let ValueType::CompositeArray(_) = value_type => {
                 create_internal_call(&internal::ARRAY, self.bind_exprs(elements)?, target)

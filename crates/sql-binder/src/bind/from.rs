@@ -169,6 +169,10 @@ impl Binder<'_> {
 
     pub(super) fn record_table_scan(&mut self, table: &Table) {
         self.findings.tables.scanned.insert(table.id);
+        self.has_enum_record |= table
+            .columns
+            .iter()
+            .any(|column| self.catalog.has_enum_field(column.get_type(), &|_| true));
         self.findings.needs_literals |= table
             .indexes
             .iter()
@@ -284,8 +288,14 @@ impl Binder<'_> {
             expr.get_callee().and_then(|callee| callee.find_user_function(self.catalog));
 
         let (callee, arguments) = match expr.kind {
-            ExprKind::Call { arguments, .. } if let Some(function) = user_function => {
-                (self.create_user_callee(function, get_types(&arguments), true), arguments)
+            ExprKind::Call { callee, arguments } if let Some(function) = &user_function => {
+                let table_callee = Callee::from_user_function(
+                    function,
+                    callee.get_type_arguments(),
+                    true,
+                    self.catalog,
+                );
+                (table_callee, arguments)
             }
             ExprKind::Call { arguments, .. } if let Some(composite) = composite => {
                 let types = composite.fields.iter().map(|field| field.data_type).collect();
@@ -332,7 +342,7 @@ impl Binder<'_> {
         };
         let id = self.allocate_source_id();
         if let Some(function) = user_function.filter(|_| !has_ordinality) {
-            self.record_function_query(id, function, &callee, &arguments);
+            self.record_function_query(id, &function, &callee, &arguments);
         }
         let item = create_function_item(id, callee, arguments);
         Ok((

@@ -150,7 +150,7 @@ impl<'a> Binder<'a> {
                 ast::Assignment::Column { column, value } => {
                     values.push((column, self.bind_value_or_default(value)?))
                 }
-                ast::Assignment::Element { .. } => {}
+                ast::Assignment::Element { .. } | ast::Assignment::Field { .. } => {}
                 ast::Assignment::Row { columns, values: row } => {
                     let fields = self.bind_row_values(row)?;
                     check_column_count(fields.len(), columns.len())?;

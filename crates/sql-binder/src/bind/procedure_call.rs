@@ -25,6 +25,9 @@ impl Binder<'_> {
         if arguments.iter().any(Expr::has_subquery) {
             return Err(SqlError::unsupported("a subquery in an argument of CALL"));
         }
+        if procedure.is_polymorphic() {
+            return Err(SqlError::unsupported("calling a polymorphic procedure"));
+        }
         self.findings.procedure_id = Some(procedure.id);
         let inputs = (arguments.into_iter().zip(&procedure.parameters))
             .filter_map(|(argument, parameter)| parameter.mode.is_input().then_some(argument));

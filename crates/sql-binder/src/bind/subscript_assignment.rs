@@ -1,11 +1,13 @@
-//! Binding of `SET column[subscript] = value`, as a call that returns the changed array or document.
+//! Binding of `SET column[subscript] = value` and `SET column.field = value`, as a call that returns
+//! the changed array, document or record.
 
 use celldb_sql_catalog::{Column, Table};
 use celldb_sql_parser::ast;
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
-use super::call::create_internal_call;
+use super::call::{create_internal_call, create_record};
 use super::modification::resolve_target_column;
+use super::record::select_field;
 use super::{Binder, Locate};
 use crate::routine::internal;
 use crate::tree::{Assignment, Expr, SourceId};
@@ -22,7 +24,9 @@ impl Binder<'_> {
     ) -> SqlResult<Vec<Assignment>> {
         let (mut assignments, mut assignment_count) = (Vec::<Assignment>::new(), 0);
         for assignment in syntax {
-            let ast::Assignment::Element { column: name, subscripts, value } = assignment else {
+            let (ast::Assignment::Element { column: name, value, .. }
+            | ast::Assignment::Field { column: name, value, .. }) = assignment
+            else {
                 continue;
             };
             assignment_count += 1;
@@ -39,15 +43,57 @@ impl Binder<'_> {
                     None => Expr::from_table_column(SourceId::TARGET, table, column_index),
                 };
             let column = &table.columns[column_index];
-            let changed = self
-                .bind_changed_container(column, container, subscripts, value)
-                .locate(name.position)?;
+            let changed = match assignment {
+                ast::Assignment::Element { subscripts, .. } => {
+                    self.bind_changed_container(column, container, subscripts, value)
+                }
+                ast::Assignment::Field { field, .. } => {
+                    self.bind_changed_record(column, container, field, value)
+                }
+                _ => continue,
+            };
+            let changed = changed.locate(name.position)?;
             assignments.push(Assignment {
                 column_index,
                 value: self.bind_new_value(column, Some(changed))?,
             });
         }
         Ok(assignments)
+    }
+
+    fn bind_changed_record(
+        &mut self,
+        column: &Column,
+        record: Expr,
+        field_name: &str,
+        value: &ast::Expr,
+    ) -> SqlResult<Expr> {
+        let name = &column.name;
+        let composite = self.catalog.find_composite(column.get_type()).ok_or_else(|| {
+            sql_error!(
+                DATATYPE_MISMATCH,
+                "column \"{name}\" has no fields because its type is not composite"
+            )
+        })?;
+        if composite.fields.iter().all(|field| field.name != field_name) {
+            return Err(sql_error!(
+                UNDEFINED_COLUMN,
+                "column \"{name}\" has no field \"{field_name}\""
+            ));
+        }
+        let mut fields = Vec::new();
+        for (index, field) in composite.fields.iter().enumerate() {
+            let field_value = if field.name == field_name {
+                let value = self.bind_value_or_default(value)?;
+                let value =
+                    value.ok_or_else(|| SqlError::unsupported("setting a field to DEFAULT"))?;
+                self.coerce_to_column(value, field)?
+            } else {
+                select_field(self.copy_expr(&record)?, index, field.get_type())
+            };
+            fields.push((field.name.as_str(), field_value));
+        }
+        Ok(create_record(fields.into_iter()).with_type(column.get_type()))
     }
 
     fn bind_changed_container(

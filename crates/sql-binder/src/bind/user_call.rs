@@ -1,7 +1,9 @@
 //! Resolution of calls of the user's functions and of those of extensions.
 
+use std::borrow::Cow;
+
 use celldb_sql_catalog::{
-    ArgumentCasts, BoundCall, Catalog, Function, FunctionResult, Oid, SYSTEM_SCHEMA,
+    ArgumentCasts, BoundCall, Catalog, Function, FunctionResult, Oid, SYSTEM_SCHEMA, TypeArguments,
     TypeDescriptor, ValueType,
 };
 use celldb_sql_parser::ast;
@@ -21,7 +23,8 @@ use crate::tree::Expr;
 
 /// A function that accepts the arguments of a call.
 struct Candidate<'a> {
-    function: &'a Function,
+    function: Cow<'a, Function>,
+    type_arguments: TypeArguments,
     /// For each argument, the index of its parameter among the inputs, and the type of that.
     input_indexes: Vec<usize>,
     types: Vec<Type>,
@@ -47,22 +50,37 @@ impl<'a> Candidate<'a> {
         let input_indexes: Vec<_> = positional_indexes
             .chain(call.named_arguments.iter().map(find_input))
             .collect::<Option<_>>()?;
-        let get_type = |&index: &usize| {
-            let data_type = inputs.get(index)?.value_type.get_type();
-            if Some(index) == expanded_index {
-                data_type.get_element_type()
-            } else {
-                Some(data_type)
-            }
-        };
-        let types = input_indexes.iter().map(get_type).collect::<Option<_>>()?;
+        let types = list_argument_types(function, &input_indexes, expanded_index)?;
         let is_complete = inputs.iter().enumerate().all(|(index, input)| {
             let argument_count = input_indexes.iter().filter(|&&other| other == index).count();
             argument_count == 1
                 || Some(index) == expanded_index
                 || (argument_count == 0 && input.default.is_some())
         });
-        is_complete.then_some(Self { function, input_indexes, types, expanded_index })
+        let (function, type_arguments) = (Cow::Borrowed(function), TypeArguments::default());
+        is_complete.then_some(Self {
+            function,
+            type_arguments,
+            input_indexes,
+            types,
+            expanded_index,
+        })
+    }
+
+    /// Replaces the polymorphic types with those that `arguments` determine.
+    fn instantiate(&mut self, arguments: &[Expr], catalog: &Catalog) -> SqlResult<()> {
+        if !self.function.is_polymorphic() {
+            return Ok(());
+        }
+        let pairs = self.types.iter().zip(arguments).map(|(&declared, argument)| {
+            (ValueType::Scalar(declared), ValueType::from_descriptor(argument.get_type()))
+        });
+        self.type_arguments = TypeArguments::infer(pairs, catalog)?;
+        self.function =
+            Cow::Owned(self.function.instantiate(self.type_arguments, catalog)?.into_owned());
+        self.types = list_argument_types(&self.function, &self.input_indexes, self.expanded_index)
+            .unwrap_or_default();
+        Ok(())
     }
 
     /// Returns false if one of `arguments` has another row type than its parameter.
@@ -81,6 +99,22 @@ impl<'a> Candidate<'a> {
         let argument_casts = list_casts(argument_types, &self.types);
         BoundCall::User { function_id: self.function.id, argument_casts }
     }
+}
+
+/// Returns the types of the parameters at `input_indexes`, or `None` if one does not exist.
+fn list_argument_types(
+    function: &Function,
+    input_indexes: &[usize],
+    expanded_index: Option<usize>,
+) -> Option<Vec<Type>> {
+    let get_type =
+        |&index: &usize| match function.get_call_parameters().nth(index)?.value_type.get_type() {
+            data_type if Some(index) != expanded_index => Some(data_type),
+            Type::AnyArray => Some(Type::AnyElement),
+            Type::AnyCompatibleArray => Some(Type::AnyCompatible),
+            data_type => data_type.get_element_type(),
+        };
+    input_indexes.iter().map(get_type).collect()
 }
 
 fn list_casts(argument_types: &[Type], parameter_types: &[Type]) -> ArgumentCasts {
@@ -227,10 +261,11 @@ impl<'a> Binder<'a> {
                     return Err(sql_error!(WRONG_OBJECT_TYPE, "{name} is a procedure")
                         .with_hint("To call a procedure, use CALL."));
                 }
-                check_plain_call(call)?;
-                self.findings.usage.has_converted_arguments |= candidates[index].types != types;
-                self.record_call(call.name.position, candidates[index].describe_call(&types));
-                self.create_user_call(candidates.swap_remove(index), arguments).map(Some)
+                let mut candidate = candidates.swap_remove(index);
+                candidate.instantiate(&arguments, self.catalog)?;
+                self.findings.usage.has_converted_arguments |= candidate.types != types;
+                self.record_call(call.name.position, candidate.describe_call(&types));
+                self.create_user_call(call, candidate, arguments).map(Some)
             }
             None if built_in.is_some() => self.bind_built_in_call(call, arguments).map(Some),
             _ if extension_signature.is_none()
@@ -250,10 +285,12 @@ impl<'a> Binder<'a> {
 
     fn create_user_call(
         &mut self,
+        call: &ast::FunctionCall,
         candidate: Candidate<'a>,
         mut arguments: Vec<Expr>,
     ) -> SqlResult<Expr> {
-        let Candidate { function, input_indexes, types, expanded_index } = candidate;
+        let Candidate { function, type_arguments, input_indexes, types, expanded_index } =
+            candidate;
         if function.result == FunctionResult::Trigger {
             return Err(SqlError::unsupported(
                 "calling a trigger function other than as a trigger",
@@ -291,9 +328,19 @@ impl<'a> Binder<'a> {
         self.findings.usage.object_ids.insert(function.id);
         self.findings.calls_user_function = true;
         self.findings.calls_writing_function |= function.volatility == Volatility::Volatile;
-        let callee = self.create_user_callee(function, get_types(&arguments), function.returns_set);
-        self.check_set_call_position(&callee)?;
-        let call = Expr::from_call(callee, arguments);
+        let callee = Callee::from_user_function(
+            &function,
+            type_arguments,
+            function.returns_set,
+            self.catalog,
+        );
+        let call = if function.aggregate.is_some() {
+            self.bind_user_aggregate(call, callee, arguments)?
+        } else {
+            check_plain_call(call)?;
+            self.check_set_call_position(&callee)?;
+            Expr::from_call(callee, arguments)
+        };
         let call = match function.get_result_type().map(|result| result.describe(self.catalog)) {
             Some(result_type @ TypeDescriptor { nominal_oid: Some(_), .. }) => {
                 call.with_type(result_type)
@@ -313,27 +360,6 @@ impl<'a> Binder<'a> {
             return self.cast_to_rows(value, id, target, CastContext::Assignment);
         }
         self.coerce(value, target.data_type)
-    }
-
-    /// Returns a callee that gives one value, or rows if `is_table` is set.
-    pub(super) fn create_user_callee(
-        &self,
-        function: &Function,
-        argument_types: Vec<Type>,
-        is_table: bool,
-    ) -> Callee {
-        let column_types =
-            function.get_columns(self.catalog).into_iter().map(|column| column.data_type).collect();
-        let (builtin, result_types) = match is_table {
-            true => (&internal::USER_ROWS, column_types),
-            false if function.returns_row() => (&internal::USER_VALUE, vec![Type::Record]),
-            false => (&internal::USER_VALUE, column_types),
-        };
-        Callee {
-            volatility: function.volatility,
-            options: vec![function.id.into()],
-            ..Callee::from_builtin(builtin, argument_types, result_types)
-        }
     }
 
     /// Returns the id and the content of the installed extension that has the function of `call`.

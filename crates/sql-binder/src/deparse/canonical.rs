@@ -3,7 +3,7 @@
 //! Constants get their types and values, implicit casts become explicit, and `IN` and `BETWEEN`
 //! are expanded. The binder has accepted the expression before, and supplies the types.
 
-use celldb_sql_catalog::{Bindings, BoundCall, Catalog, PUBLIC_SCHEMA, StoredExpr, Table};
+use celldb_sql_catalog::{Bindings, BoundCall, Catalog, Object, PUBLIC_SCHEMA, StoredExpr, Table};
 use celldb_sql_parser::ast::{
     CaseBranch, Expr, ExprKind, FunctionCall, Literal, QualifiedName, Quantifier, TypeName,
 };
@@ -127,7 +127,11 @@ impl Canonicalizer<'_> {
     }
 
     fn rewrite_cast(&self, operand: &mut Expr, type_name: &TypeName) -> SqlResult<Expr> {
-        let (target, _) = self.environment.get_catalog().resolve_type(type_name)?;
+        let catalog = self.environment.get_catalog();
+        if let Some(Object::Composite(_)) = catalog.find_type(&type_name.name) {
+            return Ok(create_cast(operand.clone(), type_name.clone()));
+        }
+        let (target, _) = catalog.resolve_type(type_name)?;
         if matches!(&operand.kind, ExprKind::Array(elements) if elements.is_empty()) {
             return Ok(create_cast(operand.clone(), type_name.clone()));
         }

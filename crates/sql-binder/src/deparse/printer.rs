@@ -94,6 +94,9 @@ impl Style {
                 }
                 _ => format!("({})[{}]", self.format(operand)?, self.format(index)?),
             },
+            ExprKind::Field { operand, name } => {
+                format!("({}).{}", self.format(operand)?, quote_identifier(name))
+            }
             ExprKind::Case { operand, branches, otherwise } => {
                 self.format_case(operand.as_deref(), branches, otherwise.as_deref())?
             }

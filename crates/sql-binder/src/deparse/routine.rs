@@ -6,7 +6,7 @@ use celldb_sql_catalog::{
 };
 use celldb_sql_parser::ast::{Deferral, ParameterMode, TransitionTables, TriggerOperation};
 use celldb_sql_parser::{quote_identifier, quote_literal};
-use celldb_sql_types::{NO_TYPMOD, SqlResult, Type, Volatility};
+use celldb_sql_types::{NO_TYPMOD, SqlResult, Type, Volatility, sql_error};
 
 use super::Style;
 use super::bound_text::BoundText;
@@ -121,6 +121,13 @@ fn quote_body(body: &str, kind: &str) -> String {
 }
 
 pub fn format_function(function: &Function, catalog: &Catalog) -> SqlResult<String> {
+    if function.aggregate.is_some() {
+        return Err(sql_error!(
+            WRONG_OBJECT_TYPE,
+            "\"{}\" is an aggregate function",
+            function.name
+        ));
+    }
     let volatility = match function.volatility {
         Volatility::Immutable => " IMMUTABLE",
         Volatility::Stable => " STABLE",

@@ -8,6 +8,7 @@ mod json_record;
 mod result_fields;
 pub mod row_input;
 mod session;
+mod user_function;
 
 use celldb_sql_types::{
     AccumulatorFactory, Context, Cost, Function, Implementation, MAX_VALUE_BYTES, ResolvedCall,
@@ -17,6 +18,7 @@ use celldb_sql_types::{
 
 use celldb_sql_catalog::Catalog;
 pub use session::{SessionFunction, list_session_functions};
+pub use user_function::{USER_AGGREGATE, UserAggregate};
 
 use crate::environment::{CompileContext, Environment};
 use crate::system_catalog::{CatalogFunction, SystemRelation};
@@ -133,7 +135,7 @@ impl Callee {
 
     /// Returns the id of the user's function that this calls.
     pub fn get_user_function_id(&self) -> Option<u32> {
-        let is_user_call = [&internal::USER_VALUE, &internal::USER_ROWS]
+        let is_user_call = [&internal::USER_VALUE, &internal::USER_ROWS, &USER_AGGREGATE]
             .iter()
             .any(|builtin| builtin.name == self.get_name());
         self.options.first().filter(|_| is_user_call).map(|&id| id as u32)

@@ -1,16 +1,12 @@
 //! Routines whose rows have named fields.
 
-use celldb_sql_catalog::{Catalog, Function, TypeDescriptor};
+use celldb_sql_catalog::{Catalog, TypeDescriptor};
 use celldb_sql_types::{Implementation, RowIterator, SqlResult, Type, Value, build_record};
 
 use super::{Callee, Routine, internal};
 use crate::Environment;
 
 impl Callee {
-    pub fn find_user_function<'a>(&self, catalog: &'a Catalog) -> Option<&'a Function> {
-        catalog.get_object(self.get_user_function_id()?)?.as_function()
-    }
-
     /// Returns the names and types of the fields of the rows of the routine, if it declares any.
     pub(crate) fn get_result_fields(&self, catalog: &Catalog) -> Vec<(String, TypeDescriptor)> {
         if self.get_name() == internal::NUMBER_ELEMENTS.name {
@@ -40,7 +36,8 @@ impl Callee {
     ) -> SqlResult<RowIterator> {
         let rows = self.open_rows(arguments, environment)?;
         let function = self.find_user_function(environment.get_catalog());
-        if self.result_types.len() == 1 && !function.is_some_and(Function::returns_row) {
+        if self.result_types.len() == 1 && !function.is_some_and(|function| function.returns_row())
+        {
             return Ok(rows);
         }
         let fields = self.get_result_fields(environment.get_catalog());

@@ -46,6 +46,13 @@ fn parse_row(
             sql_error!(INVALID_TEXT_REPRESENTATION, "malformed record literal: \"{text}\"")
         })?;
     let parse_field = |(field, column): (Option<String>, &ResultColumn)| {
+        let composite = environment.get_catalog().find_stored_composite(column.get_type());
+        if let (Some(composite), Some(text)) = (composite, &field) {
+            return Ok((
+                column.name.clone(),
+                parse_rows(text, composite.id, column.data_type, environment)?,
+            ));
+        }
         let text = field.map_or(Value::Null, Value::Text);
         let value = convert_value(text, Type::Text, column.data_type, environment)?;
         Ok((

@@ -10,7 +10,7 @@ use super::columns::get_columns;
 use super::definition::define_relation;
 use super::lookup::Selection;
 use super::relations::Class;
-use super::types::describe_type;
+use super::types::describe_column_type;
 use super::{Namespace, SystemRelation};
 use crate::deparse::format_view;
 
@@ -232,7 +232,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         is_nullable: Varchar = format_flag(!column.is_not_null),
         data_type: Varchar = match column.data_type {
             Type::Array(_) => "ARRAY".to_owned(),
-            Type::Enum(_) => "USER-DEFINED".to_owned(),
+            Type::Enum(_) | Type::Record => "USER-DEFINED".to_owned(),
             data_type => data_type.to_string(),
         },
         character_maximum_length: Int4 = get_maximum_length(&column),
@@ -249,12 +249,12 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         collation_catalog: Name,
         collation_schema: Name,
         collation_name: Name,
-        domain_catalog: Name = column.domain_id.map(|_| host.get_database_name()),
-        domain_schema: Name = column.domain_id.map(|id| catalog.get_schema_name(id)),
+        domain_catalog: Name = catalog.get_column_domain(&column).map(|_| host.get_database_name()),
+        domain_schema: Name = catalog.get_column_domain(&column).map(|domain| catalog.get_schema_name(domain.id)),
         domain_name: Name = catalog.get_column_domain(&column).map(|domain| &domain.name),
         udt_catalog: Name = host.get_database_name(),
-        udt_schema: Name = describe_type(column.data_type, catalog).schema.name,
-        udt_name: Name = describe_type(column.data_type, catalog).name,
+        udt_schema: Name = describe_column_type(&column, catalog).schema.name,
+        udt_name: Name = describe_column_type(&column, catalog).name,
         scope_catalog: Name,
         scope_schema: Name,
         scope_name: Name,

@@ -60,7 +60,7 @@ impl<'a> Namespace<'a> {
 }
 
 /// PostgreSQL's other system relations. A name that ends in `*` is a prefix.
-const UNSUPPORTED_RELATIONS: &str = "pg_aggregate pg_auth* pg_available_* \
+const UNSUPPORTED_RELATIONS: &str = "pg_auth* pg_available_* \
     pg_backend_memory_contexts pg_config pg_cursors pg_file_settings pg_group pg_hba_file_rules \
     pg_ident_file_mappings pg_largeobject pg_parameter_acl pg_prepared_* \
     pg_publication_tables pg_replication_* pg_rules pg_seclabel pg_shadow pg_shdepend \

@@ -1,8 +1,8 @@
 //! `pg_proc`, which lists only the user's functions, and the relations of triggers and extensions.
 
 use celldb_sql_catalog::{
-    Catalog, Composite, Function, FunctionResult, Oid, Parameter, Trigger, ValueType,
-    get_row_type_oid,
+    Aggregate, AggregateStep, Catalog, Composite, Function, FunctionResult, Oid, Parameter,
+    Trigger, ValueType, get_row_type_oid,
 };
 use celldb_sql_parser::ast::{Deferral, Language, ParameterMode, TriggerOperation};
 use celldb_sql_types::{Type, Value, Volatility};
@@ -53,6 +53,18 @@ fn list_parameters<'a, T>(
         .then(|| function.parameters.iter().map(get_value).collect())
 }
 
+fn get_aggregates(catalog: &Catalog) -> impl Iterator<Item = (&Function, &Aggregate)> {
+    catalog.get_functions().filter_map(|function| Some((function, function.aggregate.as_ref()?)))
+}
+
+fn format_step(step: Option<&AggregateStep>, catalog: &Catalog) -> String {
+    match step {
+        Some(AggregateStep::User(id)) => super::format_object_name(*id, Type::Regproc, catalog),
+        Some(AggregateStep::BuiltIn(name)) => name.clone(),
+        None => "-".to_owned(),
+    }
+}
+
 /// Returns `proconfig`.
 fn list_settings(function: &Function) -> Option<Vec<String>> {
     let format = |(name, value): &(String, String)| format!("{}={value}", get_display_name(name));
@@ -61,7 +73,11 @@ fn list_settings(function: &Function) -> Option<Vec<String>> {
 
 fn find_variadic_type(function: &Function) -> Option<Type> {
     let input = function.get_inputs().find(|input| input.mode == ParameterMode::Variadic)?;
-    input.value_type.get_type().get_element_type()
+    match input.value_type.get_type() {
+        Type::AnyArray => Some(Type::AnyElement),
+        Type::AnyCompatibleArray => Some(Type::AnyCompatible),
+        data_type => data_type.get_element_type(),
+    }
 }
 
 fn has_mode(parameter: &Parameter) -> bool {
@@ -166,6 +182,32 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         proconfig: [Text] =
             list_settings(function),
         proacl: [Text],
+    }),
+    // The built-in functions have no OIDs, so the columns of type `regproc` have names as text.
+    define_relation!(System "pg_aggregate" 2600
+        |catalog, _| for (function, aggregate) in get_aggregates(catalog) => {
+        aggfnoid: Regproc = function.id,
+        aggkind: Char = "n",
+        aggnumdirectargs: Int2 = 0,
+        aggtransfn: Text = format_step(Some(&aggregate.transition_function), catalog),
+        aggfinalfn: Text = format_step(aggregate.final_function.as_ref(), catalog),
+        aggcombinefn: Regproc = 0,
+        aggserialfn: Regproc = 0,
+        aggdeserialfn: Regproc = 0,
+        aggmtransfn: Regproc = 0,
+        aggminvtransfn: Regproc = 0,
+        aggmfinalfn: Regproc = 0,
+        aggfinalextra: Bool = false,
+        aggmfinalextra: Bool = false,
+        aggfinalmodify: Char = "r",
+        aggmfinalmodify: Char = "r",
+        aggsortop: Oid = 0,
+        aggtranstype: Oid = get_type_oid(aggregate.state_type),
+        aggtransspace: Int4 = 0,
+        aggmtranstype: Oid = 0,
+        aggmtransspace: Int4 = 0,
+        agginitval: Text = aggregate.initial_state.as_ref(),
+        aggminitval: Text,
     }),
     define_relation!(System "pg_language" 2612
         |_, _| for language in [Language::Sql, Language::PlPgSql] => {

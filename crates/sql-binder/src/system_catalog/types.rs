@@ -71,6 +71,18 @@ fn get_types<'a>(
         .chain(domains)
 }
 
+/// Describes the type of `column`, or the base type of its domain.
+pub(super) fn describe_column_type<'a>(
+    column: &celldb_sql_catalog::Column,
+    catalog: &'a Catalog,
+) -> TypeEntry<'a> {
+    let composite = catalog.find_stored_composite(column.get_type());
+    let entry = composite.and_then(|_| {
+        get_types(catalog, catalog).find(|entry| Some(entry.oid) == column.domain_id)
+    });
+    entry.unwrap_or_else(|| describe_type(column.data_type, catalog))
+}
+
 pub(super) fn describe_type(data_type: Type, catalog: &Catalog) -> TypeEntry<'_> {
     let element_type = data_type.get_element_type().unwrap_or(data_type);
     let (name, schema) = match catalog.find_enum(element_type.get_oid()) {

@@ -56,6 +56,9 @@ pub(crate) struct SortedInput<'p> {
 pub(crate) fn find_aggregate_kind(callee: &Callee) -> SqlResult<AggregateKind> {
     match callee.routine {
         Routine::Function(function) => AggregateKind::new(function, &callee.argument_types),
+        _ if let Some(function_id) = callee.get_user_function_id() => {
+            Ok(AggregateKind::User { function_id, type_arguments: callee.get_type_arguments() })
+        }
         _ => Err(SqlError::internal(format!("{} is not an aggregate", callee.get_name()))),
     }
 }

@@ -3,12 +3,15 @@
 use std::cmp::Ordering;
 
 use celldb_quota::WorkingMemory;
-use celldb_sql_binder::routine::check_row_array_size;
+use celldb_sql_binder::routine::{UserAggregate, check_row_array_size};
+use celldb_sql_catalog::{Oid, TypeArguments};
 use celldb_sql_types::{
     Accumulator, AccumulatorFactory, Category, Context, Cost, Function, Implementation, Numeric,
     SqlError, SqlResult, Type, Value, compare_values, drop_in_background, offload,
     run_with_context, should_offload,
 };
+
+use crate::environment::Environment;
 
 /// The size of a typical accumulator and of its box.
 const GENERAL_STATE_BYTES: usize = 192;
@@ -21,6 +24,7 @@ pub(crate) enum AggregateKind {
     IntegerSum { result_type: Type, is_average: bool },
     NumericSum { is_average: bool },
     General(AccumulatorFactory),
+    User { function_id: Oid, type_arguments: TypeArguments },
 }
 
 pub(crate) enum AggregateState {
@@ -37,6 +41,8 @@ pub(crate) enum AggregateState {
         scale_count: i64,
     },
     General(Box<GeneralState>),
+    /// Absent before the first use.
+    User(Option<Box<UserAggregate>>),
 }
 
 pub(crate) struct GeneralState {
@@ -70,7 +76,7 @@ impl AggregateKind {
             Self::Extreme { data_type, .. } => {
                 !matches!(data_type.get_category(), Category::String | Category::Array)
             }
-            Self::General(_) => false,
+            Self::General(_) | Self::User { .. } => false,
             _ => true,
         }
     }
@@ -83,6 +89,7 @@ impl AggregateKind {
             Self::NumericSum { .. } => {
                 AggregateState::NumericSum { sum: 0.into(), count: 0, scale_count: 0 }
             }
+            Self::User { .. } => AggregateState::User(None),
             Self::General(create_accumulator) => AggregateState::General(Box::new(GeneralState {
                 accumulator: Some(create_accumulator()),
                 memory: WorkingMemory::default(),
@@ -96,9 +103,12 @@ impl AggregateKind {
         &self,
         state: &mut AggregateState,
         arguments: &[Value],
-        context: &dyn Context,
+        context: &Environment,
     ) -> SqlResult<()> {
         match (state, arguments) {
+            (AggregateState::User(state), _) => {
+                self.open_user_state(state, context)?.add_row(arguments, context)?
+            }
             (AggregateState::General(state), _) => state.add_row(arguments, context)?,
             (_, [Value::Null]) => {}
             (AggregateState::Count(count), _) => *count += 1,
@@ -132,15 +142,30 @@ impl AggregateKind {
         Ok(())
     }
 
+    #[inline(never)]
+    fn open_user_state<'s>(
+        &self,
+        state: &'s mut Option<Box<UserAggregate>>,
+        environment: &Environment,
+    ) -> SqlResult<&'s mut UserAggregate> {
+        if let (None, &Self::User { function_id, type_arguments }) = (&*state, self) {
+            let catalog = environment.catalog;
+            let function =
+                catalog.get_function(function_id)?.instantiate(type_arguments, catalog)?;
+            *state = Some(Box::new(UserAggregate::new(&function, environment)?));
+        }
+        state.as_deref_mut().ok_or_else(create_state_error)
+    }
+
     /// Undoes the addition of the oldest row. If this returns `false`, `state` must be discarded.
     pub fn try_remove_row(
         &self,
         state: &mut AggregateState,
         arguments: &[Value],
-        context: &dyn Context,
+        context: &Environment,
     ) -> SqlResult<bool> {
         match (state, arguments) {
-            (AggregateState::General(_), _) => return Ok(false),
+            (AggregateState::General(_) | AggregateState::User(_), _) => return Ok(false),
             (_, [Value::Null]) => {}
             (AggregateState::Count(count), _) => *count -= 1,
             (AggregateState::IntegerSum { sum, count }, &[Value::Int(addend)]) => {
@@ -167,9 +192,12 @@ impl AggregateKind {
     pub fn get_result(
         &self,
         state: &mut AggregateState,
-        context: &dyn Context,
+        context: &Environment,
     ) -> SqlResult<Value> {
         let (sum, count) = match state {
+            AggregateState::User(state) => {
+                return self.open_user_state(state, context)?.get_result(context);
+            }
             AggregateState::General(state) => return state.get_result(context),
             AggregateState::Count(count) => return Ok(Value::Int(*count)),
             AggregateState::Extreme(extreme) => return Ok(extreme.copy()),
@@ -199,6 +227,7 @@ impl AggregateState {
     pub fn get_heap_size(&self) -> usize {
         match self {
             Self::Extreme(value) => value.get_size() - size_of::<Value>(),
+            Self::User(Some(state)) => state.get_size(),
             Self::General(state) => GENERAL_STATE_BYTES + state.estimate_cost().to_byte_count(),
             _ => 0,
         }

@@ -16,6 +16,9 @@ pub(super) const MAX_COLUMN_COUNT: ColumnId = 1600;
 
 impl SchemaEditor<'_> {
     pub(super) fn describe_column_type(&self, type_name: &TypeName) -> SqlResult<TypeDescriptor> {
+        if let Some(descriptor) = self.find_composite_type(type_name) {
+            return Ok(descriptor);
+        }
         let (data_type, type_modifier) = match find_serial_type(type_name) {
             Some(_) if type_name.is_array => Err(SqlError::unsupported("an array of serial")),
             Some(data_type) => Ok((data_type, NO_TYPMOD)),
@@ -220,14 +223,14 @@ pub(super) fn append_column(
     Ok(())
 }
 
-/// Like [`check_column_type`], for a value that may have the row type `nominal_oid`.
+/// Like [`check_column_type`], for a value that may have the composite type `nominal_oid`.
 pub(super) fn check_result_type(
     name: &str,
     data_type: Type,
     nominal_oid: Option<Oid>,
 ) -> SqlResult<()> {
     if nominal_oid.is_some() && matches!(data_type, Type::Record | Type::RECORD_ARRAY) {
-        return Err(SqlError::unsupported("a column of a composite type"));
+        return Ok(());
     }
     check_column_type(name, data_type)
 }

@@ -1,14 +1,53 @@
 //! `CREATE TYPE ... AS (...)`.
 
 use celldb_sql_binder::routine::internal::is_object_name;
-use celldb_sql_catalog::{Composite, Object, Table, TypeDescriptor};
+use celldb_sql_catalog::{Column, Composite, Object, Table, TypeDescriptor};
 use celldb_sql_parser::ast::{QualifiedName, TypeName};
-use celldb_sql_types::{SqlError, SqlResult};
+use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
 use super::SchemaEditor;
 use super::column::append_column;
 
+const MAX_NESTING_DEPTH: usize = 8;
+const MAX_NESTED_FIELD_COUNT: usize = 1600;
+
 impl SchemaEditor<'_> {
+    /// Returns the type that `type_name` refers to, if that is a composite type or an array of one.
+    pub(super) fn find_composite_type(&self, type_name: &TypeName) -> Option<TypeDescriptor> {
+        let descriptor = self.catalog.resolve_value_type(type_name).ok()?.0.describe(&self.catalog);
+        self.catalog.find_stored_composite(descriptor).map(|_| descriptor)
+    }
+
+    /// Fails if a column of `descriptor` would have the row type of a table or a view, which can change.
+    pub(super) fn check_storable_rows(&self, descriptor: TypeDescriptor) -> SqlResult<()> {
+        let is_row = descriptor.data_type == Type::Record && descriptor.nominal_oid.is_some();
+        if is_row && self.catalog.find_composite(descriptor).is_none() {
+            return Err(SqlError::unsupported("a column of the row type of a table or a view"));
+        }
+        Ok(())
+    }
+
+    /// Bounds the recursion over the fields of a type that has a field of `field_type`.
+    fn check_nesting_depth(&self, field_type: TypeDescriptor) -> SqlResult<()> {
+        let mut level = vec![field_type];
+        for _ in 0..MAX_NESTING_DEPTH {
+            let composites =
+                level.iter().filter_map(|&outer| self.catalog.find_stored_composite(outer));
+            level =
+                composites.flat_map(|composite| &composite.fields).map(Column::get_type).collect();
+            if level.len() > MAX_NESTED_FIELD_COUNT {
+                break;
+            }
+        }
+        if level.is_empty() {
+            return Ok(());
+        }
+        Err(sql_error!(
+            PROGRAM_LIMIT_EXCEEDED,
+            "composite types can nest {MAX_NESTING_DEPTH} levels, with {MAX_NESTED_FIELD_COUNT} fields at each"
+        ))
+    }
+
     pub(super) fn create_composite(
         &mut self,
         name: &QualifiedName,
@@ -19,6 +58,11 @@ impl SchemaEditor<'_> {
         self.check_relation_name(&name)?;
         let mut table = Table { name: name.name.clone(), ..Table::default() };
         for (field_name, type_name) in fields {
+            if let Some(field_type) = self.find_composite_type(type_name) {
+                self.check_nesting_depth(field_type)?;
+                append_column(&mut table, field_name, field_type)?;
+                continue;
+            }
             let (data_type, type_modifier) = self.catalog.resolve_type(type_name)?;
             if is_object_name(data_type) {
                 return Err(SqlError::unsupported(format!("a field of type {data_type}")));

@@ -34,9 +34,15 @@ impl SchemaEditor<'_> {
                 assign_value(name, join_setting_values(name, values)?)?;
             }
             SettingChange::SetFromCurrent(name) => {
-                let value = self.host.get_setting(name).ok_or_else(|| {
-                    sql_error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\"")
-                })?;
+                let value =
+                    self.state.procedural.settings.get_setting(self.host, name).ok_or_else(
+                        || {
+                            sql_error!(
+                                UNDEFINED_OBJECT,
+                                "unrecognized configuration parameter \"{name}\""
+                            )
+                        },
+                    )?;
                 assign_value(name, Some(value))?;
             }
             SettingChange::ResetAll => settings.reset_all(),

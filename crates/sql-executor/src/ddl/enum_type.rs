@@ -58,6 +58,14 @@ impl SchemaEditor<'_> {
                 new_labels.extend(labels.map(|label| (user_enum.id, label.rank)));
             }
             AlterAction::RenameEnumLabel { label, new_label } => {
+                let mut columns = self.catalog.get_tables().flat_map(|table| &table.columns);
+                if columns.any(|column| {
+                    self.catalog.has_enum_field(column.get_type(), &|id| id == user_enum.id)
+                }) {
+                    return Err(celldb_sql_types::SqlError::unsupported(
+                        "renaming a label of an enum that a column of a composite type stores",
+                    ));
+                }
                 user_enum.definition.rename_label(label, new_label)?;
                 self.store.flush_all_writes(&self.create_environment())?;
             }

@@ -49,7 +49,7 @@ impl SchemaEditor<'_> {
         }
         if expr.kind == ExprKind::Literal(Literal::Null)
             && column.type_modifier == NO_TYPMOD
-            && column.domain_id.is_none()
+            && self.catalog.get_column_domain(column).is_none()
         {
             return Ok(None);
         }

@@ -58,11 +58,47 @@ impl SchemaEditor<'_> {
         for option in &definition.options {
             self.apply_function_option(&mut function, option)?;
         }
+        let mut outputs = function
+            .get_outputs()
+            .map(|output| output.value_type)
+            .chain(function.get_result_type());
+        if !outputs.all(|output| output.is_determined_by(&function.get_input_types())) {
+            return Err(create_definition_error("cannot determine result data type"));
+        }
+        drop(outputs);
+        let mut function = self.identify_function(function, name, definition.is_replacing)?;
+        if definition.has_return_clause {
+            if function.is_polymorphic() {
+                return Err(create_definition_error(
+                    "a function with a RETURN clause cannot be polymorphic",
+                ));
+            }
+            let recording = record_return_clause(&function, &self.create_environment());
+            function.body.bindings = Some(self.finish_body_recording(recording)?);
+        }
+        let (id, is_polymorphic) = (function.id, function.is_polymorphic());
+        self.edit_catalog().put_object(Object::Function(function));
+        if definition.language == Language::Sql
+            && !is_polymorphic
+            && self.host.get_setting("check_function_bodies").as_deref() != Some("off")
+        {
+            check_sql_function(self.catalog.get_function(id)?, &self.create_environment())?;
+        }
+        Ok(())
+    }
+
+    /// Gives `function` a new id, or that of the function with `name` that it replaces.
+    pub(super) fn identify_function(
+        &mut self,
+        mut function: Function,
+        name: &QualifiedName,
+        is_replacing: bool,
+    ) -> SqlResult<Function> {
         let is_same = |other: &&Function| other.get_input_types() == function.get_input_types();
         self.check_overloads(&function)?;
         let old_function = self.catalog.find_functions(name).into_iter().find(is_same);
         (function.id, function.comment) = match old_function {
-            Some(old_function) if definition.is_replacing => {
+            Some(old_function) if is_replacing => {
                 check_replacement(old_function, &function)?;
                 self.check_variadic_change(old_function, &function)?;
                 (old_function.id, old_function.comment.clone())
@@ -76,18 +112,7 @@ impl SchemaEditor<'_> {
             }
             None => (self.edit_catalog().allocate_member_id(name)?, None),
         };
-        if definition.has_return_clause {
-            let recording = record_return_clause(&function, &self.create_environment());
-            function.body.bindings = Some(self.finish_body_recording(recording)?);
-        }
-        let id = function.id;
-        self.edit_catalog().put_object(Object::Function(function));
-        if definition.language == Language::Sql
-            && self.host.get_setting("check_function_bodies").as_deref() != Some("off")
-        {
-            check_sql_function(self.catalog.get_function(id)?, &self.create_environment())?;
-        }
-        Ok(())
+        Ok(function)
     }
 
     /// Returns the bindings of the expression of `RETURN` or `WHEN`.
@@ -139,8 +164,9 @@ impl SchemaEditor<'_> {
         Ok(())
     }
 
-    fn resolve_function_type(&self, type_name: &TypeName) -> SqlResult<ValueType> {
+    pub(super) fn resolve_function_type(&self, type_name: &TypeName) -> SqlResult<ValueType> {
         match self.catalog.resolve_value_type(type_name)?.0 {
+            value_type if value_type.is_polymorphic() => Ok(value_type),
             ValueType::Scalar(data_type)
                 if matches!(
                     data_type.get_element_type().unwrap_or(data_type).get_category(),
@@ -155,10 +181,15 @@ impl SchemaEditor<'_> {
         }
     }
 
-    fn define_parameter(&self, definition: &ParameterDefinition) -> SqlResult<Parameter> {
+    pub(super) fn define_parameter(
+        &self,
+        definition: &ParameterDefinition,
+    ) -> SqlResult<Parameter> {
         let ParameterDefinition { name, mode, type_name, default } = definition;
         let value_type = self.resolve_function_type(type_name)?;
-
+        if value_type.is_polymorphic() && default.is_some() {
+            return Err(SqlError::unsupported("a default for a polymorphic parameter"));
+        }
         let column = Column::new(0, name, value_type.get_type(), NO_TYPMOD);
         let default = default
             .as_ref()
@@ -174,13 +205,6 @@ impl SchemaEditor<'_> {
     ) -> SqlResult<FunctionResult> {
         let outputs: Vec<_> =
             parameters.iter().filter(|parameter| parameter.mode.is_output()).collect();
-        if outputs.iter().any(|output| matches!(output.value_type, ValueType::Row(_)))
-            && (outputs.len() == 1 || definition.language == Language::Sql)
-        {
-            return Err(SqlError::unsupported(
-                "an output parameter of a row type, other than beside another in PL/pgSQL,",
-            ));
-        }
         let Some(type_name) = &definition.result else {
             return if outputs.is_empty() && definition.kind == RoutineKind::Procedure {
                 Ok(FunctionResult::Value(ValueType::Scalar(Type::Void)))
@@ -351,7 +375,11 @@ fn check_parameters(parameters: &[Parameter], definition: &CreateFunction) -> Sq
     }
     let mut inputs = parameters.iter().filter(|parameter| parameter.mode.is_input());
     if let Some(variadic) = inputs.find(|input| input.mode == ParameterMode::Variadic)
-        && (inputs.next().is_some() || variadic.value_type.get_type().get_element_type().is_none())
+        && (inputs.next().is_some()
+            || !matches!(
+                variadic.value_type.get_type(),
+                Type::Array(_) | Type::AnyArray | Type::AnyCompatibleArray
+            ))
     {
         return Err(create_definition_error(
             "a VARIADIC parameter must be an array and the last input",

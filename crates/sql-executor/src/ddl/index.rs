@@ -122,6 +122,12 @@ impl SchemaEditor<'_> {
                 method.get_name()
             )));
         }
+        let mut key_columns = index.keys.iter().filter_map(|key| table.find_key_column(key));
+        if key_columns.any(|column| self.catalog.find_stored_composite(column.get_type()).is_some())
+        {
+            return Err(SqlError::unsupported("an index on a column of a composite type")
+                .with_hint("Index its fields."));
+        }
         for expression in index.get_expressions() {
             self.check_immutable(expression, table, "an index")?;
         }

@@ -3,6 +3,7 @@
 //! A statement edits a copy of the catalog and the stored trees together, and saves the catalog
 //! last. Both are pages of the database, so the caller's rollback undoes a failed statement.
 
+mod aggregate;
 mod alter;
 mod column;
 mod column_type;
@@ -175,7 +176,7 @@ pub(crate) fn execute(definition: &Definition, environment: &Environment) -> Sql
         }
         Definition::AlterDatabase { name, change } => editor.alter_database(name, change)?,
         Definition::CreateFunction(function) => editor.create_function(function)?,
-        Definition::CreateAggregate(_) => return Err(SqlError::unsupported("CREATE AGGREGATE")),
+        Definition::CreateAggregate(aggregate) => editor.create_aggregate(aggregate)?,
         Definition::AlterFunction { function, options } => {
             editor.alter_function(function, options)?
         }

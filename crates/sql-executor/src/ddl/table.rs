@@ -124,6 +124,10 @@ impl SchemaEditor<'_> {
         for (column, name) in description.columns.iter_mut().zip(column_names) {
             column.name.clone_from(name);
         }
+        description
+            .columns
+            .iter()
+            .try_for_each(|column| self.check_storable_rows(column.get_type()))?;
         check_distinct_columns(description.columns.iter().map(|column| &column.name))?;
         Ok(description)
     }

@@ -5,7 +5,9 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use celldb_sql_binder::bind::Shape;
-use celldb_sql_catalog::{Bindings, Catalog, Oid, ResultColumn, TypeDescriptor};
+use celldb_sql_catalog::{
+    Bindings, Catalog, Oid, ResultColumn, TypeArguments, TypeDescriptor, ValueType,
+};
 use celldb_sql_parser::ast::procedural::{NamePriority, TransactionEnd};
 use celldb_sql_types::{SqlError, SqlResult, Value};
 use rustc_hash::FxHashMap;
@@ -56,6 +58,10 @@ pub(super) struct Activation {
     /// The indexes in `frame` of the output parameters.
     pub output_indexes: Vec<usize>,
     pub returns_set: bool,
+    /// See [`Function::returns_row`](celldb_sql_catalog::Function::returns_row).
+    pub returns_row: bool,
+    /// See [`Function::get_result_type`](celldb_sql_catalog::Function::get_result_type).
+    pub result_type: Option<ValueType>,
     pub is_sql: bool,
     pub result_rows: RowBuffer,
     /// The value of `RETURN`, which is converted outside the body's handlers.
@@ -74,7 +80,7 @@ type IdleActivation = (CallKey, Arc<Catalog>, Box<Activation>);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum CallKey {
-    Function(Oid),
+    Function(Oid, TypeArguments),
     Trigger(Oid),
     TriggerCondition(Oid),
 }

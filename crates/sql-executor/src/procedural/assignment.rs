@@ -143,9 +143,10 @@ impl Interpreter<'_> {
             Value::Null => Value::Null,
             value
                 if source != target
-                    && let Some(composite) = environment.catalog.find_element_composite(target) =>
+                    && let ValueType::Row(id) | ValueType::CompositeArray(id) =
+                        ValueType::from_descriptor(target) =>
             {
-                parse_rows(&self.format_value(&value), composite.id, target.data_type, environment)?
+                parse_rows(&self.format_value(&value), id, target.data_type, environment)?
             }
             value => {
                 let (value, value_type) = if has_cast {

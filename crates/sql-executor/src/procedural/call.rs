@@ -91,7 +91,7 @@ pub(crate) fn run_procedure(
     let (id, inputs) = compute_inputs()?;
     let procedure = environment.catalog.get_function(id)?;
     let create = || Interpreter::for_function(environment, procedure);
-    run_call(CallKey::Function(id), environment, create, |interpreter| {
+    run_call(CallKey::Function(id, Default::default()), environment, create, |interpreter| {
         let variable_count = interpreter.frame.variables.len();
         interpreter.assign_arguments(&inputs)?;
         interpreter.enter_mode(if procedure.settings.is_empty() {

@@ -21,6 +21,9 @@ pub(crate) fn check_function_support(
     environment: &Environment,
 ) -> SqlResult<()> {
     let block = &function.body.tree.block;
+    if function.is_polymorphic() {
+        return Ok(());
+    }
     if function.result != FunctionResult::Trigger {
         return Interpreter::for_function(environment, function).check_block(block);
     }

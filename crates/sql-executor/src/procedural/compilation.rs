@@ -5,7 +5,7 @@ use std::sync::Arc;
 use celldb_sql_binder::bind::{Recording, Variable};
 use celldb_sql_binder::tree::{self, Expr, ExprKind, QueryBody, Select, Step};
 use celldb_sql_binder::{Binder, Parameters, TableUse};
-use celldb_sql_catalog::{Bindings, Catalog, Oid, ResultColumn};
+use celldb_sql_catalog::{Bindings, Catalog, Oid, ResultColumn, TypeDescriptor, ValueType};
 use celldb_sql_parser::ast::Statement;
 use celldb_sql_parser::ast::procedural::{Body, Command, Embedded, Instruction};
 use celldb_sql_types::{CastContext, NO_TYPMOD, SqlError, SqlResult, Type, find_cast, sql_error};
@@ -264,23 +264,42 @@ impl Interpreter<'_> {
         Ok(compiled)
     }
 
+    /// Returns the row type of the result, if the only one of `columns` is a whole row of it. The
+    /// language `sql` accepts that in place of the fields.
+    pub(super) fn find_whole_row_type(&self, columns: &[ResultColumn]) -> Option<TypeDescriptor> {
+        let (Some(ValueType::Row(id)), [column], true) = (self.result_type, columns, self.is_sql)
+        else {
+            return None;
+        };
+        let row_type = TypeDescriptor::from_relation(id);
+        let is_whole_row = column.data_type == Type::Record
+            && column.nominal_oid.is_none_or(|oid| Some(oid) == row_type.nominal_oid);
+        is_whole_row.then_some(row_type)
+    }
+
     /// Checks that rows with `columns` can be the result. PL/pgSQL converts none of their values.
     pub(super) fn check_result_columns(&self, columns: &[ResultColumn]) -> SqlResult<()> {
         let is_accepted = |(actual, expected): (&ResultColumn, &ResultColumn)| match self.is_sql {
-            true => find_cast(actual.data_type, expected.data_type)
-                .is_some_and(|cast| cast.context <= CastContext::Assignment),
+            true => {
+                actual.data_type == expected.data_type
+                    || find_cast(actual.data_type, expected.data_type)
+                        .is_some_and(|cast| cast.context <= CastContext::Assignment)
+            }
             false => {
                 actual.get_type().get_oid() == expected.get_type().get_oid()
                     && [NO_TYPMOD, actual.type_modifier].contains(&expected.type_modifier)
             }
         };
         match (columns, self.is_sql) {
+            _ if self.find_whole_row_type(columns).is_some() => Ok(()),
             _ if columns.len() == self.result_columns.len()
                 && columns.iter().zip(&*self.result_columns).all(is_accepted) =>
             {
                 Ok(())
             }
-            ([ResultColumn { data_type: Type::Record, .. }], true) => {
+            ([ResultColumn { data_type: Type::Record, .. }], true)
+                if self.result_type.is_none() =>
+            {
                 Err(SqlError::unsupported("a row as the only output of a function's last query"))
             }
             (_, true) => Err(sql_error!(

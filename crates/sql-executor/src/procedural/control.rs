@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use celldb_sql_catalog::ValueType;
 use celldb_sql_parser::ast::procedural::{Block, Command, Embedded, Instruction, Target};
 use celldb_sql_types::{
     SqlError, SqlResult, Type, Value, check_value_size, count_steps, sql_error,
@@ -295,6 +296,13 @@ impl Interpreter<'_> {
 
     pub(super) fn add_result(&mut self, value: Option<&Embedded>) -> SqlResult<()> {
         let row = match (self.result_kind, value) {
+            (ResultKind::Outputs, None) if let Some(ValueType::Row(_)) = self.result_type => {
+                match self.frame.get_row(self.output_indexes[0]).and_then(|(_, fields)| fields) {
+                    Some(fields) => fields.to_vec(),
+                    None if self.returns_set => vec![Value::Null; self.result_columns.len()],
+                    None => return Ok(()),
+                }
+            }
             (ResultKind::Outputs, None) => {
                 self.output_indexes.iter().map(|&index| self.frame.copy_value(index)).collect()
             }
@@ -356,7 +364,21 @@ impl Interpreter<'_> {
         let Outcome { columns, rows, row_count, .. } = self.run_command(command, row_limit)?;
         if self.result_kind != ResultKind::Nothing {
             self.check_result_columns(&columns)?;
-            for row in rows {
+            let row_type = self.find_whole_row_type(&columns);
+            for mut row in rows {
+                if let Some(row_type) = row_type {
+                    match self.convert(row.swap_remove(0), columns[0].get_type(), row_type)? {
+                        Value::Null if !self.returns_set => {}
+                        Value::Null => self.activation.result_rows.push(vec![
+                            Value::Null;
+                            self.activation
+                                .result_columns
+                                .len()
+                        ])?,
+                        record => self.result_rows.push(into_field_values(record))?,
+                    }
+                    continue;
+                }
                 let row = self.convert_row(row, &columns, &self.result_columns)?;
                 self.result_rows.push(row)?;
             }

@@ -158,6 +158,8 @@ impl<'a> Interpreter<'a> {
             row_parameters: Vec::new(),
             output_indexes: Vec::new(),
             returns_set: false,
+            returns_row: false,
+            result_type: None,
             is_sql: false,
             result_rows: RowBuffer::default(),
             returned_value: None,
@@ -194,6 +196,8 @@ impl<'a> Interpreter<'a> {
             FunctionResult::Outputs => ResultKind::Outputs,
         };
         interpreter.result_columns = function.get_columns(caller.catalog).into();
+        interpreter.returns_row = function.returns_row();
+        interpreter.result_type = function.get_result_type();
         interpreter.declare_parameters(function);
         if !interpreter.is_sql {
             interpreter.frame.declare_found();
@@ -268,7 +272,7 @@ impl<'a> Interpreter<'a> {
             return Ok(value);
         }
         Ok(match std::mem::take(&mut self.result_rows).into_rows().pop() {
-            Some(row) if function.returns_row() => Value::Record(
+            Some(row) if self.returns_row => Value::Record(
                 self.result_columns.iter().map(|column| column.name.clone()).zip(row).collect(),
             ),
             row => row.and_then(|mut row| row.pop()).unwrap_or(Value::Null),
@@ -322,6 +326,7 @@ impl<'a> Interpreter<'a> {
     }
 }
 
+/// Returns the function as it is declared, which may be polymorphic.
 fn get_function<'a>(callee: &Callee, environment: &Environment<'a>) -> SqlResult<&'a Function> {
     environment.catalog.get_function(callee.get_user_function_id().unwrap_or_default())
 }
@@ -337,11 +342,19 @@ fn call_function<T>(
     if function.is_strict && has_null(arguments) {
         return Ok(None);
     }
-    let create = || Interpreter::for_function(environment, function);
-    run_call(CallKey::Function(function.id), environment, create, |interpreter| {
-        interpreter.assign_arguments(arguments)?;
-        run(interpreter, function).map(Some)
-    })
+    let create = || {
+        let instance = callee.find_user_function(environment.catalog);
+        Interpreter::for_function(environment, instance.as_deref().unwrap_or(function))
+    };
+    run_call(
+        CallKey::Function(function.id, callee.get_type_arguments()),
+        environment,
+        create,
+        |interpreter| {
+            interpreter.assign_arguments(arguments)?;
+            run(interpreter, function).map(Some)
+        },
+    )
 }
 
 pub(crate) fn call_for_value(

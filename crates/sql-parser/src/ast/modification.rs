@@ -59,6 +59,8 @@ pub enum Assignment {
     Column { column: ColumnName, value: Expr },
     /// `a[1] = 1` or `a['key'][0] = '1'`.
     Element { column: ColumnName, subscripts: Vec<Expr>, value: Expr },
+    /// `a.field = 1`.
+    Field { column: ColumnName, field: String, value: Expr },
     /// `(a, b) = ROW(other.*)`, whose number of values the parser cannot know.
     Row { columns: Vec<ColumnName>, values: Vec<Expr> },
     /// `(a, b) = (query)`.

@@ -120,6 +120,14 @@ impl Parser<'_> {
         if self.peek_symbol(1) == "[" {
             return Ok(vec![self.parse_element_assignment()?]);
         }
+        if self.peek_symbol(1) == "." && self.peek_symbol(3) == "=" {
+            let column =
+                ColumnName { position: self.get_position(), name: self.parse_identifier()? };
+            self.expect(".")?;
+            let field = self.parse_label()?;
+            self.expect("=")?;
+            return Ok(vec![Assignment::Field { column, field, value: self.parse_expression()? }]);
+        }
         if !self.is_at("(") {
             let column = self.parse_target_column()?;
             self.expect("=")?;

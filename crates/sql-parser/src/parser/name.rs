@@ -1,6 +1,6 @@
 //! Identifiers and qualified names.
 
-use celldb_sql_types::{KeywordCategory, SqlResult, get_keyword_category, sql_error};
+use celldb_sql_types::{KeywordCategory, SqlResult, get_keyword_category};
 
 use super::Parser;
 use crate::ast::{Collation, ColumnName, Position, QualifiedName};
@@ -64,12 +64,7 @@ impl Parser<'_> {
         let position = self.get_position();
         let name = self.parse_identifier()?;
         self.refuse(&["["], "a subscript in a list of target columns")?;
-        if self.is_at(".") {
-            // No supported type has fields, so the first name can only be the table's.
-            return Err(sql_error!(UNDEFINED_COLUMN, "column \"{name}\" has no fields")
-                .with_hint("Target columns cannot be qualified with the relation name.")
-                .with_position(position.0));
-        }
+        self.refuse(&["."], "a field in a list of target columns")?;
         Ok(ColumnName { name, position })
     }
 

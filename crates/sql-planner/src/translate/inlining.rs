@@ -50,7 +50,7 @@ impl<'a> Translator<'a, '_> {
         arguments: &[Scalar],
     ) -> SqlResult<Option<Scalar>> {
         let catalog = self.planner.request.catalog;
-        let Some(function) = callee.find_user_function(catalog) else { return Ok(None) };
+        let Some(function) = &callee.find_user_function(catalog) else { return Ok(None) };
         if self.inlining_depth == MAX_DEPTH
             || arguments.iter().any(Scalar::is_volatile)
             || !self.planner.reserve_work(BINDING_WORK)

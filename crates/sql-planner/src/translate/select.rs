@@ -159,7 +159,7 @@ impl<'a> Translator<'a, '_> {
                 || output.has_callee(&|callee| {
                     let function = callee.find_user_function(catalog);
                     function.is_some_and(|function| {
-                        bind_function_expression(function, catalog).is_none()
+                        bind_function_expression(&function, catalog).is_none()
                     })
                 })
         };

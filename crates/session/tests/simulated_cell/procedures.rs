@@ -1,0 +1,105 @@
+//! Calls that commit, through takeovers and conflicts.
+
+use crate::cell::{SimulatedCell, run_scenario, sleep_millis};
+use crate::client::{Client, Messages};
+use crate::failover::connect_with_table;
+
+const LIST_ITEMS: &str = "SELECT string_agg(name, ' ' ORDER BY id) AS names FROM items";
+
+/// Creates a procedure that inserts two rows in two transactions. A repetition would add more.
+async fn connect_with_procedure(cell: &SimulatedCell) -> Client {
+    let mut client = connect_with_table(cell).await;
+    let definitions = "CREATE SEQUENCE ids; CREATE PROCEDURE insert_twice() LANGUAGE plpgsql AS $$
+        BEGIN
+            INSERT INTO items VALUES (nextval('ids'), 'first');
+            COMMIT;
+            PERFORM pg_sleep(1);
+            INSERT INTO items VALUES (nextval('ids'), 'second');
+        END $$; SELECT nextval('ids') AS id";
+    let expected = "CREATE SEQUENCE; CREATE PROCEDURE; <id>; (1); SELECT 1; idle";
+    client.check_queries(&[(definitions, expected)]).await;
+    client
+}
+
+/// Returns the call in both protocols, each with the replies that precede its outcome.
+fn list_calls() -> [(Messages, &'static str); 2] {
+    let call = "CALL insert_twice()";
+    [(Messages::new().query(call), ""), (Messages::new().run(call).sync(), "parsed; bound; ")]
+}
+
+async fn check_items(client: &mut Client, names: &str) {
+    assert_eq!(client.query(LIST_ITEMS).await, format!("<names>; ({names}); SELECT 1; idle"));
+}
+
+#[test]
+fn a_call_is_repeated_only_if_its_first_commit_is_lost() {
+    for (should_adopt_tail, outcome, names) in
+        [(false, "CALL", "first second"), (true, "ERROR 2D000", "first")]
+    {
+        for (messages, prefix) in list_calls() {
+            run_scenario(async |cell| {
+                let mut client = connect_with_procedure(&cell).await;
+                cell.get_log().set_stalled(true);
+                client.submit(messages);
+                sleep_millis(50).await;
+                cell.fail_over(should_adopt_tail);
+                assert_eq!(client.receive().await, format!("{prefix}{outcome}; idle"));
+                check_items(&mut client, names).await;
+            });
+        }
+    }
+}
+
+#[test]
+fn a_takeover_between_two_commits_gives_an_error_that_is_not_retryable() {
+    for (messages, prefix) in list_calls() {
+        run_scenario(async |cell| {
+            let mut client = connect_with_procedure(&cell).await;
+            client.submit(messages);
+            sleep_millis(500).await;
+            cell.fail_over_to_new_process(true);
+            assert_eq!(client.receive().await, format!("{prefix}ERROR 2D000; idle"));
+            check_items(&mut client, "first").await;
+        });
+    }
+}
+
+#[test]
+fn a_takeover_during_the_last_commit_repeats_nothing() {
+    for (should_adopt_tail, names) in [(false, "first"), (true, "first second")] {
+        for (messages, prefix) in list_calls() {
+            run_scenario(async |cell| {
+                let mut client = connect_with_procedure(&cell).await;
+                client.submit(messages);
+                sleep_millis(950).await;
+                cell.get_log().set_stalled(true);
+                sleep_millis(150).await;
+                cell.fail_over(should_adopt_tail);
+                assert_eq!(client.receive().await, format!("{prefix}ERROR 2D000; idle"));
+                check_items(&mut client, names).await;
+            });
+        }
+    }
+}
+
+#[test]
+fn a_conflict_repeats_only_the_current_transaction_of_a_call() {
+    run_scenario(async |cell| {
+        let (mut caller, mut writer) =
+            (connect_with_table(&cell).await, Client::connect(&cell, 1).await);
+        caller.submit(Messages::new().query(
+            "DO $$ DECLARE suffix text = ''; previous text; BEGIN
+                INSERT INTO items VALUES (1, 'first');
+                COMMIT;
+                suffix = suffix || '+';
+                SELECT name INTO previous FROM items;
+                PERFORM pg_sleep(1);
+                UPDATE items SET name = previous || suffix;
+            END $$",
+        ));
+        sleep_millis(500).await;
+        writer.check_queries(&[("UPDATE items SET name = 'changed'", "UPDATE 1; idle")]).await;
+        assert_eq!(caller.receive().await, "DO; idle");
+        check_items(&mut caller, "changed+").await;
+    });
+}
