@@ -49,6 +49,7 @@ pub(crate) struct DatabaseState {
     pub last_commit_time: Cell<Timestamp>,
     pub migration: MigrationBarrier,
     pub is_freeing_tables: Cell<bool>,
+    pub feed: crate::feed::FeedState,
     pub usage: crate::usage::Usage,
     loaded: OnceCell<()>,
 }
@@ -78,6 +79,7 @@ impl Database {
             last_commit_time: Cell::new(read_clock()),
             migration: MigrationBarrier::default(),
             is_freeing_tables: Cell::new(false),
+            feed: Default::default(),
             usage: Default::default(),
             loaded: OnceCell::new(),
         }))
@@ -169,6 +171,10 @@ impl Database {
 }
 
 impl DatabaseState {
+    pub fn get_id(&self) -> DatabaseId {
+        self.id
+    }
+
     pub async fn load(self: &Rc<Self>) -> SqlResult<()> {
         let load_header = || async {
             // The epoch has ended, or the database has moved to another cell.

@@ -114,6 +114,8 @@ pub(crate) struct SessionState {
     pub changes: RefCell<SessionChanges>,
     pub transaction: RefCell<Weak<TransactionContext>>,
     pub executor_state: ExecutorState,
+    /// Its temporary slots.
+    pub feed: crate::feed::FeedResources,
     /// Since the restart point: the advisory locks for which the transaction has waited, and the locks
     /// of the rows that had changed since its snapshot.
     awaited_locks: RefCell<Vec<Lock>>,
@@ -141,6 +143,7 @@ impl Session {
             database,
             context,
             advisory_locks: RefCell::default(),
+            feed: Default::default(),
             sequence_values: RefCell::default(),
             changes: RefCell::default(),
             transaction: RefCell::default(),

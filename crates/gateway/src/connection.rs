@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use celldb_postgres_wire::frontend::SYNC_MESSAGE;
+use celldb_postgres_wire::replication::POLL_MESSAGE;
 use celldb_postgres_wire::{RequestScanner, UnansweredRequest, backend};
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_protocol::proxy::FRAME_HEADER_BYTES;
@@ -20,6 +21,7 @@ use crate::handshake::{Opening, open_connection};
 use crate::multiplexer::Delivery;
 use crate::proxied::{find_request_frame, resume_session, send_heartbeats};
 use crate::stream::{ClientStream, ConnectionEnd, SMALL_INPUT_BYTES};
+use crate::stream_poller::StreamPoller;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const COPY_DATA_TAG: u8 = b'd';
@@ -152,6 +154,8 @@ impl Connection<'_> {
         // The next owner waits only briefly for a migrating session, whose client may be reading slowly.
         let must_follow = || mailbox.has_move() && self.gateway.is_migrating(id);
         let mut next_report_time = Instant::now();
+        let mut poller = StreamPoller::default();
+        poller.record_reply(self.gateway.is_streaming(id), 0);
         loop {
             if is_proxied {
                 self.handle_proxy_messages(stream)?;
@@ -163,6 +167,11 @@ impl Connection<'_> {
                     continue;
                 }
             }
+            if !is_busy && poller.take_due_poll() {
+                self.gateway.submit_request(id, Bytes::from_static(POLL_MESSAGE));
+                is_busy = true;
+            }
+            let poll_time = poller.get_next_time().filter(|_| !is_busy);
             if !is_busy && !stream.get_input().is_empty() && Instant::now() >= next_report_time {
                 next_report_time = Instant::now() + HEARTBEAT_INTERVAL;
                 self.gateway
@@ -177,6 +186,7 @@ impl Connection<'_> {
                     result?;
                     continue;
                 }
+                Some(()) = async { Some(Box::pin(tokio::time::sleep_until(poll_time?)).await) } => continue,
                 () = ticks.notified(), if is_busy || keepalive.covers_idle_time => {
                     if !should_read {
                         stream.read_ahead()?;
@@ -206,6 +216,7 @@ impl Connection<'_> {
                     stream.release_taken_input();
                     stream.write_with_read_ahead(&data, ticks, must_follow).await?;
                     is_busy = false;
+                    poller.record_reply(self.gateway.is_streaming(id), data.len());
                     if let Err(error) = state_memory.resize(self.gateway.get_state_bytes(id)) {
                         let error = report_connection_error(&error);
                         return Ok(UnansweredRequest::None.adjust_fatal_error(error));

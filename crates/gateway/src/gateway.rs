@@ -136,6 +136,10 @@ impl Gateway {
         }
     }
 
+    pub fn is_streaming(&self, id: SessionId) -> bool {
+        self.multiplexer.borrow().is_streaming(id)
+    }
+
     pub fn get_state_bytes(&self, id: SessionId) -> usize {
         self.multiplexer.borrow().get_state_bytes(id)
     }

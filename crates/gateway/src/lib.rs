@@ -22,6 +22,7 @@ mod quotas;
 mod read_ahead;
 mod scram;
 mod stream;
+mod stream_poller;
 mod throttle;
 
 use std::rc::Rc;

@@ -7,7 +7,9 @@ pub mod backend;
 mod cleanup;
 mod frame;
 pub mod frontend;
+pub mod pgoutput;
 mod reader;
+pub mod replication;
 pub mod startup;
 mod termination;
 

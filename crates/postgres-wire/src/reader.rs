@@ -24,6 +24,14 @@ impl<'a> Reader<'a> {
         Ok(*array)
     }
 
+    pub fn read_u8(&mut self) -> SqlResult<u8> {
+        self.read_array().map(u8::from_be_bytes)
+    }
+
+    pub fn read_u64(&mut self) -> SqlResult<u64> {
+        self.read_array().map(u64::from_be_bytes)
+    }
+
     pub fn read_u16(&mut self) -> SqlResult<u16> {
         self.read_array().map(u16::from_be_bytes)
     }

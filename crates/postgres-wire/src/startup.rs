@@ -3,6 +3,7 @@
 use celldb_sql_types::{SqlResult, sql_error};
 
 use crate::Reader;
+use crate::replication::REPLICATION_SETTING;
 
 /// PostgreSQL's limit on a startup packet.
 const MAX_PACKET_BYTES: usize = 10_000;
@@ -134,8 +135,16 @@ impl Startup {
             // Other parameters override the options, so the options go first.
             "options" => drop(self.settings.splice(..0, parse_options(value)?)),
             "replication" if matches!(value, "false" | "off" | "no" | "0") => {}
+            // A copy that a row policy has filtered would not match the stream, so it must fail instead.
+            "replication" if value == "database" => self.settings.extend(
+                [(REPLICATION_SETTING, value), ("row_security", "off")]
+                    .map(|(name, value)| (name.into(), value.into())),
+            ),
             "replication" => {
-                return Err(sql_error!(FEATURE_NOT_SUPPORTED, "replication is not supported"));
+                return Err(sql_error!(
+                    FEATURE_NOT_SUPPORTED,
+                    "physical replication is not supported"
+                ));
             }
             _ if name.starts_with("_pq_.") => self.extensions.push(name.to_owned()),
             _ => self.settings.push((name.to_ascii_lowercase(), value.to_owned())),

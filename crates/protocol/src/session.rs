@@ -343,6 +343,16 @@ pub enum Phase {
     CopyQuery { has_more_statements: bool },
     /// In a `COPY FROM` that an Execute message began.
     CopyExecute,
+    /// After `START_REPLICATION`. The gateway polls the owner for more of the stream.
+    Streaming(StreamPosition),
+}
+
+/// How much of the change feed a consumer has been sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamPosition {
+    pub lsn: u64,
+    /// Whether it has the start of a transaction without its commit.
+    pub is_in_transaction: bool,
 }
 
 impl Phase {

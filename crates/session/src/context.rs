@@ -82,6 +82,10 @@ impl Context {
         })
     }
 
+    pub fn has_proxy(&self) -> bool {
+        self.resumption_key.is_some()
+    }
+
     fn get_attachment(&self) -> Rc<Attachment> {
         self.attachment.borrow().upgrade().expect("a running session keeps its attachment")
     }

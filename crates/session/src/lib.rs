@@ -20,6 +20,7 @@ mod parameters;
 mod quotas;
 mod reader;
 mod receipt;
+mod replication_command;
 mod rows;
 mod running;
 mod server;

@@ -36,6 +36,9 @@ pub enum SessionSignal {
 
 /// It covers only the statement's own database.
 pub trait ActivityHost {
+    fn get_feed_host(&self) -> SqlResult<&dyn crate::FeedHost> {
+        Err(celldb_sql_types::SqlError::unsupported("the change feed of a database without a log"))
+    }
     fn list_sessions(&self) -> SqlResult<Vec<SessionActivity>>;
     fn describe_usage(&self) -> crate::DatabaseUsage;
     /// Returns the inserted, updated and deleted rows of a table.

@@ -137,6 +137,9 @@ pub static DEFINITIONS: &[Definition] = &[
     define("max_identifier_length", "63", Kind::ReadOnly),
     define("max_index_keys", "32", Kind::ReadOnly),
     define("max_prepared_transactions", "0", Kind::ReadOnly),
+    define("data_directory_mode", "0700", Kind::ReadOnly),
+    define("max_replication_slots", "16", Kind::ReadOnly),
+    define("wal_level", "logical", Kind::ReadOnly),
     define("server_version_num", "150000", Kind::ReadOnly),
 ];
 

@@ -151,6 +151,8 @@ impl Object {
                     false,
                 );
             }
+            Object::PublicationMember(member) => return member.list_dependencies(),
+            Object::Publication(_) => {}
             Object::Enum(_) | Object::Extension(_) | Object::Settings(_) => {}
         }
         graph.dependencies

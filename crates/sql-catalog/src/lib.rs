@@ -18,6 +18,7 @@ mod object_index;
 mod partition;
 pub mod physical;
 mod polymorphism;
+mod publication;
 mod result_column;
 mod routine;
 mod schema;
@@ -47,6 +48,9 @@ pub use object::{Enum, Object, Relation, Sequence, SequenceOwner, View, ViewColu
 use object_index::{ObjectIndex, ObjectKey};
 pub use partition::{BoundValue, PartitionBound, PartitionKey, PartitionParent, Partitioning};
 pub use polymorphism::TypeArguments;
+pub use publication::{
+    Publication, PublicationMember, PublicationTarget, PublishedRelation, ReplicaIdentity,
+};
 pub use result_column::ResultColumn;
 pub use routine::{
     Aggregate, AggregateStep, Extension, Function, FunctionResult, Parameter, StoredBody, Trigger,
@@ -58,7 +62,9 @@ pub use schema::{
     format_temporary_schema, parse_temporary_schema,
 };
 pub use search_path::{SearchPath, split_schemas};
-pub use settings::{CASE_MAPPING_SETTING, CONNECTION_LIMIT_SETTING, DatabaseSettings};
+pub use settings::{
+    CASE_MAPPING_SETTING, CONNECTION_LIMIT_SETTING, DatabaseSettings, MAX_SLOT_LAG_SETTING,
+};
 use storage::Entry;
 pub use storage::{CatalogReader, CatalogWriter};
 pub use stored_text::{StoredExpr, StoredQuery};

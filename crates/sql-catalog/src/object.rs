@@ -26,6 +26,8 @@ pub enum Object {
     Settings(DatabaseSettings),
     Schema(Schema),
     Composite(Composite),
+    Publication(super::Publication),
+    PublicationMember(super::PublicationMember),
 }
 
 impl Object {
@@ -40,6 +42,8 @@ impl Object {
             | Self::Extension(Extension { id, .. })
             | Self::Schema(Schema { id, .. })
             | Self::Composite(Composite { id, .. })
+            | Self::Publication(super::Publication { id, .. })
+            | Self::PublicationMember(super::PublicationMember { id, .. })
             | Self::Domain(Domain { id, .. }) => *id,
             Self::Settings(_) => SETTINGS_ID,
         }
@@ -144,6 +148,8 @@ impl Object {
             | Self::Domain(_)
             | Self::Schema(_)
             | Self::Composite(_)
+            | Self::Publication(_)
+            | Self::PublicationMember(_)
             | Self::Settings(_) => None,
         };
         let indexes = self

@@ -24,6 +24,7 @@ pub(crate) enum ObjectKey {
     Enum,
     Extension,
     Function,
+    Publication,
     Schema,
     Trigger,
 }
@@ -77,6 +78,7 @@ fn list_keys(object: &Object) -> BTreeSet<ObjectKey> {
             keys.extend([ObjectKey::Trigger, ObjectKey::Table(trigger.table_id)])
         }
         Object::Composite(_) => keys.extend([ObjectKey::Composite]),
+        Object::Publication(_) => keys.extend([ObjectKey::Publication]),
         Object::Schema(_) => keys.extend([ObjectKey::Schema]),
         Object::Enum(_) => keys.extend([ObjectKey::Enum]),
         Object::Extension(_) => keys.extend([ObjectKey::Extension]),

@@ -27,7 +27,18 @@ pub const CASE_MAPPING_SETTING: &str = "celldb.case_mapping";
 /// Added to the result of `txid_current`, so that a copy continues after the ids of its source.
 const TRANSACTION_ID_SETTING: &str = "celldb.transaction_id_offset";
 
+/// A replication slot that retains more is lost.
+pub const MAX_SLOT_LAG_SETTING: &str = "celldb.max_slot_lag_mib";
+const DEFAULT_MAX_SLOT_LAG_MIB: u32 = 4096;
+
 impl DatabaseSettings {
+    /// Returns `None` unless the setting is a positive integer.
+    pub fn get_max_slot_lag_bytes(&self) -> Option<u64> {
+        let value = self.values.get(MAX_SLOT_LAG_SETTING);
+        let size_mib = value.map_or(Some(DEFAULT_MAX_SLOT_LAG_MIB), |text| text.parse().ok());
+        size_mib.filter(|&size_mib| size_mib > 0).map(|size_mib| u64::from(size_mib) << 20)
+    }
+
     pub fn get_connection_limit(&self) -> Option<u32> {
         self.values.get(CONNECTION_LIMIT_SETTING)?.parse().ok().filter(|&limit| limit > 0)
     }

@@ -93,6 +93,7 @@ enum Addition {
     Materialization(Box<super::Materialization>),
     /// Precedes [`Addition::Bindings`], which includes those of the partition key.
     Partitioning(super::Partitioning),
+    ReplicaIdentity(super::ReplicaIdentity),
     FunctionSettings(Vec<(String, String)>),
     Procedure,
     Aggregate(super::Aggregate),
@@ -150,6 +151,9 @@ fn list_additions(object: &Object) -> Vec<Addition> {
     additions.extend(
         object.as_table().and_then(|table| table.commit_action).map(Addition::CommitAction),
     );
+    let identity = object.as_table().map(|table| table.replica_identity);
+    let identity = identity.filter(|&identity| identity != Default::default());
+    additions.extend(identity.map(Addition::ReplicaIdentity));
     let bindings: Vec<_> = object
         .clone()
         .get_bindings_mut()
@@ -223,6 +227,9 @@ fn apply_addition(object: &mut Object, addition: Addition) -> Option<()> {
         }
         (Object::Settings(settings), Addition::DiscardedTables(ids)) => {
             settings.discarded_table_ids = ids
+        }
+        (Object::Table(table), Addition::ReplicaIdentity(identity)) => {
+            table.replica_identity = identity
         }
         (object, Addition::LegacyComparisons(flags)) => set_legacy_comparisons(object, flags),
         (object, Addition::Bindings(list)) => {

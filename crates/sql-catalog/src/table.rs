@@ -24,6 +24,11 @@ pub struct Table {
     /// In creation order.
     pub foreign_keys: Vec<ForeignKey>,
     #[serde(skip)]
+    pub replica_identity: super::ReplicaIdentity,
+    /// The name for the change feed, while `CREATE TABLE AS` fills the table without one.
+    #[serde(skip)]
+    pub final_name: Option<String>,
+    #[serde(skip)]
     pub materialization: Option<Box<super::Materialization>>,
     #[serde(skip)]
     pub commit_action: Option<celldb_sql_parser::ast::CommitAction>,

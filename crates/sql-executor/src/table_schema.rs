@@ -27,6 +27,7 @@ pub fn create_table_schema(table: &Table, catalog: &Arc<Catalog>) -> SqlResult<A
     Ok(Arc::new(TableSchema {
         id: table.id,
         is_temporary: catalog.is_temporary(table.id),
+        published: catalog.describe_published_table(table).map(Arc::new),
         columns: columns.collect(),
         row_id_column: table.rowid_column_id.map(|id| table.get_column_index(id)).transpose()?,
         indexes: indexes

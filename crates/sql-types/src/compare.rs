@@ -84,6 +84,7 @@ pub(crate) fn compare_untyped(left: &Value, right: &Value) -> Ordering {
         (Text(left), Text(right)) | (Json(left), Json(right)) => left.cmp(right),
         (Bytea(left), Bytea(right)) => left.cmp(right),
         (Uuid(left), Uuid(right)) => left.cmp(right),
+        (Lsn(left), Lsn(right)) => left.cmp(right),
         (Inet(left), Inet(right)) => left.encode().cmp(&right.encode()),
         (Date(left), Date(right)) => left.cmp(right),
         (Timestamp(left), Timestamp(right)) | (Timestamptz(left), Timestamptz(right)) => {
@@ -129,6 +130,7 @@ pub fn hash_value(value: &Value, data_type: Type, hasher: &mut impl Hasher) {
         Value::Bytea(bytes) => bytes.hash(hasher),
         Value::Uuid(bytes) => bytes.hash(hasher),
         Value::Inet(address) => address.hash(hasher),
+        Value::Lsn(lsn) => lsn.hash(hasher),
         Value::Date(date) => date.hash(hasher),
         Value::Timestamp(time) | Value::Timestamptz(time) => time.hash(hasher),
         Value::Interval(interval) => interval.get_span().hash(hasher),

@@ -78,6 +78,7 @@ pub enum Type {
     /// The `citext` of any other database.
     AsciiCitext,
     Jsonpath,
+    PgLsn,
 }
 
 /// The OID of an array's element type, which keeps [`Type`] `Copy`.
@@ -186,6 +187,7 @@ define_built_in_types! {
     AnyElement 2283 0 "anyelement" "anyelement" 4 Pseudo;
     AnyNonArray 2776 0 "anynonarray" "anynonarray" 4 Pseudo;
     Uuid 2950 2951 "uuid" "uuid" 16 User;
+    PgLsn 3220 3221 "pg_lsn" "pg_lsn" 8 User;
     AnyEnum 3500 0 "anyenum" "anyenum" 4 Pseudo;
     Jsonb 3802 3807 "jsonb" "jsonb" -1 User;
     Regnamespace 4089 4090 "regnamespace" "regnamespace" 4 Number;
@@ -208,7 +210,7 @@ define_built_in_types! {
 /// PostgreSQL's other built-in types, which are refused with 0A000 instead of 42704.
 const UNSUPPORTED_TYPE_NAMES: &str = "aclitem bit box cid cidr circle datemultirange \
     int4multirange int8multirange line lseg macaddr \
-    macaddr8 money nummultirange path pg_lsn pg_node_tree pg_snapshot point \
+    macaddr8 money nummultirange path pg_node_tree pg_snapshot point \
     polygon refcursor regcollation regconfig regdictionary regoper regoperator \
     regrole timetz tsmultirange tsquery tstzmultirange tsvector \
     txid_snapshot varbit xid xml";

@@ -32,6 +32,7 @@ mod inet;
 mod integer;
 mod interrupt;
 mod json;
+mod lsn;
 mod numeric;
 mod offload;
 mod range;
@@ -69,6 +70,7 @@ pub use interrupt::{
     set_failure_handler, set_interrupt_handler,
 };
 pub use json::{Jsonb, JsonbDocument, assign_json_subscripts};
+pub use lsn::PgLsn;
 pub use numeric::Numeric;
 pub use offload::{
     ContextSnapshot, Cost, Workers, drop_in_background, offload, offload_call, run_with_context,

@@ -32,6 +32,7 @@ pub enum Value {
     Bytea(Vec<u8>),
     Uuid([u8; 16]),
     Inet(Inet),
+    Lsn(crate::PgLsn),
     Date(Date),
     /// Microseconds since midnight.
     Time(i64),
@@ -99,6 +100,7 @@ impl Value {
             | (Value::Bytea(_), Type::Bytea)
             | (Value::Uuid(_), Type::Uuid)
             | (Value::Inet(_), Type::Inet)
+            | (Value::Lsn(_), Type::PgLsn)
             | (Value::Date(_), Type::Date)
             | (Value::Time(_), Type::Time)
             | (Value::Timestamp(_), Type::Timestamp)
@@ -169,6 +171,7 @@ impl Hash for Value {
             Value::Float8(float) => float.to_bits().hash(hasher),
             Value::Interval(interval) => interval.hash(hasher),
             Value::Inet(address) => address.hash(hasher),
+            Value::Lsn(lsn) => lsn.hash(hasher),
             Value::Jsonb(json) => json.to_string().hash(hasher),
             Value::Array(elements) => elements.hash(hasher),
             Value::Record(fields) => fields.hash(hasher),

@@ -19,6 +19,7 @@ mod key_filter;
 mod lock_set;
 pub mod locks;
 pub mod memory;
+mod published_table;
 mod read_set;
 mod rescan;
 mod row_counts;
@@ -38,6 +39,10 @@ pub use command::Command;
 pub use cursor::Cursor;
 pub use key::{Key, KeyOrder, KeyRange};
 pub use locks::LockMode;
+pub use published_table::{
+    CapturedChange, FeedChanges, PublishedColumn, PublishedOperations, PublishedTable, SlotAdvance,
+    SpilledChanges, TablePublication,
+};
 pub use row_counts::{RowCounter, RowCounts};
 pub use row_store::{
     AccessPath, CommandKind, ExclusionCheck, Increment, KeyConflict, LockOutcome, LockedRow,

@@ -155,6 +155,9 @@ pub trait RowStore {
         context: &dyn Context,
     ) -> SqlResult<bool>;
 
+    /// Adds a change other than that of a row to the change feed. A rollback undoes it.
+    fn capture_change(&self, change: crate::CapturedChange);
+
     /// Marks the current writes and locks. Dropping the result releases the savepoint.
     fn create_savepoint(&self) -> SqlResult<Savepoint>;
 

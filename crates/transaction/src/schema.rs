@@ -29,6 +29,8 @@ pub struct TableSchema {
     pub indexes: Vec<IndexSchema>,
     /// Whether only one session can see the table, so that its writes need no serial order.
     pub is_temporary: bool,
+    /// Present if the change feed has its changes.
+    pub published: Option<Arc<crate::PublishedTable>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,13 +1,15 @@
 //! The interface to stored rows. It knows nothing of locks, write sets or isolation.
 
 use std::any::Any;
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use celldb_sql_types::{Context, SqlResult, Value};
 
 use crate::{
-    AccessPath, ColumnSchema, Direction, Key, KeyRange, Row, RowId, ScanSpec, TableId, TableSchema,
+    AccessPath, CapturedChange, ColumnSchema, Direction, FeedChanges, Key, KeyRange, Row, RowId,
+    ScanSpec, SpilledChanges, TableId, TableSchema,
 };
 
 /// Identifies a commit. A later commit has a higher version.
@@ -151,6 +153,9 @@ pub trait Committer {
         Ok(())
     }
 
+    /// Makes `changes` a part of the next attempt.
+    fn set_feed_changes(&mut self, _changes: Option<Rc<RefCell<FeedChanges>>>) {}
+
     /// Commits `draft` and then `changes` on top of the newest commit, and returns the new version.
     ///
     /// It may block. It must then find `is_valid()` true, and not block again before it returns.
@@ -197,6 +202,15 @@ pub trait Draft: RowWriter + Any {
         _context: &dyn Context,
     ) -> SqlResult<()> {
         Ok(())
+    }
+
+    /// Stores `changes` after those of `spilled`. Returns `None` if no replication slot needs them.
+    fn spill_changes(
+        &mut self,
+        _spilled: Option<SpilledChanges>,
+        _changes: &[CapturedChange],
+    ) -> SqlResult<Option<SpilledChanges>> {
+        Ok(None)
     }
 
     /// Returns the current state, which later changes of the draft do not affect.

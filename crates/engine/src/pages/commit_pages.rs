@@ -45,6 +45,21 @@ impl CommitPages {
         self.overlay.pages.len() * PAGE_SIZE
     }
 
+    /// Returns how much the database can still store. Free pages count only in a file of over half
+    /// the limit, so that it usually reads no page.
+    pub fn count_available_bytes(&self) -> SqlResult<u64> {
+        let file_bytes = u64::from(self.get_page_count()) * PAGE_SIZE as u64;
+        let mut available_bytes = self.max_database_bytes.saturating_sub(file_bytes);
+        if available_bytes < file_bytes {
+            let free_list = super::sqlite_file::AllocationState::decode(
+                &*self.read_page(celldb_btree::FIRST_PAGE)?,
+            )
+            .free;
+            available_bytes += u64::from(free_list.page_count) * PAGE_SIZE as u64;
+        }
+        Ok(available_bytes)
+    }
+
     /// Adds a page for [`EncodedHeader::extensions`]. It has never been used, so no snapshot reads it.
     pub fn add_extension_page(&mut self) -> SqlResult<PageNumber> {
         let page_number = get_page_number(extend_file(self)?);

@@ -60,6 +60,13 @@ impl PageReader {
         PageView { reader: self.clone(), base, draft: None }
     }
 
+    /// Returns a view of the snapshot of another transaction.
+    pub fn adopt_snapshot(self: &Rc<Self>, snapshot: &Rc<Snapshot>) -> PageView {
+        let base = Rc::new(OwnSnapshot(snapshot.clone()));
+        self.snapshots.borrow_mut().push(Rc::downgrade(&base));
+        PageView { reader: self.clone(), base, draft: None }
+    }
+
     /// Returns whether anything but this transaction uses a snapshot.
     pub(super) fn has_other_reader(&self) -> bool {
         let snapshots = self.snapshots.borrow();
@@ -99,6 +106,10 @@ pub(crate) struct PageView {
 }
 
 impl PageView {
+    pub fn share_snapshot(&self) -> Rc<Snapshot> {
+        self.base.0.clone()
+    }
+
     pub fn get_lsn(&self) -> Lsn {
         self.base.0.lsn
     }

@@ -3,6 +3,7 @@
 //! An attempt that waits for a page may be overtaken. It is then discarded, and the next one finds the
 //! page cached. A commit that is large or has often been overtaken stops the others until it is done.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -11,7 +12,7 @@ use celldb_protocol::PageNumber;
 use celldb_sql_catalog::Catalog;
 use celldb_sql_catalog::physical::{SystemTree, TreeWriter};
 use celldb_sql_types::{Context, SqlError, SqlResult, Value, sql_error};
-use celldb_transaction::{Committer, Draft, RowWriter, TableChanges, Version};
+use celldb_transaction::{Committer, Draft, FeedChanges, RowWriter, TableChanges, Version};
 
 use super::draft::{StoredDraft, check_page_bytes, downcast_draft};
 use super::{DatabaseStorage, Schema, SchemaFingerprint};
@@ -32,6 +33,7 @@ pub(crate) struct StorageCommitter<'a> {
     /// An error does not apply to a commit that frees pages.
     capacity: Result<(), LogError>,
     ends_transaction: bool,
+    feed_changes: Option<Rc<RefCell<FeedChanges>>>,
 }
 
 impl<'a> StorageCommitter<'a> {
@@ -48,14 +50,24 @@ impl<'a> StorageCommitter<'a> {
             has_prefetched_rows: false,
             capacity: Ok(()),
             ends_transaction: true,
+            feed_changes: None,
         }
     }
 
     /// Commits only the receipt, for a transaction that has written nothing.
     pub fn commit_receipt(&mut self) -> SqlResult<()> {
+        self.commit_system_change(|_| Ok(()))
+    }
+
+    /// Commits a `change` of trees that no transaction reads. It is called for each attempt, and may
+    /// add a tree only under the maintenance lock.
+    pub fn commit_system_change(
+        &mut self,
+        mut change: impl FnMut(&mut TreeWriter<CommitPages>) -> SqlResult<()>,
+    ) -> SqlResult<()> {
         loop {
             self.begin_attempt()?;
-            if self.try_append(None, |_| Ok(()), &|| true)?.is_some() {
+            if self.try_append(None, &mut change, &|| true)?.is_some() {
                 return Ok(());
             }
         }
@@ -130,7 +142,16 @@ impl<'a> StorageCommitter<'a> {
             }
             new_catalog = Some(schema.catalog.clone());
         }
+        let tree_count = writer.get_directory().roots.count_trees();
         write_rows(&mut writer)?;
+        if writer.get_directory().roots.count_trees() != tree_count {
+            new_catalog.get_or_insert_with(|| schema.catalog.clone());
+        }
+        let append_changes = |changes: &Rc<RefCell<FeedChanges>>| {
+            let settings = schema.catalog.get_settings();
+            crate::feed::append_changes(&mut writer, &changes.borrow(), &database.feed, settings)
+        };
+        let feed_outcome = self.feed_changes.as_ref().map_or(Ok(None), append_changes)?;
         self.write_receipt(&mut writer)?;
         let new_schema = new_catalog.map(|catalog| self.finish_schema(&mut writer, catalog));
         let new_schema = new_schema.transpose()?;
@@ -157,6 +178,7 @@ impl<'a> StorageCommitter<'a> {
             database.header_lsn.set(lsn);
         }
         database.last_lsn.set(lsn);
+        feed_outcome.into_iter().for_each(|outcome| outcome.publish(database));
         self.storage.observe_database();
         database.engine.commit_count.update(|count| count + u64::from(self.ends_transaction));
         database.start_freeing_tables();
@@ -208,6 +230,10 @@ impl Committer for StorageCommitter<'_> {
         }
     }
 
+    fn set_feed_changes(&mut self, changes: Option<Rc<RefCell<FeedChanges>>>) {
+        self.feed_changes = changes;
+    }
+
     fn try_commit(
         &mut self,
         draft: Option<&mut dyn Draft>,
@@ -229,7 +255,9 @@ impl Committer for StorageCommitter<'_> {
             self.has_prefetched_rows = may_miss_rows;
             self.prefetch_changes(if may_miss_rows { changes } else { &[] }, context)?;
         }
-        if draft.is_some() || row_count >= ROWS_PER_INTERRUPT_CHECK {
+        // A transaction may have changed one row many times.
+        let change_count = self.feed_changes.as_ref().map_or(0, |list| list.borrow().changes.len());
+        if draft.is_some() || row_count.max(change_count) >= ROWS_PER_INTERRUPT_CHECK {
             self.stop_other_commits()?;
         }
         let memory = MemoryCharge::new(&database.memory);

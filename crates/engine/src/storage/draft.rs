@@ -9,7 +9,10 @@ use celldb_protocol::Lsn;
 use celldb_sql_catalog::Oid;
 use celldb_sql_catalog::physical::{Directory, TreeWriter};
 use celldb_sql_types::{Context, SqlResult, Value, sql_error};
-use celldb_transaction::{Draft, RowChange, RowId, RowWriter, SchemaChange, Snapshot, TableSchema};
+use celldb_transaction::{
+    CapturedChange, Draft, RowChange, RowId, RowWriter, SchemaChange, Snapshot, SpilledChanges,
+    TableSchema,
+};
 
 use super::{DatabaseStorage, StoredSnapshot, downcast_snapshot};
 use crate::database::DatabaseState;
@@ -125,6 +128,15 @@ impl Draft for StoredDraft {
         context: &dyn Context,
     ) -> SqlResult<()> {
         self.writer.prefetch_writes(table, changes, context)
+    }
+
+    fn spill_changes(
+        &mut self,
+        spilled: Option<SpilledChanges>,
+        changes: &[CapturedChange],
+    ) -> SqlResult<Option<SpilledChanges>> {
+        let spilled = crate::feed::spill_changes(&mut self.writer, spilled, changes)?;
+        self.limit_memory().map(|()| spilled)
     }
 
     fn create_snapshot(&mut self) -> SqlResult<Rc<dyn Snapshot>> {

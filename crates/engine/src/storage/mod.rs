@@ -35,9 +35,9 @@ use crate::{ReceiptStatus, receipts};
 /// Ends a prefetch whose pages are evicted as fast as they arrive.
 const MAX_ROUND_TRIP_COUNT: usize = 8;
 
-type StoredSnapshot = TreeSnapshot<PageView>;
+pub(crate) type StoredSnapshot = TreeSnapshot<PageView>;
 
-fn downcast_snapshot(snapshot: &dyn Snapshot) -> &StoredSnapshot {
+pub(crate) fn downcast_snapshot(snapshot: &dyn Snapshot) -> &StoredSnapshot {
     (snapshot as &dyn Any).downcast_ref().expect("the engine has created the snapshot")
 }
 
@@ -177,7 +177,15 @@ impl DatabaseStorage {
         })
     }
 
-    fn open_head(&self) -> SqlResult<(StoredSnapshot, Rc<Schema>)> {
+    /// Returns the state that another transaction has exported.
+    pub fn adopt_snapshot(&self, exported: &crate::ExportedSnapshot) -> Rc<dyn Snapshot> {
+        self.observe_database();
+        let (pages, directory) =
+            (self.reader.adopt_snapshot(&exported.pages), exported.directory.clone());
+        Rc::new(StoredSnapshot { version: pages.get_lsn().0, pages, directory })
+    }
+
+    pub fn open_head(&self) -> SqlResult<(StoredSnapshot, Rc<Schema>)> {
         self.observe_database();
         let pages = self.reader.open_head();
         let schema = self.database.load_newest_schema(&pages, &self.reader.interrupt)?;

@@ -15,6 +15,10 @@ impl TransactionContext {
 }
 
 impl ActivityHost for TransactionContext {
+    fn get_feed_host(&self) -> SqlResult<&dyn celldb_sql_binder::FeedHost> {
+        Ok(self)
+    }
+
     fn list_sessions(&self) -> SqlResult<Vec<SessionActivity>> {
         let mut rows = self.session.list_sessions()?;
         for row in rows.iter_mut().filter(|row| !self.has_privileges_of(&row.user_name)) {

@@ -8,6 +8,7 @@ mod clock;
 mod commit;
 mod effects;
 mod exclusion;
+mod feed_host;
 mod host;
 mod lock_host;
 mod output;
@@ -64,6 +65,7 @@ pub(crate) struct TransactionContext {
     may_run_functions: Cell<bool>,
     plan_updater: PlanUpdater,
     stall_limit: StallLimit,
+    feed: crate::feed::FeedResources,
 }
 
 impl TransactionContext {
@@ -93,6 +95,7 @@ impl TransactionContext {
             may_run_functions: Cell::new(false),
             plan_updater: PlanUpdater::default(),
             stall_limit: StallLimit::default(),
+            feed: Default::default(),
         });
         context.session.transaction.replace(Rc::downgrade(&context));
         context

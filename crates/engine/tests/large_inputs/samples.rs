@@ -42,6 +42,7 @@ pub fn get_small_value(data_type: Type) -> String {
         Type::Date | Type::Time | Type::Timestamp | Type::Timestamptz => "2024-01-01 12:00",
         Type::Uuid => "00000000000000000000000000000001",
         Type::Inet => "192.0.2.1",
+        Type::PgLsn => "1/A",
         _ => "1",
     };
     format!("'{literal}'::{}", get_type_name(data_type))

@@ -456,6 +456,12 @@ impl Multiplexer {
         self.sessions.get(&id).map_or(0, Session::get_state_bytes)
     }
 
+    pub fn is_streaming(&self, id: SessionId) -> bool {
+        self.sessions
+            .get(&id)
+            .is_some_and(|session| matches!(session.state.phase, Phase::Streaming(_)))
+    }
+
     pub fn get_unanswered_request(&self, id: SessionId) -> UnansweredRequest {
         self.sessions.get(&id).map_or(UnansweredRequest::None, Session::get_unanswered_request)
     }

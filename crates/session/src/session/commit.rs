@@ -121,6 +121,12 @@ impl Session {
                     self.has_temporary_objects && !session_mark.has_temporary_objects;
                 "ROLLBACK"
             }
+            TransactionStatement::SetSnapshot(name) => {
+                self.warn_outside_block("SET TRANSACTION");
+                self.block.access_database(&mut self.output.gate)?.check_snapshot_import()?;
+                self.import_snapshot(&*self.attachment.engine.find_exported_snapshot(name)?)?;
+                "SET"
+            }
             TransactionStatement::SetModes(modes) => {
                 self.warn_outside_block("SET TRANSACTION");
                 self.block.set_modes(merge_modes(self.block.get_modes(), *modes))?;

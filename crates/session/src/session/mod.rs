@@ -17,6 +17,7 @@ mod login;
 mod portals;
 mod prefetch;
 mod procedure;
+mod replication;
 mod reset;
 mod simple;
 mod statements;
@@ -157,6 +158,7 @@ pub struct Session {
     statements: StatementTable,
     portals: PortalTable,
     copy: Option<Box<CopyIn>>,
+    replication: replication::ReplicationState,
     listener: Option<Rc<Listener>>,
     restart_point: Option<RestartPoint>,
     /// Within the current request.
@@ -206,6 +208,7 @@ impl Session {
             portals: PortalTable::new(&accounts.memory),
             accounts,
             copy: None,
+            replication: Default::default(),
             listener: None,
             restart_point: None,
             restart_count: 0,
@@ -346,6 +349,7 @@ impl Session {
     fn finish_request(&mut self) {
         self.context.activity.borrow_mut().set_state(match self.block.status {
             _ if self.copy.is_some() => ActivityState::Active,
+            _ if matches!(self.output.progress.phase, Phase::Streaming(_)) => ActivityState::Active,
             Status::Idle => ActivityState::Idle,
             Status::Implicit => ActivityState::Active,
             Status::Explicit => ActivityState::IdleInTransaction,
@@ -370,6 +374,9 @@ impl Session {
         // A reset lasts until its Sync, unless another statement joins its transaction.
         self.is_resetting &= matches!(frame.tag, b'C' | b'H' | b'S');
         let message = FrontendMessage::decode(frame).inspect_err(|_| self.is_resetting = false)?;
+        if let Phase::Streaming(position) = self.output.progress.phase {
+            return self.handle_stream_message(message, position);
+        }
         if let Some(copy) = self.copy.take() {
             return self.handle_copy_message(copy, message, span);
         }
@@ -407,7 +414,10 @@ impl Session {
         if !self.is_conflict(error) || !self.restart_transaction()? {
             self.check_failed_reset(error, tag, is_cleanup)?;
             let phase = self.output.progress.phase;
-            let is_simple = matches!(phase, Phase::Query { .. } | Phase::CopyQuery { .. });
+            let is_simple = matches!(
+                phase,
+                Phase::Query { .. } | Phase::CopyQuery { .. } | Phase::Streaming(_)
+            );
             self.report_error(error, is_simple || matches!(tag, b'Q' | b'S' | b'F'));
             self.output.progress.message_offset = next_offset;
         }
@@ -482,6 +492,10 @@ impl Session {
         if self.step_count.is_multiple_of(STEPS_PER_TIME_CHECK) {
             // A cancellation is for the next statement to report.
             let _ = self.attachment.engine.check_interrupt();
+        }
+        // The reply to a poll is bounded, and its size tells the gateway when to poll again.
+        if matches!(self.output.progress.phase, Phase::Streaming(_)) {
+            return Ok(());
         }
         if !self.output.is_full() || (self.flush_earlier_output(false)? && !self.output.is_full()) {
             return Ok(());
@@ -624,7 +638,7 @@ impl Session {
                 self.write_ready_for_query();
             }
             Phase::CopyQuery { .. } => self.report_error(&create_takeover_error(), true),
-            Phase::Ready | Phase::SkipToSync | Phase::Query { .. } => {}
+            Phase::Ready | Phase::SkipToSync | Phase::Query { .. } | Phase::Streaming(_) => {}
         }
         if retry.is_some_and(|retry| retry.is_cancelled)
             && !self.output.progress.changes.contains(&StateChange::CancellationReported)

@@ -29,6 +29,9 @@ impl Session {
         self.output.progress.phase = Phase::Query { statement_index: first_index };
         self.statements.remove("", &mut self.output.progress.changes);
         self.portals.remove("");
+        if self.try_run_replication_command(text)? {
+            return Ok(());
+        }
         self.run_query(text, first_index)
     }
 

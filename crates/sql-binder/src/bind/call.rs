@@ -61,9 +61,9 @@ fn resolve(name: &str, types: &[Type]) -> SqlResult<Resolution> {
         list_session_functions().filter(|function| function.builtin.name == name);
     let session_callees = session_functions.flat_map(|function| {
         function.signatures.iter().map(|signature| {
-            let result_types = match system_catalog::partitions::find_result_columns(name) {
-                Some(columns) => columns.iter().map(|&(_, data_type)| data_type).collect(),
-                None => vec![function.result_type],
+            let result_types = match crate::routine::get_built_in_columns(name) {
+                [] => vec![function.result_type],
+                columns => columns.iter().map(|&(_, data_type)| data_type).collect(),
             };
             Callee::from_builtin(&function.builtin, signature.to_vec(), result_types)
         })

@@ -5,6 +5,7 @@ pub mod enumeration;
 pub mod extension;
 pub mod internal;
 mod json_record;
+mod replication;
 mod result_fields;
 pub mod row_input;
 mod session;
@@ -17,6 +18,7 @@ use celldb_sql_types::{
 };
 
 use celldb_sql_catalog::Catalog;
+pub(crate) use result_fields::get_built_in_columns;
 pub use session::{SessionFunction, list_session_functions};
 pub use user_function::{USER_AGGREGATE, UserAggregate};
 

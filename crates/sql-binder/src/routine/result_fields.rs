@@ -50,10 +50,14 @@ impl Callee {
 
 /// Returns the named result columns of a set-returning function, which may have none.
 fn get_declared_columns(callee: &Callee) -> &'static [(&'static str, Type)] {
-    if let Some(columns) = crate::system_catalog::partitions::find_result_columns(callee.get_name())
-    {
-        return columns;
-    }
-    let Routine::Function(function) = callee.routine else { return &[] };
+    let Routine::Function(function) = callee.routine else {
+        return get_built_in_columns(callee.get_name());
+    };
     if let Implementation::Set { columns, .. } = function.implementation { columns } else { &[] }
+}
+
+/// Returns the named result columns of this crate's function `name`, which may have none.
+pub(crate) fn get_built_in_columns(name: &str) -> &'static [(&'static str, Type)] {
+    crate::system_catalog::partitions::find_result_columns(name)
+        .unwrap_or_else(|| super::replication::get_replication_columns(name))
 }

@@ -46,6 +46,7 @@ pub fn list_session_functions() -> impl Iterator<Item = &'static SessionFunction
         .iter()
         .chain(crate::system_catalog::partitions::SET_FUNCTIONS)
         .chain(super::administration::ADMINISTRATION_FUNCTIONS)
+        .chain(super::replication::REPLICATION_FUNCTIONS)
 }
 
 static SESSION_FUNCTIONS: &[SessionFunction] = &[

@@ -15,16 +15,6 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         oid: Oid, polname: Name, polrelid: Oid, polcmd: Char, polpermissive: Bool, polroles: [Oid],
         polqual: Text, polwithcheck: Text,
     }),
-    define_relation!(System "pg_publication" 6104 {
-        oid: Oid, pubname: Name, pubowner: Oid, puballtables: Bool, pubinsert: Bool,
-        pubupdate: Bool, pubdelete: Bool, pubtruncate: Bool, pubviaroot: Bool,
-    }),
-    define_relation!(System "pg_publication_namespace" 6237 {
-        oid: Oid, pnpubid: Oid, pnnspid: Oid,
-    }),
-    define_relation!(System "pg_publication_rel" 6106 {
-        oid: Oid, prpubid: Oid, prrelid: Oid, prqual: Text, prattrs: Int2Vector,
-    }),
     define_relation!(System "pg_statistic_ext" 3381 {
         oid: Oid, stxrelid: Oid, stxname: Name, stxnamespace: Oid, stxowner: Oid,
         stxstattarget: Int4, stxkeys: Int2Vector, stxkind: [Char], stxexprs: Text,

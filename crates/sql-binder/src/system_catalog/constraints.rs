@@ -185,7 +185,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         indcheckxmin: Bool = false,
         indisready: Bool = true,
         indislive: Bool = true,
-        indisreplident: Bool = false,
+        indisreplident: Bool = table.replica_identity == celldb_sql_catalog::ReplicaIdentity::Index(index.id),
         indkey: Int2Vector = format_vector(
             (index.keys.iter().map(|key| key.get_column_id().unwrap_or(0)))
                 .chain(index.included_column_ids.iter().copied()),

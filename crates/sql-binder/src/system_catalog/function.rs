@@ -105,7 +105,15 @@ const FUNCTIONS: &[CatalogFunction] = &[
     define("pg_table_is_visible", &[OidType], Bool, is_relation_visible),
     define("pg_type_is_visible", &[OidType], Bool, is_type_visible),
     define("pg_collation_is_visible", &[OidType], Bool, |_, _, _| Ok(Value::Bool(true))),
-    define("pg_relation_is_publishable", &[Regclass], Bool, |_, _, _| Ok(Value::Bool(false))),
+    define("pg_relation_is_publishable", &[Regclass], Bool, |catalog, _, oid| {
+        Ok(Value::Bool(
+            catalog.get_table(get_oid(oid)).is_ok_and(|table| catalog.is_publishable(table)),
+        ))
+    }),
+    define("pg_get_replica_identity_index", &[Regclass], Regclass, |catalog, _, oid| {
+        let table = catalog.get_table(get_oid(oid)).ok();
+        Ok(table.and_then(|table| Some(table.find_identity_index()?.id)).into_value())
+    }),
     define("to_regclass", &[Text], Regclass, |catalog, _, name| find_oid(catalog, name, Regclass)),
     define("to_regtype", &[Text], Regtype, |catalog, _, name| find_oid(catalog, name, Regtype)),
     define("to_regnamespace", &[Text], Regnamespace, |catalog, _, name| {

@@ -15,6 +15,7 @@ mod information_schema;
 mod lookup;
 mod object_name;
 pub(crate) mod partitions;
+pub(crate) mod publications;
 mod relations;
 mod routines;
 mod types;
@@ -63,7 +64,7 @@ impl<'a> Namespace<'a> {
 const UNSUPPORTED_RELATIONS: &str = "pg_auth* pg_available_* \
     pg_backend_memory_contexts pg_config pg_cursors pg_file_settings pg_group pg_hba_file_rules \
     pg_ident_file_mappings pg_largeobject pg_parameter_acl pg_prepared_* \
-    pg_publication_tables pg_replication_* pg_rules pg_seclabel pg_shadow pg_shdepend \
+    pg_replication_origin* pg_rules pg_seclabel pg_shadow pg_shdepend \
     pg_shdescription pg_shmem_allocations pg_shseclabel pg_stat* pg_subscription_rel \
     pg_timezone_* pg_ts_config_map pg_user_mapping*";
 
@@ -79,6 +80,7 @@ fn get_system_relations() -> impl Iterator<Item = &'static SystemRelation> {
         database::RELATIONS,
         activity::RELATIONS,
         usage::RELATIONS,
+        publications::RELATIONS,
         absent_features::RELATIONS,
         information_schema::RELATIONS,
     ]

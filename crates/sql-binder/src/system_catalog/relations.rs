@@ -146,6 +146,8 @@ pub(super) fn get_class_oid(object: &Object) -> Oid {
         Object::Function(_) => PG_PROC_OID,
         Object::Trigger(_) => PG_TRIGGER_OID,
         Object::Extension(_) => PG_EXTENSION_OID,
+        Object::Publication(_) => super::publications::PG_PUBLICATION_OID,
+        Object::PublicationMember(_) => super::publications::PG_PUBLICATION_REL_OID,
         Object::Settings(_) => PG_DB_ROLE_SETTING_OID,
     }
 }
@@ -203,6 +205,7 @@ pub(super) fn get_descriptions(object: &Object) -> Vec<Description<'_>> {
         | Object::Schema(Schema { comment, .. })
         | Object::Function(Function { comment, .. })
         | Object::Trigger(Trigger { comment, .. })
+        | Object::Publication(celldb_sql_catalog::Publication { comment, .. })
         | Object::Extension(Extension { comment, .. }) => {
             Some((object.get_id(), get_class_oid(object), 0, comment))
         }
@@ -210,6 +213,7 @@ pub(super) fn get_descriptions(object: &Object) -> Vec<Description<'_>> {
         | Object::View(_)
         | Object::Sequence(_)
         | Object::Composite(_)
+        | Object::PublicationMember(_)
         | Object::Settings(_) => None,
     });
     let describe = |(object_oid, class_oid, column_number, comment)| {
@@ -255,7 +259,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         relrowsecurity: Bool = false,
         relforcerowsecurity: Bool = false,
         relispopulated: Bool = class.as_table().is_none_or(Table::is_populated),
-        relreplident: Char = if class.as_table().is_some() { "d" } else { "n" },
+        relreplident: Char = class.as_table().map_or("n", |table| table.replica_identity.get_code()),
         relispartition: Bool = partitions::is_partition(class),
         relrewrite: Oid = 0,
         relfrozenxid: Oid = 0,

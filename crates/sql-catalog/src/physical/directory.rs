@@ -23,9 +23,12 @@ pub enum SystemTree {
     Catalog,
     Receipts,
     ReceiptsBySession,
+    /// Only a database that has had a replication slot has it.
+    ChangeFeed,
 }
 
 impl SystemTree {
+    /// The trees of every database.
     pub const ALL: [Self; 3] = [Self::Catalog, Self::Receipts, Self::ReceiptsBySession];
 
     pub(super) fn describe_tree(self) -> TreeDescription<'static> {
@@ -41,6 +44,11 @@ impl SystemTree {
                 (RECEIPTS, RECEIPTS, Some(declaration))
             }
             Self::ReceiptsBySession => ("sqlite_autoindex_celldb_receipts_1", RECEIPTS, None),
+            Self::ChangeFeed => {
+                let declaration =
+                    "CREATE TABLE celldb_feed (lsn INTEGER PRIMARY KEY, version, entry)";
+                ("celldb_feed", "celldb_feed", Some(declaration))
+            }
         };
         TreeDescription { name, table_name, declaration }
     }
@@ -86,7 +94,7 @@ impl<'a> TreeDescription<'a> {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Layouts {
     tables: IdMap<TableLayout>,
-    system_trees: [Option<Tree>; SystemTree::ALL.len()],
+    system_trees: [Option<Tree>; SystemTree::ALL.len() + 1],
 }
 
 /// The roots and layouts of one version of a database.
@@ -119,7 +127,9 @@ impl Directory {
         let Layouts { tables, system_trees } = &*self.layouts;
         let hashes = [catalog_hash, tables.summarize(TableLayout::summarize).hash];
         let mut content = hashes.map(u128::to_le_bytes).concat();
-        content.extend(system_trees.iter().flat_map(|tree| tree.unwrap_or(0).to_le_bytes()));
+        let [common_trees @ .., feed_tree] = system_trees;
+        let trees = common_trees.iter().map(|tree| tree.unwrap_or(0)).chain(*feed_tree);
+        content.extend(trees.flat_map(Tree::to_le_bytes));
         [content, self.roots.encode_plainly()].map(|bytes| Summary::from_bytes(&bytes).hash)
     }
 
@@ -129,7 +139,8 @@ impl Directory {
         let tree = row_id.try_into().ok()?;
         Arc::make_mut(&mut self.roots).add_root(tree, root);
         let has_name = |tree: &SystemTree| tree.describe_tree().name == name;
-        if let Some(system_tree) = SystemTree::ALL.into_iter().find(has_name) {
+        let mut system_trees = SystemTree::ALL.into_iter().chain([SystemTree::ChangeFeed]);
+        if let Some(system_tree) = system_trees.find(has_name) {
             self.set_system_tree(system_tree, tree);
             return Some(());
         }

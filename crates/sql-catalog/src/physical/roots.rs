@@ -10,6 +10,10 @@ use super::layout::Tree;
 pub struct TreeRoots(Vec<(Tree, PageId)>);
 
 impl TreeRoots {
+    pub fn count_trees(&self) -> usize {
+        self.0.len()
+    }
+
     /// Returns the highest root, or 0 if there is no tree.
     pub fn get_last_root(&self) -> PageId {
         self.0.iter().map(|&(_, root)| root).max().unwrap_or(0)

@@ -103,6 +103,7 @@ pub fn describe_table(table: &Table) -> Arc<TableSchema> {
         row_id_column: table.rowid_column_id.map(|id| table.get_column_index(id).unwrap()),
         indexes: indexes.map(|index| describe_index(table, index)).collect(),
         is_temporary: false,
+        published: None,
     })
 }
 

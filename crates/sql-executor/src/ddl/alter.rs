@@ -137,6 +137,9 @@ impl SchemaEditor<'_> {
             AlterAction::SetTriggerEnabled { name, is_enabled } => {
                 self.set_triggers_enabled(table_id, name.as_deref(), is_enabled)?
             }
+            AlterAction::SetReplicaIdentity(identity) => {
+                self.set_replica_identity(table_id, &identity)?
+            }
             AlterAction::ValidateConstraint(name) => self.validate_constraint(table_id, &name)?,
             AlterAction::SetConstraintDeferral { name, deferral } => {
                 self.set_constraint_deferral(table_id, &name, deferral)?;

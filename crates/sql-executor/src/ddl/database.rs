@@ -47,6 +47,10 @@ impl SchemaEditor<'_> {
             }
             SettingChange::ResetAll => settings.reset_all(),
         }
+        if settings.get_max_slot_lag_bytes().is_none() {
+            let name = celldb_sql_catalog::MAX_SLOT_LAG_SETTING;
+            return Err(sql_error!(INVALID_PARAMETER_VALUE, "{name} must be a positive integer"));
+        }
         let old_offset = self.catalog.get_settings().get_transaction_id_offset();
         if settings.get_transaction_id_offset() < old_offset {
             return Err(sql_error!(

@@ -169,6 +169,9 @@ impl SchemaEditor<'_> {
             }
             (Some(Object::Domain(domain)), _) => Some(format!("type {}", domain.name)),
             (Some(Object::Composite(composite)), _) => Some(format!("type {}", composite.name)),
+            (Some(Object::PublicationMember(_)), _) => {
+                Some("a column list of a publication".into())
+            }
             (Some(Object::Schema(schema)), _) => Some(format!("schema {}", schema.name)),
             (Some(Object::Trigger(trigger)), _) => Some(format!("trigger {}", trigger.name)),
             (Some(Object::Extension(extension)), _) => {

@@ -156,6 +156,8 @@ impl SchemaEditor<'_> {
                 Object::Table(_) | Object::Sequence(_) => self.lock_table(object.get_id(), mode)?,
                 Object::Trigger(trigger) => self.lock_table(trigger.table_id, mode)?,
                 Object::Settings(_) | Object::Schema(_) => {}
+                // Its table is locked, or else the database.
+                Object::PublicationMember(_) => {}
                 _ if previous.is_temporary(object.get_id()) => {}
                 _ if matches!(definition, Definition::Comment { .. }) => {}
                 // Statements do not lock the views, functions and types that they use.

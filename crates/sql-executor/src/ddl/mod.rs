@@ -31,6 +31,7 @@ mod naming;
 mod operator_class;
 mod partition;
 mod physical;
+mod publication;
 mod reload;
 mod rename;
 mod schema;
@@ -102,6 +103,7 @@ pub(crate) fn get_command(definition: &Definition) -> &'static str {
             object => object.map_or("DROP", |object| function_options::get_commands(object).1),
         },
         Definition::Do(_) => "DO",
+        Definition::Publication(statement) => statement.get_command(),
         Definition::AlterDatabase { .. } => "ALTER DATABASE",
         Definition::Alter { kind, .. } => match kind {
             ObjectKind::Schema => "ALTER SCHEMA",
@@ -195,6 +197,7 @@ pub(crate) fn execute(definition: &Definition, environment: &Environment) -> Sql
         }
         Definition::Do(_) => return Err(SqlError::internal("the interpreter must run DO itself")),
         Definition::Drop(drop) => editor.drop_objects(drop)?,
+        Definition::Publication(statement) => editor.run_publication_statement(statement)?,
         Definition::Truncate { tables, restarts_identity, is_cascade } => {
             editor.truncate_tables(tables, *restarts_identity, *is_cascade)?;
         }

@@ -102,8 +102,8 @@ impl SchemaEditor<'_> {
             return Ok(None);
         }
         // Under its own name, the table could hide one that the query reads from a later schema.
-        self.edit_catalog()
-            .put_object(Object::Table(Table { name: String::new(), ..table.clone() }));
+        let (name, final_name) = (String::new(), Some(table.name.clone()));
+        self.edit_catalog().put_object(Object::Table(Table { name, final_name, ..table.clone() }));
         let insert = Insert::from_query(self.catalog.qualify_name(table.id, ""), query.clone());
         let (tag, _) = self
             .run_statement(&Statement::Insert(Box::new(insert)), Catalog::clone(&self.catalog))?;
@@ -144,9 +144,10 @@ impl SchemaEditor<'_> {
             self.check_no_deferred_checks(table_id)?;
         }
         run_with_truncate_triggers(&self.create_environment(), &table_ids, || {
-            table_ids
-                .iter()
-                .try_for_each(|&table_id| self.change_schema(SchemaChange::TruncateTable(table_id)))
+            table_ids.iter().try_for_each(|&table_id| {
+                self.change_schema(SchemaChange::TruncateTable(table_id))
+            })?;
+            self.capture_truncation(&table_ids, is_cascade, restarts_identity)
         })?;
         if restarts_identity {
             let owned_sequences =

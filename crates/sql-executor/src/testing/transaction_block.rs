@@ -182,6 +182,9 @@ impl TestSession {
                 self.set_modes(modes);
                 Ok(if *is_start { "START TRANSACTION" } else { "BEGIN" })
             }
+            TransactionStatement::SetSnapshot(_) => {
+                Err(celldb_sql_types::SqlError::unsupported("SET TRANSACTION SNAPSHOT"))
+            }
             SetModes(modes) => {
                 self.set_modes(modes);
                 Ok("SET")

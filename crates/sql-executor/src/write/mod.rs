@@ -18,6 +18,7 @@ mod increment;
 mod insert;
 mod merge;
 mod partition;
+mod replica_identity;
 mod row_rules;
 mod row_search;
 mod table_writer;

@@ -12,6 +12,7 @@ use celldb_transaction::{
 use super::exclusion::ExclusionRule;
 use super::foreign_key::KeyWatcher;
 use super::partition::{BoundGuard, RowMover};
+use super::replica_identity::check_replica_identity;
 use super::row_rules::RowRules;
 use super::target::{ColumnIndexes, TargetCompiler};
 use super::trigger::{TriggerSet, has_before_update_trigger};
@@ -46,6 +47,7 @@ impl TargetCompiler<'_, '_> {
         let (catalog, table) = (self.compiler.catalog, self.table);
         let triggers = TriggerSet::new(catalog, table, operation, &self.list_updated_columns());
         let triggers = Arc::new(self.redirect_transition_rows(triggers)?);
+        check_replica_identity(table, &self.schema, operation)?;
         self.trigger_sets.push(Arc::clone(&triggers));
         let mut written_columns = match operation {
             TriggerOperation::Update if triggers.has_before_row_triggers() => {

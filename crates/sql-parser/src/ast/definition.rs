@@ -89,6 +89,7 @@ pub enum Definition {
         change: SettingChange,
     },
     Drop(DropObjects),
+    Publication(super::PublicationStatement),
     Truncate {
         tables: Vec<QualifiedName>,
         restarts_identity: bool,
@@ -111,6 +112,7 @@ impl Definition {
         match self {
             Self::CreateSchema { .. }
             | Self::AlterDatabase { .. }
+            | Self::Publication(_)
             | Self::CreateExtension { .. }
             | Self::SetCodeOwner(_)
             | Self::AlterFunction { .. }
@@ -450,6 +452,7 @@ pub enum AlterAction {
         new_name: String,
     },
     ValidateConstraint(String),
+    SetReplicaIdentity(super::ReplicaIdentity),
     Partition(super::PartitionAction),
     /// `ENABLE TRIGGER` or `DISABLE TRIGGER`. `name` is `None` for `USER`.
     SetTriggerEnabled {

@@ -11,6 +11,8 @@ pub enum TransactionStatement {
         modes: TransactionModes,
         is_start: bool,
     },
+    /// `SET TRANSACTION SNAPSHOT`.
+    SetSnapshot(String),
     /// `COMMIT` or `END`.
     Commit {
         is_chained: bool,

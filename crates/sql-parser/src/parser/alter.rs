@@ -110,13 +110,7 @@ impl Parser<'_> {
             }?;
             Ok(AlterAction::AlterColumn { name, change })
         } else if self.accept_sequence(&["replica", "identity"]) {
-            // Only logical replication reads it.
-            if self.accept_sequence(&["using", "index"]) {
-                self.parse_identifier()?;
-            } else {
-                self.expect_choice(&[(&["default"], ()), (&["full"], ()), (&["nothing"], ())])?;
-            }
-            Ok(AlterAction::SetStorageParameters)
+            self.parse_replica_identity().map(AlterAction::SetReplicaIdentity)
         } else if self.accept_sequence(&["set", "logged"])
             || self.accept_sequence(&["set", "unlogged"])
         {

@@ -23,7 +23,7 @@ const OBJECT_KINDS: &[(&[&str], ObjectKind)] = &[
 const UNSUPPORTED_OBJECT_KINDS: &[&str] = &[
     "access", "aggregate", "cast", "collation", "constraint", "conversion", "database", "default",
     "domain", "event", "extension", "foreign", "function", "group", "language", "large", "operator",
-    "owned", "policy", "procedural", "procedure", "publication", "role", "routine", "rule",
+    "owned", "policy", "procedural", "procedure", "role", "routine", "rule",
     "server", "statistics", "subscription", "system", "tablespace", "text", "transform", "trigger",
     "trusted", "user",
 ];
@@ -44,6 +44,9 @@ const STORAGE_PARAMETER_PREFIXES: [&str; 11] = [
 
 impl Parser<'_> {
     pub(super) fn parse_definition(&mut self) -> SqlResult<Definition> {
+        if self.is_at_publication_statement() {
+            return self.parse_publication_statement().map(Definition::Publication);
+        }
         match self.parse_label()?.as_str() {
             "create" => self.parse_create(),
             "alter" if self.is_at_routine() || self.is_at("domain") => self.parse_alter_code(),

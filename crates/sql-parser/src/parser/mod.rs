@@ -19,6 +19,7 @@ mod operator;
 mod partition;
 mod primary;
 mod procedural;
+mod publication;
 mod query;
 mod routine;
 mod session;

@@ -44,7 +44,9 @@ impl Parser<'_> {
         }
         self.refuse(&["xml", "option"], "SET XML OPTION")?;
         if is_scope(self) && self.accept("transaction") {
-            self.refuse(&["snapshot"], "SET TRANSACTION SNAPSHOT")?;
+            if let Some(name) = self.parse_clause(&["snapshot"], Self::parse_string)? {
+                return Ok(Statement::Transaction(TransactionStatement::SetSnapshot(name)));
+            }
             let modes = self.parse_transaction_modes()?;
             return Ok(Statement::Transaction(TransactionStatement::SetModes(modes)));
         }

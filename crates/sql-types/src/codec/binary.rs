@@ -69,6 +69,7 @@ fn read_value(reader: &mut Reader, data_type: Type) -> SqlResult<Value> {
         Type::Char if reader.0 == [0] => reader.read_slice(1).map(|_| "".into())?,
         Type::Bytea => Value::Bytea(reader.read_remainder().to_vec()),
         Type::Uuid => Value::Uuid(reader.read_array()?),
+        Type::PgLsn => Value::Lsn(crate::PgLsn(u64::from_be_bytes(reader.read_array()?))),
         Type::Inet => Value::Inet(
             crate::Inet::parse_binary(reader.read_remainder())
                 .ok_or_else(|| create_format_error(data_type))?,
@@ -168,6 +169,7 @@ fn write_value(value: &Value, data_type: Type, output: &mut Vec<u8>) -> SqlResul
         }
         (Value::Bytea(bytes), _) => output.extend(bytes),
         (Value::Uuid(bytes), _) => output.extend(bytes),
+        (Value::Lsn(lsn), _) => output.extend(lsn.0.to_be_bytes()),
         (Value::Inet(address), _) => address.write_binary(output),
         (Value::Date(date), _) => output.extend(date.0.to_be_bytes()),
         (Value::Time(micros), _) => output.extend(micros.to_be_bytes()),

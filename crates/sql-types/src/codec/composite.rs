@@ -57,6 +57,7 @@ fn infer_type(value: &Value) -> Type {
         Value::Bytea(_) => Type::Bytea,
         Value::Uuid(_) => Type::Uuid,
         Value::Inet(_) => Type::Inet,
+        Value::Lsn(_) => Type::PgLsn,
         Value::Date(_) => Type::Date,
         Value::Time(_) => Type::Time,
         Value::Timestamp(_) => Type::Timestamp,

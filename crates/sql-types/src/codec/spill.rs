@@ -26,6 +26,7 @@ const JSONB: u8 = 17;
 const ARRAY: u8 = 18;
 const RECORD: u8 = 19;
 const RANGE: u8 = 20;
+const LSN: u8 = 21;
 
 /// Appends `value` to `output`, for [`read_spilled`].
 pub fn write_spilled(value: &Value, output: &mut Vec<u8>) {
@@ -45,6 +46,7 @@ pub fn write_spilled(value: &Value, output: &mut Vec<u8>) {
         Value::Text(text) => write_counted(TEXT, text.as_bytes(), output),
         Value::Bytea(bytes) => write_counted(BYTEA, bytes, output),
         Value::Uuid(bytes) => write_fixed(UUID, *bytes, output),
+        Value::Lsn(lsn) => write_fixed(LSN, lsn.0.to_le_bytes(), output),
         Value::Inet(address) => write_counted(INET, &address.encode(), output),
         Value::Date(date) => write_fixed(DATE, date.0.to_le_bytes(), output),
         Value::Time(micros) => write_fixed(TIME, micros.to_le_bytes(), output),
@@ -105,6 +107,7 @@ pub fn read_spilled(input: &mut &[u8]) -> SqlResult<Value> {
         TEXT => read_text(input)?.into(),
         BYTEA => Value::Bytea(read_counted(input)?.to_vec()),
         UUID => Value::Uuid(read_fixed(input)?),
+        LSN => Value::Lsn(crate::PgLsn(u64::from_le_bytes(read_fixed(input)?))),
         INET => Value::Inet(Inet::decode(read_counted(input)?).ok_or_else(create_error)?),
         DATE => Value::Date(Date(i32::from_le_bytes(read_fixed(input)?))),
         TIME => Value::Time(read_integer(input)?),

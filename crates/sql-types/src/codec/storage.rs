@@ -58,6 +58,7 @@ pub fn encode_storage<'a>(
         },
         Value::Bytea(bytes) => Blob(bytes.into()),
         Value::Uuid(bytes) => Blob(bytes.into()),
+        Value::Lsn(lsn) => Blob(lsn.0.to_be_bytes().to_vec().into()),
         Value::Inet(address) => Blob(address.encode().into()),
         Value::Date(date) => Integer(date.0.into()),
         Value::Timestamp(time) | Value::Timestamptz(time) => Integer(time.0),
@@ -108,6 +109,10 @@ pub fn decode_storage(
         (Blob(_), Type::Float4) => Value::Float4(f32::NAN),
         (Blob(_), Type::Float8) => Value::Float8(f64::NAN),
         (Blob(bytes), Type::Bytea) => Value::Bytea(bytes.into_owned()),
+        (Blob(bytes), Type::PgLsn) => {
+            let bytes = bytes[..].try_into().map_err(|_| create_error())?;
+            Value::Lsn(crate::PgLsn(u64::from_be_bytes(bytes)))
+        }
         (Blob(bytes), Type::Inet) => {
             Value::Inet(crate::Inet::decode(&bytes).ok_or_else(create_error)?)
         }

@@ -22,6 +22,7 @@ pub(super) fn register_functions(registry: &mut Registry) {
         Tid,
         Xid8,
         Inet,
+        PgLsn,
         Citext,
         AsciiCitext,
         AnyArray,

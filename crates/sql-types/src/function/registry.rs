@@ -48,6 +48,7 @@ static FUNCTIONS: LazyLock<Vec<Function>> = LazyLock::new(|| {
         float::register_functions,
         integer::register_functions,
         json::register_functions,
+        crate::lsn::register_functions,
         native::register_functions,
         numeric::register_functions,
         range::register_functions,

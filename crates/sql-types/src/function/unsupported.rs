@@ -22,6 +22,8 @@ const OVERLOADS: &[(&str, &[Type])] = &[
     ("%", &[Text, Text]),
     ("<< >> && & | -", &[Inet, Inet]),
     ("+ -", &[Inet, Int8]),
+    ("+ -", &[PgLsn, Numeric]),
+    ("+", &[Numeric, PgLsn]),
     ("+", &[Int8, Inet]),
     ("~", &[Inet]),
     ("overlay", &[Bytea, Bytea, Int4]),

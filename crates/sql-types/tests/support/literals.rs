@@ -61,6 +61,9 @@ pub fn generate_literal(data_type: Type, random: &mut StdRng) -> String {
         Bytea => "bytea",
         Uuid => "uuid",
         Inet => "inet",
+        PgLsn => {
+            return format!("{:X}/{:X}", random.random_range(0..3), random.random_range(0..20));
+        }
         Date if is_random => return generate_date(random),
         Date => "date",
         Time => "time",

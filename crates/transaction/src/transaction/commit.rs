@@ -46,6 +46,7 @@ impl Transaction {
             self.check_ignored_writers(context)?;
             self.check_later_searches(context)?;
             let changes = self.list_changes(context)?;
+            committer.set_feed_changes(self.capture.find_list());
             let is_valid = || {
                 self.storage.get_head_version() == head_version
                     && self.holds_increment_locks(total_count - applied_count)
@@ -72,6 +73,7 @@ impl Transaction {
         writes.draft_snapshot.is_some()
             || self.pinning.has_unpublished_change.get()
             || !writes.list_tables().is_empty()
+            || self.capture.has_advance()
             || self.increments.has_pending()
     }
 

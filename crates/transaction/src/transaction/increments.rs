@@ -125,6 +125,7 @@ impl Transaction {
             self.record_outdated_lock(table.id);
         }
         self.adopt_schema(table, context)?;
+        self.capture_row(None, table, [Some(&row), Some(&new_row)]);
         let change = RowChange { row_id, old_row: Some(row), new_row: Some(new_row) };
         self.add_write(command_id, table, change, context)?;
         self.limit_table_size(table, context).map(|()| true)
@@ -233,6 +234,7 @@ impl Transaction {
                 }
                 Err(error)
             })?;
+            self.capture_row(None, table, [Some(&row), Some(&new_row)]);
             let change = RowChange { row_id, old_row: Some(row), new_row: Some(new_row) };
             self.add_write(command_id, table, change, context)?;
             self.increments.applied_count.update(|count| count + 1);

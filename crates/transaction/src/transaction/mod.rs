@@ -1,6 +1,7 @@
 //! One transaction. Each submodule implements one part of it.
 
 mod appends;
+mod capture;
 mod commit;
 mod definition;
 mod exclusion;
@@ -31,6 +32,7 @@ use crate::row_moves::RowMoves;
 use crate::write_set::{WriteNumber, WriteSet};
 use crate::{Draft, Storage, Version};
 use appends::AppendState;
+use capture::CaptureState;
 use definition::DefinitionState;
 use increments::SharedIncrements;
 pub(crate) use index_build::ChangedRows;
@@ -101,6 +103,7 @@ pub struct Transaction {
     row_moves: RefCell<RowMoves>,
     increments: SharedIncrements,
     appends: AppendState,
+    capture: CaptureState,
     pinning: PinningState,
     definition: DefinitionState,
     draft: RefCell<Option<Box<dyn Draft>>>,
@@ -137,6 +140,7 @@ impl Transaction {
             row_moves: RefCell::default(),
             increments: SharedIncrements::default(),
             appends: AppendState::default(),
+            capture: CaptureState::default(),
             pinning: PinningState::default(),
             definition: DefinitionState::default(),
             draft: RefCell::default(),

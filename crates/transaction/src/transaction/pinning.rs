@@ -193,6 +193,7 @@ impl Transaction {
                 draft.advance_to_head()?;
             }
             self.flush_writes(table_id, draft, context)?;
+            self.capture.spill_changes(draft)?;
             change(draft)
         })?;
         self.publish_draft(Some(table_id)).map(|()| output)

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use celldb_sql_types::SqlResult;
 
 use super::Transaction;
+use super::capture::CaptureMark;
 use super::pinning::FlushedWriters;
 use crate::read_set::{Read, ReadVersions};
 use crate::write_set::{WriteNumber, WriteSet};
@@ -17,6 +18,7 @@ pub struct Savepoint {
     next_write_number: WriteNumber,
     flushed_writers: Option<Rc<FlushedWriters>>,
     increment_counts: (usize, usize),
+    capture: CaptureMark,
     pub(super) lock_count: usize,
 }
 
@@ -39,6 +41,7 @@ impl Transaction {
             next_write_number: self.next_write_number.get(),
             flushed_writers: self.pinning.flushed_writers.borrow().clone(),
             increment_counts: self.increments.get_counts(),
+            capture: self.capture.create_mark(),
             lock_count: self.locks.get_lock_count(),
         }
     }
@@ -49,6 +52,7 @@ impl Transaction {
         self.pinning.flushed_writers.replace(savepoint.flushed_writers.clone());
         self.row_moves.borrow_mut().undo_moves(savepoint.next_write_number);
         self.increments.restore_counts(savepoint.increment_counts);
+        self.capture.restore_mark(&savepoint.capture);
         if Rc::ptr_eq(&current, &savepoint.writes) && !self.pinning.has_unpublished_change.get() {
             return Ok(());
         }

@@ -41,6 +41,12 @@ impl Transaction {
         Ok(())
     }
 
+    /// Makes `snapshot` the only state that a read-only transaction sees.
+    pub fn adopt_snapshot(&self, snapshot: Rc<dyn Snapshot>) {
+        self.snapshot.committed.replace(Some(CommittedState::new(snapshot)));
+        self.snapshot.is_frozen.set(true);
+    }
+
     /// Precedes a sequence value or a time, which must exceed those of the previous holders of the
     /// incremented rows. An expression without a table begins no command that would lock them.
     pub fn follow_increments(&self, context: &dyn Context) -> SqlResult<()> {

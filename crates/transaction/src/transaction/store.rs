@@ -197,6 +197,10 @@ impl RowStore for Transaction {
         self.add_increment(command, table, row_id, increment, context)
     }
 
+    fn capture_change(&self, change: crate::CapturedChange) {
+        self.capture.add_change(change);
+    }
+
     fn create_savepoint(&self) -> SqlResult<Savepoint> {
         let _access = SharedAccess::begin();
         self.publish_draft(None).map(|()| self.mark_savepoint())

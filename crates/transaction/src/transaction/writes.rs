@@ -66,6 +66,7 @@ impl Transaction {
             None => {}
         }
         self.add_write(command.0.id, table, change, context)?;
+        self.capture_row(Some(command), table, [old_row.map(|row| &row.values), Some(new_row)]);
         self.limit_table_size(table, context)?;
         Ok(WriteOutcome::Written(row_id))
     }
@@ -128,6 +129,7 @@ impl Transaction {
             self.manager.reserve_row_id(table.id, old_row.row_id);
         }
         self.add_write(command.0.id, table, create_deletion(old_row), context)?;
+        self.capture_row(Some(command), table, [Some(&old_row.values), None]);
         self.limit_table_size(table, context)
     }
 

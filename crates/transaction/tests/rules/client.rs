@@ -51,6 +51,7 @@ static TABLES: LazyLock<[Arc<TableSchema>; 2]> = LazyLock::new(|| {
                 create_index(CODE, Uniqueness::NullsDistinct),
             ],
             is_temporary: false,
+            published: None,
         })
     })
 });

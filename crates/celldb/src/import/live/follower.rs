@@ -8,9 +8,9 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use celldb_postgres_wire::pgoutput::{Change, Message, Relation};
 use tokio_postgres::{Client, SimpleQueryMessage};
 
-use super::pgoutput::{Change, Message, decode_message};
 use super::publisher::{ExportedSnapshot, Publisher, format_lsn, parse_lsn};
 use super::table::{Statement, Table, list_tables};
 use crate::import::source::Source;
@@ -134,24 +134,26 @@ impl<'a> Follower<'a> {
         let (mut message_count, mut applied_lsn) = (0, end_lsn);
         while let Some(line) = source.read_line().await? {
             message_count += 1;
-            match decode_message(&BASE64_STANDARD.decode(line.trim_ascii_end())?)? {
-                Message::Begin { commit_lsn, commit_time: micros } => {
+            match Message::decode(&BASE64_STANDARD.decode(line.trim_ascii_end())?)? {
+                Message::Begin { commit_lsn, commit_time: micros, .. } => {
                     position = (commit_lsn, 0);
                     let time = POSTGRES_EPOCH + Duration::from_micros(micros.unsigned_abs());
                     commit_time = SystemTime::UNIX_EPOCH + time;
                 }
                 _ if position.0 >= end_lsn => {}
-                Message::Commit { end_lsn: lsn } if message_count >= DECODED_MESSAGE_COUNT => {
+                Message::Commit { end_lsn: lsn, .. } if message_count >= DECODED_MESSAGE_COUNT => {
                     applied_lsn = lsn
                 }
-                Message::Relation { table_id, column_names } => {
+                Message::Relation(Relation { table_id, columns, .. }) => {
+                    let column_names =
+                        Vec::from_iter(columns.into_iter().map(|column| column.name));
                     ensure!(self.get_table(table_id)?.has_columns(&column_names), SCHEMA_CHANGE)
                 }
                 Message::Change(change) => {
                     position.1 += 1;
                     self.add_change(position, &change)?;
                 }
-                Message::Commit { .. } | Message::Other => {}
+                Message::Commit { .. } | Message::Type { .. } | Message::Origin { .. } => {}
             }
             if self.batch.len() >= MAX_BATCH_STATEMENT_COUNT || self.batch_bytes >= MAX_BATCH_BYTES
             {
@@ -171,13 +173,13 @@ impl<'a> Follower<'a> {
             Change::Insert { table_id, new_row } => {
                 vec![self.get_table(*table_id)?.format_insert(new_row)]
             }
-            Change::Update { table_id, old_row, new_row } => {
+            Change::Update { table_id, old_row, new_row, .. } => {
                 self.get_table(*table_id)?.format_update(old_row.as_ref(), new_row)
             }
-            Change::Delete { table_id, old_row } => {
+            Change::Delete { table_id, old_row, .. } => {
                 vec![self.get_table(*table_id)?.format_delete(old_row)]
             }
-            Change::Truncate { table_ids } => {
+            Change::Truncate { table_ids, .. } => {
                 let names = table_ids.iter().map(|&id| Ok(self.get_table(id)?.name.as_str()));
                 let names: Vec<_> = names.collect::<anyhow::Result<_>>()?;
                 vec![(format!("TRUNCATE {}", names.join(", ")), false)]

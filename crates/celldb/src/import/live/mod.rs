@@ -4,7 +4,6 @@
 //! the two never accept writes together. Every step can be interrupted, and the next run continues.
 
 mod follower;
-mod pgoutput;
 mod publisher;
 mod table;
 

@@ -1,9 +1,9 @@
 //! A table of the source, and the statements that repeat its changes on the copy.
 
+use celldb_postgres_wire::pgoutput::{Field, Row};
 use celldb_sql_types::{quote_identifier, quote_literal};
 use serde::Deserialize;
 
-use super::pgoutput::{Field, Row};
 use crate::import::source::Source;
 
 #[derive(Deserialize)]
@@ -132,6 +132,7 @@ impl Table {
 fn format_value(field: &Field) -> String {
     match field {
         Field::Text(text) => quote_literal(text),
-        Field::Null | Field::Unchanged => "NULL".to_owned(),
+        // The follower asks for text.
+        Field::Null | Field::Unchanged | Field::Binary(_) => "NULL".to_owned(),
     }
 }

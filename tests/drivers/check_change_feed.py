@@ -1,0 +1,384 @@
+#!/usr/bin/env python3
+"""Tests the change feed with a PostgreSQL subscriber, pg_recvlogical, JDBC and the SQL functions.
+
+The consumers run through a frozen and a killed owner and a move, while clients make payments. Each
+must then have every acknowledged commit. It needs root, to start PostgreSQL as the user `postgres`.
+"""
+
+import itertools
+import os
+import random
+import shutil
+import signal
+import struct
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+from threading import Event
+from typing import Any
+
+import psycopg
+from run import (
+    DIRECTORY,
+    Cell,
+    Command,
+    check_equal,
+    parse_arguments,
+    run_command,
+    start_cell,
+    start_process,
+    wait_until,
+)
+
+Connection = psycopg.Connection[tuple[Any, ...]]
+WRITER_COUNT = 4
+POSTGRES_PORT_OFFSET = 99
+TABLES = ("accounts", "payments", "notes", "events")
+SCHEMA = """
+    CREATE TYPE state AS ENUM ('open', 'paid');
+    CREATE TYPE pair AS (state state, note text);
+    CREATE DOMAIN cents AS bigint CHECK (VALUE >= 0);
+    CREATE TABLE accounts (id int PRIMARY KEY, balance numeric NOT NULL);
+    CREATE TABLE payments (
+        number bigint PRIMARY KEY, account_id int, amount cents, state state, tags text[],
+        details jsonb, origin pair DEFAULT ROW('open', 'a "b"'), period int4range DEFAULT '[1,5)', created_at timestamptz DEFAULT now(),
+        doubled bigint GENERATED ALWAYS AS (account_id * 2) STORED);
+    CREATE TABLE notes (code text NOT NULL, body text, content bytea);
+    CREATE UNIQUE INDEX notes_code ON notes (code);
+    ALTER TABLE notes REPLICA IDENTITY USING INDEX notes_code;
+    CREATE TABLE events (kind int, ratio float8);
+    ALTER TABLE events REPLICA IDENTITY FULL;
+"""
+PAYMENT = """
+    INSERT INTO payments (number, account_id, amount, state, tags, details)
+    VALUES ({number}, {n}, 150, 'open', ARRAY['a\\b', NULL, 'é'], '{{"n": {n}}}');
+    UPDATE accounts SET balance = balance + 1.50 WHERE id = {n};
+"""
+CHANGES = [
+    "UPDATE payments SET state = 'paid' WHERE number = {number}",
+    "INSERT INTO accounts VALUES (-{number}, 0); UPDATE accounts SET id = id - 1000000000 WHERE id = -{number}",
+    "INSERT INTO notes VALUES ('{n}', repeat('x', 9000), '\\x005c') ON CONFLICT (code) DO UPDATE SET code = '-{number}'",
+    "DELETE FROM notes WHERE code = '{n}'",
+    "INSERT INTO events VALUES ({n}, 0.1), ({n}, NULL); UPDATE events SET ratio = ratio / 3 WHERE kind = {n}",
+    "DELETE FROM events WHERE kind = {n}",
+    "BEGIN; SAVEPOINT s; DELETE FROM events; ROLLBACK TO s; INSERT INTO events VALUES (0, 0); COMMIT",
+    "BEGIN; DELETE FROM notes; ROLLBACK",
+]
+BULK_LOAD = """BEGIN; INSERT INTO events VALUES (-1, 1); TRUNCATE notes;
+    INSERT INTO notes SELECT 'load' || n, repeat('y', 500) FROM generate_series(1, 8000) n;
+    SAVEPOINT s; INSERT INTO notes SELECT 'undone' || n, repeat('z', 500) FROM generate_series(1, 8000) n;
+    ROLLBACK TO s; UPDATE notes SET body = NULL WHERE code LIKE 'load1%'; COMMIT"""
+OPTIONS = "'proto_version', '1', 'publication_names', 'feed'"
+# Each statement runs on celldb and on PostgreSQL. Its SQLSTATE and its messages must be equal.
+COMPARED_STATEMENTS = [
+    "CREATE PUBLICATION feed FOR TABLE accounts, payments, notes, events",
+    "CREATE PUBLICATION feed",
+    "INSERT INTO accounts VALUES (1, 0), (2, 0.10)",
+    PAYMENT.format(number=1, n=1).replace("details)", "details, created_at)").replace("}');", "}', '2030-01-01');"),
+    "BEGIN; UPDATE accounts SET id = 3 WHERE id = 2; DELETE FROM accounts WHERE id = 3; COMMIT",
+    "INSERT INTO notes VALUES ('a', 'b', '\\x00'); UPDATE notes SET body = 'c'; UPDATE notes SET code = 'd'",
+    "INSERT INTO events VALUES (1, 0.1); UPDATE events SET kind = 2; DELETE FROM events",
+    "TRUNCATE notes, events RESTART IDENTITY CASCADE",
+    "ALTER TABLE accounts ADD COLUMN owner varchar(9) DEFAULT 'x'; UPDATE accounts SET balance = 7",
+    "ALTER TABLE accounts ALTER owner TYPE varchar(20) USING owner || 'y'",
+    "ALTER TABLE events REPLICA IDENTITY DEFAULT",
+    "DELETE FROM events",
+    "ALTER TABLE notes REPLICA IDENTITY USING INDEX missing",
+    "ALTER PUBLICATION feed SET TABLE accounts (id, owner); UPDATE accounts SET balance = 8; DELETE FROM events",
+    "ALTER TABLE accounts DROP COLUMN owner",
+    "ALTER PUBLICATION feed SET TABLE accounts (balance)",
+    "DELETE FROM accounts",
+    "ALTER PUBLICATION feed DROP TABLE notes",
+    "ALTER PUBLICATION feed SET TABLES IN SCHEMA public; ALTER PUBLICATION feed SET (publish = 'insert')",
+    "CREATE TABLE later AS SELECT 1 AS id; DELETE FROM later; DROP TABLE later",
+    "CREATE TEMP TABLE private (id int); INSERT INTO private VALUES (1)",
+    "ALTER PUBLICATION feed ADD TABLE private",
+    "ALTER PUBLICATION feed SET (publish = 'upsert')",
+    """CREATE TABLE months (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE first PARTITION OF months FOR VALUES FROM (0) TO (10);
+        CREATE TABLE second PARTITION OF months FOR VALUES FROM (10) TO (20);
+        ALTER PUBLICATION feed SET TABLE months;
+        ALTER PUBLICATION feed SET (publish = 'insert, update, delete, truncate')""",
+    "INSERT INTO months VALUES (1), (11); UPDATE months SET id = 12 WHERE id = 1; TRUNCATE months",
+    "ALTER PUBLICATION feed SET (publish_via_partition_root)",
+    "INSERT INTO months VALUES (1), (11); DELETE FROM second; TRUNCATE first; TRUNCATE months",
+    "SELECT pg_create_logical_replication_slot('compared', 'pgoutput')",
+    "SELECT pg_create_logical_replication_slot('Bad', 'pgoutput')",
+    "SELECT pg_drop_replication_slot('missing')",
+    "SELECT pg_replication_slot_advance('compared', '0/1')",
+    "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT 'missing'",
+]
+
+
+@contextmanager
+def start_postgres(postgres_bin: Path, port: int) -> Iterator[str]:
+    directory = Path(tempfile.mkdtemp())
+    shutil.chown(directory, "postgres")
+
+    def run_program(name: str, *arguments: str) -> None:
+        command: Command = [postgres_bin / name, *arguments, "--pgdata", directory]
+        subprocess.run(command, user="postgres", cwd="/", stdout=subprocess.DEVNULL, check=True)
+
+    settings = "-c fsync=off -c wal_level=logical -c timezone=UTC -c unix_socket_directories="
+    run_program("initdb", "--no-sync", "--auth=trust", "--locale=C", "--encoding=UTF8")
+    run_program("pg_ctl", "start", f"--log={directory}/log", f"--options=-p {port} {settings}")
+    try:
+        yield f"postgresql://postgres@127.0.0.1:{port}/postgres"
+    except BaseException:
+        print(*[line for line in (directory / "log").open() if "ERROR" in line][-10:])
+        raise
+    finally:
+        run_program("pg_ctl", "stop", "--mode=immediate")
+        shutil.rmtree(directory)
+
+
+def connect(url: str) -> Connection:
+    return psycopg.connect(url, autocommit=True)
+
+
+def fetch_value(connection: Connection, query: str) -> Any:
+    return connection.execute(query.encode()).fetchall()[0][0]
+
+
+def find_error_state(connection: Connection, statement: str) -> str | None:
+    try:
+        connection.execute(statement.encode())
+    except psycopg.Error as error:
+        connection.execute("ROLLBACK")
+        return error.sqlstate or str(error)
+    return None
+
+
+def format_get_changes(slot: str) -> str:
+    return f"SELECT data FROM pg_logical_slot_get_binary_changes('{slot}', NULL, NULL, {OPTIONS})"
+
+
+def read_events(connection: Connection, slot: str) -> list[object]:
+    """Returns each change with the description of its table, without ids, times and LSNs."""
+    tables, types, events = dict[bytes, bytes](), set[bytes](), list[object]()
+    for (data,) in connection.execute(format_get_changes(slot).encode()):
+        match data[:1]:
+            case b"Y":
+                types.add(data[1:5])
+                events.append(data[5:])
+            case b"R":
+                tables[data[1:5]] = data[5:]
+                for type_id in types:
+                    tables[data[1:5]] = tables[data[1:5]].replace(type_id, b"type")
+            case b"T":
+                ids = [data[offset : offset + 4] for offset in range(6, len(data), 4)]
+                events.append((data[:6], [tables[table_id] for table_id in ids]))
+            case b"B" | b"C":
+                events.append(data[:1])
+            case tag:
+                events.append((tag, tables[data[1:5]], data[5:]))
+    return events
+
+
+def compare_messages(cell: Cell, postgres_url: str) -> None:
+    connect(postgres_url).execute("CREATE DATABASE compared")
+    urls = [cell.run_celldb("db", "create", "compared"), f"{postgres_url}?dbname=compared"]
+    connections = [connect(url) for url in urls]
+    for connection in connections:
+        connection.execute(SCHEMA)
+        connection.execute("SELECT pg_create_logical_replication_slot('compared', 'pgoutput')")
+    for statement in COMPARED_STATEMENTS:
+        actual, expected = (
+            (find_error_state(connection, statement), read_events(connection, "compared"))
+            for connection in connections
+        )
+        check_equal(actual, expected, " ".join(statement.split())[:80])
+
+
+def run_writer(url: str, seed: int, stop: Event, numbers: list[int]) -> None:
+    """Appends the number of each acknowledged payment to `numbers`."""
+    generator = random.Random(seed)
+    with connect(url) as connection:
+        for number in itertools.count(seed + 1, WRITER_COUNT):
+            if stop.wait(0.005):
+                return
+            for template in (PAYMENT, generator.choice(CHANGES)):
+                statement = template.format(number=number, n=generator.randint(1, 20))
+                state = find_error_state(connection, statement)
+                assert state in (None, "40001", "40P01"), f"{state} in {statement}"
+                if template == PAYMENT and state is None:
+                    numbers.append(number)
+
+
+def fail_owners(cell: Cell, url: str) -> Iterator[str]:
+    with connect(url) as connection:
+        wait_until(lambda: find_error_state(connection, BULK_LOAD) is None, "bulk load")
+    yield "after a bulk load"
+    with cell.freeze_owner("shop"):
+        yield "while the owner is frozen"
+    cell.run_celldb("status", "--wait=120")
+    cell.run_celldb("db", "move", "shop", "--cell", "cell2")
+    yield "after a move"
+    os.kill(cell.find_owner_pid("shop"), signal.SIGKILL)
+    yield "after the owner is killed"
+
+
+def read_payment_numbers(path: Path) -> list[int]:
+    """Parses the output of pg_recvlogical for a publication of only `payments (number)`."""
+    data, numbers, offset, last_lsn = path.read_bytes(), [], 0, 0
+    while offset < len(data):
+        match data[offset : offset + 1]:
+            case b"B":
+                (lsn,) = struct.unpack_from(">Q", data, offset + 1)
+                assert lsn > last_lsn, f"commit {lsn} follows {last_lsn}"
+                offset, last_lsn = offset + 21, lsn
+            case b"C":
+                offset += 26
+            case b"R":
+                offset = data.index(b"number\0", offset) + 15
+            case b"I":
+                (length,) = struct.unpack_from(">I", data, offset + 9)
+                numbers.append(int(data[offset + 13 : offset + 13 + length]))
+                offset += 13 + length
+            case tag:
+                raise AssertionError(f"message {tag!r} at offset {offset}")
+        offset += 1
+    return numbers
+
+
+def create_receiver_command(cell: Cell, url: str, slot: str, *options: str) -> Command:
+    program = cell.postgres_bin / "pg_recvlogical"
+    return [program, "--no-loop", f"--dbname={url}", f"--slot={slot}", *options]
+
+
+def list_start_options(publication: str) -> list[str]:
+    return ["--start", "--file=-", "-oproto_version=1", f"-opublication_names={publication}"]
+
+
+def check_consumers(cell: Cell, url: str, postgres_url: str) -> None:
+    publisher, subscriber = connect(url), connect(postgres_url)
+    subscriber.execute(SCHEMA)
+    publisher.execute(SCHEMA)
+    publisher.execute("""INSERT INTO accounts SELECT n, 0 FROM generate_series(1, 20) n;
+        CREATE PUBLICATION feed FOR ALL TABLES;
+        CREATE PUBLICATION numbers FOR TABLE payments (number) WITH (publish = 'insert')""")
+    run_command(*create_receiver_command(cell, url, "numbers", "--create-slot", "--plugin=pgoutput"))
+    receiver = create_receiver_command(cell, url, "numbers", *list_start_options("numbers"))
+    output_path, stop, numbers = cell.directory / "numbers.bin", Event(), list[int]()
+
+    def wait_for_payments(situation: str) -> None:
+        count = len(numbers) + 50
+        wait_until(lambda: len(numbers) >= count, f"payments {situation}")
+        query = f"SELECT count(*) FROM payments WHERE number = {numbers[-1]}"
+        wait_until(lambda: fetch_value(subscriber, query), f"replicated payment {situation}")
+        print(f"ok: the subscriber follows {situation}", flush=True)
+
+    with start_process(receiver, output_path) as process, ThreadPoolExecutor(WRITER_COUNT) as pool:
+        writers = [pool.submit(run_writer, url, seed, stop, numbers) for seed in range(WRITER_COUNT)]
+        try:
+            wait_until(lambda: len(numbers) >= 50, "payments before the subscription")
+            subscriber.execute(f"CREATE SUBSCRIPTION feed CONNECTION '{url}' PUBLICATION feed".encode())
+            query = "SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel"
+            wait_until(lambda: fetch_value(subscriber, query), "initial copy")
+            worker_query = "SELECT pid FROM pg_stat_subscription WHERE relid IS NULL"
+            worker_pid = fetch_value(subscriber, worker_query)
+            for situation in fail_owners(cell, url):
+                wait_for_payments(situation)
+        finally:
+            stop.set()
+        for writer in writers:
+            writer.result()
+        check_equal(fetch_value(subscriber, worker_query), worker_pid, "one stream for all faults")
+        start_time = time.monotonic()
+        publisher.execute("INSERT INTO events VALUES (-2, 0)")
+        query = "SELECT count(*) FROM events WHERE kind = -2"
+        wait_until(lambda: fetch_value(subscriber, query), "last event")
+        print(f"the last event took {time.monotonic() - start_time:.2f} s")
+        for table in TABLES:
+            query = f"SELECT t::text FROM {table} t"
+            rows = [sorted(side.execute(query.encode())) for side in (subscriber, publisher)]
+            check_equal(rows[0] == rows[1], True, f"the {len(rows[1])} rows of {table} are equal")
+        query = "SELECT pg_drop_replication_slot('numbers')"
+        check_equal(find_error_state(publisher, query), "55006", "an active slot stays")
+        query = "SELECT bool_and(confirmed_flush_lsn = pg_current_wal_lsn()) FROM pg_replication_slots"
+        wait_until(lambda: fetch_value(publisher, query), "confirmations")
+        check_equal(process.poll(), None, "pg_recvlogical runs")
+    received = read_payment_numbers(output_path)
+    check_equal(sorted(received) == sorted(numbers), True, f"{len(numbers)} payments, once each")
+    subscriber.execute("DROP SUBSCRIPTION feed")
+
+
+def check_restore(cell: Cell, url: str) -> None:
+    """The consumer of the original must not continue on a copy, not even from a new slot."""
+    original = connect(url)
+    copy_url = cell.run_celldb("db", "restore", "shop", "copy")
+    original.execute("INSERT INTO payments (number) VALUES (0)")
+    lsn, copy = fetch_value(original, "SELECT pg_current_wal_lsn()"), connect(copy_url)
+    status = fetch_value(copy, "SELECT wal_status FROM pg_replication_slots")
+    state = find_error_state(copy, format_get_changes("numbers"))
+    check_equal((status, state), ("lost", "55000"), "a restore loses the slot")
+    copy.execute("SELECT pg_drop_replication_slot('numbers')")
+    copy.execute("SELECT pg_create_logical_replication_slot('numbers', 'pgoutput')")
+    copy.execute("INSERT INTO events SELECT n FROM generate_series(1, 1000) n")
+    for position in (lsn, "7FFFFFFF/0", "FFFFFFFF/FFFFFFFF"):
+        options = [*list_start_options("feed"), f"--startpos={position}"]
+        command = create_receiver_command(cell, copy_url, "numbers", *options)
+        result = subprocess.run(command, capture_output=True, text=True, check=False, timeout=60)
+        check_equal("not in the history" in result.stderr, True, f"position {position} is refused")
+
+
+def check_slots(cell: Cell) -> None:
+    url = cell.run_celldb("db", "create", "slots")
+    connection, other = connect(url), connect(url)
+    connection.execute(f"{SCHEMA}; CREATE PUBLICATION feed FOR ALL TABLES".encode())
+    other.execute("SELECT pg_create_logical_replication_slot('temporary', 'pgoutput', true)")
+    other.execute("INSERT INTO events VALUES (1, 1)")
+    other.execute(f"BEGIN; {format_get_changes('temporary')}; ROLLBACK".encode())
+    counts = [len(read_events(other, "temporary")) for _ in range(2)]
+    check_equal(counts, [3, 0], "only a commit consumes changes")
+    other.close()
+    query = "SELECT count(*) = 0 FROM pg_replication_slots"
+    wait_until(lambda: fetch_value(connection, query), "end of the temporary slot")
+
+    reader = connect(cell.run_celldb("db", "url", "slots", "--read-only"))
+    query = "SELECT pg_create_logical_replication_slot('stalled', 'pgoutput')"
+    check_equal(find_error_state(reader, query), "42501", "a slot needs a privilege")
+    connection.execute(query.encode())
+    connection.execute("ALTER DATABASE slots SET celldb.max_slot_lag_mib = 1")
+    for _ in range(20):
+        connection.execute("INSERT INTO notes VALUES ('a', repeat('x', 500000)); DELETE FROM notes")
+    status = fetch_value(connection, "SELECT wal_status FROM pg_replication_slots")
+    size = fetch_value(connection, "SELECT pg_database_size('slots')")
+    check_equal((status, size < 4 << 20), ("lost", True), "a stalled slot has a bounded size")
+
+    other = connect(url)
+    name = fetch_value(reader.execute("BEGIN").connection, "SELECT pg_export_snapshot()")
+    other.execute("INSERT INTO events VALUES (2, 2)")
+    other.execute(f"BEGIN; SET TRANSACTION SNAPSHOT '{name}'".encode())
+    check_equal(fetch_value(other, "SELECT count(*) FROM events"), 1, "an imported snapshot")
+    other.execute("COMMIT; CREATE VIEW changed AS SELECT 1")
+    state = find_error_state(other, f"BEGIN; SET TRANSACTION SNAPSHOT '{name}'")
+    check_equal(state, "55000", "a snapshot does not outlive its definitions")
+
+
+def check_jdbc(cell: Cell, jdbc_jar: Path) -> None:
+    url = cell.run_celldb("db", "create", "connector")
+    run_command("java", "-cp", jdbc_jar, DIRECTORY / "ChangeFeedClient.java", url)
+    print("ok: JDBC takes a snapshot, streams and resumes", flush=True)
+
+
+def main() -> None:
+    arguments = parse_arguments(__doc__)
+    with (
+        start_postgres(arguments.postgres_bin, arguments.base_port + POSTGRES_PORT_OFFSET) as postgres_url,
+        start_cell(arguments, "--cells=2", "--archive", "--cache-mib=64") as cell,
+    ):
+        compare_messages(cell, postgres_url)
+        check_slots(cell)
+        check_jdbc(cell, arguments.jdbc_jar)
+        url = cell.run_celldb("db", "create", "shop", "--cell", "cell1")
+        check_consumers(cell, url, postgres_url)
+        check_restore(cell, url)
+
+
+if __name__ == "__main__":
+    main()
