@@ -16,7 +16,7 @@ use crate::{Membership, get_status};
 pub async fn lift_quarantine(config: &RegionConfig, name: &str) -> anyhow::Result<()> {
     change_database(config, name, |map, database| {
         let is_stopped = map.find_quarantine(database).is_some();
-        ensure!(is_stopped, "database {name:?} is not quarantined or suspended");
+        ensure!(is_stopped, "database {name:?} is not quarantined");
         Ok(MapChange::LiftQuarantine(database))
     })
     .await
