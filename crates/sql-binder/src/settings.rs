@@ -122,6 +122,7 @@ pub static DEFINITIONS: &[Definition] = &[
         "auto",
         Kind::Enum(&["auto", "force_generic_plan", "force_custom_plan"]),
     ),
+    define("quote_all_identifiers", "off", Kind::Bool),
     define("random_page_cost", "4", Kind::Text),
     define("row_security", "on", Kind::Bool),
     define("seq_page_cost", "1", Kind::Text),
@@ -146,7 +147,7 @@ pub static DEFINITIONS: &[Definition] = &[
 /// The starts of the names of PostgreSQL's other settings, which are 0A000 instead of 42704.
 const UNSUPPORTED_PREFIXES: &str = "archive_ autovacuum backslash_quote block_size checkpoint_ constraint_exclusion \
     cpu_ cursor_ data_ default_text_ default_toast_ effective_ enable_ from_collapse_limit fsync geqo gin_ hash_mem_ \
-    hot_standby jit_ listen_addresses log_ max_ min_ parallel_ password_encryption port quote_all_ shared_ ssl \
+    hot_standby jit_ listen_addresses log_ max_ min_ parallel_ password_encryption port shared_ ssl \
     synchronize_ synchronous_ tcp_ temp_ timezone_ track_ vacuum_ wal_ xmlbinary";
 
 fn is_unsupported_name(name: &str) -> bool {

@@ -1,10 +1,20 @@
 //! How the index methods other than B-trees are implemented.
 
-use celldb_sql_parser::ast::IndexMethod;
+use celldb_sql_parser::ast::{Deferral, IndexMethod};
 use celldb_sql_types::{TermClass, Type};
 use serde::{Deserialize, Serialize};
 
 use super::{Index, IndexKey};
+
+/// What an exclusion constraint has in addition to its index.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Exclusion {
+    /// In their declared order.
+    pub elements: Vec<ExclusionElement>,
+    pub deferral: Deferral,
+    /// It implements a deferrable primary key or unique constraint.
+    pub is_key: bool,
+}
 
 /// One element of an exclusion constraint.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,7 +39,24 @@ impl Index {
 
     /// Returns the elements in their declared order, or none unless this is an exclusion constraint.
     pub fn get_exclusion_elements(&self) -> &[ExclusionElement] {
-        self.constraint.as_ref().map_or(&[], |constraint| &constraint.exclusion_elements)
+        self.find_exclusion().map_or(&[], |exclusion| &exclusion.elements)
+    }
+
+    pub fn find_exclusion(&self) -> Option<&Exclusion> {
+        self.constraint.as_ref()?.exclusion.as_ref()
+    }
+
+    pub fn is_deferrable_key(&self) -> bool {
+        self.find_exclusion().is_some_and(|exclusion| exclusion.is_key)
+    }
+
+    /// Returns whether the constraint was declared with `EXCLUDE`.
+    pub fn is_declared_exclusion(&self) -> bool {
+        self.is_exclusion() && !self.is_deferrable_key()
+    }
+
+    pub fn get_deferral(&self) -> Deferral {
+        self.find_exclusion().map_or(Deferral::NotDeferrable, |exclusion| exclusion.deferral)
     }
 
     pub fn is_exclusion(&self) -> bool {

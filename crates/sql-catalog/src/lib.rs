@@ -41,7 +41,7 @@ pub use composite::Composite;
 pub use dependency::{Dependency, Item};
 pub use domain::Domain;
 use id_map::IdMap;
-pub use index_method::ExclusionElement;
+pub use index_method::{Exclusion, ExclusionElement};
 pub use legacy::{DefinitionBinder, LegacyConditionUsage, LegacyViewUsage};
 pub use materialized_view::Materialization;
 pub use object::{Enum, Object, Relation, Sequence, SequenceOwner, View, ViewColumn};
@@ -274,7 +274,7 @@ impl Catalog {
         match self.find_type(name) {
             Some(Object::Enum(user_enum)) => Ok(Type::Enum(user_enum.id)),
             Some(Object::Domain(_)) => Err(SqlError::unsupported(
-                "a domain in an array, in another domain, in a stored expression or in ALTER COLUMN",
+                "a domain in an array, in another domain, in a field or in ALTER COLUMN",
             )),
             Some(_) => Err(SqlError::unsupported("this use of a row type")),
             None => self

@@ -89,7 +89,7 @@ enum Addition {
     /// [`Bindings::has_legacy_comparisons`] of each expression of a table or a domain. Without this
     /// addition, it holds for all.
     LegacyComparisons(Vec<bool>),
-    ExclusionElements(Oid, Vec<super::ExclusionElement>),
+    Exclusion(Oid, super::Exclusion),
     Materialization(Box<super::Materialization>),
     /// Precedes [`Addition::Bindings`], which includes those of the partition key.
     Partitioning(super::Partitioning),
@@ -115,8 +115,8 @@ fn list_additions(object: &Object) -> Vec<Addition> {
             indexes
                 .map(|index| Addition::IndexOptions(index.id, index.options))
                 .chain(domains)
-                .chain(table.indexes.iter().filter(|index| index.is_exclusion()).map(|index| {
-                    Addition::ExclusionElements(index.id, index.get_exclusion_elements().to_vec())
+                .chain(table.indexes.iter().filter_map(|index| {
+                    Some(Addition::Exclusion(index.id, index.find_exclusion()?.clone()))
                 }))
                 .chain(table.materialization.clone().map(Addition::Materialization))
                 .collect()
@@ -184,9 +184,9 @@ fn apply_addition(object: &mut Object, addition: Addition) -> Option<()> {
         (Object::Table(table), Addition::IndexOptions(id, options)) => {
             table.indexes.iter_mut().find(|index| index.id == id)?.options = options;
         }
-        (Object::Table(table), Addition::ExclusionElements(id, elements)) => {
+        (Object::Table(table), Addition::Exclusion(id, exclusion)) => {
             let index = table.indexes.iter_mut().find(|index| index.id == id)?;
-            index.constraint.as_mut()?.exclusion_elements = elements;
+            index.constraint.as_mut()?.exclusion = Some(exclusion);
         }
         (Object::Table(table), Addition::Materialization(materialization)) => {
             table.materialization = Some(materialization);

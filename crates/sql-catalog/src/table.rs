@@ -248,6 +248,14 @@ impl<'a> Constraint<'a> {
         if let Self::ForeignKey(key) = self { Some(key) } else { None }
     }
 
+    pub fn get_deferral(self) -> Deferral {
+        match self {
+            Self::Key(index, _) => index.get_deferral(),
+            Self::Check(_) => Deferral::NotDeferrable,
+            Self::ForeignKey(key) => key.deferral,
+        }
+    }
+
     pub fn is_validated(self) -> bool {
         match self {
             Self::Key(..) => true,
@@ -290,7 +298,7 @@ pub struct KeyConstraint {
     pub id: Oid,
     pub is_primary: bool,
     #[serde(skip)]
-    pub exclusion_elements: Vec<super::ExclusionElement>,
+    pub exclusion: Option<super::Exclusion>,
     pub comment: Option<String>,
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::anyhow;
-use celldb_sql_parser::lexer::{Lexer, TokenKind};
+use celldb_sql_parser::lexer::{Lexer, Token, TokenKind};
 use celldb_sql_parser::parse_statements;
 use celldb_sql_types::{SqlError, SqlResult};
 use serde::Deserialize;
@@ -148,11 +148,29 @@ fn remove_restrict_commands(dump: &str) -> String {
     }
 }
 
+/// Extended statistics only tune PostgreSQL's planner.
+fn is_about_statistics(statement: &[Token]) -> bool {
+    let get_word = |index: usize| match statement.get(index).map(|token| &token.kind) {
+        Some(TokenKind::Word(word)) => &**word,
+        _ => "",
+    };
+    matches!(
+        [0, 1, 2].map(get_word),
+        ["create" | "alter", "statistics", _] | ["comment", "on", "statistics"]
+    )
+}
+
+/// Also removes the statements about extended statistics.
 fn remove_collations(dump: &str) -> SqlResult<(String, Vec<CollateClause>)> {
     use TokenKind::{Punctuation, QuotedIdentifier, Word};
     let tokens: Vec<_> = Lexer::new(dump).collect::<SqlResult<_>>()?;
     let (mut text, mut clauses, mut offset) = (String::new(), Vec::new(), 0);
     for statement in tokens.split(|token| token.kind == Punctuation(";")) {
+        if let ([first, .., last], true) = (statement, is_about_statistics(statement)) {
+            text += &dump[offset..first.start];
+            offset = last.end;
+            continue;
+        }
         for clause in statement.windows(4) {
             let (keyword, name) = (&clause[0], &clause[3]);
             if let Word(collation) | QuotedIdentifier(collation) = &name.kind

@@ -180,7 +180,12 @@ impl Binder<'_> {
                     && matches!(key.field, Field::Table { id, .. } if id == column_id)
             })
         };
-        let primary_key = self.catalog.get_object(table_id)?.as_table()?.find_primary_key()?;
+        let primary_key = self
+            .catalog
+            .get_object(table_id)?
+            .as_table()?
+            .find_primary_key()
+            .filter(|index| index.is_unique)?;
         primary_key.get_column_ids()?.into_iter().all(is_grouped).then_some(primary_key.id)
     }
 }

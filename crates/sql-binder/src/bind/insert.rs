@@ -1,6 +1,6 @@
 //! Binding of `INSERT`.
 
-use celldb_sql_catalog::{ColumnDefault, Oid, Table};
+use celldb_sql_catalog::{ColumnDefault, Index, Oid, Table};
 use celldb_sql_parser::ast::{self, ConflictAction, ConflictTarget, Overriding};
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
@@ -322,13 +322,21 @@ fn list_exclusion_arbiters(
     table: &Table,
     has_update: bool,
 ) -> SqlResult<Vec<Arbiter>> {
-    let indexes = table.indexes.iter().filter(|index| {
-        index.is_exclusion()
-            && matches!(inference, Inference::Any)
-                | matches!(inference, Inference::Index(id) if *id == index.id)
-    });
-    let arbiters =
-        Vec::from_iter(indexes.map(|index| Arbiter { index_id: index.id, condition: None }));
+    let is_named = |index: &Index| match inference {
+        Inference::Any => true,
+        Inference::Index(id) => *id == index.id,
+        Inference::Keys { .. } => false,
+    };
+    let mut arbiters = Vec::new();
+    for index in table.indexes.iter().filter(|index| index.is_exclusion() && is_named(index)) {
+        if index.get_deferral() != ast::Deferral::NotDeferrable {
+            return Err(sql_error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "ON CONFLICT does not support deferrable constraints as arbiters"
+            ));
+        }
+        arbiters.push(Arbiter { index_id: index.id, condition: None });
+    }
     if has_update && !arbiters.is_empty() {
         return Err(sql_error!(
             WRONG_OBJECT_TYPE,

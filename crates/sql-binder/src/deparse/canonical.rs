@@ -131,6 +131,12 @@ impl Canonicalizer<'_> {
         if let Some(Object::Composite(_)) = catalog.find_type(&type_name.name) {
             return Ok(create_cast(operand.clone(), type_name.clone()));
         }
+        if let Some(domain) = catalog.find_domain(type_name) {
+            if is_untyped(operand) {
+                self.coerce(operand, Type::Unknown, domain.data_type)?;
+            }
+            return Ok(create_cast(operand.clone(), type_name.clone()));
+        }
         let (target, _) = catalog.resolve_type(type_name)?;
         if matches!(&operand.kind, ExprKind::Array(elements) if elements.is_empty()) {
             return Ok(create_cast(operand.clone(), type_name.clone()));

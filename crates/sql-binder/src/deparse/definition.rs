@@ -19,7 +19,7 @@ pub fn format_constraint(
     style: Style,
 ) -> SqlResult<String> {
     let text = match constraint {
-        Constraint::Key(index, _) if index.is_exclusion() => {
+        Constraint::Key(index, _) if index.is_declared_exclusion() => {
             format_exclusion(table, index, catalog, style)?
         }
         Constraint::Key(index, key) => {
@@ -37,6 +37,12 @@ pub fn format_constraint(
         }
         Constraint::ForeignKey(key) => format_foreign_key(key, table, catalog)?,
     };
+    let text = text
+        + match constraint.get_deferral() {
+            Deferral::NotDeferrable => "",
+            Deferral::InitiallyImmediate => " DEFERRABLE",
+            Deferral::InitiallyDeferred => " DEFERRABLE INITIALLY DEFERRED",
+        };
     Ok(if constraint.is_validated() { text } else { text + " NOT VALID" })
 }
 
@@ -86,11 +92,6 @@ fn format_foreign_key(key: &ForeignKey, table: &Table, catalog: &Catalog) -> Sql
             text += &format!(" ON {event} {}", action.get_keywords());
         }
     }
-    text += match key.deferral {
-        Deferral::NotDeferrable => "",
-        Deferral::InitiallyImmediate => " DEFERRABLE",
-        Deferral::InitiallyDeferred => " DEFERRABLE INITIALLY DEFERRED",
-    };
     Ok(text)
 }
 
@@ -106,7 +107,7 @@ pub fn format_index(
         index.list_declared_keys().into_iter().map(format_key).collect::<SqlResult<_>>()?;
     let mut text = format!(
         "CREATE {}INDEX {} ON {}{} USING {} ({}){}{}",
-        if index.is_unique { "UNIQUE " } else { "" },
+        if index.is_unique || index.is_deferrable_key() { "UNIQUE " } else { "" },
         quote_identifier(&index.name),
         if table.is_partitioned() { "ONLY " } else { "" },
         format_table(table, catalog, style),

@@ -11,6 +11,8 @@ use hmac::{Hmac, KeyInit, Mac};
 use sha2::{Sha224, Sha256, Sha384, Sha512};
 
 use super::session::{NO_ARGUMENTS, SessionFunction};
+use super::unaccent::remove_accents;
+use super::uuid_generation::{generate_from_name, generate_from_time, get_namespace};
 use super::{Body, Builtin, Callee, CatalogBody};
 
 pub struct ExtensionDefinition {
@@ -64,11 +66,31 @@ static EXTENSIONS: &[ExtensionDefinition] = &[
         version: "1.1",
         functions: &[
             define("uuid_generate_v4", NO_ARGUMENTS, Uuid, Volatile, generate_uuid),
+            define("uuid_generate_v1", NO_ARGUMENTS, Uuid, Volatile, generate_from_time),
+            define("uuid_generate_v1mc", NO_ARGUMENTS, Uuid, Volatile, generate_from_time),
+            define("uuid_generate_v3", &[&[Uuid, Text]], Uuid, Immutable, generate_from_name),
+            define("uuid_generate_v5", &[&[Uuid, Text]], Uuid, Immutable, generate_from_name),
+            define("uuid_ns_dns", NO_ARGUMENTS, Uuid, Immutable, get_namespace),
+            define("uuid_ns_oid", NO_ARGUMENTS, Uuid, Immutable, get_namespace),
+            define("uuid_ns_url", NO_ARGUMENTS, Uuid, Immutable, get_namespace),
+            define("uuid_ns_x500", NO_ARGUMENTS, Uuid, Immutable, get_namespace),
             define("uuid_nil", NO_ARGUMENTS, Uuid, Immutable, |_, _, _, _| {
                 Ok(Value::Uuid([0; 16]))
             }),
         ],
-        unsupported_prefixes: &["uuid_generate_", "uuid_ns_"],
+        unsupported_prefixes: &[],
+    },
+    ExtensionDefinition {
+        name: "unaccent",
+        version: "1.1",
+        functions: &[define(
+            "unaccent",
+            &[&[Text], &[Text, Text]],
+            Text,
+            Volatility::Stable,
+            remove_accents,
+        )],
+        unsupported_prefixes: &[],
     },
     ExtensionDefinition {
         name: "pg_trgm",

@@ -9,7 +9,9 @@ mod replication;
 mod result_fields;
 pub mod row_input;
 mod session;
+mod unaccent;
 mod user_function;
+mod uuid_generation;
 
 use celldb_sql_types::{
     AccumulatorFactory, Context, Cost, Function, Implementation, MAX_VALUE_BYTES, ResolvedCall,

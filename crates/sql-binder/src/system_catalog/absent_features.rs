@@ -68,6 +68,12 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         schemaname: Name, tablename: Name, policyname: Name, permissive: Text, roles: [Name],
         cmd: Text, qual: Text, with_check: Text,
     }),
+    define_relation!(System "pg_shseclabel" 3592 {
+        objoid: Oid, classoid: Oid, provider: Text, label: Text,
+    }),
+    define_relation!(System "pg_shdescription" 2396 {
+        objoid: Oid, classoid: Oid, description: Text,
+    }),
     define_relation!(System "pg_seclabels" 12099 {
         objoid: Oid, classoid: Oid, objsubid: Int4, objtype: Text, objnamespace: Oid, objname: Text,
         provider: Text, label: Text,

@@ -98,20 +98,27 @@ fn get_standard_constraints<'a>(
     objects: &'a Catalog,
     catalog: &'a Catalog,
 ) -> impl Iterator<Item = StandardConstraint<'a>> {
-    let declared_constraints = objects.get_constraints().filter(|(_, constraint)| !matches!(constraint, Constraint::Key(index, _) if index.is_exclusion())).map(|(table, constraint)| {
+    let constraints = objects.get_constraints().filter(|(_, constraint)| {
+        !matches!(constraint, Constraint::Key(index, _) if index.is_declared_exclusion())
+    });
+    let declared_constraints = constraints.map(|(table, constraint)| {
         let (kind, check_clause) = match constraint {
             Constraint::Key(index, _) if index.is_primary_key() => ("PRIMARY KEY", None),
             Constraint::Key(..) => ("UNIQUE", None),
             Constraint::ForeignKey(_) => ("FOREIGN KEY", None),
             Constraint::Check(check) => ("CHECK", Some(format!("({})", check.condition.text))),
         };
-        let deferral =
-            constraint.as_foreign_key().map_or(Deferral::NotDeferrable, |key| key.deferral);
+        let deferral = constraint.get_deferral();
+        let are_nulls_equal =
+            matches!(constraint, Constraint::Key(index, _) if index.options.are_nulls_equal);
         StandardConstraint {
             table,
             name: constraint.get_name().to_owned(),
             kind,
-            deferral, check_clause, are_nulls_equal: matches!(constraint, Constraint::Key(index, _) if index.options.are_nulls_equal), }
+            deferral,
+            check_clause,
+            are_nulls_equal,
+        }
     });
     declared_constraints.chain(objects.get_tables().flat_map(move |table| {
         table.columns.iter().filter(|column| column.is_not_null).map(move |column| {

@@ -107,7 +107,7 @@ impl SchemaEditor<'_> {
         self.set_primary_key_not_null(table_id)
     }
 
-    fn create_key_constraint(
+    pub(super) fn create_key_constraint(
         &mut self,
         table_id: Oid,
         is_primary: bool,
@@ -123,12 +123,12 @@ impl SchemaEditor<'_> {
         Ok(KeyConstraint {
             id: self.edit_catalog().allocate_id()?,
             is_primary,
-            exclusion_elements: Vec::new(),
+            exclusion: None,
             comment: None,
         })
     }
 
-    fn set_primary_key_not_null(&mut self, table_id: Oid) -> SqlResult<()> {
+    pub(super) fn set_primary_key_not_null(&mut self, table_id: Oid) -> SqlResult<()> {
         let column_ids =
             self.get_table(table_id)?.find_primary_key().and_then(Index::get_column_ids);
         column_ids.into_iter().flatten().try_for_each(|id| self.set_not_null(table_id, id))

@@ -1,7 +1,7 @@
 //! Adds exclusion constraints.
 
-use celldb_sql_catalog::{ExclusionElement, Index, KeyConstraint, Oid, Table};
-use celldb_sql_parser::ast::{ExclusionDefinition, IndexOptions};
+use celldb_sql_catalog::{Exclusion, ExclusionElement, Index, KeyConstraint, Oid, Table};
+use celldb_sql_parser::ast::{DeclaredKey, ExclusionDefinition, IndexOptions};
 use celldb_sql_types::{SqlError, SqlResult};
 
 use super::SchemaEditor;
@@ -15,12 +15,16 @@ impl SchemaEditor<'_> {
         name: Option<&str>,
         definition: &ExclusionDefinition,
     ) -> SqlResult<()> {
-        let ExclusionDefinition { method, elements, predicate } = definition;
-        let (id, constraint_id) =
-            (self.edit_catalog().allocate_id()?, self.edit_catalog().allocate_id()?);
+        let ExclusionDefinition { method, elements, predicate, deferral, declared_key } =
+            definition;
+        let id = self.edit_catalog().allocate_id()?;
+        let constraint =
+            self.create_key_constraint(table_id, *declared_key == Some(DeclaredKey::Primary))?;
         let table = self.get_table(table_id)?;
         if table.partitioning.key.is_some() {
-            return Err(SqlError::unsupported("an exclusion constraint on a partitioned table"));
+            return Err(SqlError::unsupported(
+                "an exclusion constraint or a deferrable key on a partitioned table",
+            ));
         }
         let mut declared_indexes = Vec::from_iter(0..elements.len());
         declared_indexes.sort_by_key(|&index| elements[index].1 != "=");
@@ -37,21 +41,22 @@ impl SchemaEditor<'_> {
         name.map(|name| self.check_relation_name(&self.catalog.qualify_name(table_id, name)))
             .transpose()?;
         let key_names = list_key_names(elements.iter().map(|(key, _)| key), &[]);
+        let key_names = Vec::from_iter(key_names.iter().map(String::as_str));
+        let (name_parts, suffix) = match declared_key {
+            Some(DeclaredKey::Primary) => (&[][..], "pkey"),
+            Some(DeclaredKey::Unique) => (&key_names[..], "key"),
+            None => (&key_names[..], "excl"),
+        };
+        let exclusion = Exclusion {
+            elements: exclusion_elements.collect(),
+            deferral: *deferral,
+            is_key: declared_key.is_some(),
+        };
         let index = Index {
             id,
-            name: self.choose_constraint_name(
-                name,
-                table,
-                &Vec::from_iter(key_names.iter().map(String::as_str)),
-                "excl",
-            )?,
+            name: self.choose_constraint_name(name, table, name_parts, suffix)?,
             is_unique: false,
-            constraint: Some(KeyConstraint {
-                id: constraint_id,
-                is_primary: false,
-                exclusion_elements: exclusion_elements.collect(),
-                comment: None,
-            }),
+            constraint: Some(KeyConstraint { exclusion: Some(exclusion), ..constraint }),
             keys: keys.collect::<SqlResult<_>>()?,
             included_column_ids: Vec::new(),
             predicate: predicate
@@ -61,7 +66,8 @@ impl SchemaEditor<'_> {
             options: IndexOptions { method: *method, are_nulls_equal: false },
             comment: None,
         };
-        self.add_index(table_id, index, false)
+        self.add_index(table_id, index, false)?;
+        self.set_primary_key_not_null(table_id)
     }
 
     /// Tests all rows, if the built `index` is an exclusion constraint.

@@ -114,6 +114,12 @@ fn find_referenced_key<'a>(
                 "there is no primary key for referenced table \"{table_name}\""
             )
         })?;
+        if index.is_deferrable_key() {
+            return Err(sql_error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "cannot use a deferrable primary key for referenced table \"{table_name}\""
+            ));
+        }
         return Ok((index, index.get_column_ids().unwrap_or_default()));
     }
     let column_ids = resolve_column_ids(parent, names)?;

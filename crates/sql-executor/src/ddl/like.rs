@@ -6,8 +6,8 @@ use celldb_sql_catalog::{
     Sequence, Table,
 };
 use celldb_sql_parser::ast::{
-    self, ColumnDefinition, ConstraintDefinition, ConstraintKind, CreateIndex, ExclusionDefinition,
-    Identity, IndexKeyDefinition, LikeProperty, QualifiedName, SequenceOption,
+    self, ColumnDefinition, ConstraintDefinition, ConstraintKind, CreateIndex, DeclaredKey,
+    ExclusionDefinition, Identity, IndexKeyDefinition, LikeProperty, QualifiedName, SequenceOption,
 };
 use celldb_sql_parser::parse_type_name;
 use celldb_sql_types::{SqlError, SqlResult};
@@ -134,6 +134,10 @@ impl SchemaEditor<'_> {
             });
             let definition = ExclusionDefinition {
                 method: index.options.method,
+                deferral: index.get_deferral(),
+                declared_key: index.is_deferrable_key().then(|| {
+                    if index.is_primary_key() { DeclaredKey::Primary } else { DeclaredKey::Unique }
+                }),
                 elements: elements.collect::<SqlResult<_>>()?,
                 predicate: index
                     .predicate

@@ -403,12 +403,7 @@ fn resolve_constraints(
             .get_constraints()
             .filter_map(|(table, constraint)| is_searched(table.id).then_some(constraint))
             .filter(|constraint| constraint.get_name() == name)
-            .map(|constraint| {
-                (
-                    constraint.get_id(),
-                    constraint.as_foreign_key().map_or(Deferral::NotDeferrable, |key| key.deferral),
-                )
-            });
+            .map(|constraint| (constraint.get_id(), constraint.get_deferral()));
         let triggers = catalog
             .get_triggers()
             .filter(|trigger| trigger.name == *name && is_searched(trigger.table_id))

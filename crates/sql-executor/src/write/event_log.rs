@@ -21,6 +21,8 @@ pub(super) enum EventKind {
     ReferencingKey,
     /// A referenced row has lost the key in the old values. After an update, it has the new ones.
     ReferencedKey,
+    /// A row has gained the key in the new values of a deferrable key or exclusion constraint.
+    ExclusionKey,
     /// Occurs only in [`RowMoves`](super::foreign_key::RowMoves).
     RowMove,
 }

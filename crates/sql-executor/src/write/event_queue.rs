@@ -12,6 +12,7 @@ use celldb_transaction::Command;
 
 use super::deferral::{ConstraintTiming, borrow_constraints, defer_event};
 use super::event_log::{Event, EventHeader, EventKind, EventLog, EventReader};
+use super::exclusion::ExclusionChecker;
 use super::foreign_key::{KeyChecker, KeyPrefetcher};
 use super::transition::TransitionList;
 use super::trigger::fire_queued_trigger;
@@ -133,6 +134,7 @@ impl EventQueue {
         environment: &Environment,
     ) -> SqlResult<()> {
         let (mut reader, mut key_checker) = (EventReader::default(), KeyChecker::default());
+        let mut exclusion_checker = ExclusionChecker::default();
         let mut key_prefetcher = KeyPrefetcher::default();
         while reader.position < self.log.get_end() {
             let (start, end) = (reader.position, self.log.get_end());
@@ -154,6 +156,9 @@ impl EventQueue {
                         .as_ref()
                         .is_some_and(|timing| timing.is_deferred(owner_id, deferral)) => {}
                     EventKind::RowMove => {}
+                    EventKind::ExclusionKey => {
+                        exclusion_checker.handle_event(&event, environment)?
+                    }
                     EventKind::StatementTrigger if self.is_replaced(&event) => {}
                     EventKind::RowTrigger | EventKind::StatementTrigger => {
                         fire_queued_trigger(&event, &mut self.transitions, environment)?

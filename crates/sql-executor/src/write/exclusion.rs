@@ -1,22 +1,26 @@
 //! Enforcement of exclusion constraints.
 
+use std::cell::Cell;
 use std::ops::Bound;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use celldb_sql_catalog::{Index, IndexKeyValue, Table};
+use celldb_sql_catalog::{Index, IndexKeyValue, Object, Table};
+use celldb_sql_parser::ast::{Deferral, TriggerOperation};
 use celldb_sql_types::{
     Context, Function, SqlError, SqlResult, Value, are_equal, count_steps, resolve_operator,
     sql_error,
 };
 use celldb_transaction::{
-    AccessPath, CommandKind, Direction, ExclusionCheck, IndexSchema, KeyRange, LockedRow,
+    AccessPath, Command, CommandKind, Direction, ExclusionCheck, IndexSchema, KeyRange, LockedRow,
     RowFilter, RowId, ScanColumn, ScanSpec, TableSchema,
 };
 
+use super::event_log::{Event, EventHeader, EventKind};
 use super::violation::format_values;
 use crate::environment::Environment;
 use crate::execution::Execution;
+use crate::table_schema::create_table_schema;
 
 /// One constraint of one table.
 pub(crate) struct ExclusionRule {
@@ -39,6 +43,33 @@ struct ConflictFilter {
 pub(crate) struct Conflict {
     row_id: RowId,
     keys: [Vec<Value>; 2],
+}
+
+/// Handles the events of deferrable constraints in one queue.
+#[derive(Default)]
+pub(super) struct ExclusionChecker {
+    rules: Vec<Arc<ExclusionRule>>,
+}
+
+impl ExclusionChecker {
+    pub fn handle_event(&mut self, event: &Event, environment: &Environment) -> SqlResult<()> {
+        let EventHeader { owner_id, table_id, .. } = event.header;
+        let is_owner = |index: &Index| {
+            index.constraint.as_ref().is_some_and(|constraint| constraint.id == owner_id)
+        };
+        if !self.rules.iter().any(|rule| is_owner(&rule.index))
+            && let Some(table) = environment.catalog.get_object(table_id).and_then(Object::as_table)
+            && let Some(index) = table.indexes.iter().find(|index| is_owner(index))
+        {
+            self.rules.extend(ExclusionRule::new(
+                table,
+                index,
+                &create_table_schema(table, environment.catalog)?,
+            )?);
+        }
+        let rule = self.rules.iter().find(|rule| is_owner(&rule.index));
+        rule.map_or(Ok(()), |rule| rule.check_written_key(event.new_values, environment))
+    }
 }
 
 impl RowFilter for ConflictFilter {
@@ -174,38 +205,113 @@ impl ExclusionRule {
         Ok(None)
     }
 
-    /// Tests `row`, which is about to be inserted or to replace `old_row`.
-    pub fn find_conflict(
+    /// Tests `row`, which is about to be inserted or to replace `old_row`, or queues that test.
+    pub(super) fn check_row(
         self: &Arc<Self>,
         old_row: Option<&LockedRow>,
         row: &[Value],
-        is_arbiter: bool,
         execution: &Execution,
-    ) -> SqlResult<Option<Conflict>> {
-        let environment = &execution.environment;
+    ) -> SqlResult<()> {
+        let (environment, command) = (&execution.environment, execution.get_command()?);
         let is_unchanged =
             |old: &LockedRow| self.list_used_columns().all(|index| old.values[index] == row[index]);
-        if old_row.is_some_and(is_unchanged) {
-            return Ok(None);
+        let key = if old_row.is_some_and(is_unchanged) {
+            None
+        } else {
+            self.compute_key(row, environment)?
+        };
+        let (Some(key), Some(constraint)) = (key, &self.index.constraint) else { return Ok(()) };
+        let deferral = self.index.get_deferral();
+        if deferral == Deferral::NotDeferrable {
+            let own_id = &|| Ok(Some(old_row.map(|old| old.row_id)));
+            return self.raise_violation(
+                self.find_conflict(&key, own_id, false, command, environment)?,
+                environment,
+            );
         }
-        let Some(key) = self.compute_key(row, environment)? else { return Ok(None) };
-        let conflict = std::cell::Cell::new(None);
+        let header = EventHeader {
+            kind: EventKind::ExclusionKey,
+            operation: TriggerOperation::Insert,
+            deferral,
+            owner_id: constraint.id,
+            table_id: self.scan.table.id,
+            row_id: 0,
+        };
+        execution.shared.events.borrow_mut().push(
+            header,
+            std::iter::empty(),
+            key.iter(),
+            &environment.state.space,
+        )
+    }
+
+    /// Implements the test of `ON CONFLICT DO NOTHING`.
+    pub(super) fn rejects_row(
+        self: &Arc<Self>,
+        row: &[Value],
+        execution: &Execution,
+    ) -> SqlResult<bool> {
+        let (environment, command) = (&execution.environment, execution.get_command()?);
+        let Some(key) = self.compute_key(row, environment)? else { return Ok(false) };
+        Ok(self.find_conflict(&key, &|| Ok(Some(None)), true, command, environment)?.is_some())
+    }
+
+    /// Tests one of the rows that have `key`, if any still has it.
+    fn check_written_key(
+        self: &Arc<Self>,
+        key: &[Value],
+        environment: &Environment,
+    ) -> SqlResult<()> {
+        let begin_command =
+            || environment.store.begin_command(CommandKind::Constraint, &[], environment);
+        let find_own_id = &|| {
+            let mut cursor = environment.store.open_cursor(&begin_command()?, &self.scan, None)?;
+            cursor.seek(KeyRange::from_prefix(key), Direction::Forward, environment)?;
+            let mut row = vec![Value::Null; self.scan.table.columns.len()];
+            Ok(cursor.fetch_row(&mut row, environment)?.map(Some))
+        };
+        self.raise_violation(
+            self.find_conflict(key, find_own_id, false, &begin_command()?, environment)?,
+            environment,
+        )
+    }
+
+    /// `find_own_id` returns `None` if the row with `key` is gone, and otherwise its id if it has one.
+    fn find_conflict(
+        self: &Arc<Self>,
+        key: &[Value],
+        find_own_id: &dyn Fn() -> SqlResult<Option<Option<RowId>>>,
+        is_arbiter: bool,
+        command: &Command,
+        environment: &Environment,
+    ) -> SqlResult<Option<Conflict>> {
+        let conflict = Cell::new(None);
         let search_row = &|| {
-            let own_id = old_row.map(|old| old.row_id);
-            let found = self.search_conflict(&key, own_id, CommandKind::Constraint, environment)?;
+            let search =
+                |own_id| self.search_conflict(key, own_id, CommandKind::Constraint, environment);
+            let found = find_own_id()?.map_or(Ok(None), search)?;
             let row_id = found.as_ref().map(|conflict| conflict.row_id);
             conflict.set(found);
             Ok(row_id)
         };
         let (index_number, prefix) = (self.index_number, &key[..self.prefix_length]);
         let check = ExclusionCheck { index_number, prefix, search_row, is_arbiter };
-        execution.store.check_exclusion(
-            execution.get_command()?,
-            &self.scan.table,
-            check,
-            environment,
-        )?;
+        environment.store.check_exclusion(command, &self.scan.table, check, environment)?;
         Ok(conflict.take())
+    }
+
+    fn raise_violation(
+        &self,
+        conflict: Option<Conflict>,
+        environment: &Environment,
+    ) -> SqlResult<()> {
+        let Some(conflict) = conflict else { return Ok(()) };
+        Err(self.create_violation(
+            environment.catalog.get_table(self.scan.table.id)?,
+            &conflict,
+            false,
+            environment,
+        ))
     }
 
     /// Tests a stored row of a table that DDL has locked.
@@ -246,6 +352,11 @@ impl ExclusionRule {
         });
         let name = &self.index.name;
         let error = match is_stored {
+            _ if self.index.is_deferrable_key() => sql_error!(
+                UNIQUE_VIOLATION,
+                "duplicate key value violates unique constraint \"{name}\""
+            )
+            .with_detail(format!("Key {own_key} already exists.")),
             true => {
                 sql_error!(EXCLUSION_VIOLATION, "could not create exclusion constraint \"{name}\"")
                     .with_detail(format!("Key {own_key} conflicts with key {other_key}."))

@@ -186,7 +186,7 @@ impl Insert {
             if let Some(rule) =
                 self.writer.exclusion_rules.iter().find(|rule| rule.get_path() == *path)
             {
-                if rule.find_conflict(None, row, true, execution)?.is_some() {
+                if rule.rejects_row(row, execution)? {
                     return Ok(Some(KeyConflict { locked_row: None }));
                 }
             } else if condition.test(registers, execution)?

@@ -186,12 +186,9 @@ impl TableWriter {
         execution: &Execution,
     ) -> SqlResult<LockedRow> {
         let (command, environment) = (execution.get_command()?, &execution.environment);
-        for rule in &self.exclusion_rules {
-            if let Some(conflict) = rule.find_conflict(old_row, &row, false, execution)? {
-                let table = environment.catalog.get_table(self.schema.id)?;
-                return Err(rule.create_violation(table, &conflict, false, environment));
-            }
-        }
+        self.exclusion_rules
+            .iter()
+            .try_for_each(|rule| rule.check_row(old_row, &row, execution))?;
         let outcome = match old_row {
             Some(old_row) => {
                 execution.store.update_row(command, &self.schema, old_row, &row, environment)?

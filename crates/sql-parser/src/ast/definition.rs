@@ -287,6 +287,15 @@ pub struct ExclusionDefinition {
     /// Each key with its operator.
     pub elements: Vec<(IndexKeyDefinition, String)>,
     pub predicate: Option<Expr>,
+    pub deferral: Deferral,
+    /// A deferrable key is an exclusion constraint with `=`, so that its index may hold duplicates.
+    pub declared_key: Option<DeclaredKey>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DeclaredKey {
+    Primary,
+    Unique,
 }
 
 impl ExclusionDefinition {

@@ -328,10 +328,7 @@ impl Parser<'_> {
                 return Err(sql_error!(SYNTAX_ERROR, "misplaced DEFERRABLE clause")
                     .with_position(position.0));
             }
-            _ => {
-                let feature = "a DEFERRABLE primary key, unique or exclusion constraint";
-                return Err(self.create_unsupported_error(feature).with_position(position.0));
-            }
+            (deferral, _) => kind = self.make_deferrable(kind, deferral)?,
         }
         Ok(ConstraintDefinition { name, kind, is_not_valid: false })
     }

@@ -66,7 +66,7 @@ impl Bound {
                 Value::Int(integer::check_range(i128::from(number) + 1, subtype)?)
             }
             Value::Date(date) if self.is_after && date.is_finite() => {
-                Value::Date(Date::new((i64::from(date.0) + 1).into())?)
+                Value::Date(Date::new(i64::from(date.0) + 1)?)
             }
             _ => return Ok(self),
         };
