@@ -3,7 +3,7 @@
 # network namespace. Needs nft, ip, unshare, and root or unprivileged user namespaces.
 #
 # Usage: rehearse_region.sh CELLDB CELLS DATABASES_PER_CELL RATE_PER_CELL SCENARIO [RUN OPTION...]
-# HAS_TLS=1 and HAS_ARCHIVE=1 turn those on.
+# HAS_TLS=1, HAS_ARCHIVE=1 and IS_COLD=1 turn those on.
 set -euo pipefail
 
 if [[ -z ${IS_IN_NAMESPACE:-} ]]; then
@@ -38,9 +38,13 @@ c = $(format_hosts 3 $((3 * cell_count)))
 EOF
 run_step configure "$directory/hosts.toml" --cells "$cell_count" --data-directory "$directory/data" \
     --databases-per-cell "$database_count" --rate-per-cell "$rate" \
-    ${HAS_TLS:+--tls} ${HAS_ARCHIVE:+--archive "$directory/archive"}
+    ${IS_COLD:+--cold} ${HAS_TLS:+--tls} ${HAS_ARCHIVE:+--archive "$directory/archive"}
 trap 'run_step remove && rm -r "$directory"' EXIT
 run_step start
 run_step create
+if [[ -n ${IS_COLD:-} ]]; then
+    run_step load --results "$directory/load-results"
+    run_step restart
+fi
 run_step run --results "$directory/results" "$@"
-run_step report "$directory/results"
+run_step report "$directory/results" --breakdown ${IS_COLD:+--load-results "$directory/load-results"}

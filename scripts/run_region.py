@@ -17,24 +17,28 @@ import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Any
 
 from comparison.system import run_command
+from multihost.breakdown import format_load_breakdown, format_run_breakdown
 from multihost.host import Host
 from multihost.layout import LOADING_CONFIG_NAME, ROLES, Layout, place_region, plan_cell
+from multihost.loading import load_cold_data
 from multihost.network import ShellNetwork
 from multihost.report import format_report, list_violations
-from multihost.results import Results, get_result_path
-from multihost.runner import load_cold_data, run_host
+from multihost.results import HostResults, Results, get_result_path
+from multihost.runner import run_host
 from multihost.scenarios import ISOLATION, SCENARIOS, Run
 
 HOST_STEPS = {
     "start": "start the nodes that are not running, and wait until the region is healthy",
     "create": "create the databases",
-    "load": "load cold data",
+    "load": "load cold data; with --host, write that host's results to standard output",
     "restart": "restart the nodes with the small caches of cold data",
     "run": "run a scenario; with --host, write that host's results to standard output",
     "remove": "kill the nodes and delete their data",
 }
+RESULT_DIRECTORIES = {"load": "load-results", "run": "results"}
 
 
 def add_configure_arguments(parser: argparse.ArgumentParser) -> None:
@@ -53,7 +57,6 @@ def add_configure_arguments(parser: argparse.ArgumentParser) -> None:
 
 def add_run_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("scenario", choices=[*SCENARIOS, ISOLATION])
-    parser.add_argument("--results", type=Path, default=Path("results"), help="output directory")
     parser.add_argument("--loading-seconds", type=int, default=90, help="time until the load")
     parser.add_argument("--start-at", type=int, help="Unix time of the load; needed with --host")
     parser.add_argument("--warm-up-seconds", type=int, default=5)
@@ -90,9 +93,15 @@ def parse_arguments() -> argparse.Namespace:
     add_configure_arguments(steps.add_parser("configure", help="write the layout and region.toml"))
     host_steps = {name: steps.add_parser(name, help=text) for name, text in HOST_STEPS.items()}
     add_run_arguments(host_steps["run"])
+    for name, directory in RESULT_DIRECTORIES.items():
+        host_steps[name].add_argument(
+            "--results", type=Path, default=Path(directory), help="output directory"
+        )
     report = steps.add_parser("report", help="merge the results; exit with 1 if a check failed")
     report.add_argument("results", type=Path, help="a directory with HOST.json.gz for each host")
     report.add_argument("--plot", type=Path, help="an image file for the timeline")
+    report.add_argument("--breakdown", action="store_true", help="also show where the time goes")
+    report.add_argument("--load-results", type=Path, help="the same for that output of `load`")
     arguments = parser.parse_args()
     if arguments.step == "run" and arguments.host and not arguments.start_at:
         parser.error("run needs --start-at with --host")
@@ -115,6 +124,10 @@ def configure_region(arguments: argparse.Namespace) -> None:
     print(f"nodes per zone and cell: {counts}; hosts: {len(layout.list_hosts())}")
 
 
+def write_results(results: dict[str, Any]) -> None:
+    sys.stdout.buffer.write(gzip.compress(json.dumps(results, separators=(",", ":")).encode()))
+
+
 def run_local_step(arguments: argparse.Namespace, layout: Layout) -> None:
     if arguments.host not in layout.list_hosts():
         raise ValueError(f"--host {arguments.host} is not in the layout")
@@ -123,11 +136,13 @@ def run_local_step(arguments: argparse.Namespace, layout: Layout) -> None:
     is_loading = layout.is_cold and arguments.step == "start"
     config_path = arguments.directory / (LOADING_CONFIG_NAME if is_loading else "region.toml")
     host = Host(arguments.host, layout, arguments.celldb, config_path)
+    if arguments.step == "load":
+        write_results(load_cold_data(host))
+        return
     if arguments.step != "run":
         steps: dict[str, Callable[[Host], None]] = {
             "start": Host.start_nodes,
             "create": Host.create_databases,
-            "load": load_cold_data,
             "restart": Host.restart_for_cold_data,
             "remove": Host.remove_nodes,
         }
@@ -147,8 +162,7 @@ def run_local_step(arguments: argparse.Namespace, layout: Layout) -> None:
         storm_client_count=arguments.storm_clients,
     )
     commands = arguments.partition_commands
-    results = run_host(host, run, ShellNetwork(*commands) if commands else None)
-    sys.stdout.buffer.write(gzip.compress(json.dumps(results, separators=(",", ":")).encode()))
+    write_results(run_host(host, run, ShellNetwork(*commands) if commands else None))
 
 
 def run_remote_steps(arguments: argparse.Namespace, layout: Layout) -> None:
@@ -157,6 +171,7 @@ def run_remote_steps(arguments: argparse.Namespace, layout: Layout) -> None:
     if arguments.step == "run":
         start_time = arguments.start_at or int(time.time()) + arguments.loading_seconds
         step_arguments.append(f"--start-at={start_time}")
+    if arguments.step in RESULT_DIRECTORIES:
         arguments.results.mkdir(parents=True, exist_ok=True)
     with ExitStack() as stack:
         for host in layout.list_hosts():
@@ -164,7 +179,7 @@ def run_remote_steps(arguments: argparse.Namespace, layout: Layout) -> None:
             command = shlex.split(arguments.remote_shell.replace("{host}", host))
             command.append(f"cd {shlex.quote(os.getcwd())} && {step}")
             output = None
-            if arguments.step == "run":
+            if arguments.step in RESULT_DIRECTORIES:
                 output = stack.enter_context(get_result_path(arguments.results, host).open("wb"))
             processes[host] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output)
         if failed_hosts := [host for host, process in processes.items() if process.wait()]:
@@ -174,6 +189,10 @@ def run_remote_steps(arguments: argparse.Namespace, layout: Layout) -> None:
 def print_report(arguments: argparse.Namespace, layout: Layout) -> None:
     results = Results(layout, arguments.results)
     print(format_report(results), end="\n\n")
+    if arguments.load_results:
+        print(format_load_breakdown(HostResults(layout, arguments.load_results)), end="\n\n")
+    if arguments.breakdown and results.run.scenario != ISOLATION:
+        print(format_run_breakdown(results), end="\n\n")
     if arguments.plot:
         # Only this option needs matplotlib.
         from multihost.plot import save_timeline

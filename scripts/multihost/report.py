@@ -163,6 +163,8 @@ def format_summary(results: Results) -> str:
         ]
         peak_mib = max(max(values, default=0) for values in sizes) / 2**20
         lines.append(f"Role {role}: {len(nodes)} nodes, each with at most {peak_mib:,.0f} MiB")
+    if results.lost_hosts:
+        lines.append(f"Hosts without results, whose use is not counted: {len(results.lost_hosts)}")
     if storms := [report["storm"] for report in reports if report.get("storm")]:
         client_count = sum(storm["connected_count"] for storm in storms)
         seconds = max(storm["seconds"] for storm in storms)

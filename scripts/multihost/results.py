@@ -79,13 +79,36 @@ class Completions:
         return max(max(histograms[kind], default=0) for kind in PAYMENT_KINDS) / 1e6
 
 
-class Results:
+class HostResults:
+    """The output of one step. That of a host that lost power during the step is an empty file."""
+
     def __init__(self, layout: Layout, directory: Path) -> None:
         self.layout = layout
-        self.hosts = {
-            host: json.loads(gzip.decompress(get_result_path(directory, host).read_bytes()))
-            for host in layout.list_hosts()
+        outputs = {
+            host: get_result_path(directory, host).read_bytes() for host in layout.list_hosts()
         }
+        self.hosts = {
+            host: json.loads(gzip.decompress(output)) for host, output in outputs.items() if output
+        }
+        self.lost_hosts = [host for host in outputs if host not in self.hosts]
+        if lost_clients := list(filter(layout.find_client_cell, self.lost_hosts)):
+            raise ValueError(f"{directory} has no results of the clients {lost_clients}")
+
+    def list_counter_values(self, host: str, source: str, key: str, offsets: range) -> list[float]:
+        """Returns the samples of counter `key` of `source`, which is `host` or one of its nodes."""
+        samples = self.hosts.get(host, {}).get("samples", [])[offsets.start : offsets.stop + 1]
+        return [sample[source][key] for sample in samples if key in sample[source]]
+
+    def get_increase(self, host: str, source: str, key: str, offsets: range) -> float:
+        values = self.list_counter_values(host, source, key, offsets)
+        return values[-1] - values[0] if values else 0.0
+
+
+class Results(HostResults):
+    """The output of the step `run`."""
+
+    def __init__(self, layout: Layout, directory: Path) -> None:
+        super().__init__(layout, directory)
         runs = [Run(**result["run"]) for result in self.hosts.values()]
         if any(run != runs[0] for run in runs):
             raise ValueError(f"{directory} holds the results of different runs")
@@ -95,7 +118,10 @@ class Results:
         """The completions of each second, by cell."""
 
     def merge_timelines(self, cell: str, key: str) -> list[Completions]:
-        timelines = [self.hosts[host][key]["timeline"] for host in self.layout.clients[cell]]
+        return self.merge_host_timelines(self.layout.clients[cell], key)
+
+    def merge_host_timelines(self, hosts: list[str], key: str) -> list[Completions]:
+        timelines = [self.hosts[host][key]["timeline"] for host in hosts]
         seconds: list[list[Completions]] = [[] for _ in range(self.run.end_offset)]
         for timeline in timelines:
             for interval in timeline:
@@ -105,22 +131,16 @@ class Results:
         return [Completions.merge(parts) for parts in seconds]
 
     def merge_period(self, cell: str, offsets: range) -> Completions:
+        return self.merge_seconds(self.timelines[cell], offsets)
+
+    def merge_seconds(self, timeline: list[Completions], offsets: range) -> Completions:
         """The last period of a run includes the backlog that drains after the load has ended."""
         stop = None if offsets.stop == self.run.end_offset else offsets.stop
-        return Completions.merge(self.timelines[cell][offsets.start : stop])
+        return Completions.merge(timeline[offsets.start : stop])
 
     def count_successes(self, cell: str, offsets: range) -> int:
         seconds = self.timelines[cell][offsets.start : offsets.stop]
         return sum(second.count_requests() - second.failure_count for second in seconds)
-
-    def list_counter_values(self, host: str, source: str, key: str, offsets: range) -> list[float]:
-        """Returns the samples of counter `key` of `source`, which is `host` or one of its nodes."""
-        samples = self.hosts[host]["samples"][offsets.start : offsets.stop + 1]
-        return [sample[source][key] for sample in samples if key in sample[source]]
-
-    def get_increase(self, host: str, source: str, key: str, offsets: range) -> float:
-        values = self.list_counter_values(host, source, key, offsets)
-        return values[-1] - values[0] if values else 0.0
 
     def get_control_result(self, key: str) -> Any:
         [control] = self.layout.find_nodes(role="control")

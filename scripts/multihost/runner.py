@@ -5,7 +5,7 @@ starts and ends on time even on a host that is cut off.
 """
 
 import json
-import os
+import re
 import signal
 import subprocess
 import sys
@@ -22,7 +22,7 @@ from .host import Host
 from .layout import TenantSet
 from .network import Network, NftNetwork
 from .scenarios import ISOLATION, STORM, Faults, Run, get_dark_zone
-from .usage import describe_machine, take_sample
+from .usage import describe_machine, list_takeovers, take_sample
 
 # `celldb status` reads every cell's map, so it runs before the load.
 STATUS_OFFSET = -3
@@ -48,16 +48,6 @@ def start_bench(
     return start_shard(host, tenant_set, arguments)
 
 
-def load_cold_data(host: Host) -> None:
-    """Loads with the seeds that `run` has by default."""
-    if cell := host.layout.find_client_cell(host.name):
-        arguments = [*cold_data.BENCH_OPTIONS, *cold_data.LOAD_OPTIONS]
-        arguments += [f"--seed={1 + host.layout.cells.index(cell)}", f"--threads={os.cpu_count()}"]
-        report = wait_for_report(host, start_shard(host, host.layout.get_tenants(cell), arguments))
-        if not report["passed"]:
-            raise RuntimeError(f"the loaded data failed its audit: {report['audit']}")
-
-
 def start_shard(host: Host, tenant_set: TenantSet, arguments: list[str]) -> subprocess.Popen[str]:
     clients = host.layout.clients[tenant_set.cell]
     options = {
@@ -78,7 +68,9 @@ def wait_for_report(host: Host, bench: subprocess.Popen[str]) -> Any:
     for line in errors.splitlines():
         if line.startswith("the load starts"):
             print(f"{host.name}: {line}", file=sys.stderr)
-    return json.loads(output)
+    progress = re.findall(r"^loading: (\d+) of \d+ databases, (\S+) s", errors, re.MULTILINE)
+    loaded_counts = [(float(seconds), int(count)) for count, seconds in progress]
+    return json.loads(output) | {"loaded_counts": loaded_counts}
 
 
 def start_sale(host: Host, run: Run, tenant_set: TenantSet, rate: float) -> subprocess.Popen[str]:
@@ -186,4 +178,5 @@ def run_host(host: Host, run: Run, network: Network | None) -> dict[str, Any]:
                 faults.end_faults()
                 faults.abusive_bench.send_signal(signal.SIGCONT)
         results = {key: task.result() for key, task in tasks.items()}
+        results["takeovers"] = list_takeovers(host, run.start_time)
         return results | {"run": asdict(run), "machine": describe_machine()}
