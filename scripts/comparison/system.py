@@ -56,12 +56,10 @@ def count_stored_bytes(directory: Path, part: str) -> int:
 def has_exited(pid: int) -> bool:
     """Returns whether every thread has ended, and so released the process's ports and locks."""
     try:
-        threads = Path(f"/proc/{pid}/task").iterdir()
-        return all(
-            (thread / "stat").read_text().rpartition(")")[2].split()[0] == "Z" for thread in threads
-        )
+        status = Path(f"/proc/{pid}/status").read_text().splitlines()
     except (FileNotFoundError, ProcessLookupError):
         return True
+    return "State:\tZ (zombie)" in status and "Threads:\t1" in status
 
 
 def wait_until(

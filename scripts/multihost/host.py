@@ -91,7 +91,7 @@ class Host:
         """Control's host then waits for the whole region."""
         self.restart_nodes([self.config_path] * len(self.nodes))
         if self.runs_control:
-            self.run_celldb("status", "--wait=1800")
+            self.run_celldb("status", "--wait=120")
 
     def remove_nodes(self) -> None:
         """Kills the nodes and deletes their data. Their log files stay."""
