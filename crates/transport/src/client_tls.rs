@@ -21,7 +21,10 @@ use x509_cert::ext::pkix::SubjectAltName;
 use x509_cert::ext::pkix::name::GeneralName;
 
 use crate::credentials::{Credentials, Reloadable};
-use crate::tls::{INTERNAL_DOMAIN, TlsError, build_roots, connect_to_node, create_provider};
+use crate::tls::{
+    INTERNAL_DOMAIN, TlsError, build_roots, connect_to_node, create_provider,
+    create_server_provider,
+};
 
 const POSTGRES_PROTOCOL: &[u8] = b"postgresql";
 /// The ALPN protocol of a router that has ended its client's TLS.
@@ -57,7 +60,7 @@ impl TlsIdentity {
     fn build(Credentials { authorities, chain, key }: &Credentials) -> Result<Arc<Self>, TlsError> {
         let roots = build_roots(authorities)?;
         let build_server = |verifier: Arc<dyn ClientCertVerifier>, protocols: &[&[u8]]| {
-            let mut server = ServerConfig::builder_with_provider(create_provider())
+            let mut server = ServerConfig::builder_with_provider(create_server_provider())
                 .with_safe_default_protocol_versions()?
                 .with_client_cert_verifier(verifier)
                 .with_single_cert(chain.clone(), key.clone_key())?;
@@ -152,4 +155,42 @@ fn hash_certificate(certificate: &[u8]) -> Option<Vec<u8>> {
         _ => return None,
     };
     Some(digest::digest(algorithm, certificate).as_ref().to_vec())
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio_rustls::rustls::crypto::CryptoProvider;
+    use tokio_rustls::rustls::crypto::ring::kx_group::{SECP256R1, SECP384R1, X25519};
+    use tokio_rustls::rustls::pki_types::PrivatePkcs8KeyDer;
+    use tokio_rustls::rustls::{HandshakeKind, NamedGroup};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn accepts_the_first_key_share_of_a_client_that_also_lists_p384() {
+        let certified = rcgen::generate_simple_self_signed(["gateway".to_owned()]).unwrap();
+        let chain = vec![certified.cert.der().clone()];
+        let key = PrivatePkcs8KeyDer::from(certified.signing_key.serialize_der()).into();
+        let credentials = Credentials { authorities: chain.clone(), chain, key };
+        let identity = TlsIdentity::build(&credentials).unwrap();
+        for (kx_groups, expected) in [
+            (create_provider().kx_groups.clone(), NamedGroup::X25519),
+            (vec![SECP256R1, SECP384R1, X25519], NamedGroup::secp256r1),
+        ] {
+            let provider = CryptoProvider { kx_groups, ..Arc::unwrap_or_clone(create_provider()) };
+            let config = ClientConfig::builder_with_provider(provider.into())
+                .with_safe_default_protocol_versions()
+                .unwrap()
+                .with_root_certificates(build_roots(&credentials.authorities).unwrap())
+                .with_no_client_auth();
+            let (client_socket, server_socket) = tokio::io::duplex(1 << 16);
+            let connector = TlsConnector::from(Arc::new(config));
+            let connection = connector.connect("gateway".try_into().unwrap(), client_socket);
+            let (client, _server) =
+                tokio::try_join!(connection, identity.accept(server_socket)).unwrap();
+            let session = client.get_ref().1;
+            assert_eq!(session.negotiated_key_exchange_group().unwrap().name(), expected);
+            assert_eq!(session.handshake_kind(), Some(HandshakeKind::Full));
+        }
+    }
 }

@@ -12,7 +12,7 @@ use tokio_rustls::rustls::pki_types::pem;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
 use tokio_rustls::rustls::version::TLS13;
-use tokio_rustls::rustls::{self, ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::rustls::{self, ClientConfig, NamedGroup, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::credentials::{Credentials, Reloadable, read_certificates};
@@ -61,7 +61,7 @@ impl TlsContext {
         let verifier =
             WebPkiClientVerifier::builder_with_provider(Arc::clone(&roots), create_provider())
                 .build()?;
-        let mut server = ServerConfig::builder_with_provider(create_provider())
+        let mut server = ServerConfig::builder_with_provider(create_server_provider())
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain.clone(), key.clone_key())?;
@@ -106,12 +106,24 @@ pub fn load_gateway_client_tls(ca_certificate: &Path) -> Result<ClientConfig, Tl
 }
 
 /// Returns the cryptography that all TLS connections use.
+///
+/// A client sends a key share for the first group. It lists P-384 for servers that require it.
 #[expect(
     deprecated,
     reason = "ring lacks post-quantum key exchange, but builds with only a C compiler"
 )]
 pub fn create_provider() -> Arc<CryptoProvider> {
-    Arc::new(ring::default_provider())
+    use ring::kx_group::{SECP256R1, SECP384R1, X25519};
+    let kx_groups = vec![X25519, SECP256R1, SECP384R1];
+    Arc::new(CryptoProvider { kx_groups, ..ring::default_provider() })
+}
+
+/// Omits P-384, which the library's server selects whenever a client lists it. That key exchange
+/// takes most of a login's CPU time, and one more round trip. See `journal/reconnect-storms.md`.
+pub(crate) fn create_server_provider() -> Arc<CryptoProvider> {
+    let mut provider = Arc::unwrap_or_clone(create_provider());
+    provider.kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
+    Arc::new(provider)
 }
 
 pub(crate) fn build_roots(authorities: &[CertificateDer]) -> Result<Arc<RootCertStore>, TlsError> {

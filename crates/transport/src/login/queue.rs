@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// Half of the `connect_timeout` of the printed URL, which leaves the other half for the login.
-const MAX_FRESH_AGE: Duration = Duration::from_secs(1);
+/// Half of the shortest connect timeout in `docs/clients.md`, which leaves the other half for the
+/// login.
+const MAX_FRESH_AGE: Duration = Duration::from_millis(500);
 
 pub(super) struct LoginQueue<T> {
     /// With their arrival times, oldest first.
@@ -72,11 +73,20 @@ mod tests {
         assert_eq!(order, [1500, 1600, 200, 0]);
     }
 
-    /// Clients retry at once after a 2 s timeout, and a login takes 300 ms after its start.
     #[test]
     fn no_login_is_wasted_in_a_storm_of_ten_times_the_capacity() {
+        assert_storm_wastes_no_login(Duration::from_secs(2));
+    }
+
+    #[test]
+    fn no_login_is_wasted_on_clients_with_a_timeout_of_one_second() {
+        assert_storm_wastes_no_login(Duration::from_secs(1));
+    }
+
+    /// Clients retry at once after `timeout`, and a login takes 300 ms after its start.
+    fn assert_storm_wastes_no_login(timeout: Duration) {
         const CLIENT_COUNT: usize = 20_000;
-        let (timeout, login_time) = (Duration::from_secs(2), Duration::from_millis(300));
+        let login_time = Duration::from_millis(300);
         let (mut queue, start_time) = (LoginQueue::new(), Instant::now());
         let mut deadlines: Vec<_> = (0..CLIENT_COUNT as u32)
             .map(|index| Some(start_time + timeout * index / CLIENT_COUNT as u32))
