@@ -27,6 +27,7 @@ mod pages;
 mod preemption;
 mod receipts;
 mod scheduler;
+mod seen_lsns;
 mod session;
 mod session_changes;
 mod session_table;

@@ -18,6 +18,7 @@ use crate::database::DatabaseState;
 use crate::interrupt::Interrupt;
 use crate::migration::save_lock_key;
 use crate::preemption::run_preemptible;
+use crate::seen_lsns::SeenLsns;
 use crate::session_changes::SessionChanges;
 use crate::storage::DatabaseStorage;
 use crate::transaction::TransactionContext;
@@ -128,7 +129,7 @@ pub(crate) struct SessionState {
     /// Whether a transaction has lost its tables to waiting writers. Its retry takes no database lock.
     pub has_stalled_writers: Cell<bool>,
     is_waiting_for_advisory_lock: Cell<bool>,
-    pub visible_lsn: Rc<Cell<Lsn>>,
+    pub seen_lsns: Rc<SeenLsns>,
     has_live_read: Cell<bool>,
     /// How many of the request's next statements [`Session::prefetch_pages`] has covered.
     pub prefetched_statement_count: Cell<usize>,
@@ -153,7 +154,7 @@ impl Session {
             has_lost_exclusion: Cell::default(),
             has_stalled_writers: Cell::default(),
             is_waiting_for_advisory_lock: Cell::default(),
-            visible_lsn: Rc::default(),
+            seen_lsns: Rc::default(),
             prefetched_statement_count: Cell::new(0),
             has_live_read: Cell::default(),
         });
@@ -209,7 +210,13 @@ impl Session {
 
     /// Returns the LSN on which everything that this session has read or committed depends.
     pub fn get_visible_lsn(&self) -> Lsn {
-        self.0.visible_lsn.get()
+        self.0.seen_lsns.get_visible_lsn()
+    }
+
+    /// Like [`get_visible_lsn`](Self::get_visible_lsn), without the commits that have changed nothing
+    /// that the session has read. It covers only compilation, and data statements that have succeeded.
+    pub fn get_dependency_lsn(&self) -> Lsn {
+        self.0.seen_lsns.get_dependency_lsn(self.0.database.header_lsn.get())
     }
 
     /// Returns whether the session has used an advisory lock, a sequence or a transaction id since
@@ -310,13 +317,13 @@ impl SessionState {
 
     /// Records that the session may have seen everything that the database has appended.
     pub fn observe_database(&self) {
-        self.visible_lsn.set(self.database.last_lsn.get());
+        self.seen_lsns.record_dependency(self.database.last_lsn.get());
     }
 
     /// Records that the session has seen the position of a sequence, which depends on no later commit.
     pub fn observe_header(&self) {
         self.has_live_read.set(true);
-        self.visible_lsn.update(|lsn| lsn.max(self.database.header_lsn.get()));
+        self.seen_lsns.record_dependency(self.database.header_lsn.get());
     }
 
     /// Returns [`Acquisition::Blocked`] only if `should_wait` is false.

@@ -35,6 +35,8 @@ pub struct OutputGate {
     needs_round: bool,
     /// The open transaction has called [`record_live_read`](Self::record_live_read).
     has_live_read: bool,
+    /// Pending output may depend on any commit in the session's snapshots.
+    has_untracked_read: bool,
 }
 
 impl OutputGate {
@@ -56,6 +58,16 @@ impl OutputGate {
         }
     }
 
+    /// Records a read whose dependencies the engine does not report one by one.
+    pub fn record_untracked_read(&mut self) {
+        self.has_untracked_read = true;
+    }
+
+    /// Returns the LSN on which the pending output of `engine` depends.
+    pub fn select_lsn(&self, engine: &celldb_engine::Session) -> Lsn {
+        if self.has_untracked_read { engine.get_visible_lsn() } else { engine.get_dependency_lsn() }
+    }
+
     /// Records the use of state that is outside the snapshot, such as a lock or a sequence. A later
     /// owner has its own, so the confirmation of the snapshot does not cover it.
     pub fn record_live_read(&mut self) {
@@ -68,6 +80,7 @@ impl OutputGate {
 
     /// Call this before `plan` runs. It may lock rows or tables without writing any.
     pub fn record_plan(&mut self, plan: &Plan) {
+        self.has_untracked_read |= !plan.is_data_statement();
         let is_plain_query = plan.is_read_only() && plan.is_data_statement();
         if !plan.always_writes() && !is_plain_query {
             self.record_live_read();
@@ -99,7 +112,7 @@ impl OutputGate {
     /// Records that the log has confirmed `condition`.
     pub fn confirm(&mut self, condition: GateCondition) {
         self.confirmed_lsn = self.confirmed_lsn.max(condition.lsn);
-        self.needs_round = false;
+        (self.needs_round, self.has_untracked_read) = (false, false);
         if self.snapshot == Snapshot::Unconfirmed {
             self.snapshot = Snapshot::Confirmed;
         }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use celldb_sql_types::{Context, SqlResult, Term, Value, count_steps};
 
+use crate::dependencies::DependencyTracker;
 use crate::key::{IndexEntry, create_row_key};
 use crate::read_set::{Claim, Read, ReadNumber, ReadSet, ReadVersions};
 use crate::term_cursor::TermCursor;
@@ -26,6 +27,8 @@ pub struct Cursor {
     stored_position: Position<RowId>,
     written: Option<Box<WrittenRows>>,
     recorder: Option<ReadRecorder>,
+    /// With the used columns. `None` if all changes of those are durable.
+    dependencies: Option<(DependencyTracker, ColumnSet)>,
 }
 
 /// The state of one of the two inputs of the merge.
@@ -58,13 +61,21 @@ pub(crate) struct ReadRecorder {
 }
 
 impl Cursor {
-    pub(crate) fn new(command: &Command, scan: &Arc<ScanSpec>) -> SqlResult<Self> {
+    pub(crate) fn new(
+        command: &Command,
+        scan: &Arc<ScanSpec>,
+        dependencies: &DependencyTracker,
+    ) -> SqlResult<Self> {
         let written = command.0.find_visible_writes(scan.table.id).map(|writes| {
             let order = KeyOrder::new(&scan.table, scan.path);
             let remaining = IndexEntry::from_range(&order, &KeyRange::ALL);
             Box::new(WrittenRows { writes, remaining, position: Position::AfterLast })
         });
+        let columns = ColumnSet::from_iter(scan.columns.iter().map(|column| column.column_index));
+        let columns = columns.union(scan.table.get_key_columns(scan.path));
+        let has_pending_change = dependencies.has_pending_change(&scan.table, columns);
         Ok(Self {
+            dependencies: has_pending_change.then(|| (dependencies.clone(), columns)),
             command: command.clone(),
             scan: scan.clone(),
             range: KeyRange::ALL,
@@ -251,8 +262,12 @@ impl Cursor {
 
     /// Records the whole range, which a suspended scan may still traverse.
     fn begin_read(&mut self) {
-        let Some(recorder) = &mut self.recorder else { return };
         let ScanSpec { table, path, .. } = &*self.scan;
+        if let Some((dependencies, columns)) = &self.dependencies {
+            let version = self.command.0.select_snapshot(table.id).get_version();
+            dependencies.record_range(table, *path, &self.range, *columns, version);
+        }
+        let Some(recorder) = &mut self.recorder else { return };
         let is_open = !is_unique_lookup(&self.scan, &self.range);
         let read = Read {
             is_open,

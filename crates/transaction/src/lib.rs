@@ -10,9 +10,11 @@
 //!   protected by a lock. Before a rollback releases such a lock, the fact moves to the read set.
 //! - TXN-4: the snapshot advances only over commits that conflict with no read, and not once frozen.
 //! - TXN-5: a writer commits directly after the version up to which it has validated its reads.
+//! - TXN-6: each read reports the last commit without which its result could differ.
 
 mod command;
 mod cursor;
+mod dependencies;
 mod history;
 mod key;
 mod key_filter;

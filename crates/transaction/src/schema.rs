@@ -101,6 +101,12 @@ impl TableSchema {
         }
     }
 
+    /// Returns the columns of all unique keys.
+    pub(crate) fn get_unique_columns(&self) -> ColumnSet {
+        let key_columns = self.list_unique_paths().map(|path| self.get_key_columns(path));
+        key_columns.fold(ColumnSet::EMPTY, ColumnSet::union)
+    }
+
     pub(crate) fn get_index_id(&self, path: AccessPath) -> Option<u32> {
         match path {
             AccessPath::Table => None,

@@ -20,6 +20,14 @@ pub trait Storage {
     /// Returns the version of the newest commit.
     fn get_head_version(&self) -> Version;
 
+    /// Returns a version up to which no commit can be lost.
+    fn get_durable_version(&self) -> Version {
+        self.get_head_version()
+    }
+
+    /// Reports that a result of the transaction may depend on the commits up to `version`.
+    fn record_dependency(&self, _version: Version) {}
+
     /// Returns the state after the newest commit.
     fn open_snapshot(&self) -> SqlResult<Rc<dyn Snapshot>>;
 

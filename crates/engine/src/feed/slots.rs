@@ -144,7 +144,7 @@ impl SessionState {
         let storage = DatabaseStorage::new(
             self.database.clone(),
             self.interrupt.clone(),
-            self.visible_lsn.clone(),
+            self.seen_lsns.clone(),
         );
         storage.admit_transaction()?;
         self.observe_header();

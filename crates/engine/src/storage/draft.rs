@@ -1,11 +1,9 @@
 //! The uncommitted trees of DDL or of a large transaction.
 
 use std::any::Any;
-use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use celldb_protocol::Lsn;
 use celldb_sql_catalog::Oid;
 use celldb_sql_catalog::physical::{Directory, TreeWriter};
 use celldb_sql_types::{Context, SqlResult, Value, sql_error};
@@ -18,10 +16,11 @@ use super::{DatabaseStorage, StoredSnapshot, downcast_snapshot};
 use crate::database::DatabaseState;
 use crate::memory::MemoryCharge;
 use crate::pages::{DraftPages, StagingScope};
+use crate::seen_lsns::SeenLsns;
 
 pub(super) struct StoredDraft {
     database: Rc<DatabaseState>,
-    visible_lsn: Rc<Cell<Lsn>>,
+    seen_lsns: Rc<SeenLsns>,
     pub writer: TreeWriter<DraftPages>,
     /// The writer has this allocation for as long as it has changed neither a layout nor the catalog.
     committed_directory: Arc<Directory>,
@@ -67,7 +66,7 @@ impl StoredDraft {
         Ok(Self {
             memory: MemoryCharge::new(&database.memory),
             database,
-            visible_lsn: storage.visible_lsn.clone(),
+            seen_lsns: storage.seen_lsns.clone(),
             writer: TreeWriter::new(pages, head.directory.clone()),
             committed_directory: head.directory,
         })
@@ -153,7 +152,7 @@ impl Draft for StoredDraft {
 
     fn advance_to_head(&mut self) -> SqlResult<()> {
         self.writer.get_pages_mut().advance_to_head();
-        self.visible_lsn.set(self.database.last_lsn.get());
+        self.seen_lsns.record_dependency(self.database.last_lsn.get());
         Ok(())
     }
 }

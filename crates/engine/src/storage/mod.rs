@@ -30,6 +30,7 @@ pub(crate) use schema::{Schema, SchemaCache, SchemaFingerprint};
 use crate::database::DatabaseState;
 use crate::interrupt::Interrupt;
 use crate::pages::{PageReader, PageView};
+use crate::seen_lsns::SeenLsns;
 use crate::{ReceiptStatus, receipts};
 
 /// Ends a prefetch whose pages are evicted as fast as they arrive.
@@ -45,8 +46,7 @@ pub(crate) fn downcast_snapshot(snapshot: &dyn Snapshot) -> &StoredSnapshot {
 pub(crate) struct DatabaseStorage {
     database: Rc<DatabaseState>,
     reader: Rc<PageReader>,
-    /// Raised to the last record on which a snapshot or the commit may depend.
-    visible_lsn: Rc<Cell<Lsn>>,
+    seen_lsns: Rc<SeenLsns>,
     transaction_slot: OnceCell<Charge>,
     newest_snapshot: RefCell<Weak<StoredSnapshot>>,
     /// Keeps the catalog of the draft in the cache.
@@ -57,12 +57,12 @@ impl DatabaseStorage {
     pub fn new(
         database: Rc<DatabaseState>,
         interrupt: Rc<Interrupt>,
-        visible_lsn: Rc<Cell<Lsn>>,
+        seen_lsns: Rc<SeenLsns>,
     ) -> Self {
         Self {
             reader: PageReader::new(database.store.clone(), interrupt),
             database,
-            visible_lsn,
+            seen_lsns,
             transaction_slot: OnceCell::new(),
             newest_snapshot: RefCell::default(),
             saved_catalog: Cell::default(),
@@ -107,6 +107,7 @@ impl DatabaseStorage {
         snapshot: &dyn Snapshot,
         relation_id: Option<Oid>,
     ) -> SqlResult<i64> {
+        self.observe_database();
         let page_count = match relation_id {
             Some(id) => downcast_snapshot(snapshot).count_relation_pages(id)?,
             None => self.database.store.get_head().page_count as usize,
@@ -187,13 +188,19 @@ impl DatabaseStorage {
 
     pub fn open_head(&self) -> SqlResult<(StoredSnapshot, Rc<Schema>)> {
         self.observe_database();
+        self.open_tracked_head()
+    }
+
+    /// Like [`open_head`](Self::open_head), for a reader that reports the dependencies of its reads.
+    fn open_tracked_head(&self) -> SqlResult<(StoredSnapshot, Rc<Schema>)> {
+        self.seen_lsns.record_snapshot(self.database.last_lsn.get());
         let pages = self.reader.open_head();
         let schema = self.database.load_newest_schema(&pages, &self.reader.interrupt)?;
         Ok((schema.attach_pages(pages), schema))
     }
 
     fn observe_database(&self) {
-        self.visible_lsn.set(self.database.last_lsn.get());
+        self.seen_lsns.record_dependency(self.database.last_lsn.get());
     }
 }
 
@@ -202,13 +209,21 @@ impl Storage for DatabaseStorage {
         self.database.store.get_head().lsn.0
     }
 
+    fn get_durable_version(&self) -> Version {
+        self.database.log.get_committed_lsn().0
+    }
+
+    fn record_dependency(&self, version: Version) {
+        self.seen_lsns.record_dependency(Lsn(version).min(self.database.last_lsn.get()));
+    }
+
     fn open_snapshot(&self) -> SqlResult<Rc<dyn Snapshot>> {
         let newest = self.newest_snapshot.borrow().upgrade();
         if let Some(snapshot) = newest.filter(|newest| newest.version == self.get_head_version()) {
             return Ok(snapshot);
         }
         self.admit_transaction()?;
-        let snapshot = Rc::new(self.open_head()?.0);
+        let snapshot = Rc::new(self.open_tracked_head()?.0);
         self.newest_snapshot.replace(Rc::downgrade(&snapshot));
         Ok(snapshot)
     }

@@ -78,6 +78,7 @@ impl FeedHost for TransactionContext {
         }
         self.freeze_snapshot();
         let snapshot = run_in_host(|| self.rows.get_catalog_snapshot())?;
+        self.session.observe_database();
         let exported = self.session.database.export_snapshot(downcast_snapshot(&*snapshot));
         let name = exported.get_name().to_owned();
         self.feed.snapshots.borrow_mut().push(exported);

@@ -74,9 +74,9 @@ impl TransactionContext {
         options: TransactionOptions,
         begin_time: Timestamp,
     ) -> Rc<Self> {
-        let SessionState { database, interrupt, visible_lsn, .. } = &*session;
+        let SessionState { database, interrupt, seen_lsns, .. } = &*session;
         let storage =
-            Rc::new(DatabaseStorage::new(database.clone(), interrupt.clone(), visible_lsn.clone()));
+            Rc::new(DatabaseStorage::new(database.clone(), interrupt.clone(), seen_lsns.clone()));
         let TransactionOptions { isolation, is_read_only, .. } = options;
         let context = Rc::new(Self {
             rows: celldb_transaction::Transaction::new(

@@ -5,6 +5,7 @@ mod harness;
 mod blind_updates;
 mod cold_reads;
 mod database_lock;
+mod dependencies;
 mod durability;
 mod early_guards;
 mod fairness;

@@ -65,7 +65,7 @@ impl Session {
     }
 
     pub(super) fn get_catalog(&mut self) -> SqlResult<Arc<Catalog>> {
-        let catalog = self.block.access_database(&mut self.output.gate)?.get_catalog()?;
+        let catalog = self.block.access_tracked_state(&mut self.output.gate)?.get_catalog()?;
         let catalog = catalog.with_search_path(&self.context.get_search_path());
         self.track_temporary_objects(&catalog);
         Ok(catalog)
@@ -79,7 +79,7 @@ impl Session {
         loop {
             let catalog = self.get_catalog()?;
             let plan = compile(self, &catalog)?;
-            if self.block.access_database(&mut self.output.gate)?.lock_schema(&plan)? {
+            if self.block.access_tracked_state(&mut self.output.gate)?.lock_schema(&plan)? {
                 return Ok(plan);
             }
         }
@@ -262,7 +262,7 @@ impl Session {
         if plan.is_block() && !self.is_in_block() {
             return self.run_non_atomic_call(plan, parameters, destination);
         }
-        let transaction = self.block.access_database(&mut self.output.gate)?;
+        let transaction = self.block.access_tracked_state(&mut self.output.gate)?;
         self.output.gate.record_plan(plan);
         if self.attachment.engine.take_live_read() {
             self.output.gate.record_live_read();

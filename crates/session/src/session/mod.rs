@@ -439,6 +439,7 @@ impl Session {
 
     fn report_error(&mut self, error: &SqlError, is_ready: bool) {
         self.is_resetting = false;
+        self.output.gate.record_untracked_read();
         self.attachment.clear_cancellation();
         if error.state == SqlState::QUERY_CANCELED {
             self.output.progress.changes.push(StateChange::CancellationReported);

@@ -252,6 +252,12 @@ impl TransactionBlock {
 
     /// Returns the transaction for reading or writing. The gate learns of every access.
     pub fn access_database(&mut self, gate: &mut OutputGate) -> SqlResult<&mut Transaction> {
+        gate.record_untracked_read();
+        self.access_tracked_state(gate)
+    }
+
+    /// Like [`access_database`](Self::access_database), for the catalog and for data statements.
+    pub fn access_tracked_state(&mut self, gate: &mut OutputGate) -> SqlResult<&mut Transaction> {
         self.check_not_lost()?;
         if self.is_releasing_locks {
             self.is_unadmitted |= !self.has_snapshot;
@@ -344,7 +350,7 @@ impl TransactionBlock {
         let previous = self.savepoints.last();
         let growth = previous.map_or(0, |previous| settings.measure_growth(&previous.settings));
         let _charge = self.memory.charge(growth)?;
-        let engine = self.access_database(gate)?.create_savepoint()?;
+        let engine = self.access_tracked_state(gate)?.create_savepoint()?;
         let modes = self.get_modes();
         self.savepoints.push(Savepoint {
             name: name.to_owned(),

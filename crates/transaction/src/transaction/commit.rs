@@ -58,6 +58,7 @@ impl Transaction {
                 && let Some(version) =
                     committer.try_commit(draft_reference, &changes, &is_valid, context)?
             {
+                self.publish_keys(version, &changes, draft.is_some(), context);
                 self.publish_commit(version);
                 self.record_final_append();
                 return Ok(Some(version));
@@ -177,6 +178,20 @@ impl Transaction {
             }
         }
         Ok(())
+    }
+
+    fn publish_keys(
+        &self,
+        version: Version,
+        changes: &[TableChanges],
+        has_draft: bool,
+        context: &dyn Context,
+    ) {
+        let keys = &mut *self.manager.recent_keys.borrow_mut();
+        match has_draft || !self.manager.has_concurrent_transactions() {
+            true => keys.add_unknown_commit(version),
+            false => keys.add_commit(version, changes, self.storage.get_durable_version(), context),
+        }
     }
 
     fn publish_commit(&self, version: Version) {

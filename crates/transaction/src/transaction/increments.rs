@@ -102,7 +102,8 @@ impl Transaction {
         }
         let mode = if is_shared { LockMode::Increment } else { LockMode::NoKeyUpdate };
         self.hold_row_lock(table.id, create_row_lock(table.id, row_id, mode), true)?;
-        let newest = self.read_newest_row(command, table, row_id, context)?;
+        let visible_columns = if is_shared { increment.get_key_columns() } else { ColumnSet::ALL };
+        let newest = self.read_newest_row(command, table, row_id, visible_columns, context)?;
         let has_lost_key = newest.has_changed(increment.get_key_columns());
         let Some(row) = newest.values.filter(|_| !has_lost_key) else {
             return self.handle_conflict().map(|()| false);
@@ -111,6 +112,7 @@ impl Transaction {
             if newest.change.is_some() && self.is_serializable() {
                 self.restart_on_newer_snapshot()?;
             }
+            self.dependencies.record_row(table, row_id, ColumnSet::ALL, newest.version);
             self.record_row_read(command, table, row_id, ColumnSet::ALL, newest.version);
             Err(error)
         })?;
@@ -213,7 +215,16 @@ impl Transaction {
             let SharedIncrement { command_id, ref table, row_id, .. } = *shared;
             let row = match self.visit_last_write(table.id, row_id, |write| write.new_row.clone()) {
                 Some(row) => row,
-                None => self.open_newest_state(table.id)?.read_row(table, row_id, context)?,
+                None => {
+                    let state = self.open_newest_state(table.id)?;
+                    self.dependencies.record_row(
+                        table,
+                        row_id,
+                        ColumnSet::ALL,
+                        state.get_version(),
+                    );
+                    state.read_row(table, row_id, context)?
+                }
             };
             // A transaction that has revoked the lock may have deleted the row or changed its key.
             let key_columns = shared.increment.get_key_columns();

@@ -6,6 +6,7 @@ use celldb_sql_types::{SqlResult, sql_error};
 use rustc_hash::FxHashMap;
 
 use super::appends::AppendOutcomes;
+use crate::dependencies::RecentKeys;
 use crate::history::History;
 use crate::locks::LockTable;
 use crate::{RowId, TableId};
@@ -46,6 +47,7 @@ pub struct TransactionManager {
     pub locks: LockTable,
     pub row_counter: crate::RowCounter,
     pub(crate) history: RefCell<History>,
+    pub(crate) recent_keys: RefCell<RecentKeys>,
     pub(crate) limits: Limits,
     pub(super) append_outcomes: AppendOutcomes,
     row_id_counters: RefCell<FxHashMap<TableId, RowIdCounter>>,
@@ -68,12 +70,17 @@ impl TransactionManager {
         self.open_transaction_count.update(|count| count + 1);
     }
 
+    pub(super) fn has_concurrent_transactions(&self) -> bool {
+        self.open_transaction_count.get() > 1
+    }
+
     /// What is kept for each table only serves open transactions, so an idle database keeps little of it.
     pub(super) fn remove_transaction(&self) {
         const MAX_IDLE_TABLE_COUNT: usize = 28;
         self.open_transaction_count.update(|count| count - 1);
         if self.open_transaction_count.get() == 0 {
             self.history.borrow_mut().forget_tables_above(MAX_IDLE_TABLE_COUNT);
+            self.recent_keys.borrow_mut().forget_keys();
             if self.row_id_counters.borrow().len() > MAX_IDLE_TABLE_COUNT {
                 self.row_id_counters.take();
             }

@@ -25,6 +25,7 @@ use std::time::Duration;
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use crate::command::CommandId;
+use crate::dependencies::DependencyTracker;
 use crate::lock_set::LockSet;
 use crate::locks::{Lock, LockOwner, LockTarget, LockWaiter};
 use crate::read_set::ReadSet;
@@ -91,6 +92,7 @@ pub struct Transaction {
     manager: Rc<TransactionManager>,
     storage: Rc<dyn Storage>,
     host: Rc<dyn TransactionHost>,
+    dependencies: DependencyTracker,
     options: TransactionOptions,
     snapshot: SnapshotState,
     statement: StatementState,
@@ -127,6 +129,7 @@ impl Transaction {
         Self {
             locks: LockSet::new(manager.clone(), host.clone()),
             reads: Rc::new(RefCell::new(ReadSet::new(manager.limits.read_count))),
+            dependencies: DependencyTracker { manager: manager.clone(), storage: storage.clone() },
             manager,
             storage,
             host,
@@ -165,6 +168,8 @@ impl Transaction {
 
     #[cold]
     pub fn create_conflict_error(&self) -> SqlError {
+        // A handler may catch it.
+        self.storage.record_dependency(self.storage.get_head_version());
         let error = sql_error!(
             SERIALIZATION_FAILURE,
             "could not serialize access due to concurrent update"

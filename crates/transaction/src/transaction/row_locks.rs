@@ -78,6 +78,7 @@ impl Transaction {
             return Ok(row_id);
         }
         self.restart_on_newer_snapshot()?;
+        self.storage.record_dependency(self.storage.get_head_version());
         new_id.ok_or_else(|| self.create_conflict_error())
     }
 
@@ -126,15 +127,18 @@ impl Transaction {
             }
             return Ok(LockOutcome::Skipped);
         }
-        let newest = self.read_newest_row(command, table, row_id, context)?;
         let mut used_columns = request.used_columns;
+        let visible_columns = match request.mode {
+            LockMode::KeyShare => used_columns.union(table.get_unique_columns()),
+            _ => ColumnSet::ALL,
+        };
+        let newest = self.read_newest_row(command, table, row_id, visible_columns, context)?;
         if request.mode == LockMode::KeyShare && newest.has_changed(used_columns) {
             if self.is_serializable() {
                 self.restart_on_newer_snapshot()?;
             }
             // As in PostgreSQL, the statement returns the version that it has seen, if the keys remain.
-            let key_columns = table.list_unique_paths().map(|path| table.get_key_columns(path));
-            used_columns = key_columns.fold(ColumnSet::EMPTY, ColumnSet::union);
+            used_columns = table.get_unique_columns();
         }
         let has_conflict = newest.has_changed(used_columns);
         // `FOR KEY SHARE` does not keep the other columns from changing again.
@@ -160,12 +164,13 @@ impl Transaction {
         })
     }
 
-    /// Reads the newest version of a locked row.
+    /// Reads the newest version of a locked row, of which only `visible_columns` may reach the client.
     pub(super) fn read_newest_row(
         &self,
         command: &Command,
         table: &TableSchema,
         row_id: RowId,
+        visible_columns: ColumnSet,
         context: &dyn Context,
     ) -> SqlResult<NewestRow> {
         let snapshot = command.0.select_snapshot(table.id);
@@ -181,6 +186,7 @@ impl Transaction {
         let newest_state = self.open_newest_state(table.id)?;
         let (values, version) =
             (newest_state.read_row(table, row_id, context)?, newest_state.get_version());
+        self.dependencies.record_row(table, row_id, visible_columns, version);
         // A row that the command has seen in the write set is now in the draft.
         let is_flushed = |writes: SharedTableWrites| {
             writes.borrow().find_write(row_id, command.0.end_number).is_some()

@@ -41,7 +41,7 @@ impl RowStore for Transaction {
         let _access = SharedAccess::begin();
         self.check_definition(scan.table.id, command.0.snapshot_version)?;
         self.snapshot.has_opened_cursor.set(true);
-        let mut cursor = Cursor::new(command, scan)?;
+        let mut cursor = Cursor::new(command, scan, &self.dependencies)?;
         if self.records_reads() && command.0.kind != CommandKind::Definition {
             cursor.record_reads(&self.manager, &self.reads, filter);
         }

@@ -73,7 +73,7 @@ impl Transaction {
         let writer_id = self.find_later_writer(command, table.id, row_id);
         let mut conflict = KeyConflict { locked_row: None };
         if let Some(RowLockRequest { used_columns, .. }) = request {
-            let newest = self.read_newest_row(command, table, row_id, context)?;
+            let newest = self.read_newest_row(command, table, row_id, ColumnSet::ALL, context)?;
             if self.is_serializable() && writer_id.is_none() && newest.has_changed(used_columns) {
                 self.handle_conflict()?;
             }
@@ -129,8 +129,20 @@ impl Transaction {
                 }
             }
         }
-        let row_id = self.open_newest_state(table.id)?.find_key(table, path, key)?;
+        let row_id = self.find_stored_key(table, path, key)?;
         Ok(row_id.filter(|&row_id| self.visit_last_write(table.id, row_id, |_| ()).is_none()))
+    }
+
+    /// Returns the row that has `key` in the newest state, without the write set.
+    pub(super) fn find_stored_key(
+        &self,
+        table: &TableSchema,
+        path: AccessPath,
+        key: &Key,
+    ) -> SqlResult<Option<RowId>> {
+        let state = self.open_newest_state(table.id)?;
+        self.dependencies.record_key(table, path, key, state.get_version());
+        state.find_key(table, path, key)
     }
 
     /// Returns `false` if a serializable transaction finds `key` taken or free only because of a

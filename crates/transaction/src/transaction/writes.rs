@@ -212,7 +212,7 @@ impl Transaction {
             {
                 let Some(key) = table.compute_unique_key(path, row, context)? else { continue };
                 self.hold_row_lock(table.id, create_key_lock(table, path, &key, context)?, true)?;
-                let row_id = self.open_newest_state(table.id)?.find_key(table, path, &key)?;
+                let row_id = self.find_stored_key(table, path, &key)?;
                 if row_id
                     .is_some_and(|row_id| writes.find_write(row_id, WriteNumber::MAX).is_none())
                     || !keys.insert(IndexEntry::new(&order, key, 0))
