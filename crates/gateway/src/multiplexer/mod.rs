@@ -284,11 +284,10 @@ impl Multiplexer {
                 if let Some(&zone) = self.options.peer_gateways.get(&sender).filter(|_| is_mutual) {
                     self.reachability.record_contact(zone);
                 }
-                if reachable_nodes
-                    .iter()
-                    .any(|node| self.links.get(node).is_some_and(|link| !link.is_live()))
-                {
-                    self.reachability.record_better_peer();
+                for node in reachable_nodes {
+                    if self.links.get(&node).is_some_and(|link| !link.is_live()) {
+                        self.reachability.record_better_peer(node);
+                    }
                 }
                 self.offers.insert(sender, RelayOffer { compute_nodes, age_in_ticks: 0 });
             }

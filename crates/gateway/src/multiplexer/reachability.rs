@@ -9,15 +9,15 @@
 
 use std::collections::BTreeMap;
 
-use celldb_protocol::{GroupId, ZoneId};
+use celldb_protocol::{GroupId, NodeId, ZoneId};
 
 /// How many failure timeouts a group may stay uncovered if no other zone is in contact, or if a peer
 /// is better connected.
 const ISOLATED_TIMEOUT_FACTOR: f64 = 1.5;
 /// Likewise if one zone is in contact. The other is then probably dark, and the owner merely busy.
 const CONNECTED_TIMEOUT_FACTOR: f64 = 8.0;
-/// A peer is better connected once it has reached more compute nodes for this many failure
-/// timeouts, in which each relay is tried.
+/// A peer is better connected once it has reached one compute node, and this gateway has not, for this
+/// many failure timeouts, in which each relay is tried.
 const BETTER_PEER_TIMEOUT_FACTOR: f64 = 4.0;
 
 /// A state machine without I/O or clocks. A tick is one heartbeat interval.
@@ -27,8 +27,8 @@ pub struct Reachability {
     /// Per other zone, when one of its gateways last showed that messages pass both ways.
     contact_ticks: BTreeMap<ZoneId, u64>,
     coverage_ticks: BTreeMap<GroupId, u64>,
-    /// The first and the last tick of the latest period in which a peer reached more compute nodes.
-    better_peer_ticks: (u64, u64),
+    /// Per compute node, the first and the last tick of the latest period in which only a peer reached it.
+    better_peer_ticks: BTreeMap<NodeId, (u64, u64)>,
     now: u64,
 }
 
@@ -38,7 +38,7 @@ impl Reachability {
             silence_tick_count: silence_tick_count.into(),
             contact_ticks: other_zones.into_iter().map(|zone| (zone, 0)).collect(),
             coverage_ticks: BTreeMap::new(),
-            better_peer_ticks: (0, 0),
+            better_peer_ticks: BTreeMap::new(),
             now: 0,
         }
     }
@@ -51,12 +51,13 @@ impl Reachability {
         self.contact_ticks.entry(zone).and_modify(|tick| *tick = self.now);
     }
 
-    /// Takes note that a peer reaches a compute node that this gateway does not. A slow or lossy path
+    /// Takes note that a peer reaches `compute_node`, and this gateway does not. A slow or lossy path
     /// can keep two gateways in contact, and still be useless for relaying.
-    pub fn record_better_peer(&mut self) {
-        let (first_tick, last_tick) = self.better_peer_ticks;
+    pub fn record_better_peer(&mut self, compute_node: NodeId) {
+        let ticks = self.better_peer_ticks.entry(compute_node).or_insert((self.now, self.now));
+        let (first_tick, last_tick) = *ticks;
         let is_continued = self.now - last_tick <= self.silence_tick_count;
-        self.better_peer_ticks = (if is_continued { first_tick } else { self.now }, self.now);
+        *ticks = (if is_continued { first_tick } else { self.now }, self.now);
     }
 
     pub fn record_coverage(&mut self, groups: impl IntoIterator<Item = GroupId>) {
@@ -73,9 +74,10 @@ impl Reachability {
         let exceeds_timeout = |tick_count: u64, factor: f64| {
             tick_count as f64 > factor * self.silence_tick_count as f64
         };
-        let (first_tick, last_tick) = self.better_peer_ticks;
-        let has_better_peer = !is_silent(&&last_tick)
-            && exceeds_timeout(last_tick - first_tick, BETTER_PEER_TIMEOUT_FACTOR);
+        let has_better_peer = self.better_peer_ticks.values().any(|(first_tick, last_tick)| {
+            !is_silent(&last_tick)
+                && exceeds_timeout(last_tick - first_tick, BETTER_PEER_TIMEOUT_FACTOR)
+        });
         let factor = match self.contact_ticks.values().filter(is_silent).count() {
             count @ 1.. if count == self.contact_ticks.len() => ISOLATED_TIMEOUT_FACTOR,
             _ if has_better_peer => ISOLATED_TIMEOUT_FACTOR,
@@ -125,10 +127,21 @@ mod tests {
         let cut_off_tick = (1..1000).find(|tick| {
             reachability.handle_tick();
             reachability.record_contact(ZoneId(1));
-            reachability.record_better_peer();
+            reachability.record_better_peer(NodeId(1));
             reachability.record_coverage((tick % 20 == 0).then_some(GroupId(1)));
             reachability.is_cut_off(GroupId(1))
         });
         assert_eq!(cut_off_tick, Some(30));
+    }
+
+    #[test]
+    fn short_faults_of_links_to_different_compute_nodes_do_not_add_up() {
+        let mut reachability = Reachability::new([ZoneId(1), ZoneId(2)], 6);
+        for tick in 0..100 {
+            reachability.handle_tick();
+            [1, 2].into_iter().for_each(|zone| reachability.record_contact(ZoneId(zone)));
+            reachability.record_better_peer(NodeId(tick / 12 % 2));
+            assert!(!reachability.is_cut_off(GroupId(1)), "tick {tick}");
+        }
     }
 }
