@@ -225,9 +225,11 @@ impl Output {
     /// Sends the pending output once the gate allows it. It fails only if the attachment closes.
     pub async fn send_reply(&mut self, is_last: bool) -> SqlResult<()> {
         self.collect_live_read();
-        if let Some(condition) =
-            self.gate.get_condition(self.gate.select_lsn(&self.attachment.engine))
-        {
+        let lsn = match self.gate.finish_content() {
+            true => self.attachment.engine.get_visible_lsn(),
+            false => self.attachment.engine.get_dependency_lsn(),
+        };
+        if let Some(condition) = self.gate.get_condition(lsn) {
             self.attachment.wait_for_quorum(condition).await?;
             self.gate.confirm(condition);
         }

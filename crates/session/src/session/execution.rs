@@ -281,6 +281,12 @@ impl Session {
             (true, false) => self.output.gate.record_live_read(),
             (false, _) => {}
         }
+        match &result {
+            Ok(CommandTag { row_count: Some(1..), .. }) if transaction.has_writes() => {
+                self.output.gate.record_write_tag(plan)
+            }
+            _ => self.output.gate.record_tracked_read(),
+        }
         if transaction.take_nested_schema_change() && result.is_ok() {
             // This notices new temporary objects before another session can see them.
             self.get_catalog()?;

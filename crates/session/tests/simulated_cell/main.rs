@@ -22,6 +22,7 @@ mod log;
 mod migrations;
 mod network;
 mod outcomes;
+mod output_gate;
 mod pool_resets;
 mod portals;
 mod prefetch;
