@@ -10,6 +10,7 @@ use celldb_sql_types::{Context, SqlResult};
 use super::Transaction;
 use super::row_locks::create_row_lock;
 use super::unique_keys::create_key_lock;
+use crate::ColumnSet;
 use crate::key::encode_field;
 use crate::{AccessPath, Command, ExclusionCheck, Key, LockMode, RowId, TableSchema};
 
@@ -48,7 +49,7 @@ impl Transaction {
             && self.is_serializable()
             && self.find_later_writer(command, table.id, row_id).is_none()
             && self
-                .read_newest_row(command, table, row_id, context)?
+                .read_newest_row(command, table, row_id, ColumnSet::ALL, context)?
                 .has_changed(index.used_columns)
         {
             self.handle_conflict()?;
