@@ -17,7 +17,8 @@ use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
 /// A write waits while this many bytes of its socket have not been taken by the thread.
 const MAX_PENDING_BYTES: usize = 128 << 10;
-/// Waking the thread costs as much as a `send`, so it polls for this long after its last one.
+/// Waking the thread costs as much as a `send`, so it polls for this long after its last one,
+/// unless another thread needs the core.
 const SPIN_TIME: Duration = Duration::from_micros(500);
 
 type Queue = mpsc::Sender<Weak<Writer>>;
@@ -52,9 +53,11 @@ impl Drop for SenderThread {
 fn receive_writer(writers: &mpsc::Receiver<Weak<Writer>>) -> Option<Weak<Writer>> {
     let deadline = Instant::now() + SPIN_TIME;
     while Instant::now() < deadline {
-        match writers.try_recv() {
-            Ok(writer) => return Some(writer),
-            Err(_) => thread::yield_now(),
+        if let Ok(writer) = writers.try_recv() {
+            return Some(writer);
+        }
+        if !celldb_event_loop::yield_core().is_zero() {
+            break;
         }
     }
     writers.recv().ok()

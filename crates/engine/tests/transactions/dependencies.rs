@@ -117,7 +117,7 @@ fn generate_statement(random: &mut StdRng) -> String {
 fn result_without_a_pending_dependency_equals_that_of_the_durable_state() {
     run_test(|fixture| {
         let (durable, random) = (Fixture::create(&fixture.engine), &mut StdRng::seed_from_u64(1));
-        [&fixture, &durable].map(|fixture| fixture.connect().run_all(SCHEMA));
+        [&fixture, &durable].iter().for_each(|fixture| fixture.connect().run_all(SCHEMA));
         let [_open_transaction] = fixture.begin("BEGIN; SELECT count(*) FROM accounts");
         let (mut independent_count, mut different_count) = (0, 0);
         for _ in 0..400 {
