@@ -9,6 +9,7 @@ use celldb_protocol::Lsn;
 use celldb_protocol::sequence_values::SequenceValues;
 use celldb_protocol::session::{RequestPoint, SavedLockKey};
 use celldb_sql_binder::{SessionActivity, SessionSignal, SettingDescription};
+use celldb_sql_catalog::{OWNER_ROLE_ID, Oid};
 use celldb_sql_executor::{ExecutorState, Plan, RaiseLevel};
 use celldb_sql_types::{SqlError, SqlResult, TimeZone, Value};
 use celldb_transaction::locks::{Acquisition, Lock, LockOwner, LockTable, LockTarget};
@@ -32,6 +33,27 @@ pub trait SessionContext {
     fn get_time_zone(&self) -> TimeZone;
     fn get_database_name(&self) -> String;
     fn get_user_name(&self) -> String;
+
+    fn get_login_role_id(&self) -> Oid {
+        OWNER_ROLE_ID
+    }
+
+    fn get_client_address(&self) -> Option<std::net::SocketAddr> {
+        None
+    }
+
+    fn get_current_query(&self) -> Option<String> {
+        None
+    }
+
+    /// See [`Credentials::get_password_scope`](celldb_protocol::credentials::Credentials::get_password_scope).
+    fn get_password_scope(&self) -> Option<u64> {
+        None
+    }
+
+    /// See [`Host::log_definition`](celldb_sql_executor::Host::log_definition).
+    fn log_definition(&self, _role: &str, _command: &str, _objects: &str) {}
+
     fn get_backend_pid(&self) -> i32;
     /// Returns a number that, unlike the process id, no other session has or has had.
     fn get_session_key(&self) -> u128;
@@ -57,7 +79,7 @@ pub trait SessionContext {
     fn save_settings(self: Rc<Self>) -> SettingsRestorer;
     /// Returns the session's row of `pg_stat_activity` without its lock wait, or `None` if it has ended.
     fn describe_activity(&self) -> Option<SessionActivity>;
-    /// Returns whether the session may see the statements of other users, and signal their sessions.
+    /// Returns `false` for the read-only user.
     fn is_owner(&self) -> bool;
     fn handle_signal(&self, signal: SessionSignal);
     /// Precedes each signal to a session, and fails if it could be a repetition. It may block.

@@ -113,7 +113,7 @@ impl Connection<'_> {
         self.serve_session(stream, request_length > 0).await
     }
 
-    async fn serve_session(
+    pub async fn serve_session(
         &self,
         stream: &mut ClientStream,
         is_busy: bool,

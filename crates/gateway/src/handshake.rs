@@ -8,7 +8,7 @@ use celldb_postgres_wire::startup::{
 };
 use celldb_postgres_wire::{Reader, split_frame};
 use celldb_protocol::DatabaseId;
-use celldb_protocol::credentials::{Access, Login};
+use celldb_protocol::credentials::{Access, Credential, Login, Password, RolePassword};
 use celldb_protocol::proxy::PROXY_PROTOCOL_VERSION;
 use celldb_protocol::session::CancelKey;
 use celldb_sql_types::{decode_utf8, sql_error};
@@ -17,6 +17,7 @@ use tokio::io::AsyncWriteExt;
 use crate::clients::has_operator_name;
 use crate::gateway::Gateway;
 use crate::proxied::{Ticket, receive_ticket};
+use crate::role_login::{create_mock_verifier, log_failed_login};
 use crate::scram::{self, ScramExchange};
 use crate::stream::{ClientStream, ConnectionEnd, SMALL_INPUT_BYTES};
 
@@ -40,7 +41,7 @@ pub struct AuthenticatedClient {
 async fn authenticate_client(
     gateway: &Gateway,
     stream: &mut ClientStream,
-    startup: Startup,
+    mut startup: Startup,
     channel_binding: Option<Vec<u8>>,
     is_proxied: bool,
 ) -> Result<AuthenticatedClient, ConnectionEnd> {
@@ -65,9 +66,28 @@ async fn authenticate_client(
     let client_first = decode_utf8(reader.read_value()?.unwrap_or_default())?;
     let access =
         Access::ALL.into_iter().find(|access| access.format_user_name(&entry.user) == startup.user);
-    let user = access.and_then(|access| Some((access, entry.credentials.find_credential(access)?)));
+    gateway.add_trusted_settings(&mut startup, &entry, stream.peer_address);
+    let role_credential;
+    let user = match access {
+        Some(access) => entry.credentials.find_credential(access).map(|found| (access, found)),
+        None => {
+            let password = Box::pin(gateway.find_role_password(database, &startup, stream)).await?;
+            role_credential = password.map(|RolePassword { role_id, number, verifier }| {
+                (Access::Role(role_id), Credential::new(Password { number, verifier }))
+            });
+            role_credential.as_ref().map(|(access, credential)| (*access, credential))
+        }
+    };
     // An unknown user gets the same exchange as a wrong password.
-    let (access, credential) = user.unwrap_or((Access::ReadWrite, &entry.credentials.read_write));
+    let mock_credential;
+    let (access, credential) = match user {
+        Some(user) => user,
+        None => {
+            let verifier = create_mock_verifier(&entry, &startup.user);
+            mock_credential = Credential::new(Password { number: 0, verifier });
+            (Access::RoleLookup, &mock_credential)
+        }
+    };
     let exchange = ScramExchange::new(
         &credential.current.verifier,
         client_first,
@@ -92,7 +112,9 @@ async fn authenticate_client(
             return Ok(AuthenticatedClient { startup, database, login, is_proxied, output });
         }
     }
-    Err(create_password_error(&startup.user).into())
+    let error = create_password_error(&startup.user);
+    log_failed_login(&startup, stream.peer_address, &error);
+    Err(error.into())
 }
 
 /// Negotiates TLS, and authenticates the client or the ticket of a proxy.

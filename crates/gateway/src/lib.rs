@@ -20,6 +20,7 @@ mod process_ids;
 mod proxied;
 mod quotas;
 mod read_ahead;
+mod role_login;
 mod scram;
 mod stream;
 mod stream_poller;

@@ -54,7 +54,9 @@ impl ClientPort {
                 Arc::clone(&permits),
                 |socket, slot| {
                     configure_client_socket(&socket);
-                    let (descriptor, stream) = (socket.as_raw_fd(), ClientStream::new(socket));
+                    let (descriptor, peer_address) = (socket.as_raw_fd(), socket.peer_addr().ok());
+                    let mut stream = ClientStream::new(socket);
+                    stream.peer_address = peer_address;
                     run_while_client_answers(
                         descriptor,
                         serve_connection(Rc::clone(&gateway), stream, slot, is_tls_required),

@@ -57,6 +57,8 @@ pub trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<S: AsyncRead + AsyncWrite + Unpin + Send> Socket for S {}
 
 pub struct ClientStream {
+    /// Absent unless the socket is that of a client.
+    pub peer_address: Option<std::net::SocketAddr>,
     socket: Box<dyn Socket>,
     input: Vec<u8>,
     /// For `input` and the request in flight, once the client's database is known.
@@ -72,6 +74,7 @@ pub struct ClientStream {
 impl ClientStream {
     pub fn new(socket: impl Socket + 'static) -> Self {
         Self {
+            peer_address: None,
             socket: Box::new(socket),
             input: Vec::new(),
             charge: None,

@@ -4,7 +4,33 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
+use crate::FormatVersion;
+use crate::encoding::{decode, encode};
 use crate::map::ScramVerifier;
+
+/// An older node cannot decode [`Access::Role`].
+pub const ROLE_LOGIN_VERSION: FormatVersion = FormatVersion(7);
+/// The ParameterStatus that answers an [`Access::RoleLookup`].
+pub const ROLE_PASSWORD_PARAMETER: &str = "celldb.role_password";
+/// See [`Credentials::get_password_scope`].
+pub const PASSWORD_SCOPE_BYTES: usize = 8;
+
+#[derive(Serialize, Deserialize)]
+pub struct RolePassword {
+    pub role_id: u32,
+    pub number: u32,
+    pub verifier: ScramVerifier,
+}
+
+impl RolePassword {
+    pub fn format_text(&self) -> String {
+        hex::encode(encode(self))
+    }
+
+    pub fn parse_text(text: &str) -> Option<Self> {
+        decode(&hex::decode(text).ok()?).ok()
+    }
+}
 
 /// What the sessions of a user may do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -12,14 +38,24 @@ pub enum Access {
     #[default]
     ReadWrite,
     ReadOnly,
+    /// What the privileges of the role with this id allow. Its database has its password.
+    Role(u32),
+    /// Nothing: a gateway asks for the [`RolePassword`] of the session's user.
+    RoleLookup,
 }
 
 impl Access {
+    /// The users whose passwords are in the cell map.
     pub const ALL: [Self; 2] = [Self::ReadWrite, Self::ReadOnly];
 
+    pub fn is_role(self) -> bool {
+        !Self::ALL.contains(&self)
+    }
+
+    /// `self` must be one of [`Access::ALL`].
     pub fn format_user_name(self, owner_name: &str) -> String {
         match self {
-            Self::ReadWrite => owner_name.to_owned(),
+            Self::ReadWrite | Self::Role(_) | Self::RoleLookup => owner_name.to_owned(),
             Self::ReadOnly => format!("{owner_name}_readonly"),
         }
     }
@@ -79,10 +115,18 @@ impl Credentials {
         Self { read_write: Credential::new(Password { number: 0, verifier }), read_only: None }
     }
 
+    /// Returns the start of the salt of the owner's password, which every rotation keeps. It moves
+    /// with the database, and a restored copy has another. A role's password is valid in one scope.
+    pub fn get_password_scope(&self) -> u64 {
+        let salt = &self.read_write.current.verifier.salt[..PASSWORD_SCOPE_BYTES];
+        salt.iter().fold(0, |scope, &byte| scope << 8 | u64::from(byte))
+    }
+
     pub fn find_credential(&self, access: Access) -> Option<&Credential> {
         match access {
             Access::ReadWrite => Some(&self.read_write),
             Access::ReadOnly => self.read_only.as_deref(),
+            Access::Role(_) | Access::RoleLookup => None,
         }
     }
 
@@ -90,6 +134,7 @@ impl Credentials {
         match access {
             Access::ReadWrite => Some(&mut self.read_write),
             Access::ReadOnly => self.read_only.as_deref_mut(),
+            Access::Role(_) | Access::RoleLookup => None,
         }
     }
 

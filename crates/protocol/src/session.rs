@@ -28,6 +28,10 @@ pub const HOLD_TIMEOUT: Duration = Duration::from_secs(30);
 pub const MIGRATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The `application_name` with which a database's owner may use the gateways' reserved connections.
 pub const OPERATOR_APPLICATION_NAME: &str = "celldb_operator";
+/// The startup setting in which a gateway reports the address of its client.
+pub const CLIENT_ADDRESS_SETTING: &str = "celldb.client_address";
+/// The startup setting in which a gateway reports the password scope of the database.
+pub const PASSWORD_SCOPE_SETTING: &str = "celldb.password_scope";
 
 /// Converts `duration` to ticks of [`HEARTBEAT_INTERVAL`], the clock of both ends of a link.
 pub fn count_ticks(duration: Duration) -> u32 {

@@ -1,16 +1,22 @@
 //! The part of a session that SQL functions can reach while a statement runs.
 
 use std::cell::{Cell, RefCell};
+use std::net::SocketAddr;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use celldb_engine::{MAX_RECEIPT_RESULT_SIZE, Receipt, SessionContext, SettingsRestorer};
 use celldb_postgres_wire::backend::{self, Severity};
-use celldb_protocol::credentials::Access;
+use celldb_protocol::credentials::{Access, Login};
 use celldb_protocol::sequence_values::SequenceValues;
-use celldb_protocol::session::{RequestPoint, SavedLockKey, SessionKey, SessionState, StateChange};
+use celldb_protocol::session::{
+    CLIENT_ADDRESS_SETTING, PASSWORD_SCOPE_SETTING, RequestPoint, SavedLockKey, SessionKey,
+    SessionState, StateChange,
+};
 use celldb_sql_binder::{SessionActivity, SessionSignal, SettingDescription};
-use celldb_sql_catalog::SearchPath;
+use celldb_sql_catalog::{
+    INVALID_ROLE_ID, OWNER_ROLE_ID, Oid, READER_ROLE_ID, SearchPath, SessionRoles,
+};
 use celldb_sql_executor::RaiseLevel;
 use celldb_sql_types::{SqlError, SqlResult, SqlState, TimeZone};
 
@@ -19,7 +25,7 @@ use crate::attachment::Attachment;
 use crate::detached::DetachedSessions;
 use crate::link::LinkTable;
 use crate::receipt;
-use crate::settings::{Settings, Values};
+use crate::settings::{ScopeSettings, Settings, Values};
 use crate::setval::SetvalGuard;
 use crate::signal_guard::SignalGuard;
 
@@ -30,7 +36,9 @@ pub struct Context {
     pub settings: RefCell<Settings>,
     /// The value of `TimeZone` before the running statement first changed it.
     old_time_zone: RefCell<Option<String>>,
-    pub access: Access,
+    pub login: Login,
+    client_address: Option<SocketAddr>,
+    password_scope: Option<u64>,
     pub activity: RefCell<Activity>,
     pub attachment: RefCell<Weak<Attachment>>,
     pub setval_guard: SetvalGuard,
@@ -45,8 +53,8 @@ pub struct Context {
     process_id: i32,
     session_key: SessionKey,
     resumption_key: Option<SessionKey>,
-    /// The last value of the setting, and its meaning.
-    search_path: RefCell<Option<(Option<Rc<str>>, SearchPath)>>,
+    /// The last values of the settings, and their meaning.
+    search_path: RefCell<Option<(ScopeSettings, SearchPath)>>,
     notices: RefCell<Vec<(Severity, SqlError)>>,
 }
 
@@ -58,13 +66,21 @@ impl Context {
         links: Rc<RefCell<LinkTable>>,
     ) -> SqlResult<Self> {
         let mut startup_settings = state.startup_settings.clone();
+        let mut take_setting =
+            |name| Some(startup_settings.extract_if(.., |(other, _)| other == name).last()?.1);
+        let client_address =
+            take_setting(CLIENT_ADDRESS_SETTING).and_then(|text| text.parse().ok());
+        let password_scope =
+            take_setting(PASSWORD_SCOPE_SETTING).and_then(|text| text.parse().ok());
         if state.login.access == Access::ReadOnly {
             startup_settings.push(("default_transaction_read_only".into(), "on".into()));
         }
         Ok(Self {
             settings: RefCell::new(Settings::new(&state.user, &startup_settings)?),
             old_time_zone: RefCell::default(),
-            access: state.login.access,
+            login: state.login,
+            client_address,
+            password_scope,
             activity: RefCell::new(Activity::new(state.process_id)),
             attachment: RefCell::default(),
             setval_guard: SetvalGuard::new(session_key, state.lsn_offset),
@@ -93,10 +109,16 @@ impl Context {
     pub fn get_search_path(&self) -> SearchPath {
         let (settings, mut cached) = (self.settings.borrow(), self.search_path.borrow_mut());
         let values = settings.get_values();
-        cached.take_if(|(entry, _)| *entry != values.search_path);
+        cached.take_if(|(entry, _)| *entry != values.scope_settings);
         let parse = || {
-            let path = SearchPath::new(values.get_search_path(), &self.user, self.session_key);
-            (values.search_path.clone(), path)
+            let (login, role_values) = (
+                (self.get_login_role_id(), &*self.user),
+                SessionRoles::SETTINGS.map(|name| values.find_value(name)),
+            );
+            let roles = SessionRoles::new(login, &self.database_name, role_values, None);
+            let path =
+                SearchPath::new(values.get_search_path(), &self.user, self.session_key, roles);
+            (values.scope_settings.clone(), path)
         };
         cached.get_or_insert_with(parse).1.clone()
     }
@@ -154,6 +176,33 @@ impl SessionContext for Context {
         self.user.clone()
     }
 
+    fn get_login_role_id(&self) -> Oid {
+        match self.login.access {
+            Access::ReadWrite => OWNER_ROLE_ID,
+            Access::ReadOnly => READER_ROLE_ID,
+            Access::Role(id) => id,
+            Access::RoleLookup => INVALID_ROLE_ID,
+        }
+    }
+
+    fn get_client_address(&self) -> Option<SocketAddr> {
+        self.client_address
+    }
+
+    fn get_current_query(&self) -> Option<String> {
+        Some(self.activity.borrow().get_query().to_owned())
+    }
+
+    fn get_password_scope(&self) -> Option<u64> {
+        self.password_scope
+    }
+
+    fn log_definition(&self, role: &str, command: &str, objects: &str) {
+        let (database, user) = (&self.database_name, &self.user);
+        let client = self.client_address.map(tracing::field::display);
+        tracing::info!(target: "celldb::audit", database, user, role, client, command, objects, "ran DDL");
+    }
+
     fn get_session_key(&self) -> SessionKey {
         self.session_key
     }
@@ -198,13 +247,16 @@ impl SessionContext for Context {
     }
 
     fn describe_activity(&self) -> Option<SessionActivity> {
+        if self.login.access == Access::RoleLookup {
+            return None;
+        }
         self.attachment.borrow().upgrade().filter(|attachment| !attachment.is_closed())?;
         let application_name = self.get_setting("application_name").unwrap_or_default();
         Some(self.activity.borrow().describe(self.user.clone(), application_name))
     }
 
     fn is_owner(&self) -> bool {
-        self.access == Access::ReadWrite
+        self.login.access != Access::ReadOnly
     }
 
     fn handle_signal(&self, signal: SessionSignal) {

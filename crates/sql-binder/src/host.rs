@@ -1,6 +1,6 @@
 //! The interface through which routines reach their session.
 
-use celldb_sql_catalog::{SearchPath, Sequence};
+use celldb_sql_catalog::{OWNER_ROLE_ID, Oid, SearchPath, Sequence, SessionRoles};
 use celldb_sql_types::{SqlError, SqlResult, TimeZone, Timestamp};
 
 use crate::AdvisoryKey;
@@ -38,7 +38,29 @@ pub trait SessionHost {
 
     fn get_time_zone(&self) -> TimeZone;
     fn get_database_name(&self) -> String;
+    /// Returns the name with which the client has logged in.
     fn get_user_name(&self) -> String;
+
+    fn get_login_role_id(&self) -> Oid {
+        OWNER_ROLE_ID
+    }
+
+    /// `definer_id` replaces the current role.
+    fn get_session_roles(&self, definer_id: Option<Oid>) -> Option<SessionRoles> {
+        let values = SessionRoles::SETTINGS.map(|name| self.get_setting(name));
+        let login = (self.get_login_role_id(), &*self.get_user_name());
+        SessionRoles::new(
+            login,
+            &self.get_database_name(),
+            values.each_ref().map(Option::as_deref),
+            definer_id,
+        )
+    }
+
+    fn get_client_address(&self) -> Option<std::net::SocketAddr>;
+
+    /// Implements `current_query`.
+    fn get_current_query(&self) -> Option<String>;
     fn get_backend_pid(&self) -> i32;
     /// Returns a number that, unlike the process id, no other session has or has had.
     fn get_session_key(&self) -> u128;
@@ -46,7 +68,12 @@ pub trait SessionHost {
     fn get_setting(&self, name: &str) -> Option<String>;
     /// Returns the schemas that `setting`, a value of `search_path`, names in this session.
     fn parse_search_path(&self, setting: &str) -> SearchPath {
-        SearchPath::new(setting, &self.get_user_name(), self.get_session_key())
+        SearchPath::new(
+            setting,
+            &self.get_user_name(),
+            self.get_session_key(),
+            self.get_session_roles(None),
+        )
     }
     fn get_search_path(&self) -> SearchPath {
         self.get_setting("search_path")

@@ -72,6 +72,8 @@ pub static DEFINITIONS: &[Definition] = &[
     define("default_transaction_isolation", "serializable", ISOLATION_KIND),
     define("idle_in_transaction_session_timeout", "5min", Kind::Timeout),
     define("lock_timeout", "0", Kind::Timeout),
+    define("role", "none", Kind::Text),
+    define("row_security", "on", Kind::Bool),
     define("log_min_duration_statement", "-1", Kind::Threshold),
     define("search_path", "\"$user\", public", Kind::Text),
     define("statement_timeout", "0", Kind::Timeout),
@@ -100,7 +102,6 @@ pub static DEFINITIONS: &[Definition] = &[
     define("plpgsql.check_asserts", "on", Kind::Fixed(&Kind::Bool)),
     define("plpgsql.extra_errors", "none", Kind::Supported(&["none"])),
     define("plpgsql.variable_conflict", "error", Kind::Supported(&["error"])),
-    define("role", "none", Kind::Supported(&["none"])),
     define("session_replication_role", "origin", Kind::Enum(&["origin", "replica", "local"])),
     define("transaction_timeout", "0", Kind::Fixed(&Kind::Timeout)),
     define("transform_null_equals", "off", Kind::Fixed(&Kind::Bool)),
@@ -124,7 +125,6 @@ pub static DEFINITIONS: &[Definition] = &[
     ),
     define("quote_all_identifiers", "off", Kind::Bool),
     define("random_page_cost", "4", Kind::Text),
-    define("row_security", "on", Kind::Bool),
     define("seq_page_cost", "1", Kind::Text),
     define("synchronize_seqscans", "on", Kind::Bool),
     define("synchronous_commit", "on", Kind::Enum(SYNCHRONOUS_COMMIT_LEVELS)),
@@ -171,11 +171,7 @@ pub fn create_unknown_setting_error(name: &str) -> SqlError {
 }
 
 /// Validates an assignment of `ALTER DATABASE`. A `value` of `None` is a reset.
-pub fn normalize_database_value(
-    name: &str,
-    value: Option<&str>,
-    user: &str,
-) -> SqlResult<Option<String>> {
+pub fn normalize_database_value(name: &str, value: Option<&str>) -> SqlResult<Option<String>> {
     // A restored copy of the database has another user.
     if name == "session_authorization" {
         return Err(SqlError::unsupported("session_authorization as a setting of a database"));
@@ -192,13 +188,13 @@ pub fn normalize_database_value(
     let text = value.or(definition.map(|definition| definition.default)).unwrap_or_default();
     let normalized_value = match definition {
         Some(definition) if name == CASE_MAPPING_SETTING => definition.normalize_value(text)?,
-        _ => normalize_value(name, text, user)?,
+        _ => normalize_value(name, text)?,
     };
     Ok(value.map(|_| normalized_value))
 }
 
-/// Validates an assignment in a session of `user`, and returns `value` as `SHOW` prints it.
-pub fn normalize_value(name: &str, value: &str, user: &str) -> SqlResult<String> {
+/// Validates an assignment, apart from its privileges, and returns `value` as `SHOW` prints it.
+pub fn normalize_value(name: &str, value: &str) -> SqlResult<String> {
     match (name, find_definition(name)) {
         ("transaction_isolation" | "transaction_read_only", _) => {
             Err(SqlError::unsupported(format!("changing {name} other than with SET")))
@@ -207,9 +203,6 @@ pub fn normalize_value(name: &str, value: &str, user: &str) -> SqlResult<String>
             CANT_CHANGE_RUNTIME_PARAM,
             "parameter \"{name}\" can be changed only with ALTER DATABASE"
         )),
-        ("session_authorization", _) if value != user => {
-            Err(SqlError::unsupported("changing the session user"))
-        }
         (_, Some(definition)) => definition.normalize_value(value),
         ("plpgsql.variable_conflict" | "plpgsql.extra_errors" | "plpgsql.check_asserts", _)
             if !["error", "none", "on", "true"].contains(&value.to_lowercase().as_str()) =>

@@ -7,8 +7,8 @@ use celldb_sql_types::{BYTES_PER_STEP, SqlResult, count_steps, sql_error};
 
 use super::id_map::{IdMap, Summary};
 use super::storage::{
-    Entry, FIRST_BOUND_FORMAT_VERSION, HEADER_ID, Header, decode_object, encode_object,
-    read_header, write_header,
+    Entry, FIRST_BOUND_FORMAT_VERSION, FIRST_PASSWORD_ROW_ID, HEADER_ID, Header, decode_object,
+    encode_object, read_header, write_header,
 };
 use super::{Catalog, CatalogReader, CatalogWriter, DefinitionBinder, Oid};
 
@@ -81,7 +81,7 @@ impl CatalogCache {
         self.find_or_add_catalog(hash, || {
             let mut entries = IdMap::default();
             for (id, bytes) in reader.read_catalog_rows()? {
-                if id != HEADER_ID {
+                if id != HEADER_ID && id < FIRST_PASSWORD_ROW_ID {
                     entries.replace(id, Some(self.decode_entry(id, &bytes)?));
                 }
             }
@@ -103,6 +103,7 @@ impl CatalogCache {
     ) -> SqlResult<Arc<Catalog>> {
         let mut saved = Catalog {
             search_path: Catalog::default().search_path,
+            role: Default::default(),
             restricted_enums: Default::default(),
             is_edited: false,
             ..edited.clone()

@@ -153,7 +153,19 @@ impl Object {
             }
             Object::PublicationMember(member) => return member.list_dependencies(),
             Object::Publication(_) => {}
-            Object::Enum(_) | Object::Extension(_) | Object::Settings(_) => {}
+            Object::Policy(policy) => {
+                for query in policy.filter.iter().chain(&policy.check) {
+                    graph.add_definition(item, &query.bindings);
+                }
+                let table = Item::Object(policy.table_id);
+                graph.dependencies.retain(|dependency| dependency.referenced != table);
+                graph.add(item, [table], true);
+            }
+            Object::Role(_)
+            | Object::Security(_)
+            | Object::Enum(_)
+            | Object::Extension(_)
+            | Object::Settings(_) => {}
         }
         graph.dependencies
     }

@@ -1,11 +1,14 @@
 //! The schema of one database: its tables, views, sequences, enums, functions and triggers.
 //!
 //! A [`Catalog`] is an immutable value. It is stored in the database that it describes, so it
-//! commits, rolls back and replicates with the data. It also has a search path, which is not stored.
+//! commits, rolls back and replicates with the data. It also has a search path and a current role,
+//! which are not stored.
 
+mod acl;
 mod bindings;
 mod cache;
 mod composite;
+mod current_role;
 mod dependency;
 mod domain;
 mod extension_types;
@@ -17,12 +20,15 @@ mod object;
 mod object_index;
 mod partition;
 pub mod physical;
+mod policy;
 mod polymorphism;
 mod publication;
 mod result_column;
+mod role;
 mod routine;
 mod schema;
 mod search_path;
+mod security;
 mod settings;
 mod storage;
 mod stored_text;
@@ -35,9 +41,12 @@ use std::sync::Arc;
 use celldb_sql_parser::ast::{QualifiedName, TypeName};
 use celldb_sql_types::{EnumType, FIRST_USER_OID, NO_TYPMOD, SqlError, SqlResult, Type, sql_error};
 
+pub use acl::{Acl, AclItem};
 pub use bindings::{ArgumentCasts, Bindings, BoundCall, BoundFields, BoundLiteral, BoundRange};
 pub use cache::CatalogCache;
 pub use composite::Composite;
+use current_role::CurrentRole;
+pub use current_role::{REPLICATION_ROLE_SETTING, SessionRoles};
 pub use dependency::{Dependency, Item};
 pub use domain::Domain;
 use id_map::IdMap;
@@ -47,11 +56,17 @@ pub use materialized_view::Materialization;
 pub use object::{Enum, Object, Relation, Sequence, SequenceOwner, View, ViewColumn};
 use object_index::{ObjectIndex, ObjectKey};
 pub use partition::{BoundValue, PartitionBound, PartitionKey, PartitionParent, Partitioning};
+pub use policy::Policy;
 pub use polymorphism::TypeArguments;
 pub use publication::{
     Publication, PublicationMember, PublicationTarget, PublishedRelation, ReplicaIdentity,
 };
 pub use result_column::ResultColumn;
+pub use role::{
+    DATABASE_OWNER_ROLE_ID, INVALID_ROLE_ID, Membership, OWNER_ROLE_ID, PUBLIC_ROLE_ID,
+    READ_ALL_DATA_ROLE_ID, READ_ALL_STATS_ROLE_ID, READER_ROLE_ID, Role, SIGNAL_BACKEND_ROLE_ID,
+    WRITE_ALL_DATA_ROLE_ID,
+};
 pub use routine::{
     Aggregate, AggregateStep, Extension, Function, FunctionResult, Parameter, StoredBody, Trigger,
     ValueType,
@@ -62,11 +77,14 @@ pub use schema::{
     format_temporary_schema, parse_temporary_schema,
 };
 pub use search_path::{SearchPath, split_schemas};
+pub use security::{
+    DATABASE_ID, INFORMATION_SCHEMA_ID, PUBLIC_SCHEMA_ID, SYSTEM_SCHEMA_ID, Security,
+};
 pub use settings::{
     CASE_MAPPING_SETTING, CONNECTION_LIMIT_SETTING, DatabaseSettings, MAX_SLOT_LAG_SETTING,
 };
 use storage::Entry;
-pub use storage::{CatalogReader, CatalogWriter};
+pub use storage::{CatalogReader, CatalogWriter, get_password_row_id};
 pub use stored_text::{StoredExpr, StoredQuery};
 pub use table::{Check, Column, ColumnDefault, ForeignKey, Index, IndexKey, IndexKeyValue};
 pub use table::{Constraint, KeyConstraint, Table};
@@ -89,6 +107,7 @@ pub struct Catalog {
     sequence_count: usize,
     /// The existing schemas in which a name without one is looked up.
     search_path: Arc<[String]>,
+    role: CurrentRole,
     /// See [`Catalog::restrict_enum_labels`].
     restricted_enums: BTreeMap<Oid, EnumType>,
     next_id: Oid,
@@ -108,6 +127,7 @@ impl Default for Catalog {
             index,
             sequence_count: 0,
             search_path: [PUBLIC_SCHEMA.to_owned()].into(),
+            role: CurrentRole::default(),
             restricted_enums,
             next_id: FIRST_USER_OID,
             hash: 0,
@@ -312,9 +332,10 @@ impl Catalog {
     /// Returns an unused even id. The odd id after it is the array type of an enum.
     pub fn allocate_id(&mut self) -> SqlResult<Oid> {
         let id = self.next_id;
-        self.next_id = id.checked_add(2).ok_or_else(|| {
-            sql_error!(PROGRAM_LIMIT_EXCEEDED, "the database has used all object identifiers")
-        })?;
+        self.next_id =
+            id.checked_add(2).filter(|&id| id < storage::OBJECT_ID_LIMIT).ok_or_else(|| {
+                sql_error!(PROGRAM_LIMIT_EXCEEDED, "the database has used all object identifiers")
+            })?;
         Ok(id)
     }
 

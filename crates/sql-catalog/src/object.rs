@@ -28,6 +28,9 @@ pub enum Object {
     Composite(Composite),
     Publication(super::Publication),
     PublicationMember(super::PublicationMember),
+    Role(super::Role),
+    Security(super::Security),
+    Policy(super::Policy),
 }
 
 impl Object {
@@ -46,6 +49,9 @@ impl Object {
             | Self::PublicationMember(super::PublicationMember { id, .. })
             | Self::Domain(Domain { id, .. }) => *id,
             Self::Settings(_) => SETTINGS_ID,
+            Self::Role(role) => role.id,
+            Self::Policy(policy) => policy.id,
+            Self::Security(security) => security.object_id + super::security::SECURITY_ID_OFFSET,
         }
     }
 
@@ -115,6 +121,9 @@ impl Object {
     pub fn get_bindings_mut(&mut self) -> Vec<&mut Arc<Bindings>> {
         match self {
             Self::View(view) => vec![&mut view.query.bindings],
+            Self::Policy(super::Policy { filter, check, .. }) => {
+                filter.iter_mut().chain(check).map(|query| &mut query.bindings).collect()
+            }
             Self::Table(Table { materialization: Some(materialization), indexes, .. }) => {
                 let expressions = indexes.iter_mut().flat_map(Index::get_expressions_mut);
                 expressions
@@ -150,6 +159,9 @@ impl Object {
             | Self::Composite(_)
             | Self::Publication(_)
             | Self::PublicationMember(_)
+            | Self::Role(_)
+            | Self::Security(_)
+            | Self::Policy(_)
             | Self::Settings(_) => None,
         };
         let indexes = self

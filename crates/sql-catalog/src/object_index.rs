@@ -14,7 +14,7 @@ pub(crate) enum ObjectKey {
     Name(u64),
     /// The id of an index or a constraint.
     Member(Oid),
-    /// The table of a trigger.
+    /// The table of a trigger or a policy.
     Table(Oid),
     /// Another object on which a part of this one depends. Membership in a schema does not count.
     Referenced(Oid),
@@ -24,8 +24,11 @@ pub(crate) enum ObjectKey {
     Enum,
     Extension,
     Function,
+    Policy,
     Publication,
+    Role,
     Schema,
+    Security,
     Trigger,
 }
 
@@ -78,6 +81,11 @@ fn list_keys(object: &Object) -> BTreeSet<ObjectKey> {
             keys.extend([ObjectKey::Trigger, ObjectKey::Table(trigger.table_id)])
         }
         Object::Composite(_) => keys.extend([ObjectKey::Composite]),
+        Object::Policy(policy) => {
+            keys.extend([ObjectKey::Policy, ObjectKey::Table(policy.table_id)])
+        }
+        Object::Role(role) => keys.extend([ObjectKey::Role, ObjectKey::from_name(&role.name)]),
+        Object::Security(_) => keys.extend([ObjectKey::Security]),
         Object::Publication(_) => keys.extend([ObjectKey::Publication]),
         Object::Schema(_) => keys.extend([ObjectKey::Schema]),
         Object::Enum(_) => keys.extend([ObjectKey::Enum]),

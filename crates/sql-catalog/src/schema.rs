@@ -66,14 +66,26 @@ impl SchemaIndex {
 }
 
 impl Catalog {
-    /// Returns the same content, in which names are looked up through `path`.
+    /// Returns the same content, in which names are looked up through `path` and with its role.
     pub fn with_search_path(self: Arc<Self>, path: &SearchPath) -> Arc<Self> {
-        self.replace_search_path(&path.0).map_or(self, Arc::new)
+        let catalog = self.replace_role(path.1.as_deref()).map_or(self, Arc::new);
+        catalog.replace_search_path(&path.0).map_or(catalog, Arc::new)
     }
 
-    /// Returns `None` if the search path already consists of those of `names` that exist.
+    /// Returns the same content with the search path and the role of `other`.
+    pub fn with_scope_of(self: Arc<Self>, other: &Self) -> Arc<Self> {
+        let catalog = match self.role == other.role {
+            true => self,
+            false => Arc::new(Self { role: other.role, ..Self::clone(&self) }),
+        };
+        catalog.replace_search_path(&other.search_path).map_or(catalog, Arc::new)
+    }
+
+    /// Returns `None` if the search path already consists of those of `names` that exist, and that
+    /// the current role may use.
     pub fn replace_search_path(&self, names: &[String]) -> Option<Self> {
-        let existing_names = || names.iter().filter(|name| self.has_schema(name));
+        let existing_names =
+            || names.iter().filter(|name| self.has_schema(name) && self.can_use_schema(name));
         existing_names()
             .ne(self.search_path.iter())
             .then(|| Self { search_path: existing_names().cloned().collect(), ..self.clone() })
@@ -91,7 +103,7 @@ impl Catalog {
 
     /// Returns whether every text has the same meaning in `other`.
     pub fn is_equivalent(&self, other: &Self) -> bool {
-        self.hash == other.hash && self.search_path == other.search_path
+        self.hash == other.hash && self.role == other.role && self.search_path == other.search_path
     }
 
     pub fn get_schemas(&self) -> impl Iterator<Item = &Schema> {
@@ -238,9 +250,10 @@ impl Catalog {
         })
     }
 
-    /// Returns an id for a new object in the schema of `name`.
+    /// Returns an id for a new object of the current role in the schema of `name`.
     pub fn allocate_member_id(&mut self, name: &QualifiedName) -> SqlResult<Oid> {
         let id = self.allocate_id()?;
+        self.assign_current_owner(id);
         if let Some(mut schema) =
             name.schema.as_deref().and_then(|name| self.find_schema(name)).cloned()
         {
@@ -252,6 +265,7 @@ impl Catalog {
 
     pub fn remove_object(&mut self, id: Oid) {
         self.is_edited = true;
+        self.remove_security(id);
         if let Some(mut schema) = self.find_object_schema(id).cloned() {
             schema.member_ids.remove(&id);
             match schema.member_ids.is_empty() && self.is_temporary(id) {

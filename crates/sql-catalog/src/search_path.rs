@@ -2,21 +2,29 @@
 
 use std::sync::Arc;
 
-use crate::{PUBLIC_SCHEMA, TEMPORARY_SCHEMA, format_temporary_schema, parse_temporary_schema};
+use crate::{
+    PUBLIC_SCHEMA, SessionRoles, TEMPORARY_SCHEMA, format_temporary_schema, parse_temporary_schema,
+};
 
-/// Names of schemas, which need not exist.
+/// Names of schemas, which need not exist, and the roles that decide which of them are usable. Without
+/// roles, the current role is the database's owner.
 #[derive(Clone, Debug)]
-pub struct SearchPath(pub Arc<[String]>);
+pub struct SearchPath(pub Arc<[String]>, pub Option<Arc<SessionRoles>>);
 
 impl Default for SearchPath {
     fn default() -> Self {
-        Self([PUBLIC_SCHEMA.to_owned()].into())
+        Self([PUBLIC_SCHEMA.to_owned()].into(), None)
     }
 }
 
 impl SearchPath {
-    /// `setting` is the value of `search_path` in the session of `user` with `session_key`.
-    pub fn new(setting: &str, user: &str, session_key: u128) -> Self {
+    /// `setting` is the value of `search_path` in the session with `session_key`. `user` is the
+    /// name of the login, or of the definer in `roles`.
+    pub fn new(setting: &str, user: &str, session_key: u128, roles: Option<SessionRoles>) -> Self {
+        let selected = roles.as_ref().filter(|roles| roles.definer_id.is_none());
+        let user = selected
+            .and_then(|roles| roles.role.as_deref().or(roles.session_user.as_deref()))
+            .unwrap_or(user);
         let mut names = split_schemas(setting);
         names.retain(|name| parse_temporary_schema(name).is_none());
         if !names.iter().any(|name| name == TEMPORARY_SCHEMA) {
@@ -27,7 +35,7 @@ impl SearchPath {
             TEMPORARY_SCHEMA => format_temporary_schema(session_key),
             _ => name,
         };
-        Self(names.into_iter().map(expand_alias).collect())
+        Self(names.into_iter().map(expand_alias).collect(), roles.map(Arc::new))
     }
 }
 

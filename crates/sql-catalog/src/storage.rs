@@ -19,6 +19,14 @@ const FORMAT_VERSION: u8 = 4;
 pub(crate) const FIRST_BOUND_FORMAT_VERSION: u8 = 3;
 const OLDEST_FORMAT_VERSION: u8 = 1;
 pub(crate) const HEADER_ID: Oid = 0;
+/// Objects have lower ids. The rows of their securities and of passwords have higher ones.
+pub(crate) const OBJECT_ID_LIMIT: Oid = 1 << 30;
+/// The rows from this one on are no part of the catalog or of its hash.
+pub(crate) const FIRST_PASSWORD_ROW_ID: Oid = 3 * OBJECT_ID_LIMIT;
+
+pub fn get_password_row_id(role_id: Oid) -> Oid {
+    FIRST_PASSWORD_ROW_ID + role_id
+}
 
 /// Reads the table `catalog (id INTEGER PRIMARY KEY, definition BLOB)` in one snapshot.
 pub trait CatalogReader {

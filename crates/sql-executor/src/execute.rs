@@ -31,7 +31,7 @@ pub fn execute(
 }
 
 /// The functions that `plan` calls look their names up through `search_path`, instead of the path
-/// with which it was compiled.
+/// with which it was compiled, and do not share its exemption from privileges.
 pub(crate) fn execute_with_search_path(
     plan: &Plan,
     search_path: Option<&[String]>,
@@ -41,8 +41,14 @@ pub(crate) fn execute_with_search_path(
 ) -> SqlResult<CommandTag> {
     let restricted_plan = restrict_new_enum_labels(plan, host)?;
     let plan = restricted_plan.as_deref().unwrap_or(plan);
-    let catalog =
-        search_path.and_then(|path| plan.get_catalog().replace_search_path(path)).map(Arc::new);
+    let catalog = search_path.map(|path| {
+        let mut catalog = plan
+            .get_catalog()
+            .replace_search_path(path)
+            .unwrap_or_else(|| Catalog::clone(plan.get_catalog()));
+        catalog.set_table_exemption(false);
+        Arc::new(catalog)
+    });
     let environment = &Environment::new(catalog.as_ref().unwrap_or(plan.get_catalog()), host);
     let mut row_count = None;
     match plan.get_kind() {

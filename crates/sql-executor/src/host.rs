@@ -24,6 +24,12 @@ pub trait Host: SessionHost {
     /// Replaces `stored` with `edited`. The change belongs to the row store's transaction and savepoints.
     fn save_catalog(&self, edited: &Catalog, stored: &Catalog) -> SqlResult<()>;
 
+    /// Stores the password of a role, or removes it. The change belongs to the transaction.
+    fn save_role_password(&self, role_id: Oid, password: Option<&str>) -> SqlResult<()>;
+
+    /// Adds a line to the audit log. `role` has run `command`, which has changed `objects`.
+    fn log_definition(&self, _role: &str, _command: &str, _objects: &str) {}
+
     /// Returns `false` for the read-only user.
     fn is_owner(&self) -> bool;
 

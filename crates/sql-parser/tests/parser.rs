@@ -137,7 +137,6 @@ fn names_unsupported_features() {
         ("CREATE OR REPLACE RULE r", "CREATE RULE"),
         ("CREATE MATERIALIZED VIEW v AS SELECT 1", "a materialized view"),
         ("CREATE INDEX ON t USING gist (a)", "index method \"gist\""),
-        ("ALTER TABLE t ENABLE ROW LEVEL SECURITY", "ALTER TABLE ... ENABLE ROW"),
         ("SELECT a FROM t TABLESAMPLE system (1)", "TABLESAMPLE"),
         ("SELECT a COLLATE \"en_US\"", "collation \"en_US\""),
         ("PREPARE TRANSACTION 'a'", "two-phase commit"),

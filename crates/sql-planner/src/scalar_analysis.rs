@@ -246,6 +246,12 @@ impl Scalar {
         self.get_volatility() == Volatility::Volatile
     }
 
+    /// Returns whether this is the filter of a table's policies, which its scan must test first.
+    pub(crate) fn is_policy_filter(&self) -> bool {
+        let name = celldb_sql_binder::routine::access::POLICY_FILTER.name;
+        matches!(&self.kind, ScalarKind::Call { callee, .. } if callee.get_name() == name)
+    }
+
     pub fn has_subplan(&self) -> bool {
         self.contains(&|node| matches!(node.kind, ScalarKind::Subplan { .. }))
     }

@@ -30,6 +30,7 @@ impl Api {
         let operation = match access {
             Access::ReadWrite => Operation::GetUrl,
             Access::ReadOnly => Operation::GetReadOnlyUrl,
+            Access::Role(_) | Access::RoleLookup => anyhow::bail!("a role has no URL"),
         };
         self.apply_operation(operation, name).await
     }

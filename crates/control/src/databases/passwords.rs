@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, anyhow};
 use celldb_placement::apply_change;
-use celldb_protocol::credentials::{Access, Credentials, Password};
+use celldb_protocol::credentials::{Access, Credentials, PASSWORD_SCOPE_BYTES, Password};
 use celldb_protocol::map::ScramVerifier;
 use celldb_protocol::map_service::MapChange;
 use tokio::task::spawn_blocking;
@@ -132,12 +132,14 @@ impl Databases {
     ) -> anyhow::Result<()> {
         let create_seed = |location: &Location| {
             let previous = location.get_password(access).ok().map(PasswordSeed::from);
-            PasswordSeed {
-                number: previous.map_or(0, |previous| previous.number + 1),
-                salt: overlap_end_time
-                    .and(previous)
-                    .map_or_else(rand::random, |previous| previous.salt),
+            let mut seed = PasswordSeed { number: 0, salt: rand::random() };
+            if let Some(previous) = previous {
+                // The passwords of the database's roles are bound to the start of the salt.
+                let kept_bytes = overlap_end_time.map_or(PASSWORD_SCOPE_BYTES, |_| seed.salt.len());
+                seed.salt[..kept_bytes].copy_from_slice(&previous.salt[..kept_bytes]);
+                seed.number = previous.number + 1;
             }
+            seed
         };
         let seeds: Vec<_> = locations.iter().map(create_seed).collect();
         let verifiers = self.compute_verifiers(seeds.clone()).await?;

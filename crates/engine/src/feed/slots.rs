@@ -184,8 +184,8 @@ impl SessionState {
     }
 
     /// A slot shows all published rows, whatever the privileges on their tables.
-    pub fn check_replication_privilege(&self, _catalog: &Catalog) -> SqlResult<()> {
-        if !self.context.is_owner() {
+    pub fn check_replication_privilege(&self, catalog: &Catalog) -> SqlResult<()> {
+        if !catalog.has_role_attribute(celldb_sql_parser::ast::RoleAttribute::Replication) {
             return Err(sql_error!(
                 INSUFFICIENT_PRIVILEGE,
                 "permission denied to use replication slots"

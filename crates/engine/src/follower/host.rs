@@ -132,6 +132,10 @@ impl Host for FollowerHost {
         self.decline_query()
     }
 
+    fn save_role_password(&self, _: Oid, _: Option<&str>) -> SqlResult<()> {
+        self.decline_query()
+    }
+
     fn is_owner(&self) -> bool {
         false
     }
@@ -187,6 +191,14 @@ impl SessionHost for FollowerHost {
     }
 
     fn get_session_key(&self) -> u128 {
+        self.decline_with_default()
+    }
+
+    fn get_client_address(&self) -> Option<std::net::SocketAddr> {
+        self.decline_with_default()
+    }
+
+    fn get_current_query(&self) -> Option<String> {
         self.decline_with_default()
     }
 

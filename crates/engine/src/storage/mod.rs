@@ -89,6 +89,10 @@ impl DatabaseStorage {
         }
     }
 
+    pub fn read_catalog_row(&self, snapshot: &dyn Snapshot, id: Oid) -> SqlResult<Option<Vec<u8>>> {
+        celldb_sql_catalog::CatalogReader::read_catalog_row(downcast_snapshot(snapshot), id)
+    }
+
     /// Replaces `stored` with `edited` through `writer`, which changes the draft.
     pub fn save_catalog(
         &self,

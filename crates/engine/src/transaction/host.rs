@@ -122,6 +122,14 @@ impl Host for TransactionContext {
         self.storage.save_catalog(edited, stored, self)
     }
 
+    fn save_role_password(&self, role_id: Oid, password: Option<&str>) -> SqlResult<()> {
+        self.write_role_password(role_id, password)
+    }
+
+    fn log_definition(&self, role: &str, command: &str, objects: &str) {
+        self.session.context.log_definition(role, command, objects);
+    }
+
     fn should_prefetch(&self) -> bool {
         self.session.database.store.is_cold()
     }
@@ -189,6 +197,18 @@ impl SessionHost for TransactionContext {
 
     fn get_user_name(&self) -> String {
         self.session.context.get_user_name()
+    }
+
+    fn get_login_role_id(&self) -> Oid {
+        self.session.context.get_login_role_id()
+    }
+
+    fn get_client_address(&self) -> Option<std::net::SocketAddr> {
+        self.session.context.get_client_address()
+    }
+
+    fn get_current_query(&self) -> Option<String> {
+        self.session.context.get_current_query()
     }
 
     fn get_backend_pid(&self) -> i32 {

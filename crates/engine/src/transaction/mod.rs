@@ -14,6 +14,7 @@ mod lock_host;
 mod output;
 mod plan_updater;
 mod portal;
+mod role_passwords;
 mod savepoints;
 mod stall_limit;
 mod statement;

@@ -57,7 +57,8 @@ async fn register_offer(gateway: &Gateway, offer: Offer) -> SqlResult<Connection
             password.number == password_number && Some(password.verifier.salt) == salt
         })
     });
-    if session.is_new() && !is_valid {
+    // The database itself checks the login of a role.
+    if session.is_new() && !is_valid && !access.is_role() {
         return Err(create_password_error(&session.state.user));
     }
     let registration = gateway.register_imported_session(database, session)?;

@@ -27,8 +27,9 @@ pub async fn receive_ticket(
     let entry =
         gateway.databases.find_arrived_database(ticket.database, &ticket.database_name).await?;
     let access = ticket.login.access;
-    if access.format_user_name(&entry.user) != ticket.user
-        || entry.credentials.find_credential(access).is_none()
+    if !access.is_role()
+        && (access.format_user_name(&entry.user) != ticket.user
+            || entry.credentials.find_credential(access).is_none())
     {
         return Err(create_password_error(&ticket.user).into());
     }

@@ -19,6 +19,7 @@ mod prefetch;
 mod procedure;
 mod replication;
 mod reset;
+mod role_login;
 mod simple;
 mod statements;
 mod statistics;

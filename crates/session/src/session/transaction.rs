@@ -433,7 +433,7 @@ impl TransactionBlock {
         };
         TransactionOptions {
             isolation,
-            is_read_only: modes.is_read_only || self.context.access == Access::ReadOnly,
+            is_read_only: modes.is_read_only || self.context.login.access == Access::ReadOnly,
             is_exclusive: self.is_exclusive,
         }
     }

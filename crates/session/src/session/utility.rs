@@ -99,7 +99,7 @@ impl Session {
                 self.set_setting(name, &[], false).map(|()| "RESET")?
             }
             SessionStatement::Reset(None) => {
-                self.context.settings.borrow_mut().reset_values().map(|()| "RESET")?
+                self.context.settings.borrow_mut().reset_values(true).map(|()| "RESET")?
             }
             SessionStatement::Show(name) => {
                 self.show_settings(name.as_deref(), destination).map(|()| "SHOW")?
@@ -169,6 +169,7 @@ impl Session {
                 modes.is_deferrable = parse_bool(value).ok_or_else(|| create_error(value))?
             }
             (_, value) => {
+                self.check_setting_privilege(name, value)?;
                 return self.context.settings.borrow_mut().set_value(name, value, is_local);
             }
         }
@@ -328,7 +329,7 @@ impl Session {
             DiscardTarget::All => {
                 self.forbid_block("DISCARD ALL")?;
                 self.close_cursors(None)?;
-                self.context.settings.borrow_mut().reset_values()?;
+                self.context.settings.borrow_mut().reset_values(false)?;
                 self.statements.remove_all_named(&mut self.output.progress.changes);
                 self.attachment.engine.reset();
                 self.attachment.record_channel_change();

@@ -13,7 +13,7 @@ use celldb_sql_binder::settings::{
 pub use celldb_sql_binder::settings::{
     create_unknown_setting_error, format_bool, get_display_name, parse_bool,
 };
-use celldb_sql_catalog::CASE_MAPPING_SETTING;
+use celldb_sql_catalog::{CASE_MAPPING_SETTING, REPLICATION_ROLE_SETTING, SessionRoles};
 use celldb_sql_executor::PlanOptions;
 use celldb_sql_types::{IntervalStyle, SqlResult, TimeZone, sql_error};
 
@@ -29,6 +29,9 @@ const ENTRY_BYTES: usize = 64;
 type ValueMap = BTreeMap<Rc<str>, Rc<str>>;
 /// The values of one name for the session and for the transaction.
 type Entries = (Option<Rc<str>>, Option<Rc<str>>);
+
+/// The entries of `search_path` and of [`SessionRoles::SETTINGS`], or `None` for a default.
+pub type ScopeSettings = (Option<Rc<str>>, [Option<Rc<str>>; 3]);
 
 /// One version of a session's settings.
 #[derive(Clone)]
@@ -49,8 +52,7 @@ pub struct Values {
     pub default_modes: TransactionModes,
     pub plan_options: PlanOptions,
     pub is_replica: bool,
-    /// The entry of a map, or `None` for the default.
-    pub search_path: Option<Rc<str>>,
+    pub scope_settings: ScopeSettings,
 }
 
 pub struct Settings {
@@ -75,7 +77,7 @@ impl Values {
             slow_statement_threshold: None,
             plan_options: PlanOptions::default(),
             is_replica: false,
-            search_path: None,
+            scope_settings: Default::default(),
             idle_in_transaction_timeout: None,
             default_modes: TransactionModes {
                 isolation_level: IsolationLevel::Serializable,
@@ -103,7 +105,8 @@ impl Values {
         self.plan_options =
             PlanOptions::from_settings(|name| find_in_maps(maps, name) == Some("on"));
         self.is_replica = get_value("session_replication_role") == "replica";
-        self.search_path = maps.iter().find_map(|map| map.get("search_path")).cloned();
+        let find_entry = |name| maps.iter().find_map(|map| map.get(name)).cloned();
+        self.scope_settings = (find_entry("search_path"), SessionRoles::SETTINGS.map(find_entry));
         self.slow_statement_threshold = parse_timeout(get_value("log_min_duration_statement"));
         self.lock_timeout = get_timeout("lock_timeout");
         self.idle_in_transaction_timeout = get_timeout("idle_in_transaction_session_timeout");
@@ -142,7 +145,7 @@ impl Values {
         Ok(())
     }
 
-    fn find_value(&self, name: &str) -> Option<&str> {
+    pub fn find_value(&self, name: &str) -> Option<&str> {
         find_in_maps([&self.local, &self.session, &self.startup], name)
     }
 
@@ -200,7 +203,13 @@ pub fn normalize_supplied_settings(state: &mut SessionState) -> SqlResult<()> {
     {
         // A reset leaves a custom setting with an empty value.
         if !(value.is_empty() && name.contains('.') && find_definition(name).is_none()) {
-            *value = normalize_value(name, value, &state.user)?;
+            *value = normalize_value(name, value)?;
+        }
+        if state.login.access.is_role() && name == REPLICATION_ROLE_SETTING && value != "origin" {
+            return Err(sql_error!(
+                INSUFFICIENT_PRIVILEGE,
+                "the session of a role cannot resume with {name} = {value}"
+            ));
         }
     }
     let session = state.settings.iter().map(|(name, value)| (name[..].into(), value[..].into()));
@@ -213,7 +222,7 @@ impl Settings {
         for (name, value) in
             startup_settings.iter().filter(|(name, _)| !CLIENT_PARAMETERS.contains(&name.as_str()))
         {
-            startup.insert(name.as_str().into(), normalize_value(name, value, user)?.into());
+            startup.insert(name.as_str().into(), normalize_value(name, value)?.into());
         }
         startup.insert("session_authorization".into(), user.into());
         let values = Values::new(Rc::new(startup), ValueMap::new())?;
@@ -290,10 +299,12 @@ impl Settings {
 
     /// Sets the setting with the lowercase `name`, or resets it if `value` is `None`.
     pub fn set_value(&mut self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<()> {
+        if name == "session_authorization" {
+            self.set_value("role", Some("none"), is_local)?;
+        }
         let Values { startup, session, .. } = &*self.current;
         let reset_value = find_in_maps([startup; 3], name).unwrap_or_default();
-        let user = find_in_maps([startup; 3], "session_authorization").unwrap_or_default();
-        let value = normalize_value(name, value.unwrap_or(reset_value), user)?;
+        let value = normalize_value(name, value.unwrap_or(reset_value))?;
         let entries = if is_local {
             // As in PostgreSQL, a custom setting exists, with an empty value, once it has been set.
             let is_new = self.current.find_value(name).is_none();
@@ -309,17 +320,25 @@ impl Settings {
         })
     }
 
-    /// Implements `RESET ALL`.
-    pub fn reset_values(&mut self) -> SqlResult<()> {
+    /// Implements `RESET ALL`, which `keeps_roles`, and the reset of `DISCARD ALL`.
+    pub fn reset_values(&mut self, keeps_roles: bool) -> SqlResult<()> {
         let Values { startup, session, local, .. } = &*self.current;
+        let list_kept = |map: &ValueMap| -> ValueMap {
+            let names = ["role", "session_authorization"].into_iter().filter(|_| keeps_roles);
+            names.filter_map(|name| Some((name.into(), map.get(name)?.clone()))).collect()
+        };
         let custom_names = session.keys().filter(|name| find_in_maps([startup; 3], name).is_none());
-        let reset_session: ValueMap =
-            custom_names.map(|name| (name.clone(), Rc::default())).collect();
-        if reset_session == *session && local.is_empty() {
+        let (mut reset_session, kept_local) = (list_kept(session), list_kept(local));
+        reset_session.extend(custom_names.map(|name| (name.clone(), Rc::default())));
+        if reset_session == *session && kept_local == *local {
             return Ok(());
         }
         self.current = Values::new(Rc::clone(startup), reset_session)?;
-        Ok(())
+        let values = Rc::make_mut(&mut self.current);
+        for (name, value) in kept_local {
+            values.replace_entries(&name, (values.session.get(&name).cloned(), Some(value)));
+        }
+        values.parse_fields()
     }
 
     pub fn commit(&mut self) {

@@ -129,7 +129,9 @@ impl Binder<'_> {
                 columns,
             ));
         }
-        self.bind_user_relation(self.catalog.resolve_relation(name)?, name)
+        let relation = self.catalog.resolve_relation(name)?;
+        self.check_name_use(relation.get_object_id())?;
+        self.bind_user_relation(relation, name)
     }
 
     /// `name` is what the text calls `relation`.
@@ -154,6 +156,7 @@ impl Binder<'_> {
                 return Err(sql_error!(WRONG_OBJECT_TYPE, "\"{name}\" is an index"));
             }
         };
+        self.record_relation_source(range.source, relation.get_id());
         let is_empty =
             name.is_only && matches!(relation, Relation::Table(table) if table.is_partitioned());
         Ok((
@@ -209,8 +212,10 @@ impl Binder<'_> {
     }
 
     fn bind_view(&mut self, view: &View) -> SqlResult<(FromItem, Range)> {
-        let mut query = self.bind_definition(&view.query.bindings, |binder| {
-            binder.bind_typed_query(&view.query.query)
+        let mut query = self.bind_view_access(view, |binder| {
+            binder.bind_definition(&view.query.bindings, |binder| {
+                binder.bind_typed_query(&view.query.query)
+            })
         })?;
         for (number, (column, view_column)) in
             (1..).zip(query.columns.iter_mut().zip(&view.columns))

@@ -42,7 +42,8 @@ pub fn bind_function_expression(function: &Function, catalog: &Catalog) -> Optio
     }
     let value =
         binder.cast(output.clone(), result_type, NO_TYPMOD, CastContext::Assignment).ok()?;
-    (value.get_volatility() <= function.volatility).then_some(value)
+    (value.get_volatility() <= function.volatility && binder.findings.denial.is_none())
+        .then_some(value)
 }
 
 impl Binder<'_> {
@@ -90,6 +91,9 @@ impl Binder<'_> {
         let body = &function.body;
         let is_plain = body.tree.name_priority == NamePriority::SqlFunction
             && !body.tree.writes_rows
+            && !self
+                .catalog
+                .has_security_option(function.id, celldb_sql_parser::ast::SecurityOption::Definer)
             && function.settings.is_empty();
         let statement = &body.find_query().filter(|_| is_plain)?.statement;
         let (mut variables, mut types) = (Vec::new(), Vec::new());
@@ -114,6 +118,8 @@ impl Binder<'_> {
             self.function_queries.take(),
         );
         self.inlined_function_ids.push(function.id);
+        // Even inside a view, a body has the privileges of the current role.
+        let outer_role_id = self.access.role_id.replace(self.catalog.get_role_id());
         let result = self.bind_definition(&body.bindings.clone().unwrap_or_default(), |binder| {
             let bound = binder.descend(|binder| {
                 binder.bind_with_variables(statement, &variables, NamePriority::SqlFunction)
@@ -122,6 +128,7 @@ impl Binder<'_> {
             Ok((!binder.findings.usage.has_time_literals).then_some(bound))
         });
         self.inlined_function_ids.pop();
+        self.access.role_id = outer_role_id;
         (
             self.parameters,
             self.modifying_tables,

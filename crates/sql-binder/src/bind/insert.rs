@@ -248,6 +248,7 @@ impl<'a> RowBuilder<'a> {
         values: Vec<Option<Expr>>,
     ) -> SqlResult<Vec<Expr>> {
         let mut row = vec![None; self.table.columns.len()];
+        binder.access.inserted_columns.extend(self.column_indexes.iter().take(values.len()));
         for (value, &index) in values.into_iter().zip(&self.column_indexes) {
             let Some(value) = value else { continue };
             let column = &self.table.columns[index];

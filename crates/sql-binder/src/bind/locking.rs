@@ -53,6 +53,19 @@ impl Binder<'_> {
         find_request: &dyn Fn(SourceId) -> Option<LockRequest>,
         is_nullable: bool,
     ) -> SqlResult<Vec<RowLock>> {
+        let locks = self.list_item_locks(item, find_request, is_nullable)?;
+        if item.get_id().and_then(find_request).is_some() {
+            self.restrict_locked_item(item)?;
+        }
+        Ok(locks)
+    }
+
+    fn list_item_locks(
+        &mut self,
+        item: &mut FromItem,
+        find_request: &dyn Fn(SourceId) -> Option<LockRequest>,
+        is_nullable: bool,
+    ) -> SqlResult<Vec<RowLock>> {
         match (item.get_id().and_then(find_request), item) {
             (_, FromItem::Join(join)) => {
                 let is_left_nullable =

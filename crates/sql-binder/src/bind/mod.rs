@@ -1,5 +1,6 @@
 //! The binder, which turns a syntax tree into a typed tree by PostgreSQL's rules.
 
+mod access;
 mod aggregate;
 mod bit_string;
 mod call;
@@ -33,6 +34,7 @@ mod record;
 mod record_order;
 mod recording;
 mod row_identifier;
+mod row_security;
 mod row_shape;
 mod scope;
 mod select;
@@ -115,6 +117,7 @@ pub struct Binder<'a> {
     has_enum_record: bool,
     /// A `COLLATE` that has been bound has another case mapping than the database.
     overrides_case_mapping: bool,
+    access: access::AccessState,
     pub findings: Findings,
 }
 
@@ -124,6 +127,10 @@ pub struct Findings {
     pub usage: Usage,
     pub tables: TableUse,
     pub locks_rows: bool,
+    /// The error of the first privilege that the statement lacks. Each execution must raise it.
+    pub denial: Option<SqlError>,
+    /// A policy or a security barrier hides rows, which the estimates of the plan could reveal.
+    pub hides_rows: bool,
     /// The procedure of `CALL`, which is bound as the query of its input arguments.
     pub procedure_id: Option<Oid>,
     pub calls_user_function: bool,
@@ -217,6 +224,7 @@ impl<'a> Binder<'a> {
             has_nominal_array: false,
             has_enum_record: false,
             overrides_case_mapping: false,
+            access: access::AccessState::new(catalog),
             findings: Findings::default(),
         }
     }
@@ -224,6 +232,7 @@ impl<'a> Binder<'a> {
     /// Binds a query, `INSERT`, `UPDATE`, `DELETE`, `MERGE` or `CALL`.
     pub fn bind_statement(&mut self, statement: &ast::Statement) -> SqlResult<Statement> {
         self.function_queries = Some(BTreeMap::new());
+        self.access.is_enabled = !self.catalog.is_unrestricted();
         let with = get_with_clause(statement).map(|with| self.bind_with(with, true)).transpose()?;
         let main = match statement {
             ast::Statement::Query(query) => {

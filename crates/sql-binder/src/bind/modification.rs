@@ -23,13 +23,14 @@ impl<'a> Binder<'a> {
         &mut self,
         statement: &ast::Statement,
     ) -> SqlResult<Modification> {
-        let modification = self.enter_scope(Clause::Values, |binder| match statement {
+        let mut modification = self.enter_scope(Clause::Values, |binder| match statement {
             ast::Statement::Insert(insert) => binder.bind_insert(insert),
             ast::Statement::Update(update) => binder.bind_update(update),
             ast::Statement::Delete(delete) => binder.bind_delete(delete),
             ast::Statement::Merge(merge) => binder.bind_merge(merge),
             _ => Err(SqlError::internal("the session must execute this statement itself")),
         })?;
+        self.restrict_modification(&mut modification)?;
         self.restrict_target(statement, modification)
     }
 
@@ -37,7 +38,9 @@ impl<'a> Binder<'a> {
         if system_catalog::find_relation(name)?.is_some() {
             return Err(SqlError::unsupported("modifying a system catalog"));
         }
-        match self.catalog.resolve_relation(name)? {
+        let relation = self.catalog.resolve_relation(name)?;
+        self.check_name_use(relation.get_object_id())?;
+        match relation {
             Relation::Table(Table { materialization: Some(_), .. }) => {
                 Err(sql_error!(WRONG_OBJECT_TYPE, "cannot change materialized view \"{name}\""))
             }

@@ -40,6 +40,7 @@ impl Binder<'_> {
         self.bind_limits(&mut select, query)?;
         select.from.iter_mut().for_each(|item| self.add_row_markers(item));
         select.grouping = self.bind_grouping(&select, keys, &syntax.grouping_sets, having)?;
+        self.restrict_select(&mut select)?;
         self.bind_locking(&query.locking, &mut select)?;
         for (column, output) in columns.iter_mut().zip(&select.outputs) {
             column.data_type = output.data_type;

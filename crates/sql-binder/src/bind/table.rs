@@ -98,7 +98,12 @@ impl Binder<'_> {
             Some(ColumnDefault::Identity { sequence_id, .. }) => {
                 let sequence =
                     Expr::from_constant(Value::Int((*sequence_id).into()), Type::Regclass);
-                self.apply_function("nextval", vec![sequence])?
+                let mut call = self.apply_function("nextval", vec![sequence])?;
+                if let crate::tree::ExprKind::Call { callee, .. } = &mut call.kind {
+                    std::sync::Arc::make_mut(callee).options =
+                        vec![crate::routine::access::IDENTITY_OPTION];
+                }
+                call
             }
         };
         self.coerce_to_column(value, column)

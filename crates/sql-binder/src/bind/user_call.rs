@@ -157,6 +157,9 @@ impl<'a> Binder<'a> {
                 }
                 None => (self.catalog.find_functions(&call.name), false),
             };
+        if let Some(function) = functions.first().filter(|_| !is_bound) {
+            self.check_name_use(function.id)?;
+        }
         if functions.is_empty() {
             let Some(extension) = self.find_extension_with(call) else { return Ok(None) };
             let arguments = self.bind_arguments(call)?;
@@ -326,6 +329,7 @@ impl<'a> Binder<'a> {
             );
         }
         self.findings.usage.object_ids.insert(function.id);
+        self.require_execution(function.id);
         self.findings.calls_user_function = true;
         self.findings.calls_writing_function |= function.volatility == Volatility::Volatile;
         let callee = Callee::from_user_function(

@@ -4,6 +4,7 @@ mod bound_text;
 mod canonical;
 mod definition;
 mod explicit;
+mod policy;
 mod printer;
 mod routine;
 mod row_shape;
@@ -16,6 +17,7 @@ pub use definition::{
     format_constraint, format_domain_check, format_index, format_index_key, get_key_name,
 };
 pub use explicit::PrintStoredExpr;
+pub use policy::format_policy_condition;
 pub use printer::{Style, format_expression};
 pub use routine::{
     format_function, format_function_arguments, format_function_result, format_return_clause,

@@ -134,6 +134,9 @@ pub fn format_function(function: &Function, catalog: &Catalog) -> SqlResult<Stri
         Volatility::Volatile => "",
     };
     let mut options = format!("{volatility}{}", if function.is_strict { " STRICT" } else { "" });
+    if catalog.has_security_option(function.id, celldb_sql_parser::ast::SecurityOption::Definer) {
+        options += " SECURITY DEFINER";
+    }
     options += if options.is_empty() { "" } else { "\n" };
     for (name, value) in &function.settings {
         let values = if name == "search_path" { split_schemas(value) } else { vec![value.clone()] };

@@ -58,6 +58,47 @@ pub fn format_equivalent_view(view: &View, catalog: &Catalog) -> SqlResult<Strin
     printer.format(view)
 }
 
+/// Prints the query of a policy, whose table is its first `FROM` item. `CREATE POLICY` can give that
+/// table no alias, so its columns get their current names, and a qualifier only in a subquery.
+pub(super) fn format_without_own_aliases(view: &View, catalog: &Catalog) -> SqlResult<String> {
+    let (mut names, mut printer) =
+        (resolve_names(view, catalog)?, ViewPrinter::new(view, catalog)?);
+    let ranges = &view.query.bindings.ranges;
+    let Some((&position, range)) = ranges.first_key_value() else { return printer.text.format() };
+    let (table, editor) = (catalog.get_table(range.relation_id)?, &mut printer.text.editor);
+    let old_name = editor
+        .get_identifier(editor.find_name_end(editor.find_token(position)?))
+        .map(str::to_owned);
+    let format_column = |old_name: &str| {
+        let (id, _) = range.columns.iter().find(|(_, name)| name == old_name)?;
+        Some(quote_identifier(&table.get_column(*id).ok()?.name))
+    };
+    let own_references =
+        names.references.iter().filter(|reference| reference.relation_id == table.id);
+    for reference in own_references {
+        let start = editor.find_token(reference.position.0)?;
+        let end = editor.find_name_end(start);
+        let column = editor.get_identifier(end).filter(|_| end > start).and_then(format_column);
+        let text =
+            Vec::from_iter([quote_identifier(&table.name)].into_iter().chain(column)).join(".");
+        let is_star = editor.get_symbol(end) == "*";
+        editor.replace_tokens(start..=if is_star { end - 2 } else { end }, text);
+        names.uses.remove(&reference.position.0);
+    }
+    for name_use in names.uses.values_mut() {
+        if let NameUse::Column(column) = name_use
+            && column.relation_id == Some(table.id)
+            && column.range_name == old_name
+            && let Some((id, _)) = range.columns.iter().find(|(_, name)| *name == column.name)
+        {
+            column.name.clone_from(&table.get_column(*id)?.name);
+            column.range_name = (ranges.len() > 1).then(|| table.name.clone());
+        }
+    }
+    printer.write_query(&names)?;
+    printer.text.format()
+}
+
 fn print_view<'a>(view: &'a View, catalog: &'a Catalog) -> SqlResult<ViewPrinter<'a>> {
     let names = resolve_names(view, catalog)?;
     let mut printer = ViewPrinter::new(view, catalog)?;

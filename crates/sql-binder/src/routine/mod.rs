@@ -1,5 +1,6 @@
 //! Everything that a statement can call, behind one type: [`Callee`].
 
+pub mod access;
 mod administration;
 pub mod enumeration;
 pub mod extension;

@@ -59,5 +59,6 @@ fn get_declared_columns(callee: &Callee) -> &'static [(&'static str, Type)] {
 /// Returns the named result columns of this crate's function `name`, which may have none.
 pub(crate) fn get_built_in_columns(name: &str) -> &'static [(&'static str, Type)] {
     crate::system_catalog::partitions::find_result_columns(name)
+        .or((name == "aclexplode").then_some(super::access::ACL_COLUMNS))
         .unwrap_or_else(|| super::replication::get_replication_columns(name))
 }

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use celldb_sql_catalog::Sequence;
+use celldb_sql_parser::ast::Privileges;
 use celldb_sql_types::Type::{Bool, Float8, Int4, Int8, Name, Regclass, Text, Void, Xid8};
 use celldb_sql_types::Volatility::{self, Stable, Volatile};
 use celldb_sql_types::{SqlResult, Type, Value, sql_error};
 
+use super::access::check_sequence_change;
 use super::{Body, Builtin, Callee, ScalarBody};
 use crate::environment::Environment;
 use crate::{AdvisoryKey, AdvisoryRequest};
@@ -46,6 +48,7 @@ pub fn list_session_functions() -> impl Iterator<Item = &'static SessionFunction
         .iter()
         .chain(crate::system_catalog::partitions::SET_FUNCTIONS)
         .chain(super::administration::ADMINISTRATION_FUNCTIONS)
+        .chain(super::access::ACCESS_FUNCTIONS)
         .chain(super::replication::REPLICATION_FUNCTIONS)
 }
 
@@ -59,8 +62,6 @@ static SESSION_FUNCTIONS: &[SessionFunction] = &[
     define("current_database", NO_ARGUMENTS, Name, Stable, |_, _, environment| {
         Ok(Value::Text(environment.get_host().get_database_name()))
     }),
-    define("current_user", NO_ARGUMENTS, Name, Stable, get_user_name),
-    define("session_user", NO_ARGUMENTS, Name, Stable, get_user_name),
     define("current_schema", NO_ARGUMENTS, Name, Stable, |_, _, environment| {
         Ok(list_searched_schemas(environment).first().map_or(Value::Null, |&name| name.into()))
     }),
@@ -116,6 +117,12 @@ fn advance_sequence(
     environment: &dyn Environment,
 ) -> SqlResult<Value> {
     let sequence = find_sequence(callee, arguments, environment)?;
+    check_sequence_change(
+        callee,
+        sequence.id,
+        Privileges::USAGE | Privileges::UPDATE,
+        environment.get_catalog(),
+    )?;
     environment.check_sequence_use(sequence, false)?;
     environment.get_host().advance_sequence(sequence).map(Value::Int)
 }
@@ -126,6 +133,9 @@ fn get_current_value(
     environment: &dyn Environment,
 ) -> SqlResult<Value> {
     let sequence = find_sequence(callee, arguments, environment)?;
+    environment
+        .get_catalog()
+        .check_privilege(sequence.id, Privileges::USAGE | Privileges::SELECT)?;
     environment.get_host().get_session_sequence_value(sequence).map(Value::Int).ok_or_else(|| {
         sql_error!(
             OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -138,6 +148,9 @@ fn get_current_value(
 fn get_last_value(_: &Callee, _: &[Value], environment: &dyn Environment) -> SqlResult<Value> {
     let (host, catalog) = (environment.get_host(), environment.get_catalog());
     let sequence = host.get_last_sequence_id().and_then(|id| catalog.find_sequence(id));
+    if let Some(sequence) = sequence {
+        catalog.check_privilege(sequence.id, Privileges::USAGE | Privileges::SELECT)?;
+    }
     sequence
         .and_then(|sequence| host.get_session_sequence_value(sequence))
         .map(Value::Int)
@@ -161,6 +174,7 @@ fn set_sequence(
         [_, Value::Int(value), Value::Bool(is_called)] => (value, is_called),
         _ => return Err(callee.create_misuse_error()),
     };
+    check_sequence_change(callee, sequence.id, Privileges::UPDATE, environment.get_catalog())?;
     if !(*minimum..=*maximum).contains(&value) {
         return Err(sql_error!(
             NUMERIC_VALUE_OUT_OF_RANGE,
@@ -222,10 +236,6 @@ fn send_notification(
 fn get_transaction_id(_: &Callee, _: &[Value], environment: &dyn Environment) -> SqlResult<Value> {
     let offset = environment.get_catalog().get_settings().get_transaction_id_offset();
     Ok(Value::Int(environment.get_host().get_transaction_id()? + offset.unwrap_or_default()))
-}
-
-fn get_user_name(_: &Callee, _: &[Value], environment: &dyn Environment) -> SqlResult<Value> {
-    Ok(Value::Text(environment.get_host().get_user_name()))
 }
 
 fn get_schemas(_: &Callee, arguments: &[Value], environment: &dyn Environment) -> SqlResult<Value> {

@@ -5,15 +5,8 @@ use super::SystemRelation;
 use super::definition::define_relation;
 
 pub(super) const RELATIONS: &[SystemRelation] = &[
-    define_relation!(System "pg_auth_members" 1261 {
-        roleid: Oid, member: Oid, grantor: Oid, admin_option: Bool,
-    }),
     define_relation!(System "pg_foreign_table" 3118 {
         ftrelid: Oid, ftserver: Oid, ftoptions: [Text],
-    }),
-    define_relation!(System "pg_policy" 3256 {
-        oid: Oid, polname: Name, polrelid: Oid, polcmd: Char, polpermissive: Bool, polroles: [Oid],
-        polqual: Text, polwithcheck: Text,
     }),
     define_relation!(System "pg_statistic_ext" 3381 {
         oid: Oid, stxrelid: Oid, stxname: Name, stxnamespace: Oid, stxowner: Oid,
@@ -34,9 +27,6 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
     define_relation!(System "pg_conversion" 2607 {
         oid: Oid, conname: Name, connamespace: Oid, conowner: Oid, conforencoding: Int4,
         contoencoding: Int4, conproc: Regproc, condefault: Bool,
-    }),
-    define_relation!(System "pg_default_acl" 826 {
-        oid: Oid, defaclrole: Oid, defaclnamespace: Oid, defaclobjtype: Char, defaclacl: [Text],
     }),
     define_relation!(System "pg_event_trigger" 3466 {
         oid: Oid, evtname: Name, evtevent: Name, evtowner: Oid, evtfoid: Oid, evtenabled: Char,
@@ -63,10 +53,6 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
     }),
     define_relation!(System "pg_opfamily" 2753 {
         oid: Oid, opfmethod: Oid, opfname: Name, opfnamespace: Oid, opfowner: Oid,
-    }),
-    define_relation!(System "pg_policies" 12018 {
-        schemaname: Name, tablename: Name, policyname: Name, permissive: Text, roles: [Name],
-        cmd: Text, qual: Text, with_check: Text,
     }),
     define_relation!(System "pg_shseclabel" 3592 {
         objoid: Oid, classoid: Oid, provider: Text, label: Text,

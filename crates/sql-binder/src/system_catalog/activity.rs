@@ -2,9 +2,9 @@
 
 use celldb_sql_types::Value;
 
+use super::SystemRelation;
 use super::database::DATABASE_OID;
 use super::definition::define_relation;
-use super::{OWNER_OID, SystemRelation};
 use crate::{ActivityState, AdvisoryKey, LockedObject};
 
 fn get_state_name(state: ActivityState) -> &'static str {
@@ -39,13 +39,14 @@ fn split_advisory_key(object: LockedObject) -> Option<[u32; 3]> {
 }
 
 pub(super) const RELATIONS: &[SystemRelation] = &[
-    define_relation!(System "pg_stat_activity" 12222 |_, host|
+    define_relation!(System "pg_stat_activity" 12222 |catalog, host|
     for session in host.get_activity_host()?.list_sessions()? => {
         datid: Oid = DATABASE_OID,
         datname: Name = host.get_database_name(),
         pid: Int4 = session.process_id,
         leader_pid: Int4,
-        usesysid: Oid = OWNER_OID,
+        usesysid: Oid =
+            catalog.find_named_role(&session.user_name, &host.get_database_name()).map(|role| role.id),
         usename: Name = session.user_name,
         application_name: Text = session.application_name,
         client_addr: Inet,

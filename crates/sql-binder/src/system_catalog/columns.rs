@@ -125,7 +125,7 @@ pub(super) fn get_defaults(
 }
 
 pub(super) const RELATIONS: &[SystemRelation] = &[
-    define_relation!(System "pg_attribute" 1249 |catalog, _| @selection by (attrelid)
+    define_relation!(System "pg_attribute" 1249 |catalog, host| @selection by (attrelid)
         for Attribute { relation_oid, column, type_oid } in get_attributes(selection, catalog)? => {
         attrelid: Oid = relation_oid,
         attname: Name = &column.name,
@@ -153,7 +153,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         attislocal: Bool = !is_inherited(relation_oid, &column, catalog),
         attinhcount: Int4 = i32::from(is_inherited(relation_oid, &column, catalog)),
         attcollation: Oid = get_collation_oid(column.data_type),
-        attacl: [Text],
+        attacl: [Text] = super::roles::format_column_acl((relation_oid, column.id), catalog, host),
         attoptions: [Text],
         attfdwoptions: [Text],
         attmissingval: [Text],

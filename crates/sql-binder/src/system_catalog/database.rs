@@ -5,12 +5,13 @@ use celldb_sql_parser::ast::IndexMethod;
 
 use super::definition::define_relation;
 use super::relations::{HEAP_OID, get_method_oid};
+use super::roles::{format_object_acl, format_role_settings};
 use super::{Namespace, OWNER_OID, SystemRelation};
 
 pub(super) const DEFAULT_COLLATION_OID: Oid = 100;
 pub(super) const C_COLLATION_OID: Oid = 950;
 pub(super) const UTF8_ENCODING: i64 = 6;
-pub const DATABASE_OID: Oid = 5;
+pub const DATABASE_OID: Oid = celldb_sql_catalog::DATABASE_ID;
 const DEFAULT_TABLESPACE_OID: Oid = 1663;
 
 const COLLATIONS: [(Oid, &str); 3] =
@@ -29,6 +30,13 @@ fn format_settings(catalog: &Catalog) -> Option<Vec<String>> {
     let settings = values.iter().filter(|(name, _)| *name != CONNECTION_LIMIT_SETTING);
     let assignments = Vec::from_iter(settings.map(|(name, value)| format!("{name}={value}")));
     (!assignments.is_empty()).then_some(assignments)
+}
+
+/// Returns the settings of the database with the id 0, and those of each role.
+fn list_settings(catalog: &Catalog) -> impl Iterator<Item = (Oid, Vec<String>)> {
+    let roles =
+        catalog.list_roles().filter_map(|role| Some((role.id, format_role_settings(role)?)));
+    format_settings(catalog).map(|assignments| (0, assignments)).into_iter().chain(roles)
 }
 
 pub(super) const RELATIONS: &[SystemRelation] = &[
@@ -50,49 +58,21 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         datctype: Text = catalog.get_settings().get_character_type(),
         daticulocale: Text,
         datcollversion: Text,
-        datacl: [Text],
+        datacl: [Text] = format_object_acl(DATABASE_OID, catalog, host),
     }),
     define_relation!(System "pg_db_role_setting" 2964 |catalog, _|
-    for assignments in format_settings(catalog).into_iter() => {
-        setdatabase: Oid = DATABASE_OID,
-        setrole: Oid = 0,
+    for (role_id, assignments) in list_settings(catalog) => {
+        setdatabase: Oid = if role_id == 0 { DATABASE_OID } else { 0 },
+        setrole: Oid = role_id,
         setconfig: [Text] = assignments,
     }),
     define_relation!(System "pg_namespace" 2615 |catalog, host|
     for schema in Namespace::get_all(catalog) => {
         oid: Oid = schema.oid,
         nspname: Name = schema.name,
-        nspowner: Oid = OWNER_OID,
-        nspacl: [Text] = (schema == Namespace::PUBLIC).then(|| {
-            let owner = host.get_user_name();
-            vec![format!("{owner}=UC/{owner}"), format!("=U/{owner}")]
-        }),
-    }),
-    define_relation!(System "pg_roles" 12000 |_, host| for name in [host.get_user_name()] => {
-        rolname: Name = name,
-        rolsuper: Bool = false,
-        rolinherit: Bool = true,
-        rolcreaterole: Bool = false,
-        rolcreatedb: Bool = false,
-        rolcanlogin: Bool = true,
-        rolreplication: Bool = false,
-        rolconnlimit: Int4 = -1,
-        rolpassword: Text = "********",
-        rolvaliduntil: Timestamptz,
-        rolbypassrls: Bool = false,
-        rolconfig: [Text],
-        oid: Oid = OWNER_OID,
-    }),
-    define_relation!(System "pg_user" 12014 |_, host| for name in [host.get_user_name()] => {
-        usename: Name = name,
-        usesysid: Oid = OWNER_OID,
-        usecreatedb: Bool = false,
-        usesuper: Bool = false,
-        userepl: Bool = false,
-        usebypassrls: Bool = false,
-        passwd: Text = "********",
-        valuntil: Timestamptz,
-        useconfig: [Text],
+        nspowner: Oid = catalog.get_owner_id(schema.oid),
+        nspacl: [Text] = (![Namespace::SYSTEM, Namespace::INFORMATION].contains(&schema))
+            .then(|| format_object_acl(schema.oid, catalog, host)),
     }),
     define_relation!(System "pg_settings" 12104 |_, host| for setting in host.describe_settings() => {
         name: Text = setting.name,

@@ -3,15 +3,15 @@
 use celldb_sql_catalog::{Catalog, Function, Object, Oid, Relation};
 use celldb_sql_parser::{parse_expression, quote_identifier};
 use celldb_sql_types::Type::{
-    Bool, Int2, Int4, Name, Oid as OidType, Regclass, Regnamespace, Regtype, Text,
+    Bool, Int4, Name, Oid as OidType, Regclass, Regnamespace, Regtype, Text,
 };
 use celldb_sql_types::{SqlError, SqlResult, SqlState, Type, Value, sql_error};
 
+use super::Namespace;
 use super::database::UTF8_ENCODING;
 use super::definition::IntoValue;
 use super::object_name::{format_type, parse_object_name};
 use super::relations::{Class, Description, get_descriptions};
-use super::{Namespace, OWNER_OID};
 use crate::SessionHost;
 use crate::deparse::{
     Style, format_constraint, format_domain_check, format_expression, format_function,
@@ -31,7 +31,7 @@ pub struct CatalogFunction {
     pub implementation: Implementation,
 }
 
-const fn define(
+pub(super) const fn define(
     name: &'static str,
     parameter_types: &'static [Type],
     result_type: Type,
@@ -97,7 +97,6 @@ const FUNCTIONS: &[CatalogFunction] = &[
     ),
     define("pg_partition_root", &[Regclass], Regclass, super::partitions::get_root),
     define("pg_get_serial_sequence", &[Text, Text], Text, get_serial_sequence),
-    define("pg_get_userbyid", &[OidType], Name, get_role_name),
     define("pg_encoding_to_char", &[Int4], Name, get_encoding_name),
     define("obj_description", &[OidType], Text, get_object_description),
     define("obj_description", &[OidType, Name], Text, get_object_description),
@@ -122,41 +121,6 @@ const FUNCTIONS: &[CatalogFunction] = &[
     define("to_regprocedure", &[Text], Type::Regprocedure, |catalog, _, name| {
         find_oid(catalog, name, Type::Regprocedure)
     }),
-    // The only role owns everything.
-    define("acldefault", &[Type::Char, OidType], Type::TEXT_ARRAY, get_default_privileges),
-    define("has_table_privilege", &[Text, Text], Bool, |catalog, host, arguments| {
-        check_privilege(catalog, host, arguments, Regclass)
-    }),
-    define("has_table_privilege", &[OidType, Text], Bool, is_owned_relation),
-    define("has_schema_privilege", &[Text, Text], Bool, |catalog, host, arguments| {
-        check_privilege(catalog, host, arguments, Regnamespace)
-    }),
-    define("has_schema_privilege", &[Name, Text, Text], Bool, |catalog, host, arguments| {
-        check_privilege(catalog, host, arguments, Regnamespace)
-    }),
-    define("has_table_privilege", &[Name, Text, Text], Bool, |catalog, host, arguments| {
-        check_privilege(catalog, host, arguments, Regclass)
-    }),
-    define("has_sequence_privilege", &[Text, Text], Bool, |catalog, host, arguments| {
-        check_privilege(catalog, host, arguments, Regclass)
-    }),
-    define("has_database_privilege", &[Text, Text], Bool, |_, host, arguments| {
-        Ok(Value::Bool(get_text(arguments, 0)? == host.get_database_name()))
-    }),
-    define("has_column_privilege", &[OidType, Int2, Text], Bool, is_owned_relation),
-    define("has_column_privilege", &[Text, Text, Text], Bool, |_, _, _| {
-        Err(SqlError::unsupported("has_column_privilege with a table name"))
-    }),
-    define("has_any_column_privilege", &[Text, Text], Bool, |catalog, host, arguments| {
-        check_privilege(catalog, host, arguments, Regclass)
-    }),
-    define("pg_has_role", &[Name, Text], Bool, |_, host, arguments| {
-        check_role(host, get_text(arguments, 0)?).map(|()| Value::Bool(true))
-    }),
-    define("has_any_column_privilege", &[OidType, Text], Bool, is_owned_relation),
-    define("pg_has_role", &[OidType, Text], Bool, |_, _, arguments| {
-        Ok(Value::Bool(get_oid(arguments) == OWNER_OID))
-    }),
     define("pg_client_encoding", &[], Name, |_, host, _| {
         Ok(host.get_setting("client_encoding").into_value())
     }),
@@ -164,14 +128,16 @@ const FUNCTIONS: &[CatalogFunction] = &[
         Ok(host.get_setting("server_encoding").into_value())
     }),
     // These describe objects that cannot exist.
-    define("shobj_description", &[OidType, Name], Text, get_null),
     define("pg_get_ruledef", &[OidType, Bool], Text, get_null),
     define("pg_get_statisticsobjdef_columns", &[OidType], Text, get_null),
 ];
 
 /// Returns the overloads of the function `name`.
 pub fn find_functions(name: &str) -> impl Iterator<Item = &'static CatalogFunction> {
-    FUNCTIONS.iter().filter(move |function| function.name == name)
+    FUNCTIONS
+        .iter()
+        .chain(super::privilege_functions::FUNCTIONS.iter().copied().flatten())
+        .filter(move |function| function.name == name)
 }
 
 fn get_integer(arguments: &[Value], index: usize) -> Option<i64> {
@@ -193,56 +159,6 @@ fn get_oid(arguments: &[Value]) -> Oid {
 /// The optional last argument asks for pretty printing.
 fn get_style(arguments: &[Value]) -> Style {
     if arguments.last() == Some(&Value::Bool(true)) { Style::Pretty } else { Style::Full }
-}
-
-/// The arguments are an optional role, the name of an object of the kind `kind`, and a privilege.
-fn check_privilege(
-    catalog: &Catalog,
-    host: &dyn SessionHost,
-    arguments: &[Value],
-    kind: Type,
-) -> SqlResult<Value> {
-    if let [Value::Text(role), _, _] = arguments {
-        check_role(host, role)?;
-    }
-    parse_object_name(get_text(arguments, arguments.len() - 2)?, kind, catalog)
-        .map(|_| Value::Bool(true))
-}
-
-/// Returns the text of `aclitem`s. The arguments are a kind of object, and its owner.
-fn get_default_privileges(
-    _: &Catalog,
-    host: &dyn SessionHost,
-    arguments: &[Value],
-) -> SqlResult<Value> {
-    let (public_privileges, owner_privileges) = match get_text(arguments, 0)? {
-        "r" => (None, "arwdDxt"),
-        "s" => (None, "rwU"),
-        "n" => (None, "UC"),
-        "d" => (Some("Tc"), "CTc"),
-        "f" => (Some("X"), "X"),
-        "l" | "T" => (Some("U"), "U"),
-        kind => return Err(SqlError::unsupported(format!("acldefault for the kind \"{kind}\""))),
-    };
-    let owner = host.get_user_name();
-    let mut items = Vec::from_iter(public_privileges.map(|letters| format!("={letters}/{owner}")));
-    items.push(format!("{owner}={owner_privileges}/{owner}"));
-    Ok(items.into_value())
-}
-
-fn check_role(host: &dyn SessionHost, role: &str) -> SqlResult<()> {
-    if role == host.get_user_name() {
-        return Ok(());
-    }
-    Err(sql_error!(UNDEFINED_OBJECT, "role \"{role}\" does not exist"))
-}
-
-fn is_owned_relation(
-    catalog: &Catalog,
-    _: &dyn SessionHost,
-    arguments: &[Value],
-) -> SqlResult<Value> {
-    Ok(Class::find(catalog, get_oid(arguments)).map(|_| true).into_value())
 }
 
 fn get_null(_: &Catalog, _: &dyn SessionHost, _: &[Value]) -> SqlResult<Value> {
@@ -368,13 +284,6 @@ fn get_serial_sequence(
     Ok(sequence
         .map(|sequence| catalog.qualify_name(sequence.id, &sequence.name).quote())
         .into_value())
-}
-
-fn get_role_name(_: &Catalog, host: &dyn SessionHost, arguments: &[Value]) -> SqlResult<Value> {
-    Ok(Value::Text(match get_oid(arguments) {
-        OWNER_OID => host.get_user_name(),
-        oid => format!("unknown (OID={oid})"),
-    }))
 }
 
 fn get_encoding_name(_: &Catalog, _: &dyn SessionHost, arguments: &[Value]) -> SqlResult<Value> {

@@ -10,6 +10,7 @@ use super::columns::get_columns;
 use super::definition::define_relation;
 use super::lookup::Selection;
 use super::relations::Class;
+use super::roles::{format_owner, is_accessible};
 use super::types::describe_column_type;
 use super::{Namespace, SystemRelation};
 use crate::deparse::format_view;
@@ -17,7 +18,7 @@ use crate::deparse::format_view;
 /// The modifiers of `varchar` and `numeric` are offset by PostgreSQL's length header.
 const MODIFIER_OFFSET: i32 = 4;
 
-fn format_flag(value: bool) -> &'static str {
+pub(super) fn format_flag(value: bool) -> &'static str {
     if value { "YES" } else { "NO" }
 }
 
@@ -42,6 +43,7 @@ fn get_all_columns<'a>(
             (class, column, identity)
         }));
     }
+    columns.retain(|(class, column, _)| is_accessible(class.get_oid(), Some(column.id), catalog));
     Ok(columns)
 }
 
@@ -189,14 +191,15 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
     for schema in Namespace::get_all(catalog) => {
         catalog_name: Name = host.get_database_name(),
         schema_name: Name = schema.name,
-        schema_owner: Name = host.get_user_name(),
+        schema_owner: Name = format_owner(schema.oid, catalog, host),
         default_character_set_catalog: Name,
         default_character_set_schema: Name,
         default_character_set_name: Name,
         sql_path: Varchar,
     }),
     define_relation!(Information "tables" 13425 |catalog, host| @selection by (table_name)
-        for class in get_tables_and_views(selection) => {
+        for class in get_tables_and_views(selection)
+            .filter(|class| is_accessible(class.get_oid(), None, catalog)) => {
         table_catalog: Name = host.get_database_name(),
         table_schema: Name = class.get_schema(catalog).name,
         table_name: Name = class.get_name(),
@@ -215,7 +218,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         commit_action: Varchar,
     }),
     define_relation!(Information "views" 13483 |catalog, host| @selection by (table_name)
-        for view in selection.objects.get_views() => {
+        for view in selection.objects.get_views().filter(|view| is_accessible(view.id, None, catalog)) => {
         table_catalog: Name = host.get_database_name(),
         table_schema: Name = catalog.get_schema_name(view.id),
         table_name: Name = &view.name,

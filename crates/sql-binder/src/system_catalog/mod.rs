@@ -15,8 +15,10 @@ mod information_schema;
 mod lookup;
 mod object_name;
 pub(crate) mod partitions;
+mod privilege_functions;
 pub(crate) mod publications;
 mod relations;
+mod roles;
 mod routines;
 mod types;
 mod usage;
@@ -29,11 +31,9 @@ pub use definition::SystemRelation;
 pub use function::{CatalogFunction, find_functions};
 pub use object_name::parse_object_name;
 pub use object_name::{format_object_name, resolve_object_name};
+pub use roles::explode_acl;
 
-use celldb_sql_catalog::{Catalog, Oid, PUBLIC_SCHEMA};
-
-/// The OID of the database's only role.
-const OWNER_OID: Oid = 10;
+use celldb_sql_catalog::{Catalog, OWNER_ROLE_ID as OWNER_OID, Oid, PUBLIC_SCHEMA};
 
 /// A row of `pg_namespace`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +75,7 @@ fn get_system_relations() -> impl Iterator<Item = &'static SystemRelation> {
         constraints::RELATIONS,
         dependencies::RELATIONS,
         partitions::RELATIONS,
+        roles::RELATIONS,
         routines::RELATIONS,
         types::RELATIONS,
         database::RELATIONS,

@@ -4,13 +4,16 @@ use celldb_sql_catalog::{
     Catalog, Composite, Constraint, Domain, Enum, Extension, Function, Object, Oid, Relation,
     Schema, Sequence, Table, Trigger,
 };
-use celldb_sql_parser::ast::IndexMethod;
+use celldb_sql_parser::ast::{IndexMethod, Privileges, SecurityOption};
 use celldb_sql_types::SqlResult;
 
 use super::definition::define_relation;
 use super::partitions;
+use super::roles::{
+    PG_AUTHID_OID, PG_POLICY_OID, format_object_acl, format_owner, format_view_options,
+};
 use super::routines::{PG_EXTENSION_OID, PG_PROC_OID, PG_TRIGGER_OID};
-use super::{Namespace, OWNER_OID, SystemRelation, get_system_relations};
+use super::{Namespace, SystemRelation, get_system_relations};
 use crate::SessionHost;
 use crate::deparse::{Style, format_index, format_view};
 
@@ -53,6 +56,11 @@ impl<'a> Class<'a> {
         relation
             .or(composite.map(Self::Composite))
             .or_else(|| super::find_relation_by_oid(oid).map(Self::System))
+    }
+
+    /// Like [`Class::get_oid`], but an index stands for its table.
+    pub fn get_object_id(self) -> Oid {
+        if let Self::User(relation) = self { relation.get_object_id() } else { self.get_oid() }
     }
 
     pub fn get_oid(self) -> Oid {
@@ -149,6 +157,8 @@ pub(super) fn get_class_oid(object: &Object) -> Oid {
         Object::Publication(_) => super::publications::PG_PUBLICATION_OID,
         Object::PublicationMember(_) => super::publications::PG_PUBLICATION_REL_OID,
         Object::Settings(_) => PG_DB_ROLE_SETTING_OID,
+        Object::Role(_) | Object::Security(_) => PG_AUTHID_OID,
+        Object::Policy(_) => PG_POLICY_OID,
     }
 }
 
@@ -205,6 +215,7 @@ pub(super) fn get_descriptions(object: &Object) -> Vec<Description<'_>> {
         | Object::Schema(Schema { comment, .. })
         | Object::Function(Function { comment, .. })
         | Object::Trigger(Trigger { comment, .. })
+        | Object::Policy(celldb_sql_catalog::Policy { comment, .. })
         | Object::Publication(celldb_sql_catalog::Publication { comment, .. })
         | Object::Extension(Extension { comment, .. }) => {
             Some((object.get_id(), get_class_oid(object), 0, comment))
@@ -214,6 +225,8 @@ pub(super) fn get_descriptions(object: &Object) -> Vec<Description<'_>> {
         | Object::Sequence(_)
         | Object::Composite(_)
         | Object::PublicationMember(_)
+        | Object::Role(_)
+        | Object::Security(_)
         | Object::Settings(_) => None,
     });
     let describe = |(object_oid, class_oid, column_number, comment)| {
@@ -222,7 +235,14 @@ pub(super) fn get_descriptions(object: &Object) -> Vec<Description<'_>> {
     comments.into_iter().filter_map(describe).collect()
 }
 
-fn get_used_value(sequence: &Sequence, host: &dyn SessionHost) -> SqlResult<Option<i64>> {
+fn get_used_value(
+    sequence: &Sequence,
+    catalog: &Catalog,
+    host: &dyn SessionHost,
+) -> SqlResult<Option<i64>> {
+    if catalog.check_privilege(sequence.id, Privileges::SELECT | Privileges::USAGE).is_err() {
+        return Ok(None);
+    }
     host.get_sequence_state(sequence).map(|(last_value, is_called)| is_called.then_some(last_value))
 }
 
@@ -234,7 +254,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         relnamespace: Oid = class.get_schema(catalog).oid,
         reltype: Oid = class.get_row_type_oid().unwrap_or(0),
         reloftype: Oid = 0,
-        relowner: Oid = OWNER_OID,
+        relowner: Oid = catalog.get_owner_id(class.get_object_id()),
         relam: Oid = match class {
             Class::User(Relation::Index(_, index)) => get_method_oid(index.options.method),
             _ if matches!(partitions::get_kind(class), "r" | "m") => HEAP_OID,
@@ -256,16 +276,18 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         relhasrules: Bool = matches!(class.get_kind(), "v" | "m"),
         relhastriggers: Bool = class.has_triggers(catalog),
         relhassubclass: Bool = partitions::has_partitions(class, catalog),
-        relrowsecurity: Bool = false,
-        relforcerowsecurity: Bool = false,
+        relrowsecurity: Bool = catalog.has_security_option(class.get_oid(), SecurityOption::RowSecurity),
+        relforcerowsecurity: Bool =
+            catalog.has_security_option(class.get_oid(), SecurityOption::ForcedRowSecurity),
         relispopulated: Bool = class.as_table().is_none_or(Table::is_populated),
         relreplident: Char = class.as_table().map_or("n", |table| table.replica_identity.get_code()),
         relispartition: Bool = partitions::is_partition(class),
         relrewrite: Oid = 0,
         relfrozenxid: Oid = 0,
         relminmxid: Oid = 0,
-        relacl: [Text],
-        reloptions: [Text],
+        relacl: [Text] = format_object_acl(class.get_oid(), catalog, host)
+            .filter(|_| matches!(class, Class::User(_))),
+        reloptions: [Text] = format_view_options(class.get_oid(), catalog),
         relpartbound: Text = partitions::format_class_bound(class, catalog, host)?,
     }),
     define_relation!(System "pg_description" 2609 |_, _| @selection by (objoid)
@@ -290,12 +312,12 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         for class in selection.list_classes().filter(|class| class.get_kind() == "r") => {
         schemaname: Name = class.get_schema(catalog).name,
         tablename: Name = class.get_name(),
-        tableowner: Name = host.get_user_name(),
+        tableowner: Name = format_owner(class.get_oid(), catalog, host),
         tablespace: Name,
         hasindexes: Bool = class.has_index(),
         hasrules: Bool = false,
         hastriggers: Bool = class.has_triggers(catalog),
-        rowsecurity: Bool = false,
+        rowsecurity: Bool = catalog.has_security_option(class.get_oid(), SecurityOption::RowSecurity),
     }),
     define_relation!(System "pg_statio_all_tables" 12170 |catalog, _|
     for table in catalog.get_tables() => {
@@ -318,14 +340,14 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         for view in selection.objects.get_views() => {
         schemaname: Name = catalog.get_schema_name(view.id),
         viewname: Name = &view.name,
-        viewowner: Name = host.get_user_name(),
+        viewowner: Name = format_owner(view.id, catalog, host),
         definition: Text = format_view(view, catalog)?,
     }),
     define_relation!(System "pg_matviews" 12038 |catalog, host|
         for (table, view) in catalog.get_tables().filter_map(|table| Some((table, table.to_view()?))) => {
         schemaname: Name = catalog.get_schema_name(table.id),
         matviewname: Name = &table.name,
-        matviewowner: Name = host.get_user_name(),
+        matviewowner: Name = format_owner(view.id, catalog, host),
         tablespace: Name,
         hasindexes: Bool = !table.indexes.is_empty(),
         ispopulated: Bool = table.is_populated(),
@@ -343,7 +365,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         for sequence in selection.objects.get_sequences() => {
         schemaname: Name = catalog.get_schema_name(sequence.id),
         sequencename: Name = &sequence.name,
-        sequenceowner: Name = host.get_user_name(),
+        sequenceowner: Name = format_owner(sequence.id, catalog, host),
         data_type: Regtype = sequence.data_type.get_oid(),
         start_value: Int8 = sequence.start,
         min_value: Int8 = sequence.minimum,
@@ -351,6 +373,6 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         increment_by: Int8 = sequence.increment,
         cycle: Bool = sequence.is_cyclic,
         cache_size: Int8 = sequence.cache_size,
-        last_value: Int8 = get_used_value(sequence, host)?,
+        last_value: Int8 = get_used_value(sequence, catalog, host)?,
     }),
 ];

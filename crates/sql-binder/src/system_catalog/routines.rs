@@ -4,7 +4,7 @@ use celldb_sql_catalog::{
     Aggregate, AggregateStep, Catalog, Composite, Function, FunctionResult, Oid, Parameter,
     Trigger, ValueType, get_row_type_oid,
 };
-use celldb_sql_parser::ast::{Deferral, Language, ParameterMode, TriggerOperation};
+use celldb_sql_parser::ast::{Deferral, Language, ParameterMode, SecurityOption, TriggerOperation};
 use celldb_sql_types::{Type, Value, Volatility};
 
 use super::definition::{define_relation, format_vector};
@@ -143,19 +143,19 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         installed_version: Text = get_extensions(catalog).any(|installed| installed.1 == name).then_some(version),
         comment: Text,
     }),
-    define_relation!(System "pg_proc" 1255 |catalog, _| @selection by (oid, proname)
+    define_relation!(System "pg_proc" 1255 |catalog, host| @selection by (oid, proname)
         for function in selection.objects.get_functions() => {
         oid: Oid = function.id,
         proname: Name = &function.name,
         pronamespace: Oid = Namespace::from_object(function.id, catalog).oid,
-        proowner: Oid = OWNER_OID,
+        proowner: Oid = catalog.get_owner_id(function.id),
         prolang: Oid = get_language_oid(function.body.language),
         procost: Float4 = 100.0,
         prorows: Float4 = if function.returns_set { 1000.0 } else { 0.0 },
         provariadic: Oid = find_variadic_type(function).map_or(0, Type::get_oid),
         prosupport: Regproc = 0,
         prokind: Char = &function.get_kind().get_name()[..1],
-        prosecdef: Bool = false,
+        prosecdef: Bool = catalog.has_security_option(function.id, SecurityOption::Definer),
         proleakproof: Bool = false,
         proisstrict: Bool = function.is_strict,
         proretset: Bool = function.returns_set,
@@ -181,7 +181,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         prosqlbody: Text,
         proconfig: [Text] =
             list_settings(function),
-        proacl: [Text],
+        proacl: [Text] = super::roles::format_object_acl(function.id, catalog, host),
     }),
     // The built-in functions have no OIDs, so the columns of type `regproc` have names as text.
     define_relation!(System "pg_aggregate" 2600

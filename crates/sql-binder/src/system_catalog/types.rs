@@ -6,7 +6,7 @@ use celldb_sql_types::{Category, EnumLabel, Type};
 use super::database::{C_COLLATION_OID, DEFAULT_COLLATION_OID};
 use super::definition::{define_relation, get_row_oid};
 use super::relations::Class;
-use super::{Namespace, OWNER_OID, SystemRelation};
+use super::{Namespace, SystemRelation};
 use crate::deparse::PrintStoredExpr;
 
 const FUNCTION_SUFFIXES: [&str; 4] = ["in", "out", "recv", "send"];
@@ -176,13 +176,13 @@ fn get_labels(catalog: &Catalog) -> impl Iterator<Item = (Oid, &EnumLabel)> {
 }
 
 pub(super) const RELATIONS: &[SystemRelation] = &[
-    define_relation!(System "pg_type" 1247 |catalog, _| @selection by (oid)
+    define_relation!(System "pg_type" 1247 |catalog, host| @selection by (oid)
         for TypeEntry { oid, name, schema, data_type, relation_oid, domain }
             in get_types(selection.objects, catalog) => {
         oid: Oid = oid,
         typname: Name = name,
         typnamespace: Oid = schema.oid,
-        typowner: Oid = OWNER_OID,
+        typowner: Oid = catalog.get_owner_id(super::roles::find_type_object(oid, catalog)),
         typlen: Int2 = data_type.get_size(),
         typbyval: Bool = is_passed_by_value(data_type),
         typtype: Char = match data_type.get_category() {
@@ -230,7 +230,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         typdefaultbin: Text =
             domain.and_then(|domain| Some(domain.default.as_ref()?.format_explicit(catalog))).transpose()?,
         typdefault: Text = domain.and_then(Domain::get_default_text),
-        typacl: [Text],
+        typacl: [Text] = super::roles::format_type_acl(oid, catalog, host),
     }),
     define_relation!(System "pg_range" 3541 |_, _|
     for (range, subtype) in Type::BUILT_IN.iter().filter_map(|range| Some((range, range.get_subtype()?))) => {

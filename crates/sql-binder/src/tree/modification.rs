@@ -137,6 +137,8 @@ pub struct TableRules {
     /// For each column of a domain, its index and a call that fails unless its value is valid.
     pub domain_checks: Vec<(usize, Expr)>,
     pub unique_keys: Vec<BoundIndex>,
+    /// Calls that fail unless a new row passes the policies. One with an operation applies only to its rows.
+    pub policy_checks: Vec<(Option<celldb_sql_parser::ast::TriggerOperation>, Expr)>,
 }
 
 /// The keys and the predicate of an index.

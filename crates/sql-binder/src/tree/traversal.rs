@@ -134,7 +134,7 @@ impl NodeMut<'_> {
 
 impl Expr {
     /// Returns a copy that reads the source `new_id` in place of `old_id`.
-    pub(super) fn replace_source(&self, old_id: SourceId, new_id: SourceId) -> Self {
+    pub(crate) fn replace_source(&self, old_id: SourceId, new_id: SourceId) -> Self {
         let (mut copy, new_ids) = (self.clone(), HashMap::from([(old_id, new_id)]));
         copy.walk_mut(&mut |node| node.renumber_sources(&new_ids));
         copy
@@ -150,6 +150,13 @@ impl Expr {
         let mut is_found = false;
         self.walk(&mut |node| is_found |= node.get_callee().is_some_and(predicate));
         is_found
+    }
+}
+
+impl Select {
+    /// Calls `visitor` with every expression node.
+    pub fn visit<'a>(&'a self, visitor: &mut dyn FnMut(&'a Expr)) {
+        self.walk(&mut |node| node.as_expr().into_iter().for_each(&mut *visitor));
     }
 }
 

@@ -30,7 +30,8 @@ impl SchemaEditor<'_> {
     ) -> SqlResult<()> {
         match kind {
             ObjectKind::Schema
-                if self.catalog.has_schema(&name.name) && actions == [AlterAction::SetOwner] =>
+                if self.catalog.has_schema(&name.name)
+                    && matches!(actions, [AlterAction::Security(_)]) =>
             {
                 return Ok(());
             }
@@ -53,7 +54,7 @@ impl SchemaEditor<'_> {
             (_, [AlterAction::Rename(new_name)]) => {
                 self.rename_relation(relation.get_id(), new_name)
             }
-            (_, [AlterAction::SetOwner | AlterAction::SetStorageParameters]) => Ok(()),
+            (_, [AlterAction::Security(_) | AlterAction::SetStorageParameters]) => Ok(()),
             (_, [AlterAction::Partition(action)]) => {
                 self.run_partition_action(relation.get_id(), action)
             }
@@ -144,7 +145,7 @@ impl SchemaEditor<'_> {
             AlterAction::SetConstraintDeferral { name, deferral } => {
                 self.set_constraint_deferral(table_id, &name, deferral)?;
             }
-            AlterAction::SetOwner | AlterAction::SetStorageParameters => {}
+            AlterAction::Security(_) | AlterAction::SetStorageParameters => {}
             AlterAction::Partition(_)
             | AlterAction::Rename(_)
             | AlterAction::SetSequenceOptions(_)

@@ -1,5 +1,7 @@
 //! `ALTER DATABASE`.
 
+use std::collections::BTreeMap;
+
 use celldb_sql_binder::settings::normalize_database_value;
 use celldb_sql_catalog::{
     CASE_MAPPING_SETTING, Catalog, ColumnDefault, IndexKeyValue, Object, Table,
@@ -16,40 +18,53 @@ use super::SchemaEditor;
 const MAX_SETTING_BYTES: usize = 16 << 10;
 
 impl SchemaEditor<'_> {
-    pub(super) fn alter_database(&mut self, name: &str, change: &SettingChange) -> SqlResult<()> {
-        // A tenant sees only its own database.
-        if name != self.host.get_database_name() {
-            return Err(sql_error!(INVALID_CATALOG_NAME, "database \"{name}\" does not exist"));
+    /// A tenant sees only its own database.
+    pub(super) fn check_database_name(&self, name: &str) -> SqlResult<()> {
+        if name == self.host.get_database_name() {
+            return Ok(());
         }
-        let mut settings = self.catalog.get_settings().clone();
-        let mut assign_value = |name: &String, value: Option<String>| {
-            match normalize_database_value(name, value.as_deref(), &self.host.get_user_name())? {
-                Some(value) => settings.values.insert(name.clone(), value),
-                None => settings.values.remove(name),
-            };
-            SqlResult::Ok(())
-        };
-        match change {
-            SettingChange::Set { name, values } => {
-                assign_value(name, join_setting_values(name, values)?)?;
-            }
+        Err(sql_error!(INVALID_CATALOG_NAME, "database \"{name}\" does not exist"))
+    }
+
+    /// Applies `change` to the initial `settings` of a database or a role.
+    pub(super) fn change_stored_settings(
+        &self,
+        settings: &mut BTreeMap<String, String>,
+        change: &SettingChange,
+    ) -> SqlResult<()> {
+        let (name, value) = match change {
+            SettingChange::Set { name, values } => (name, join_setting_values(name, values)?),
             SettingChange::SetFromCurrent(name) => {
-                let value =
-                    self.state.procedural.settings.get_setting(self.host, name).ok_or_else(
-                        || {
-                            sql_error!(
-                                UNDEFINED_OBJECT,
-                                "unrecognized configuration parameter \"{name}\""
-                            )
-                        },
-                    )?;
-                assign_value(name, Some(value))?;
+                let value = self.host.get_setting(name).ok_or_else(|| {
+                    sql_error!(UNDEFINED_OBJECT, "unrecognized configuration parameter \"{name}\"")
+                })?;
+                (name, Some(value))
             }
-            SettingChange::ResetAll => settings.reset_all(),
+            SettingChange::ResetAll => {
+                settings.clear();
+                return Ok(());
+            }
+        };
+        match normalize_database_value(name, value.as_deref())? {
+            Some(value) => settings.insert(name.clone(), value),
+            None => settings.remove(name),
+        };
+        let size: usize = settings.iter().map(|(name, value)| name.len() + value.len()).sum();
+        if size > MAX_SETTING_BYTES {
+            return Err(sql_error!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "the stored settings have {size} bytes, and the limit is {MAX_SETTING_BYTES}"
+            ));
         }
-        if settings.get_max_slot_lag_bytes().is_none() {
-            let name = celldb_sql_catalog::MAX_SLOT_LAG_SETTING;
-            return Err(sql_error!(INVALID_PARAMETER_VALUE, "{name} must be a positive integer"));
+        Ok(())
+    }
+
+    pub(super) fn alter_database(&mut self, name: &str, change: &SettingChange) -> SqlResult<()> {
+        self.check_database_name(name)?;
+        let mut settings = self.catalog.get_settings().clone();
+        match change {
+            SettingChange::ResetAll => settings.reset_all(),
+            _ => self.change_stored_settings(&mut settings.values, change)?,
         }
         let old_offset = self.catalog.get_settings().get_transaction_id_offset();
         if settings.get_transaction_id_offset() < old_offset {
@@ -67,14 +82,6 @@ impl SchemaEditor<'_> {
                 "cannot change {CASE_MAPPING_SETTING} because {dependent} may depend on it"
             )
             .with_hint("Drop it, change the setting and create it again, in one transaction."));
-        }
-        let size: usize =
-            settings.values.iter().map(|(name, value)| name.len() + value.len()).sum();
-        if size > MAX_SETTING_BYTES {
-            return Err(sql_error!(
-                PROGRAM_LIMIT_EXCEEDED,
-                "the database's settings have {size} bytes, and the limit is {MAX_SETTING_BYTES}"
-            ));
         }
         if settings != *self.catalog.get_settings() {
             if let Some(name) = settings.values.get("timezone") {

@@ -172,6 +172,11 @@ impl SchemaEditor<'_> {
             (Some(Object::PublicationMember(_)), _) => {
                 Some("a column list of a publication".into())
             }
+            (Some(Object::Policy(policy)), _) => Some(format!(
+                "policy {} on {}",
+                policy.name,
+                self.catalog.describe_object(policy.table_id)
+            )),
             (Some(Object::Schema(schema)), _) => Some(format!("schema {}", schema.name)),
             (Some(Object::Trigger(trigger)), _) => Some(format!("trigger {}", trigger.name)),
             (Some(Object::Extension(extension)), _) => {

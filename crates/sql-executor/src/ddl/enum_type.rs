@@ -35,7 +35,7 @@ impl SchemaEditor<'_> {
         name: &QualifiedName,
         action: &AlterAction,
     ) -> SqlResult<()> {
-        if *action == AlterAction::SetOwner && self.catalog.find_type(name).is_some() {
+        if matches!(action, AlterAction::Security(_)) && self.catalog.find_type(name).is_some() {
             return Ok(());
         }
         let mut user_enum = self.resolve_enum(name)?.clone();

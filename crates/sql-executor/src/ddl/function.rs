@@ -78,6 +78,8 @@ impl SchemaEditor<'_> {
         }
         let (id, is_polymorphic) = (function.id, function.is_polymorphic());
         self.edit_catalog().put_object(Object::Function(function));
+        self.set_security_options(id, [(celldb_sql_parser::ast::SecurityOption::Definer, false)]);
+        self.set_function_security(id, &definition.options);
         if definition.language == Language::Sql
             && !is_polymorphic
             && self.host.get_setting("check_function_bodies").as_deref() != Some("off")

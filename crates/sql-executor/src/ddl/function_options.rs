@@ -31,6 +31,7 @@ impl SchemaEditor<'_> {
     ) -> SqlResult<()> {
         let mut function = self.catalog.get_function(self.resolve_code_object(object)?)?.clone();
         options.iter().try_for_each(|option| self.apply_function_option(&mut function, option))?;
+        self.set_function_security(function.id, options);
         self.edit_catalog().put_object(Object::Function(function));
         Ok(())
     }
@@ -58,7 +59,7 @@ impl SchemaEditor<'_> {
             FunctionOption::Volatility(volatility) => function.volatility = *volatility,
             FunctionOption::Strict(is_strict) => function.is_strict = *is_strict,
             FunctionOption::Setting(change) => self.change_function_setting(function, change)?,
-            FunctionOption::Ignored => {}
+            FunctionOption::SecurityDefiner(_) | FunctionOption::Ignored => {}
         }
         Ok(())
     }
@@ -79,9 +80,10 @@ impl SchemaEditor<'_> {
                 return Ok(());
             }
         };
-        let (settings, user) = (&mut function.settings, self.host.get_user_name());
+        self.catalog.check_setting_privilege(name)?;
+        let settings = &mut function.settings;
         let index = settings.iter().position(|(other, _)| other == name);
-        value.as_ref().map(|value| normalize_value(name, value, &user)).transpose()?;
+        value.as_ref().map(|value| normalize_value(name, value)).transpose()?;
         match (index, value) {
             (Some(index), Some(value)) => settings[index].1 = value,
             (Some(index), None) => drop(settings.remove(index)),

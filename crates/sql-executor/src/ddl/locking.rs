@@ -9,7 +9,7 @@ use celldb_sql_binder::TableLockMode::{
     AccessExclusive, Share, ShareRowExclusive, ShareUpdateExclusive,
 };
 use celldb_sql_catalog::{Catalog, Item, Object, Oid, Relation, TEMPORARY_SCHEMA};
-use celldb_sql_parser::ast::{self, AlterAction, ConstraintKind, Definition};
+use celldb_sql_parser::ast::{self, AlterAction, ConstraintKind, Definition, Privileges};
 use celldb_sql_types::{SqlResult, sql_error};
 use celldb_transaction::{TableLock, TableLockMode};
 
@@ -59,6 +59,11 @@ pub(crate) fn list_named_locks(definition: &Definition, catalog: &Catalog) -> Ve
         | Definition::Drop(_)
         | Definition::Refresh { .. }
         | Definition::Truncate { .. } => definition.get_object_names(),
+        Definition::Access(command)
+            if let ast::AccessCommand::ChangePolicy { table, .. } = &**command =>
+        {
+            std::slice::from_ref(table)
+        }
         _ => &[],
     };
     let relations = names.iter().filter_map(|name| catalog.resolve_relation(name).ok());
@@ -81,6 +86,16 @@ pub(super) fn is_temporary(definition: &Definition, catalog: &Catalog) -> bool {
     }
 }
 
+/// Returns the privileges of which `LOCK TABLE` needs one.
+fn select_lock_privileges(mode: TableLockMode) -> Privileges {
+    let changes = Privileges::UPDATE | Privileges::DELETE | Privileges::TRUNCATE;
+    match mode {
+        TableLockMode::AccessShare => Privileges::SELECT,
+        TableLockMode::RowExclusive => Privileges::INSERT | changes,
+        _ => changes,
+    }
+}
+
 /// Returns the locks of `LOCK TABLE`, which extend from a view to the relations behind it.
 pub(crate) fn list_explicit_locks(
     lock: &ast::Lock,
@@ -91,7 +106,11 @@ pub(crate) fn list_explicit_locks(
     let mut table_ids = Vec::new();
     for name in &lock.tables {
         match catalog.resolve_relation(name)?.get_id() {
-            id if is_lockable(id) => table_ids.push(id),
+            id if is_lockable(id) => {
+                catalog.check_schema_usage(id)?;
+                catalog.check_privilege(id, select_lock_privileges(lock.mode))?;
+                table_ids.push(id)
+            }
             _ => return Err(sql_error!(WRONG_OBJECT_TYPE, "cannot lock relation \"{name}\"")),
         }
     }
@@ -155,7 +174,10 @@ impl SchemaEditor<'_> {
                 _ if edited == Some(object) => {}
                 Object::Table(_) | Object::Sequence(_) => self.lock_table(object.get_id(), mode)?,
                 Object::Trigger(trigger) => self.lock_table(trigger.table_id, mode)?,
-                Object::Settings(_) | Object::Schema(_) => {}
+                Object::Policy(policy) => self.lock_table(policy.table_id, mode)?,
+                // As in PostgreSQL, a change of privileges waits for no transaction.
+                Object::Role(_) | Object::Security(_) | Object::Settings(_) | Object::Schema(_) => {
+                }
                 // Its table is locked, or else the database.
                 Object::PublicationMember(_) => {}
                 _ if previous.is_temporary(object.get_id()) => {}

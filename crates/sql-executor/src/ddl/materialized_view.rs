@@ -83,7 +83,21 @@ impl SchemaEditor<'_> {
 
     /// Inserts the rows of the stored query, and returns their number.
     fn populate_view(&self, table_id: Oid, deletes_rows: bool) -> SqlResult<u64> {
-        let (table, mut catalog) = (self.get_table(table_id)?, Catalog::clone(&self.catalog));
+        let owner_id = self.catalog.get_owner_id(table_id);
+        self.state.procedural.run_as_role(owner_id, &self.catalog, self.host, |catalog| {
+            self.insert_view_rows(table_id, deletes_rows, Catalog::clone(catalog))
+        })
+    }
+
+    fn insert_view_rows(
+        &self,
+        table_id: Oid,
+        deletes_rows: bool,
+        mut catalog: Catalog,
+    ) -> SqlResult<u64> {
+        let table = self.get_table(table_id)?;
+        // The query has the privileges of the view that holds it.
+        catalog.set_table_exemption(true);
         let view =
             table.to_view().ok_or_else(|| SqlError::internal("the table has no stored query"))?;
         let source_name = catalog.qualify_name(table_id, SOURCE_NAME);

@@ -5,6 +5,7 @@
 
 mod aggregate;
 mod alter;
+mod authorization;
 mod column;
 mod column_type;
 mod comment;
@@ -21,6 +22,7 @@ mod extension_use;
 mod foreign_key;
 mod function;
 mod function_options;
+mod grant;
 mod identity;
 mod index;
 mod index_build;
@@ -29,11 +31,14 @@ mod locking;
 mod materialized_view;
 mod naming;
 mod operator_class;
+mod ownership;
 mod partition;
 mod physical;
+mod policy;
 mod publication;
 mod reload;
 mod rename;
+mod role;
 mod schema;
 mod sequence;
 mod table;
@@ -73,6 +78,7 @@ struct SchemaEditor<'a> {
 /// Returns the command tag of `definition`.
 pub(crate) fn get_command(definition: &Definition) -> &'static str {
     match definition {
+        Definition::Access(command) => command.get_command(),
         Definition::CreateSchema { .. } => "CREATE SCHEMA",
         Definition::CreateTable(_) => "CREATE TABLE",
         Definition::CreateTableAs(_) => "CREATE TABLE AS",
@@ -92,10 +98,10 @@ pub(crate) fn get_command(definition: &Definition) -> &'static str {
         Definition::CreateExtension { .. } => "CREATE EXTENSION",
         Definition::CreateDomain { .. } => "CREATE DOMAIN",
         Definition::Reindex { .. } => "REINDEX",
-        Definition::AddDomainCheck { .. } | Definition::SetCodeOwner(CodeObject::Domain(_)) => {
+        Definition::AddDomainCheck { .. } | Definition::SetCodeOwner(CodeObject::Domain(_), _) => {
             "ALTER DOMAIN"
         }
-        Definition::SetCodeOwner(object) => function_options::get_commands(object).0,
+        Definition::SetCodeOwner(object, _) => function_options::get_commands(object).0,
         Definition::DropCode { objects, .. } => match objects.first() {
             Some(CodeObject::Trigger { .. }) => "DROP TRIGGER",
             Some(CodeObject::Extension(_)) => "DROP EXTENSION",
@@ -140,16 +146,20 @@ pub(crate) fn execute(definition: &Definition, environment: &Environment) -> Sql
         SchemaEditor::new(environment).should_create_relation(name, true)?;
         return Ok(CommandTag { command: get_command(definition), row_count: None });
     }
+    let mut editor = SchemaEditor::new(environment);
+    editor.authorize_definition(definition)?;
+    if let Definition::Access(command) = definition {
+        editor.end_blocking_sessions(command)?;
+    }
     if !matches!(definition, Definition::Maintain { .. }) {
         let locks =
             partition::extend_locks(definition, list_named_locks(definition, catalog), catalog);
         environment.store.begin_definition(&locks, locking::is_temporary(definition, catalog))?;
     }
-    let mut editor = SchemaEditor::new(environment);
     editor.prepare_partitions(definition)?;
     let mut tag = CommandTag { command: get_command(definition), row_count: None };
     match definition {
-        Definition::CreateSchema { name, if_not_exists } => {
+        Definition::CreateSchema { name, if_not_exists, .. } => {
             editor.create_schema(name, *if_not_exists)?
         }
         Definition::CreateTable(table) => editor.create_table(table)?,
@@ -191,7 +201,10 @@ pub(crate) fn execute(definition: &Definition, environment: &Environment) -> Sql
         }
         Definition::AddDomainCheck { name, constraint } => editor.alter_domain(name, constraint)?,
         Definition::Reindex { name } => editor.reindex_relation(name)?,
-        Definition::SetCodeOwner(object) => editor.resolve_code_object(object).map(drop)?,
+        Definition::SetCodeOwner(object, owner) => {
+            editor.change_owner(editor.resolve_code_object(object)?, owner)?
+        }
+        Definition::Access(command) => editor.run_access_command(command)?,
         Definition::DropCode { objects, if_exists, is_cascade } => {
             editor.drop_code_objects(objects, *if_exists, *is_cascade)?
         }
@@ -208,11 +221,14 @@ pub(crate) fn execute(definition: &Definition, environment: &Environment) -> Sql
         }
     }
     editor.update_partitions(definition, catalog)?;
+    editor.authorize_changes(definition, catalog)?;
+    editor.update_security(definition, catalog)?;
     editor.lock_changed_objects(definition, catalog)?;
     editor.check_temporary_dependencies()?;
     if editor.catalog.is_edited() {
         environment.host.save_catalog(&editor.catalog, catalog)?;
     }
+    editor.log_definition(definition, catalog);
     Ok(tag)
 }
 

@@ -18,10 +18,12 @@ impl SchemaEditor<'_> {
             let error = sql_error!(DUPLICATE_SCHEMA, "schema \"{name}\" already exists");
             return self.skip_or_fail(if_not_exists, error);
         }
-        self.add_schema(name.to_owned())
+        let id = self.add_schema(name.to_owned())?;
+        self.edit_catalog().assign_current_owner(id);
+        Ok(())
     }
 
-    fn add_schema(&mut self, name: String) -> SqlResult<()> {
+    fn add_schema(&mut self, name: String) -> SqlResult<celldb_sql_catalog::Oid> {
         let (id, member_ids) = (self.edit_catalog().allocate_id()?, Default::default());
         self.edit_catalog().put_object(Object::Schema(Schema {
             id,
@@ -29,7 +31,7 @@ impl SchemaEditor<'_> {
             member_ids,
             comment: None,
         }));
-        Ok(())
+        Ok(id)
     }
 
     /// Returns the schema that a statement changes or drops.
@@ -61,6 +63,7 @@ impl SchemaEditor<'_> {
         let mut schema = name.schema.as_ref().or(default_schema).cloned().ok_or_else(|| {
             sql_error!(INVALID_SCHEMA_NAME, "no schema has been selected to create in")
         })?;
+        self.check_creation(&schema)?;
         let temporary_schema = format_temporary_schema(self.host.get_session_key());
         if schema == TEMPORARY_SCHEMA || schema == temporary_schema {
             schema = temporary_schema;

@@ -31,13 +31,9 @@ impl SchemaEditor<'_> {
         }
         let (table, alias) = (self.format_table_name(table), quote_identifier(alias));
         let text = format!("SELECT {outputs} FROM {table} AS {alias} WHERE {condition} LIMIT 1");
-        Ok(self
-            .run_statement(
-                &Statement::Query(Box::new(parse_query(&text)?)),
-                self.catalog.with_default_search_path(),
-            )?
-            .1
-            .pop())
+        let mut catalog = self.catalog.with_default_search_path();
+        catalog.set_table_exemption(true);
+        Ok(self.run_statement(&Statement::Query(Box::new(parse_query(&text)?)), catalog)?.1.pop())
     }
 
     /// Must run before `column` is marked not null in the catalog.
@@ -118,6 +114,7 @@ impl SchemaEditor<'_> {
     }
 
     pub(super) fn validate_foreign_key(&self, table: &Table, key: &ForeignKey) -> SqlResult<()> {
+        self.check_references(key)?;
         let parent = self.get_table(key.referenced_table_id)?;
         let (mut values, mut matches) = (Vec::new(), Vec::new());
         let id_pairs = key.column_ids.iter().zip(&key.referenced_column_ids);

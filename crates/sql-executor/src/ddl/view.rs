@@ -2,7 +2,7 @@
 
 use celldb_sql_binder::schema_support::record_query;
 use celldb_sql_catalog::{Bindings, Item, Object, Oid, Relation, StoredQuery, View, ViewColumn};
-use celldb_sql_parser::ast::{CreateView, ObjectKind};
+use celldb_sql_parser::ast::{CreateView, ObjectKind, SecurityOption};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
 use super::column::{MAX_COLUMN_COUNT, check_result_type};
@@ -10,7 +10,7 @@ use super::{SchemaEditor, create_wrong_kind_error};
 
 impl SchemaEditor<'_> {
     pub(super) fn create_view(&mut self, definition: &CreateView) -> SqlResult<()> {
-        let CreateView { name, is_replacing, column_names, query, text } = definition;
+        let CreateView { name, options, is_replacing, column_names, query, text } = definition;
         let description = self.describe_named_query(query, column_names)?;
         if description.columns.len() > MAX_COLUMN_COUNT as usize {
             return Err(sql_error!(
@@ -51,6 +51,8 @@ impl SchemaEditor<'_> {
         };
         let (name, legacy_usage) = (name.name.clone(), Default::default());
         let view = View { id, name, columns, query, legacy_usage, comment };
+        let defaults = [(SecurityOption::Invoker, false), (SecurityOption::Barrier, false)];
+        self.set_security_options(id, defaults.into_iter().chain(options.iter().copied()));
         self.edit_catalog().put_object(Object::View(view));
         Ok(())
     }

@@ -76,7 +76,7 @@ impl PlanCache {
         declared_types: &[Type],
         catalog: &Arc<Catalog>,
     ) -> SqlResult<Arc<Plan>> {
-        let (catalog_hash, search_path) = (catalog.get_hash(), catalog.get_search_path());
+        let (catalog_hash, search_path) = (catalog.get_plan_key(), catalog.get_search_path());
         let seed =
             search_path.iter().fold(0, |seed, name| xxh3_64_with_seed(name.as_bytes(), seed));
         let seed = declared_types.iter().fold(seed, |seed, data_type| {

@@ -225,12 +225,10 @@ impl Plan {
         })
     }
 
-    /// Compiles the statement again for a newer `catalog`, with the same parameter types and
-    /// search path.
+    /// Compiles the statement again for a newer `catalog`, with the same parameter types,
+    /// search path and role.
     pub fn recompile(&self, catalog: &Arc<Catalog>) -> SqlResult<Arc<Plan>> {
-        let catalog = &catalog
-            .replace_search_path(self.catalog.get_search_path())
-            .map_or_else(|| Arc::clone(catalog), Arc::new);
+        let catalog = &Arc::clone(catalog).with_scope_of(&self.catalog);
         match &self.source {
             PlanSource::Statement(statement) => {
                 let (statement, types) = (Arc::clone(statement), &self.described_types);

@@ -94,11 +94,13 @@ pub(crate) fn run_procedure(
     run_call(CallKey::Function(id, Default::default()), environment, create, |interpreter| {
         let variable_count = interpreter.frame.variables.len();
         interpreter.assign_arguments(&inputs)?;
-        interpreter.enter_mode(if procedure.settings.is_empty() {
-            mode
-        } else {
-            CallMode::Atomic
-        })?;
+        interpreter.enter_mode(
+            if procedure.settings.is_empty() && !interpreter.is_definer(procedure) {
+                mode
+            } else {
+                CallMode::Atomic
+            },
+        )?;
         interpreter.run_function(procedure)?;
         let outcome = interpreter.finish_call(|| Some(Arc::new(procedure.clone())));
         interpreter.frame.truncate(variable_count);

@@ -253,14 +253,14 @@ impl Interpreter<'_> {
             return compile().map(Arc::new);
         }
         let cache = &self.caller.host.get_plan_cache().function_statements;
-        if let Some(compiled) = cache.find(catalog.get_hash(), key)
+        if let Some(compiled) = cache.find(catalog.get_plan_key(), key)
             && compiled.variables == *variables
             && compiled.search_path == *catalog.get_search_path()
         {
             return Ok(compiled);
         }
         let compiled = Arc::new(compile()?);
-        cache.insert(catalog.get_hash(), key, Arc::clone(&compiled));
+        cache.insert(catalog.get_plan_key(), key, Arc::clone(&compiled));
         Ok(compiled)
     }
 

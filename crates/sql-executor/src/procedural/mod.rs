@@ -10,6 +10,7 @@ mod call;
 mod check;
 mod compilation;
 mod control;
+mod definer;
 mod diagnostics;
 mod frame;
 mod loops;
@@ -259,6 +260,7 @@ impl<'a> Interpreter<'a> {
         if self.is_sql
             && self.result_kind == ResultKind::Value
             && function.settings.is_empty()
+            && !self.is_definer(function)
             && let Some(query) = function.body.find_query()
             && let Some((value, source)) = self.evaluate_directly(query)?
         {
@@ -287,6 +289,10 @@ impl<'a> Interpreter<'a> {
     }
 
     fn run_function(&mut self, function: &Function) -> SqlResult<Option<Value>> {
+        self.run_with_role(function, |interpreter| interpreter.run_with_settings(function))
+    }
+
+    fn run_with_settings(&mut self, function: &Function) -> SqlResult<Option<Value>> {
         if function.settings.is_empty() {
             return self.run_body(&function.body.tree);
         }

@@ -6,7 +6,7 @@
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
-use celldb_sql_catalog::SearchPath;
+use celldb_sql_catalog::{Oid, SearchPath, SessionRoles};
 use celldb_sql_types::SqlResult;
 
 use super::ProceduralState;
@@ -19,6 +19,8 @@ const SEARCH_PATH: &str = "search_path";
 pub(crate) struct SettingState {
     /// Replaces the session's value while a function with `SET search_path` runs.
     search_path: RefCell<Option<Arc<str>>>,
+    /// The id and the name of the role that replaces the current one.
+    pub(super) definer: RefCell<Option<(Oid, String)>>,
     /// The number of running functions with `SET` clauses, and of blocks with handlers.
     scope_count: Cell<usize>,
     /// The changes of the session's settings inside those.
@@ -46,6 +48,15 @@ impl SettingState {
     }
 
     pub fn get_search_path(&self, host: &dyn Host) -> SearchPath {
+        if let Some((id, name)) = &*self.definer.borrow() {
+            let setting = self.get_setting(host, SEARCH_PATH).unwrap_or_default();
+            return SearchPath::new(
+                &setting,
+                name,
+                host.get_session_key(),
+                host.get_session_roles(Some(*id)),
+            );
+        }
         match &*self.search_path.borrow() {
             Some(value) => host.parse_search_path(value),
             None => host.get_search_path(),
@@ -139,7 +150,19 @@ impl ProceduralState {
         value: Option<&str>,
         is_local: bool,
     ) -> SqlResult<String> {
-        let settings = &self.settings;
+        let (settings, lowercase_name) = (&self.settings, &name.to_ascii_lowercase());
+        if SessionRoles::is_checked_setting(lowercase_name) {
+            let path = settings.get_search_path(host);
+            let catalog = host.load_catalog()?.with_search_path(&path);
+            catalog.check_role_setting(
+                (lowercase_name, value),
+                path.1.as_deref(),
+                &host.get_database_name(),
+            )?;
+        }
+        if SessionRoles::SETTINGS.contains(&lowercase_name.as_str()) {
+            self.record_search_path_change();
+        }
         if !name.eq_ignore_ascii_case(SEARCH_PATH) {
             return settings.change_session_setting(host, name, value, is_local);
         }

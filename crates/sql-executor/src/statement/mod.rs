@@ -48,6 +48,9 @@ pub(crate) struct DataStatement {
     /// It calls a function of the user's, or writes a table that has a trigger.
     pub may_run_functions: bool,
     pub reads_view: bool,
+    /// See [`Findings::denial`](celldb_sql_binder::Findings::denial).
+    denial: Option<celldb_sql_types::SqlError>,
+    hides_rows: bool,
     pub role: StatementRole,
 }
 
@@ -98,6 +101,8 @@ impl DataStatement {
             reads_view: (findings.usage.object_ids.iter())
                 .any(|&id| matches!(catalog.get_object(id), Some(Object::View(_)))),
             role: StatementRole::Whole,
+            denial: findings.denial.clone(),
+            hides_rows: findings.hides_rows,
             tree,
         })
     }

@@ -49,9 +49,10 @@ impl DataStatement {
                 self.run_to_end(&mut run, &mut Default::default(), environment, &mut DiscardSink)?;
             execution = Some((row_count, start_time.elapsed()));
         }
-        let mut explanation = explain_plan(&plan, &self.catalog, explain.options, &|node| {
-            profile.find_counters(node)
-        })?;
+        let mut options = explain.options;
+        options.shows_costs &= !self.hides_rows;
+        let mut explanation =
+            explain_plan(&plan, &self.catalog, options, &|node| profile.find_counters(node))?;
         explanation.execution = execution;
         Ok(explanation)
     }
@@ -62,6 +63,9 @@ impl DataStatement {
         environment: &Environment,
         plan: impl FnOnce(&PlanRequest) -> SqlResult<T>,
     ) -> SqlResult<T> {
+        if let Some(error) = &self.denial {
+            return Err(error.clone());
+        }
         if let Some(calls) = &self.eager_calls {
             calls.as_ref().map_err(Clone::clone)?.evaluate_first(parameters, environment)?;
         }

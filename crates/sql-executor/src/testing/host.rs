@@ -109,6 +109,11 @@ impl Host for TestHost<'_> {
         self.session.database.catalogs.save(edited, stored, self).map(drop)
     }
 
+    /// No client logs in to a test session.
+    fn save_role_password(&self, _: Oid, _: Option<&str>) -> SqlResult<()> {
+        Ok(())
+    }
+
     fn is_owner(&self) -> bool {
         true
     }
@@ -171,6 +176,14 @@ impl SessionHost for TestHost<'_> {
         USER_NAME.to_owned()
     }
 
+    fn get_client_address(&self) -> Option<std::net::SocketAddr> {
+        None
+    }
+
+    fn get_current_query(&self) -> Option<String> {
+        None
+    }
+
     fn get_backend_pid(&self) -> i32 {
         self.session.id as i32
     }
@@ -192,7 +205,7 @@ impl SessionHost for TestHost<'_> {
 
     fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String> {
         let value = match (find_definition(name), value) {
-            (Some(definition), Some(value)) => normalize_value(definition.name, value, USER_NAME)?,
+            (Some(definition), Some(value)) => normalize_value(definition.name, value)?,
             (Some(definition), None) => definition.default.to_owned(),
             (None, value) if name.contains('.') => value.unwrap_or_default().to_owned(),
             (None, _) => {
@@ -203,6 +216,9 @@ impl SessionHost for TestHost<'_> {
             &mut self.block.changes.borrow_mut().settings[..if is_local { 1 } else { 2 }]
         {
             settings.insert(name.to_ascii_lowercase(), value.clone());
+            if name == "session_authorization" {
+                settings.remove("role");
+            }
         }
         Ok(value)
     }

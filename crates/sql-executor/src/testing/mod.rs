@@ -250,7 +250,10 @@ fn run_session_statement(
     match statement {
         SessionStatement::Set { name, values, is_local } => {
             let value = celldb_sql_parser::ast::join_setting_values(name, values)?;
-            host.set_setting(name, value.as_deref(), *is_local).map(|_| Answer::from_command("SET"))
+            host.get_executor_state()
+                .procedural
+                .set_setting(host, name, value.as_deref(), *is_local)
+                .map(|_| Answer::from_command("SET"))
         }
         SessionStatement::Reset(Some(name)) => {
             host.set_setting(name, None, false).map(|_| Answer::from_command("RESET"))

@@ -17,7 +17,7 @@ use celldb_transaction::{
 };
 
 use super::event_log::{Event, EventHeader, EventKind};
-use super::violation::format_values;
+use super::violation::{format_values, restrict_detail};
 use crate::environment::Environment;
 use crate::execution::Execution;
 use crate::table_schema::create_table_schema;
@@ -306,12 +306,9 @@ impl ExclusionRule {
         environment: &Environment,
     ) -> SqlResult<()> {
         let Some(conflict) = conflict else { return Ok(()) };
-        Err(self.create_violation(
-            environment.catalog.get_table(self.scan.table.id)?,
-            &conflict,
-            false,
-            environment,
-        ))
+        let table = environment.catalog.get_table(self.scan.table.id)?;
+        let error = self.create_violation(table, &conflict, false, environment);
+        Err(restrict_detail(error, environment.catalog, table.id, Some(&self.index)))
     }
 
     /// Tests a stored row of a table that DDL has locked.

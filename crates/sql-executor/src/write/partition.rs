@@ -19,7 +19,7 @@ use super::insert::Insert;
 use super::table_writer::{RowVersions, TableWriter};
 use super::target::{ColumnIndexes, TargetCompiler};
 use super::trigger::TriggerSet;
-use super::violation::{add_failing_row, format_values};
+use super::violation::{add_failing_row, format_values, restrict_detail};
 use super::{RowAction, WriteResult};
 use crate::execution::Execution;
 use crate::partition_router::{PartitionRouter, Route};
@@ -343,7 +343,8 @@ fn create_bound_violation(
         CHECK_VIOLATION,
         "new row for relation \"{name}\" violates partition constraint"
     );
-    Ok(add_failing_row(error, table, row, &execution.environment))
+    let error = add_failing_row(error, table, row, &execution.environment);
+    Ok(restrict_detail(error, execution.catalog, table_id, None))
 }
 
 #[cold]
@@ -362,5 +363,5 @@ fn create_routing_error(
     );
     let name = &table.name;
     let error = sql_error!(CHECK_VIOLATION, "no partition of relation \"{name}\" found for row");
-    Ok(error.with_detail(detail).with_table(name))
+    Ok(restrict_detail(error.with_detail(detail).with_table(name), catalog, table_id, None))
 }

@@ -3,11 +3,14 @@
 use std::sync::Arc;
 
 use celldb_sql_catalog::{Catalog, Oid};
+use celldb_sql_parser::ast::TriggerOperation;
 use celldb_sql_planner::plan::{Assignment, Scalar};
 use celldb_sql_types::{SqlResult, Type, Value, Volatility};
 
 use super::target::{ColumnIndexes, RowInput, TargetCompiler, TargetProgram};
-use super::violation::{create_check_violation, create_null_violation, create_type_error};
+use super::violation::{
+    create_check_violation, create_null_violation, create_type_error, restrict_detail,
+};
 use crate::expression::{Evaluation, ProgramHost};
 
 /// The rules of a table that a write of some columns can affect.
@@ -20,6 +23,7 @@ pub(super) struct RowRules {
     generated_columns: Vec<GeneratedColumn>,
     /// For the written columns that are not generated.
     domain_checks: Vec<(usize, TargetProgram)>,
+    policy_checks: Vec<TargetProgram>,
     check_input: RowInput,
     /// Each with its index in the checks of the table.
     checks: Vec<(usize, Evaluation)>,
@@ -89,6 +93,7 @@ impl TargetCompiler<'_, '_> {
             written_columns: written.iter().map(describe_column).collect(),
             generation_input: RowInput::new(self.target.row, &self.list_columns(generated_values)),
             domain_checks,
+            policy_checks: Vec::new(),
             check_input: RowInput::new(self.target.row, &self.list_columns(conditions)),
             checks: checks
                 .iter()
@@ -97,6 +102,15 @@ impl TargetCompiler<'_, '_> {
             is_self_contained: scalars.all(|scalar| {
                 scalar.get_volatility() == Volatility::Immutable && !scalar.may_read_tables()
             }),
+        }
+    }
+
+    /// Adds the policies that the new rows of `operation` must pass.
+    pub fn add_policy_checks(&mut self, rules: &mut RowRules, operation: TriggerOperation) {
+        let checks = self.target.rules.policy_checks.iter();
+        for (_, check) in checks.filter(|(own, _)| own.is_none_or(|own| own == operation)) {
+            rules.policy_checks.push(self.compile_evaluation(check));
+            rules.is_self_contained = false;
         }
     }
 
@@ -115,6 +129,7 @@ impl RowRules {
         (self.written_columns.iter().map(|column| column.index))
             .chain(self.generation_input.list_columns())
             .chain(self.check_input.list_columns())
+            .chain(self.policy_checks.iter().flat_map(|check| check.input.list_columns()))
     }
 
     /// Checks the values of domains in the columns that `is_selected` accepts, apart from generated ones.
@@ -145,10 +160,19 @@ impl RowRules {
                 check.test_row(row, registers, host)?;
             }
         }
+        for check in &self.policy_checks {
+            check.test_row(row, registers, host)?;
+        }
         let get_table = || self.catalog.get_table(self.table_id);
+        let restrict_detail = |error| restrict_detail(error, &self.catalog, self.table_id, None);
         for &WrittenColumn { index, data_type, is_not_null } in &self.written_columns {
             if is_not_null && row[index].is_null() {
-                return Err(create_null_violation(get_table()?, index, row, context));
+                return Err(restrict_detail(create_null_violation(
+                    get_table()?,
+                    index,
+                    row,
+                    context,
+                )));
             }
             if !row[index].has_type(data_type) {
                 return Err(create_type_error(get_table()?, index));
@@ -157,7 +181,12 @@ impl RowRules {
         self.check_input.load_row(row, registers);
         for (index, check) in &self.checks {
             if matches!(check.evaluate(registers, host)?, Value::Bool(false)) {
-                return Err(create_check_violation(get_table()?, *index, row, context));
+                return Err(restrict_detail(create_check_violation(
+                    get_table()?,
+                    *index,
+                    row,
+                    context,
+                )));
             }
         }
         Ok(())

@@ -16,7 +16,7 @@ use super::replica_identity::check_replica_identity;
 use super::row_rules::RowRules;
 use super::target::{ColumnIndexes, TargetCompiler};
 use super::trigger::{TriggerSet, has_before_update_trigger};
-use super::violation::create_unique_violation;
+use super::violation::{create_unique_violation, restrict_detail};
 use crate::execution::Execution;
 
 /// Carries out one operation on one table.
@@ -56,6 +56,10 @@ impl TargetCompiler<'_, '_> {
             _ => assigned_columns.clone(),
         };
         self.add_generated_columns(&mut written_columns);
+        let mut rules = self.compile_rules(&written_columns);
+        if operation != TriggerOperation::Delete {
+            self.add_policy_checks(&mut rules, operation);
+        }
         Ok(TableWriter {
             bound_guard: self.compile_bound_guard(
                 operation,
@@ -65,7 +69,7 @@ impl TargetCompiler<'_, '_> {
             schema: Arc::clone(&self.schema),
             triggers,
             assigned_columns,
-            rules: self.compile_rules(&written_columns),
+            rules,
             keys: KeyWatcher::new(catalog, table, operation, &written_columns)?,
             exclusion_rules: (table.indexes.iter())
                 .filter_map(|index| ExclusionRule::new(table, index, &self.schema).transpose())
@@ -199,7 +203,12 @@ impl TableWriter {
             WriteOutcome::Written(row_id) => LockedRow { row_id, values: row },
             WriteOutcome::Duplicate(path) => {
                 let table = environment.catalog.get_table(self.schema.id)?;
-                return Err(create_unique_violation(table, &self.schema, path, &row, environment)?);
+                let error = create_unique_violation(table, &self.schema, path, &row, environment)?;
+                let index = table
+                    .indexes
+                    .iter()
+                    .find(|index| Some(&index.name) == error.constraint.as_ref());
+                return Err(restrict_detail(error, environment.catalog, table.id, index));
             }
         };
         self.queue_events(RowVersions { old_row, new_row: Some(&new_row) }, execution)?;

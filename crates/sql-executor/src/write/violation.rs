@@ -1,6 +1,6 @@
 //! The errors of violated constraints, with PostgreSQL's fields.
 
-use celldb_sql_catalog::{Index, IndexKeyValue, Table};
+use celldb_sql_catalog::{Catalog, Index, IndexKeyValue, Oid, Table};
 use celldb_sql_types::{Context, SqlError, SqlResult, Value, format_text, sql_error};
 use celldb_transaction::{AccessPath, KeySchema, TableSchema};
 
@@ -46,6 +46,28 @@ pub(super) fn create_type_error(table: &Table, column_index: usize) -> SqlError 
         "the value for column \"{}\" of table \"{}\" does not have type {}",
         column.name, table.name, column.data_type
     ))
+}
+
+/// Removes the detail of `error`, unless the current role may read the stored values in it: those of
+/// `index`, or else of the whole row.
+#[cold]
+pub(super) fn restrict_detail(
+    mut error: SqlError,
+    catalog: &Catalog,
+    table_id: Oid,
+    index: Option<&Index>,
+) -> SqlError {
+    let list_column_ids = |table: &Table| match index {
+        Some(index) => table.get_index_column_ids(index),
+        None => table.columns.iter().map(|column| column.id).collect(),
+    };
+    // A partition has the privileges and the policies of the table that the statement names.
+    let mut tables =
+        catalog.get_table(table_id).into_iter().flat_map(|table| catalog.list_ancestors(table));
+    if !tables.all(|table| catalog.can_show_values(table.id, &list_column_ids(table))) {
+        error.detail = None;
+    }
+    error
 }
 
 pub(super) fn add_failing_row(

@@ -81,7 +81,7 @@ fn refuses_array_dimensions_and_record_extremes() {
 #[test]
 fn refuses_settings_of_plpgsql() {
     let normalize =
-        |value| celldb_sql_binder::settings::normalize_value("plpgsql.extra_errors", value, "test");
+        |value| celldb_sql_binder::settings::normalize_value("plpgsql.extra_errors", value);
     normalize("none").unwrap();
     assert_eq!(normalize("too_many_rows").unwrap_err().state.as_str(), "0A000");
 }

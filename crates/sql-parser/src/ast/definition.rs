@@ -11,9 +11,11 @@ pub const CONNECTION_LIMIT_SETTING: &str = "celldb.connection_limit";
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Definition {
+    Access(Box<super::AccessCommand>),
     CreateSchema {
         name: String,
         if_not_exists: bool,
+        owner: Option<super::RoleName>,
     },
     CreateTable(CreateTable),
     CreateTableAs(CreateTableAs),
@@ -67,9 +69,8 @@ pub enum Definition {
         name: String,
         if_not_exists: bool,
     },
-    /// `ALTER FUNCTION` or `ALTER DOMAIN` with `OWNER TO`, which has no effect because a database has
-    /// one role.
-    SetCodeOwner(CodeObject),
+    /// `ALTER FUNCTION` or `ALTER DOMAIN` with `OWNER TO`.
+    SetCodeOwner(CodeObject, super::RoleName),
     /// All of `objects` are of one kind.
     DropCode {
         objects: Vec<CodeObject>,
@@ -114,7 +115,8 @@ impl Definition {
             | Self::AlterDatabase { .. }
             | Self::Publication(_)
             | Self::CreateExtension { .. }
-            | Self::SetCodeOwner(_)
+            | Self::SetCodeOwner(..)
+            | Self::Access(_)
             | Self::AlterFunction { .. }
             | Self::DropCode { .. }
             | Self::Do(_)
@@ -404,6 +406,7 @@ pub struct IndexKeyDefinition {
 #[derive(Clone, Debug, PartialEq)]
 pub struct CreateView {
     pub name: QualifiedName,
+    pub options: Vec<(super::SecurityOption, bool)>,
     pub is_replacing: bool,
     pub column_names: Vec<String>,
     pub query: Query,
@@ -432,8 +435,7 @@ pub enum SequenceOption {
 #[derive(Clone, Debug, PartialEq)]
 pub enum AlterAction {
     Rename(String),
-    /// `OWNER TO`, which has no effect because a database has one role.
-    SetOwner,
+    Security(super::SecurityAction),
     /// `SET (fillfactor = ...)` and other physical tuning, which has no effect.
     SetStorageParameters,
     AddColumn {

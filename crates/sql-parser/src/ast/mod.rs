@@ -3,6 +3,7 @@
 //! The tree holds only supported syntax, so a consumer that matches it exhaustively ignores no
 //! clause. Identifiers are already case-folded, unquoted and truncated to 63 bytes.
 
+mod access;
 mod definition;
 mod expression;
 mod modification;
@@ -15,6 +16,7 @@ mod utility;
 
 use std::fmt;
 
+pub use access::*;
 pub use definition::*;
 pub use expression::*;
 pub use modification::*;

@@ -46,6 +46,7 @@ impl RoutineKind {
 pub enum FunctionOption {
     Volatility(Volatility),
     Strict(bool),
+    SecurityDefiner(bool),
     Setting(SettingChange),
     /// Only in `ALTER FUNCTION`.
     Rename(String),

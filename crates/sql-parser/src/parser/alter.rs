@@ -37,9 +37,8 @@ impl Parser<'_> {
 
     /// Parses an action that applies to several kinds of object, and refuses any other.
     fn parse_common_action(&mut self, kind: ObjectKind) -> SqlResult<AlterAction> {
-        if self.accept_sequence(&["owner", "to"]) {
-            self.parse_label()?;
-            return Ok(AlterAction::SetOwner);
+        if let Some(action) = self.parse_security_action(kind)? {
+            return Ok(AlterAction::Security(action));
         }
         let has_storage =
             matches!(kind, ObjectKind::Table | ObjectKind::Index | ObjectKind::MaterializedView);

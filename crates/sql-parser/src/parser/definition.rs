@@ -5,7 +5,8 @@ use celldb_sql_types::{SqlResult, sql_error};
 use super::Parser;
 use crate::ast::{
     CommentTarget, CommitAction, CreateIndex, CreateTable, CreateTableAs, CreateView, Definition,
-    DropObjects, IndexKeyDefinition, IndexMethod, IndexOptions, ObjectKind, SequenceOption,
+    DropObjects, IndexKeyDefinition, IndexMethod, IndexOptions, ObjectKind, RoleName,
+    SequenceOption,
 };
 
 const OBJECT_KINDS: &[(&[&str], ObjectKind)] = &[
@@ -22,8 +23,8 @@ const OBJECT_KINDS: &[(&[&str], ObjectKind)] = &[
 #[rustfmt::skip]
 const UNSUPPORTED_OBJECT_KINDS: &[&str] = &[
     "access", "aggregate", "cast", "collation", "constraint", "conversion", "database", "default",
-    "domain", "event", "extension", "foreign", "function", "group", "language", "large", "operator",
-    "owned", "policy", "procedural", "procedure", "role", "routine", "rule",
+    "domain", "event", "extension", "foreign", "function",  "language", "large", "operator",
+      "procedural", "procedure",  "routine", "rule",
     "server", "statistics", "subscription", "system", "tablespace", "text", "transform", "trigger",
     "trusted", "user",
 ];
@@ -141,9 +142,17 @@ impl Parser<'_> {
             ObjectKind::Schema => {
                 let if_not_exists = self.parse_if_not_exists();
                 let name = self.parse_optional_identifier()?;
-                self.refuse_keywords("CREATE SCHEMA with", &["authorization", "create", "grant"])?;
-                let name = name.ok_or_else(|| self.create_syntax_error())?;
-                Ok(Definition::CreateSchema { name, if_not_exists })
+                let owner = self.parse_clause(&["authorization"], Self::parse_role_name)?;
+                self.refuse_keywords("CREATE SCHEMA with", &["create", "grant"])?;
+                let name = match (name, &owner) {
+                    (Some(name), _) => name,
+                    (None, Some(RoleName::Named(name))) => name.clone(),
+                    (None, Some(_)) => {
+                        return Err(self.create_unsupported_error("a schema without a name"));
+                    }
+                    (None, None) => return Err(self.create_syntax_error()),
+                };
+                Ok(Definition::CreateSchema { name, if_not_exists, owner })
             }
         }
     }
@@ -166,11 +175,13 @@ impl Parser<'_> {
     fn parse_create_view(&mut self, is_replacing: bool) -> SqlResult<CreateView> {
         let name = self.parse_name()?;
         let column_names = self.parse_optional_list(Self::parse_identifier)?;
-        self.refuse(&["with"], "a view with options")?;
+        let options = self
+            .parse_clause(&["with"], |parser| parser.parse_view_options(true))?
+            .unwrap_or_default();
         self.expect("as")?;
         let (query, text) = self.parse_with_text(Self::parse_query)?;
         self.refuse(&["with"], "WITH CHECK OPTION")?;
-        Ok(CreateView { name, is_replacing, column_names, query, text: text.to_owned() })
+        Ok(CreateView { name, options, is_replacing, column_names, query, text: text.to_owned() })
     }
 
     fn parse_create_index(&mut self, is_unique: bool) -> SqlResult<CreateIndex> {
@@ -355,9 +366,14 @@ impl Parser<'_> {
         } else {
             CommentTarget::Object(self.parse_object_kind("COMMENT ON")?, self.parse_name()?)
         };
+        Ok(Definition::Comment { target, comment: self.parse_comment_text()? })
+    }
+
+    /// Parses `IS` and the text. An empty text removes the comment.
+    pub(super) fn parse_comment_text(&mut self) -> SqlResult<Option<String>> {
         self.expect("is")?;
         let comment = (!self.accept("null")).then(|| self.parse_string()).transpose()?;
-        Ok(Definition::Comment { target, comment: comment.filter(|text| !text.is_empty()) })
+        Ok(comment.filter(|text| !text.is_empty()))
     }
 
     fn parse_reindex(&mut self) -> SqlResult<Definition> {

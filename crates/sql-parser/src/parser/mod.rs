@@ -3,6 +3,7 @@
 //! The parser backtracks only over a type name, so its time is linear in the input for a bounded
 //! nesting depth.
 
+mod access;
 mod alter;
 mod call;
 mod copy;

@@ -141,8 +141,10 @@ impl Parser<'_> {
         if self.is_at_any(&["set", "reset"]) {
             return self.parse_setting_change().map(FunctionOption::Setting);
         }
-        self.accept("external");
-        if self.accept_any(&["security", "parallel", "cost", "rows", "not"]) {
+        if let Some(is_definer) = self.parse_function_security() {
+            return Ok(FunctionOption::SecurityDefiner(is_definer));
+        }
+        if self.accept_any(&["parallel", "cost", "rows", "not"]) {
             return self.parse_option_value().map(|_| FunctionOption::Ignored);
         }
         self.refuse_keywords(
@@ -311,6 +313,6 @@ impl Parser<'_> {
                 kind.to_ascii_uppercase()
             )));
         }
-        self.parse_label().map(|_| Definition::SetCodeOwner(object))
+        self.parse_role_name().map(|owner| Definition::SetCodeOwner(object, owner))
     }
 }

@@ -5,14 +5,14 @@ use celldb_sql_types::SqlResult;
 use super::Parser;
 use crate::ParsedStatement;
 use crate::ast::{
-    ChannelCommand, IsolationLevel, Lock, LockMode, Statement, TransactionModes,
+    ChannelCommand, Definition, IsolationLevel, Lock, LockMode, Statement, TransactionModes,
     TransactionStatement,
 };
 
 #[rustfmt::skip]
 const UNSUPPORTED_COMMANDS: &[&str] = &[
-    "checkpoint", "cluster", "grant", "import", "load",
-    "reassign", "revoke", "security",
+    "checkpoint", "cluster",  "import", "load",
+      "security",
 ];
 
 const ISOLATION_LEVELS: &[(&[&str], IsolationLevel)] = &[
@@ -56,6 +56,10 @@ impl<'a> Parser<'a> {
             ("begin" | "start" | "commit" | "end" | "rollback" | "abort", _)
             | ("savepoint" | "release", _) => {
                 self.parse_transaction_statement().map(Statement::Transaction)
+            }
+            _ if self.is_at_access_command() => {
+                let command = Box::new(self.parse_access_command()?);
+                Ok(Statement::Definition(Box::new(Definition::Access(command))))
             }
             ("set", _) => self.parse_set(),
             ("show" | "reset" | "discard" | "prepare" | "execute" | "deallocate", _)

@@ -52,7 +52,10 @@ impl<'a> ScanPlanner<'a> {
         self.planner.has_choices.set(true);
         let others = conditions[..index].iter().chain(&conditions[index + 1..]).copied();
         let (late_conditions, shared_conditions): (Vec<_>, Vec<_>) =
-            others.partition(|condition| condition.is_volatile() || !condition.is_copyable());
+            others.partition(|condition| {
+                !condition.is_policy_filter()
+                    && (condition.is_volatile() || !condition.is_copyable())
+            });
         let goal = if goal.kept_count.is_some() && late_conditions.is_empty() {
             goal
         } else {

@@ -258,7 +258,7 @@ impl<'a> ScanPlanner<'a> {
             ranges: matched.ranges,
             term_conditions: Vec::new(),
             is_backward,
-            filter: matched.filter.into_iter().cloned().collect(),
+            filter: order_policies_first(matched.filter),
             is_unique: matched.is_unique,
             expected_entry_count: entry_count,
         };
@@ -279,4 +279,9 @@ impl<'a> ScanPlanner<'a> {
             self.planner.estimate_cost([condition]) + selectivity * later_cost
         })
     }
+}
+
+fn order_policies_first(mut filter: Vec<&Scalar>) -> Vec<Scalar> {
+    filter.sort_by_key(|condition| !condition.is_policy_filter());
+    filter.into_iter().cloned().collect()
 }

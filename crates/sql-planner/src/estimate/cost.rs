@@ -114,7 +114,10 @@ impl Planner<'_> {
     /// Puts cheap conditions first. Those of equal cost keep their order.
     pub fn order_conditions(&self, conditions: &mut [impl Borrow<Scalar>]) {
         conditions.sort_by_cached_key(|condition| {
-            (2.0 * self.estimate_cost([condition.borrow()]) / OPERATION).round() as u64
+            (
+                !condition.borrow().is_policy_filter(),
+                (2.0 * self.estimate_cost([condition.borrow()]) / OPERATION).round() as u64,
+            )
         });
     }
 }

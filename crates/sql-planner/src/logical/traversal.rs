@@ -87,6 +87,7 @@ macro_rules! define_scalar_visitors {
                 }
                 self.rules.checks.$iter().for_each(&mut *visit);
                 self.rules.domain_checks.$iter().for_each(|(_, check)| visit(check));
+                self.rules.policy_checks.$iter().for_each(|(_, check)| visit(check));
                 self.returning.$iter().for_each(|(_, value)| visit(value));
             }
         }

@@ -153,6 +153,7 @@ impl Planner<'_> {
         };
         if keys.is_empty()
             || conditions.iter().any(Scalar::is_volatile)
+            || late_conditions.iter().any(Scalar::is_policy_filter)
             || input.contains(changes_between_starts)
             || !input.list_outer_slots().is_empty()
             || !self.reserve_replanning(input)

@@ -176,4 +176,6 @@ pub struct TableRules {
     pub checks: Vec<Scalar>,
     /// For each column of a domain, its index and a call that fails unless its value is valid.
     pub domain_checks: Vec<(usize, Scalar)>,
+    /// See [`celldb_sql_binder::tree::TableRules::policy_checks`].
+    pub policy_checks: Vec<(Option<celldb_sql_parser::ast::TriggerOperation>, Scalar)>,
 }

@@ -65,6 +65,7 @@ fn convert_update(
         !value.reads_slot(|slot| find_key_slot(slot).is_none()) && !value.may_read_tables()
     };
     if has_dependents(table, &assigned_ids, planner.request.catalog)
+        || !target.rules.policy_checks.is_empty()
         || target
             .rules
             .generated_columns

@@ -71,6 +71,15 @@ impl<'a> Translator<'a, '_> {
     }
 
     fn translate_join(&mut self, join: &'a tree::Join) -> SqlResult<Logical> {
+        // This is how the binder attaches the policies of a table.
+        if let (tree::JoinKind::Inner, FromItem::Subquery { query, .. }) = (join.kind, &join.right)
+            && query.common_tables.is_empty()
+            && query.as_select() == Some(&tree::Select::default())
+        {
+            let mut tree = self.translate_item(&join.left)?;
+            tree.add_filter(self.translate_conditions(&join.condition)?);
+            return Ok(tree);
+        }
         let (left, right) = (self.translate_item(&join.left)?, self.translate_item(&join.right)?);
         let conditions = self.translate_conditions(&join.condition)?;
         Ok(match join.kind {

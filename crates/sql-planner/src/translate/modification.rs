@@ -240,6 +240,9 @@ impl<'a> Translator<'a, '_> {
             domain_checks: domain_checks.collect::<SqlResult<_>>()?,
             generated_columns: self.translate_assignments(&rules.generated_columns)?,
             checks: self.translate_list(&rules.checks)?,
+            policy_checks: (rules.policy_checks.iter())
+                .map(|(operation, check)| Ok((*operation, self.translate_expression(check)?)))
+                .collect::<SqlResult<_>>()?,
         })
     }
 }

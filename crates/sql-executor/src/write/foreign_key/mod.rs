@@ -197,7 +197,10 @@ impl<'a> Reference<'a> {
             (&self.constraint.name, &self.table.name, &self.referenced_table.name);
         let (written_table, column_ids) = self.get_side(side);
         let columns = written_table.get_column_names(column_ids)?.join(", ");
-        let subject = format!("Key ({columns})=({})", format_values(key, self.environment));
+        let subject = match self.environment.catalog.can_show_values(written_table.id, column_ids) {
+            true => format!("Key ({columns})=({})", format_values(key, self.environment)),
+            false => "Key".to_owned(),
+        };
         let error = match side {
             Side::Referencing => sql_error!(
                 FOREIGN_KEY_VIOLATION,

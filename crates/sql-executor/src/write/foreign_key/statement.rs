@@ -8,6 +8,7 @@ use celldb_sql_parser::{parse_statements, quote_identifier};
 use celldb_sql_types::{SqlResult, Type, Value};
 
 use super::{Reference, Side};
+use crate::environment::Environment;
 use crate::statement::{DataStatement, DiscardSink, StatementCache};
 use crate::write::{EventQueue, StatementRole};
 
@@ -62,10 +63,20 @@ impl Reference<'_> {
         parameters: &[Value],
         events: &mut EventQueue,
     ) -> SqlResult<()> {
-        self.environment
-            .state
-            .procedural
-            .enter_trigger(|| self.run_statement(purpose, parameters, events).map(drop))
+        // As in PostgreSQL, the defaults and the `BEFORE` triggers run as the table's owner.
+        let Environment { catalog, host, state, .. } = *self.environment;
+        state.procedural.run_as_role(
+            catalog.get_owner_id(self.table.id),
+            catalog,
+            host,
+            |catalog| {
+                let environment = &Environment { catalog, ..*self.environment };
+                let reference = Reference { environment, ..self };
+                state.procedural.enter_trigger(|| {
+                    reference.run_statement(purpose, parameters, events).map(drop)
+                })
+            },
+        )
     }
 
     /// Returns the number of rows.
@@ -76,7 +87,7 @@ impl Reference<'_> {
         events: &mut EventQueue,
     ) -> SqlResult<u64> {
         let (catalog_hash, key) =
-            (self.environment.catalog.get_hash(), (self.constraint.id, purpose));
+            (self.environment.catalog.get_plan_key(), (self.constraint.id, purpose));
         let statement = match self.statements.find(catalog_hash, key) {
             Some(statement) => statement,
             None => {
@@ -89,7 +100,12 @@ impl Reference<'_> {
     }
 
     fn compile_statement(self, purpose: Purpose) -> SqlResult<DataStatement> {
-        let (text, catalog) = (self.format_statement(purpose)?, self.environment.catalog);
+        let (text, mut catalog) =
+            (self.format_statement(purpose)?, Arc::clone(self.environment.catalog));
+        if !catalog.is_unrestricted() {
+            Arc::make_mut(&mut catalog).set_table_exemption(true);
+        }
+        let catalog = &catalog;
         let mut binder =
             Binder::new(catalog, Parameters::new(&self.list_parameter_types(purpose)?));
         let tree = binder.bind_statement(&parse_statements(&text)?[0].statement)?;
