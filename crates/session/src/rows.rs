@@ -8,7 +8,8 @@ use celldb_postgres_wire::backend::{self, FieldDescription};
 use celldb_postgres_wire::frontend::FormatCodes;
 use celldb_sql_executor::{Plan, ResultColumn, RowSink};
 use celldb_sql_types::{
-    NO_TYPMOD, SqlResult, TimeZone, Type, Value, check_value_size, write_binary, write_text,
+    NO_TYPMOD, SqlResult, TimeZone, Type, Value, check_value_size, count_steps, write_binary,
+    write_text,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -35,6 +36,7 @@ impl Columns {
             nominal_oid: None,
             table_oid: 0,
             column_number: 0,
+            fields: None,
         };
         Self::Text(names.iter().map(create_column).collect())
     }
@@ -111,7 +113,7 @@ pub fn write_fields(
             continue;
         }
         backend::write_value(output, |output| match formats.get_format(index) {
-            Format::Binary => write_binary(value, column.data_type, output),
+            Format::Binary => write_binary_field(value, column, output),
             Format::Text => {
                 write_text(value, time_zone, output);
                 Ok(())
@@ -119,6 +121,38 @@ pub fn write_fields(
         })?;
     }
     Ok(())
+}
+
+/// Like [`write_binary`], and also for the named row types and their arrays.
+fn write_binary_field(value: &Value, column: &ResultColumn, output: &mut Vec<u8>) -> SqlResult<()> {
+    let Some(fields) = &column.fields else { return write_binary(value, column.data_type, output) };
+    let write_counted = |value: &Value, column, output: &mut Vec<u8>| {
+        count_steps(1)?;
+        if value.is_null() {
+            backend::write_null(output);
+            return Ok(());
+        }
+        backend::write_value(output, |output| write_binary_field(value, column, output))
+    };
+    match value {
+        Value::Array(elements) => {
+            // The OID of an array type follows that of its elements.
+            let (element_oid, length) = (column.get_type_oid() - 1, elements.len() as u32);
+            let has_null = elements.iter().any(Value::is_null);
+            let header = [length.min(1), has_null.into(), element_oid, length, 1];
+            let header = &header[..if elements.is_empty() { 3 } else { 5 }];
+            output.extend(header.iter().flat_map(|field| field.to_be_bytes()));
+            elements.iter().try_for_each(|element| write_counted(element, column, output))
+        }
+        Value::Record(record) if record.len() == fields.len() => {
+            output.extend((fields.len() as u32).to_be_bytes());
+            record.iter().zip(&**fields).try_for_each(|((_, value), field)| {
+                output.extend(field.get_type().get_oid().to_be_bytes());
+                write_counted(value, field, output)
+            })
+        }
+        _ => write_binary(value, column.data_type, output),
+    }
 }
 
 /// Where the rows of a statement go.

@@ -1,8 +1,11 @@
 //! The description of a result column.
 
+use std::collections::HashMap;
+use std::sync::Arc;
+
 use celldb_sql_types::Type;
 
-use super::TypeDescriptor;
+use super::{Catalog, Oid, TypeDescriptor, ValueType};
 
 /// One column of a statement's result, as a `RowDescription` message reports it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,6 +18,9 @@ pub struct ResultColumn {
     /// The table or view that the column comes from, or 0.
     pub table_oid: u32,
     pub column_number: i16,
+    /// The fields of a named row type, or of the elements of an array of one. Only
+    /// [`Catalog::describe_fields`] sets them.
+    pub fields: Option<Arc<[ResultColumn]>>,
 }
 
 impl ResultColumn {
@@ -27,6 +33,7 @@ impl ResultColumn {
             nominal_oid,
             table_oid: 0,
             column_number: 0,
+            fields: None,
         }
     }
 
@@ -40,5 +47,33 @@ impl ResultColumn {
         self.nominal_oid
             .filter(|_| matches!(self.data_type, Type::Record | Type::RECORD_ARRAY))
             .unwrap_or(self.data_type.get_oid())
+    }
+}
+
+impl Catalog {
+    /// Sets [`ResultColumn::fields`] of `columns`, at every depth.
+    pub fn describe_fields(&self, columns: &mut [ResultColumn]) {
+        self.describe_shared_fields(columns, &mut HashMap::new());
+    }
+
+    /// The columns of one type share their fields, which `described_types` holds.
+    fn describe_shared_fields(
+        &self,
+        columns: &mut [ResultColumn],
+        described_types: &mut HashMap<Oid, Arc<[ResultColumn]>>,
+    ) {
+        for column in columns {
+            let (ValueType::Row(id) | ValueType::CompositeArray(id)) =
+                ValueType::from_descriptor(column.get_type())
+            else {
+                continue;
+            };
+            if !described_types.contains_key(&id) {
+                let mut fields = self.get_row_columns(id);
+                self.describe_shared_fields(&mut fields, described_types);
+                described_types.insert(id, fields.into());
+            }
+            column.fields = described_types.get(&id).cloned();
+        }
     }
 }

@@ -92,7 +92,11 @@ pub fn execute_segment(
     host: &dyn Host,
     sink: &mut dyn RowSink,
 ) -> SqlResult<Segment> {
-    let environment = &Environment::new(plan.get_catalog(), host);
+    let catalog = match continuation {
+        Some(_) => &host.load_catalog()?.with_search_path(&host.get_search_path()),
+        None => plan.get_catalog(),
+    };
+    let environment = &Environment::new(catalog, host);
     let mode = continuation.map_or(CallMode::NonAtomic, CallMode::Resumed);
     Ok(match run_block(plan, parameters, mode, environment, sink)? {
         Some(continuation) => Segment::Suspended(continuation),

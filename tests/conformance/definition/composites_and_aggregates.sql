@@ -104,3 +104,10 @@ SELECT ('x' || 'ff')::bit(8)::int, ('x' || md5('a'))::bit(64)::bigint, ('x' || '
 SELECT set_byte('\x0102'::bytea, 1, 255), get_bit('\x02'::bytea, 1), set_bit('\x00'::bytea, 7, 1);
 -- error: 2202E
 SELECT set_byte('\x01'::bytea, 1, 0);
+CREATE TABLE lock_keys (name text, key bigint GENERATED ALWAYS AS (('x' || md5(name))::bit(60)::bigint) STORED);
+INSERT INTO lock_keys VALUES ('a') RETURNING key;
+
+-- kind: copied_types
+CREATE TABLE movement_copies (LIKE movements INCLUDING DEFAULTS);
+DO $$ DECLARE amounts movements.flow%TYPE; BEGIN amounts.credit = 1; INSERT INTO movement_copies (id, flow) VALUES (1, amounts); END $$;
+SELECT * FROM movement_copies;

@@ -198,3 +198,13 @@ CREATE TRIGGER invalid BEFORE INSERT ON line REFERENCING NEW TABLE AS added EXEC
 CREATE TRIGGER invalid AFTER INSERT ON line REFERENCING OLD TABLE AS removed EXECUTE FUNCTION log_changes();
 -- error: 0A000
 CREATE TRIGGER invalid AFTER INSERT OR UPDATE ON line REFERENCING NEW TABLE AS added EXECUTE FUNCTION log_changes();
+
+-- kind: names_after_commit
+CREATE SCHEMA staging;
+CREATE TABLE staging.batch (id int);
+CREATE TABLE batch (id int);
+DO $$ BEGIN SET search_path = staging; COMMIT; INSERT INTO batch VALUES (1); RESET search_path; COMMIT; INSERT INTO batch VALUES (2); END $$;
+SELECT (SELECT id FROM staging.batch), (SELECT id FROM batch);
+CREATE PROCEDURE drop_itself() LANGUAGE plpgsql AS $$ BEGIN DROP PROCEDURE drop_itself; COMMIT; INSERT INTO batch VALUES (3); END $$;
+CALL drop_itself();
+SELECT * FROM batch ORDER BY id;

@@ -82,7 +82,8 @@ impl Transaction {
         parameters: &[Value],
         continuation: Option<&Continuation>,
     ) -> SqlResult<(Segment, Option<Vec<Value>>)> {
-        self.run_plan(plan, parameters, |context, plan| {
+        // A resumed call has its procedure and its arguments, so its text is not bound again.
+        self.run_checked_plan(plan, parameters, continuation.is_none(), |context, plan| {
             let mut rows = Vec::new();
             Ok((execute_segment(plan, parameters, continuation, context, &mut rows)?, rows.pop()))
         })
@@ -141,6 +142,16 @@ impl Transaction {
         &mut self,
         plan: &Arc<Plan>,
         parameters: &[Value],
+        attempt: impl FnMut(&TransactionContext, &Arc<Plan>) -> SqlResult<T>,
+    ) -> SqlResult<T> {
+        self.run_checked_plan(plan, parameters, true, attempt)
+    }
+
+    fn run_checked_plan<T>(
+        &mut self,
+        plan: &Arc<Plan>,
+        parameters: &[Value],
+        should_update_plan: bool,
         mut attempt: impl FnMut(&TransactionContext, &Arc<Plan>) -> SqlResult<T>,
     ) -> SqlResult<T> {
         self.run_top_level(plan.is_row_insert(), |context| {
@@ -163,7 +174,9 @@ impl Transaction {
                 context.storage.prefetch_searches(searches, plan.always_writes())?;
             }
             let result = context.run_statement(|| {
-                context.plan_updater.update_plan(&mut plan, &context.read_catalog()?)?;
+                if should_update_plan {
+                    context.plan_updater.update_plan(&mut plan, &context.read_catalog()?)?;
+                }
                 context.may_run_functions.set(plan.may_run_functions());
                 if plan.only_validates_rows() {
                     context.rows.declare_constraint_validation();

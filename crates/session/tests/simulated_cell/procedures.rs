@@ -103,3 +103,19 @@ fn a_conflict_repeats_only_the_current_transaction_of_a_call() {
         check_items(&mut caller, "changed+").await;
     });
 }
+
+#[test]
+fn the_first_temporary_table_of_a_session_hides_a_table_after_a_commit() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        let call = "DO $$ BEGIN
+            INSERT INTO items VALUES (1, 'kept');
+            CREATE TEMPORARY TABLE items AS SELECT * FROM items;
+            COMMIT;
+            DELETE FROM items;
+            DROP TABLE items;
+        END $$";
+        client.check_queries(&[(call, "DO; idle")]).await;
+        check_items(&mut client, "kept").await;
+    });
+}

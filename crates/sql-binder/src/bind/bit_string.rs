@@ -27,10 +27,7 @@ impl Binder<'_> {
         let ast::ExprKind::Cast { operand, type_name: bit_type } = &operand.kind else {
             return Ok(None);
         };
-        if bit_type.name.name != "bit"
-            || bit_type.name.schema.as_deref() != Some("pg_catalog")
-            || bit_type.is_array
-        {
+        if !bit_type.is_bit_string() {
             return Ok(None);
         }
         let length = bit_type.modifiers.first().copied().unwrap_or(1);

@@ -93,6 +93,9 @@ impl Canonicalizer<'_> {
             ExprKind::InList { operand, list, is_negated } => {
                 *expr = self.rewrite_in_list(operand, std::mem::take(list), *is_negated)?;
             }
+            ExprKind::Function(call) if let Some(type_name) = self.find_cast_target(call)? => {
+                *expr = self.rewrite_cast(&mut call.arguments[0], &type_name)?;
+            }
             ExprKind::Function(call) => self.coerce_arguments(call)?,
             ExprKind::Case { operand, branches, otherwise } => {
                 let null = || Box::new(ExprKind::Literal(Literal::Null).into());
@@ -128,7 +131,9 @@ impl Canonicalizer<'_> {
 
     fn rewrite_cast(&self, operand: &mut Expr, type_name: &TypeName) -> SqlResult<Expr> {
         let catalog = self.environment.get_catalog();
-        if let Some(Object::Composite(_)) = catalog.find_type(&type_name.name) {
+        if type_name.is_bit_string()
+            || matches!(catalog.find_type(&type_name.name), Some(Object::Composite(_)))
+        {
             return Ok(create_cast(operand.clone(), type_name.clone()));
         }
         if let Some(domain) = catalog.find_domain(type_name) {
@@ -138,7 +143,9 @@ impl Canonicalizer<'_> {
             return Ok(create_cast(operand.clone(), type_name.clone()));
         }
         let (target, _) = catalog.resolve_type(type_name)?;
-        if matches!(&operand.kind, ExprKind::Array(elements) if elements.is_empty()) {
+        if matches!(&operand.kind, ExprKind::Array(elements) if elements.is_empty())
+            || matches!(&operand.kind, ExprKind::Cast { type_name, .. } if type_name.is_bit_string())
+        {
             return Ok(create_cast(operand.clone(), type_name.clone()));
         }
         let source = self.get_type(operand)?;
@@ -258,6 +265,17 @@ impl Canonicalizer<'_> {
         let calls =
             record_expression(&expr, self.table, self.environment.get_catalog())?.bindings.calls;
         Ok(matches!(calls.get(&call.name.position.0), None | Some(BoundCall::BuiltIn)))
+    }
+
+    /// Returns the enum to which `call` casts its only argument, if it is no call of a function.
+    fn find_cast_target(&self, call: &FunctionCall) -> SqlResult<Option<TypeName>> {
+        let catalog = self.environment.get_catalog();
+        let Some(Object::Enum(target)) = catalog.find_type(&call.name) else { return Ok(None) };
+        let is_cast = call.arguments.len() == 1
+            && catalog.find_functions(&call.name).is_empty()
+            && self.get_type(&ExprKind::Function(call.clone().into()).into())?
+                == Type::Enum(target.id);
+        Ok(is_cast.then(|| create_type_name(Type::Enum(target.id), catalog)))
     }
 
     fn coerce_arguments(&self, call: &mut FunctionCall) -> SqlResult<()> {

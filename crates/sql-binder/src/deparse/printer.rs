@@ -286,6 +286,7 @@ fn format_type_name(TypeName { name, modifiers, is_array }: &TypeName) -> SqlRes
         (Some(Type::Bpchar), []) => "bpchar".to_owned(),
         (Some(data_type), []) => data_type.format_with_typmod(NO_TYPMOD),
         (Some(data_type), _) => data_type.format_with_typmod(data_type.encode_typmod(modifiers)?),
+        (None, [length]) if name.name == "bit" => format!("bit({length})"),
         (None, _) => name.quote(),
     };
     Ok(element_name + if *is_array { "[]" } else { "" })

@@ -37,7 +37,12 @@ impl SchemaEditor<'_> {
             }
             ObjectKind::Schema => return Err(SqlError::unsupported("ALTER SCHEMA")),
             ObjectKind::Type => {
-                return actions.iter().try_for_each(|action| self.alter_enum(name, action));
+                return actions.iter().try_for_each(|action| match action {
+                    AlterAction::AddField { .. }
+                    | AlterAction::DropColumn { .. }
+                    | AlterAction::AlterColumn { .. } => self.alter_composite(name, action),
+                    _ => self.alter_enum(name, action),
+                });
             }
             _ => {}
         }
@@ -149,6 +154,7 @@ impl SchemaEditor<'_> {
             AlterAction::Partition(_)
             | AlterAction::Rename(_)
             | AlterAction::SetSequenceOptions(_)
+            | AlterAction::AddField { .. }
             | AlterAction::AddEnumLabel { .. }
             | AlterAction::RenameEnumLabel { .. } => {
                 return Err(sql_error!(WRONG_OBJECT_TYPE, "this action does not apply to a table"));

@@ -2,7 +2,7 @@
 
 use celldb_sql_binder::routine::internal::is_object_name;
 use celldb_sql_catalog::{Column, Composite, Object, Table, TypeDescriptor};
-use celldb_sql_parser::ast::{QualifiedName, TypeName};
+use celldb_sql_parser::ast::{AlterAction, ColumnChange, QualifiedName, TypeName};
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
 use super::SchemaEditor;
@@ -48,6 +48,88 @@ impl SchemaEditor<'_> {
         ))
     }
 
+    fn resolve_field_type(&self, type_name: &TypeName) -> SqlResult<TypeDescriptor> {
+        if let Some(field_type) = self.find_composite_type(type_name) {
+            return self.check_nesting_depth(field_type).map(|()| field_type);
+        }
+        let (data_type, type_modifier) = self.catalog.resolve_type(type_name)?;
+        if is_object_name(data_type) {
+            return Err(SqlError::unsupported(format!("a field of type {data_type}")));
+        }
+        Ok(TypeDescriptor { type_modifier, ..data_type.into() })
+    }
+
+    /// Changes a field. No stored value and no stored expression may have the type.
+    pub(super) fn alter_composite(
+        &mut self,
+        name: &QualifiedName,
+        action: &AlterAction,
+    ) -> SqlResult<()> {
+        let object =
+            self.catalog.find_type(name).ok_or_else(|| self.create_missing_error("type", name))?;
+        let mut composite = object
+            .as_composite()
+            .ok_or_else(|| sql_error!(WRONG_OBJECT_TYPE, "{name} is not a composite type"))?
+            .clone();
+        let is_text_function = |id| {
+            self.catalog.get_function(id).is_ok_and(|function| {
+                function.aggregate.is_none()
+                    && function.body.bindings.is_none()
+                    && self.catalog.list_dependencies_on(id).is_empty()
+            })
+        };
+        let dependencies = self.catalog.list_dependencies_on(composite.id);
+        if !dependencies.iter().all(|edge| is_text_function(edge.dependent.get_object_id())) {
+            return Err(SqlError::unsupported(
+                "changing a composite type that a column, a view or another type uses",
+            ));
+        }
+        let mut fields: Vec<_> =
+            composite.fields.iter().map(|field| (&field.name, field.get_type())).collect();
+        let find_index = |field_name: &String| {
+            composite.fields.iter().position(|field| field.name == *field_name).ok_or_else(|| {
+                sql_error!(
+                    UNDEFINED_COLUMN,
+                    "column \"{field_name}\" of relation \"{}\" does not exist",
+                    name.name
+                )
+            })
+        };
+        match action {
+            AlterAction::AddField { name, type_name } => {
+                fields.push((name, self.resolve_field_type(type_name)?))
+            }
+            AlterAction::AlterColumn { name, change: ColumnChange::Rename(new_name) } => {
+                fields[find_index(name)?].0 = new_name
+            }
+            AlterAction::AlterColumn { name, change: ColumnChange::SetType { type_name, .. } } => {
+                fields[find_index(name)?].1 = self.resolve_field_type(type_name)?;
+            }
+            AlterAction::DropColumn { name, if_exists, .. } => match find_index(name) {
+                Ok(index) => drop(fields.remove(index)),
+                Err(error) => return self.skip_or_fail(*if_exists, error),
+            },
+            _ => return Err(SqlError::internal("the action does not change a field")),
+        }
+        let mut table = Table { name: composite.name.clone(), ..Table::default() };
+        for (field_name, field_type) in fields {
+            if self
+                .catalog
+                .find_stored_composite(field_type)
+                .is_some_and(|other| other.id == composite.id)
+            {
+                return Err(sql_error!(
+                    INVALID_TABLE_DEFINITION,
+                    "composite type {name} cannot be made a member of itself"
+                ));
+            }
+            append_column(&mut table, field_name, field_type)?;
+        }
+        composite.fields = table.columns;
+        self.edit_catalog().put_object(Object::Composite(composite));
+        Ok(())
+    }
+
     pub(super) fn create_composite(
         &mut self,
         name: &QualifiedName,
@@ -58,17 +140,7 @@ impl SchemaEditor<'_> {
         self.check_relation_name(&name)?;
         let mut table = Table { name: name.name.clone(), ..Table::default() };
         for (field_name, type_name) in fields {
-            if let Some(field_type) = self.find_composite_type(type_name) {
-                self.check_nesting_depth(field_type)?;
-                append_column(&mut table, field_name, field_type)?;
-                continue;
-            }
-            let (data_type, type_modifier) = self.catalog.resolve_type(type_name)?;
-            if is_object_name(data_type) {
-                return Err(SqlError::unsupported(format!("a field of type {data_type}")));
-            }
-            let field_type = TypeDescriptor { type_modifier, ..data_type.into() };
-            append_column(&mut table, field_name, field_type)?;
+            append_column(&mut table, field_name, self.resolve_field_type(type_name)?)?;
         }
         let id = self.edit_catalog().allocate_member_id(&name)?;
         assert_eq!(self.edit_catalog().allocate_id()?, id + Composite::ARRAY_OID_OFFSET);

@@ -35,6 +35,12 @@ impl SchemaEditor<'_> {
             celldb_sql_types::check_interrupt()?;
             let type_name = match self.catalog.get_column_domain(column) {
                 Some(domain) => self.catalog.qualify_name(domain.id, &domain.name).quote(),
+                None if let Some(composite) =
+                    self.catalog.find_stored_composite(column.get_type()) =>
+                {
+                    let suffix = column.data_type.get_element_type().map_or("", |_| "[]");
+                    self.catalog.qualify_name(composite.id, &composite.name).quote() + suffix
+                }
                 None => self.catalog.format_type(column.data_type, column.type_modifier),
             };
             let default = column

@@ -211,6 +211,7 @@ impl Plan {
             }
             None => PlanKind::Data(data),
         };
+        catalog.describe_fields(&mut columns);
         Ok(Self {
             parameter_types,
             described_types: parameters.get_described_types(),

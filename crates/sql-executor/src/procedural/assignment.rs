@@ -85,7 +85,10 @@ impl Interpreter<'_> {
                     columns.iter().find(|column| column.name == *name).ok_or_else(|| {
                         sql_error!(UNDEFINED_COLUMN, "column {table}.{name} does not exist")
                     })?;
-                Shape::Scalar(column.get_type())
+                match catalog.find_composite(column.get_type()) {
+                    Some(composite) => Shape::from_relation(composite.id, catalog),
+                    None => Shape::Scalar(column.get_type()),
+                }
             }
             DeclaredType::Copied { table: None, name } => {
                 let index = self

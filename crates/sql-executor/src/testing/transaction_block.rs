@@ -117,7 +117,11 @@ impl TestSession {
         loop {
             let mut rows = Vec::new();
             let segment = self.run_in_block(|host, catalog| {
-                let plan = plan.recompile(catalog)?;
+                let plan = if continuation.is_some() {
+                    Arc::clone(&plan)
+                } else {
+                    plan.recompile(catalog)?
+                };
                 execute_segment(&plan, &[], continuation.as_deref(), host, &mut rows)
             })?;
             match segment {

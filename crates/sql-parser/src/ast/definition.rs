@@ -475,6 +475,11 @@ pub enum AlterAction {
         deferral: Deferral,
     },
     SetSequenceOptions(Vec<SequenceOption>),
+    /// `ADD ATTRIBUTE`. The other changes to a composite type are those to a column.
+    AddField {
+        name: String,
+        type_name: TypeName,
+    },
     AddEnumLabel {
         label: String,
         if_not_exists: bool,

@@ -107,3 +107,11 @@ pub struct TypeName {
     pub modifiers: Vec<i32>,
     pub is_array: bool,
 }
+
+impl TypeName {
+    pub fn is_bit_string(&self) -> bool {
+        self.name.name == "bit"
+            && self.name.schema.as_deref() == Some("pg_catalog")
+            && !self.is_array
+    }
+}

@@ -25,6 +25,9 @@ impl Parser<'_> {
                 vec![AlterAction::Partition(action)]
             }
             ObjectKind::Table => self.parse_list(Self::parse_table_action)?,
+            ObjectKind::Type if self.peek_symbol(1) == "attribute" => {
+                self.parse_list(Self::parse_attribute_action)?
+            }
             ObjectKind::Type => vec![self.parse_type_action()?],
             ObjectKind::Sequence => match self.parse_sequence_options()? {
                 options if options.is_empty() => vec![self.parse_common_action(kind)?],
@@ -188,6 +191,35 @@ impl Parser<'_> {
             return Err(self.create_syntax_error());
         }
         Ok(ColumnChange::SetIdentity { is_always, options })
+    }
+
+    /// Parses a change to a field of a composite type, as the same change to a column.
+    fn parse_attribute_action(&mut self) -> SqlResult<AlterAction> {
+        let action = if self.accept_sequence(&["add", "attribute"]) {
+            let name = self.parse_identifier()?;
+            AlterAction::AddField { name, type_name: self.parse_type_name()? }
+        } else if self.accept_sequence(&["drop", "attribute"]) {
+            let if_exists = self.parse_if_exists();
+            AlterAction::DropColumn { name: self.parse_identifier()?, if_exists, is_cascade: false }
+        } else if self.accept_sequence(&["rename", "attribute"]) {
+            let name = self.parse_identifier()?;
+            self.expect("to")?;
+            AlterAction::AlterColumn {
+                name,
+                change: ColumnChange::Rename(self.parse_identifier()?),
+            }
+        } else {
+            self.expect_sequence(&["alter", "attribute"])?;
+            let name = self.parse_identifier()?;
+            self.accept_sequence(&["set", "data"]);
+            self.expect("type")?;
+            let type_name = self.parse_type_name()?;
+            let change = ColumnChange::SetType { type_name, collation: None, using: None };
+            AlterAction::AlterColumn { name, change }
+        };
+        self.refuse(&["collate"], "a field with COLLATE")?;
+        self.accept_any(&["cascade", "restrict"]);
+        Ok(action)
     }
 
     fn parse_type_action(&mut self) -> SqlResult<AlterAction> {
