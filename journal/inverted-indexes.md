@@ -28,7 +28,7 @@ Indexes that earlier releases recorded have no entries. They get their own metho
 |---|---|---|---|
 | An R-tree | Searches overlaps directly | A second tree structure, and predicate locks for uncommitted rows | No |
 | Validate at commit | No waits | `READ COMMITTED` validates nothing, and the error would be 40001 instead of 23P01 | No |
-| A B-tree with the `=` keys first, and a lock on those keys | Uses the locks of unique keys | Writers of one key are serial, and each reads all its rows | Yes |
+| A B-tree with the `=` keys first, and a lock on those keys | Uses the locks of unique keys | Writers of one key are serial. With one `&&`, the ranges of a key are disjoint and a writer reads two neighbors; otherwise it reads all rows of the key | Yes |
 
 Uncommitted rows are private to their write sets, so a writer cannot find and wait for them as in PostgreSQL. The lock takes that role: whoever holds it sees every row that can conflict in the newest commit. A writer that finds a conflicting row releases the lock before it waits for that row, because a transaction that is changing the row may need the lock, and may end the conflict.
 

@@ -10,6 +10,7 @@ import difflib
 import re
 import subprocess
 import sys
+import tempfile
 import uuid
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
@@ -120,6 +121,23 @@ def export_stateful_checks(servers: Servers, url: str) -> str:
     return description
 
 
+def restore_archives(servers: Servers, url: str) -> str:
+    """Describes a copy in each kind of server, made through each archive format of pg_dump."""
+    servers.run_psql(url, (DIRECTORY / "extension_cases.sql").read_text())
+    inspection = "INSERT INTO members VALUES (2, 'BO@example.com', 'FREE'); TABLE archived_plans"
+    description = ""
+    for options in (["-Fc"], ["-Ft"], ["-Fd", "-j2"], ["-Fc", "--quote-all-identifiers"]):
+        with tempfile.TemporaryDirectory() as directory:
+            archive = Path(directory, "archive")
+            run_command(servers.postgres_bin / "pg_dump", *options, "-f", archive, url)
+            for create_database in (servers.create_postgres_database, servers.create_celldb_database):
+                with create_database() as copy_url:
+                    restore = servers.postgres_bin / "pg_restore"
+                    run_command(restore, "--no-owner", "--exit-on-error", "-d", copy_url, archive)
+                    description += servers.run_psql(copy_url, inspection)
+    return description
+
+
 def run_sqlalchemy(_: Servers, url: str) -> str:
     return run_command(sys.executable, DIRECTORY / "sqlalchemy_application.py", url)
 
@@ -171,6 +189,7 @@ def main() -> int:
         export_database,
         export_stateful_checks,
         run_pg_dump,
+        restore_archives,
     )
     results = [compare_outputs(servers, scenario) for scenario in scenarios]
     return 0 if all(results) else 1

@@ -19,9 +19,9 @@ use futures_util::TryStreamExt;
 use tokio_postgres::error::{DbError, SqlState};
 use tokio_postgres::{Client, Row};
 
+use crate::connections::connect_as_operator;
 use crate::definition_text::{DATABASE_WORDS, ROLE_WORDS, has_any_word};
 use crate::progress::ProgressReporter;
-use crate::sql_client::connect_to_database;
 
 /// Overrides the database's settings. The reader of standard output may stall for any time. The
 /// search path hides the tenant's functions, and makes the catalogs print names with their schemas.
@@ -40,9 +40,8 @@ SET check_function_bodies = off;
 
 const TRANSACTION_ID_WORDS: &[&str] = &["pg_current_xact_id", "txid_current", "xid8"];
 
-pub async fn run(config: &RegionConfig, name: &String) -> anyhow::Result<()> {
-    let url = apply_operation(config, &Operation::GetUrl, slice::from_ref(name)).await?.concat();
-    let client = connect_to_database(config, &url).await?;
+pub async fn run(config: &RegionConfig, name: &str) -> anyhow::Result<()> {
+    let client = connect_as_operator(config, name).await?;
     let mut output = BufWriter::new(stdout());
     write_dump(&client, &mut output).await.context("the dump is incomplete")?;
     Ok(output.flush()?)

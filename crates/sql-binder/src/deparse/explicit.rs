@@ -48,7 +48,11 @@ impl PrintStoredExpr for StoredExpr {
     }
 
     fn format_in_style(&self, catalog: &Catalog, style: Style) -> SqlResult<String> {
-        format_expression(&parse_expression(&self.format_explicit(catalog)?)?, style)
+        let mut expr = parse_expression(&self.format_explicit(catalog)?)?;
+        if catalog.find_citext_type().is_some() && !catalog.get_extension_qualifier().is_empty() {
+            qualify_citext_operators(&mut expr, &find_scope(self, catalog), catalog);
+        }
+        format_expression(&expr, style)
     }
 
     fn update_names(&self, catalog: &Catalog) -> SqlResult<Self> {
@@ -100,6 +104,19 @@ fn find_scope<'a>(stored: &StoredExpr, catalog: &'a Catalog) -> Cow<'a, Table> {
         domain.checks.iter().any(|check| Arc::ptr_eq(&check.condition.bindings, &stored.bindings))
     });
     Cow::Owned(domain.map(|domain| domain.create_scope()).unwrap_or_default())
+}
+
+/// Without its schema, PostgreSQL would resolve each of them to the operator of `text`.
+fn qualify_citext_operators(expr: &mut ast::Expr, scope: &Table, catalog: &Catalog) {
+    expr.visit_mut(&mut |node| {
+        if let ExprKind::Binary { operator, left, .. }
+        | ExprKind::QuantifiedArray { operator, left, .. } = &mut node.kind
+            && bind_table_expression(&**left, scope, catalog)
+                .is_ok_and(|operand| operand.data_type.is_citext())
+        {
+            *operator = format!("OPERATOR(public.{operator})");
+        }
+    });
 }
 
 /// Casts the values of each `CASE operand WHEN value` in `text` to the type that they have in

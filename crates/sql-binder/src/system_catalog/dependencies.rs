@@ -3,12 +3,14 @@
 
 use celldb_sql_catalog::{Catalog, ColumnId, Item, Object, Oid, get_row_type_oid};
 
-use super::SystemRelation;
 use super::columns::get_defaults;
 use super::definition::{define_relation, get_row_oid};
 use super::relations::{PG_CLASS_OID, PG_CONSTRAINT_OID, PG_TYPE_OID, get_class_oid};
+use super::{Namespace, SystemRelation};
 
 const PG_ATTRDEF_OID: Oid = 2604;
+const PG_EXTENSION_OID: Oid = 3079;
+const PG_NAMESPACE_OID: Oid = 2615;
 const PG_REWRITE_OID: Oid = 2618;
 
 /// The system catalog that lists an object, the object's OID, and its column or 0.
@@ -52,11 +54,16 @@ fn describe_use(
         }
         _ => find_address(dependent, defaults, catalog)?,
     };
-    Some(Dependency {
-        dependent,
-        referenced: find_address(referenced, defaults, catalog)?,
-        kind: "n",
-    })
+    let referenced = match referenced {
+        // A `GROUP BY` relies on the primary key, which `pg_dump` must therefore create first.
+        Item::Index(table_id, id) if dependent.0 == PG_REWRITE_OID => {
+            let indexes = &catalog.get_table(table_id).ok()?.indexes;
+            let index = indexes.iter().find(|index| index.id == id)?;
+            (PG_CONSTRAINT_OID, index.constraint.as_ref()?.id, 0)
+        }
+        _ => find_address(referenced, defaults, catalog)?,
+    };
+    Some(Dependency { dependent, referenced, kind: "n" })
 }
 
 fn get_dependencies(catalog: &Catalog) -> impl Iterator<Item = Dependency> {
@@ -73,13 +80,26 @@ fn get_dependencies(catalog: &Catalog) -> impl Iterator<Item = Dependency> {
         referenced: (PG_CLASS_OID, view.id, 0),
         kind: "i",
     });
+    // `pg_dump` starts from these rows when it orders the refreshes.
+    let materialized_views = catalog.get_tables().filter(|table| table.materialization.is_some());
+    let schemas = materialized_views.map(|table| Dependency {
+        dependent: (PG_CLASS_OID, table.id, 0),
+        referenced: (PG_NAMESPACE_OID, Namespace::from_object(table.id, catalog).oid, 0),
+        kind: "n",
+    });
+    let members = catalog.find_citext_type().zip(catalog.find_extension_id("citext"));
+    let members = members.map(|(data_type, extension_id)| Dependency {
+        dependent: (PG_TYPE_OID, data_type.get_oid(), 0),
+        referenced: (PG_EXTENSION_OID, extension_id, 0),
+        kind: "e",
+    });
     let uses = catalog.get_dependencies().into_iter().filter(|edge| !edge.is_automatic);
     let defaults: Vec<_> = get_defaults(catalog)
         .map(|(table, column, _)| Item::Default(table.id, column.id))
         .collect();
     let uses = uses
         .filter_map(move |edge| describe_use(edge.dependent, edge.referenced, &defaults, catalog));
-    owners.chain(rules).chain(uses)
+    owners.chain(rules).chain(schemas).chain(members).chain(uses)
 }
 
 pub(super) const RELATIONS: &[SystemRelation] = &[

@@ -90,7 +90,7 @@ impl SchemaEditor<'_> {
                 comment;
             return Ok(Object::View(view));
         }
-        let mut table = self.resolve_table(relation)?.clone();
+        let mut table = self.resolve_stored_relation(relation)?.clone();
         table.get_column_mut(resolve_column(&table, name)?.id)?.comment = comment;
         Ok(Object::Table(table))
     }

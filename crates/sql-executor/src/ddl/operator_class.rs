@@ -32,6 +32,7 @@ pub(super) fn find_providing_extension(
         (_, None, _) if data_type.is_comparable() => None,
         (_, None, _) => return Err(create_missing_class_error(index, data_type)),
         (_, Some("text_pattern_ops" | "varchar_pattern_ops"), _) if is_text => None,
+        (_, Some("citext_pattern_ops"), _) if data_type.is_citext() => Some("citext"),
         (_, Some("bpchar_pattern_ops"), Type::Bpchar) => None,
         (_, Some(name), _) if !name.ends_with("_pattern_ops") => {
             return Err(SqlError::unsupported(format!("operator class \"{name}\"")));

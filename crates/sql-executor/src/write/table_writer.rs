@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use celldb_sql_parser::ast::TriggerOperation;
-use celldb_sql_types::{SqlResult, Value};
+use celldb_sql_types::{SqlResult, SqlState, Value};
 use celldb_transaction::{
     ColumnSet, LockMode, LockedRow, Row, RowId, RowLockRequest, TableSchema, Uniqueness,
     WaitPolicy, WriteOutcome,
@@ -190,9 +190,15 @@ impl TableWriter {
         execution: &Execution,
     ) -> SqlResult<LockedRow> {
         let (command, environment) = (execution.get_command()?, &execution.environment);
-        self.exclusion_rules
+        let exclusion_result = self
+            .exclusion_rules
             .iter()
-            .try_for_each(|rule| rule.check_row(old_row, &row, execution))?;
+            .try_for_each(|rule| rule.check_row(old_row, &row, execution));
+        // A repeated row is reported as a duplicate, so a violation waits for the unique keys.
+        let violation = match exclusion_result {
+            Err(error) if error.state != SqlState::EXCLUSION_VIOLATION => return Err(error),
+            result => result,
+        };
         let outcome = match old_row {
             Some(old_row) => {
                 execution.store.update_row(command, &self.schema, old_row, &row, environment)?
@@ -211,6 +217,7 @@ impl TableWriter {
                 return Err(restrict_detail(error, environment.catalog, table.id, index));
             }
         };
+        violation?;
         self.queue_events(RowVersions { old_row, new_row: Some(&new_row) }, execution)?;
         Ok(new_row)
     }

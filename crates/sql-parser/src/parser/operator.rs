@@ -113,11 +113,11 @@ impl Parser<'_> {
         Ok(Expr { kind, position })
     }
 
-    /// Parses an operator symbol or `OPERATOR(pg_catalog.symbol)`.
+    /// Parses an operator symbol or `OPERATOR(schema.symbol)`. Extensions' operators are in `public`.
     fn parse_operator(&mut self) -> SqlResult<String> {
         let is_qualified = self.accept_sequence(&["operator", "("]);
-        if is_qualified {
-            self.accept_sequence(&["pg_catalog", "."]);
+        if is_qualified && !self.accept_sequence(&["pg_catalog", "."]) {
+            self.accept_sequence(&["public", "."]);
         }
         let Some(&TokenKind::Operator(symbol)) = self.peek(0) else {
             return Err(self.create_syntax_error());

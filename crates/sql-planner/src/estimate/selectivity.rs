@@ -118,7 +118,14 @@ impl Planner<'_> {
             ScalarKind::InArray { operand, array } => {
                 (self.estimate_array_length(array) * estimate_equality(&[operand])).min(1.0)
             }
-            ScalarKind::Call { callee, .. } if callee.get_name() == "~~" => RARE_SELECTIVITY,
+            ScalarKind::Call { callee, .. }
+                if matches!(
+                    callee.get_name(),
+                    "~~" | "~~*" | "@>" | "<@" | "&&" | "?" | "?|" | "?&"
+                ) =>
+            {
+                RARE_SELECTIVITY
+            }
             ScalarKind::Compare { .. }
             | ScalarKind::CompareRows { .. }
             | ScalarKind::Call { .. } => INEQUALITY_SELECTIVITY,
