@@ -30,6 +30,16 @@ impl Catalog {
         self.find_citext_type().filter(|_| name.name == CITEXT && is_visible)
     }
 
+    /// Returns the shortest name of the type `oid`, if an installed extension provides it.
+    pub(crate) fn find_extension_type_name(&self, oid: Oid) -> Option<QualifiedName> {
+        self.find_citext_type().filter(|data_type| data_type.get_oid() == oid)?;
+        let mut name = QualifiedName::new(CITEXT);
+        if !self.is_public_schema_searched() || self.find_type(&name).is_some() {
+            name.schema = Some(PUBLIC_SCHEMA.to_owned());
+        }
+        Some(name)
+    }
+
     /// Returns what must precede the name of the built-in or extension type `data_type`.
     pub fn get_type_qualifier(&self, data_type: Type) -> &'static str {
         let is_extension_type = data_type.get_element_type().unwrap_or(data_type).is_citext();

@@ -241,7 +241,8 @@ impl Catalog {
     /// Returns the shortest name of the type that the object `id` defines.
     pub fn find_type_name(&self, id: Oid) -> Option<QualifiedName> {
         let is_visible = |name: &_| self.find_type(name).is_some_and(|found| found.get_id() == id);
-        Some(self.shorten_name(id, self.get_object(id)?.get_type_name()?, is_visible))
+        let Some(object) = self.get_object(id) else { return self.find_extension_type_name(id) };
+        Some(self.shorten_name(id, object.get_type_name()?, is_visible))
     }
 
     pub fn get_function_name(&self, function: &Function) -> QualifiedName {

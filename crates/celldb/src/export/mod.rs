@@ -10,11 +10,9 @@ mod settings;
 
 use std::io::{BufWriter, Write, stdout};
 use std::pin::pin;
-use std::slice;
 
 use anyhow::Context;
 use celldb_config::RegionConfig;
-use celldb_control::{Operation, apply_operation};
 use futures_util::TryStreamExt;
 use tokio_postgres::error::{DbError, SqlState};
 use tokio_postgres::{Client, Row};

@@ -326,7 +326,7 @@ impl Binder<'_> {
 }
 
 /// Checks that `call` has none of the clauses that only aggregates and window functions take.
-pub(super) fn check_plain_call(call: &ast::FunctionCall) -> SqlResult<()> {
+pub(crate) fn check_plain_call(call: &ast::FunctionCall) -> SqlResult<()> {
     let clauses = [
         ("*", call.is_star),
         ("DISTINCT", call.is_distinct),

@@ -195,10 +195,15 @@ impl<'a> Binder<'a> {
         let usage = &mut self.findings.usage;
         if let Some(recording) = &mut usage.recording
             && let Ok((value_type, _)) = catalog.resolve_value_type(type_name)
-            && let Some(id) = value_type.get_object_id()
         {
-            recording.bindings.types.insert(position.0, id);
-            usage.object_ids.insert(id);
+            let data_type = value_type.get_type();
+            let element_type = data_type.get_element_type().unwrap_or(data_type);
+            if let Some(id) = value_type.get_object_id() {
+                recording.bindings.types.insert(position.0, id);
+                usage.object_ids.insert(id);
+            } else if element_type.is_citext() {
+                recording.bindings.types.insert(position.0, element_type.get_oid());
+            }
         }
         Cow::Borrowed(type_name)
     }

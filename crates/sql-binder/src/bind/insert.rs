@@ -334,7 +334,8 @@ fn list_exclusion_arbiters(
             return Err(sql_error!(
                 OBJECT_NOT_IN_PREREQUISITE_STATE,
                 "ON CONFLICT does not support deferrable constraints as arbiters"
-            ));
+            )
+            .with_constraint(&index.name));
         }
         arbiters.push(Arbiter { index_id: index.id, condition: None });
     }

@@ -51,6 +51,7 @@ use std::sync::Arc;
 use celldb_sql_parser::ast::{self, Position};
 use celldb_sql_types::{SqlError, SqlResult, Type};
 
+pub(crate) use call::check_plain_call;
 pub use call::{find_built_in_signature, find_declared_signature};
 use common_table::VisibleTable;
 pub use inlining::bind_function_expression;

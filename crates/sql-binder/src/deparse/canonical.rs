@@ -14,7 +14,7 @@ use celldb_sql_types::{
 
 use super::printer::is_polymorphic_function;
 use super::{Style, format_expression};
-use crate::bind::find_built_in_signature;
+use crate::bind::{check_plain_call, find_built_in_signature};
 use crate::environment::Environment;
 use crate::schema_support::{bind_table_expression, create_stored_expression, record_expression};
 use crate::system_catalog::{format_object_name, parse_object_name};
@@ -344,6 +344,24 @@ pub fn qualify_names(expr: &mut Expr, bindings: &Bindings, catalog: &Catalog) {
             }
         }
         _ => {}
+    });
+}
+
+/// Replaces each call of an enum's name on a literal by the cast that it stands for.
+pub fn expand_enum_calls(expr: &mut Expr, catalog: &Catalog) {
+    expr.visit_mut(&mut |node| {
+        if let ExprKind::Function(call) = &node.kind
+            && let [operand] = &call.arguments[..]
+            && is_untyped(operand)
+            && let Some(Object::Enum(_)) = catalog.find_type(&call.name)
+            && check_plain_call(call).is_ok()
+            && catalog.find_functions(&call.name).is_empty()
+            && find_built_in_signature(&call.name.name, &[Type::Unknown]).is_none()
+        {
+            let name = call.name.clone();
+            let type_name = TypeName { name, modifiers: Vec::new(), is_array: false };
+            node.kind = create_cast(operand.clone(), type_name).kind;
+        }
     });
 }
 

@@ -12,7 +12,7 @@ mod token_editor;
 mod view;
 
 pub use bound_text::{add_conversions, make_explicit};
-pub use canonical::{Canonicalizer, qualify_names};
+pub use canonical::{Canonicalizer, expand_enum_calls, qualify_names};
 pub use definition::{
     format_constraint, format_domain_check, format_index, format_index_key, get_key_name,
 };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use celldb_sql_binder::deparse::{Canonicalizer, qualify_names};
+use celldb_sql_binder::deparse::{Canonicalizer, expand_enum_calls, qualify_names};
 use celldb_sql_binder::schema_support::{
     bind_column_value, bind_table_condition, bind_table_expression, record_expression,
 };
@@ -23,6 +23,7 @@ impl SchemaEditor<'_> {
     ) -> SqlResult<StoredExpr> {
         let catalog = &Arc::new(self.catalog.with_default_search_path());
         let mut expr = expr.clone();
+        expand_enum_calls(&mut expr, &self.catalog);
         let bindings = record_expression(&expr, table, &self.catalog)?.bindings;
         qualify_names(&mut expr, &bindings, catalog);
         let environment = &Environment::new(catalog, self.host);
