@@ -27,13 +27,9 @@ SELECT count(*) FROM citext_logins;
 SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'citext_users'::regclass AND attnum = 2;
 -- error: 2BP01
 DROP EXTENSION citext;
--- error: 42P07
 CREATE VIEW citext_stored AS SELECT 'A'::citext = 'a' AS is_equal;
--- error: 42710
 CREATE DOMAIN citext_code AS citext CHECK (VALUE IN ('eur', 'usd'));
--- error: 42710
 CREATE TYPE citext_state AS ENUM ('open', 'closed');
--- error: 42P07
 CREATE TABLE citext_orders (code citext_code, state citext_state DEFAULT citext_state('open'));
 SET search_path = '';
 INSERT INTO public.citext_orders VALUES ('EUR') RETURNING code::text, state;
@@ -41,3 +37,7 @@ SELECT * FROM public.citext_stored;
 SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'citext_code_check';
 SELECT 'A'::public.citext OPERATOR(public.=) 'a';
 RESET search_path;
+DROP VIEW citext_stored;
+DROP TABLE citext_orders;
+DROP DOMAIN citext_code;
+DROP TYPE citext_state;

@@ -89,11 +89,10 @@ INSERT INTO range_bookings SELECT day, day + '1 day' FROM generate_series(timest
 INSERT INTO range_bookings VALUES ('2026-05-05 10:00', '2026-05-05 11:00');
 -- error: 42809
 ALTER TABLE range_bookings ADD EXCLUDE USING btree (starts_at WITH <>);
--- error: 42P07
 CREATE TABLE ranges_repeated (id integer PRIMARY KEY, period int4range, EXCLUDE USING gist (period WITH &&));
--- error: 23505
 INSERT INTO ranges_repeated VALUES (1, '[1,5)');
 -- error: 23505
 INSERT INTO ranges_repeated VALUES (1, '[1,5)');
 -- error: 23P01
 INSERT INTO ranges_repeated VALUES (2, '[1,5)');
+DROP TABLE ranges_repeated;

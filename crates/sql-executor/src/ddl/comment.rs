@@ -18,7 +18,8 @@ impl SchemaEditor<'_> {
         let object = match target {
             // pg_dump writes an empty comment on the schema, which changes nothing.
             CommentTarget::Object(ObjectKind::Schema, name)
-                if comment.is_none() && name.name == PUBLIC_SCHEMA =>
+                if name.name == PUBLIC_SCHEMA
+                    && comment.as_deref().is_none_or(|text| text == "standard public schema") =>
             {
                 return Ok(());
             }
