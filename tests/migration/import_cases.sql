@@ -26,3 +26,19 @@ CREATE SEQUENCE unused START 5;
 CREATE SCHEMA audit;
 CREATE TABLE audit.events (id serial, address inet);
 INSERT INTO audit.events (address) VALUES ('192.0.2.1'), ('2001:db8::/32');
+
+CREATE TABLE postings (id serial, posted_at timestamptz, amount int CHECK (amount <> 0), PRIMARY KEY (id, posted_at))
+    PARTITION BY RANGE (posted_at);
+CREATE TABLE postings_old PARTITION OF postings FOR VALUES FROM (MINVALUE) TO ('2026-01-01 00:00+09') PARTITION BY HASH (id);
+CREATE TABLE postings_even PARTITION OF postings_old FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+CREATE TABLE audit.postings_odd PARTITION OF postings_old FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+CREATE TABLE postings_new PARTITION OF postings (amount DEFAULT 5) DEFAULT;
+CREATE INDEX ON postings (abs(amount)) WHERE amount < 0;
+CREATE TABLE posting_notes (id int, posted_at timestamptz, FOREIGN KEY (id, posted_at) REFERENCES postings)
+    PARTITION BY LIST ((id % 2));
+CREATE TABLE posting_notes_all PARTITION OF posting_notes FOR VALUES IN (0, 1, NULL);
+CREATE FUNCTION keep_posting() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+CREATE TRIGGER keep BEFORE DELETE ON postings FOR EACH ROW EXECUTE FUNCTION keep_posting();
+ALTER TABLE postings_old DISABLE TRIGGER keep;
+INSERT INTO postings (posted_at, amount) SELECT timestamptz '2025-12-25 00:00+00' + n * interval '1 day', n FROM generate_series(1, 12) n;
+INSERT INTO posting_notes SELECT id, posted_at FROM postings;

@@ -19,3 +19,9 @@ WHERE code < 1024 OR code % 61 = 0 OR lower(letter) <> upper(letter)
 GROUP BY 1 ORDER BY 1;
 SELECT regexp_replace('élan Ünal, 東京 x', '\m(\w)', '<\1>', 'g'), 'café' ~ 'caf\y', 'É' SIMILAR TO '\w';
 SELECT *, (SELECT last_value FROM audit.events_id_seq) FROM audit.events ORDER BY id;
+SELECT tableoid::regclass, id, amount FROM postings ORDER BY id;
+SELECT inhrelid::regclass::text, inhparent::regclass::text FROM pg_inherits ORDER BY 1;
+SELECT relname, pg_get_partkeydef(oid), pg_get_expr(relpartbound, oid) FROM pg_class WHERE relname ~ '^posting' ORDER BY 1;
+SELECT tgrelid::regclass::text, tgenabled FROM pg_trigger WHERE tgname = 'keep' ORDER BY 1;
+SELECT count(*) FROM pg_index WHERE NOT indisvalid;
+SELECT conrelid::regclass::text, conname FROM pg_constraint WHERE confrelid = 'postings'::regclass ORDER BY 1;
