@@ -436,7 +436,7 @@ pub(super) fn can_inherit_index(own: (&Table, &Index), source: (&Table, &Index))
             (text, key.is_descending, key.is_nulls_first, key.operator_class.clone())
         };
         (
-            (index.is_unique, index.options),
+            (index.is_unique, index.options, index.find_exclusion()),
             Vec::from_iter(index.keys.iter().map(describe_key)),
             table.get_column_names(&index.included_column_ids).ok(),
             index.predicate.as_ref().map(|predicate| &predicate.text),

@@ -151,7 +151,7 @@ pub(super) fn check_inherited_definitions(
 /// Refuses the definitions that the partitions of `table` could not enforce separately.
 pub(super) fn check_partitioned_table(table: &Table) -> SqlResult<()> {
     let key_ids = get_key(table)?.to_index().get_column_ids();
-    for index in table.indexes.iter().filter(|index| index.is_unique) {
+    for index in table.indexes.iter().filter(|index| index.is_unique || index.is_deferrable_key()) {
         let has_column = |&id| index.keys.iter().any(|key| key.get_column_id() == Some(id));
         if !key_ids.as_ref().is_some_and(|ids| ids.iter().all(has_column)) {
             return Err(sql_error!(
@@ -160,7 +160,7 @@ pub(super) fn check_partitioned_table(table: &Table) -> SqlResult<()> {
             ));
         }
     }
-    if table.indexes.iter().any(|index| index.is_exclusion()) {
+    if table.indexes.iter().any(|index| index.is_declared_exclusion()) {
         return Err(SqlError::unsupported("an exclusion constraint on a partitioned table"));
     }
     if table.foreign_keys.iter().any(|key| !key.is_validated) {
