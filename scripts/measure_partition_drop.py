@@ -3,7 +3,7 @@
 
 measure_partition_drop.py URL [--rows N ...]
 
-Inserts are due every 5 ms, and their latency counts from that time.
+Inserts are due every 20 ms, and their latency counts from that time.
 """
 
 import argparse
@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 
-INSERT_INTERVAL_SECONDS = 0.005
+INSERT_INTERVAL_SECONDS = 0.02
 # Includes the background work that follows the statement.
 OBSERVATION_SECONDS = 10
 SETUP = """CREATE TABLE months (id bigint, month int, note text, PRIMARY KEY (id, month))

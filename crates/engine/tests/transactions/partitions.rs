@@ -47,13 +47,14 @@ fn update_follows_row_to_another_partition() {
 fn statement_that_cannot_restart_fails_on_moved_row() {
     run_test(|fixture| {
         create_ledger(&fixture);
-fixture.connect().run_all("CREATE SEQUENCE numbers");
-let [mover, writer] = fixture.begin(BEGIN_READ_COMMITTED);
-mover.run_all("UPDATE ledger SET month = 1 WHERE id = 2");
-// The `setval` is visible to others, so the statement cannot be undone.
-let update = writer.start_blocked("UPDATE ledger SET amount = 0 WHERE (SELECT setval('numbers', 5)) > 0");
-mover.run_all("COMMIT");
-assert_eq!(update.finish(), "40001");
+        fixture.connect().run_all("CREATE SEQUENCE numbers");
+        let [mover, writer] = fixture.begin(BEGIN_READ_COMMITTED);
+        mover.run_all("UPDATE ledger SET month = 1 WHERE id = 2");
+        // The `setval` is visible to others, so the statement cannot be undone.
+        let update = writer
+            .start_blocked("UPDATE ledger SET amount = 0 WHERE (SELECT setval('numbers', 5)) > 0");
+        mover.run_all("COMMIT");
+        assert_eq!(update.finish(), "40001");
     });
 }
 

@@ -50,12 +50,29 @@ impl Binder<'_> {
         FromItem::Join(Box::new(Join { kind: JoinKind::Inner, left: item, right, condition: None }))
     }
 
-    /// Applies `ONLY` before the target of `statement` to its bound form.
+    /// The foreign keys that refer to an ancestor of the target lock it at the end of the statement.
+    /// By then, DDL could hold that ancestor and wait for the target.
+    fn lock_referenced_ancestors(&mut self, modification: &Modification) -> SqlResult<()> {
+        if !matches!(modification.action, Action::Insert { on_conflict: None, .. }) {
+            let catalog = self.catalog;
+            let ancestors =
+                catalog.list_ancestors(catalog.get_table(modification.table_id)?).skip(1);
+            let ids = ancestors.map(|table| table.id);
+            self.findings
+                .tables
+                .locked
+                .extend(ids.filter(|&id| !catalog.get_referencing_keys(id).is_empty()));
+        }
+        Ok(())
+    }
+
+    /// Applies `ONLY` before the target of `statement` to its bound form, and completes its locks.
     pub(super) fn restrict_target(
-        &self,
+        &mut self,
         statement: &ast::Statement,
         mut modification: Modification,
     ) -> SqlResult<Modification> {
+        self.lock_referenced_ancestors(&modification)?;
         let is_only = match statement {
             ast::Statement::Update(update) => update.table.is_only,
             ast::Statement::Delete(delete) => delete.table.is_only,

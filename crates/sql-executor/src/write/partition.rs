@@ -8,7 +8,7 @@ use std::sync::Arc;
 use celldb_sql_binder::deparse::{Style, format_index_key};
 use celldb_sql_binder::partition::{combine_row_id, get_key, split_row_id};
 use celldb_sql_catalog::{Oid, Table};
-use celldb_sql_parser::ast::TriggerOperation;
+use celldb_sql_parser::ast::{Deferral, TriggerOperation};
 use celldb_sql_planner::plan::{Arbiter, WriteAction, WriteTarget};
 use celldb_sql_types::{SqlError, SqlResult, Value, count_steps, sql_error};
 use celldb_transaction::{LockedRow, Row, TableLock, TableLockMode};
@@ -125,8 +125,10 @@ impl TargetCompiler<'_, '_> {
         }
         if let WriteAction::Insert { on_conflict: Some(clause), .. } = &mut target.action {
             if !clause.has_target {
-                let indexes =
-                    leaf.indexes.iter().filter(|index| index.is_unique || index.is_exclusion());
+                let indexes = leaf.indexes.iter().filter(|index| {
+                    index.is_unique
+                        || (index.is_exclusion() && index.get_deferral() == Deferral::NotDeferrable)
+                });
                 let arbiters = indexes.map(|index| Arbiter { index_id: index.id, condition: None });
                 clause.arbiters = arbiters.collect();
             }
