@@ -180,6 +180,17 @@ DROP TRIGGER after_row ON ledger_09;
 SELECT tgrelid::regclass::text, tgname, tgenabled, tgparentid <> 0, pg_get_triggerdef(oid) FROM pg_trigger WHERE tgrelid IN ('ledger_09'::regclass, 'ledger_03_a'::regclass) ORDER BY 1, 2;
 ALTER TABLE ledger DETACH PARTITION ledger_03;
 DROP TRIGGER large ON ledger;
+CREATE FUNCTION add_month() RETURNS int LANGUAGE plpgsql AS $$ BEGIN CREATE TABLE ledger_10 PARTITION OF ledger FOR VALUES FROM ('2026-10-01') TO ('2026-11-01'); RETURN 1; END $$;
+-- error: 55006
+INSERT INTO ledger (id, posted_on, amount) VALUES (add_month(), '2026-10-02', 1);
+CREATE FUNCTION log_changes() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO log (entry) SELECT concat(TG_OP, ' ', string_agg(id || ' ' || posted_on, ',' ORDER BY id)) FROM changes; RETURN NULL; END $$;
+CREATE TRIGGER inserts AFTER INSERT ON ledger REFERENCING NEW TABLE AS changes EXECUTE FUNCTION log_changes();
+CREATE TRIGGER updates AFTER UPDATE ON ledger REFERENCING NEW TABLE AS changes EXECUTE FUNCTION log_changes();
+CREATE TRIGGER deletions AFTER DELETE ON ledger REFERENCING OLD TABLE AS changes EXECUTE FUNCTION log_changes();
+INSERT INTO ledger (id, posted_on, amount) VALUES (300, '2026-01-05', 1), (301, '2026-02-05', 1);
+UPDATE ledger SET posted_on = '2026-02-07' WHERE id >= 300;
+DELETE FROM ledger WHERE id IN (1, 300);
+SELECT entry FROM log WHERE entry ~ '^[A-Z]' ORDER BY id;
 SELECT tgrelid::regclass::text, tgname FROM pg_trigger ORDER BY 1, 2;
 
 -- kind: foreign keys
@@ -289,6 +300,10 @@ SELECT * FROM ledger WHERE id IN (100, 101) ORDER BY id;
 SELECT remark FROM ledger WHERE account = 2 ORDER BY id;
 -- error: 23514
 ALTER TABLE ledger ADD CONSTRAINT low CHECK (amount < 30);
+ALTER TABLE ledger ALTER account DROP DEFAULT, ALTER account TYPE text, ALTER account SET DEFAULT 'none';
+ALTER TABLE ledger_01 ALTER account SET DEFAULT 'own';
+ALTER TABLE ledger ALTER account SET DEFAULT 'none';
+SELECT DISTINCT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid IN (SELECT relid FROM pg_partition_tree('ledger')) AND adnum = 3;
 ALTER TABLE ledger ADD CONSTRAINT low CHECK (amount < 30) NOT VALID;
 DO $$ BEGIN ALTER TABLE ledger VALIDATE CONSTRAINT low; EXCEPTION WHEN check_violation THEN DELETE FROM ledger WHERE amount >= 30; END $$;
 ALTER TABLE ledger VALIDATE CONSTRAINT low;
@@ -334,6 +349,15 @@ ALTER TABLE ledger ADD UNIQUE (posted_on, id, account);
 DROP INDEX ledger_01_account_posted_on_idx;
 DROP INDEX ledger_account_posted_on_idx;
 SELECT indexname FROM pg_indexes WHERE tablename = 'ledger_03_a' ORDER BY 1;
+CREATE TABLE ranked (kind int, position int, tags text[], UNIQUE (kind, position) DEFERRABLE) PARTITION BY LIST (kind);
+CREATE TABLE ranked_1 PARTITION OF ranked FOR VALUES IN (1);
+CREATE INDEX ON ranked USING gin (tags);
+CREATE TABLE ranked_2 PARTITION OF ranked DEFAULT;
+INSERT INTO ranked SELECT n % 2, n / 2, ARRAY[n::text] FROM generate_series(0, 5) n;
+UPDATE ranked SET position = position + 1;
+-- error: 23505
+UPDATE ranked SET kind = 1 WHERE position = 1;
+SELECT * FROM ranked WHERE tags && '{2,3}' ORDER BY kind;
 -- error: 42P17
 CREATE TABLE wrong (a int, b int) PARTITION BY LIST (a, b);
 -- error: 42703

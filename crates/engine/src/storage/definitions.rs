@@ -1,5 +1,7 @@
 //! Decides whether DDL conflicts with what a serializable transaction has read without a table lock.
 
+use std::collections::BTreeSet;
+
 use celldb_sql_catalog::{Catalog, Column, Object, Oid};
 use celldb_transaction::{ColumnSchema, UsedCode, UsedDefinitions};
 
@@ -15,7 +17,7 @@ pub(super) fn has_equal_definitions(old: &Catalog, new: &Catalog, used: &UsedDef
     !old.list_changed_ids(new).into_iter().any(has_changed_code)
         && !used.probed_table_ids.iter().any(|&id| has_new_constraint([old, new], id))
         && used.tables.iter().all(|(id, columns)| has_equal_names([old, new], *id, columns))
-        && used.tables.iter().all(|(id, _)| has_equal_partitions([old, new], *id))
+        && has_equal_partitions([old, new], used)
 }
 
 fn has_equal_names(catalogs: [&Catalog; 2], table_id: Oid, columns: &[ColumnSchema]) -> bool {
@@ -44,15 +46,18 @@ fn has_new_constraint(catalogs: [&Catalog; 2], table_id: Oid) -> bool {
         || new.columns.iter().any(is_newly_required)
 }
 
-/// A statement may have read `table_id` through any of its ancestors.
-fn has_equal_partitions(catalogs: [&Catalog; 2], table_id: Oid) -> bool {
-    let Ok(table) = catalogs[0].get_table(table_id) else { return true };
-    let root = catalogs[0].list_ancestors(table).last().filter(|root| root.is_partitioned());
-    root.is_none_or(|root| {
+/// A statement may have read a partition through any of its ancestors.
+fn has_equal_partitions(catalogs: [&Catalog; 2], used: &UsedDefinitions) -> bool {
+    let tables = used.tables.iter().filter_map(|(id, _)| catalogs[0].get_table(*id).ok());
+    let roots = tables.filter_map(|table| catalogs[0].list_ancestors(table).last());
+    let root_ids = roots.filter(|root| root.is_partitioned()).map(|root| root.id);
+    BTreeSet::from_iter(root_ids).into_iter().all(|root_id| {
         let [old, new] = catalogs.map(|catalog| {
-            let links = catalog.list_descendants(root.id).into_iter();
-            Vec::from_iter(links.map(|table| {
-                (table.id, table.partitioning.parent.as_ref().map(|link| &link.bound))
+            Vec::from_iter(catalog.list_descendants(root_id).into_iter().map(|table| {
+                (
+                    table.id,
+                    table.partitioning.parent.as_ref().map(|link| (link.table_id, &link.bound)),
+                )
             }))
         });
         old == new

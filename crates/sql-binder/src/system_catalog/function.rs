@@ -178,7 +178,10 @@ fn get_type_name(catalog: &Catalog, _: &dyn SessionHost, arguments: &[Value]) ->
 fn get_expression(_: &Catalog, _: &dyn SessionHost, arguments: &[Value]) -> SqlResult<Value> {
     let text = get_text(arguments, 0)?;
     match (get_style(arguments), parse_expression(text)) {
-        (Style::Pretty, Ok(expr)) => format_expression(&expr, Style::Pretty).map(Value::Text),
+        // The bound of a default partition is no expression.
+        (Style::Pretty, Ok(expr)) if text != "DEFAULT" => {
+            format_expression(&expr, Style::Pretty).map(Value::Text)
+        }
         _ => Ok(text.into_value()),
     }
 }

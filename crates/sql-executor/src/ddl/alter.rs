@@ -85,7 +85,7 @@ impl SchemaEditor<'_> {
         }
     }
 
-    fn alter_table(&mut self, table_id: Oid, actions: &[AlterAction]) -> SqlResult<()> {
+    pub(super) fn alter_table(&mut self, table_id: Oid, actions: &[AlterAction]) -> SqlResult<()> {
         if !matches!(
             actions,
             [AlterAction::AlterColumn { change: ColumnChange::Rename(_), .. }

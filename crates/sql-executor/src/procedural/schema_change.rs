@@ -35,14 +35,28 @@ impl<'a> RunningStatement<'a> {
 
     fn check_not_in_use(&self, table_id: Oid) -> SqlResult<()> {
         if let Some(Object::Table(table)) = self.catalog.get_object(table_id) {
-            if self.table_locks.iter().any(|lock| lock.table_id == table_id) {
+            // A statement reads the partitions of its table, and obeys the bounds of its ancestors.
+            let ancestor_ids =
+                Vec::from_iter(self.catalog.list_ancestors(table).map(|table| table.id));
+            let writes_partition = |lock: &TableLock| {
+                let written = self.catalog.get_table(lock.table_id).into_iter();
+                lock.mode == TableLockMode::RowExclusive
+                    && written
+                        .flat_map(|table| self.catalog.list_ancestors(table))
+                        .any(|table| table.id == table_id)
+            };
+            if self
+                .table_locks
+                .iter()
+                .any(|lock| ancestor_ids.contains(&lock.table_id) || writes_partition(lock))
+            {
                 return Err(sql_error!(
                     OBJECT_IN_USE,
                     "cannot change table \"{}\" because it is being used by active queries in this session",
                     table.name
                 ));
             }
-            if self.list_key_tables().contains(&table_id) {
+            if self.list_key_tables().iter().any(|id| ancestor_ids.contains(id)) {
                 return Err(SqlError::unsupported(format!(
                     "changing table \"{}\" while foreign keys connect it to a table that a running statement writes",
                     table.name
@@ -181,7 +195,14 @@ impl Interpreter<'_> {
             let new_catalog = host.load_catalog()?;
             let mut ids = new_catalog.list_changed_ids(catalog);
             ids.retain(|&id| new_catalog.get_object(id) != catalog.get_object(id));
-            ids.into_iter().try_for_each(check_not_in_use)?;
+            let get_parent_id =
+                |catalog: &Catalog, id| catalog.get_object(id)?.as_table()?.get_parent_id();
+            let parent_ids = ids
+                .iter()
+                .map(|&id| [catalog, &new_catalog].map(|catalog| get_parent_id(catalog, id)));
+            let parent_ids =
+                Vec::from_iter(parent_ids.filter(|[old, new]| old != new).flatten().flatten());
+            ids.into_iter().chain(parent_ids).try_for_each(check_not_in_use)?;
         }
         self.refresh_catalog().map(|()| tag)
     }

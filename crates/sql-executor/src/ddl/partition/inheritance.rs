@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use celldb_sql_binder::TableLockMode::ShareRowExclusive;
 use celldb_sql_binder::deparse::{PrintStoredExpr, format_trigger_condition};
 use celldb_sql_catalog::{
-    Catalog, Check, Column, ColumnDefault, ColumnId, ForeignKey, Index, IndexKey, IndexKeyValue,
-    Item, Object, Oid, Table, Trigger,
+    Catalog, Check, ColumnDefault, ColumnId, ForeignKey, Index, IndexKey, IndexKeyValue, Item,
+    Object, Oid, Table, Trigger,
 };
 use celldb_sql_parser::ast::{ColumnChange, ConstraintDefinition, ConstraintKind, Definition};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
@@ -124,8 +124,11 @@ impl<'e> SchemaEditor<'e> {
         for (index, column) in parent.columns.iter().enumerate() {
             match link.old_parent.map(|old_parent| old_parent.get_column(column.id)) {
                 Some(Ok(old_column)) => {
-                    if old_column != column && !link.is_only {
-                        self.inherit_column_change(table_id, index, [old_column, column], link)?;
+                    if old_column.name != column.name && !link.is_only {
+                        let change = ColumnChange::Rename(column.name.clone());
+                        self.alter_column(table_id, &old_column.name, &change)?;
+                    } else if column.is_not_null && !old_column.is_not_null && !link.is_only {
+                        self.alter_column(table_id, &column.name, &ColumnChange::SetNotNull(true))?;
                     }
                     continue;
                 }
@@ -144,40 +147,6 @@ impl<'e> SchemaEditor<'e> {
             }
             let item = Item::Column(table_id, self.get_table(table_id)?.columns[index].id);
             self.record_inheritance(table_id, item, Item::Column(parent.id, column.id))?;
-        }
-        Ok(())
-    }
-
-    fn inherit_column_change(
-        &mut self,
-        table_id: Oid,
-        index: usize,
-        [old, new]: [&Column; 2],
-        link: &Link,
-    ) -> SqlResult<()> {
-        if old.name != new.name {
-            return self.alter_column(table_id, &old.name, &ColumnChange::Rename(new.name.clone()));
-        }
-        if old.is_not_null != new.is_not_null {
-            self.alter_column(table_id, &new.name, &ColumnChange::SetNotNull(new.is_not_null))?;
-        }
-        // The renaming of a sequence or of a column also changes the text of a default.
-        let catalog = &self.catalog.with_default_search_path();
-        let old_default =
-            old.get_expression().and_then(|default| default.update_names(catalog).ok());
-        let own_column = self.get_table(table_id)?.columns[index].clone();
-        let is_changed = old_default.as_ref().map(|default| &default.text)
-            != new.get_expression().map(|default| &default.text)
-            || old_default.is_some() != old.get_expression().is_some();
-        let is_default =
-            |column: &Column| matches!(column.default, None | Some(ColumnDefault::Expression(_)));
-        if is_changed && old.default != new.default && is_default(new) && is_default(&own_column) {
-            let default = new.get_expression().map(|default| default.create_syntax(&self.catalog));
-            self.alter_column(
-                link.table_id,
-                &new.name,
-                &ColumnChange::SetDefault(default.transpose()?),
-            )?;
         }
         Ok(())
     }

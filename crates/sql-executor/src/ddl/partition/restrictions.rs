@@ -208,7 +208,7 @@ impl SchemaEditor<'_> {
     }
 
     /// Precedes each statement. It refuses the forms that do not apply to a partitioned table, and
-    /// changes the types of the columns of partitions, which the catalogs would not tell how to do.
+    /// applies those changes of columns to the partitions that the catalogs would not reveal.
     pub(in crate::ddl) fn prepare_partitions(&mut self, definition: &Definition) -> SqlResult<()> {
         for name in definition.get_object_names() {
             let Some(table) = self.find_partitioned_table(name) else { continue };
@@ -246,7 +246,7 @@ impl SchemaEditor<'_> {
     ) -> SqlResult<()> {
         let (table, descendants) =
             (self.get_table(table_id)?, self.catalog.list_descendants(table_id));
-        let mut type_changes = Vec::new();
+        let mut column_changes = Vec::new();
         for action in actions {
             match action {
                 AlterAction::DropColumn { .. }
@@ -275,7 +275,19 @@ impl SchemaEditor<'_> {
                             "changing the type of a referenced column of a partitioned table",
                         ));
                     }
-                    type_changes.push(action.clone());
+                    column_changes.push(action.clone());
+                }
+                AlterAction::AlterColumn {
+                    name,
+                    change: ColumnChange::SetDefault(_) | ColumnChange::SetNotNull(false),
+                } if !is_only => {
+                    let is_added = |action: &AlterAction| matches!(action, AlterAction::AddColumn { column, .. } if column.name == *name);
+                    if !descendants.is_empty() && actions.iter().any(is_added) {
+                        return Err(SqlError::unsupported(
+                            "adding and altering a column of a partitioned table in one statement",
+                        ));
+                    }
+                    column_changes.extend(table.find_column(name).map(|_| action.clone()));
                 }
                 AlterAction::AddConstraint(constraint)
                     if matches!(
@@ -296,11 +308,11 @@ impl SchemaEditor<'_> {
         {
             descendants.iter().try_for_each(|table| self.check_no_deferred_checks(table.id))?;
         }
-        for id in Vec::from_iter(descendants.iter().rev().map(|table| table.id)) {
-            let changes = self.bind_type_changes(id, &type_changes)?;
-            self.apply_type_changes(changes)?;
-        }
-        Ok(())
+        let table_ids =
+            descendants.iter().rev().map(|table| table.id).filter(|_| !column_changes.is_empty());
+        Vec::from_iter(table_ids)
+            .into_iter()
+            .try_for_each(|id| self.alter_table(id, &column_changes))
     }
 
     /// Refuses to drop `items` if a partition needs one. Adds the foreign keys that `is_cascade` drops
