@@ -37,7 +37,10 @@ INSERT INTO ledger (id, posted_on, amount) VALUES (101, '2026-01-31', 5);
 INSERT INTO ledger (id, posted_on, amount) VALUES (105, NULL, 5);
 -- stdin: "200\t2026-01-02\t1\n201\t2026-03-02\t2\n202\t2030-01-01\t3\n"
 COPY ledger (id, posted_on, amount) FROM STDIN;
-SELECT tableoid::regclass, * FROM ledger WHERE id >= 200 ORDER BY id;
+-- stdin: "201\t2026-03-02\t2\n"
+-- error: 23505
+COPY ledger_03 (id, posted_on, amount) FROM STDIN;
+DO $$ BEGIN DELETE FROM ledger WHERE id >= 200; END $$;
 -- error: 42809
 COPY ledger TO STDOUT;
 SELECT count(*) FROM ONLY ledger;
@@ -46,7 +49,7 @@ DELETE FROM ONLY ledger;
 SELECT count(*) FROM ONLY ledger_01;
 SELECT l.id, m.tableoid::regclass FROM ledger l LEFT JOIN ledger m ON m.id = l.id + 30 WHERE l.id IN (1, 20) ORDER BY 1;
 SELECT count(*) FROM ledger WHERE tableoid = 'ledger_02'::regclass;
-DELETE FROM ledger WHERE (tableoid, ctid) IN (SELECT tableoid, ctid FROM ledger ORDER BY id LIMIT 7) RETURNING id;
+WITH deleted AS (DELETE FROM ledger WHERE (tableoid, ctid) IN (SELECT tableoid, ctid FROM ledger ORDER BY id LIMIT 7) RETURNING id) TABLE deleted ORDER BY id;
 UPDATE log SET entry = tableoid::regclass WHERE id = 1 RETURNING tableoid;
 CREATE TABLE bare (a int, b text) PARTITION BY LIST (a);
 -- error: 23514
@@ -177,7 +180,7 @@ DELETE FROM ledger_09;
 SELECT entry FROM log ORDER BY id;
 -- error: 2BP01
 DROP TRIGGER after_row ON ledger_09;
-SELECT tgrelid::regclass::text, tgname, tgenabled, tgparentid <> 0, pg_get_triggerdef(oid) FROM pg_trigger WHERE tgrelid IN ('ledger_09'::regclass, 'ledger_03_a'::regclass) ORDER BY 1, 2;
+SELECT tgrelid::regclass::text, tgname, tgenabled, tgparentid <> 0, tgattr::text FROM pg_trigger WHERE tgrelid IN ('ledger_09'::regclass, 'ledger_03_a'::regclass) ORDER BY 1, 2;
 ALTER TABLE ledger DETACH PARTITION ledger_03;
 DROP TRIGGER large ON ledger;
 CREATE FUNCTION add_month() RETURNS int LANGUAGE plpgsql AS $$ BEGIN CREATE TABLE ledger_10 PARTITION OF ledger FOR VALUES FROM ('2026-10-01') TO ('2026-11-01'); RETURN 1; END $$;
@@ -408,3 +411,29 @@ SELECT tablename FROM pg_tables WHERE tablename ~ '^event' ORDER BY 1;
 SELECT ('x' || encode(sha224('jobs'::bytea), 'hex'))::bit(64)::bigint, ('x' || md5('b'))::bit(32)::int, ('x' || md5('b'))::bit(32)::bigint, ('x' || 'f')::bit(6)::int, ('b' || '101')::bit(2)::int;
 -- error: 22P02
 SELECT ('x' || 'fg')::bit(4)::int;
+
+-- kind: row security
+SELECT create_ledger();
+CREATE ROLE partition_clerk;
+GRANT ALL ON ledger TO partition_clerk;
+ALTER TABLE ledger ENABLE ROW LEVEL SECURITY;
+CREATE POLICY reads ON ledger FOR SELECT USING (account < 3);
+CREATE POLICY updates ON ledger FOR UPDATE USING (true) WITH CHECK (amount < 100);
+CREATE POLICY inserts ON ledger FOR INSERT WITH CHECK (amount > 100);
+SET ROLE partition_clerk;
+SELECT count(*) FROM ledger;
+-- error: 42501
+SELECT count(*) FROM ledger_01;
+-- error: 42501
+UPDATE ledger SET posted_on = '2026-02-09', amount = 200 WHERE id = 5;
+-- error: 42501
+UPDATE ledger SET posted_on = '2026-02-09', account = 4 WHERE id = 5;
+UPDATE ledger SET posted_on = '2026-02-09' WHERE id = 5 RETURNING tableoid::regclass;
+-- error: 42501
+INSERT INTO ledger (id, posted_on, amount) VALUES (100, '2026-01-09', 1);
+-- error: 42501
+MERGE INTO ledger USING (VALUES (6)) AS source (id) ON ledger.id = source.id WHEN MATCHED THEN UPDATE SET posted_on = '2026-02-09', amount = 200 WHEN NOT MATCHED THEN INSERT (id, posted_on, amount) VALUES (source.id, '2026-02-02', 200);
+MERGE INTO ledger USING (VALUES (6), (600)) AS source (id) ON ledger.id = source.id WHEN MATCHED THEN UPDATE SET posted_on = '2026-02-09' WHEN NOT MATCHED THEN INSERT (id, posted_on, amount) VALUES (source.id, '2026-02-02', 200);
+RESET ROLE;
+DROP TABLE ledger;
+DROP ROLE partition_clerk;

@@ -21,11 +21,6 @@ impl SchemaEditor<'_> {
         let constraint =
             self.create_key_constraint(table_id, *declared_key == Some(DeclaredKey::Primary))?;
         let table = self.get_table(table_id)?;
-        if table.partitioning.key.is_some() {
-            return Err(SqlError::unsupported(
-                "an exclusion constraint or a deferrable key on a partitioned table",
-            ));
-        }
         let mut declared_indexes = Vec::from_iter(0..elements.len());
         declared_indexes.sort_by_key(|&index| elements[index].1 != "=");
         let keys =

@@ -36,6 +36,8 @@ pub(super) struct PartitionScope {
     named_table_id: Option<Oid>,
     /// Present if a new row must be routed.
     pub destinations: Option<Arc<Destinations>>,
+    /// Present if an update may move a row.
+    move_destinations: Option<Arc<Destinations>>,
 }
 
 /// Inserts rows into the leaves of one table.
@@ -83,25 +85,19 @@ impl TargetCompiler<'_, '_> {
     }
 
     pub fn compile_partitioned_action(&mut self) -> SqlResult<Box<dyn RowAction>> {
-        let router = self.get_router()?;
         let leaves = self.compiler.catalog.list_leaves(self.table.id);
         let template = WriteTarget { partition_rules: Vec::new(), ..self.target.clone() };
         let create_target = |(number, leaf): (usize, &&Table)| {
             self.create_leaf_target(template.clone(), number, leaf)
         };
         let targets = Vec::from_iter(leaves.iter().enumerate().map(create_target));
-        if !matches!(self.target.action, WriteAction::Delete { .. }) {
-            let inserts = self.compile_leaves(&targets, |compiler| {
-                let on_conflict = match &compiler.target.action {
-                    WriteAction::Insert { on_conflict, .. } => on_conflict.as_ref(),
-                    _ => None,
-                };
-                compiler.compile_insert(&[], None, on_conflict)
-            })?;
-            let inserts = leaves.iter().map(|leaf| leaf.id).zip(inserts.into_iter().enumerate());
-            let destinations =
-                Destinations { table_id: self.table.id, router, inserts: inserts.collect() };
-            self.partition.destinations = Some(Arc::new(destinations));
+        let action = &self.target.action;
+        if matches!(action, WriteAction::Update { .. } | WriteAction::Merge { .. }) {
+            let targets = Vec::from_iter(targets.iter().cloned().map(apply_update_policies));
+            self.partition.move_destinations = Some(self.compile_destinations(&targets)?);
+        }
+        if matches!(action, WriteAction::Insert { .. } | WriteAction::Merge { .. }) {
+            self.partition.destinations = Some(self.compile_destinations(&targets)?);
         }
         let own_action = self.compile_action()?;
         let Some(search) = self.target.action.get_search() else { return Ok(own_action) };
@@ -110,6 +106,20 @@ impl TargetCompiler<'_, '_> {
             own_action,
             leaf_actions: self.compile_leaves(&targets, |compiler| compiler.compile_action())?,
         }))
+    }
+
+    fn compile_destinations(&mut self, targets: &[WriteTarget]) -> SqlResult<Arc<Destinations>> {
+        let router = self.get_router()?;
+        let inserts = self.compile_leaves(targets, |compiler| {
+            let on_conflict = match &compiler.target.action {
+                WriteAction::Insert { on_conflict, .. } => on_conflict.as_ref(),
+                _ => None,
+            };
+            compiler.compile_insert(&[], None, on_conflict)
+        })?;
+        let inserts =
+            targets.iter().map(|target| target.table_id).zip(inserts.into_iter().enumerate());
+        Ok(Arc::new(Destinations { table_id: self.table.id, router, inserts: inserts.collect() }))
     }
 
     fn create_leaf_target(
@@ -187,6 +197,7 @@ impl TargetCompiler<'_, '_> {
         let is_routed =
             self.partition.leaf_number.is_some() && operation == TriggerOperation::Insert;
         if self.table.get_parent_id().is_none()
+            || written_columns.is_empty()
             || self.table.is_partitioned()
             || (is_routed && !has_before_triggers)
         {
@@ -196,7 +207,7 @@ impl TargetCompiler<'_, '_> {
         if router.key_columns.is_disjoint(written_columns) {
             return Ok(None);
         }
-        let destinations = self.partition.destinations.clone().filter(|_| is_update);
+        let destinations = self.partition.move_destinations.clone().filter(|_| is_update);
         Ok(Some(Box::new(BoundGuard {
             table_id: self.table.id,
             router,
@@ -223,6 +234,14 @@ impl TargetCompiler<'_, '_> {
             self.find_transition_table(destinations.table_id, TriggerOperation::Update)?;
         Ok(RowMover { transition_table_id, deletion, updated_keys, destinations })
     }
+}
+
+/// A row that moves is inserted, but must pass the policies of an update.
+fn apply_update_policies(mut target: WriteTarget) -> WriteTarget {
+    let checks = &mut target.rules.policy_checks;
+    checks.retain(|(operation, _)| operation.is_none_or(|own| own == TriggerOperation::Update));
+    checks.iter_mut().for_each(|(operation, _)| *operation = None);
+    target
 }
 
 fn add_leaf_number(number: usize, row: LockedRow) -> LockedRow {

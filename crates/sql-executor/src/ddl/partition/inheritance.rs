@@ -310,7 +310,10 @@ impl<'e> SchemaEditor<'e> {
             };
             let mut trigger = Trigger { id, table_id, column_ids, comment, ..source.clone() };
             if let Some(text) = format_trigger_condition(&source, &self.catalog)? {
-                trigger.condition = Some(self.store_trigger_condition(&trigger, &text)?);
+                // The text has the parentheses that storing it adds.
+                let text =
+                    text.strip_prefix('(').and_then(|text| text.strip_suffix(')')).unwrap_or(&text);
+                trigger.condition = Some(self.store_trigger_condition(&trigger, text)?);
             }
             self.edit_catalog().put_object(Object::Trigger(trigger));
             self.record_inheritance(table_id, Item::Object(id), Item::Object(source.id))?;
