@@ -44,7 +44,9 @@ def generate_tables(generator: random.Random, name: str, head: str, depth: int) 
             yield f"CREATE INDEX ON {name} ({generator.choice(COLUMNS)}, id)"
         return
     strategy = generator.choice(["RANGE", "RANGE", "LIST", "HASH"])
-    keys = generator.sample([*COLUMNS, "(a + b)"], 1 if strategy == "LIST" else generator.randint(1, 2))
+    keys = generator.sample(
+        [*COLUMNS, "(a + b)"], 1 if strategy == "LIST" else generator.randint(1, 2)
+    )
     yield f"{head} PARTITION BY {strategy} ({', '.join(keys)})"
     for number, bound in enumerate(generate_bounds(generator, strategy, len(keys))):
         child = f"{name}_{number}"
@@ -89,8 +91,10 @@ def generate_statement(generator: random.Random) -> str:
             f"SELECT id FROM parts, {one} WHERE {condition} ORDER BY {order} FOR UPDATE OF parts",
             f"SELECT x, id FROM {many} LEFT JOIN parts ON {condition} ORDER BY x, id",
             f"SELECT x, (SELECT sum(id) FROM parts WHERE {condition}) FROM {many} ORDER BY x",
-            f"SELECT x, ARRAY(SELECT id FROM parts WHERE {condition} ORDER BY {order} LIMIT 3)"
-            f" FROM {many} ORDER BY x",
+            (
+                f"SELECT x, ARRAY(SELECT id FROM parts WHERE {condition} ORDER BY {order} LIMIT 3)"
+                f" FROM {many} ORDER BY x"
+            ),
             f"SELECT {column}, count(*) FROM parts, {one} WHERE {condition} GROUP BY 1 ORDER BY 1",
             f"SELECT min({column}), max(id) FROM parts, {one} WHERE {condition}",
             f"SELECT p.id, q.id FROM parts p JOIN parts q ON q.{column} = p.id ORDER BY 1, 2",
@@ -103,12 +107,16 @@ def generate_statement(generator: random.Random) -> str:
 def generate_script(seed: int) -> Iterator[str]:
     generator = random.Random(seed)
     yield "DROP TABLE IF EXISTS parts"
-    yield from generate_tables(generator, "parts", "CREATE TABLE parts (id int, a int, b int, c int)", 0)
+    yield from generate_tables(
+        generator, "parts", "CREATE TABLE parts (id int, a int, b int, c int)", 0
+    )
     for _ in range(generator.randint(0, 3)):
         yield f"CREATE INDEX ON parts ({generator.choice(COLUMNS)} {generator.choice(['', 'DESC'])}, id)"
     values = [*map(str, range(MAX_VALUE)), "NULL"]
     row_count = generator.choice([200, 3000])
-    rows = (f"({number}, {', '.join(generator.choices(values, k=3))})" for number in range(row_count))
+    rows = (
+        f"({number}, {', '.join(generator.choices(values, k=3))})" for number in range(row_count)
+    )
     yield f"INSERT INTO parts VALUES {', '.join(rows)}"
     yield from (generate_statement(generator) for _ in range(STATEMENTS_PER_SEED))
     yield LIST_ROWS
@@ -131,7 +139,9 @@ def main() -> None:
         for statement in generate_script(seed):
             actual, expected = get_outcome(celldb, statement), get_outcome(postgres, statement)
             if actual != expected:
-                sys.exit(f"seed {seed}: {statement:.500}\n{actual!s:.300}\nexpected {expected!s:.300}")
+                sys.exit(
+                    f"seed {seed}: {statement:.500}\n{actual!s:.300}\nexpected {expected!s:.300}"
+                )
     for connection in (celldb, postgres):
         connection.execute("DROP TABLE parts")
     print(f"{arguments.seeds * STATEMENTS_PER_SEED} generated statements have the same outcomes")

@@ -2,7 +2,7 @@
 
 use celldb_sql_catalog::{Exclusion, ExclusionElement, Index, KeyConstraint, Oid, Table};
 use celldb_sql_parser::ast::{DeclaredKey, ExclusionDefinition, IndexOptions};
-use celldb_sql_types::{SqlError, SqlResult};
+use celldb_sql_types::SqlResult;
 
 use super::SchemaEditor;
 use super::index::list_key_names;
