@@ -125,3 +125,7 @@ The table above cannot tell a spill-over of the product from one of the machine.
 | Bad configuration | 1.07 (0.94-1.35) | 1.07 (0.93-1.35) | 0.96, 0.97 |
 
 The loops' intervals include the overload's and the storm's ratios, so no spill-over by the product is shown. Neither is the promise: the interval without any fault already exceeds 1.10. In two runs the virtual cores waited 389 s and 144 s for the host's, against 4-7 s in the others. One pair of the bad configuration gave 14 in a quiet run, which is unexplained; the other 23 were at most 1.32.
+
+## Routers per cell, on separate machines
+
+The method was fixed before the run. Two cells have nine servers, three routers and one client machine each. Each serves 1,500 requests/s with cached data, half of them through its routers. The run has 15 rounds with phases of 4 s. The statistic and its bound are those of the second run.

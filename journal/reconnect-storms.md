@@ -37,3 +37,21 @@ Release build, eight cores that other work also used, one run each, with 64 slot
 In the zone loss, a login cost a gateway 390 µs and a compute node about 200 µs, which the capacity check uses.
 
 With 16 slots and 12 quiet cores, 39,000 connections were back 2-3 s after a zone's loss and 15-17 s after a cold start, in three runs. The client's range of source ports was widened for that. The demo's own storm client first started all its 15,000 logins on two threads, and missed its 30 s in three of three runs; it now has 2,000 in flight.
+
+## A zone loss at peak, on separate machines
+
+The dark gateways of one cold cell had 4,600 TLS connections. In the [first run](time-breakdown.md) 1,480 of them never came back, and 103,509 requests failed.
+
+The gateways' counters showed a cycle of 3 s. All 1,480 arrived at one gateway at once, which logged in about 450 within the clients' connect timeout of 1 s. The load generator moves a whole pool when one of its connections times out, so those left again. The same happened at the next gateway, and then they waited for the dark one. The generator was left as it is, since an application's pool can behave like that too.
+
+A profile of the login thread was three quarters P-384, although every key is on P-256. It was the key exchange.
+
+| Change | Timeouts | Failed requests | Gateway CPU per request with the zone dark, µs |
+|---|---|---|---|
+| None | 57,972 | 103,509 | 107 |
+| X25519 first in the list of groups; a client counts as stale after 0.5 s instead of 1 s | 26,307 | 29,385 | 102 |
+| Servers omit P-384 too | 4,611, one per connection | 0 | 73 |
+
+Each row is one run. The first change assumed that a server takes the client's first group. This version of rustls ranks the groups itself, with P-384 above X25519 and P-256, which `openssl s_client -groups` showed at once. A client whose first key share is on P-384 now needs a second round trip, and one that supports no other group is refused; TLS 1.3 requires P-256 of every client.
+
+The same collapse occurred without a fault, through `celldb proxy`, when one tenant's pool grew by 700 connections at once: 88,491 requests failed. A proxy has no login queue, so it still depends on handshakes being cheap.

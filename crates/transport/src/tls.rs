@@ -119,7 +119,7 @@ pub fn create_provider() -> Arc<CryptoProvider> {
 }
 
 /// Omits P-384, which the library's server selects whenever a client lists it. That key exchange
-/// takes most of a login's CPU time, and one more round trip. See `journal/reconnect-storms.md`.
+/// would take most of a login's CPU time. See `journal/reconnect-storms.md`.
 pub(crate) fn create_server_provider() -> Arc<CryptoProvider> {
     let mut provider = Arc::unwrap_or_clone(create_provider());
     provider.kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
