@@ -116,8 +116,13 @@ impl Parser<'_> {
     /// Parses an operator symbol or `OPERATOR(schema.symbol)`. Extensions' operators are in `public`.
     fn parse_operator(&mut self) -> SqlResult<String> {
         let is_qualified = self.accept_sequence(&["operator", "("]);
-        if is_qualified && !self.accept_sequence(&["pg_catalog", "."]) {
-            self.accept_sequence(&["public", "."]);
+        if is_qualified
+            && let Some(TokenKind::Word(schema) | TokenKind::QuotedIdentifier(schema)) =
+                self.peek(0)
+            && matches!(&**schema, "pg_catalog" | "public")
+        {
+            self.advance();
+            self.expect(".")?;
         }
         let Some(&TokenKind::Operator(symbol)) = self.peek(0) else {
             return Err(self.create_syntax_error());
