@@ -86,7 +86,6 @@ DIFFERENCES = [
 NOTES = {
     "index_methods": "CREATE INDEX noted ON payments USING brin (id)",
     "included_columns": "CREATE TABLE t (a int, b int); CREATE UNIQUE INDEX noted ON t (a) INCLUDE (b)",
-    "security_definer": "CREATE FUNCTION noted() RETURNS int SECURITY DEFINER RETURN 1",
     "publications": "CREATE PUBLICATION noted FOR TABLE payments",
     "dynamic_sql": "CREATE FUNCTION noted() RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE ''; END $$",
 }

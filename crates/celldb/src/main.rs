@@ -1,6 +1,7 @@
 //! The `celldb` command line.
 
 mod accept_state;
+mod access_statements;
 mod api;
 mod archive;
 mod certs;

@@ -10,6 +10,7 @@ use tokio_postgres::types::Oid;
 
 use super::definitions::Definition;
 use super::{queries, query_catalog};
+use crate::access_statements::quote_with_dollars;
 use crate::definition_text::{DATABASE_WORDS, ROLE_WORDS, has_any_word};
 
 #[rustfmt::skip]
@@ -125,12 +126,4 @@ END "
         );
         format!("DO {}", quote_with_dollars(&body, "check"))
     }
-}
-
-fn quote_with_dollars(text: &str, label: &str) -> String {
-    let mut tag = format!("${label}");
-    while text.contains(&tag) {
-        tag.push('x');
-    }
-    format!("{tag}${text}{tag}$")
 }

@@ -17,6 +17,7 @@ use futures_util::TryStreamExt;
 use tokio_postgres::error::{DbError, SqlState};
 use tokio_postgres::{Client, Row};
 
+use crate::access_statements::{ACCESS_STATEMENTS, AccessStatement, insert_before_refreshes};
 use crate::connections::connect_as_operator;
 use crate::definition_text::{DATABASE_WORDS, ROLE_WORDS, has_any_word};
 use crate::progress::ProgressReporter;
@@ -25,7 +26,7 @@ use crate::progress::ProgressReporter;
 /// search path hides the tenant's functions, and makes the catalogs print names with their schemas.
 const BEGIN_SNAPSHOT: &str = "SET idle_in_transaction_session_timeout = 0;
     SET statement_timeout = 0; SET TimeZone = 'UTC'; SET search_path = pg_catalog;
-    BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY";
+    SET row_security = off; BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY";
 
 const DUMP_HEADER: &str =
     "-- A dump of a celldb database. Load it with: psql -v ON_ERROR_STOP=1 -f FILE URL
@@ -52,10 +53,12 @@ async fn write_dump(client: &Client, output: &mut impl Write) -> anyhow::Result<
     let mut settings = settings::read_settings(client).await?;
     let schema = definitions::read_schema(client, &settings).await?;
     let position_queries = generate_statements(client, &[queries::SEQUENCE_POSITIONS]).await?;
+    let mut last_statements = generate_statements(client, queries::AFTER_DATA).await?;
+    insert_before_refreshes(&mut last_statements, list_access_statements(client).await?);
     let after_data = [
         generate_statements(client, &position_queries).await?,
         schema.after_data,
-        generate_statements(client, queries::AFTER_DATA).await?,
+        last_statements,
         generate_statements(client, queries::COMMENTS).await?,
     ]
     .concat();
@@ -89,6 +92,15 @@ async fn write_dump(client: &Client, output: &mut impl Write) -> anyhow::Result<
     write_statements(&after_data, output)?;
     client.batch_execute("COMMIT").await?;
     Ok(writeln!(output, "\n{end}\nCOMMIT;")?)
+}
+
+async fn list_access_statements(client: &Client) -> anyhow::Result<Vec<String>> {
+    let rows = client.query(ACCESS_STATEMENTS, &[]).await?;
+    let format_row = |row: &Row| {
+        let (kind, subject, statement) = (row.try_get(0)?, row.try_get(1)?, row.try_get(2)?);
+        Ok(AccessStatement { kind, subject, statement }.format_statement(true))
+    };
+    rows.iter().map(format_row).collect()
 }
 
 /// A catalog of version 1 or 2 can hold an invalid view, with which the dump would not load.

@@ -24,8 +24,8 @@ pub const SOURCE_SETTINGS: &str = "SET TimeZone = 'UTC'; SET DateStyle = ISO;
         'idle_session_timeout')";
 
 /// Makes the target print values as the source does under [`SOURCE_SETTINGS`].
-const VERIFICATION_SETTINGS: &str =
-    "SET TimeZone = 'UTC'; SET IntervalStyle = postgres; SET search_path = pg_catalog";
+const VERIFICATION_SETTINGS: &str = "SET TimeZone = 'UTC'; SET IntervalStyle = postgres;
+    SET search_path = pg_catalog; SET row_security = off";
 
 const TABLES: &str = "SELECT c.oid::regclass::text AS name,
         ARRAY(SELECT quote_ident(attname) FROM pg_attribute

@@ -163,15 +163,17 @@ async fn copy_database(
     if let Some(user) = settings.get_user_schema() {
         before_data.expand_user_alias(user);
     }
-    after_data.restore_key_order(source).await?;
 
     let mut differences = settings.apply_to(target).await?;
     let collations = before_data.collations.iter().chain(&after_data.collations);
     differences.extend(settings.compare_collations(collations));
     differences.extend(settings.compare_names(&[&before_data, &after_data]));
     differences.extend(objects::list_omitted_objects(source).await?);
+
     differences.extend(objects::list_dynamic_functions(&before_data));
     differences.extend(versions::compare_versions(source, &[&before_data, &after_data]).await?);
+    differences.extend(after_data.add_access_statements(source).await?);
+    after_data.restore_key_order(source).await?;
     obstacles.check_differences(&differences)?;
 
     let load_settings = settings.format_load_settings(&differences);

@@ -22,9 +22,8 @@ const DIFFERENCES: [(&str, &str); 8] = [
     ("subscriptions", "these are not copied, so their tables receive no more rows"),
     ("privileges", "the copy's URL has every privilege, but in the source"),
 ];
-const NOTES: [(&str, &str); 5] = [
+const NOTES: [(&str, &str); 4] = [
     ("publications", "these are not copied"),
-    ("security_definer", "these will run with the privileges of their caller"),
     ("unfinished_indexes", "these invalid indexes are not copied"),
     ("index_methods", "these hash, BRIN or GiST indexes will be B-trees"),
     ("included_columns", "these unique indexes will not store their INCLUDE columns"),

@@ -34,8 +34,6 @@ UNION ALL
 SELECT 'subscriptions', quote_ident(subname) FROM pg_subscription
 WHERE subdbid = (SELECT oid FROM pg_database WHERE datname = current_database())
 UNION ALL
-SELECT 'security_definer', oid::regprocedure::text FROM pg_proc WHERE prosecdef
-UNION ALL
 SELECT CASE
         WHEN NOT indisvalid THEN 'unfinished_indexes'
         WHEN amname <> 'btree' THEN 'index_methods'

@@ -9,8 +9,9 @@ use celldb_sql_types::{SqlError, SqlResult};
 use serde::Deserialize;
 use tokio_postgres::Client;
 
-use super::differences::Obstacles;
+use super::differences::{Difference, Obstacles, describe_list};
 use super::source::Source;
+use crate::access_statements::{ACCESS_STATEMENTS, AccessStatement, insert_before_refreshes};
 use crate::definition_text::expand_user_in_function;
 use crate::progress::ProgressReporter;
 
@@ -26,6 +27,14 @@ const KEYS: &str = r"SELECT prefix, is_foreign FROM (
         SELECT format('CREATE UNIQUE INDEX %I ON %s ', relname, indrelid::regclass), false, oid
         FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indisunique
     ) AS keys (prefix, is_foreign, oid) ORDER BY oid";
+
+/// The settings of other roles than the URL's that are copied, besides those with a dot in their name.
+#[rustfmt::skip]
+const ROLE_SETTINGS: &[&str] = &[
+    "default_transaction_isolation", "default_transaction_read_only",
+    "idle_in_transaction_session_timeout", "idle_session_timeout", "lock_timeout", "role",
+    "row_security", "search_path", "statement_timeout", "timezone",
+];
 
 #[derive(Deserialize)]
 struct Key {
@@ -90,6 +99,30 @@ impl Script {
         for statement in &mut self.statements {
             *statement = expand_user_in_function(statement, user);
         }
+    }
+
+    /// Adds the roles, owners and privileges of the source, and replaces the policies of the dump,
+    /// in which the copy's owner has another name. Returns notes on what the roles lose.
+    pub async fn add_access_statements(
+        &mut self,
+        source: &mut Source,
+    ) -> anyhow::Result<Vec<Difference>> {
+        let mut rows: Vec<AccessStatement> = source.query_rows(ACCESS_STATEMENTS).await?;
+        let is_unsupported = |row: &mut AccessStatement| {
+            let name = row.subject.to_ascii_lowercase();
+            row.kind == "setting" && !name.contains('.') && !ROLE_SETTINGS.contains(&&*name)
+        };
+        let settings = rows.extract_if(.., is_unsupported).map(|row| row.statement).collect();
+        let roles =
+            rows.iter().filter(|row| row.kind == "role").map(|row| row.subject.clone()).collect();
+        self.statements.retain(|statement| !statement.starts_with("CREATE POLICY "));
+        let statements = rows.iter().map(|row| row.format_statement(false));
+        insert_before_refreshes(&mut self.statements, statements);
+        let notes = [
+            describe_list("roles", "these are copied without their passwords", roles),
+            describe_list("omitted_role_settings", "these are not copied", settings),
+        ];
+        Ok(notes.into_iter().flatten().map(Difference::into_note).collect())
     }
 
     /// Unique indexes are checked, and the actions of foreign keys run, in the order of their

@@ -36,6 +36,7 @@ mod placement;
 mod processes;
 mod quarantine;
 mod restore;
+mod roles;
 mod rollbacks;
 mod router;
 mod security;
