@@ -125,6 +125,17 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Some recent times of {{ $labels.cell }} cannot be restored"
+      - alert: ReplicationSlotStalled
+        expr: increase(celldb_compute_feed_stalled_commits_total[10m]) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A replication slot on {{ $labels.node }} retains over half of its limit"
+      - alert: ReplicationSlotLost
+        expr: increase(celldb_compute_feed_lost_slots_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "A replication slot on {{ $labels.node }} has exceeded its limit, and its consumer needs a new copy"
       - alert: ArchiveUnusable
         expr: celldb_archive_usable == 0
         for: 2m

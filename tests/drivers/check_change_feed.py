@@ -75,13 +75,25 @@ BULK_LOAD = """BEGIN; INSERT INTO events VALUES (-1, 1); TRUNCATE notes;
 OPTIONS = "'proto_version', '1', 'publication_names', 'feed'"
 # Each statement runs on celldb and on PostgreSQL. Its SQLSTATE and its messages must be equal.
 COMPARED_STATEMENTS = [
-    "CREATE PUBLICATION feed FOR TABLE accounts, payments, notes, events",
+    "CREATE PUBLICATION feed",
+    """CREATE TABLE cards (id int PRIMARY KEY, account_id int REFERENCES accounts ON DELETE CASCADE);
+        INSERT INTO accounts VALUES (8, 0), (9, 0); INSERT INTO cards VALUES (8, 8), (9, 9);
+        DELETE FROM accounts WHERE id = 8; ALTER PUBLICATION feed ADD TABLE accounts""",
+    "ALTER PUBLICATION feed ADD TABLE payments, notes, events, cards",
+    "DELETE FROM accounts WHERE id = 9",
     "CREATE PUBLICATION feed",
     "INSERT INTO accounts VALUES (1, 0), (2, 0.10)",
-    PAYMENT.format(number=1, n=1).replace("details)", "details, created_at)").replace("}');", "}', '2030-01-01');"),
+    PAYMENT.format(number=1, n=1)
+    .replace("details)", "details, created_at)")
+    .replace("}');", "}', '2030-01-01');"),
     "BEGIN; UPDATE accounts SET id = 3 WHERE id = 2; DELETE FROM accounts WHERE id = 3; COMMIT",
     "INSERT INTO notes VALUES ('a', 'b', '\\x00'); UPDATE notes SET body = 'c'; UPDATE notes SET code = 'd'",
     "INSERT INTO events VALUES (1, 0.1); UPDATE events SET kind = 2; DELETE FROM events",
+    """MERGE INTO accounts USING (VALUES (1), (5)) v (id) ON accounts.id = v.id
+        WHEN MATCHED THEN UPDATE SET balance = 2 WHEN NOT MATCHED THEN INSERT VALUES (5, 5)""",
+    """DO $$ BEGIN DELETE FROM accounts WHERE id = 5; COMMIT;
+        BEGIN INSERT INTO accounts VALUES (6, 6), (6, 6); EXCEPTION WHEN unique_violation THEN
+        INSERT INTO accounts VALUES (7, 7); END; END $$""",
     "TRUNCATE notes, events RESTART IDENTITY CASCADE",
     "ALTER TABLE accounts ADD COLUMN owner varchar(9) DEFAULT 'x'; UPDATE accounts SET balance = 7",
     "ALTER TABLE accounts ALTER owner TYPE varchar(20) USING owner || 'y'",
@@ -194,6 +206,53 @@ def compare_messages(cell: Cell, postgres_url: str) -> None:
         check_equal(actual, expected, " ".join(statement.split())[:80])
 
 
+def check_dumps(cell: Cell, postgres_url: str) -> None:
+    url, server = cell.run_celldb("db", "create", "dumped"), connect(postgres_url)
+    connect(url).execute(
+        f"""{SCHEMA}; CREATE SCHEMA "Ledger";
+        CREATE PUBLICATION "All" FOR ALL TABLES WITH (publish = '', publish_via_partition_root);
+        CREATE PUBLICATION some_columns FOR TABLE payments (number, amount), notes;
+        CREATE PUBLICATION schemas FOR TABLES IN SCHEMA public, "Ledger" WITH (publish = 'insert');
+        COMMENT ON PUBLICATION schemas IS 'it''s'; ALTER TABLE accounts REPLICA IDENTITY NOTHING""".encode()
+    )
+
+    def list_statements(database_url: str) -> list[str]:
+        dump = run_command(cell.postgres_bin / "pg_dump", "--no-owner", database_url)
+        lines = dump.splitlines()
+        return [
+            line for line in lines if line[:2] != "--" and ("PUBLIC" in line or "REPLICA" in line)
+        ]
+
+    server.execute("CREATE DATABASE dumped")
+    copy_url, psql = f"{postgres_url}?dbname=dumped", cell.postgres_bin / "psql"
+    dump = cell.run_celldb("db", "export", "dumped")
+    run_command(psql, "-Xq", "-vON_ERROR_STOP=1", copy_url, input_text=dump)
+    statements = list_statements(url)
+    check_equal(
+        (len(statements), statements), (11, list_statements(copy_url)), "export and pg_dump"
+    )
+    output_directory = cell.directory / "parallel_dump"
+    run_command(cell.postgres_bin / "pg_dump", "-Fd", "--jobs=2", f"--file={output_directory}", url)
+
+
+def check_id_snapshots(cell: Cell) -> None:
+    """An outbox reader may deliver a row only once it sees all rows with lower transaction ids."""
+    url = cell.run_celldb("db", "create", "outbox")
+    early, late, reader = connect(url), connect(url), connect(url)
+    reader.execute("CREATE TABLE outbox (id xid8 DEFAULT pg_current_xact_id())")
+    query = "SELECT count(*) FROM outbox WHERE id < pg_snapshot_xmin(pg_current_snapshot())"
+    early.execute("BEGIN; INSERT INTO outbox DEFAULT VALUES")
+    late.execute("INSERT INTO outbox DEFAULT VALUES")
+    reader.execute("BEGIN")
+    counts = [fetch_value(reader, query)]
+    early.execute("COMMIT")
+    counts.append(fetch_value(reader, query))
+    reader.execute("COMMIT")
+    early.execute("BEGIN; INSERT INTO outbox DEFAULT VALUES; ROLLBACK")
+    late.execute("INSERT INTO outbox DEFAULT VALUES")
+    check_equal([*counts, fetch_value(reader, query)], [0, 0, 3], "deliverable rows")
+
+
 def run_writer(url: str, seed: int, stop: Event, numbers: list[int]) -> None:
     """Appends the number of each acknowledged payment to `numbers`."""
     generator = random.Random(seed)
@@ -212,6 +271,9 @@ def run_writer(url: str, seed: int, stop: Event, numbers: list[int]) -> None:
 def fail_owners(cell: Cell, url: str) -> Iterator[str]:
     with connect(url) as connection:
         wait_until(lambda: find_error_state(connection, BULK_LOAD) is None, "bulk load")
+    cell.run_psql(
+        url, r"\copy notes (code) from pstdin", input_text="\n".join(f"copy{n}" for n in range(100))
+    )
     yield "after a bulk load"
     with cell.freeze_owner("shop"):
         yield "while the owner is frozen"
@@ -254,6 +316,14 @@ def list_start_options(publication: str) -> list[str]:
     return ["--start", "--file=-", "-oproto_version=1", f"-opublication_names={publication}"]
 
 
+def check_refused_position(cell: Cell, url: str, slot: str, position: str) -> None:
+    command = create_receiver_command(
+        cell, url, slot, *list_start_options("feed"), f"--startpos={position}"
+    )
+    result = subprocess.run(command, capture_output=True, check=False, timeout=60)
+    check_equal(b"not in the history" in result.stderr, True, f"position {position} is refused")
+
+
 def check_consumers(cell: Cell, url: str, postgres_url: str) -> None:
     publisher, subscriber = connect(url), connect(postgres_url)
     subscriber.execute(SCHEMA)
@@ -261,8 +331,13 @@ def check_consumers(cell: Cell, url: str, postgres_url: str) -> None:
     publisher.execute("""INSERT INTO accounts SELECT n, 0 FROM generate_series(1, 20) n;
         CREATE PUBLICATION feed FOR ALL TABLES;
         CREATE PUBLICATION numbers FOR TABLE payments (number) WITH (publish = 'insert')""")
-    run_command(*create_receiver_command(cell, url, "numbers", "--create-slot", "--plugin=pgoutput"))
+    run_command(
+        *create_receiver_command(cell, url, "numbers", "--create-slot", "--plugin=pgoutput")
+    )
     receiver = create_receiver_command(cell, url, "numbers", *list_start_options("numbers"))
+    first_lsn = fetch_value(
+        publisher, "SELECT lsn FROM pg_create_logical_replication_slot('idle', 'pgoutput')"
+    )
     output_path, stop, numbers = cell.directory / "numbers.bin", Event(), list[int]()
 
     def wait_for_payments(situation: str) -> None:
@@ -273,10 +348,14 @@ def check_consumers(cell: Cell, url: str, postgres_url: str) -> None:
         print(f"ok: the subscriber follows {situation}", flush=True)
 
     with start_process(receiver, output_path) as process, ThreadPoolExecutor(WRITER_COUNT) as pool:
-        writers = [pool.submit(run_writer, url, seed, stop, numbers) for seed in range(WRITER_COUNT)]
+        writers = [
+            pool.submit(run_writer, url, seed, stop, numbers) for seed in range(WRITER_COUNT)
+        ]
         try:
             wait_until(lambda: len(numbers) >= 50, "payments before the subscription")
-            subscriber.execute(f"CREATE SUBSCRIPTION feed CONNECTION '{url}' PUBLICATION feed".encode())
+            subscriber.execute(
+                f"CREATE SUBSCRIPTION feed CONNECTION '{url}' PUBLICATION feed".encode()
+            )
             query = "SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel"
             wait_until(lambda: fetch_value(subscriber, query), "initial copy")
             worker_query = "SELECT pid FROM pg_stat_subscription WHERE relid IS NULL"
@@ -297,9 +376,16 @@ def check_consumers(cell: Cell, url: str, postgres_url: str) -> None:
             query = f"SELECT t::text FROM {table} t"
             rows = [sorted(side.execute(query.encode())) for side in (subscriber, publisher)]
             check_equal(rows[0] == rows[1], True, f"the {len(rows[1])} rows of {table} are equal")
+        # Commits that a rollback had lost would have such positions: past one epoch, before the next.
+        high, low = (int(half, 16) for half in first_lsn.split("/"))
+        lost_lsn = "{:X}/{:X}".format(*divmod((high << 32) + low + (1 << 27), 1 << 32))
+        check_refused_position(cell, url, "idle", lost_lsn)
+        publisher.execute("SELECT pg_drop_replication_slot('idle')")
         query = "SELECT pg_drop_replication_slot('numbers')"
         check_equal(find_error_state(publisher, query), "55006", "an active slot stays")
-        query = "SELECT bool_and(confirmed_flush_lsn = pg_current_wal_lsn()) FROM pg_replication_slots"
+        query = (
+            "SELECT bool_and(confirmed_flush_lsn = pg_current_wal_lsn()) FROM pg_replication_slots"
+        )
         wait_until(lambda: fetch_value(publisher, query), "confirmations")
         check_equal(process.poll(), None, "pg_recvlogical runs")
     received = read_payment_numbers(output_path)
@@ -313,17 +399,13 @@ def check_restore(cell: Cell, url: str) -> None:
     copy_url = cell.run_celldb("db", "restore", "shop", "copy")
     original.execute("INSERT INTO payments (number) VALUES (0)")
     lsn, copy = fetch_value(original, "SELECT pg_current_wal_lsn()"), connect(copy_url)
-    status = fetch_value(copy, "SELECT wal_status FROM pg_replication_slots")
-    state = find_error_state(copy, format_get_changes("numbers"))
-    check_equal((status, state), ("lost", "55000"), "a restore loses the slot")
-    copy.execute("SELECT pg_drop_replication_slot('numbers')")
+    check_equal(
+        find_error_state(copy, format_get_changes("numbers")), "42704", "a copy has no slot"
+    )
     copy.execute("SELECT pg_create_logical_replication_slot('numbers', 'pgoutput')")
     copy.execute("INSERT INTO events SELECT n FROM generate_series(1, 1000) n")
     for position in (lsn, "7FFFFFFF/0", "FFFFFFFF/FFFFFFFF"):
-        options = [*list_start_options("feed"), f"--startpos={position}"]
-        command = create_receiver_command(cell, copy_url, "numbers", *options)
-        result = subprocess.run(command, capture_output=True, text=True, check=False, timeout=60)
-        check_equal("not in the history" in result.stderr, True, f"position {position} is refused")
+        check_refused_position(cell, copy_url, "numbers", position)
 
 
 def check_slots(cell: Cell) -> None:
@@ -333,6 +415,7 @@ def check_slots(cell: Cell) -> None:
     other.execute("SELECT pg_create_logical_replication_slot('temporary', 'pgoutput', true)")
     other.execute("INSERT INTO events VALUES (1, 1)")
     other.execute(f"BEGIN; {format_get_changes('temporary')}; ROLLBACK".encode())
+    other.execute("SET default_transaction_read_only = on")
     counts = [len(read_events(other, "temporary")) for _ in range(2)]
     check_equal(counts, [3, 0], "only a commit consumes changes")
     other.close()
@@ -360,6 +443,38 @@ def check_slots(cell: Cell) -> None:
     check_equal(state, "55000", "a snapshot does not outlive its definitions")
 
 
+def check_privileges(cell: Cell) -> None:
+    url = cell.run_celldb("db", "create", "private")
+    owner = connect(url)
+    owner.execute("""CREATE TABLE secrets (id int PRIMARY KEY); INSERT INTO secrets VALUES (1), (2);
+        CREATE ROLE consumer LOGIN PASSWORD 'secret'; GRANT SELECT ON secrets TO consumer;
+        ALTER TABLE secrets ENABLE ROW LEVEL SECURITY; CREATE POLICY first ON secrets USING (id = 1);
+        CREATE PUBLICATION feed FOR TABLE secrets""")
+    role_url = f"postgresql://consumer:secret@{url.partition('@')[2]}"
+    consumer = connect(role_url)
+    for statement in (
+        "DROP PUBLICATION feed",
+        "CREATE PUBLICATION own FOR ALL TABLES",
+        format_get_changes("any"),
+    ):
+        check_equal(find_error_state(consumer, statement), "42501", f"no role may {statement[:30]}")
+    owner.execute("ALTER ROLE consumer REPLICATION")
+    copier = connect(f"{role_url}&replication=database")
+    check_equal(
+        find_error_state(copier, "TABLE secrets"), "42501", "a policy fails an initial copy"
+    )
+    name = copier.execute("CREATE_REPLICATION_SLOT feed LOGICAL pgoutput").fetchall()[0][2]
+    owner.execute("REVOKE SELECT ON secrets FROM consumer")
+    state = find_error_state(consumer, f"BEGIN; SET TRANSACTION SNAPSHOT '{name}'")
+    check_equal(state, "55000", "a snapshot does not outlive a REVOKE")
+    command = create_receiver_command(cell, role_url, "feed", *list_start_options("feed"))
+    with start_process(command, cell.directory / "secrets.bin") as process:
+        wait_until(lambda: fetch_value(owner, "SELECT active FROM pg_replication_slots"), "stream")
+        owner.execute("ALTER ROLE consumer NOREPLICATION; INSERT INTO secrets VALUES (3)")
+        outcome = (process.wait(60), (cell.directory / "secrets.bin").read_bytes())
+    check_equal(outcome, (1, b""), "a stream ends with its privilege")
+
+
 def check_jdbc(cell: Cell, jdbc_jar: Path) -> None:
     url = cell.run_celldb("db", "create", "connector")
     run_command("java", "-cp", jdbc_jar, DIRECTORY / "ChangeFeedClient.java", url)
@@ -369,11 +484,16 @@ def check_jdbc(cell: Cell, jdbc_jar: Path) -> None:
 def main() -> None:
     arguments = parse_arguments(__doc__)
     with (
-        start_postgres(arguments.postgres_bin, arguments.base_port + POSTGRES_PORT_OFFSET) as postgres_url,
+        start_postgres(
+            arguments.postgres_bin, arguments.base_port + POSTGRES_PORT_OFFSET
+        ) as postgres_url,
         start_cell(arguments, "--cells=2", "--archive", "--cache-mib=64") as cell,
     ):
         compare_messages(cell, postgres_url)
         check_slots(cell)
+        check_dumps(cell, postgres_url)
+        check_id_snapshots(cell)
+        check_privileges(cell)
         check_jdbc(cell, arguments.jdbc_jar)
         url = cell.run_celldb("db", "create", "shop", "--cell", "cell1")
         check_consumers(cell, url, postgres_url)

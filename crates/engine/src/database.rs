@@ -50,6 +50,7 @@ pub(crate) struct DatabaseState {
     pub migration: MigrationBarrier,
     pub is_freeing_tables: Cell<bool>,
     pub feed: crate::feed::FeedState,
+    pub transaction_ids: RefCell<crate::transaction::IdTracker>,
     pub usage: crate::usage::Usage,
     loaded: OnceCell<()>,
 }
@@ -80,6 +81,7 @@ impl Database {
             migration: MigrationBarrier::default(),
             is_freeing_tables: Cell::new(false),
             feed: Default::default(),
+            transaction_ids: RefCell::default(),
             usage: Default::default(),
             loaded: OnceCell::new(),
         }))

@@ -151,6 +151,7 @@ impl EngineState {
 impl Engine {
     pub fn new(options: EngineOptions) -> Self {
         crate::preemption::install_handlers();
+        crate::feed::register_metrics();
         let options = Rc::new(options);
         // One commit can replace as many pages as a transaction holds.
         let backlog_bytes = options.snapshot_bytes.saturating_add(options.max_transaction_bytes);

@@ -412,6 +412,14 @@ impl Header {
         Ok(self.advance_sequence(&TRANSACTION_IDS, append)?.to.value)
     }
 
+    /// Returns a bound above all ids so far, and at or below all later ones.
+    pub fn get_next_transaction_id(&self) -> i64 {
+        let position = self.get_sequence_position(&TRANSACTION_IDS).ok();
+        position.map_or(TRANSACTION_IDS.start, |position| {
+            position.value + i64::from(position.is_called)
+        })
+    }
+
     fn find_state_by_id(&self, state_id: u32) -> Option<SequenceState> {
         self.sequences.get(state_id).copied().or_else(|| {
             let &logged = self.uncommitted_positions.get(&state_id)?;

@@ -87,11 +87,11 @@ pub(crate) fn find_roots(directory: &Directory) -> Option<Roots> {
 }
 
 /// Deletes all receipts from `file`, which has the pages after the header pages of a database that
-/// continues in another log. Its replication slots are lost too.
+/// continues in another log. It also drops the replication slots.
 pub fn remove_receipts(file: &File) -> SqlResult<()> {
     let mut pages = FilePages::open(file)?;
     let directory = Directory::load(&pages)?;
-    crate::feed::invalidate_slots(&mut pages, &directory)?;
+    crate::feed::remove_slots(&mut pages, &directory)?;
     for root in find_roots(&directory).into_iter().flatten() {
         clear_tree(&mut pages, root)?;
     }

@@ -171,7 +171,6 @@ impl Connection<'_> {
                 self.gateway.submit_request(id, Bytes::from_static(POLL_MESSAGE));
                 is_busy = true;
             }
-            let poll_time = poller.get_next_time().filter(|_| !is_busy);
             if !is_busy && !stream.get_input().is_empty() && Instant::now() >= next_report_time {
                 next_report_time = Instant::now() + HEARTBEAT_INTERVAL;
                 self.gateway
@@ -186,7 +185,7 @@ impl Connection<'_> {
                     result?;
                     continue;
                 }
-                Some(()) = async { Some(Box::pin(tokio::time::sleep_until(poll_time?)).await) } => continue,
+                () = poller.wait_until_due(), if !is_busy => continue,
                 () = ticks.notified(), if is_busy || keepalive.covers_idle_time => {
                     if !should_read {
                         stream.read_ahead()?;

@@ -33,8 +33,12 @@ impl StreamPoller {
         self.next_time = is_streaming.then(|| kept_time.unwrap_or_else(|| Instant::now() + delay));
     }
 
-    pub fn get_next_time(&self) -> Option<Instant> {
-        self.next_time
+    /// The timer is boxed, so that it does not enlarge the task of an idle connection.
+    pub async fn wait_until_due(&self) {
+        match self.next_time {
+            Some(time) => Box::pin(tokio::time::sleep_until(time)).await,
+            None => std::future::pending().await,
+        }
     }
 
     /// Returns whether a poll is due, which the caller must then submit.

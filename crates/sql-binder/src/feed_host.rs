@@ -1,7 +1,7 @@
 //! The interface through which a statement reaches the change feed of its database.
 
 use celldb_sql_catalog::Catalog;
-use celldb_sql_types::{PgLsn, RowIterator, SqlResult};
+use celldb_sql_types::{IdSnapshot, PgLsn, RowIterator, SqlResult};
 
 /// A row of `pg_replication_slots`.
 #[derive(Clone, Debug)]
@@ -36,6 +36,8 @@ pub trait FeedHost {
     fn advance_slot(&self, name: &str, lsn: PgLsn) -> SqlResult<PgLsn>;
     /// Returns the LSN, the transaction id and the data of each message.
     fn read_changes(&self, request: &ChangeRequest) -> SqlResult<RowIterator>;
+    /// Implements `pg_current_snapshot`, without the database's offset of ids.
+    fn describe_snapshot(&self) -> SqlResult<IdSnapshot>;
     /// Implements `pg_export_snapshot`.
     fn export_snapshot(&self) -> SqlResult<String>;
 }

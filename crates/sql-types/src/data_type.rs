@@ -79,6 +79,7 @@ pub enum Type {
     AsciiCitext,
     Jsonpath,
     PgLsn,
+    PgSnapshot,
 }
 
 /// The OID of an array's element type, which keeps [`Type`] `Copy`.
@@ -191,6 +192,7 @@ define_built_in_types! {
     AnyEnum 3500 0 "anyenum" "anyenum" 4 Pseudo;
     Jsonb 3802 3807 "jsonb" "jsonb" -1 User;
     Regnamespace 4089 4090 "regnamespace" "regnamespace" 4 Number;
+    PgSnapshot 5038 5039 "pg_snapshot" "pg_snapshot" -1 User;
     Xid8 5069 271 "xid8" "xid8" 8 User;
     AnyCompatible 5077 0 "anycompatible" "anycompatible" 4 Pseudo;
     AnyCompatibleArray 5078 0 "anycompatiblearray" "anycompatiblearray" -1 Pseudo;
@@ -210,7 +212,7 @@ define_built_in_types! {
 /// PostgreSQL's other built-in types, which are refused with 0A000 instead of 42704.
 const UNSUPPORTED_TYPE_NAMES: &str = "aclitem bit box cid cidr circle datemultirange \
     int4multirange int8multirange line lseg macaddr \
-    macaddr8 money nummultirange path pg_node_tree pg_snapshot point \
+    macaddr8 money nummultirange path pg_node_tree point \
     polygon refcursor regcollation regconfig regdictionary regoper regoperator \
     regrole timetz tsmultirange tsquery tstzmultirange tsvector \
     txid_snapshot varbit xid xml";
@@ -293,7 +295,7 @@ impl Type {
     /// Returns whether values can be compared, and therefore sorted, grouped and indexed.
     pub const fn is_comparable(self) -> bool {
         match self {
-            Type::Json | Type::Jsonpath | Type::Void => false,
+            Type::Json | Type::Jsonpath | Type::PgSnapshot | Type::Void => false,
             Type::Array(element) => element.get_type().is_comparable(),
             _ => true,
         }

@@ -28,6 +28,7 @@ mod data_type;
 mod datetime;
 mod enumeration;
 mod float;
+mod id_snapshot;
 mod inet;
 mod integer;
 mod interrupt;
@@ -64,6 +65,7 @@ pub use function::resolve::{ResolvedCall, resolve_function, resolve_operator, se
 pub use function::{
     Function, Implementation, RowIterator, ScalarFunction, SetFunction, Volatility,
 };
+pub use id_snapshot::IdSnapshot;
 pub use inet::Inet;
 pub use interrupt::{
     BYTES_PER_STEP, check_interrupt, count_steps, fail_statement, reset_step_count,

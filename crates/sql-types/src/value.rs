@@ -95,7 +95,7 @@ impl Value {
                 Type::Text | Type::Varchar | Type::Bpchar | Type::Char | Type::Name,
             )
             | (Value::Text(_), Type::Enum(_) | Type::Int2Vector | Type::OidVector)
-            | (Value::Text(_), Type::Unknown | Type::Void | Type::Jsonpath)
+            | (Value::Text(_), Type::Unknown | Type::Void | Type::Jsonpath | Type::PgSnapshot)
             | (Value::Text(_), Type::Citext | Type::AsciiCitext)
             | (Value::Bytea(_), Type::Bytea)
             | (Value::Uuid(_), Type::Uuid)

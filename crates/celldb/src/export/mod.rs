@@ -4,6 +4,7 @@
 
 mod checks;
 mod definitions;
+mod publications;
 mod queries;
 mod restriction;
 mod settings;
@@ -60,6 +61,7 @@ async fn write_dump(client: &Client, output: &mut impl Write) -> anyhow::Result<
         schema.after_data,
         last_statements,
         generate_statements(client, queries::COMMENTS).await?,
+        generate_statements(client, publications::QUERIES).await?,
     ]
     .concat();
 

@@ -13,8 +13,7 @@ use celldb_transaction::{CapturedChange, FeedChanges, PublishedTable, Row, Spill
 
 use super::FeedState;
 use super::format::{
-    Chunk, Entry, EntryBody, Head, Invalidation, StoredChange, TransactionHeader, find_binary_type,
-    write_row,
+    Chunk, Entry, EntryBody, Head, StoredChange, TransactionHeader, find_binary_type, write_row,
 };
 use super::slots::confirm_slot;
 use crate::database::DatabaseState;
@@ -33,6 +32,16 @@ const LSNS_PER_MICROSECOND: u64 = 256;
 /// A slot may retain this much even in a full database.
 const MIN_RETAINED_BYTES: u64 = 1 << 20;
 
+const STALLED_COMMIT_METRIC: &str = "celldb_compute_feed_stalled_commits_total";
+const LOST_SLOT_METRIC: &str = "celldb_compute_feed_lost_slots_total";
+
+/// An alert on the increase of a counter needs its first value.
+pub(crate) fn register_metrics() {
+    for name in [STALLED_COMMIT_METRIC, LOST_SLOT_METRIC] {
+        metrics::counter!(name).increment(0);
+    }
+}
+
 /// What the owner must record if the attempt commits.
 #[derive(Default)]
 pub(crate) struct AppendOutcome {
@@ -47,20 +56,19 @@ impl AppendOutcome {
     pub fn publish(self, database: &Rc<DatabaseState>) {
         let (feed, id) = (&database.feed, database.get_id());
         feed.end_lsn.set(Some(self.end_lsn));
-        // An earlier owner may have left rows to delete.
-        let is_first = self.has_appended && !feed.has_appended.replace(true);
-        if self.needs_trim || is_first {
+        feed.has_appended.update(|has_appended| has_appended || self.has_appended);
+        if self.needs_trim {
             database.start_feed_trim();
         }
         if let Some(slot) = self.stalled_slot {
-            metrics::counter!("celldb_compute_feed_stalled_commits_total").increment(1);
+            metrics::counter!(STALLED_COMMIT_METRIC).increment(1);
             if !feed.has_warned.replace(true) {
                 tracing::warn!(database = %id, slot, "a replication slot retains half of its limit");
             }
         }
         for slot in self.lost_slots {
             feed.has_warned.set(false);
-            metrics::counter!("celldb_compute_feed_lost_slots_total").increment(1);
+            metrics::counter!(LOST_SLOT_METRIC).increment(1);
             tracing::warn!(database = %id, slot, "a replication slot has exceeded its limit and is lost");
         }
     }
@@ -108,10 +116,10 @@ pub(crate) fn append_changes(
 
 /// The commit itself does not count, so that a consumer which keeps up may receive a larger one.
 fn limit_slots(head: &mut Head, max_bytes: u64, outcome: &mut AppendOutcome) {
-    for slot in head.slots.iter_mut().filter(|slot| slot.invalidation.is_none()) {
+    for slot in head.slots.iter_mut().filter(|slot| !slot.is_lost) {
         let retained_bytes = head.byte_count - slot.confirmed_byte_count;
         if retained_bytes > max_bytes {
-            (slot.invalidation, outcome.needs_trim) = (Some(Invalidation::SizeLimit), true);
+            (slot.is_lost, outcome.needs_trim) = (true, true);
             outcome.lost_slots.push(slot.name.clone());
         } else if retained_bytes > max_bytes / 2 {
             outcome.stalled_slot = Some(slot.name.clone());

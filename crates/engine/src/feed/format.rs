@@ -35,13 +35,8 @@ pub(super) struct Slot {
     pub confirmed_lsn: u64,
     /// [`Head::byte_count`] before the first transaction that ends after `confirmed_lsn`.
     pub confirmed_byte_count: u64,
-    pub invalidation: Option<Invalidation>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) enum Invalidation {
-    SizeLimit,
-    Restore,
+    /// It has exceeded its limit, and retains nothing.
+    pub is_lost: bool,
 }
 
 /// The changes of a transaction have the LSNs that follow `start_lsn`.
@@ -105,7 +100,7 @@ impl Head {
     }
 
     pub fn list_valid_slots(&self) -> impl Iterator<Item = &Slot> {
-        self.slots.iter().filter(|slot| slot.invalidation.is_none())
+        self.slots.iter().filter(|slot| !slot.is_lost)
     }
 }
 

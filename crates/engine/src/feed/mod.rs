@@ -22,13 +22,13 @@ mod trim;
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
-pub(crate) use append::{AppendOutcome, append_changes, spill_changes};
+pub(crate) use append::{AppendOutcome, append_changes, register_metrics, spill_changes};
 pub use decoder::FeedMessage;
 pub use options::OutputOptions;
 use slots::SlotHold;
 pub use snapshots::ExportedSnapshot;
 pub use stream::ChangeStream;
-pub(crate) use trim::invalidate_slots;
+pub(crate) use trim::remove_slots;
 
 /// What an owner knows about the feed of a database without reading a page.
 #[derive(Default)]
@@ -39,6 +39,7 @@ pub(crate) struct FeedState {
     has_appended: Cell<bool>,
     /// Whether the log has the warning about a slot that is far behind.
     has_warned: Cell<bool>,
+    has_resumed_trim: Cell<bool>,
     needs_trim: Cell<bool>,
     is_trimming: Cell<bool>,
     holds: RefCell<Vec<Weak<SlotHold>>>,

@@ -13,7 +13,7 @@ use celldb_transaction::FeedChanges;
 use celldb_transaction::locks::{Acquisition, Lock};
 
 use super::append::{append_transaction, skip_to_clock};
-use super::format::{Entry, Head, Invalidation, Slot, find_row};
+use super::format::{Entry, Head, Slot, find_row};
 use super::{AppendOutcome, ExportedSnapshot, FeedState};
 use crate::Session;
 use crate::pages::{CommitPages, PageView};
@@ -68,18 +68,13 @@ impl Head {
 
     pub(super) fn get_valid_slot(&self, name: &str) -> SqlResult<&Slot> {
         let slot = self.get_slot(name)?;
-        Err(create_resynchronization_error(
-            format!("can no longer get changes from replication slot \"{name}\""),
-            match slot.invalidation {
-                None => return Ok(slot),
-                Some(Invalidation::SizeLimit) => {
-                    "It has retained more changes than the database allows."
-                }
-                Some(Invalidation::Restore) => {
-                    "The database is a restored copy of the one that had the slot."
-                }
-            },
-        ))
+        if slot.is_lost {
+            return Err(create_resynchronization_error(
+                format!("can no longer get changes from replication slot \"{name}\""),
+                "It has retained more changes than the database allows.",
+            ));
+        }
+        Ok(slot)
     }
 }
 
@@ -116,9 +111,8 @@ pub(super) fn confirm_slot(
     lsn: u64,
 ) -> SqlResult<()> {
     let lsn = lsn.min(head.end_lsn);
-    let is_behind = |slot: &&mut Slot| {
-        slot.name == name && slot.invalidation.is_none() && slot.confirmed_lsn < lsn
-    };
+    let is_behind =
+        |slot: &&mut Slot| slot.name == name && !slot.is_lost && slot.confirmed_lsn < lsn;
     let Some(slot) = head.slots.iter_mut().find(is_behind) else { return Ok(()) };
     let next = find_row::<Entry>(pages, root, lsn + 1)?;
     slot.confirmed_lsn = lsn;
@@ -233,7 +227,7 @@ impl SessionState {
             is_temporary: slot.is_temporary,
             process_id: self.database.feed.find_hold(&slot.name).map(|hold| hold.process_id),
             confirmed_lsn: PgLsn(slot.confirmed_lsn),
-            remaining_bytes: (slot.invalidation.is_none()).then(|| {
+            remaining_bytes: (!slot.is_lost).then(|| {
                 max_bytes.unwrap_or_default() as i64
                     - (head.byte_count - slot.confirmed_byte_count) as i64
             }),
@@ -284,7 +278,7 @@ impl SessionState {
                 creation_lsn: lsn,
                 confirmed_lsn: lsn,
                 confirmed_byte_count: head.byte_count,
-                invalidation: None,
+                is_lost: false,
             });
             Ok(())
         });

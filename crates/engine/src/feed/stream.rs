@@ -47,13 +47,14 @@ impl SessionState {
         Ok(Decoder::new(position, options, self.context.get_time_zone()))
     }
 
-    /// Returns the rows of `pg_logical_slot_peek_binary_changes` after `lsn`, and the LSN of their end.
+    /// Returns the rows of `pg_logical_slot_peek_binary_changes` after `lsn`, and the LSN of their end
+    /// if that is later.
     pub fn read_changes(
         &self,
         hold: &SlotHold,
         lsn: u64,
         request: &ChangeRequest,
-    ) -> SqlResult<(RowIterator, u64)> {
+    ) -> SqlResult<(RowIterator, Option<u64>)> {
         let view = self.open_feed()?;
         let lsn = lsn.max(view.head.get_valid_slot(&hold.name)?.confirmed_lsn);
         let mut decoder =
@@ -82,7 +83,7 @@ impl SessionState {
                     Value::Bytea(data),
                 ])
             });
-        Ok((Box::new(rows), decoder.position.lsn))
+        Ok((Box::new(rows), Some(decoder.position.lsn).filter(|&end_lsn| end_lsn > lsn)))
     }
 }
 

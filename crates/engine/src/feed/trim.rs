@@ -7,7 +7,7 @@ use celldb_btree::{PageId, PageSink, PageSource, delete_entry, drop_tree};
 use celldb_sql_catalog::physical::{Directory, SystemTree};
 use celldb_sql_types::SqlResult;
 
-use super::format::{Chunk, Entry, EntryBody, Head, Invalidation, convert_key, find_row};
+use super::format::{Chunk, Entry, EntryBody, Head, convert_key, find_row};
 use crate::coroutine::run_coroutine;
 use crate::database::DatabaseState;
 use crate::interrupt::Interrupt;
@@ -23,6 +23,16 @@ const BATCH_BYTES: usize = 256 << 10;
 type Deletion = (PageId, Option<u64>);
 
 impl DatabaseState {
+    /// Follows each commit. An earlier owner may have left rows to delete.
+    #[inline]
+    pub fn resume_feed_trim(self: &Rc<Self>, directory: &Directory) {
+        if directory.find_system_root(SystemTree::ChangeFeed).is_some()
+            && !self.feed.has_resumed_trim.replace(true)
+        {
+            self.start_feed_trim();
+        }
+    }
+
     pub(super) fn start_feed_trim(self: &Rc<Self>) {
         self.feed.needs_trim.set(true);
         if self.feed.is_trimming.replace(true) {
@@ -104,11 +114,11 @@ fn delete_rows(pages: &mut dyn PageSink, deletions: &[Deletion]) -> SqlResult<()
     })
 }
 
-/// Marks the slots of a restored database as lost, since their consumers follow the original. The first
-/// change of a slot or of a published table starts the deletion of their transactions.
-pub(crate) fn invalidate_slots(pages: &mut dyn PageSink, directory: &Directory) -> SqlResult<()> {
+/// Drops the slots of a restored database, whose consumers follow the original. Its first commit starts
+/// the deletion of their transactions.
+pub(crate) fn remove_slots(pages: &mut dyn PageSink, directory: &Directory) -> SqlResult<()> {
     let Some(root) = directory.find_system_root(SystemTree::ChangeFeed) else { return Ok(()) };
     let mut head = Head::read(pages, root)?;
-    head.slots.iter_mut().for_each(|slot| slot.invalidation = Some(Invalidation::Restore));
+    head.slots.clear();
     head.write(pages, root)
 }

@@ -60,6 +60,13 @@ impl PageReader {
         PageView { reader: self.clone(), base, draft: None }
     }
 
+    /// Returns the LSN of the oldest snapshot that the transaction has, or else that of the head.
+    pub fn get_oldest_lsn(&self) -> Lsn {
+        let snapshots = self.snapshots.borrow();
+        let lsns = snapshots.iter().filter_map(Weak::upgrade).map(|own| own.0.lsn);
+        lsns.min().unwrap_or(self.store.get_head().lsn)
+    }
+
     /// Returns a view of the snapshot of another transaction.
     pub fn adopt_snapshot(self: &Rc<Self>, snapshot: &Rc<Snapshot>) -> PageView {
         let base = Rc::new(OwnSnapshot(snapshot.clone()));

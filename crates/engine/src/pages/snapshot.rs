@@ -144,6 +144,10 @@ impl PageStore {
         snapshots.find(|&lsn| is_selected(lsn))
     }
 
+    pub fn has_snapshot_before(&self, end_lsn: Lsn) -> bool {
+        self.find_snapshot(|lsn| lsn < end_lsn).is_some()
+    }
+
     /// Returns the file of the snapshot at `lsn` if it has one. Fails if the snapshot has expired.
     fn find_spill_file(&self, lsn: Lsn) -> SqlResult<Option<Rc<SpillFile>>> {
         self.spilled_snapshots.borrow().get(&lsn).cloned().transpose()

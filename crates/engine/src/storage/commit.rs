@@ -183,6 +183,7 @@ impl<'a> StorageCommitter<'a> {
         database.engine.commit_count.update(|count| count + u64::from(self.ends_transaction));
         database.start_freeing_tables();
         database.store.start_due_reclamation(&database.tenant);
+        database.resume_feed_trim(&schema.directory);
         Ok(Some(lsn.0))
     }
 

@@ -119,6 +119,10 @@ impl DatabaseStorage {
         Ok((page_count * PAGE_SIZE) as i64)
     }
 
+    pub fn get_oldest_lsn(&self) -> Lsn {
+        self.reader.get_oldest_lsn()
+    }
+
     pub fn count_page_reads(&self) -> PageReads {
         PageReads {
             cached_count: self.reader.cached_read_count.get(),

@@ -46,6 +46,7 @@ impl TransactionContext {
         let commit = || {
             let mut committer = StorageCommitter::new(&self.storage, receipt, &confirm);
             let version = self.rows.commit(&mut committer, &create_context(&catalog, self))?;
+            version.inspect(|&lsn| self.record_committed_id(celldb_protocol::Lsn(lsn)));
             let last_time = self.times.last_time.get();
             self.session.database.last_commit_time.update(|time| time.max(last_time));
             if version.is_none() && receipt.is_some() {

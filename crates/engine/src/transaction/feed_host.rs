@@ -2,7 +2,7 @@
 
 use celldb_sql_binder::{ChangeRequest, FeedHost, SlotStatus};
 use celldb_sql_catalog::{Catalog, parse_temporary_schema};
-use celldb_sql_types::{PgLsn, RowIterator, SqlError, SqlResult, sql_error};
+use celldb_sql_types::{IdSnapshot, PgLsn, RowIterator, SqlError, SqlResult, sql_error};
 use celldb_transaction::SlotAdvance;
 
 use super::{Isolation, Transaction, TransactionContext, TransactionOptions};
@@ -60,11 +60,15 @@ impl FeedHost for TransactionContext {
         let hold = self.session.acquire_slot(&slot_name)?;
         let start_lsn = self.rows.find_slot_advance(&slot_name).unwrap_or(0);
         let (rows, lsn) = run_in_host(|| self.session.read_changes(&hold, start_lsn, request))?;
-        if request.should_consume {
+        if let Some(lsn) = lsn.filter(|_| request.should_consume) {
             self.feed.keep_hold(&hold);
             self.rows.add_slot_advance(SlotAdvance { slot_name, lsn });
         }
         Ok(rows)
+    }
+
+    fn describe_snapshot(&self) -> SqlResult<IdSnapshot> {
+        self.describe_id_snapshot()
     }
 
     fn export_snapshot(&self) -> SqlResult<String> {

@@ -247,7 +247,7 @@ impl SessionHost for TransactionContext {
         self.freeze_snapshot();
         let result = run_in_host(|| self.session.database.allocate_transaction_id());
         self.session.observe_header();
-        result.inspect(|&id| self.id.set(Some(id)))
+        result.inspect(|&id| self.set_id(Some(id)))
     }
 
     fn advance_sequence(&self, sequence: &Sequence) -> SqlResult<i64> {

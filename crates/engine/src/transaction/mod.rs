@@ -10,6 +10,7 @@ mod effects;
 mod exclusion;
 mod feed_host;
 mod host;
+mod id_tracker;
 mod lock_host;
 mod output;
 mod plan_updater;
@@ -33,6 +34,7 @@ use crate::session::SessionState;
 use crate::storage::DatabaseStorage;
 use clock::Times;
 use effects::Effects;
+pub(crate) use id_tracker::IdTracker;
 use lock_host::LockHost;
 use plan_updater::PlanUpdater;
 pub use portal::Portal;
@@ -120,6 +122,7 @@ impl Drop for TransactionContext {
         if std::ptr::eq(self.session.transaction.borrow().as_ptr(), self) {
             self.session.transaction.take();
         }
+        self.set_id(None);
         self.session.release_retry_locks();
         self.session.executor_state.reset_transaction_state();
         self.session.database.tenant.charge_running_time();

@@ -37,7 +37,7 @@ impl TransactionContext {
                 if std::mem::replace(&mut is_restart, true) {
                     metrics::counter!("celldb_compute_discarded_runs_total").increment(1);
                     executor_state.restore_transaction_state(&state);
-                    self.id.set(id);
+                    self.set_id(id);
                     self.times.transaction_time.set(transaction_time);
                     self.effects.take().discard(&self.session)?;
                 }

@@ -43,6 +43,7 @@ pub fn get_small_value(data_type: Type) -> String {
         Type::Uuid => "00000000000000000000000000000001",
         Type::Inet => "192.0.2.1",
         Type::PgLsn => "1/A",
+        Type::PgSnapshot => "1:3:2",
         _ => "1",
     };
     format!("'{literal}'::{}", get_type_name(data_type))

@@ -58,6 +58,7 @@ pub(super) static REPLICATION_FUNCTIONS: &[SessionFunction] = &[
     // The database is never a standby.
     define("pg_last_wal_receive_lsn", NO_ARGUMENTS, PgLsn, Stable, |_, _, _| Ok(Value::Null)),
     define("pg_last_wal_replay_lsn", NO_ARGUMENTS, PgLsn, Stable, |_, _, _| Ok(Value::Null)),
+    define("pg_current_snapshot", NO_ARGUMENTS, Type::PgSnapshot, Stable, describe_snapshot),
     define("pg_export_snapshot", NO_ARGUMENTS, Text, Volatile, |_, _, environment| {
         get_feed_host(environment)?.export_snapshot().map(Value::Text)
     }),
@@ -87,6 +88,15 @@ fn get_privileged_host(environment: &dyn Environment) -> SqlResult<&dyn FeedHost
 
 fn read_feed_end(_: &Callee, _: &[Value], environment: &dyn Environment) -> SqlResult<Value> {
     get_feed_host(environment)?.read_feed_end().map(Value::Lsn)
+}
+
+fn describe_snapshot(_: &Callee, _: &[Value], environment: &dyn Environment) -> SqlResult<Value> {
+    let mut snapshot = get_feed_host(environment)?.describe_snapshot()?;
+    let offset = environment.get_catalog().get_settings().get_transaction_id_offset();
+    let ids =
+        [&mut snapshot.min_id, &mut snapshot.end_id].into_iter().chain(&mut snapshot.open_ids);
+    ids.for_each(|id| *id += offset.unwrap_or_default());
+    Ok(Value::Text(snapshot.to_string()))
 }
 
 fn create_slot_row(name: &str, lsn: celldb_sql_types::PgLsn) -> RowIterator {

@@ -148,8 +148,10 @@ pub(super) fn get_type_functions() -> impl Iterator<Item = (Oid, String)> {
             _ => data_type.get_name(),
         };
         let has_separator =
-            matches!(data_type, Json | Jsonb | Numeric | Uuid | Interval | Inet | PgLsn)
-                || matches!(data_type.get_category(), Category::DateTime | Category::Pseudo);
+            matches!(
+                data_type,
+                Json | Jsonb | Numeric | Uuid | Interval | Inet | PgLsn | PgSnapshot
+            ) || matches!(data_type.get_category(), Category::DateTime | Category::Pseudo);
         format!("{name}{}", if has_separator { "_" } else { "" })
     });
     (FIRST_FUNCTION_OID..)

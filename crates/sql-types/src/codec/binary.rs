@@ -23,11 +23,11 @@ impl<'a> Reader<'a> {
         Ok(*bytes)
     }
 
-    fn read_i32(&mut self) -> SqlResult<i32> {
+    pub(crate) fn read_i32(&mut self) -> SqlResult<i32> {
         self.read_array().map(i32::from_be_bytes)
     }
 
-    fn read_i64(&mut self) -> SqlResult<i64> {
+    pub(crate) fn read_i64(&mut self) -> SqlResult<i64> {
         self.read_array().map(i64::from_be_bytes)
     }
 
@@ -70,6 +70,10 @@ fn read_value(reader: &mut Reader, data_type: Type) -> SqlResult<Value> {
         Type::Bytea => Value::Bytea(reader.read_remainder().to_vec()),
         Type::Uuid => Value::Uuid(reader.read_array()?),
         Type::PgLsn => Value::Lsn(crate::PgLsn(u64::from_be_bytes(reader.read_array()?))),
+        Type::PgSnapshot => {
+            let snapshot = crate::IdSnapshot::read_binary(reader)?;
+            Value::Text(snapshot.ok_or_else(|| create_format_error(data_type))?.to_string())
+        }
         Type::Inet => Value::Inet(
             crate::Inet::parse_binary(reader.read_remainder())
                 .ok_or_else(|| create_format_error(data_type))?,
@@ -157,6 +161,9 @@ fn write_value(value: &Value, data_type: Type, output: &mut Vec<u8>) -> SqlResul
         (Value::Float4(float), _) => output.extend(float.to_be_bytes()),
         (Value::Float8(float), _) => output.extend(float.to_be_bytes()),
         (Value::Range(range), _) => range.write_binary(output)?,
+        (Value::Text(text), Type::PgSnapshot) => {
+            crate::IdSnapshot::parse(text)?.write_binary(output)
+        }
         (Value::Text(text), Type::Jsonpath) => {
             output.push(JSONB_VERSION);
             output.extend(text.as_bytes());

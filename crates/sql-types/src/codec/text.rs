@@ -77,6 +77,7 @@ fn parse_value(input: &str, data_type: Type, context: &dyn TimeContext) -> SqlRe
         Int4Range | Int8Range | NumRange | TsRange | TstzRange | DateRange => {
             Value::Range(Range::parse(input, data_type, context)?.into())
         }
+        PgSnapshot => Value::Text(crate::IdSnapshot::parse(input)?.to_string()),
         Jsonpath => Value::Text(json::normalize_path(input)?),
         AnyRange | Tid | Trigger | Record | Any | AnyElement | AnyNonArray | AnyArray | AnyEnum
         | AnyCompatible | AnyCompatibleArray => {

@@ -49,6 +49,7 @@ static FUNCTIONS: LazyLock<Vec<Function>> = LazyLock::new(|| {
         integer::register_functions,
         json::register_functions,
         crate::lsn::register_functions,
+        crate::id_snapshot::register_functions,
         native::register_functions,
         numeric::register_functions,
         range::register_functions,

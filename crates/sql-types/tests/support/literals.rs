@@ -61,6 +61,9 @@ pub fn generate_literal(data_type: Type, random: &mut StdRng) -> String {
         Bytea => "bytea",
         Uuid => "uuid",
         Inet => "inet",
+        PgSnapshot => {
+            return format!("{}:5:{}", random.random_range(0..7), random.random_range(1..6));
+        }
         PgLsn => {
             return format!("{:X}/{:X}", random.random_range(0..3), random.random_range(0..20));
         }
