@@ -319,8 +319,7 @@ impl Catalog {
     /// them, in creation order.
     pub fn get_referencing_keys(&self, table_id: Oid) -> Vec<(&Table, &ForeignKey)> {
         let mut keys: Vec<_> = self
-            .find_objects(ObjectKey::Referenced(table_id))
-            .chain(self.get_object(table_id))
+            .find_objects(ObjectKey::KeyTarget(table_id))
             .filter_map(Object::as_table)
             .flat_map(|table| table.foreign_keys.iter().map(move |key| (table, key)))
             .filter(|(_, key)| key.referenced_table_id == table_id)

@@ -18,6 +18,8 @@ pub(crate) enum ObjectKey {
     Table(Oid),
     /// Another object on which a part of this one depends. Membership in a schema does not count.
     Referenced(Oid),
+    /// The table to which a foreign key refers.
+    KeyTarget(Oid),
     /// The other keys stand for the kinds of which most catalogs have few objects.
     Composite,
     Domain,
@@ -64,6 +66,9 @@ fn list_keys(object: &Object) -> BTreeSet<ObjectKey> {
     }
     match object {
         Object::Table(table) => {
+            keys.extend(
+                table.foreign_keys.iter().map(|key| ObjectKey::KeyTarget(key.referenced_table_id)),
+            );
             keys.extend(table.indexes.iter().map(|index| ObjectKey::Member(index.id)));
             keys.extend(table.get_constraints().map(|member| ObjectKey::Member(member.get_id())));
             keys.extend(
