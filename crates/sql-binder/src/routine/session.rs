@@ -75,9 +75,6 @@ static SESSION_FUNCTIONS: &[SessionFunction] = &[
     define("pg_trigger_depth", NO_ARGUMENTS, Int4, Stable, |_, _, environment| {
         Ok(Value::Int(environment.get_trigger_depth().into()))
     }),
-    // The owner does not know the client's address. PostgreSQL gives null for a Unix socket.
-    define("inet_client_addr", NO_ARGUMENTS, Type::Inet, Stable, |_, _, _| Ok(Value::Null)),
-    define("inet_client_port", NO_ARGUMENTS, Int4, Stable, |_, _, _| Ok(Value::Null)),
     define("pg_is_in_recovery", NO_ARGUMENTS, Bool, Stable, |_, _, _| Ok(Value::Bool(false))),
     accept_nulls(define("pg_notify", &[&[Text, Text]], Void, Volatile, send_notification)),
     define("pg_sleep", &[&[Float8]], Void, Volatile, sleep),
