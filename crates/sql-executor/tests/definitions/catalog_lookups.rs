@@ -11,6 +11,8 @@ const SCHEMA: &str = "
     CREATE TABLE invoice (id serial PRIMARY KEY, state status DEFAULT 'new', total cents CHECK (total < 9));
     CREATE TABLE archive.invoice (id int GENERATED ALWAYS AS IDENTITY UNIQUE REFERENCES public.invoice);
     CREATE INDEX ON invoice ((state = 'new'));
+    CREATE TABLE ledger (id int PRIMARY KEY) PARTITION BY RANGE (id);
+    CREATE TABLE ledger_other PARTITION OF ledger DEFAULT;
     CREATE VIEW totals AS SELECT total FROM invoice;
     CREATE FUNCTION get_fee(int) RETURNS int RETURN 1;
     CREATE FUNCTION archive.get_fee(text) RETURNS int RETURN 2;
