@@ -108,3 +108,18 @@ CREATE VIEW open_fees AS SELECT label, amount FROM fees, public.fees AS other;
 CREATE TRIGGER set_code BEFORE DELETE ON fees EXECUTE FUNCTION set_code();
 COMMENT ON COLUMN fees.label IS 'Archived';
 RESET search_path;
+
+CREATE TYPE flow AS (credit numeric, debit numeric);
+CREATE TYPE asset_flow AS (asset text, total flow, history flow[]);
+CREATE TABLE flows (id int PRIMARY KEY, detail asset_flow, fee flow DEFAULT ROW(0, 0)::flow CHECK ((fee).credit >= 0));
+INSERT INTO flows VALUES (1, ROW('a "b"', ROW(1.50, NULL), '{"(1,2)",NULL}'));
+CREATE FUNCTION get_first(anyelement, anyelement) RETURNS anyelement LANGUAGE sql STRICT
+    SET timezone = 'UTC' AS 'SELECT $1';
+CREATE AGGREGATE first_non_null(anyelement) (SFUNC = get_first, STYPE = anyelement);
+CREATE VIEW first_flows AS SELECT first_non_null(detail ORDER BY id) FROM flows;
+CREATE FUNCTION count_changes() RETURNS trigger LANGUAGE plpgsql
+    AS 'BEGIN PERFORM count(*) FROM new_rows; RETURN NULL; END';
+CREATE TRIGGER count_changes AFTER UPDATE ON flows REFERENCING NEW TABLE new_rows EXECUTE FUNCTION count_changes();
+CREATE PROCEDURE set_fee(INOUT amount numeric) LANGUAGE plpgsql
+    AS 'BEGIN UPDATE flows SET fee.credit = amount; COMMIT; END';
+COMMENT ON PROCEDURE set_fee IS 'Commits';

@@ -16,3 +16,9 @@ ALTER TYPE transfer_request ADD ATTRIBUTE children transfer_request[];
 CREATE TABLE requests (request transfer_request);
 -- error: 0A000
 ALTER TYPE transfer_request ALTER ATTRIBUTE amount TYPE bigint;
+
+-- kind: cast_as_call
+CREATE TYPE "Review" AS ENUM ('open', 'closed');
+CREATE TABLE reviews (id int, status "Review" NOT NULL DEFAULT "Review"('open'));
+INSERT INTO reviews VALUES (1) RETURNING status;
+SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'reviews'::regclass;

@@ -306,3 +306,16 @@ fn a_cursor_cannot_continue_after_a_failed_fetch() {
         });
     }
 }
+
+#[test]
+fn writes_composite_values_in_the_binary_format() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        client.query("CREATE TYPE pair AS (number smallint, label text)").await;
+        let text = "BEGIN; DECLARE c BINARY CURSOR FOR SELECT ROW(7, NULL)::pair AS p";
+        client.query(text).await;
+        let fields = r"\x00\x00\x00\x15\x00\x00\x00\x02\x00\x07\x00\x00\x00\x19\xff\xff\xff\xff";
+        let expected = format!(r"<p binary>; (\x00\x00\x00\x02{fields}); FETCH 1; open");
+        assert_eq!(client.query("FETCH c").await, expected);
+    });
+}

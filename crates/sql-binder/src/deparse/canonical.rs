@@ -93,9 +93,6 @@ impl Canonicalizer<'_> {
             ExprKind::InList { operand, list, is_negated } => {
                 *expr = self.rewrite_in_list(operand, std::mem::take(list), *is_negated)?;
             }
-            ExprKind::Function(call) if let Some(type_name) = self.find_cast_target(call)? => {
-                *expr = self.rewrite_cast(&mut call.arguments[0], &type_name)?;
-            }
             ExprKind::Function(call) => self.coerce_arguments(call)?,
             ExprKind::Case { operand, branches, otherwise } => {
                 let null = || Box::new(ExprKind::Literal(Literal::Null).into());
@@ -265,17 +262,6 @@ impl Canonicalizer<'_> {
         let calls =
             record_expression(&expr, self.table, self.environment.get_catalog())?.bindings.calls;
         Ok(matches!(calls.get(&call.name.position.0), None | Some(BoundCall::BuiltIn)))
-    }
-
-    /// Returns the enum to which `call` casts its only argument, if it is no call of a function.
-    fn find_cast_target(&self, call: &FunctionCall) -> SqlResult<Option<TypeName>> {
-        let catalog = self.environment.get_catalog();
-        let Some(Object::Enum(target)) = catalog.find_type(&call.name) else { return Ok(None) };
-        let is_cast = call.arguments.len() == 1
-            && catalog.find_functions(&call.name).is_empty()
-            && self.get_type(&ExprKind::Function(call.clone().into()).into())?
-                == Type::Enum(target.id);
-        Ok(is_cast.then(|| create_type_name(Type::Enum(target.id), catalog)))
     }
 
     fn coerce_arguments(&self, call: &mut FunctionCall) -> SqlResult<()> {
