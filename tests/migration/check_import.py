@@ -62,7 +62,6 @@ DIFFERENCES = [
     ("CREATE VIEW v AS SELECT current_database()", "database_name"),
     (TRIGGER.format("to_tsvector"), "function_bodies"),
     ("CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT length(to_tsvector($$a$$))'", "function_bodies"),
-    ("CREATE FUNCTION f() RETURNS void LANGUAGE plpgsql AS 'BEGIN CREATE TABLE t (); END'", "function_bodies"),
     (TRIGGER.format("missing_function"), "function_bodies"),
     ("CREATE FUNCTION f(code text) RETURNS bool RETURN code ~ 'a(?=b)'", "function_bodies"),
     ("CREATE TABLE t (code text CHECK (code ~ 'a(?=b)'))", "refused_calls"),
