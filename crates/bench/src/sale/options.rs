@@ -30,6 +30,11 @@ pub struct SaleOptions {
     #[arg(long, default_value = "3", default_value_if("cold", "true", "10"), value_parser = parse_seconds)]
     #[serde(serialize_with = "serialize_seconds")]
     pub warm_up: Duration,
+    /// Seconds at the start of the warm-up in which the rate rises from a tenth, so that empty caches
+    /// leave no backlog
+    #[arg(long, default_value = "0", value_parser = parse_seconds)]
+    #[serde(serialize_with = "serialize_seconds")]
+    pub ramp_up: Duration,
     /// Cold data: sizes follow the traffic, with a mean --history of 4500 and an account per 20
     /// payments, and the hot spot moves among the eight largest databases
     #[arg(long)]
@@ -113,6 +118,11 @@ impl SaleOptions {
         self.surge_rate.filter(|_| (start..start + self.duration / 3).contains(&offset))
     }
 
+    /// Returns the share of the rate that `ramp_up` allows at `offset` from the start of the load.
+    pub(super) fn get_ramp_factor(&self, offset: Duration) -> f64 {
+        if offset < self.ramp_up { 0.1 + 0.9 * offset.div_duration_f64(self.ramp_up) } else { 1.0 }
+    }
+
     /// Returns the response timeout for a URL with `tcp_user_timeout`.
     pub fn get_response_timeout(&self, tcp_user_timeout: Option<Duration>) -> Duration {
         self.response_timeout.or(tcp_user_timeout).unwrap_or(Duration::from_secs(3))
@@ -149,6 +159,7 @@ impl SaleOptions {
                 bail!("--{name} is {rate}; it must be from 0.1 to 10000000");
             }
         }
+        ensure!(self.ramp_up <= self.warm_up, "--ramp-up must be at most --warm-up");
         ensure!(self.accounts > MERCHANT_COUNT, "--accounts must be greater than {MERCHANT_COUNT}");
         ensure!(self.history <= MAX_HISTORY_COUNT, "--history must be at most {MAX_HISTORY_COUNT}");
         for (name, value, minimum_ms) in [

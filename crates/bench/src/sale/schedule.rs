@@ -150,7 +150,8 @@ impl Schedule {
 
     fn generate_arrival(&mut self) -> Request {
         let offset = self.next_arrival;
-        let base_rate = self.options.get_rate(self.get_tenant_count());
+        let base_rate =
+            self.options.get_rate(self.get_tenant_count()) * self.options.get_ramp_factor(offset);
         let rate = self.options.get_surge_rate(offset).unwrap_or(base_rate);
         self.next_arrival +=
             Duration::from_secs_f64((1.0 - self.random.random::<f64>()).ln().abs() / rate);
@@ -194,6 +195,20 @@ impl Iterator for Schedule {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn ramp_up_lowers_only_its_part_of_the_warm_up() {
+        let [ramp_up, warm_up, duration] = [2, 4, 2].map(Duration::from_secs);
+        let options =
+            SaleOptions { rate: Some(1e4), ramp_up, warm_up, duration, ..SaleOptions::default() };
+        let mut counts = [0_usize; 3];
+        for request in Schedule::new(&options, 10) {
+            counts[request.offset.as_secs() as usize / 2] += 1;
+        }
+        for (count, expected_count) in counts.into_iter().zip([11_000, 20_000, 20_000]) {
+            assert!(count.abs_diff(expected_count) < 600, "{counts:?}");
+        }
+    }
 
     fn generate_requests(rate: f64, tenant_count: usize) -> Vec<Request> {
         let options =
