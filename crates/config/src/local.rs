@@ -35,15 +35,15 @@ pub struct LocalLayout {
 }
 
 impl Default for LocalLayout {
-    /// One cell, sized to the machine. From 30 cores it has the compute nodes that the capacity plan
-    /// gives a full cell. Few busy gateways need less CPU time than many: `journal/batching-policy.md`.
+    /// One cell, sized to the machine. From 30 cores it has the compute nodes and gateways that the
+    /// capacity plan gives a full cell.
     fn default() -> Self {
         let core_count = thread::available_parallelism().map_or(1, usize::from);
         Self {
             cell_count: 1,
             log_nodes_per_zone: 3,
             compute_nodes_per_zone: (core_count / 6).clamp(1, 5) as u16,
-            gateways_per_zone: (core_count / 10).clamp(1, 2) as u16,
+            gateways_per_zone: (core_count / 10).clamp(1, 3) as u16,
             has_routers: false,
             has_distinct_addresses: false,
             // The nodes share a disk of any size, and a small cache must not limit the databases.
