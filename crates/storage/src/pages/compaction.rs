@@ -36,12 +36,10 @@ impl PageService {
         let options = &self.context.options;
         let mut may_discard = self.list_groups().all(|group| !group.compaction.has_running_discard);
         let is_out_of_space = self.list_groups().any(|group| group.is_out_of_space());
-        let is_contended = self.contention.is_recent() && self.has_space_for_garbage();
         for mut group in self.groups.values().map(|group| group.borrow_mut()) {
             let urgency = match (is_out_of_space, group.is_idle()) {
                 (true, _) => MergeUrgency::OutOfSpace,
                 (false, true) => MergeUrgency::Idle,
-                (false, false) if is_contended => MergeUrgency::Contended,
                 (false, false) => MergeUrgency::Active,
             };
             group.store.plan_merge(options.table_bytes, urgency);
@@ -50,13 +48,7 @@ impl PageService {
         }
     }
 
-    fn has_space_for_garbage(&self) -> bool {
-        !self.context.space.get().is_below_reserve()
-            && !self.list_groups().any(|group| group.is_out_of_space())
-    }
-
-    /// Continues the merges of the group that has waited the longest. While fetches queue at the
-    /// disk, only those that are overdue continue.
+    /// Continues the merges of the group that has waited the longest.
     pub(super) fn start_merge_step(&mut self) {
         let step_count = self
             .list_groups()
@@ -64,12 +56,8 @@ impl PageService {
                 group.compaction.has_running_step && !group.compaction.is_awaiting_repair
             })
             .count();
-        let is_paused = self.contention.is_current() && self.has_space_for_garbage();
         let waiting_groups = self.groups.values().filter(|group| {
-            let GroupPages { compaction, store, .. } = &*group.borrow();
-            !compaction.has_running_step
-                && store.is_merging()
-                && (!is_paused || store.is_merge_overdue(self.context.options.table_bytes))
+            !group.borrow().compaction.has_running_step && group.borrow().store.is_merging()
         });
         // Further steps would fill the disk with tables that only a checkpoint can free.
         if step_count < MAX_STEP_COUNT

@@ -17,7 +17,6 @@ mod change;
 mod checkpoint;
 mod command;
 mod compaction;
-mod contention;
 mod context;
 mod copy;
 mod deletion;
@@ -51,7 +50,6 @@ use futures_executor::LocalPool;
 pub use self::command::{
     CopyProgress, FetchToken, PageCommand, PageEvent, PageOptions, PageProgress,
 };
-use self::contention::DiskContention;
 use self::context::Context;
 pub use self::device::{Direction, PageJob, Transfer};
 pub use self::free_space::PageSpace;
@@ -67,7 +65,6 @@ pub struct PageService {
     groups: BTreeMap<GroupId, SharedGroup>,
     context: Rc<Context>,
     executor: LocalPool,
-    contention: DiskContention,
     next_checkpoint_tick: u64,
     next_scrub_tick: u64,
     copy_count: u64,
@@ -86,7 +83,6 @@ impl PageService {
             groups: BTreeMap::new(),
             context: Rc::new(Context::new(options, executor.spawner())),
             executor,
-            contention: DiskContention::default(),
             next_checkpoint_tick: 0,
             next_scrub_tick: 0,
             copy_count: 0,
@@ -172,9 +168,6 @@ impl PageService {
                 Err(error) => tracing::warn!(%from, %error, "ignored a page service message"),
             },
             PageCommand::ReportLatency(work, latency) => {
-                if matches!(work, ForegroundWork::Fetch) {
-                    self.contention.record_fetch(latency);
-                }
                 self.context.pacer.borrow_mut().record_latency(work, latency)
             }
             PageCommand::ReportSpace(space) => self.context.space.set(space),
@@ -245,7 +238,6 @@ impl PageService {
         let tick = self.context.tick.get();
         self.context.device.remove_expired_requests(tick);
         self.context.pacer.borrow_mut().start_tick(tick);
-        self.contention.start_tick(tick);
         // The budget goes to the peers' copies, in rotation, and then to this node's, in order.
         let waiting_groups = self.list_groups().filter(|group| group.needs_tick());
         let mut groups = Vec::from_iter(waiting_groups.map(|group| group.id));

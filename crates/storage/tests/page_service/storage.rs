@@ -1,11 +1,7 @@
 //! Tables, merges and the space that they take.
 
-use std::time::Duration;
-
 use celldb_protocol::{DatabaseId, Lsn};
-use celldb_storage::{
-    Disk, ForegroundWork, PageCommand, PageInspection, PageOptions, SimulatedDisk,
-};
+use celldb_storage::{Disk, PageInspection, PageOptions, SimulatedDisk};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -244,33 +240,4 @@ fn inspection_reads_pages_of_checkpoint() {
     let inspection = PageInspection::open(&replica.disk, GROUP).unwrap().unwrap();
     let pages = (0..).map_while(|number| inspection.read_page(DATABASE, number).unwrap());
     assert!(pages.map(Vec::from).eq(history.get_last_state()[&DATABASE].iter().cloned()));
-}
-
-#[test]
-fn slow_fetches_defer_merges_within_bounds() {
-    let count_operations = |fetch_latency| {
-        let mut history = History::with_hexadecimal_pages(DATABASE, 300);
-        let disk = Replica::from_history(0, &history).disk;
-        let live_bytes = disk.get_allocated_bytes();
-        let options = PageOptions { scrub_pages_per_tick: 0, ..build_small_options() };
-        let mut replica = Replica::open_with_options(0, &disk, options).unwrap();
-        let initial_count = disk.get_operation_count();
-        for round in 0..1500 {
-            for _ in 0..4 {
-                let report = PageCommand::ReportLatency(ForegroundWork::Fetch, fetch_latency);
-                replica.handle(report).unwrap();
-            }
-            history.add_commit(DATABASE, 300, &[round % 300]);
-            change_pages(&mut replica, &mut history, 0, 1);
-            assert!(disk.get_allocated_bytes() < live_bytes * 3, "round={round}");
-        }
-        let operation_count = disk.get_operation_count() - initial_count;
-        (0..100).for_each(|_| replica.run_tick().unwrap());
-        let live_bytes = Replica::from_history(1, &history).disk.get_allocated_bytes();
-        assert!(disk.get_allocated_bytes() < live_bytes * 11 / 10);
-        assert_eq!(replica.verify_pages(&history), 0);
-        operation_count
-    };
-    let [normal_count, contended_count] = [1, 10].map(Duration::from_millis).map(count_operations);
-    assert!(contended_count < normal_count * 9 / 10, "{contended_count} of {normal_count}");
 }

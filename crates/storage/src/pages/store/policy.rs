@@ -4,25 +4,13 @@ use super::Store;
 use super::run::Run;
 use super::usage::Usage;
 
-/// When the runs of a group that is being written are merged.
-struct MergeLimits {
-    /// The newest runs are merged once they total this many times the largest of them, so a record
-    /// is rewritten once for each such factor between a flush and the whole group.
-    growth_factor: f64,
-    /// With this many runs, the best of the possible merges starts, whatever its growth.
-    max_run_count: usize,
-    /// All runs are merged once their garbage reaches this percentage of the remainder.
-    garbage_percent: u64,
-}
-
-const NORMAL_LIMITS: MergeLimits =
-    MergeLimits { growth_factor: 6.0, max_run_count: 20, garbage_percent: 40 };
-/// These trade disk space for bandwidth.
-const CONTENDED_LIMITS: MergeLimits =
-    MergeLimits { growth_factor: 12.0, max_run_count: 28, garbage_percent: 60 };
-/// From these sizes on, merges no longer yield to fetches.
-const OVERDUE_RUN_COUNT: usize = 40;
-const OVERDUE_GARBAGE_PERCENT: u64 = 80;
+/// The newest runs are merged once they total this many times the largest of them, so a record is
+/// rewritten once for each such factor between a flush and the whole group.
+const GROWTH_FACTOR: f64 = 6.0;
+/// With this many runs, the best of the possible merges starts, whatever its growth.
+const MAX_RUN_COUNT: usize = 20;
+/// All runs are merged once their garbage reaches this percentage of the remainder.
+const ACTIVE_GARBAGE_PERCENT: u64 = 40;
 const IDLE_GARBAGE_PERCENT: u64 = 5;
 /// A patch costs a read however small it is, so an active group counts it as this fraction of an image.
 const PATCH_COST_DIVISOR: u64 = 2;
@@ -32,15 +20,13 @@ const MIN_ACTIVE_GARBAGE_TABLE_COUNT: u64 = 4;
 /// A group that is written slowly would keep it for ever, so the percentage of an idle one applies.
 const DROPPED_GARBAGE_FACTOR: u64 = 8;
 /// From these sizes on, compaction is too far behind.
-const BACKLOG_RUN_COUNT: usize = 60;
+const BACKLOG_RUN_COUNT: usize = 3 * MAX_RUN_COUNT;
 const BACKLOG_GARBAGE_TABLE_COUNT: u64 = 128;
 
 /// Decides how much garbage is worth a merge of all runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MergeUrgency {
     Active,
-    /// The group is active, and fetches have recently queued at the disk.
-    Contended,
     Idle,
     /// A flush of the node waits for free disk space.
     OutOfSpace,
@@ -56,12 +42,10 @@ impl Store {
             .map_or(usize::from(self.migration.is_some()), |index| index + 1);
         let (garbage_bytes, live_bytes) = self.estimate_garbage();
         let max_idle_bytes = live_bytes * IDLE_GARBAGE_PERCENT / 100;
-        let limits =
-            if urgency == MergeUrgency::Contended { CONTENDED_LIMITS } else { NORMAL_LIMITS };
         let has_excess_garbage = match urgency {
-            MergeUrgency::Active | MergeUrgency::Contended => {
-                let max_active_bytes =
-                    compute_garbage_limit(live_bytes, limits.garbage_percent, table_bytes);
+            MergeUrgency::Active => {
+                let max_active_bytes = (live_bytes * ACTIVE_GARBAGE_PERCENT / 100)
+                    .max(table_bytes * MIN_ACTIVE_GARBAGE_TABLE_COUNT);
                 let largest_bytes = self.find_largest_usage().image_bytes;
                 let newer_bytes = garbage_bytes + live_bytes - largest_bytes;
                 let max_dropped_bytes = max_idle_bytes.max(DROPPED_GARBAGE_FACTOR * newer_bytes);
@@ -78,21 +62,13 @@ impl Store {
         let input_count = if first_index == 0 && has_excess_garbage {
             Some(self.runs.len())
         } else {
-            count_runs_to_merge(&self.runs[first_index..], &limits)
+            count_runs_to_merge(&self.runs[first_index..])
         };
         if let Some(input_count) = input_count {
             let mut output = Run::default();
             output.input_count = input_count;
             self.runs.push(output);
         }
-    }
-
-    /// Returns whether merges must continue although fetches queue at the disk.
-    pub fn is_merge_overdue(&self, table_bytes: u64) -> bool {
-        let (garbage_bytes, live_bytes) = self.estimate_garbage();
-        let max_bytes = compute_garbage_limit(live_bytes, OVERDUE_GARBAGE_PERCENT, table_bytes);
-        self.runs.len() >= OVERDUE_RUN_COUNT
-            || garbage_bytes.max(self.estimate_patch_cost()) > max_bytes
     }
 
     /// Returns whether flushes must wait for compaction.
@@ -130,22 +106,18 @@ impl Store {
     }
 }
 
-fn compute_garbage_limit(live_bytes: u64, percent: u64, table_bytes: u64) -> u64 {
-    (live_bytes * percent / 100).max(table_bytes * MIN_ACTIVE_GARBAGE_TABLE_COUNT)
-}
-
 /// Returns how many of the newest of `runs` should be merged.
-fn count_runs_to_merge(runs: &[Run], limits: &MergeLimits) -> Option<usize> {
+fn count_runs_to_merge(runs: &[Run]) -> Option<usize> {
     let sizes = runs.iter().rev().map(|run| run.get_usage().extent_bytes.max(1));
     let growths = sizes.scan((0, 0), |(total, largest), size| {
         (*total, *largest) = (*total + size, size.max(*largest));
         Some(*total as f64 / *largest as f64)
     });
     let candidates = (1..).zip(growths);
-    let selection = if runs.len() >= limits.max_run_count {
+    let selection = if runs.len() >= MAX_RUN_COUNT {
         candidates.max_by(|left, right| left.1.total_cmp(&right.1))
     } else {
-        candidates.filter(|(_, growth)| *growth >= limits.growth_factor).last()
+        candidates.filter(|(_, growth)| *growth >= GROWTH_FACTOR).last()
     };
     selection.map(|(run_count, _)| run_count)
 }
