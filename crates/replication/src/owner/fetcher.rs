@@ -78,6 +78,7 @@ impl Fetcher {
         if pages.is_some() {
             if let Some((_, sent_at)) = fetch.tried_sources.iter().find(|tried| tried.0 == source) {
                 self.sources.record_latency(now - sent_at);
+                self.sources.record_source_latency(source, now - sent_at, now);
             }
             fetch.end_attempt(&mut self.sources);
             self.pending.remove(&id);

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use celldb_protocol::{NodeId, ZoneId};
+use celldb_protocol::{NodeId, ZONE_COUNT, ZoneId};
+use smallvec::SmallVec;
 
 use crate::time::{RETRY_TICKS, TICKS_PER_SECOND, Tick};
 use crate::writer::PageSource;
@@ -15,6 +16,11 @@ const LATENCY_SAMPLE_COUNT: Tick = 8;
 const PROBE_TICKS: Tick = TICKS_PER_SECOND;
 /// A disk reads about this many queued pages in the round trip to another zone.
 const REMOTE_PAGE_COUNT: usize = 24;
+/// A replica in another zone needs more reads per page, and so does the local one after each change
+/// that follows such a fetch. It must answer this many times faster. See `journal/cold-peak.md`.
+const MIN_REMOTE_SPEEDUP: f32 = 2.0;
+/// The weight of one fetch in the latency of its source. Most samples are 0 or 1 tick.
+const SOURCE_LATENCY_WEIGHT: f32 = 1.0 / 32.0;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct SourceLoad {
@@ -24,6 +30,9 @@ struct SourceLoad {
     active_at: Tick,
     /// Whether a fetch was sent after the last reply. It stays set if that fetch goes elsewhere.
     is_unanswered: bool,
+    /// A moving average of the latency of successful attempts.
+    latency_ticks: f32,
+    measured_at: Tick,
 }
 
 impl SourceLoad {
@@ -63,6 +72,12 @@ impl SourceLoads {
         self.latency_sum -= self.latency_sum.div_ceil(LATENCY_SAMPLE_COUNT);
     }
 
+    pub fn record_source_latency(&mut self, source: NodeId, latency: Tick, now: Tick) {
+        let load = self.loads.entry(source).or_default();
+        load.latency_ticks += SOURCE_LATENCY_WEIGHT * (latency as f32 - load.latency_ticks);
+        load.measured_at = now;
+    }
+
     /// While every replica has a queue, a pause of one is normal, and another would not be faster.
     pub fn is_silent(&self, source: NodeId, now: Tick) -> bool {
         let limit = SILENCE_TICKS.max(2 * self.latency_sum / LATENCY_SAMPLE_COUNT);
@@ -80,14 +95,23 @@ impl SourceLoads {
         tried_sources: &[NodeId],
         now: Tick,
     ) -> Option<NodeId> {
-        let best = candidates.min_by_key(|candidate| {
-            let load = self.loads.get(&candidate.node).copied().unwrap_or_default();
+        let candidates = SmallVec::<[_; ZONE_COUNT]>::from_iter(candidates);
+        let get_load = |node| self.loads.get(&node).copied().unwrap_or_default();
+        let local_source = candidates.iter().find(|candidate| Some(candidate.zone) == zone);
+        let local_latency = local_source.map(|source| get_load(source.node).latency_ticks);
+        let best = candidates.iter().min_by_key(|candidate| {
+            let (load, is_local) = (get_load(candidate.node), Some(candidate.zone) == zone);
+            let is_too_slow = !is_local
+                && now - load.measured_at < PROBE_TICKS
+                && local_latency
+                    .is_some_and(|ticks| MIN_REMOTE_SPEEDUP * load.latency_ticks > ticks);
             let is_silent = self.is_silent(candidate.node, now) && now - load.sent_at < PROBE_TICKS;
-            let distance = if Some(candidate.zone) == zone { 0 } else { REMOTE_PAGE_COUNT };
+            let distance = if is_local { 0 } else { REMOTE_PAGE_COUNT };
             (
                 tried_sources.iter().position(|tried| *tried == candidate.node),
                 is_silent || !candidate.is_responsive,
                 !candidate.has_current_pages,
+                is_too_slow,
                 load.awaited_page_count + distance,
             )
         });
@@ -125,6 +149,21 @@ mod tests {
             page_counts[node as usize] += 1;
         }
         assert_eq!(page_counts, [100, 100 + REMOTE_PAGE_COUNT, 100]);
+    }
+
+    #[test]
+    fn stays_in_own_zone_while_others_are_as_slow() {
+        for (local_latency, remote_latency, expected_node) in [(4, 4, 1), (4, 3, 1), (4, 1, 0)] {
+            let mut loads = SourceLoads::default();
+            for (node, latency) in [(0, remote_latency), (1, local_latency), (2, remote_latency)] {
+                (0..100).for_each(|_| loads.record_source_latency(NodeId(node), latency, 0));
+            }
+            loads.add_pages(NodeId(1), 10 * REMOTE_PAGE_COUNT, 0);
+            assert_eq!(select_node(&loads, &[], 0), expected_node);
+            assert_eq!(select_node(&loads, &[1], 0), 0);
+            loads.record_reply(NodeId(1), PROBE_TICKS);
+            assert_eq!(select_node(&loads, &[], PROBE_TICKS), 0, "the latencies are outdated");
+        }
     }
 
     #[test]
