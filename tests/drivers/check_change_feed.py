@@ -97,6 +97,10 @@ COMPARED_STATEMENTS = [
     "TRUNCATE notes, events RESTART IDENTITY CASCADE",
     "ALTER TABLE accounts ADD COLUMN owner varchar(9) DEFAULT 'x'; UPDATE accounts SET balance = 7",
     "ALTER TABLE accounts ALTER owner TYPE varchar(20) USING owner || 'y'",
+    "ALTER TABLE notes ALTER code DROP NOT NULL",
+    "CREATE TABLE seats (id int PRIMARY KEY DEFERRABLE); ALTER PUBLICATION feed ADD TABLE seats",
+    "UPDATE seats SET id = 3 - id",
+    "ALTER TABLE seats REPLICA IDENTITY USING INDEX seats_pkey",
     "ALTER TABLE events REPLICA IDENTITY DEFAULT",
     "DELETE FROM events",
     "ALTER TABLE notes REPLICA IDENTITY USING INDEX missing",
@@ -107,6 +111,8 @@ COMPARED_STATEMENTS = [
     "ALTER PUBLICATION feed DROP TABLE notes",
     "ALTER PUBLICATION feed SET TABLES IN SCHEMA public; ALTER PUBLICATION feed SET (publish = 'insert')",
     "CREATE TABLE later AS SELECT 1 AS id; DELETE FROM later; DROP TABLE later",
+    """CREATE MATERIALIZED VIEW totals AS SELECT 1 AS id; CREATE UNIQUE INDEX ON totals (id);
+        REFRESH MATERIALIZED VIEW totals""",
     "CREATE TEMP TABLE private (id int); INSERT INTO private VALUES (1)",
     "ALTER PUBLICATION feed ADD TABLE private",
     "ALTER PUBLICATION feed SET (publish = 'upsert')",
@@ -413,7 +419,11 @@ def check_slots(cell: Cell) -> None:
     connection, other = connect(url), connect(url)
     connection.execute(f"{SCHEMA}; CREATE PUBLICATION feed FOR ALL TABLES".encode())
     other.execute("SELECT pg_create_logical_replication_slot('temporary', 'pgoutput', true)")
+    other.execute("ALTER PUBLICATION feed RENAME TO renamed")
     other.execute("INSERT INTO events VALUES (1, 1)")
+    other.execute("""ALTER PUBLICATION renamed RENAME TO feed;
+        CREATE MATERIALIZED VIEW totals AS SELECT 1 AS id; CREATE UNIQUE INDEX ON totals (id)""")
+    other.execute("REFRESH MATERIALIZED VIEW CONCURRENTLY totals")
     other.execute(f"BEGIN; {format_get_changes('temporary')}; ROLLBACK".encode())
     other.execute("SET default_transaction_read_only = on")
     counts = [len(read_events(other, "temporary")) for _ in range(2)]

@@ -60,6 +60,7 @@ pub use policy::Policy;
 pub use polymorphism::TypeArguments;
 pub use publication::{
     Publication, PublicationMember, PublicationTarget, PublishedRelation, ReplicaIdentity,
+    TableFill,
 };
 pub use result_column::ResultColumn;
 pub use role::{

@@ -79,10 +79,22 @@ impl ReplicaIdentity {
     }
 }
 
+/// Why a table differs from its stored definition while DDL inserts its rows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TableFill {
+    /// `CREATE TABLE AS` has removed this name.
+    Creation(String),
+    /// It is a materialized view.
+    Refresh,
+}
+
 impl Table {
     pub fn find_identity_index(&self) -> Option<&Index> {
         match self.replica_identity {
-            ReplicaIdentity::Default => self.find_primary_key(),
+            // Within a transaction, two rows may have the same deferrable key.
+            ReplicaIdentity::Default => {
+                self.find_primary_key().filter(|index| !index.is_deferrable_key())
+            }
             ReplicaIdentity::Index(id) => self.indexes.iter().find(|index| index.id == id),
             ReplicaIdentity::Full | ReplicaIdentity::Nothing => None,
         }
@@ -139,7 +151,9 @@ impl Catalog {
     }
 
     pub fn is_publishable(&self, table: &Table) -> bool {
-        table.materialization.is_none() && !self.is_temporary(table.id)
+        table.materialization.is_none()
+            && table.fill != Some(TableFill::Refresh)
+            && !self.is_temporary(table.id)
     }
 
     /// Returns `None` if `publication` has no changes of `table`.
@@ -170,11 +184,15 @@ impl Catalog {
             // A partition has the columns of its parent at the same indexes.
             let indexes = column_ids.iter().filter_map(|&id| relation.get_column_index(id).ok());
             Some(TablePublication {
+                id: publication.id,
                 name: publication.name.clone(),
                 operations: publication.operations,
                 relation_id: relation.id,
                 schema_name: self.get_schema_name(relation.id).to_owned(),
-                relation_name: relation.final_name.as_ref().unwrap_or(&relation.name).clone(),
+                relation_name: match &relation.fill {
+                    Some(TableFill::Creation(name)) => name.clone(),
+                    _ => relation.name.clone(),
+                },
                 column_indexes: (!column_ids.is_empty()).then(|| indexes.collect()),
             })
         };

@@ -25,9 +25,9 @@ pub struct Table {
     pub foreign_keys: Vec<ForeignKey>,
     #[serde(skip)]
     pub replica_identity: super::ReplicaIdentity,
-    /// The name for the change feed, while `CREATE TABLE AS` fills the table without one.
+    /// Present only in the private catalog of the statement that fills the table.
     #[serde(skip)]
-    pub final_name: Option<String>,
+    pub fill: Option<super::TableFill>,
     #[serde(skip)]
     pub materialization: Option<Box<super::Materialization>>,
     #[serde(skip)]

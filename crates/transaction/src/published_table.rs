@@ -44,6 +44,7 @@ pub struct PublishedColumn {
 /// How one publication includes a table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TablePublication {
+    pub id: u32,
     pub name: String,
     pub operations: PublishedOperations,
     /// The table itself or a partitioned ancestor.

@@ -110,6 +110,7 @@ impl Decoder {
     fn select_table<'a>(&self, table: &'a PublishedTable) -> SqlResult<Option<Selection<'a>>> {
         let is_requested = |publication: &&TablePublication| {
             self.options.publication_names.contains(&publication.name)
+                || self.options.publication_ids.contains(&publication.id)
         };
         let mut publications = table.publications.iter().filter(is_requested);
         let Some(publication) = publications.next() else { return Ok(None) };

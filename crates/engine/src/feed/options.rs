@@ -10,6 +10,8 @@ const MAX_PROTOCOL_VERSION: u32 = 3;
 #[derive(Clone, Debug, Default)]
 pub struct OutputOptions {
     pub(super) publication_names: Vec<String>,
+    /// Those that the names have at the start of the stream, so that a renaming leaves no gap.
+    pub(super) publication_ids: Vec<u32>,
     pub(super) is_binary: bool,
 }
 

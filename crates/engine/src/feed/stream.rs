@@ -39,10 +39,11 @@ impl SessionState {
         let slot = view.head.get_valid_slot(slot_name)?;
         view.check_position(slot, lsn)?;
         let (_, schema) = self.open_feed_storage()?.open_head()?;
-        options
+        let ids = options
             .publication_names
             .iter()
-            .try_for_each(|name| schema.catalog.resolve_publication(name).map(drop))?;
+            .map(|name| Ok(schema.catalog.resolve_publication(name)?.id));
+        let options = OutputOptions { publication_ids: ids.collect::<SqlResult<_>>()?, ..options };
         let position = Decoder::find_start(view, lsn.max(slot.confirmed_lsn))?;
         Ok(Decoder::new(position, options, self.context.get_time_zone()))
     }

@@ -194,6 +194,9 @@ impl SchemaEditor<'_> {
             _ if is_in_primary_key(table, column_id) => {
                 (SqlState::INVALID_TABLE_DEFINITION, "is in a primary key")
             }
+            _ if table.find_identity_index().is_some() && table.is_identity_column(column_id) => {
+                (SqlState::INVALID_TABLE_DEFINITION, "is in index used as replica identity")
+            }
             _ => {
                 return self
                     .update_column(table_id, column_id, |column| column.is_not_null = false);

@@ -2,7 +2,8 @@
 
 use celldb_sql_binder::schema_support::record_query;
 use celldb_sql_catalog::{
-    Catalog, Index, Item, Materialization, Object, Oid, Relation, StoredQuery, Table, View,
+    Catalog, Index, Item, Materialization, Object, Oid, Relation, StoredQuery, Table, TableFill,
+    View,
 };
 use celldb_sql_parser::ast::{CreateTableAs, QualifiedName};
 use celldb_sql_parser::parse_statements;
@@ -107,7 +108,8 @@ impl SchemaEditor<'_> {
             name: SOURCE_NAME.to_owned(),
             ..view
         }));
-        catalog.put_object(Object::Table(Table { materialization: None, ..table.clone() }));
+        let fill = Some(TableFill::Refresh);
+        catalog.put_object(Object::Table(Table { materialization: None, fill, ..table.clone() }));
         let (target, source) =
             (catalog.qualify_name(table_id, &table.name).quote(), source_name.quote());
         let run_statement = |text: String| {

@@ -268,11 +268,14 @@ fn resolve_identity_index(table: &Table, name: &str) -> SqlResult<Oid> {
     let index = table.indexes.iter().find(|index| index.name == name).ok_or_else(|| {
         sql_error!(UNDEFINED_OBJECT, "index \"{name}\" for table \"{}\" does not exist", table.name)
     })?;
-    if !index.is_unique {
+    if !index.is_unique && !index.is_deferrable_key() {
         return Err(sql_error!(
             WRONG_OBJECT_TYPE,
             "cannot use non-unique index \"{name}\" as replica identity"
         ));
+    }
+    if index.is_deferrable_key() {
+        return Err(SqlError::unsupported("a deferrable index as replica identity"));
     }
     let column_ids =
         (index.get_column_ids().filter(|_| index.predicate.is_none())).ok_or_else(|| {

@@ -102,8 +102,9 @@ impl SchemaEditor<'_> {
             return Ok(None);
         }
         // Under its own name, the table could hide one that the query reads from a later schema.
-        let (name, final_name) = (String::new(), Some(table.name.clone()));
-        self.edit_catalog().put_object(Object::Table(Table { name, final_name, ..table.clone() }));
+        let (name, fill) =
+            (String::new(), Some(celldb_sql_catalog::TableFill::Creation(table.name.clone())));
+        self.edit_catalog().put_object(Object::Table(Table { name, fill, ..table.clone() }));
         let insert = Insert::from_query(self.catalog.qualify_name(table.id, ""), query.clone());
         let (tag, _) = self
             .run_statement(&Statement::Insert(Box::new(insert)), Catalog::clone(&self.catalog))?;
