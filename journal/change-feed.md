@@ -31,6 +31,8 @@ Two races decided the locks:
 
 The first comparison with PostgreSQL found one difference: the rows of `CREATE TABLE AS` had an empty table name, because that statement hides its table while it runs.
 
+An independent tester (a model) found four more. The refresh of a materialized view also alters its table in a private catalog, so its rows were published. A deferrable primary key served as replica identity, although two rows can share it within a transaction. A column of the identity could become nullable. Changes were matched only by the publication's name, so renaming it and back left a silent gap; they now carry its id too.
+
 ## Positions
 
 An independent tester (a model) had shown on an earlier design that a consumer which is ahead of a restored or rolled-back database misses changes silently, once new commits have passed its position. The protocol has no timeline for logical streams, so the LSN itself must tell the histories apart.
