@@ -102,7 +102,7 @@ async fn serves_stops_and_reopens_same_data() {
     }
     let core_count = std::thread::available_parallelism().unwrap().get();
     assert_eq!(counts.remove("compute"), Some(3 * (core_count / 6).clamp(1, 5)));
-    assert_eq!(counts.remove("gateway"), Some(3 * (core_count / 10).clamp(1, 2)));
+    assert_eq!(counts.remove("gateway"), Some(3 * (core_count / 10).clamp(1, 3)));
     assert_eq!(counts, [("control", 1), ("log", 9), ("router", 3)].into());
 
     // A killed node stays down until its `argv` runs, and a frozen one does not block the stop.
