@@ -35,7 +35,7 @@ Freeing a tree reads its pages, and the first version did that while it held the
 
 - A `DELETE` on a leaf deadlocked with its `DETACH`, because the foreign key check locked the parent after the leaf. It now locks the referenced ancestor first.
 - A row that moved to another partition skipped the `UPDATE` policy.
-- Compiling a write searched all partitions for foreign keys once for each leaf. With 2,000 partitions, the first `UPDATE` took 520 ms in a development build. The catalog now indexes foreign keys by their referenced table.
+- Compiling a write searched all partitions for foreign keys once for each leaf. With 2,000 partitions, the first `UPDATE` of a key took 1,190 ms in a development build. The catalog now indexes foreign keys by their referenced table, and it takes 97 ms.
 
 ## Checks
 
@@ -47,5 +47,33 @@ All comparisons are with PostgreSQL 15.
 | 9 clients for 40 s at both isolation levels, with row movement, cascading foreign keys, 148 attaches, detaches and drops, and a `SIGKILL` of the owner | 8,433 commits, no violated invariant, and no acknowledged row lost |
 | pg-boss 10.4.2, unchanged | Four concurrent workers fetched 200 jobs without a duplicate |
 | `db restore`, `db import`, `db export` to both servers, and `pg_dump` in both directions | Equal definitions and rows. Loading an export completes an invalid `ON ONLY` index |
+| A live import while rows moved between partitions, and `db move` | Equal counts and sums in each partition |
 
-`db move` and a live import were not run with partitions.
+## Times
+
+These are single runs of a development build, as a region of 34 processes, against PostgreSQL 15 on the same machine. Its 32 cores had a load average of 100 to 250, so the times are rough. A release build has not been measured.
+
+`scripts/measure_partition_drop.py` inserts into a sibling every 20 ms, until 10 s after the `DROP`:
+
+| Rows | `DROP`, ms | Slowest insert, ms | PostgreSQL's `DROP`, ms | PostgreSQL's slowest insert, ms |
+|---|---|---|---|---|
+| 20,000 | 2.7 | 38 | 7.6 | 25 |
+| 600,000 | 3.7 | 32 | 63 | 20 |
+
+Medians of `scripts/queries/partitions.sql`. The ledger has 960,000 rows in 24 partitions, and the small table 2,000 rows in 200:
+
+| Query | celldb, ms | PostgreSQL, ms |
+|---|---|---|
+| `by_key` | 2.3 | 0.54 |
+| `without_partition_key` | 4.2 | 1.4 |
+| `latest_of_account`, a busy and a quiet account | 6.7 and 5.0 | 0.47 and 0.87 |
+| `month_of_account` | 4.1 | 0.67 |
+| `insert` | 3.6 | 0.23 |
+| `move` | 2.8 | 0.40 |
+| `one_month` | 21 | 7.1 |
+| `all_months` | 195 | 104 |
+| `small_by_key` | 1.9 | 0.26 |
+| `small_claim` | 2.8 | 0.60 |
+| `small_all_partitions` | 7.4 | 2.5 |
+
+With 2,000 partitions, the first run of a statement on one row took 54 to 126 ms, and its second run 3 to 7 ms. PostgreSQL needed at most 9 ms for the first, because it prunes before it plans.
