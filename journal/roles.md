@@ -41,6 +41,11 @@ A restore copies those rows. Deleting them afterwards would leave a window, and 
 
 One transaction at a time may change the catalog, and any role may change its own password. So a role could hold `BEGIN; ALTER ROLE ... PASSWORD` open and block its own `NOLOGIN`. Refusing the statement in a transaction block does not cover a pipeline without a Sync. `NOLOGIN` therefore ends the role's sessions that hold or await that lock.
 
+## What an independent tester (a model) found
+
+- `EXECUTE` was checked only when a statement was bound. `ADD COLUMN ... DEFAULT`, `ALTER COLUMN ... USING` and the steps of an aggregate called a revoked `SECURITY DEFINER` function. The start of each body now checks it too.
+- A function in a materialized view could queue a deferred trigger, which ran as the role that had refreshed the view (PostgreSQL's CVE-2020-25695). We refuse every write there, which is simpler than a list of what can outlast the statement.
+
 ## Tests
 
 `tests/conformance/definition/privileges.sql` and `row_security.sql` have answers recorded from PostgreSQL 15. `crates/celldb/tests/operations/roles.rs` covers logins, and `tests/migration/check_roles.py` import, export and `pg_dump`. The simulator runs no roles.

@@ -62,7 +62,7 @@ impl Security {
 }
 
 impl Catalog {
-    fn find_security(&self, object_id: Oid) -> Option<&Security> {
+    pub fn find_security(&self, object_id: Oid) -> Option<&Security> {
         match self.get_object(object_id.checked_add(SECURITY_ID_OFFSET)?)? {
             Object::Security(security) => Some(security),
             _ => None,

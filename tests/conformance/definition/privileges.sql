@@ -299,6 +299,32 @@ RESET ROLE;
 GRANT EXECUTE ON ALL PROCEDURES IN SCHEMA shop TO carol;
 SELECT has_function_privilege('carol', 'shop.reset_balances()', 'EXECUTE'), has_function_privilege('carol', 'shop.count_as_definer()', 'EXECUTE');
 
+-- kind: indirect calls
+GRANT CREATE ON SCHEMA shop TO carol;
+SET ROLE alice;
+CREATE FUNCTION shop.read_number(text, int) RETURNS text LANGUAGE sql SECURITY DEFINER AS 'SELECT number FROM shop.cards WHERE id = $2';
+REVOKE EXECUTE ON FUNCTION shop.read_number FROM PUBLIC;
+SET ROLE carol;
+-- error: 42501
+CREATE AGGREGATE shop.last_number(int) (SFUNC = shop.read_number, STYPE = text);
+CREATE TABLE shop.copies AS SELECT '' AS number;
+-- error: 42501
+ALTER TABLE shop.copies ADD other text DEFAULT shop.read_number('', 1);
+-- error: 42501
+ALTER TABLE shop.copies ALTER number TYPE text USING shop.read_number('', 1);
+CREATE DOMAIN shop.card_number text DEFAULT shop.read_number('', 1);
+-- error: 42501
+ALTER TABLE shop.copies ADD other shop.card_number;
+CREATE FUNCTION shop.skip_copy() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN NULL; END $$;
+CREATE CONSTRAINT TRIGGER at_commit AFTER INSERT ON shop.copies INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION shop.skip_copy();
+CREATE FUNCTION shop.add_copy() RETURNS int LANGUAGE sql AS 'INSERT INTO shop.copies DEFAULT VALUES RETURNING 1';
+CREATE MATERIALIZED VIEW shop.deferring AS SELECT shop.add_copy() WITH NO DATA;
+RESET ROLE;
+-- error: 42501
+REFRESH MATERIALIZED VIEW shop.deferring;
+DROP TABLE shop.copies;
+DROP MATERIALIZED VIEW shop.deferring;
+
 -- kind: references and triggers
 GRANT CREATE ON SCHEMA shop TO carol;
 SET ROLE carol;

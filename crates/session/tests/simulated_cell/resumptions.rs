@@ -299,7 +299,7 @@ fn an_invalid_snapshot_ends_only_its_session() {
         let with_retry = |retry| SessionSnapshot { retry: Some(retry), ..default() };
         let database_settings = Some(vec![("is_superuser".into(), "on".into())]);
         for (snapshot, expected) in [
-            (with_setting("session_authorization", "postgres"), Some("08007")),
+            (with_setting("is_superuser", "on"), Some("08007")),
             (with_setting("timezone", "Nowhere"), Some("08007")),
             (with_setting("app.large", &"x".repeat(1 << 20)), Some("08007")),
             (SessionSnapshot { database_settings, ..default() }, Some("08007")),
@@ -321,6 +321,11 @@ fn an_invalid_snapshot_ends_only_its_session() {
                 resume_with_snapshot(&cell, Access::ReadWrite, snapshot, "SELECT lastval()").await;
             assert_eq!(state.as_deref(), expected, "{description}");
         }
+        // A role is checked at each use, and an unknown one has no privileges.
+        let snapshot = with_setting("session_authorization", "postgres");
+        let state =
+            resume_with_snapshot(&cell, Access::ReadWrite, snapshot, "CREATE SCHEMA other").await;
+        assert_eq!(state.as_deref(), Some("42501"));
         assert_eq!(client.query("SELECT 1 AS a").await, "<a>; (1); SELECT 1; idle");
     });
 }

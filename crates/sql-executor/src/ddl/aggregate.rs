@@ -5,7 +5,7 @@ use celldb_sql_catalog::{
     Aggregate, AggregateStep, Function, FunctionResult, TypeArguments, ValueType,
 };
 use celldb_sql_parser::ast::{
-    CreateAggregate, Language, ParameterMode, QualifiedName, RoutineKind,
+    CreateAggregate, Language, ParameterMode, Privileges, QualifiedName, RoutineKind,
 };
 use celldb_sql_types::{SqlError, SqlResult, Type, select_overload, sql_error};
 
@@ -85,6 +85,9 @@ impl SchemaEditor<'_> {
             }),
             comment: None,
         };
+        for id in function.aggregate.iter().flat_map(Aggregate::list_function_ids) {
+            self.catalog.check_privilege(id, Privileges::EXECUTE)?;
+        }
         if !function.is_polymorphic() {
             UserAggregate::new(&function, &self.create_environment())?;
         }

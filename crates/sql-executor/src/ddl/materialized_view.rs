@@ -85,7 +85,7 @@ impl SchemaEditor<'_> {
     /// Inserts the rows of the stored query, and returns their number.
     fn populate_view(&self, table_id: Oid, deletes_rows: bool) -> SqlResult<u64> {
         let owner_id = self.catalog.get_owner_id(table_id);
-        self.state.procedural.run_as_role(owner_id, &self.catalog, self.host, |catalog| {
+        self.state.procedural.run_restricted(owner_id, &self.catalog, self.host, |catalog| {
             self.insert_view_rows(table_id, deletes_rows, Catalog::clone(catalog))
         })
     }

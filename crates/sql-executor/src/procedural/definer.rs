@@ -3,9 +3,9 @@
 
 use std::sync::Arc;
 
-use celldb_sql_catalog::{Catalog, Function, Oid, SessionRoles};
-use celldb_sql_parser::ast::SecurityOption;
-use celldb_sql_types::SqlResult;
+use celldb_sql_catalog::{Catalog, Function, FunctionResult, Oid, SessionRoles};
+use celldb_sql_parser::ast::{Privileges, SecurityOption};
+use celldb_sql_types::{SqlResult, sql_error};
 
 use super::{Interpreter, ProceduralState};
 use crate::Host;
@@ -29,11 +29,47 @@ impl ProceduralState {
         self.settings.definer.replace(outer_definer);
         result
     }
+
+    /// Like [`Self::run_as_role`]. Another role's code must leave nothing behind, such as a deferred
+    /// trigger or a setting, that would later act with the privileges of the current one.
+    pub(crate) fn run_restricted<T>(
+        &self,
+        role_id: Oid,
+        catalog: &Arc<Catalog>,
+        host: &dyn Host,
+        run: impl FnOnce(&Arc<Catalog>) -> T,
+    ) -> T {
+        let was_restricted = self.settings.is_restricted.get();
+        self.settings.is_restricted.set(was_restricted || role_id != catalog.get_role_id());
+        let result = self.run_as_role(role_id, catalog, host, run);
+        self.settings.is_restricted.set(was_restricted);
+        result
+    }
+
+    /// Fails inside [`Self::run_restricted`]. `action` is for the message.
+    pub(super) fn check_unrestricted(&self, action: &str) -> SqlResult<()> {
+        match self.settings.is_restricted.get() {
+            true => Err(sql_error!(
+                INSUFFICIENT_PRIVILEGE,
+                "cannot {action} within security-restricted operation"
+            )),
+            false => Ok(()),
+        }
+    }
 }
 
 impl Interpreter<'_> {
     pub(super) fn is_definer(&self, function: &Function) -> bool {
         self.caller.catalog.has_security_option(function.id, SecurityOption::Definer)
+    }
+
+    /// Covers the calls that no statement has bound: those of DDL, and the steps of an aggregate.
+    fn check_execution(&self, function: &Function) -> SqlResult<()> {
+        let catalog = self.caller.catalog;
+        let is_exempt = catalog.is_unrestricted()
+            || function.result == FunctionResult::Trigger
+            || catalog.find_security(function.id).is_none_or(|security| security.acl.is_none());
+        if is_exempt { Ok(()) } else { catalog.check_privilege(function.id, Privileges::EXECUTE) }
     }
 
     /// Calls `run`, which runs the body of `function`, with the role that the function asks for.
@@ -42,6 +78,7 @@ impl Interpreter<'_> {
         function: &Function,
         run: impl FnOnce(&mut Self) -> SqlResult<T>,
     ) -> SqlResult<T> {
+        self.check_execution(function)?;
         let is_role_setting = |(name, _): &(String, _)| SessionRoles::SETTINGS.contains(&&**name);
         let is_definer = self.is_definer(function);
         if !is_definer && !function.settings.iter().any(is_role_setting) {

@@ -21,6 +21,8 @@ pub(crate) struct SettingState {
     search_path: RefCell<Option<Arc<str>>>,
     /// The id and the name of the role that replaces the current one.
     pub(super) definer: RefCell<Option<(Oid, String)>>,
+    /// See [`ProceduralState::run_restricted`].
+    pub(super) is_restricted: Cell<bool>,
     /// The number of running functions with `SET` clauses, and of blocks with handlers.
     scope_count: Cell<usize>,
     /// The changes of the session's settings inside those.
@@ -150,6 +152,7 @@ impl ProceduralState {
         value: Option<&str>,
         is_local: bool,
     ) -> SqlResult<String> {
+        self.check_unrestricted("change a setting")?;
         let (settings, lowercase_name) = (&self.settings, &name.to_ascii_lowercase());
         if SessionRoles::is_checked_setting(lowercase_name) {
             let path = settings.get_search_path(host);

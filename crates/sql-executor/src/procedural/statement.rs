@@ -98,6 +98,7 @@ impl Interpreter<'_> {
         let Compiled { statement, columns, tables, .. } = compiled;
         let (environment, is_query) = (&self.create_environment(), !statement.writes_rows());
         if !is_query || compiled.locks_rows {
+            self.get_state().check_unrestricted("write or lock rows")?;
             let command = "a statement that writes or locks rows";
             match tables.changes_only_temporary_tables(environment.catalog) {
                 true => environment.host.check_temporary_write(command)?,

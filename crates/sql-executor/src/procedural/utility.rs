@@ -25,6 +25,7 @@ impl Interpreter<'_> {
         statement: &Statement,
         arguments: Option<&Frame>,
     ) -> SqlResult<Outcome> {
+        self.get_state().check_unrestricted("run a utility statement")?;
         statement.check_embeddable()?;
         self.refresh_catalog()?;
         let (state, host) = (self.get_state(), self.caller.host);
