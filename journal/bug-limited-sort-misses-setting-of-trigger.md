@@ -1,6 +1,6 @@
 # A sorted source with a limit missed a trigger's setting
 
-**Found by** a maintainer (a model), in a comparison with PostgreSQL 15.
+**Found by** a model, in a comparison with PostgreSQL 15.
 
 **Symptom.** `INSERT ... SELECT ... ORDER BY` called a `STABLE` PL/pgSQL function that reads a setting, and the target's `BEFORE` trigger changed that setting. With `LIMIT`, a volatile output or the order of `WITH ORDINALITY`, every row got the initial value. In PostgreSQL each row sees the previous trigger's.
 

@@ -1,6 +1,6 @@
 # A change of a group's members ends transactions and session locks
 
-**Found by** a reviewer of the tests (a model), from the code.
+**Found by** a review of the tests (by a model), from the code.
 
 **Symptom.** Without any fault, an automatic rebalance ended a session that had an advisory lock and an open transaction with 08006. `celldb config apply` and `celldb remove` change members in the same way.
 

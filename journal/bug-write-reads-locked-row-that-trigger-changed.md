@@ -1,6 +1,6 @@
 # A write read a locked row that its trigger had changed
 
-**Found by** a maintainer (a model), in a comparison with PostgreSQL 15.
+**Found by** a model, in a comparison with PostgreSQL 15.
 
 **Symptom.** `INSERT INTO entry SELECT payer FROM request JOIN account ... FOR UPDATE` posted twice for one payer, if the `BEFORE` trigger changed the account. PostgreSQL locks each row when the insert needs it, and skips one that the statement has changed.
 

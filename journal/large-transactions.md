@@ -63,7 +63,7 @@ An uncached `DELETE` of 8,000 leaves that came from the free list made 6,320 fet
 
 ## Uncached reads
 
-A read waited for its page and only then asked for its read barrier. Both now leave together. On a reserved machine, 3,000 reads took 2.59-2.64 s before and 1.88-1.99 s after, against PostgreSQL's 0.65-0.79 s. The builds differed in other commits too, and `pgbench -i`, which this change cannot affect, also ran a quarter faster in the second session. So these runs do not establish the gain.
+A read waited for its page and only then asked for its read barrier. Both now leave together. On a reserved machine, 3,000 reads took 2.59-2.64 s before and 1.88-1.99 s after, against PostgreSQL's 0.65-0.79 s. The builds differed in other commits too, and `pgbench -i`, which this change cannot affect, also ran a quarter faster in the later runs. So these runs do not establish the gain.
 
 ## pgbench -i
 

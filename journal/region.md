@@ -2,7 +2,7 @@
 
 ## Problem
 
-The target is 40,000 databases and 400,000 requests/s through a zone loss. Before this work, one cell had run on separate machines once, driven by hand, with eight independent clients. Its hottest tenant was therefore far smaller than that of one Zipf distribution over 4,000 databases, which gets 4,500 requests/s.
+The target is 40,000 databases and 400,000 requests/s through a zone loss. Before this work, one cell had run on separate machines once, without a script, with eight independent clients. Its hottest tenant was therefore far smaller than that of one Zipf distribution over 4,000 databases, which gets 4,500 requests/s.
 
 ## The harness
 

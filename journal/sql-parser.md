@@ -1,4 +1,4 @@
-# A hand-written SQL parser
+# A SQL parser of our own
 
 ## Problem
 
@@ -11,9 +11,9 @@ serves thousands of tenants, so it must not panic, overflow the stack or take mo
 **libpg_query** (the `pg_query` crate) is PostgreSQL's own grammar, so it is right by construction. Its build needs libclang, which breaks the
 one-command build on a machine with only gcc. It was not measured.
 
-**sqlparser 0.64** with `PostgreSqlDialect` is pure Rust. It was run beside the hand-written parser in a release build, on a shared AMD EPYC machine.
+**sqlparser 0.64** with `PostgreSqlDialect` is pure Rust. It was run beside our parser in a release build, on a shared AMD EPYC machine.
 
-| Input | Statements | sqlparser | Hand-written |
+| Input | Statements | sqlparser | Ours |
 |---|---|---|---|
 | Conformance corpus, valid statements rejected | 300 | 2 | 0 |
 | `pg_dump` of `tests/migration/payments_schema.sql`, rejected | 51 | 5 | 0 |
@@ -31,7 +31,7 @@ one-command build on a machine with only gcc. It was not measured.
 
 ## Choice
 
-The hand-written parser. The gaps above could be patched in a fork, but the shape of the tree could not: sqlparser's tree is the union of many dialects,
+Our own parser. The gaps above could be patched in a fork, but the shape of the tree could not: sqlparser's tree is the union of many dialects,
 and the binder would have to refuse every foreign field. Ours holds only supported syntax, so an exhaustive `match` cannot drop a clause.
 
 The cost is that valid SQL which we did not think of is 42601 instead of 0A000. The parser lists PostgreSQL's other commands, object kinds and clauses to
