@@ -223,7 +223,7 @@ def check_shadowed_builtin_is_a_difference(servers: Servers) -> None:
 
 def check_late_refusal_leaves_nothing(servers: Servers) -> None:
     """The index is valid syntax, and is refused only after the rows have been copied."""
-    index = "CREATE INDEX refused ON payments (int4range(id, id))"
+    index = "CREATE INDEX refused ON payments (int4multirange(int4range(id, id)))"
     with create_migration(servers, PAYMENTS + index) as migration:
         migration.check_refusal("cannot run CREATE INDEX refused")
         migration.run_on_source("DROP INDEX refused")

@@ -135,8 +135,8 @@ fn reports_syntax_errors_with_character_positions() {
 fn names_unsupported_features() {
     for (text, feature) in [
         ("CREATE OR REPLACE RULE r", "CREATE RULE"),
-        ("CREATE MATERIALIZED VIEW v AS SELECT 1", "a materialized view"),
-        ("CREATE INDEX ON t USING gist (a)", "index method \"gist\""),
+        ("CREATE EVENT TRIGGER e", "CREATE EVENT"),
+        ("CREATE INDEX ON t USING spgist (a)", "index method \"spgist\""),
         ("SELECT a FROM t TABLESAMPLE system (1)", "TABLESAMPLE"),
         ("SELECT a COLLATE \"en_US\"", "collation \"en_US\""),
         ("PREPARE TRANSACTION 'a'", "two-phase commit"),

@@ -47,8 +47,9 @@ impl IdSnapshot {
         output.extend(ids.flat_map(|id| id.to_be_bytes()));
     }
 
-    fn from_last_argument(arguments: &[Value]) -> SqlResult<Self> {
-        Self::parse(arguments.last().and_then(Value::as_str).unwrap_or_default())
+    /// Returns `None` if that argument is null.
+    fn from_last_argument(arguments: &[Value]) -> SqlResult<Option<Self>> {
+        arguments.last().and_then(Value::as_str).map(Self::parse).transpose()
     }
 }
 
@@ -62,19 +63,27 @@ impl fmt::Display for IdSnapshot {
 pub(crate) fn register_functions(registry: &mut Registry) {
     use Implementation::{Scalar, Set};
     use Type::{Bool, PgSnapshot, Xid8};
-    let get_min_id =
-        Scalar(|arguments, _| Ok(Value::Int(IdSnapshot::from_last_argument(arguments)?.min_id)));
-    let get_end_id =
-        Scalar(|arguments, _| Ok(Value::Int(IdSnapshot::from_last_argument(arguments)?.end_id)));
+    let get_min_id = Scalar(|arguments, _| {
+        Ok(IdSnapshot::from_last_argument(arguments)?
+            .map_or(Value::Null, |snapshot| Value::Int(snapshot.min_id)))
+    });
+    let get_end_id = Scalar(|arguments, _| {
+        Ok(IdSnapshot::from_last_argument(arguments)?
+            .map_or(Value::Null, |snapshot| Value::Int(snapshot.end_id)))
+    });
     let is_visible = Scalar(|arguments, _| {
-        let IdSnapshot { end_id, open_ids, .. } = IdSnapshot::from_last_argument(arguments)?;
+        let Some(IdSnapshot { end_id, open_ids, .. }) = IdSnapshot::from_last_argument(arguments)?
+        else {
+            return Ok(Value::Null);
+        };
         let is_visible = |id| Value::Bool(id < end_id && open_ids.binary_search(&id).is_err());
         Ok(arguments[0].as_int().map_or(Value::Null, is_visible))
     });
     let list_open_ids = Set {
         function: |arguments, _| {
-            let ids = IdSnapshot::from_last_argument(arguments)?.open_ids;
-            Ok(Box::new(ids.into_iter().map(|id| Ok(vec![Value::Int(id)]))))
+            let snapshot = IdSnapshot::from_last_argument(arguments)?;
+            let ids = snapshot.into_iter().flat_map(|snapshot| snapshot.open_ids);
+            Ok(Box::new(ids.map(|id| Ok(vec![Value::Int(id)]))))
         },
         columns: &[],
     };

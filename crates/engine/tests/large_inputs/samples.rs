@@ -17,6 +17,8 @@ const LARGE_VALUES: [(&str, &str); 8] = [
 ];
 
 pub fn create_samples(fixture: &Fixture) {
+    fixture.run("CREATE EXTENSION citext");
+    fixture.run("CREATE EXTENSION pg_trgm");
     fixture.run("CREATE TYPE status AS ENUM ('1', '2')");
     for (name, query) in LARGE_VALUES {
         fixture.run(&format!("CREATE TABLE {name} AS SELECT * FROM (SELECT {query}) s (value)"));
@@ -42,6 +44,8 @@ pub fn get_small_value(data_type: Type) -> String {
         Type::Date | Type::Time | Type::Timestamp | Type::Timestamptz => "2024-01-01 12:00",
         Type::Uuid => "00000000000000000000000000000001",
         Type::Inet => "192.0.2.1",
+        Type::Jsonpath => "$.** ? (@ == \"1\")",
+        _ if data_type.get_subtype().is_some() => "(,)",
         Type::PgLsn => "1/A",
         Type::PgSnapshot => "1:3:2",
         _ => "1",
@@ -54,7 +58,7 @@ pub fn list_large_values(data_type: Type) -> Vec<String> {
     let name = get_type_name(data_type);
     let read = |table: &str| format!("(SELECT value::{name} FROM {table})");
     match &*name {
-        "text" | "varchar" | "bpchar" => vec![read("large_text")],
+        "text" | "varchar" | "bpchar" | "citext" => vec![read("large_text")],
         "bytea" => vec![read("large_bytea")],
         "numeric" => vec![read("large_numeric"), "5999.5".into()],
         "int4" => vec!["4000000".into()],

@@ -11,12 +11,14 @@ const OTHER: Type = Void;
 
 /// Missing overloads of implemented names. They take part in overload resolution.
 const OVERLOADS: &[(&str, &[Type])] = &[
-    ("@> <@ && ?| << >> & | # + - * / ~", &[OTHER, OTHER]),
+    ("@> <@ && ?| << >> & | # + - * / ~ &< &> -|-", &[OTHER, OTHER]),
     ("<@", &[AnyElement, OTHER]),
     ("<@", &[AnyNonArray, OTHER]),
     ("@>", &[OTHER, AnyElement]),
     ("@>", &[OTHER, AnyNonArray]),
-    ("age trunc unnest ~", &[OTHER]),
+    ("age trunc unnest ~ isempty lower_inc lower_inf upper_inc upper_inf", &[OTHER]),
+    ("get_bit", &[OTHER, Int4]),
+    ("set_bit", &[OTHER, Int4, Int4]),
     ("~~ !~~ like_escape btrim ltrim rtrim", &[Bytea, Bytea]),
     ("length", &[Bytea, Name]),
     ("%", &[Text, Text]),

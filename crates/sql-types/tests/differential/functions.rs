@@ -23,6 +23,14 @@ const CLOCK_FUNCTIONS: [&str; 6] = [
     "localtime",
     "localtimestamp",
 ];
+const RANGE_TYPES: [Type; 6] = [
+    Type::Int4Range,
+    Type::Int8Range,
+    Type::NumRange,
+    Type::DateRange,
+    Type::TsRange,
+    Type::TstzRange,
+];
 const ORDERED_SET_AGGREGATES: [&str; 3] = ["percentile_cont", "percentile_disc", "mode"];
 
 fn is_operator(name: &str) -> bool {
@@ -72,6 +80,7 @@ fn select_sample_list(function: &Function, index: usize) -> &'static str {
                 "regex_flags"
             }
         }
+        (name, 2) if name.ends_with("range") => "range_bounds",
         ("format", 0) => "format",
         ("decode", 0) => "encoded",
         ("encode" | "decode" | "convert_to" | "convert_from", 1) => "encoding",
@@ -83,7 +92,13 @@ fn select_sample_list(function: &Function, index: usize) -> &'static str {
 impl Oracle {
     /// Replaces the pseudo-types of `function`, and repeats its variadic parameter.
     fn choose_argument_types(&mut self, function: &Function) -> Vec<Type> {
-        let element = *SCALAR_TYPES.choose(&mut self.random).unwrap();
+        let range = function
+            .parameter_types
+            .contains(&Type::AnyRange)
+            .then(|| *RANGE_TYPES.choose(&mut self.random).unwrap());
+        let element = range
+            .and_then(Type::get_subtype)
+            .unwrap_or_else(|| *SCALAR_TYPES.choose(&mut self.random).unwrap());
         let extra_count = if function.is_variadic { self.random.random_range(0..4) } else { 0 };
         let parameters = function.parameter_types;
         let extra_parameters = parameters.last().into_iter().cycle().take(extra_count);
@@ -91,6 +106,7 @@ impl Oracle {
             Type::Any => choose_type(&mut self.random),
             Type::AnyElement | Type::AnyNonArray | Type::AnyCompatible => element,
             Type::AnyArray | Type::AnyCompatibleArray => element.get_array_type().unwrap(),
+            Type::AnyRange => range.unwrap(),
             Type::AnyEnum => Type::Enum(crate::support::ENUM_OID),
             _ => *parameter,
         };
@@ -201,13 +217,14 @@ impl Oracle {
     }
 }
 
+/// The functions of `citext` need its extension, so the conformance tests cover them.
 fn list_testable_functions() -> impl Iterator<Item = &'static Function> {
     list_functions().iter().filter(|function| {
         !CLOCK_FUNCTIONS.contains(&function.name)
-            && !function
-                .parameter_types
-                .iter()
-                .any(|t| matches!(t, Type::Record | Type::Int2Vector | Type::OidVector | Type::Tid))
+            && !function.parameter_types.iter().any(|t| {
+                t.is_citext()
+                    || matches!(t, Type::Record | Type::Int2Vector | Type::OidVector | Type::Tid)
+            })
     })
 }
 
@@ -267,8 +284,18 @@ fn overload_resolution_matches() {
                         "{function:?} {types:?}"
                     );
                 });
-                let arguments: Vec<_> =
-                    types.iter().map(|data_type| format_constant(None, *data_type)).collect();
+                // PostgreSQL evaluates a range's constructor while it plans, and rejects null flags.
+                let get_literal = |index| {
+                    (index == 2 && function.name.ends_with("range")).then_some("[)").filter(|_| {
+                        matches!(
+                            types[index],
+                            Type::Unknown | Type::Text | Type::Varchar | Type::Bpchar | Type::Name
+                        )
+                    })
+                };
+                let arguments: Vec<_> = (0..types.len())
+                    .map(|index| format_constant(get_literal(index), types[index]))
+                    .collect();
                 let sql = format!(
                     "SELECT pg_typeof((SELECT {} LIMIT 0))",
                     format_call(function, &arguments)

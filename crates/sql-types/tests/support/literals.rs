@@ -79,6 +79,8 @@ pub fn generate_literal(data_type: Type, random: &mut StdRng) -> String {
         Interval if is_random => return generate_interval(random),
         Interval => "interval",
         Json | Jsonb => "json",
+        Jsonpath => "jsonpath",
+        _ if let Some(subtype) = data_type.get_subtype() => return generate_range(subtype, random),
         Enum(_) => return (*ENUM_LABELS.choose(random).unwrap()).to_owned(),
         Array(_) if random.random_ratio(1, 5) => "array_text",
         Array(element) => {
@@ -96,6 +98,15 @@ pub fn generate_array(random: &mut StdRng, generate: impl Fn(&mut StdRng) -> Str
         false => format!("\"{}\"", generate(random).replace('\\', "\\\\").replace('"', "\\\"")),
     };
     format!("{{{}}}", (0..element_count).map(generate_element).collect::<Vec<_>>().join(","))
+}
+
+fn generate_range(subtype: Type, random: &mut StdRng) -> String {
+    let [lower, upper] = [(); 2].map(|()| match random.random_ratio(1, 6) {
+        true => String::new(),
+        false => format!("\"{}\"", generate_literal(subtype, random)),
+    });
+    let brackets = *["[)", "[]", "()", "(]"].choose(random).unwrap();
+    format!("{}{lower},{upper}{}", &brackets[..1], &brackets[1..])
 }
 
 fn generate_decimal(random: &mut StdRng) -> String {
