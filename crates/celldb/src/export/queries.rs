@@ -67,6 +67,9 @@ pub const DEPENDENCIES: &str = "
     SELECT objid, refobjid FROM pg_catalog.pg_depend
     WHERE deptype <> 'a' AND (objid <> refobjid OR classid = 'pg_catalog.pg_proc'::regclass)
     UNION ALL
+    SELECT objid, conindid FROM pg_catalog.pg_depend JOIN pg_catalog.pg_constraint k ON k.oid = refobjid
+    WHERE classid = 'pg_catalog.pg_rewrite'::regclass
+    UNION ALL
     SELECT indexrelid, indrelid FROM pg_catalog.pg_index";
 
 /// Returns the OIDs of the enums, domains and relations that define the types that meet `$filter`.
