@@ -165,6 +165,15 @@ def check_unreplicated_change_prevents_cutover(servers: Servers) -> None:
         check_cancelled_import_leaves_nothing(migration)
 
 
+def check_cutover_refreshes_materialized_views(servers: Servers) -> None:
+    script = f"{PAYMENTS} CREATE MATERIALIZED VIEW totals AS SELECT count(*) FROM payments"
+    with create_migration(servers, script) as migration:
+        with follow_source(migration):
+            migration.run_on_source("INSERT INTO payments VALUES (2); REFRESH MATERIALIZED VIEW totals")
+        url = migration.run_import("--follow", "--cutover")
+        assert fetch_rows(url, "TABLE totals") == [(2,)]
+
+
 def check_new_difference_needs_acceptance(servers: Servers) -> None:
     with create_migration(servers, PAYMENTS) as migration:
         with follow_source(migration):
@@ -223,6 +232,7 @@ def main() -> int:
         check_cutover_keeps_every_acknowledged_write,
         check_schema_change_prevents_cutover,
         check_unreplicated_change_prevents_cutover,
+        check_cutover_refreshes_materialized_views,
         check_new_difference_needs_acceptance,
         check_failed_cutover_permits_writes,
         check_dry_run_lists_every_obstacle,

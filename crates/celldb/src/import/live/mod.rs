@@ -34,6 +34,8 @@ const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(60);
 const PREPARE_TARGET: &str = "SET statement_timeout = 0; SET lock_timeout = 0;
     SET idle_in_transaction_session_timeout = 0; SET default_transaction_read_only = off;
     SET default_transaction_isolation = 'read committed'";
+const LIST_MATERIALIZED_VIEWS: &str = "SELECT oid::regclass::text FROM pg_catalog.pg_class c
+    WHERE relkind = 'm' AND relispopulated ORDER BY c.oid";
 /// The cutover relies on its own commits for flushing those of others.
 const PREPARE_SOURCE: &str = "SET client_min_messages = warning; SET synchronous_commit = local";
 
@@ -184,6 +186,7 @@ impl<'a> LiveImport<'a> {
         let reader = connect_to_database(config, &staged.url).await?;
         reader.batch_execute(PREPARE_TARGET).await?;
         snapshot.verify_tables(&reader, &digests).await?;
+        refresh_materialized_views(config, &staged.url).await?;
 
         let mut start_time = None;
         while start_time.is_none_or(|time: Instant| time.elapsed() > MAX_CUTOVER_LAG) {
@@ -221,6 +224,17 @@ impl<'a> LiveImport<'a> {
         })?;
         bail!("{error:#}; the source accepts writes again")
     }
+}
+
+/// The source publishes no rows of them. They have been created in the order of their dependencies.
+async fn refresh_materialized_views(config: &RegionConfig, url: &str) -> anyhow::Result<()> {
+    let client = connect_to_database(config, url).await?;
+    client.batch_execute(PREPARE_TARGET).await?;
+    for row in client.query(LIST_MATERIALIZED_VIEWS, &[]).await? {
+        let name: &str = row.get(0);
+        client.batch_execute(&format!("REFRESH MATERIALIZED VIEW {name}")).await?;
+    }
+    Ok(())
 }
 
 /// Also excludes other runs for as long as the connection lasts.
