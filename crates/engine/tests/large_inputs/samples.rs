@@ -83,6 +83,12 @@ pub fn get_row_value(data_type: Type) -> String {
 
 /// Returns the argument lists in which one argument is large, and the one in which all are.
 pub fn list_large_arguments(types: &[Type]) -> Vec<Vec<String>> {
+    let resolve_type = |data_type: &Type| match data_type {
+        Type::AnyRange => Type::NumRange,
+        Type::AnyElement if types.contains(&Type::AnyRange) => Type::Numeric,
+        _ => *data_type,
+    };
+    let types = Vec::from_iter(types.iter().map(resolve_type));
     let small_values: Vec<_> = types.iter().copied().map(get_small_value).collect();
     let (mut lists, mut all_large) = (Vec::new(), small_values.clone());
     for (index, &data_type) in types.iter().enumerate() {

@@ -180,7 +180,9 @@ pub fn format_domain_check(check: &Check, catalog: &Catalog, style: Style) -> Sq
 }
 
 fn format_key_options(key: &IndexKey, catalog: &Catalog) -> String {
-    let qualifier = if key.has_trigram_class() { catalog.get_extension_qualifier() } else { "" };
+    let is_extension_class =
+        key.has_trigram_class() || key.operator_class.as_deref() == Some("citext_pattern_ops");
+    let qualifier = if is_extension_class { catalog.get_extension_qualifier() } else { "" };
     let operator_class = key.operator_class.as_ref().map(|name| format!(" {qualifier}{name}"));
     operator_class.unwrap_or_default()
         + match (key.is_descending, key.is_nulls_first) {
