@@ -59,6 +59,7 @@ impl TransactionContext {
         let Some(password) = password else { return self.delete_catalog_row(row_id) };
         let scope = self.session.context.get_password_scope().ok_or_else(|| {
             SqlError::unsupported("the password of a role before the cell has format version 7")
+                .with_hint("Run celldb finish-upgrade.")
         })?;
         let stored = StoredPassword { scope, verifier: create_verifier(password)? };
         self.write_catalog_row(row_id, &postcard::to_stdvec(&stored).map_err(SqlError::internal)?)

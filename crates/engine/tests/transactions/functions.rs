@@ -1,4 +1,4 @@
-//! Functions and triggers whose transactions are rebased.
+//! Functions and triggers in concurrent transactions.
 
 use std::time::Duration;
 
