@@ -16,8 +16,11 @@ impl CaseMapping {
     }
 
     pub(crate) fn fold_case(self, text: &str) -> Cow<'_, str> {
-        if text.bytes().all(|byte| byte.is_ascii() && !byte.is_ascii_uppercase()) {
-            return text.into();
+        if self == Self::Ascii || text.is_ascii() {
+            // Unlike `any`, this loop is vectorized.
+            let has_uppercase =
+                text.bytes().fold(false, |found, byte| found | byte.is_ascii_uppercase());
+            return if has_uppercase { text.to_ascii_lowercase().into() } else { text.into() };
         }
         text.chars().map(|character| self.convert_character(character, Case::Lower)).collect()
     }
