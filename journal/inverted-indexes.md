@@ -33,3 +33,24 @@ Indexes that earlier releases recorded have no entries. They get their own metho
 Uncommitted rows are private to their write sets, so a writer cannot find and wait for them as in PostgreSQL. The lock takes that role: whoever holds it sees every row that can conflict in the newest commit. A writer that finds a conflicting row releases the lock before it waits for that row, because a transaction that is changing the row may need the lock, and may end the conflict.
 
 Deferrable keys are exclusion constraints with `=` alone. A unique B-tree cannot hold the temporary duplicates that they allow.
+
+## Times
+
+One client, a release build with cached data, and PostgreSQL 15 without `fsync` or standbys, alternately on one 32-core machine with a load average of about 140. So they show only the large gaps. Searches are medians of 3 to 21 runs, the others ran once, and all answers were equal.
+
+| ms | 10,000 rows | PostgreSQL | 300,000 rows | PostgreSQL |
+|---|---|---|---|---|
+| `jsonb @>`, one match | 1.4 | 0.5 | 2.0 | 0.6 |
+| Array `@>`, a common and a rare element | 1.5 | 0.6 | 1.6 | 0.5 |
+| `LIKE '%c4ca42%'` | 1.4 | 0.5 | 4.8 | 1.1 |
+| A join of 201 rows by `@>` | 5.3 | 2.5 | 6.2 | 37 |
+| Build, `jsonb_path_ops` | 68 | 27 | 1,631 | 1,049 |
+| Build, arrays of two | 50 | 11 | 1,483 | 220 |
+| Build, trigrams of 32 characters | 676 | 185 | 42,209 | 5,172 |
+| Load a third as many rows under an exclusion constraint | 77 | 50 | 4,395 | 4,849 |
+| Refresh a view that groups the table | 7.0 | 6.0 | 57 | 73 |
+| Scan with `jsonb_path_exists` | 27 | 6.1 | 719 | 74 |
+
+A search costs about one quorum round more than on PostgreSQL. The build of a trigram index is the price of one entry per term and row: it sorts and logs nine million entries, which posting lists would compress. A `jsonpath` is stored as its text and parsed for each row; that is the first thing to change in the scan. Neither has been profiled.
+
+The join first took 18 s on 100,000 rows, as an independent tester (a model) found. The planner expected `@>` to match a third of the table, as any unknown function, and preferred a scan. It now expects a rare match.
