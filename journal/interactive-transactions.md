@@ -48,7 +48,7 @@ tags also exempted a transaction's first statement, which the product does not.
 
 | Later series, on the kept rows | Without | With | Kept |
 |---|---|---|---|
-| A sender thread on the owner: `orders` | 1,999, 2,028 | 2,144, 2,219 | Yes |
+| A sender thread on the owner: `orders` | 1,999, 2,028 | 2,144, 2,219 | No: see below |
 | The same: `tpcb`; `orders` at the default level | 4,193; 1,721 | 4,793; 1,655 | |
 | The same: one cold database of the sale, requests/s | 11,728, 11,890 | 14,647, 13,454 | |
 | No batching for a backlog: `orders` with 64 clients | 2,160 | 1,751 | No |
@@ -62,7 +62,13 @@ The sender thread's gain on the cold sale did not show in the final comparison o
 10,654 to 13,380. That comparison also has roles, partitions, the change feed and more gateways, and the cause was not found.
 In a profile of `orders`, the functions of those features have about 1% of the owner's time.
 
-Together, the kept changes give 1.3 to 1.5 times the earlier rate on all three workloads at both levels.
+The thread also polled for 0.5 ms after each `send`, because waking it costs as much as sending. In a full cold cell that took
+3.2 cores: compute nodes used 350 to 367 µs per request instead of 241 to 271. On separate machines, in runs that also differ in
+other commits, the event loops' time fell from about 290 to 246 µs while the processes' rose from 328 to 358, and the busiest
+tenant fell behind either way. The sale's cost outweighs a gain that one comparison did not confirm, so the thread was removed.
+Commit 2ca8b1b1 has it.
+
+With the thread, the changes gave 1.3 to 1.5 times the earlier rate on all three workloads at both levels.
 [The manual](../docs/performance.md) has those runs.
 
 ### Dependencies

@@ -9,7 +9,6 @@ use celldb_engine::{Database, EngineOptions, dedicate_thread};
 use celldb_event_loop::spawn_event_loop;
 use celldb_protocol::DatabaseId;
 use celldb_session::{Reader, SessionServer};
-use celldb_transport::SenderThread;
 use tokio::task::JoinHandle;
 
 /// Readers start at this load of the event loop and this many active sessions of one database.
@@ -54,7 +53,6 @@ impl ReaderPolicy {
 struct RunningReader {
     database: Database,
     sender_task: JoinHandle<()>,
-    _sender_thread: Option<SenderThread>,
 }
 
 impl Drop for RunningReader {
@@ -113,11 +111,8 @@ impl ReaderThread {
             thread.inspect_err(|error| tracing::warn!("cannot start a reader thread: {error}")).ok()
         };
         self.threads = readers.into_iter().filter_map(start_thread).collect();
-        let _sender_thread = SenderThread::start()
-            .inspect_err(|error| tracing::warn!("cannot start the sender thread: {error}"))
-            .ok();
-        let sender_task = tokio::task::spawn_local(sender);
-        self.reader = Some(RunningReader { database, sender_task, _sender_thread });
+        self.reader =
+            Some(RunningReader { database, sender_task: tokio::task::spawn_local(sender) });
     }
 }
 

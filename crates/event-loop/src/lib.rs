@@ -18,4 +18,4 @@ pub use policy::{Load, MAX_BATCH_PERIOD};
 pub use schedule::{Phase, Schedule, compute_delay};
 pub use threads::{build_runtime, run_on_event_loop, spawn_event_loop};
 pub use timer::PreciseTimer;
-pub use waiting::{stop_spinning, yield_core};
+pub use waiting::stop_spinning;

@@ -43,17 +43,6 @@ pub fn stop_spinning() {
     WAITER.with_borrow_mut(Waiter::stop_spinning);
 }
 
-/// Offers the core to other threads, and returns for how long they have used it.
-pub fn yield_core() -> Duration {
-    yield_core_since(Instant::now())
-}
-
-fn yield_core_since(start_time: Instant) -> Duration {
-    thread::yield_now();
-    let yield_time = start_time.elapsed();
-    if yield_time > MAX_UNCONTENDED_YIELD_TIME { yield_time } else { Duration::ZERO }
-}
-
 /// Runs before the runtime blocks until the next event.
 pub(crate) fn begin_wait(now: Instant) {
     WAITER.with_borrow_mut(|waiter| {
@@ -80,7 +69,11 @@ impl Waiter {
     fn spin_once(&mut self, now: Instant) {
         // With a task to run, the runtime collects events without blocking.
         tokio::spawn(async {});
-        self.contended_time += yield_core_since(now);
+        thread::yield_now();
+        let yield_time = now.elapsed();
+        if yield_time > MAX_UNCONTENDED_YIELD_TIME {
+            self.contended_time += yield_time;
+        }
         if self.contended_time > MAX_CONTENDED_TIME {
             self.stop_spinning();
         }

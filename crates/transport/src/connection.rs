@@ -113,7 +113,6 @@ pub(crate) async fn serve<M: Message>(
     if let Err(error) = outbox.set_version::<M>(version) {
         return error;
     }
-    stream.allow_deferred_writes();
     let (reader, writer) = tokio::io::split(stream);
     let Err(error) = tokio::select! {
         biased;

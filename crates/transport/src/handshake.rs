@@ -16,7 +16,6 @@
 //! secret. Each side compares the incarnations once it has verified the other's proof.
 
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use celldb_protocol::encoding::{DecodeError, decode, encode};
@@ -30,7 +29,6 @@ use tokio::net::TcpStream;
 
 use crate::endpoint::{Endpoint, Peer};
 use crate::round_trip::RoundTrip;
-use crate::sender_thread::DeferringSocket;
 use crate::versions::{VersionMismatch, VersionRange};
 use crate::{Channel, Stream, socket};
 
@@ -155,11 +153,9 @@ pub(crate) async fn dial(
         socket::configure_relayed_socket(&socket)?;
     }
     let (_, version) = Preamble::new(endpoint, channel as u8).exchange(&mut socket).await?;
-    let socket = DeferringSocket::new(socket);
-    let writer = Arc::clone(&socket.writer);
     let mut stream = match &endpoint.tls {
-        Some(tls) => Stream::new(tls.connect(&peer.name, socket).await?, writer, version),
-        None => Stream::new(socket, writer, version),
+        Some(tls) => Stream::new(tls.connect(&peer.name, socket).await?, version),
+        None => Stream::new(socket, version),
     };
 
     let hello = Hello {
@@ -197,11 +193,9 @@ pub(crate) async fn authenticate(
     socket: TcpStream,
 ) -> Result<(Stream, Option<NodeId>), HandshakeError> {
     let versions = endpoint.active_version.get_accepted_range();
-    let socket = DeferringSocket::new(socket);
-    let writer = Arc::clone(&socket.writer);
     let mut stream = match &endpoint.tls {
-        Some(tls) => Stream::new(tls.get_acceptor().accept(socket).await?, writer, versions.oldest),
-        None => Stream::new(socket, writer, versions.oldest),
+        Some(tls) => Stream::new(tls.get_acceptor().accept(socket).await?, versions.oldest),
+        None => Stream::new(socket, versions.oldest),
     };
     let hello: Hello = read_step(&mut stream).await?;
     stream.version =

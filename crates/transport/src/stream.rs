@@ -4,7 +4,6 @@ use std::io;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 
 use celldb_protocol::{FormatVersion, NodeId};
@@ -17,7 +16,6 @@ use tokio::time::timeout;
 use crate::endpoint::Endpoint;
 use crate::handshake::{self, HANDSHAKE_TIMEOUT, HandshakeError};
 use crate::round_trip::RoundTrip;
-use crate::sender_thread::Writer;
 use crate::{Channel, MAX_MESSAGE_BYTES, Message, Network, socket};
 
 trait ByteStream: AsyncRead + AsyncWrite + Unpin + Send {}
@@ -26,23 +24,15 @@ impl<T: AsyncRead + AsyncWrite + Unpin + Send> ByteStream for T {}
 /// A connection to a peer, and the version of its messages.
 pub struct Stream {
     socket: Box<dyn ByteStream>,
-    /// That of the TCP socket under `socket`.
-    writer: Arc<Writer>,
     pub(crate) version: FormatVersion,
 }
 
 impl Stream {
     pub(crate) fn new(
         socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-        writer: Arc<Writer>,
         version: FormatVersion,
     ) -> Self {
-        Self { socket: Box::new(socket), writer, version }
-    }
-
-    /// Lets a [`SenderThread`](crate::SenderThread) complete the writes. A drop may then lose some.
-    pub(crate) fn allow_deferred_writes(&self) {
-        self.writer.may_defer.store(true, Ordering::Relaxed);
+        Self { socket: Box::new(socket), version }
     }
 }
 

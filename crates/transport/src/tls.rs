@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use celldb_config::TlsFiles;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::pki_types::pem;
@@ -74,20 +74,20 @@ impl TlsContext {
     }
 
     /// Starts TLS on `socket`, and verifies that the peer is the process `node_name`.
-    pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
+    pub async fn connect(
         &self,
         node_name: &str,
-        socket: S,
-    ) -> io::Result<TlsStream<S>> {
+        socket: TcpStream,
+    ) -> io::Result<TlsStream<TcpStream>> {
         connect_to_node(&self.0.get_current().0, node_name, socket).await
     }
 }
 
-pub(crate) async fn connect_to_node<S: AsyncRead + AsyncWrite + Unpin>(
+pub(crate) async fn connect_to_node(
     connector: &TlsConnector,
     node_name: &str,
-    socket: S,
-) -> io::Result<TlsStream<S>> {
+    socket: TcpStream,
+) -> io::Result<TlsStream<TcpStream>> {
     let name = ServerName::try_from(get_certificate_name(node_name)).map_err(io::Error::other)?;
     connector.connect(name, socket).await
 }
