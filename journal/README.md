@@ -65,7 +65,7 @@ holds, and that some of the entry's mechanisms or figures do not.
 | [physical-layouts](physical-layouts.md) | Where layouts and root pages are stored | |
 | [large-transactions](large-transactions.md) | Staging new pages in the log | Partly SQLite |
 | [table-locks](table-locks.md) | Table locks, reserved pages and concurrent index builds | Partly SQLite and replay |
-| [interactive-transactions](interactive-transactions.md) | Shared increments and the commit rate | |
+| [interactive-transactions](interactive-transactions.md) | What a reply waits for; shared increments | |
 | [concurrent-transactions](concurrent-transactions.md) | Row locks above one writer | Replay |
 | [discarded-runs](discarded-runs.md) | Undoing the effects of a repeated statement | Replay |
 
