@@ -37,8 +37,11 @@ class Host:
         return self.layout.get_data_directory(node).with_suffix(suffix)
 
     def find_pid(self, node: Node) -> int | None:
-        """Returns the process id of `node`, unless it has exited or the id has been reused."""
-        with suppress(FileNotFoundError, ProcessLookupError):
+        """Returns the process id of `node`, unless it has exited or the id has been reused.
+
+        A power loss can leave the file of the id empty.
+        """
+        with suppress(FileNotFoundError, ProcessLookupError, ValueError):
             pid = int(self.get_node_file(node, ".pid").read_text())
             if f"--name={node.name}" in Path(f"/proc/{pid}/cmdline").read_text().split("\0"):
                 return pid
