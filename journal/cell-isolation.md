@@ -129,3 +129,20 @@ The loops' intervals include the overload's and the storm's ratios, so no spill-
 ## Routers per cell, on separate machines
 
 The method was fixed before the run. Two cells have nine servers, three routers and one client machine each. Each serves 1,500 requests/s with cached data, half of them through its routers. The run has 15 rounds with phases of 4 s. The statistic and its bound are those of the second run.
+
+| Path | Fault | Median p99, ms | Paired ratio | Ratio of medians | Ratio of pooled p99s |
+|---|---|---|---|---|---|
+| direct | no fault | 32.0 | 1.013 (0.814-1.283) | 1.010 (0.602-1.466) | 1.217 (0.853-1.602) |
+| direct | overload | 35.6 | 1.067 (0.895-1.252) | 1.123 (0.707-1.694) | 1.277 (0.749-1.771) |
+| direct | reconnect storm | 35.6 | 1.053 (0.943-1.171) | 1.123 (0.810-1.450) | 0.843 (0.717-1.075) |
+| direct | black hole | 26.5 | 1.009 (0.826-1.266) | 0.836 (0.617-1.323) | 0.894 (0.446-1.692) |
+| direct | zone dark | 38.1 | 1.186 (0.991-1.432) | 1.204 (0.925-1.807) | 1.106 (0.880-1.276) |
+| direct | bad configuration | 33.5 | 0.889 (0.741-1.042) | 1.059 (0.689-1.537) | 0.809 (0.600-1.155) |
+| router | no fault | 61.7 | 1.076 (0.938-1.236) | 1.095 (0.719-1.339) | 1.088 (0.771-1.766) |
+| router | overload | 58.6 | 0.994 (0.872-1.143) | 1.041 (0.885-1.327) | 1.123 (0.814-1.355) |
+| router | reconnect storm | 51.5 | 1.026 (0.905-1.148) | 0.914 (0.759-1.280) | 1.029 (0.821-1.207) |
+| router | black hole | 50.2 | 0.871 (0.689-1.086) | 0.891 (0.622-1.292) | 0.819 (0.533-1.161) |
+| router | zone dark | 68.1 | 1.084 (0.931-1.244) | 1.209 (0.975-1.415) | 0.860 (0.602-1.073) |
+| router | bad configuration | 64.3 | 0.984 (0.865-1.118) | 1.141 (0.882-1.415) | 0.836 (0.715-1.000) |
+
+Only two of the ten cases are established, and the control without a fault is not. No interval lies above 1. The hypervisor withheld about one core from cell B's machines throughout, and its p99 was twice that of the earlier runs. The overload had the script's default of ten times 1,500 requests/s, half of the earlier runs'. A quieter host or about 60 rounds would be needed.

@@ -68,7 +68,16 @@ Tried without a gain:
 
 ## Ten cells
 
-The figures are in [docs/region.md](../docs/region.md).
+These runs had cached data and the first release's engine. [time-breakdown.md](time-breakdown.md) has the later ones with cold data.
+
+| One node per machine of 4 cores | 1 cell | 3 cells | 10 cells, run 1 | 10 cells, run 2 |
+|---|---|---|---|---|
+| Stall, s | 1.12 | 1.22-1.43 | 1.10-2.69 | 1.02-1.61 |
+| At the dark gateways, whose clients had a timeout of 3 s | 4.15 | 3.67-3.74 | 3.54-4.82 | 3.36-4.52 |
+| Stall after one more log node, s | 4.52 | 4.72-5.05 | 4.65-7.21 | |
+| Pipelined p99 without a fault, ms | 44 | 34-46 | 28-69 | 26-87 |
+| CPU per request of log, compute, gateway, µs | 95, 182, 72 | 104, 183, 69 | 111, 192, 74 | |
+| The same with a zone gone | 72, 153, 61 | 79, 155, 58 | 86, 163, 63 | |
 
 - The first ten-cell run used 6 hosts of 6 cores per zone, which had given 1.11 s with one cell. Its worst cell took 2.97 s. One cell is one sample; ten draw ten sets of machines and hot spots, and the target is about the worst of them.
 - I expected one node per machine to close that gap. It lowered p99 without a fault from 40-1,483 ms to 28-69 ms, but the worst stall only to 2.69 s, and to 1.61 s in the next run on the same machines. The hypervisor withheld 129 µs per request during the first of those faults and 85 µs during the second.

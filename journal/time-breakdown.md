@@ -8,6 +8,69 @@ One 32-core machine does not hold a full cold cell at its peak, and its nodes sh
 2. Do ten such cells hold 400,000 requests/s through a zone loss (T9), at 90% of one cell's throughput per core?
 3. Does P5 hold with routers per cell? Two cells answer that.
 
+## Ten cells, at `e758810d`
+
+This is the full size: 40,000 databases with cold data, 400,000 requests/s, TLS and an S3 archive, on 480 servers and 60 client machines of the kind [below](#one-cell-at-2969102d). The compute nodes of this commit had a sender thread, which was removed afterwards. The figures are from one load and one run of `zone-outage --proxy`, whose rate rose over the first 10 s of the warm-up. No answer was wrong. 322 requests of one tenant failed, and payments took over 30 s in three cells.
+
+| | Load of 180 million payments | Steady sale, 15 s | Failover, and 30 s without the zone | Return, 15 s |
+|---|---|---|---|---|
+| **Time** | 220 s, and 151 s more to repeat three failed databases | p50 of a look-up 23 ms, for 749 µs of CPU per request | Takeovers 0.47 s; longest payment 34 s | Eight cells healthy at 13 s, two not |
+| **Limit**, counted as below | 4 s | 6.5 ms, and 85 µs | 0.16 s | 0.3 s |
+| What finishes | A client machine's databases | | A compute node's takeovers | A returned node gets a group |
+| Half, 90%, last | 65, 160, 220 s; of databases 24, 30, 220 s | | 0.24, 0.33, 0.47 s | 6.3, 9.4, 14.8 s |
+| Longest payment of a client machine: half, 90%, last | | 1.0, 3.5, 15 s | 4.9, 17, 34 s | 6.2, 25, 41 s |
+| Requests/s | | 398,620 | 385,653 | 391,607 |
+| Pipelined p50, p99 | | 32 ms, 3.9 s | 55 ms, 12 s | 60 ms, 35 s |
+| Look-up p50, p99 | | 23 ms, 3.9 s | 38 ms, 12 s | 44 ms, 35 s |
+| Computing | 17% | 13% | 17% | 15% |
+| Sending, in the nodes and outside them | 5% and 23% | 6% and 33% | 8% and 34% | 6% and 32% |
+| Disk, in the kernel and in I/O wait | 3% and 2% | 1% and 2% | 2% and 2% | 2% and 2% |
+| Withheld by the hypervisor | 5% | 4% | 4% | 4% |
+| Idle | 46% | 40% | 33% | 40% |
+| Event loops busy, median: log, compute, gateway | 63, 88, 15% | 44, 71, 52% | 60, 82, 66% | 57, 73, 52% |
+| Waiting for | The compute nodes' event loops, and then one connection per database | Packets: an owner holds a round trip for 7 of the 23 ms, and a page thread a fetch for 1.1 ms | The compute nodes' event loops, and a free connection of the client's pool | The same, and page threads that catch up: 23 ms per fetch at the 90th percentile of the nodes |
+| Why the last were last | More work: the largest databases. Three waited for pages after a handoff | A slower machine: the last cell had an owner with 0.9 cores withheld | More work: owners at 6,600-9,250 round trips/s. Two more had 0.7 and 1.4 cores withheld | Those tenants' backlogs |
+
+Here the kernel time of all threads of compute nodes and gateways counts as sending. The load's times leave out the three client machines that failed.
+
+### All runs
+
+The longest payment is that of each phase, over the cells. All pools have 300 connections for the busiest tenant unless a row says otherwise. Every audit passed.
+
+| Commit | Cells | Run | Before, s | Zone dark, s | Plus a log node, s | Afterwards, s | Failed |
+|---|---|---|---|---|---|---|---|
+| `2969102d` | 1 | Printed URL | 7.3 | 36 | | 42 | 103,509 |
+| | 1 | Proxy | 5.4 | 13 | | 21 | 0 |
+| | 1 | Proxy, power loss | 22 | 26 | 30 | 30 | 0 |
+| With a first, ineffective [login fix](reconnect-storms.md#a-zone-loss-at-peak-on-separate-machines) | 1 | Printed URL | 18 | 41 | | 42 | 29,385 |
+| | 1 | Proxy, pool of 800, no fault | 55 | | | | 88,491 |
+| With the login fix | 1 | Printed URL | 18 | 29 | | 33 | 0 |
+| | 1 | Proxy, pool of 800 | 21 | 26 | | 28 | 0 |
+| `e758810d` | 10 | Proxy | 1.0-15 | 4.1-34 | | 5.9-41 | 322 |
+| | 10 | Printed URL | 1.1-9.8 | 6.4-19 | | 3.5-28 | 0 |
+| | 10 | Proxy, power loss, half the rate | 0.3-1.2 | 0.9-1.8 | 2.9-13 | 0.6-22 | 0 |
+| | 1 | Proxy | 2.1 | 11 | | 12 | 0 |
+| | 1 | Proxy, power loss | 3.5 | 7.2 | 18 | 34 | 0 |
+
+The first seven rows share machines, of which two or more lost over a core to the hypervisor in the later runs, and they had no ramp. So the rows do not compare commits. Three more runs gave no result, because a client host was not ready in time. In the first two runs with a power loss the zone stayed down, since the script could not read its empty files of process ids. In the third it restarted 44 s after the loss, and had caught up 39 s later.
+
+The [second release](page-fetches.md#runs) stalled for 1.9-5.2 s on 24 machines of 5 cores, without TLS or the archive. It was not run again beside this one, so the cause of the difference is not known.
+
+### What stands in the way of the limit
+
+| Obstacle | Measurement | What would remove it |
+|---|---|---|
+| All writes of a database run on one event loop | The busiest tenant needs 7,200 round trips/s, and most saturated owners serve 5,500-7,400. Their profile is flat, with no symbol above 5%. A pool of 800 connections did not help. At half the rate, eight of ten cells meet the stall target | Writing sessions on several threads |
+| A node never gives its heaviest group away, even on a slow machine | An owner with 1.4 cores withheld made no handoff in 25 s, in two runs, while a hot tenant fell 18-21 s behind | Reporting each node's speed with its load |
+| The proxy keeps using a slow gateway | With 1.5 cores withheld from one gateway, all six client machines had tenants 10-22 s behind before any fault. That cause is inferred | Ranking gateways by their latency |
+| Packets | 10 per request, and 1,200 µs outside the nodes. With a zone dark, event loops wait for a core for 170 µs per request, beside 410 µs of running | A hardware network, and one process per machine with shared connections |
+| A lost log node after a lost zone | No client machine that was examined paused for less than 2.3 s, and a hot tenant took over 30 s to catch up at half the rate | A shorter wait before the repair |
+| Fetches are uneven | With a zone dark, a cell's busiest log node served 4,400-7,500 fetches/s, and its least busy one 13-450 | Placing page replicas by load |
+| A bulk insert fetches uncached pages one at a time | After a handoff, a loading database fetched 13,500 pages in 22 s for 0.3 s of CPU, and its transaction outlasted a timeout of 40 s. Serial fetches are inferred from that ratio | Prefetching beyond 64 searches |
+| The load has one connection per database | 90% of the databases take 30 s, and the largest up to 220 s | Several connections in the loader |
+
+The capacity check's constants were left alone. Its gateway and log figures cover what was measured. The compute node's event loop took 277 µs per request without the sender thread and 246 µs with it, against a planned 240 µs; the release's profile has [saved 20-27%](release-build.md#measurements) of a compute node's CPU, but did not run here. More compute nodes would not help the tenant that sets the stall.
+
 ## One cell, at `2969102d`
 
 This is a tenth of the region: 4,000 databases with cold data, 40,000 requests/s, TLS, and an S3 archive. The 48 servers have 3 virtual AMD EPYC cores and one node each: 18 log nodes, 21 compute nodes and 9 gateways. Six more machines run the clients. An idle round trip takes 1.3-2.2 ms, and a disk writes 1.1-1.3 GB/s. Packets pass through user-space tunnels that use the machines' own cores. Speed varies between machines and runs. The build is `cargo build --release`, without a profile.
