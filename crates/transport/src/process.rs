@@ -59,7 +59,11 @@ impl ProcessMonitor {
             (100.0 * (cpu_time - self.last_sample.1).div_duration_f64(elapsed)) as u32;
         self.last_sample = (time, cpu_time);
         let total_count = count_device_operations();
-        let new_count = total_count.saturating_sub(self.device_operation_counts.0);
+        let new_count = match self.device_operation_counts.0 {
+            // The device was not monitored yet, and its counter includes all operations since the boot.
+            0 => 0,
+            previous_count => total_count.saturating_sub(previous_count),
+        };
         self.device_operation_counts =
             (total_count, (new_count as f64 / elapsed.as_secs_f64()) as u64);
         metrics::counter!("celldb_process_cpu_milliseconds_total")
