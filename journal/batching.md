@@ -97,7 +97,7 @@ Each node spaced its rounds or flushes from its own last one, so a payment waite
 
 The nap is a sleep of a log node after the first message of a period, meant to collect the others with one wake-up. It saved nothing and cost 0.4 ms, and was dropped. I had estimated that alignment would save 45 µs. It saves 10 to 20, about as much as two machines differ, and takes about 0.9 ms off the median payment. Every row that is cheaper by more than the noise leaves no margin under the objective, so the periods stay.
 
-The runs with a p99 of hundreds of milliseconds were not explained at the time. Later runs with a count of the time for which the host withheld CPUs suggest the cause: see "When the host withholds CPU" in `docs/performance.md`.
+The runs with a p99 of hundreds of milliseconds were not explained at the time. Later runs with a count of the time for which the host withheld CPUs suggest the cause: see "When the host withholds CPU" in `docs/performance.md` of commit `2969102d`.
 
 ## What did not help
 

@@ -1,6 +1,6 @@
 # The new page path with cold data, on one machine
 
-All runs used a reserved 32-core AMD EPYC virtual machine with one ext4 disk. [performance.md](../docs/performance.md#cold-data) has the commands that are not given here. No completed run had a wrong answer. The p99 of a phase is the median of its seconds.
+All runs used a reserved 32-core AMD EPYC virtual machine with one ext4 disk. `docs/performance.md` of commit `2969102d` has the commands that are not given here. No completed run had a wrong answer. The p99 of a phase is the median of its seconds.
 
 ## The full model, at 4fde9ab
 

@@ -98,7 +98,7 @@ measured. It now follows the child pointers of the parent page. Wall millisecond
 | `DROP TABLE` of 300,000 rows with that index | 2,004 | 321 |
 | The whole table forwards, as the first query after a restart | 240 | 419 |
 
-The last row is the case that the old rule served; [the quiet machine's figure](../docs/performance.md#other-workloads) for it is the one to trust.
+The last row is the case that the old rule served; the quiet machine's figure for it, in `docs/performance.md` of commit `2969102d`, is the one to trust.
 
 ## Still slow
 

@@ -33,7 +33,7 @@ One database should serve 36,000 requests/s of the sale with cold data, which le
 
 ## Result
 
-A saturated cold database serves 12,100 to 12,600 requests/s instead of 8,200 to 9,200, in [three alternating runs](../docs/performance.md#one-cold-database) on an idle machine. The host withheld under 2 CPU seconds in each. That compares two commits, so it includes the [smaller changes](native-engine-cost.md#a-busy-database-with-cold-data) and those to log nodes, polling and admission. The readers were not timed by themselves: on the shared machine one binary served between 2,800 and 5,400 requests/s, which hid any difference.
+A saturated cold database serves 12,100 to 12,600 requests/s instead of 8,200 to 9,200, in three alternating runs on an idle machine. The host withheld under 2 CPU seconds in each. That compares two commits, so it includes the [smaller changes](native-engine-cost.md#a-busy-database-with-cold-data) and those to log nodes, polling and admission. The readers were not timed by themselves: on the shared machine one binary served between 2,800 and 5,400 requests/s, which hid any difference.
 
 The owner now has about 80 µs per request. In its profile at saturation, payments took 60% before the smaller changes, dispatch 12%, sockets 11%, the driver 7% and fetches 4%. Payments alone thus exceed the 28 µs of the target, even with the 1.3 times of a profile-guided build. Only writing sessions on several threads can reach it, and the commit's 25% would then fill most of the budget.
 
