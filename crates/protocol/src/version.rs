@@ -22,7 +22,7 @@ thread_local! {
 impl FormatVersion {
     /// The oldest version with which this release can share a cell.
     pub const OLDEST: Self = Self(5);
-    pub const NEWEST: Self = Self(7);
+    pub const NEWEST: Self = Self(8);
 
     /// Appends the encoding of `value` in this version to `output`.
     pub fn encode_into<T: Serialize + ?Sized>(self, value: &T, output: &mut Vec<u8>) {
