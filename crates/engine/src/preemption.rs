@@ -13,7 +13,9 @@ use celldb_sql_types::{
 use celldb_transaction::SharedAccess;
 
 use crate::interrupt::Interrupt;
-use crate::workers::{WorkerSet, check_job_cancellation, find_job_account, is_worker_thread};
+use crate::workers::{
+    WorkerSet, check_job_cancellation, find_job_account, is_worker_thread, record_job_failure,
+};
 
 struct Scope {
     interrupt: Rc<Interrupt>,
@@ -24,11 +26,6 @@ struct Scope {
 thread_local! {
     /// It belongs to the running coroutine.
     static SCOPE: Cell<Option<Scope>> = const { Cell::new(None) };
-}
-
-thread_local! {
-    /// The argument of [`fail_statement`] on a worker, which has no [`Scope`].
-    static WORKER_ERROR: Cell<Option<SqlError>> = const { Cell::new(None) };
 }
 
 /// Runs `function`, which yields in [`count_steps`](celldb_sql_types::count_steps) and waits for workers. If either has failed, so
@@ -119,7 +116,7 @@ fn find_interrupt() -> Option<Rc<Interrupt>> {
 /// Makes [`run_preemptible`] fail, for a caller that cannot return `error`.
 pub(crate) fn fail_statement(error: SqlError) {
     if is_worker_thread() {
-        WORKER_ERROR.set(Some(error));
+        record_job_failure(error);
     } else {
         let _ = check_scope(|_| Err(error));
     }

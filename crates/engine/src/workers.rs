@@ -15,6 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::coroutine::{STACK_SIZE, block_on};
 use crate::interrupt::Interrupt;
+use crate::preemption::fail_statement;
 
 /// For one database. An abandoned job counts until it has ended.
 const MAX_WORKER_COUNT: usize = 4;
@@ -36,6 +37,8 @@ struct JobControl {
 
 thread_local! {
     static CURRENT_JOB: OnceCell<JobControl> = const { OnceCell::new() };
+    /// The first error that the job could not return.
+    static JOB_FAILURE: Cell<Option<SqlError>> = const { Cell::new(None) };
     static JOB_DATABASE: Cell<Option<DatabaseId>> = const { Cell::new(None) };
 }
 
@@ -51,6 +54,11 @@ pub fn dedicate_thread(database: DatabaseId) {
 
 pub(crate) fn is_worker_thread() -> bool {
     CURRENT_JOB.with(|job| job.get().is_some())
+}
+
+/// Makes `error` fail the statement of the calling thread's job, when that job ends.
+pub(crate) fn record_job_failure(error: SqlError) {
+    JOB_FAILURE.set(JOB_FAILURE.take().or(Some(error)));
 }
 
 /// Returns the database of the running job that has started last.
@@ -95,8 +103,9 @@ impl WorkerSet {
         let thread = create_builder().spawn(body).map_err(|error| {
             sql_error!(INSUFFICIENT_RESOURCES, "cannot start a worker thread: {error}")
         })?;
-        if handle.wait(interrupt)?.is_err() {
-            thread.join().unwrap_or_else(|panic| resume_unwind(panic));
+        match handle.wait(interrupt)? {
+            Ok(failure) => failure.into_iter().for_each(fail_statement),
+            Err(_) => thread.join().unwrap_or_else(|panic| resume_unwind(panic)),
         }
         Ok(())
     }
@@ -108,8 +117,9 @@ impl WorkerSet {
         let (body, mut handle) = self.prepare_job(&mut *job, permit, false);
         let has_run = thread::scope(|scope| {
             let Ok(thread) = create_builder().spawn_scoped(scope, body) else { return false };
-            if handle.wait(interrupt).unwrap_or_else(|_| block_on(handle.completion)).is_err() {
-                thread.join().unwrap_or_else(|panic| resume_unwind(panic));
+            match handle.wait(interrupt).unwrap_or_else(|_| block_on(handle.completion)) {
+                Ok(failure) => failure.into_iter().for_each(fail_statement),
+                Err(_) => thread.join().unwrap_or_else(|panic| resume_unwind(panic)),
             }
             true
         });
@@ -140,7 +150,7 @@ impl WorkerSet {
             CURRENT_JOB.with(|current| drop(current.set(control)));
             job();
             drop(permit);
-            let _ = completion_sender.send(());
+            let _ = completion_sender.send(JOB_FAILURE.take());
         };
         (body, handle)
     }
@@ -149,13 +159,16 @@ impl WorkerSet {
 /// The statement's side of a job.
 struct JobHandle {
     cancellation: Arc<OnceLock<SqlError>>,
-    /// Fails if the job has panicked.
-    completion: oneshot::Receiver<()>,
+    /// Has the error of [`record_job_failure`]. Fails if the job has panicked.
+    completion: oneshot::Receiver<Option<SqlError>>,
 }
 
 impl JobHandle {
     /// Waits for `completion`, or passes a cancellation on to the job and fails.
-    fn wait(&mut self, interrupt: &Interrupt) -> SqlResult<Result<(), oneshot::error::RecvError>> {
+    fn wait(
+        &mut self,
+        interrupt: &Interrupt,
+    ) -> SqlResult<Result<Option<SqlError>, oneshot::error::RecvError>> {
         interrupt.wait(&mut self.completion).inspect_err(|error| {
             self.cancellation.get_or_init(|| error.clone());
         })

@@ -1,6 +1,8 @@
 //! Composite types. A value of one is a record with its fields.
 
-use celldb_sql_types::Type;
+use std::collections::BTreeMap;
+
+use celldb_sql_types::{FieldTypes, Type};
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, Column, Object, ObjectKey, Oid, TypeDescriptor, get_row_type_owner};
@@ -37,6 +39,25 @@ impl Catalog {
     /// Returns the composite type of `descriptor`, or of its elements.
     pub fn find_stored_composite(&self, descriptor: TypeDescriptor) -> Option<&Composite> {
         self.find_composite(descriptor).or_else(|| self.find_element_composite(descriptor))
+    }
+
+    /// Returns the types of the fields of `descriptor`, if it is a composite type or an array of one.
+    pub fn find_field_types(&self, descriptor: TypeDescriptor) -> Option<FieldTypes> {
+        let mut composites = vec![self.find_stored_composite(descriptor)?];
+        let (mut indexes, mut types) = (BTreeMap::new(), Vec::new());
+        while let Some(composite) = composites.get(types.len()).copied() {
+            let describe_field = |field: &Column| {
+                let nested_index = self.find_stored_composite(field.get_type()).map(|nested| {
+                    *indexes.entry(nested.id).or_insert_with(|| {
+                        composites.push(nested);
+                        composites.len() - 1
+                    })
+                });
+                (field.data_type, nested_index)
+            };
+            types.push(composite.fields.iter().map(describe_field).collect());
+        }
+        Some(FieldTypes(types))
     }
 
     /// Returns whether a value of `descriptor` has a field, at any depth, of an enum or of an array of

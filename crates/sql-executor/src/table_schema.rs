@@ -22,6 +22,9 @@ pub fn create_table_schema(table: &Table, catalog: &Arc<Catalog>) -> SqlResult<A
         .columns
         .iter()
         .map(|column| ColumnSchema { id: column.id as u32, data_type: column.data_type });
+    let composite_columns = table.columns.iter().enumerate().filter_map(|(index, column)| {
+        Some((index, Arc::new(catalog.find_field_types(column.get_type())?)))
+    });
     let indexes =
         table.indexes.iter().filter(|index| index.is_built() && !table.is_rowid_index(index));
     Ok(Arc::new(TableSchema {
@@ -29,6 +32,7 @@ pub fn create_table_schema(table: &Table, catalog: &Arc<Catalog>) -> SqlResult<A
         is_temporary: catalog.is_temporary(table.id),
         published: catalog.describe_published_table(table).map(Arc::new),
         columns: columns.collect(),
+        composite_columns: composite_columns.collect(),
         row_id_column: table.rowid_column_id.map(|id| table.get_column_index(id)).transpose()?,
         indexes: indexes
             .map(|index| create_index_schema(table, index, catalog))

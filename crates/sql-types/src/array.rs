@@ -4,14 +4,13 @@ use std::iter::Peekable;
 use std::str::Chars;
 
 use crate::codec::text::{is_space, trim_spaces};
-use crate::compare::compare_untyped;
 use crate::function::into_rows;
 use crate::function::registry::Registry;
 use crate::text::join_strings;
-use crate::value::check_element_count;
+use crate::value::{check_element_count, check_value_size};
 use crate::{
-    Context, SqlError, SqlResult, TimeContext, TimeZone, Type, Value, count_steps, format_text,
-    parse_text,
+    Context, SqlError, SqlResult, TimeContext, TimeZone, Type, Value, compare_values, count_steps,
+    format_text, parse_text, test_equality,
 };
 
 pub(crate) fn parse(
@@ -109,19 +108,19 @@ pub(crate) fn write(elements: &[Value], time_zone: &TimeZone, output: &mut Vec<u
     output.push(b'}');
 }
 
-fn is_same(element: &Value, target: Option<&Value>) -> bool {
-    compare_untyped(element, target.unwrap_or(&Value::Null)).is_eq()
+fn is_same(element: &Value, target: Option<&Value>) -> SqlResult<bool> {
+    test_equality(element, target.unwrap_or(&Value::Null), Type::Unknown)
 }
 
-fn contains_element(array: &[Value], target: &Value) -> bool {
-    !target.is_null() && array.iter().any(|element| is_same(element, Some(target)))
+fn contains_element(array: &[Value], target: &Value) -> SqlResult<bool> {
+    Ok(!target.is_null() && find_indexes(array, Some(target)).next().transpose()?.is_some())
 }
 
 /// Returns whether one of `targets` is in `array`, or is not if `is_present` is false.
 fn has_target(array: &[Value], targets: &[Value], is_present: bool) -> SqlResult<bool> {
     for target in targets {
         count_steps(array.len())?;
-        if contains_element(array, target) == is_present {
+        if contains_element(array, target)? == is_present {
             return Ok(true);
         }
     }
@@ -129,8 +128,10 @@ fn has_target(array: &[Value], targets: &[Value], is_present: bool) -> SqlResult
 }
 
 /// Returns the one-based indexes of the elements that are not distinct from `target`.
-fn find_indexes(array: &[Value], target: Option<&Value>) -> impl Iterator<Item = i64> {
-    (1..).zip(array).filter(move |(_, element)| is_same(element, target)).map(|(index, _)| index)
+fn find_indexes(array: &[Value], target: Option<&Value>) -> impl Iterator<Item = SqlResult<i64>> {
+    (1..).zip(array).filter_map(move |(index, element)| {
+        is_same(element, target).map(|is_match| is_match.then_some(index)).transpose()
+    })
 }
 
 fn find_index_from(
@@ -143,7 +144,9 @@ fn find_index_from(
     }
     let start = start
         .ok_or_else(|| sql_error!(NULL_VALUE_NOT_ALLOWED, "initial position must not be null"))?;
-    Ok(find_indexes(array, target).find(|index| *index >= start))
+    find_indexes(array, target)
+        .find(|index| !matches!(index, Ok(index) if *index < start))
+        .transpose()
 }
 
 /// Returns the length of `dimension`. An empty array has no dimensions.
@@ -159,9 +162,23 @@ fn wrap_element(element: Option<&Value>) -> Option<&[Value]> {
     Some(std::slice::from_ref(element.unwrap_or(&Value::Null)))
 }
 
-fn replace_elements(array: &[Value], old: Option<&Value>, new: Option<&Value>) -> Vec<Value> {
-    let new = new.unwrap_or(&Value::Null);
-    array.iter().map(|element| if is_same(element, old) { new } else { element }).cloned().collect()
+/// Removes the elements that are not distinct from `old` if `new` is `None`.
+fn replace_elements(
+    array: &[Value],
+    old: Option<&Value>,
+    new: Option<&Value>,
+) -> SqlResult<Vec<Value>> {
+    let (mut elements, mut added_bytes) = (Vec::with_capacity(array.len()), 0);
+    for element in array {
+        if !is_same(element, old)? {
+            elements.push(element.clone());
+        } else if let Some(new) = new {
+            added_bytes += new.get_size().saturating_sub(element.get_size());
+            check_value_size(added_bytes)?;
+            elements.push(new.clone());
+        }
+    }
+    Ok(elements)
 }
 
 fn trim_elements(array: &[Value], count: i64) -> SqlResult<&[Value]> {
@@ -172,7 +189,7 @@ fn trim_elements(array: &[Value], count: i64) -> SqlResult<&[Value]> {
 }
 
 /// Searches as PostgreSQL does, so that unsorted `thresholds` give the same answer too.
-fn find_bucket(value: &Value, thresholds: &[Value]) -> SqlResult<usize> {
+fn find_bucket(value: &Value, thresholds: &[Value], context: &dyn Context) -> SqlResult<usize> {
     if thresholds.iter().any(Value::is_null) {
         return Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "thresholds array must not contain NULLs"));
     }
@@ -183,7 +200,7 @@ fn find_bucket(value: &Value, thresholds: &[Value]) -> SqlResult<usize> {
     let (mut low, mut high) = (0, thresholds.len());
     while low < high {
         let middle = low.midpoint(high);
-        if compare_untyped(value, &thresholds[middle]).is_lt() {
+        if compare_values(value, &thresholds[middle], Type::Unknown, context)?.is_lt() {
             high = middle;
         } else {
             low = middle + 1;
@@ -237,20 +254,20 @@ pub(crate) fn register_functions(registry: &mut Registry) {
         "array_dims"(array: AnyArray) -> Nullable<Text> =
             get_length(array, 1).map(|length| format!("[1:{length}]"));
         "array_position"(array: AnyCompatibleArray, target: Nullable<AnyCompatible>)
-            -> Nullable<Int4> = find_indexes(array, target).next();
+            -> Nullable<Int4> = find_indexes(array, target).next().transpose()?;
         "array_position"(
             array: AnyCompatibleArray, target: Nullable<AnyCompatible>, start: Nullable<Int4>
         ) -> Nullable<Int4> = find_index_from(array, target, start)?;
         "array_positions"(array: AnyCompatibleArray, target: Nullable<AnyCompatible>)
-            -> Int4Array = find_indexes(array, target).map(Value::Int).collect::<Vec<_>>();
+            -> Int4Array = find_indexes(array, target)
+                .map(|index| index.map(Value::Int)).collect::<SqlResult<Vec<_>>>()?;
         "array_remove"(array: AnyCompatibleArray, target: Nullable<AnyCompatible>)
-            -> AnyCompatibleArray =
-            array.iter().filter(|element| !is_same(element, target)).cloned().collect::<Vec<_>>();
+            -> AnyCompatibleArray = replace_elements(array, target, None)?;
         "array_replace"(
             array: AnyCompatibleArray, old: Nullable<AnyCompatible>, new: Nullable<AnyCompatible>
-        ) -> AnyCompatibleArray = replace_elements(array, old, new);
-                "width_bucket"(value: AnyCompatible, thresholds: AnyCompatibleArray) -> Int4 =
-            find_bucket(value, thresholds)?;
+        ) -> AnyCompatibleArray = replace_elements(array, old, new.or(Some(&Value::Null)))?;
+        "width_bucket"(value: AnyCompatible, thresholds: AnyCompatibleArray) -> Int4 =
+            find_bucket(value, thresholds, context)?;
         "trim_array"(array: AnyArray, count: Int4) -> AnyArray = trim_elements(array, count)?;
         #[Stable] "array_to_string"(array: AnyArray, separator: Text) -> Text =
             join_elements(array, separator, None, context)?;

@@ -203,8 +203,8 @@ fn convert_value(value: Value, target: Type, context: &dyn Context) -> SqlResult
         }
         (V::Time(micros), _) => V::Interval(Interval::from_micros(micros)),
         (V::Interval(interval), _) => V::Time(interval.micros.rem_euclid(MICROS_PER_DAY)),
-        (V::Json(text), _) => V::Jsonb(Jsonb::parse(&text)?.into()),
-        (V::Jsonb(json), _) => return convert_jsonb(&json, target, context),
+        (V::Json(text), _) => V::Jsonb(crate::JsonbDocument::parse(&text)?),
+        (V::Jsonb(json), _) => return convert_jsonb(json.get_root()?, target, context),
         (value, _) => return Err(value.create_mismatch_error()),
     })
 }

@@ -54,7 +54,7 @@ pub use codec::collation::Collation;
 pub use codec::spill::{read_spilled, write_spilled};
 pub use codec::storage::{StoredValue, decode_storage, encode_storage};
 pub use codec::text::{decode_utf8, format_text, parse_text, write_text};
-pub use compare::{are_equal, compare_values, create_record_key, hash_value};
+pub use compare::{are_equal, compare_for_sort, compare_values, hash_value, test_equality};
 pub use context::{Context, FixedTimeContext, TimeContext};
 pub use data_type::{Category, ElementOid, FIRST_USER_OID, Type};
 pub use datetime::{Date, Interval, IntervalStyle, TimeZone, Timestamp, list_time_zones};
@@ -79,7 +79,7 @@ pub use offload::{
     run_with_cost, set_workers, should_offload,
 };
 pub use range::Range;
-pub use record::{build_record, split_record};
+pub use record::{FieldHeader, FieldTypes, Record, build_record, split_record};
 pub use sql_state::SqlState;
 pub use terms::{Term, TermClass, TermKey};
 pub use text::CaseMapping;

@@ -1,15 +1,68 @@
-//! Anonymous rows, which can be printed and converted to JSON.
+//! Rows as values, which can be compared, printed and converted to JSON.
+
+use std::ops::Deref;
 
 use crate::codec::text::is_space;
-use crate::{SqlResult, TimeZone, Value, check_value_size, format_text};
+use crate::{MAX_VALUE_BYTES, SqlResult, TimeZone, Type, Value, check_value_size, format_text};
 
 const JSONB_BYTES_PER_QUOTE: usize = 8;
+/// The limit of a record's memory, in which each of its fields may be a copy of one large value.
+const MAX_RECORD_BYTES: usize = 4 * MAX_VALUE_BYTES;
 
-/// Fails like [`Value::check_text_size`].
-pub fn build_record(fields: Vec<(String, Value)>) -> SqlResult<Value> {
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct FieldHeader {
+    pub name: String,
+    /// Determines the equality and the order of a string or an enum label. It is [`Type::Unknown`]
+    /// in a stored record until [`Value::set_field_types`] is called.
+    pub data_type: Type,
+}
+
+/// The fields of a record. Only [`build_record`] creates a new one, so its size and depth are limited.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Record(Vec<(FieldHeader, Value)>);
+
+impl Record {
+    /// For fields that were decoded or derived from an existing record.
+    pub(crate) fn from_checked_fields(fields: Vec<(FieldHeader, Value)>) -> Self {
+        Self(fields)
+    }
+
+    pub fn into_values(self) -> Vec<Value> {
+        self.0.into_iter().map(|(_, value)| value).collect()
+    }
+}
+
+impl Deref for Record {
+    type Target = [(FieldHeader, Value)];
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+/// The fields of a composite type, and then those of each composite type that is nested in it. A
+/// field has its declared type and, if that is composite, an index into this list.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FieldTypes(pub Vec<Vec<(Type, Option<usize>)>>);
+
+/// Builds a record from the name, the type and the value of each field. Fails with 54000 if the
+/// record or its text would be too large, which also limits its depth to about 25 levels.
+pub fn build_record(fields: impl IntoIterator<Item = (String, Type, Value)>) -> SqlResult<Value> {
+    let fields = fields.into_iter();
+    let (mut record, mut byte_count) = (Vec::with_capacity(fields.size_hint().0), 0);
+    for (name, data_type, value) in fields {
+        byte_count += value.get_size();
+        if byte_count > MAX_RECORD_BYTES {
+            return Err(sql_error!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "the fields of a record exceed the limit of {MAX_RECORD_BYTES} bytes"
+            ));
+        }
+        record.push((FieldHeader { name, data_type }, value));
+    }
     let is_nested =
-        fields.iter().any(|(_, value)| matches!(value, Value::Record(_) | Value::Array(_)));
-    let record = Value::Record(fields);
+        record.iter().any(|(_, value)| matches!(value, Value::Record(_) | Value::Array(_)));
+    let record = Value::Record(Record(record));
     if is_nested {
         record.check_text_size()?;
     }
@@ -17,6 +70,29 @@ pub fn build_record(fields: Vec<(String, Value)>) -> SqlResult<Value> {
 }
 
 impl Value {
+    /// Gives a stored record, or each record of a stored array, the declared `types` of its fields.
+    pub fn set_field_types(&mut self, types: &FieldTypes) {
+        self.set_nested_types(types, 0);
+    }
+
+    fn set_nested_types(&mut self, types: &FieldTypes, index: usize) {
+        match self {
+            Value::Array(elements) => {
+                elements.iter_mut().for_each(|element| element.set_nested_types(types, index));
+            }
+            Value::Record(record) => {
+                let fields = record.0.iter_mut().zip(&types.0[index]);
+                for ((header, value), &(data_type, nested_index)) in fields {
+                    header.data_type = data_type;
+                    if let Some(nested_index) = nested_index {
+                        value.set_nested_types(types, nested_index);
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
     /// Fails with 54000 if the text format would exceed the size limit of a value. Each level of
     /// nesting doubles the quotes, so a small row, or an array of rows, can have a text of any size.
     pub fn check_text_size(&self) -> SqlResult<()> {
@@ -42,7 +118,7 @@ fn count_escaped_characters(value: &Value) -> usize {
     }
 }
 
-pub(crate) fn write(fields: &[(String, Value)], time_zone: &TimeZone, output: &mut Vec<u8>) {
+pub(crate) fn write(fields: &Record, time_zone: &TimeZone, output: &mut Vec<u8>) {
     output.push(b'(');
     for (index, (_, value)) in fields.iter().enumerate() {
         if index > 0 {

@@ -6,7 +6,7 @@ use std::mem::discriminant;
 use crate::compare::compare_untyped;
 use crate::json::JsonbDocument;
 use crate::{
-    Date, Inet, Interval, Numeric, Range, SqlError, SqlResult, Timestamp, Type, hash_value,
+    Date, Inet, Interval, Numeric, Range, Record, SqlError, SqlResult, Timestamp, Type, hash_value,
 };
 
 /// The largest string that a function may build. It bounds the memory of one call.
@@ -42,8 +42,7 @@ pub enum Value {
     Json(String),
     Jsonb(JsonbDocument),
     Array(Vec<Value>),
-    /// Field names and values.
-    Record(Vec<(String, Value)>),
+    Record(Record),
     Range(Box<Range>),
 }
 
@@ -129,7 +128,7 @@ impl Value {
                 Value::Array(elements) => elements.iter().map(Self::get_size).sum(),
                 Value::Range(range) => range.list_values().map(Self::get_size).sum(),
                 Value::Record(fields) => {
-                    fields.iter().map(|(name, value)| name.len() + value.get_size()).sum()
+                    fields.iter().map(|(header, value)| header.name.len() + value.get_size()).sum()
                 }
                 _ => 0,
             }

@@ -5,9 +5,9 @@ mod support;
 
 use celldb_sql_types::Type::{self, *};
 use celldb_sql_types::{
-    EnumType, Implementation, LabelPosition, SlidingAccumulator, SqlResult, SqlState, StoredValue,
-    TimeZone, Value, apply_typmod, cast_value, decode_storage, encode_storage, format_text,
-    resolve_function, resolve_operator,
+    EnumType, FieldTypes, Implementation, LabelPosition, SlidingAccumulator, SqlResult, SqlState,
+    StoredValue, TimeZone, Value, apply_typmod, build_record, cast_value, decode_storage,
+    encode_storage, format_text, resolve_function, resolve_operator,
 };
 use support::{ENUM_OID, TestContext};
 
@@ -150,11 +150,16 @@ fn stored_forms_never_change() {
 #[test]
 fn nested_record_round_trips_through_storage() {
     let context = TestContext::default();
-    let inner =
-        Value::Record(vec![("a b".to_owned(), Value::Array(vec![Value::Null, Value::Int(1)]))]);
-    let record = Value::Record(vec![("inner".to_owned(), inner), ("empty".to_owned(), "".into())]);
+    let array = Value::Array(vec![Value::Null, Value::Int(1)]);
+    let array_type = Int4.get_array_type().unwrap();
+    let inner = build_record([("a b".to_owned(), array_type, array)]).unwrap();
+    let fields = [("inner".to_owned(), Record, inner), ("empty".to_owned(), Text, "".into())];
+    let record = build_record(fields).unwrap();
     let stored = encode_storage(&record, Record, &context).unwrap();
-    assert_eq!(decode_storage(stored, Record, &context), Ok(record.clone()));
+    let mut decoded = decode_storage(stored, Record, &context).unwrap();
+    let types = vec![vec![(Record, Some(1)), (Text, None)], vec![(array_type, None)]];
+    decoded.set_field_types(&FieldTypes(types));
+    assert_eq!(decoded, record);
     assert_eq!(format_text(&record, &context.time_zone), r#"("(""{NULL,1}"")","")"#);
 }
 

@@ -23,6 +23,8 @@ pub type Row = Arc<[Value]>;
 pub struct TableSchema {
     pub id: TableId,
     pub columns: Vec<ColumnSchema>,
+    /// The index of each column of a composite type, with the types that its stored values lack.
+    pub composite_columns: Vec<(usize, Arc<celldb_sql_types::FieldTypes>)>,
     /// The index of the integer primary key column that is the [`RowId`]. That key has no entry in
     /// `indexes`.
     pub row_id_column: Option<usize>,

@@ -76,20 +76,11 @@ impl Binder<'_> {
         &mut self,
         call: &ast::FunctionCall,
         callee: Callee,
-        mut arguments: Vec<Expr>,
+        arguments: Vec<Expr>,
         original_types: Vec<Type>,
     ) -> SqlResult<Expr> {
         let mut sort_keys = self.bind_sort_keys(&call.order_by)?;
         if call.is_distinct {
-            // The keys of records follow the check of the keys against the arguments.
-            for key in &mut sort_keys {
-                if let Some(argument) = arguments
-                    .iter()
-                    .find(|argument| self.create_order_key((*argument).clone()) == key.expr)
-                {
-                    key.expr = argument.clone();
-                }
-            }
             // A key that matches an argument without its implicit cast sorts by the argument.
             for (argument, original_type) in arguments.iter().zip(original_types) {
                 if let ExprKind::Cast { operand, .. } = &argument.kind
@@ -100,7 +91,6 @@ impl Binder<'_> {
                 }
             }
             check_distinct_arguments(&arguments, &sort_keys)?;
-            self.order_distinct_records(callee.get_name(), &mut arguments, &mut sort_keys)?;
         }
         for (key, argument) in call.within_group.iter().zip(arguments.last()) {
             sort_keys.push(create_sort_key(self.copy_expr(argument)?, key));
@@ -115,37 +105,6 @@ impl Binder<'_> {
             window: self.bind_over(call)?,
         };
         self.finish_aggregate(call, aggregate)
-    }
-
-    /// Makes the aggregate `name` with `DISTINCT` compare its record `arguments` by their field types.
-    fn order_distinct_records(
-        &mut self,
-        name: &str,
-        arguments: &mut [Expr],
-        sort_keys: &mut Vec<SortKey>,
-    ) -> SqlResult<()> {
-        for argument in arguments {
-            if name == "count" {
-                *argument = self.create_order_key(argument.take());
-                self.check_equal_padding([&*argument])?;
-                continue;
-            }
-            self.check_orderable(argument)?;
-            self.check_equal_padding([&*argument])?;
-            if self.find_ordering_types(argument).is_some()
-                && sort_keys.iter().all(|key| key.expr != *argument)
-            {
-                sort_keys.push(SortKey {
-                    expr: self.copy_expr(argument)?,
-                    is_descending: false,
-                    is_nulls_first: false,
-                });
-            }
-        }
-        for key in sort_keys {
-            key.expr = self.create_order_key(key.expr.take());
-        }
-        Ok(())
     }
 
     /// Returns the domain or the row type that the polymorphic function `name` passes on.
@@ -220,11 +179,7 @@ impl Binder<'_> {
     }
 
     fn bind_sort_keys(&mut self, keys: &[ast::OrderKey]) -> SqlResult<Vec<SortKey>> {
-        let bind_key = |key: &ast::OrderKey| {
-            let value = self.bind_key(&key.expr)?;
-            Ok(create_sort_key(self.create_sort_value(value)?, key))
-        };
-        keys.iter().map(bind_key).collect()
+        keys.iter().map(|key| Ok(create_sort_key(self.bind_key(&key.expr)?, key))).collect()
     }
 
     fn bind_over(&mut self, call: &ast::FunctionCall) -> SqlResult<Option<Window>> {
@@ -234,13 +189,8 @@ impl Binder<'_> {
             Some(ast::Over::Named(name)) => find_window(definitions, name)?.clone(),
             Some(ast::Over::Window(window)) => inherit_window(definitions, window)?,
         };
-        let bind_partition_key = |key| {
-            let value = self.bind_key(key)?;
-            let key = self.create_order_key(value);
-            self.check_equal_padding([&key]).map(|()| key)
-        };
         let partition_by =
-            window.partition_by.iter().map(bind_partition_key).collect::<SqlResult<_>>()?;
+            window.partition_by.iter().map(|key| self.bind_key(key)).collect::<SqlResult<_>>()?;
         let order_by = self.bind_sort_keys(&window.order_by)?;
         let frame = window.frame.map(|frame| self.bind_frame(&frame, &order_by)).transpose()?;
         self.widen_range_key(Window { partition_by, order_by, frame }).map(Some)

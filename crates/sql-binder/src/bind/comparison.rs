@@ -70,6 +70,16 @@ fn connect(create_kind: fn(Vec<Expr>) -> ExprKind, mut conditions: Vec<Expr>) ->
     }
 }
 
+fn compare_pairs(operator: Comparison, pairs: Vec<(Expr, Expr)>) -> Expr {
+    if pairs.len() > 1 && !matches!(operator, Comparison::Equal | Comparison::NotEqual) {
+        let (left, right) = pairs.into_iter().unzip();
+        return Expr::from_condition(ExprKind::CompareRows { operator, left, right });
+    }
+    let tests = pairs.into_iter().map(|(left, right)| Expr::from_comparison(operator, left, right));
+    let create_kind = if operator == Comparison::Equal { ExprKind::And } else { ExprKind::Or };
+    connect(create_kind, tests.collect())
+}
+
 impl Binder<'_> {
     pub(super) fn apply_operator(
         &mut self,
@@ -86,8 +96,8 @@ impl Binder<'_> {
             (Comparison::from_symbol(symbol), &mut operands[..])
             && is_native(&resolved)
         {
-            let (left, right) = self.create_order_keys(comparison, left.take(), right.take())?;
-            return Ok(Expr::from_comparison(comparison, left, right));
+            self.check_similar_fields(left, right)?;
+            return Ok(Expr::from_comparison(comparison, left.take(), right.take()));
         }
         Ok(self.fold(Expr::from_call(Callee::from_resolved(Routine::Operator, resolved), operands)))
     }
@@ -165,13 +175,9 @@ impl Binder<'_> {
             .collect()
     }
 
-    fn create_equality_keys(&self, pairs: Vec<(Expr, Expr)>) -> SqlResult<Vec<(Expr, Expr)>> {
-        let create_keys = |(left, right)| self.create_order_keys(Comparison::Equal, left, right);
-        pairs.into_iter().map(create_keys).collect()
-    }
-
     fn coerce_pair(&mut self, symbol: &str, left: Expr, right: Expr) -> SqlResult<(Expr, Expr)> {
         let [left_type, right_type] = resolve_comparison(symbol, left.data_type, right.data_type)?;
+        self.check_similar_fields(&left, &right)?;
         Ok((self.coerce(left, left_type)?, self.coerce(right, right_type)?))
     }
 
@@ -184,7 +190,7 @@ impl Binder<'_> {
         let operator = Comparison::from_symbol(symbol)
             .ok_or_else(|| SqlError::unsupported(format!("the operator {symbol} between rows")))?;
         let pairs = self.bind_pairs(symbol, left, right)?;
-        self.create_pair_test(pairs, right, |binder, pairs| binder.compare_pairs(operator, pairs))
+        self.create_pair_test(pairs, right, |pairs| compare_pairs(operator, pairs))
     }
 
     /// If `right` is a volatile query, gives `create_test` the fields of one evaluation of it.
@@ -192,44 +198,21 @@ impl Binder<'_> {
         &mut self,
         mut pairs: Vec<(Expr, Expr)>,
         right: &ast::Expr,
-        create_test: impl FnOnce(&mut Self, Vec<(Expr, Expr)>) -> SqlResult<Expr>,
+        create_test: impl FnOnce(Vec<(Expr, Expr)>) -> Expr,
     ) -> SqlResult<Expr> {
         if !matches!(right.kind, Syntax::Subquery(_))
             || pairs.len() == 1
             || !pairs[0].1.is_volatile()
         {
-            return create_test(self, pairs);
+            return Ok(create_test(pairs));
         }
         let (id, mut outputs) = (self.allocate_source_id(), Vec::new());
         for (_, field) in &mut pairs {
             outputs = Vec::from_iter(extract_subquery(field, id));
         }
         let query = Box::new(Query::from_select(Select { outputs, ..Select::default() }));
-        let test = Box::new(create_test(self, pairs)?);
+        let test = Box::new(create_test(pairs));
         Ok(Expr::from_condition(ExprKind::AnyRow { id, test, query }))
-    }
-
-    fn compare_pairs(
-        &mut self,
-        operator: Comparison,
-        mut pairs: Vec<(Expr, Expr)>,
-    ) -> SqlResult<Expr> {
-        if let [(left, right)] = &mut pairs[..] {
-            let (left, right) = self.create_order_keys(operator, left.take(), right.take())?;
-            return Ok(Expr::from_comparison(operator, left, right));
-        }
-        if !matches!(operator, Comparison::Equal | Comparison::NotEqual) {
-            let (left, right) = pairs
-                .into_iter()
-                .map(|(left, right)| self.create_order_keys(operator, left, right))
-                .collect::<SqlResult<_>>()?;
-            return Ok(Expr::from_condition(ExprKind::CompareRows { operator, left, right }));
-        }
-        let pairs = self.create_equality_keys(pairs)?;
-        let tests =
-            pairs.into_iter().map(|(left, right)| Expr::from_comparison(operator, left, right));
-        let create_kind = if operator == Comparison::Equal { ExprKind::And } else { ExprKind::Or };
-        Ok(connect(create_kind, tests.collect()))
     }
 
     pub(super) fn bind_is_distinct(
@@ -245,14 +228,14 @@ impl Binder<'_> {
             }
         }
         let pairs = self.bind_pairs("=", left, right)?;
-        self.create_pair_test(pairs, right, |binder, pairs| {
-            let tests = binder.create_equality_keys(pairs)?.into_iter().map(|(left, right)| {
+        self.create_pair_test(pairs, right, |pairs| {
+            let tests = pairs.into_iter().map(|(left, right)| {
                 Expr::from_condition(ExprKind::IsDistinct {
                     left: Box::new(left),
                     right: Box::new(right),
                 })
             });
-            Ok(connect(ExprKind::Or, tests.collect()))
+            connect(ExprKind::Or, tests.collect())
         })
     }
 
@@ -322,7 +305,7 @@ impl Binder<'_> {
         for value in values {
             let typed_value = self.coerce(value.take(), value_type)?;
             *value = self.coerce(typed_value, right_type)?;
-            self.check_equal_padding([&*operand, value])?;
+            self.check_similar_fields(operand, value)?;
         }
         Ok(())
     }
@@ -425,6 +408,9 @@ impl Binder<'_> {
         let element_type = resolved.argument_types[1];
         resolved.argument_types[1] = get_array_type(element_type)?;
         let mut operands = self.coerce_all(vec![left, array], &resolved.argument_types)?;
+        if is_native(&resolved) {
+            self.check_similar_fields(&operands[0], &operands[1])?;
+        }
         if let Some(is_negated) = find_membership_negation(symbol, quantifier)
             && is_native(&resolved)
             && let [left, array] = &mut operands[..]
@@ -489,7 +475,7 @@ impl Binder<'_> {
                     .zip(columns)
                     .map(|(left, right)| self.coerce_pair(symbol, left, right));
                 let pairs = pairs.collect::<SqlResult<_>>()?;
-                self.compare_pairs(operator, pairs)?
+                compare_pairs(operator, pairs)
             }
             None => return Err(SqlError::unsupported(format!("{symbol} ANY or ALL with a row"))),
         };
@@ -515,7 +501,8 @@ impl Binder<'_> {
         }
         let operands = self.coerce_all(operands, &left_types)?;
         for (index, operand) in operands.iter().enumerate() {
-            self.check_equal_padding(query.list_outputs(index).into_iter().chain([operand]))?;
+            let outputs = query.list_outputs(index);
+            outputs.iter().try_for_each(|output| self.check_similar_fields(operand, output))?;
         }
         let query = Box::new(self.coerce_columns(query, &right_types)?);
         Ok(Expr::from_condition(ExprKind::InQuery { operands, query }))

@@ -73,9 +73,7 @@ impl Binder<'_> {
                 )
             }
         };
-        let result = result.with_type(target);
-        self.track_enum_fields(&result);
-        Ok(result)
+        Ok(result.with_type(target))
     }
 
     /// Returns whether a column of the type `target` accepts `value`. A parameter that is cast to a row
@@ -188,6 +186,6 @@ impl Binder<'_> {
                 self.cast(field, column.data_type, column.type_modifier, context)?,
             ));
         }
-        Ok(create_record(values.into_iter()))
+        Ok(self.keep_legacy_order(create_record(values.into_iter())))
     }
 }

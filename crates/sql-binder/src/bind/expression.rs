@@ -474,14 +474,6 @@ impl Binder<'_> {
         let mut operands = self.bind_exprs(operands)?;
         let result_type = self.unify(&mut operands.iter_mut().collect::<Vec<_>>(), keyword)?;
         check_comparable(result_type.data_type)?;
-        operands.iter().try_for_each(|operand| self.check_orderable(operand))?;
-        if !self.is_printing
-            && operands.iter().any(|operand| self.find_ordering_types(operand).is_some())
-        {
-            return Err(SqlError::unsupported(format!(
-                "{keyword} of records with an enum or a char(n) field"
-            )));
-        }
         Ok(create_internal_call(builtin, operands, result_type.data_type).with_type(result_type))
     }
 

@@ -172,10 +172,6 @@ impl Binder<'_> {
 
     pub(super) fn record_table_scan(&mut self, table: &Table) {
         self.findings.tables.scanned.insert(table.id);
-        self.has_enum_record |= table
-            .columns
-            .iter()
-            .any(|column| self.catalog.has_enum_field(column.get_type(), &|_| true));
         self.findings.needs_literals |= table
             .indexes
             .iter()

@@ -114,8 +114,6 @@ pub struct Binder<'a> {
     object_record_count: usize,
     /// The statement collects values of a domain or a row type in an array, which has no such type.
     has_nominal_array: bool,
-    /// The statement has a record with a field of an enum type.
-    has_enum_record: bool,
     /// A `COLLATE` that has been bound has another case mapping than the database.
     overrides_case_mapping: bool,
     access: access::AccessState,
@@ -223,7 +221,6 @@ impl<'a> Binder<'a> {
             has_row_identifier: false,
             object_record_count: 0,
             has_nominal_array: false,
-            has_enum_record: false,
             overrides_case_mapping: false,
             access: access::AccessState::new(catalog),
             findings: Findings::default(),

@@ -28,8 +28,7 @@ impl Binder<'_> {
     /// Counts `record`, which the statement constructs, until [`Binder::name_fields`] converts it.
     pub(super) fn track_record(&mut self, record: Expr) -> Expr {
         self.object_record_count += usize::from(self.has_object_field(&record));
-        self.track_enum_fields(&record);
-        record
+        self.keep_legacy_order(record)
     }
 
     /// Fails if a value of `data_type` may hold a record whose fields have not been converted.

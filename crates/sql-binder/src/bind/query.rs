@@ -73,7 +73,6 @@ impl Binder<'_> {
         if is_set_operation && select.outputs.len() > columns.len() {
             return Err(SqlError::unsupported("an expression in the ORDER BY of a set operation"));
         }
-        self.convert_record_keys(&mut select, columns.len())?;
         self.bind_limits(&mut select, query)?;
         Ok(Query { columns, ..Query::from_select(select) })
     }
@@ -156,7 +155,6 @@ impl Binder<'_> {
                 outputs
                     .windows(2)
                     .try_for_each(|pair| self.check_similar_fields(pair[0], pair[1]))?;
-                self.check_equal_padding(outputs)?;
             }
         }
         let (left, right) =

@@ -1,137 +1,38 @@
-//! The order of records. A record does not carry the types of its fields, so one with an enum or a
-//! `char(n)` is compared through a key in which those fields sort as plain values.
+//! The comparison of records. Each record carries the types of its fields, which determine its order.
 
-use celldb_sql_catalog::{TypeDescriptor, get_row_type_owner};
-use celldb_sql_types::{NO_TYPMOD, SqlError, SqlResult, Type, Value, sql_error};
+use std::sync::Arc;
+
+use celldb_sql_types::{SqlResult, Type, sql_error};
 
 use super::Binder;
-use super::object_name::has_records;
-use crate::routine::{Callee, internal};
-use crate::tree::{Comparison, Expr, ExprKind};
+use crate::tree::{Expr, ExprKind};
 
 impl Binder<'_> {
-    /// Returns an expression that sorts as `value` does in PostgreSQL.
-    pub(super) fn create_sort_value(&self, value: Expr) -> SqlResult<Expr> {
-        self.check_orderable(&value)?;
-        Ok(self.create_order_key(value))
-    }
-
-    /// Returns an expression that is equal for the values that PostgreSQL considers equal.
-    pub(super) fn create_order_key(&self, value: Expr) -> Expr {
-        let Some(types) = self.find_ordering_types(&value) else { return value };
-        let callee = Callee::from_builtin(
-            &internal::ORDER_KEY,
-            vec![value.data_type],
-            vec![value.data_type],
-        );
-        Expr::from_call(
-            callee.with_options(types.iter().map(|data_type| data_type.get_oid().into()).collect()),
-            vec![value],
-        )
-    }
-
-    /// Notes a new value with an enum field, whose type another query or an outer record loses.
-    pub(super) fn track_enum_fields(&mut self, record: &Expr) {
-        let is_enum = |data_type: Type| {
-            matches!(data_type.get_element_type().unwrap_or(data_type), Type::Enum(_))
+    /// Keeps the byte order of enums and strings in the constructor `record`, if it belongs to a stored
+    /// definition whose index or check was built with that order.
+    pub(super) fn keep_legacy_order(&self, mut record: Expr) -> Expr {
+        let has_own_order = |data_type: Type| {
+            let element_type = data_type.get_element_type().unwrap_or(data_type);
+            matches!(element_type, Type::Enum(_)) || element_type.has_comparison_key()
         };
-        self.has_enum_record |=
-            self.find_ordering_types(record).is_some_and(|types| types.into_iter().any(is_enum));
-    }
-
-    /// Fails if `value` may contain an enum that its order key would leave as a label.
-    pub(super) fn check_orderable(&self, value: &Expr) -> SqlResult<()> {
-        if !self.has_enum_record
-            || self.is_printing
-            || self.bindings.has_legacy_comparisons
-            || !has_records(value.data_type)
+        if let ExprKind::Call { callee, .. } = &mut record.kind
+            && self.bindings.has_legacy_comparisons
+            && callee.argument_types.iter().copied().any(has_own_order)
         {
-            return Ok(());
+            Arc::make_mut(callee).options = vec![1];
         }
-        let types = self.list_field_types(value);
-        if types.is_empty() || types.into_iter().any(has_records) {
-            return Err(SqlError::unsupported(
-                "ordering a nested record, or one with unknown fields, that may contain an enum",
-            )
-            .with_hint("Order by its fields."));
-        }
-        Ok(())
+        record
     }
 
-    /// Fails if two of `values`, or two rows of one, may have `char(n)` fields that differ only in
-    /// their padding. Without an order key, those would count as different.
-    pub(super) fn check_equal_padding<'e>(
-        &self,
-        values: impl IntoIterator<Item = &'e Expr>,
-    ) -> SqlResult<()> {
-        let mut lengths: Vec<_> = values
-            .into_iter()
-            .filter(|value| has_records(value.data_type) && !self.bindings.has_legacy_comparisons)
-            .map(|value| self.list_char_lengths(value))
-            .filter(|lengths| !lengths.is_empty())
-            .collect();
-        lengths.dedup();
-        if self.is_printing || (lengths.len() <= 1 && !lengths.concat().contains(&NO_TYPMOD)) {
-            return Ok(());
-        }
-        Err(SqlError::unsupported("this comparison of records with a char field of varying length")
-            .with_hint("Cast the field to text, or compare the fields."))
-    }
-
-    /// Returns the type modifiers of the `char(n)` fields of `value`, nested ones included.
-    fn list_char_lengths(&self, value: &Expr) -> Vec<i32> {
-        let list_operand_lengths = || {
-            value
-                .get_operands()
-                .into_iter()
-                .flat_map(|field| self.list_char_lengths(field))
-                .collect()
-        };
-        match value.get_callee().map(Callee::get_name) {
-            // The key trims the fields of its operand, and not those of a nested record.
-            Some(name) if name == internal::ORDER_KEY.name => {
-                let record = value.get_operands()[0];
-                match record
-                    .get_callee()
-                    .is_some_and(|callee| callee.get_name() == internal::ROW.name)
-                {
-                    true => (record.get_operands().into_iter())
-                        .filter(|field| has_records(field.data_type))
-                        .flat_map(|field| self.list_char_lengths(field))
-                        .collect(),
-                    false => Vec::new(),
-                }
-            }
-            Some(name) if name == internal::ROW.name || name == internal::RECORD.name => {
-                list_operand_lengths()
-            }
-            _ if value.data_type == Type::Record => (self.find_record_fields(value).into_iter())
-                .flat_map(|(_, field)| self.list_type_lengths(field))
-                .collect(),
-            _ => self.list_type_lengths(value.get_type()),
-        }
-    }
-
-    fn list_type_lengths(&self, descriptor: TypeDescriptor) -> Vec<i32> {
-        let TypeDescriptor { data_type, type_modifier, nominal_oid } = descriptor;
-        let owner_id = match self.catalog.find_element_composite(descriptor) {
-            Some(composite) => Some(composite.id),
-            None => nominal_oid.filter(|_| data_type == Type::Record).map(get_row_type_owner),
-        };
-        let is_char = data_type.get_element_type().unwrap_or(data_type) == Type::Bpchar;
-        let columns = owner_id.into_iter().flat_map(|id| self.catalog.get_row_columns(id));
-        let nested = columns.flat_map(|column| self.list_type_lengths(column.get_type()));
-        nested.chain(is_char.then_some(type_modifier)).collect()
-    }
-
-    /// Fails if `left` and `right` are records with fields whose values cannot be compared.
+    /// Fails if `left` and `right` are records, or arrays of them, with fields that are known not to
+    /// be comparable. Otherwise the comparison of such values fails when it runs.
     pub(super) fn check_similar_fields(&self, left: &Expr, right: &Expr) -> SqlResult<()> {
-        if left.data_type != Type::Record || self.is_binding_stored_text() {
+        if !super::object_name::has_records(left.data_type) || self.is_binding_stored_text() {
             return Ok(());
         }
         let pairs = self.list_field_types(left).into_iter().zip(self.list_field_types(right));
         let is_dissimilar =
-            |(_, (left, right)): &(_, (Type, Type))| left.get_category() != right.get_category();
+            |(_, (left, right)): &(_, (Type, Type))| !left.is_comparable_field(*right);
         (1..).zip(pairs).find(is_dissimilar).map_or(Ok(()), |(number, (left, right))| {
             let (left, right) = (self.format_type(left), self.format_type(right));
             Err(sql_error!(
@@ -151,43 +52,5 @@ impl Binder<'_> {
             }
             _ => Vec::new(),
         }
-    }
-
-    /// Returns the types of the fields of `value`, if their order depends on them.
-    pub(super) fn find_ordering_types(&self, value: &Expr) -> Option<Vec<Type>> {
-        let types = self.list_field_types(value);
-        let needs_type = |data_type: &Type| {
-            matches!(
-                data_type.get_element_type().unwrap_or(*data_type),
-                Type::Enum(_) | Type::Bpchar | Type::Citext | Type::AsciiCitext
-            )
-        };
-        (types.iter().any(needs_type) && !self.bindings.has_legacy_comparisons).then_some(types)
-    }
-
-    /// Converts both operands of a comparison, or neither if the fields of one are unknown.
-    pub(super) fn create_order_keys(
-        &self,
-        operator: Comparison,
-        left: Expr,
-        right: Expr,
-    ) -> SqlResult<(Expr, Expr)> {
-        if !matches!(operator, Comparison::Equal | Comparison::NotEqual)
-            && left.as_constant() != Some(&Value::Null)
-            && right.as_constant() != Some(&Value::Null)
-        {
-            self.check_orderable(&left)?;
-            self.check_orderable(&right)?;
-        }
-        self.check_similar_fields(&left, &right)?;
-        let (left, right) =
-            match (self.find_ordering_types(&left), self.find_ordering_types(&right)) {
-                (Some(left_types), Some(right_types)) if left_types == right_types => {
-                    (self.create_order_key(left), self.create_order_key(right))
-                }
-                _ => (left, right),
-            };
-        self.check_equal_padding([&left, &right])?;
-        Ok((left, right))
     }
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use celldb_sql_catalog::{Bindings, BoundLiteral, Catalog, Item};
 use celldb_sql_types::{
-    Category, SqlError, SqlResult, TimeContext, TimeZone, Type, Value, format_text, parse_text,
-    split_record,
+    Category, SqlError, SqlResult, TimeContext, TimeZone, Type, Value, build_record, format_text,
+    parse_text, split_record,
 };
 
 use super::{Binder, Parameters};
@@ -49,7 +49,7 @@ impl RowLiteral {
                 }
                 field => field.map_or(Value::Null, Value::Text),
             };
-            Ok((String::new(), value))
+            Ok((String::new(), data_type, value))
         };
         let evaluate_row = |row: Value| {
             // A malformed row fails when the statement runs.
@@ -62,8 +62,8 @@ impl RowLiteral {
                 .into_iter()
                 .zip(&self.field_types)
                 .map(evaluate_field)
-                .collect::<SqlResult<_>>()
-                .map(Value::Record)
+                .collect::<SqlResult<Vec<_>>>()
+                .and_then(build_record)
         };
         let value = match self
             .is_array

@@ -1,7 +1,9 @@
 //! Keeps a view's literals and constructors of a row type valid when the type's columns change.
 
 use celldb_sql_catalog::{BoundFields, Catalog, Oid};
-use celldb_sql_types::{SqlResult, TimeZone, Type, Value, format_text, parse_text, split_record};
+use celldb_sql_types::{
+    SqlResult, TimeZone, Type, Value, build_record, format_text, parse_text, split_record,
+};
 
 use super::Binder;
 use crate::environment::CompileContext;
@@ -59,20 +61,19 @@ impl<'a> RowShape<'a> {
         if self.is_current() {
             return Ok(text.to_owned());
         }
-        let adapt_row = |row: Value| match row.as_str().and_then(split_record) {
-            Some(fields) if fields.len() == self.are_kept.len().max(1) => {
-                let values = self.adapt_fields(fields, None).into_iter();
-                Value::Record(
-                    values
-                        .map(|text| (String::new(), text.map_or(Value::Null, Value::Text)))
-                        .collect(),
-                )
-            }
-            _ => row,
-        };
+        let adapt_row =
+            |row: Value| match row.as_str().and_then(split_record) {
+                Some(fields) if fields.len() == self.are_kept.len().max(1) => {
+                    let values = self.adapt_fields(fields, None).into_iter();
+                    build_record(values.map(|text| {
+                        (String::new(), Type::Text, text.map_or(Value::Null, Value::Text))
+                    }))
+                }
+                _ => Ok(row),
+            };
         let value = match parse_array(text, self.catalog)? {
-            Some(rows) => Value::Array(rows.into_iter().map(adapt_row).collect()),
-            None => adapt_row(text.into()),
+            Some(rows) => Value::Array(rows.into_iter().map(adapt_row).collect::<SqlResult<_>>()?),
+            None => adapt_row(text.into())?,
         };
         Ok(format_text(&value, &TimeZone::default()))
     }

@@ -33,10 +33,8 @@ impl Binder<'_> {
         let having = self.bind_filter(syntax.having.as_ref(), Clause::Having)?;
         select.order_by = self.bind_order_by(&query.order_by, &mut select.outputs, &columns)?;
         let keys = self.bind_group_keys(&syntax.group_by, &mut select.outputs, &columns)?;
-        keys.iter().try_for_each(|key| self.check_equal_padding([key]))?;
         check_distinct_set_keys(syntax, &keys, &select.outputs)?;
         select.distinct = self.bind_distinct(&syntax.distinct, &mut select, &columns)?;
-        self.convert_record_keys(&mut select, columns.len())?;
         self.bind_limits(&mut select, query)?;
         select.from.iter_mut().for_each(|item| self.add_row_markers(item));
         select.grouping = self.bind_grouping(&select, keys, &syntax.grouping_sets, having)?;

@@ -2,7 +2,7 @@
 
 use celldb_sql_catalog::ResultColumn;
 use celldb_sql_parser::ast::{self, Distinct, ExprKind as Syntax, Literal};
-use celldb_sql_types::{SqlError, SqlResult, sql_error};
+use celldb_sql_types::{SqlResult, sql_error};
 
 use super::coercion::check_comparable;
 use super::limits::check_list_length;
@@ -162,39 +162,5 @@ impl Binder<'_> {
                 Ok(Some(keys))
             }
         }
-    }
-
-    /// Replaces each record among the keys of `select` with its [order key](Self::create_order_key).
-    pub(super) fn convert_record_keys(
-        &mut self,
-        select: &mut Select,
-        column_count: usize,
-    ) -> SqlResult<()> {
-        let Select { outputs, order_by, distinct, .. } = select;
-        for &OutputKey { output_index, .. } in order_by.iter() {
-            let key = &outputs[output_index];
-            self.check_orderable(key)?;
-            if output_index < column_count
-                && self.find_ordering_types(key).is_some()
-                && key.is_volatile()
-            {
-                return Err(SqlError::unsupported(
-                    "ordering a volatile record with an enum or a char(n) field",
-                ));
-            }
-        }
-        for key in &mut outputs[column_count..] {
-            *key = self.create_order_key(key.take());
-        }
-        let sort_keys = order_by.iter_mut().map(|key| &mut key.output_index);
-        for index in sort_keys.chain(distinct.iter_mut().flatten()) {
-            let key = &outputs[*index];
-            if self.find_ordering_types(key).is_some() && !key.is_volatile() {
-                let key = self.copy_expr(key)?;
-                *index = find_or_add_expr(outputs, self.create_order_key(key));
-            }
-            self.check_equal_padding([&outputs[*index]])?;
-        }
-        Ok(())
     }
 }

@@ -351,7 +351,6 @@ impl<'a> Binder<'a> {
             }
             _ => call,
         };
-        self.track_enum_fields(&call);
         Ok(call)
     }
 

@@ -7,7 +7,7 @@ use celldb_sql_types::Volatility::{self, Immutable, Stable, Volatile};
 use celldb_sql_types::{
     Category, Context, NO_TYPMOD, RowIterator, SqlError, SqlResult, Type, Value, apply_typmod,
     assign_json_subscripts, build_record, cast_value, check_value_size, compare_values,
-    count_steps, create_record_key, sql_error,
+    count_steps, sql_error,
 };
 
 use super::{Body, Builtin, Callee, CatalogBody, PureBody, ScalarBody, is_distinct, is_null};
@@ -102,7 +102,8 @@ pub static ASSIGN_JSON_ELEMENT: Builtin =
         assign_json_subscripts(document, subscripts, value)
     });
 pub static SLICE: Builtin = define_strict("slice", Immutable, get_slice);
-/// Arguments: the values of the fields, which are called `f1`, `f2` and so on.
+/// Arguments: the values of the fields, which are called `f1`, `f2` and so on. With an option, the
+/// fields get no types, so strings and enum labels compare by their bytes.
 pub static ROW: Builtin = define_scalar("row", Immutable, create_row);
 /// Argument: the text of a row or of an array of rows. Option: the object that defines their type.
 pub static PARSE_ROWS: Builtin =
@@ -115,7 +116,7 @@ pub static PARSE_ROWS: Builtin =
             environment,
         )
     });
-/// Arguments: the name and the value of each field.
+/// Arguments: the name and the value of each field. Option: as for [`ROW`].
 pub static RECORD: Builtin = define_scalar("record", Immutable, create_record);
 /// Option: the OID of the argument's domain or row type, if it has one.
 pub static TYPE_OF: Builtin = define_scalar("pg_typeof", Stable, |callee, _, _| {
@@ -128,13 +129,6 @@ pub static PAD: Builtin = define_strict("pad", Immutable, |callee, arguments, _|
     let padded = apply_typmod(arguments[0].clone(), Type::Bpchar, callee.options[0] as i32, false);
     Ok(padded.unwrap_or_else(|_| arguments[0].clone()))
 });
-/// Argument: a record or an array of records. Options: the OIDs of the types of the fields.
-pub static ORDER_KEY: Builtin =
-    define_strict("order_key", Immutable, |callee, arguments, context| {
-        let types: Vec<_> =
-            callee.options.iter().filter_map(|&oid| Type::from_oid(oid as u32)).collect();
-        create_record_key(&arguments[0], &types, context)
-    });
 /// Options: the index of the field.
 pub static FIELD: Builtin = define_strict("field", Immutable, get_field);
 /// The lowest string that a `LIKE` pattern can match.
@@ -345,9 +339,14 @@ fn get_slice(callee: &Callee, arguments: &[Value], _: &dyn Context) -> SqlResult
     Ok(Value::Array(elements.get(clamp(lower - 1)..clamp(*upper)).unwrap_or_default().to_vec()))
 }
 
-fn create_row(_: &Callee, values: &[Value], _: &dyn Context) -> SqlResult<Value> {
-    let fields = (1..).zip(values).map(|(number, value)| (format!("f{number}"), value.clone()));
-    build_record(fields.collect())
+fn get_field_type(callee: &Callee, argument_index: usize) -> Type {
+    if callee.options.is_empty() { callee.argument_types[argument_index] } else { Type::Unknown }
+}
+
+fn create_row(callee: &Callee, values: &[Value], _: &dyn Context) -> SqlResult<Value> {
+    build_record(values.iter().enumerate().map(|(index, value)| {
+        (format!("f{}", index + 1), get_field_type(callee, index), value.clone())
+    }))
 }
 
 fn get_field(callee: &Callee, arguments: &[Value], _: &dyn Context) -> SqlResult<Value> {
@@ -364,11 +363,13 @@ fn get_field(callee: &Callee, arguments: &[Value], _: &dyn Context) -> SqlResult
 }
 
 fn create_record(callee: &Callee, arguments: &[Value], _: &dyn Context) -> SqlResult<Value> {
-    let create_field = |field: &[Value]| match field {
-        [Value::Text(name), value] => Ok((name.clone(), value.clone())),
+    let create_field = |(index, field): (usize, &[Value])| match field {
+        [Value::Text(name), value] => {
+            Ok((name.clone(), get_field_type(callee, 2 * index + 1), value.clone()))
+        }
         _ => Err(callee.create_misuse_error()),
     };
-    arguments.chunks(2).map(create_field).collect::<SqlResult<_>>().and_then(build_record)
+    build_record(arguments.chunks(2).enumerate().map(create_field).collect::<SqlResult<Vec<_>>>()?)
 }
 
 /// Returns the literal text before the first wildcard of a `LIKE` pattern.
@@ -414,7 +415,7 @@ fn unnest_arrays(_: &Callee, arrays: Vec<Value>, _: &dyn Environment) -> SqlResu
 /// Returns the values of the fields of `record`.
 pub fn into_field_values(record: Value) -> Vec<Value> {
     let Value::Record(fields) = record else { return Vec::new() };
-    fields.into_iter().map(|(_, value)| value).collect()
+    fields.into_values()
 }
 
 fn unnest_records(

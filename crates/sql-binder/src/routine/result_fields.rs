@@ -42,8 +42,10 @@ impl Callee {
         }
         let fields = self.get_result_fields(environment.get_catalog());
         Ok(Box::new(rows.map(move |row| {
-            let names = fields.iter().map(|(name, _)| name.clone());
-            Ok(vec![build_record(names.zip(row?).collect())?])
+            let values = fields.iter().zip(row?);
+            let fields =
+                values.map(|((name, field), value)| (name.clone(), field.data_type, value));
+            Ok(vec![build_record(fields)?])
         })))
     }
 }

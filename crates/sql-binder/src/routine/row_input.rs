@@ -3,8 +3,8 @@
 use celldb_sql_catalog::Oid;
 use celldb_sql_catalog::ResultColumn;
 use celldb_sql_types::{
-    Cost, SqlResult, Type, Value, apply_typmod, count_steps, parse_text, run_with_cost,
-    split_record, sql_error,
+    Cost, SqlResult, Type, Value, apply_typmod, build_record, count_steps, parse_text,
+    run_with_cost, split_record, sql_error,
 };
 
 use super::internal::convert_value;
@@ -50,6 +50,7 @@ fn parse_row(
         if let (Some(composite), Some(text)) = (composite, &field) {
             return Ok((
                 column.name.clone(),
+                column.data_type,
                 parse_rows(text, composite.id, column.data_type, environment)?,
             ));
         }
@@ -57,8 +58,9 @@ fn parse_row(
         let value = convert_value(text, Type::Text, column.data_type, environment)?;
         Ok((
             column.name.clone(),
+            column.data_type,
             apply_typmod(value, column.data_type, column.type_modifier, false)?,
         ))
     };
-    fields.into_iter().zip(columns).map(parse_field).collect::<SqlResult<_>>().map(Value::Record)
+    build_record(fields.into_iter().zip(columns).map(parse_field).collect::<SqlResult<Vec<_>>>()?)
 }

@@ -9,7 +9,7 @@ use celldb_btree::{
     Cursor, Direction, Field, FieldOrder, Key as TreeKey, PageSource, Position, RecordReader,
     find_missing_page, prefetch_positions, read_last_integer,
 };
-use celldb_sql_types::{Context, SqlResult, StoredValue, Type, Value, sql_error};
+use celldb_sql_types::{Context, FieldTypes, SqlResult, StoredValue, Type, Value, sql_error};
 use celldb_transaction::{AccessPath, Key, KeyRange, KeySource, RowId, ScanSpec, StoredCursor};
 use smallvec::SmallVec;
 
@@ -50,6 +50,8 @@ pub(super) struct TreeCursor<P> {
     index_cursor: Option<Cursor>,
     key_orders: Orders,
     row_columns: ColumnSources,
+    /// The output index of each column that has a composite type.
+    composite_columns: Vec<(usize, Arc<FieldTypes>)>,
     /// Present if the index has all columns of the scan.
     entry_columns: Option<EntryColumns>,
     has_row_id_order: bool,
@@ -69,6 +71,7 @@ impl<P: PageSource> TreeCursor<P> {
             index_cursor: None,
             key_orders: list_key_orders(&scan.table, scan.path),
             row_columns: ColumnSources::new(),
+            composite_columns: Vec::new(),
             entry_columns: None,
             has_row_id_order: true,
             direction: Direction::Forward,
@@ -77,6 +80,12 @@ impl<P: PageSource> TreeCursor<P> {
         });
         for scan_column in &scan.columns {
             let column = scan.table.columns[scan_column.column_index];
+            let mut composite_columns = scan.table.composite_columns.iter();
+            if let Some((_, types)) =
+                composite_columns.find(|(index, _)| *index == scan_column.column_index)
+            {
+                cursor.composite_columns.push((scan_column.output_index, Arc::clone(types)));
+            }
             cursor.row_columns.push(ColumnSource {
                 field_index: cursor.layout.get_slot_index(column.id)? as u16,
                 may_be_long: false,
@@ -151,6 +160,37 @@ impl<P: PageSource> TreeCursor<P> {
             output[output_index as usize] = Value::Int(self.row_id);
         }
         Ok(true)
+    }
+
+    #[inline]
+    fn decode_columns(&mut self, output: &mut [Value], context: &dyn Context) -> SqlResult<()> {
+        if self.row_columns.is_empty() {
+            return Ok(());
+        }
+        if self.index_cursor.is_some() {
+            if self.decode_entry(output, context)? {
+                self.lookup_count = 0;
+                return Ok(());
+            }
+            self.look_up_row()?;
+        }
+        let decode_record = |record: &[u8], output: &mut [Value]| {
+            let mut reader = SlotReader::new(&self.layout, self.row_id, record)?;
+            for source in &self.row_columns {
+                let field = reader.read_slot(source.field_index.into())?;
+                let value = &mut output[source.output_index as usize];
+                decode_field(field, source.data_type, value, context)?;
+            }
+            Ok(())
+        };
+        // The columns that precede a large value need none of its overflow pages.
+        if let Some(prefix) = self.table_cursor.find_payload_prefix()
+            && let Some(last) = self.row_columns.last()
+            && RecordReader::has_whole_fields(prefix, usize::from(last.field_index) + 1)
+        {
+            return decode_record(prefix, output);
+        }
+        decode_record(self.table_cursor.read_payload(&self.snapshot.pages)?, output)
     }
 
     /// Moves the table's cursor to the row of the current index entry.
@@ -254,33 +294,11 @@ impl<P: PageSource> StoredCursor for TreeCursor<P> {
     }
 
     fn read_columns(&mut self, output: &mut [Value], context: &dyn Context) -> SqlResult<()> {
-        if self.row_columns.is_empty() {
-            return Ok(());
+        self.decode_columns(output, context)?;
+        for (output_index, types) in &self.composite_columns {
+            output[*output_index].set_field_types(types);
         }
-        if self.index_cursor.is_some() {
-            if self.decode_entry(output, context)? {
-                self.lookup_count = 0;
-                return Ok(());
-            }
-            self.look_up_row()?;
-        }
-        let decode_record = |record: &[u8], output: &mut [Value]| {
-            let mut reader = SlotReader::new(&self.layout, self.row_id, record)?;
-            for source in &self.row_columns {
-                let field = reader.read_slot(source.field_index.into())?;
-                let value = &mut output[source.output_index as usize];
-                decode_field(field, source.data_type, value, context)?;
-            }
-            Ok(())
-        };
-        // The columns that precede a large value need none of its overflow pages.
-        if let Some(prefix) = self.table_cursor.find_payload_prefix()
-            && let Some(last) = self.row_columns.last()
-            && RecordReader::has_whole_fields(prefix, usize::from(last.field_index) + 1)
-        {
-            return decode_record(prefix, output);
-        }
-        decode_record(self.table_cursor.read_payload(&self.snapshot.pages)?, output)
+        Ok(())
     }
 
     fn has_row_id_order(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use celldb_btree::{Field, RecordReader, encode_record};
 use celldb_sql_types::{
-    Context, Numeric, SqlResult, StoredValue, Timestamp, Type, Value, decode_storage,
+    Context, Numeric, SqlError, SqlResult, StoredValue, Timestamp, Type, Value, decode_storage,
     encode_storage,
 };
 use celldb_transaction::{Row, RowId, TableSchema};
@@ -32,7 +32,9 @@ impl<'a> SlotReader<'a> {
         if self.layout.row_id_slot == Some(slot_index) {
             return Ok(Field::Integer(self.row_id));
         }
-        debug_assert!(slot_index >= self.next_slot_index, "slot {slot_index} has been passed");
+        if slot_index < self.next_slot_index {
+            return Err(create_order_error(slot_index));
+        }
         while self.record.has_field() {
             self.next_slot_index += 1;
             if self.next_slot_index > slot_index {
@@ -42,6 +44,11 @@ impl<'a> SlotReader<'a> {
         }
         Ok((&self.layout.slots[slot_index].default).into())
     }
+}
+
+#[cold]
+fn create_order_error(slot_index: usize) -> SqlError {
+    SqlError::internal(format_args!("slot {slot_index} of a row was read after a later slot"))
 }
 
 /// Returns the value of each slot of a stored row.
@@ -66,6 +73,9 @@ pub(super) fn decode_row(
     for (column, value) in table.columns.iter().zip(Row::make_mut(&mut row)) {
         let field = reader.read_slot(reader.layout.get_slot_index(column.id)?)?;
         decode_field(field, column.data_type, value, context)?;
+    }
+    for (column_index, types) in &table.composite_columns {
+        Row::make_mut(&mut row)[*column_index].set_field_types(types);
     }
     Ok(row)
 }

@@ -96,6 +96,7 @@ pub fn describe_table(table: &Table) -> Arc<TableSchema> {
     let columns = table.columns.iter();
     let indexes = table.indexes.iter().filter(|index| !table.is_rowid_index(index));
     Arc::new(TableSchema {
+        composite_columns: Vec::new(),
         id: table.id,
         columns: columns
             .map(|column| ColumnSchema { id: column.id as u32, data_type: column.data_type })

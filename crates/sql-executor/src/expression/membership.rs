@@ -5,8 +5,8 @@ use std::cmp::Ordering;
 use celldb_sql_binder::routine::Routine;
 use celldb_sql_planner::plan::{Callee, Comparison, Scalar};
 use celldb_sql_types::{
-    Context, Cost, Implementation, SqlResult, Type, Value, are_equal, compare_values, count_steps,
-    run_with_context,
+    Context, Cost, Implementation, SqlResult, Type, Value, compare_for_sort, compare_values,
+    count_steps, run_with_context, test_equality,
 };
 
 use super::ProgramBuilder;
@@ -83,23 +83,13 @@ impl ProgramBuilder<'_> {
     }
 }
 
-/// Only an unknown enum label fails, and each label was checked when it became a value.
-fn compare_elements(
-    left: &Value,
-    right: &Value,
-    data_type: Type,
-    context: &dyn Context,
-) -> Ordering {
-    compare_values(left, right, data_type, context).unwrap_or(Ordering::Less)
-}
-
 /// Nulls come last.
 pub(super) fn sort_array(array: &mut Value, element_type: Type, context: &dyn Context) {
     let Value::Array(elements) = array else { return };
     let cost = Cost::of_sort(elements.len(), Cost::of_row(elements).divide(elements.len()));
     run_with_context(cost, context, |context| {
         elements
-            .sort_unstable_by(|left, right| compare_elements(left, right, element_type, context));
+            .sort_unstable_by(|left, right| compare_for_sort(left, right, element_type, context));
     });
 }
 
@@ -108,15 +98,22 @@ pub(super) fn search_array(
     sorted_array: &Value,
     element_type: Type,
     context: &dyn Context,
-) -> Option<bool> {
-    let Value::Array(elements) = sorted_array else { return None };
-    let Some(last) = elements.last() else { return Some(false) };
+) -> SqlResult<Option<bool>> {
+    let Value::Array(elements) = sorted_array else { return Ok(None) };
+    let Some(last) = elements.last() else { return Ok(Some(false)) };
     if value.is_null() {
-        return None;
+        return Ok(None);
     }
-    let compare = |element: &Value| compare_elements(element, value, element_type, context);
-    let is_found = elements.binary_search_by(compare).is_ok();
-    (is_found || !last.is_null()).then_some(is_found)
+    let mut candidates = &elements[..];
+    while !candidates.is_empty() {
+        let middle = candidates.len() / 2;
+        candidates = match compare_values(&candidates[middle], value, element_type, context)? {
+            Ordering::Equal => return Ok(Some(true)),
+            Ordering::Less => &candidates[middle + 1..],
+            Ordering::Greater => &candidates[..middle],
+        };
+    }
+    Ok((!last.is_null()).then_some(false))
 }
 
 pub(super) fn scan_array(
@@ -130,7 +127,7 @@ pub(super) fn scan_array(
         count_steps(1)?;
         if value.is_null() || element.is_null() {
             result = None;
-        } else if are_equal(value, element, element_type) {
+        } else if test_equality(value, element, element_type)? {
             return Ok(Some(true));
         }
     }

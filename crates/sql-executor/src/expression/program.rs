@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use celldb_sql_planner::plan::{Callee, Comparison};
 use celldb_sql_types::{
-    BYTES_PER_STEP, Context, Cost, Function, Numeric, SqlResult, Type, Value, are_equal,
-    check_value_size, compare_values, count_steps,
+    BYTES_PER_STEP, Context, Cost, Function, Numeric, SqlResult, Type, Value, check_value_size,
+    compare_values, count_steps, test_equality,
 };
 
 use super::membership::{scan_array, search_array, sort_array};
@@ -245,7 +245,7 @@ impl Program {
                     store_boolean(&mut registers[target], result);
                 }
                 Step::IsDistinct { left, right, data_type, target } => {
-                    let is_equal = are_equal(&registers[left], &registers[right], data_type);
+                    let is_equal = test_equality(&registers[left], &registers[right], data_type)?;
                     store_boolean(&mut registers[target], Some(!is_equal));
                 }
                 Step::Not { source, target } => {
@@ -275,7 +275,7 @@ impl Program {
                 }
                 Step::SearchArray { source, array, element_type, target } => {
                     let (value, array) = (&registers[source], &registers[array]);
-                    let result = search_array(value, array, element_type, host.get_context());
+                    let result = search_array(value, array, element_type, host.get_context())?;
                     store_boolean(&mut registers[target], result);
                 }
                 Step::ScanArray { source, array, element_type, target } => {
@@ -338,7 +338,7 @@ impl Test {
             (Value::Null, _) | (_, Value::Null) => return Ok(None),
             (left @ Value::Text(text), right) if self.results[0] == self.results[2] => {
                 count_list_steps(text.len() / BYTES_PER_STEP)?;
-                return Ok(Some(are_equal(left, right, self.data_type) == self.results[1]));
+                return Ok(Some(test_equality(left, right, self.data_type)? == self.results[1]));
             }
             (Value::Numeric(left), Value::Numeric(right)) => left.cmp(right),
             (left, right) => {

@@ -304,7 +304,8 @@ impl Interpreter<'_> {
                 }
             }
             (ResultKind::Outputs, None) => {
-                self.output_indexes.iter().map(|&index| self.frame.copy_value(index)).collect()
+                let indexes = self.output_indexes.iter();
+                indexes.map(|&index| self.frame.copy_value(index)).collect::<SqlResult<_>>()?
             }
             (ResultKind::Value, Some(value)) => {
                 vec![self.evaluate_as(value, self.result_columns[0].get_type())?]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use celldb_sql_parser::ast::procedural::Target;
-use celldb_sql_types::{SqlError, SqlResult, Type, Value, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, Type, Value, build_record, sql_error};
 
 use crate::ResultColumn;
 use celldb_sql_binder::bind::{Shape, Variable};
@@ -107,12 +107,12 @@ impl Frame {
     }
 
     /// Returns the value of a variable of any shape.
-    pub fn copy_value(&self, index: usize) -> Value {
-        let Some((columns, fields)) = self.get_row(index) else {
-            return self.get_value(index).clone();
-        };
-        let names = columns.iter().map(|column| column.name.clone());
-        fields.map_or(Value::Null, |fields| Value::Record(names.zip(fields.to_vec()).collect()))
+    pub fn copy_value(&self, index: usize) -> SqlResult<Value> {
+        match self.get_row(index) {
+            None => Ok(self.get_value(index).clone()),
+            Some((_, None)) => Ok(Value::Null),
+            Some((columns, Some(fields))) => build_row(columns, fields.iter().cloned()),
+        }
     }
 
     pub fn set_value(&mut self, index: usize, value: Value) {
@@ -161,6 +161,15 @@ impl Frame {
             found => found.ok_or_else(|| create_unknown_variable_error(name)),
         }
     }
+}
+
+/// Returns the record that has `values` for `columns`.
+pub(super) fn build_row(
+    columns: &[ResultColumn],
+    values: impl IntoIterator<Item = Value>,
+) -> SqlResult<Value> {
+    let fields = columns.iter().zip(values);
+    build_record(fields.map(|(column, value)| (column.name.clone(), column.data_type, value)))
 }
 
 pub(super) fn create_unknown_variable_error(name: &str) -> SqlError {

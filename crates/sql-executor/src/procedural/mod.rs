@@ -274,9 +274,7 @@ impl<'a> Interpreter<'a> {
             return Ok(value);
         }
         Ok(match std::mem::take(&mut self.result_rows).into_rows().pop() {
-            Some(row) if self.returns_row => Value::Record(
-                self.result_columns.iter().map(|column| column.name.clone()).zip(row).collect(),
-            ),
+            Some(row) if self.returns_row => frame::build_row(&self.result_columns, row)?,
             row => row.and_then(|mut row| row.pop()).unwrap_or(Value::Null),
         })
     }

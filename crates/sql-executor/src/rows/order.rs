@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use celldb_sql_types::{Context, Type, Value, compare_values};
+use celldb_sql_types::{Context, Type, Value, compare_for_sort};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct OrderKey {
@@ -24,8 +24,7 @@ pub(crate) fn compare_keys(
         let nulls_last = left.is_null().cmp(&right.is_null());
         return if key.is_nulls_first { nulls_last.reverse() } else { nulls_last };
     }
-    // Only an unknown enum label fails, and each label was checked when it became a value.
-    let ordering = compare_values(left, right, key.data_type, context).unwrap_or(Ordering::Equal);
+    let ordering = compare_for_sort(left, right, key.data_type, context);
     if key.is_descending { ordering.reverse() } else { ordering }
 }
 

@@ -33,7 +33,7 @@ fn refuses_to_change_variadic_parameter_under_view() {
 }
 
 #[test]
-fn ignores_the_padding_of_grouped_records_or_refuses_them() {
+fn ignores_the_padding_of_grouped_records() {
     let mut session = TestSession::new(
         "CREATE TABLE code (free bpchar, short char(3), long char(5));
          INSERT INTO code VALUES ('a', 'a', 'a'), ('a ', 'a', 'a')",
@@ -44,13 +44,7 @@ fn ignores_the_padding_of_grouped_records_or_refuses_them() {
         "SELECT FROM code GROUP BY ROW(ROW(free))",
         "SELECT (short, 1) FROM code UNION SELECT (long, 1) FROM code",
     ] {
-        match session.run_sql(statement) {
-            Ok(rows) => assert_eq!(rows.len(), 1, "{statement}"),
-            Err(error) => assert!(
-                error.state.as_str() == "0A000" && !statement.contains("DISTINCT"),
-                "{statement}: {error}"
-            ),
-        }
+        assert_eq!(session.query_rows(statement).len(), 1, "{statement}");
     }
 }
 
@@ -62,14 +56,11 @@ fn refuses_to_print_object_name_as_number() {
 }
 
 #[test]
-fn refuses_array_dimensions_and_record_extremes() {
-    let mut session = TestSession::new("CREATE TYPE status AS ENUM ('open', 'held')");
+fn refuses_array_dimensions_and_unusual_rows() {
+    let mut session = TestSession::new("");
     for statement in [
         "SELECT (ARRAY[5, 6, 7])[1:2][2]",
         r#"SELECT * FROM jsonb_to_record('{"tags": [["a"], ["b"]]}') AS item (tags text[])"#,
-        "SELECT greatest(ROW('open'::status), ROW('held'::status))",
-        "SELECT FROM unnest('{held,open}'::status[]) AS state ORDER BY ROW(1, ROW(state))",
-        "WITH pairs AS (SELECT ROW('open'::status) AS pair) SELECT pair < pair FROM pairs",
         "SELECT ROW() IN (SELECT)",
         "SELECT (SELECT GROUPING(id)) FROM abs(1) AS id GROUP BY ROLLUP (id)",
         "CREATE TABLE item (id int); CREATE VIEW whole_items AS SELECT item FROM item",

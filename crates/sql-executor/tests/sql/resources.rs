@@ -71,3 +71,57 @@ fn limits_the_copies_of_a_large_value() {
         SqlState::PROGRAM_LIMIT_EXCEEDED
     );
 }
+
+/// Runs `assignment` to the variable `value` 200 times, and returns the SQLSTATE of the error.
+fn repeat_assignment(declaration: &str, assignment: &str) -> String {
+    let mut session = TestSession::new(
+        "CREATE FUNCTION wrap(value anyelement, OUT inner_value anyelement, OUT label text)
+         LANGUAGE plpgsql AS $$ BEGIN inner_value := value; label := 'a b'; END $$",
+    );
+    let block = format!(
+        "DO $$ DECLARE value {declaration}; BEGIN FOR round IN 1..200 LOOP {assignment}; END LOOP; END $$"
+    );
+    session.run_sql(&block).expect_err(assignment).state.to_string()
+}
+
+#[test]
+fn limits_the_depth_of_json_results() {
+    for assignment in [
+        "value := jsonb_set('[0]', '{0}', value)",
+        "value := jsonb_insert('[]', '{0}', value)",
+        "value := jsonb_path_query_array(value, '$')",
+        "value := jsonb_build_array(value)",
+        "value[0] := value",
+        "value := jsonb_set('{}', '{a}', value || '[]') || '1'",
+        "SELECT jsonb_agg(value) INTO value",
+    ] {
+        assert_eq!(repeat_assignment("jsonb := '[1]'", assignment), "54001", "{assignment}");
+    }
+    for assignment in [
+        "value := json_build_array(value)",
+        "value := json_build_object('a', value)",
+        "value := to_json(ARRAY[value])",
+        "value := row_to_json(ROW(value))",
+        "SELECT json_agg(value) INTO value",
+    ] {
+        assert_eq!(repeat_assignment("json := '[\"]\"]'", assignment), "54001", "{assignment}");
+    }
+}
+
+#[test]
+fn limits_the_size_of_built_values() {
+    let nested_call = format!("value := ({}1{})::text", "wrap(".repeat(34), ")".repeat(34));
+    let large_document = "jsonb := jsonb_build_array(repeat('x', 1000000))";
+    let copies = "[0,0,0,0,0,0,0,0,0,0]".repeat(2);
+    for (declaration, assignment) in [
+        ("text", nested_call.as_str()),
+        (large_document, "value := value || value"),
+        (large_document, &format!("PERFORM jsonb_path_query_array(value, '${copies}')")),
+        (
+            "text",
+            "PERFORM array_replace(string_to_array(repeat('a', 100), NULL), 'a', repeat('b', 1000000))",
+        ),
+    ] {
+        assert_eq!(repeat_assignment(declaration, assignment), "54000", "{assignment}");
+    }
+}

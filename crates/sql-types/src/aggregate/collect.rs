@@ -3,8 +3,9 @@
 use super::{Accumulator, get_arguments};
 use crate::function::registry::Registry;
 use crate::json::build::{format_json, format_member};
+use crate::json::check_text_depth;
 use crate::value::{check_element_count, check_value_size};
-use crate::{Context, Cost, Jsonb, SqlResult, Type, Value};
+use crate::{Context, Cost, JsonbDocument, SqlResult, Type, Value};
 
 struct StringAggregate(Value);
 
@@ -98,9 +99,9 @@ impl Accumulator for JsonAggregate {
             body => format!("[{body}]"),
         };
         Ok(if self.is_jsonb {
-            Value::Jsonb(Jsonb::parse(&text)?.into())
+            Value::Jsonb(JsonbDocument::parse(&text)?)
         } else {
-            Value::Json(text)
+            Value::Json(check_text_depth(text)?)
         })
     }
 }

@@ -12,8 +12,8 @@ use super::storage::create_corruption_error;
 use super::text::collect_text;
 use crate::value::check_value_size;
 use crate::{
-    Context, SqlResult, StoredValue, Type, Value, bytea, count_steps, decode_storage,
-    encode_storage, float,
+    Context, FieldHeader, Record, SqlResult, StoredValue, Type, Value, bytea, count_steps,
+    decode_storage, encode_storage, float,
 };
 
 /// Marks the field names of a record, which comparisons skip.
@@ -33,20 +33,17 @@ pub(super) fn encode_array(
     Ok(output)
 }
 
-pub(super) fn encode_record(
-    fields: &[(String, Value)],
-    context: &dyn Context,
-) -> SqlResult<String> {
+pub(super) fn encode_record(fields: &Record, context: &dyn Context) -> SqlResult<String> {
     let mut output = String::new();
-    for (name, value) in fields {
-        write_item(&name.as_str().into(), FIELD_NAME_TYPE, context, &mut output)?;
+    for (header, value) in fields.iter() {
+        write_item(&header.name.as_str().into(), FIELD_NAME_TYPE, context, &mut output)?;
         write_item(value, infer_type(value), context, &mut output)?;
     }
     Ok(output)
 }
 
 /// Returns a type that can represent `value`.
-fn infer_type(value: &Value) -> Type {
+pub(crate) fn infer_type(value: &Value) -> Type {
     match value {
         Value::Null | Value::Text(_) => Type::Text,
         Value::Bool(_) => Type::Bool,
@@ -122,13 +119,13 @@ pub(super) fn decode_array(mut input: &str, context: &dyn Context) -> SqlResult<
     Ok(elements)
 }
 
-pub(super) fn decode_record(input: &str, context: &dyn Context) -> SqlResult<Vec<(String, Value)>> {
+pub(super) fn decode_record(input: &str, context: &dyn Context) -> SqlResult<Record> {
     let mut items = decode_array(input, context)?.into_iter();
     let mut fields = Vec::new();
     while let (Some(Value::Text(name)), Some(value)) = (items.next(), items.next()) {
-        fields.push((name, value));
+        fields.push((FieldHeader { name, data_type: Type::Unknown }, value));
     }
-    Ok(fields)
+    Ok(Record::from_checked_fields(fields))
 }
 
 pub(super) fn compare<'a>(mut left: &'a str, mut right: &'a str) -> Ordering {

@@ -6,3 +6,5 @@ mod composite;
 pub(crate) mod spill;
 pub(crate) mod storage;
 pub(crate) mod text;
+
+pub(crate) use composite::infer_type;

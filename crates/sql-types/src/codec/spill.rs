@@ -1,8 +1,8 @@
 //! The form of values in temporary files. It needs no types, and no file outlives its process.
 
 use crate::{
-    Cost, Date, Inet, Interval, JsonbDocument, Numeric, Range, SqlError, SqlResult, Timestamp,
-    Type, Value, run_with_cost,
+    Cost, Date, FieldHeader, Inet, Interval, JsonbDocument, Numeric, Range, Record, SqlError,
+    SqlResult, Timestamp, Type, Value, run_with_cost,
 };
 
 const NULL: u8 = 0;
@@ -69,8 +69,9 @@ pub fn write_spilled(value: &Value, output: &mut Vec<u8>) {
         }
         Value::Record(fields) => {
             write_fixed(RECORD, (fields.len() as u32).to_le_bytes(), output);
-            for (name, field) in fields {
-                write_counted(TEXT, name.as_bytes(), output);
+            for (header, field) in fields.iter() {
+                write_counted(TEXT, header.name.as_bytes(), output);
+                output.extend(header.data_type.get_oid().to_le_bytes());
                 write_spilled(field, output);
             }
         }
@@ -136,10 +137,14 @@ pub fn read_spilled(input: &mut &[u8]) -> SqlResult<Value> {
         }
         RECORD => {
             let fields = (0..read_length(input)?).map(|_| match read_spilled(input)? {
-                Value::Text(name) => Ok((name, read_spilled(input)?)),
+                Value::Text(name) => {
+                    let oid = u32::from_le_bytes(read_fixed(input)?);
+                    let data_type = Type::from_oid(oid).ok_or_else(create_error)?;
+                    Ok((FieldHeader { name, data_type }, read_spilled(input)?))
+                }
                 _ => Err(create_error()),
             });
-            Value::Record(fields.collect::<SqlResult<_>>()?)
+            Value::Record(Record::from_checked_fields(fields.collect::<SqlResult<_>>()?))
         }
         _ => return Err(create_error()),
     })

@@ -65,7 +65,7 @@ pub fn encode_storage<'a>(
         Value::Interval(Interval { months, days, micros }) => {
             Text(format!("{months} {days} {micros}").into())
         }
-        Value::Jsonb(json) => encode_parts(&|_| json.format_for_storage())?,
+        Value::Jsonb(json) => encode_parts(&|_| Ok(json.to_string()))?,
         Value::Array(elements) => encode_parts(&|context| {
             // Aggregates build their arrays without a call.
             if data_type == Type::RECORD_ARRAY {

@@ -6,8 +6,8 @@ use std::io::Write;
 use crate::datetime::{self, LocalTime};
 use crate::offload::offload_borrowing;
 use crate::{
-    Cost, FixedTimeContext, Jsonb, Numeric, Range, SqlError, SqlResult, TimeContext, TimeZone,
-    Type, Value, array, boolean, bytea, float, integer, json, record, run_with_cost,
+    Cost, FixedTimeContext, JsonbDocument, Numeric, Range, SqlError, SqlResult, TimeContext,
+    TimeZone, Type, Value, array, boolean, bytea, float, integer, json, record, run_with_cost,
     should_offload, text, uuid,
 };
 
@@ -72,7 +72,7 @@ fn parse_value(input: &str, data_type: Type, context: &dyn TimeContext) -> SqlRe
         Timestamptz => Value::Timestamptz(datetime::parse_timestamptz(input, context)?),
         Interval => Value::Interval(datetime::parse_interval(input)?),
         Json => Value::Json(json::validate(input)?.to_owned()),
-        Jsonb => Value::Jsonb(self::Jsonb::parse(input)?.into()),
+        Jsonb => Value::Jsonb(JsonbDocument::parse(input)?),
         Array(element) => Value::Array(array::parse(input, element.get_type(), context)?),
         Int4Range | Int8Range | NumRange | TsRange | TstzRange | DateRange => {
             Value::Range(Range::parse(input, data_type, context)?.into())

@@ -69,7 +69,7 @@ define_parameters! {
     Timestamptz: crate::Timestamp = Value::Timestamptz(instant) => *instant;
     Interval: crate::Interval = Value::Interval(interval) => *interval;
     Json: &'a str = Value::Json(text) => text.as_str();
-    Jsonb: &'a crate::Jsonb = Value::Jsonb(json) => json.get_root().ok()?;
+    Jsonb: &'a crate::Jsonb = Value::Jsonb(json) => json.get_root().inspect_err(crate::fail_statement).ok()?;
     AnyArray | AnyCompatibleArray: &'a [Value] = Value::Array(elements) => elements.as_slice();
     AnyRange | Int4Range | Int8Range | NumRange | TsRange | TstzRange | DateRange:
         &'a crate::Range = Value::Range(range) => range;
@@ -114,8 +114,6 @@ define_outputs! {
     Timestamp: Timestamp(crate::Timestamp);
     Timestamptz: Timestamptz(crate::Timestamp);
     Interval: Interval(crate::Interval);
-    Json: Json(String);
-    Jsonb: Jsonb(crate::json::JsonbDocument);
     AnyArray: Array(Vec<Value>);
     AnyCompatibleArray: Array(Vec<Value>);
     AnyRange: Range(Box<crate::Range>);
@@ -125,6 +123,24 @@ define_outputs! {
     TsRange: Range(Box<crate::Range>);
     TstzRange: Range(Box<crate::Range>);
     DateRange: Range(Box<crate::Range>);
+}
+
+impl<T: Into<String>> Output<T> for Json {
+    fn into_value(native: T) -> SqlResult<Value> {
+        crate::json::check_text_depth(native.into()).map(Value::Json)
+    }
+}
+
+impl Output<crate::Jsonb> for Jsonb {
+    fn into_value(native: crate::Jsonb) -> SqlResult<Value> {
+        native.try_into().map(Value::Jsonb)
+    }
+}
+
+impl Output<crate::JsonbDocument> for Jsonb {
+    fn into_value(native: crate::JsonbDocument) -> SqlResult<Value> {
+        Ok(Value::Jsonb(native))
+    }
 }
 
 impl Output<Value> for AnyElement {

@@ -5,7 +5,7 @@ use super::output::Quoted;
 use crate::datetime::LocalTime;
 use crate::function::registry::Registry;
 use crate::text::join_strings;
-use crate::{SqlResult, TimeZone, Value, format_text};
+use crate::{FieldHeader, SqlResult, TimeZone, Value, format_text};
 
 pub(crate) fn format_json(value: &Value, time_zone: &TimeZone) -> SqlResult<String> {
     let quote = |text: String| Quoted(&text).to_string();
@@ -22,8 +22,8 @@ pub(crate) fn format_json(value: &Value, time_zone: &TimeZone) -> SqlResult<Stri
         Value::Timestamptz(instant) => quote(time_zone.localize(*instant).format_for_json()),
         Value::Array(elements) => format_array(elements, ",", time_zone)?,
         Value::Record(fields) => {
-            let format_field = |(name, value): &(String, Value)| {
-                Ok(format!("{}:{}", Quoted(name), format_json(value, time_zone)?))
+            let format_field = |(header, value): &(FieldHeader, Value)| {
+                Ok(format!("{}:{}", Quoted(&header.name), format_json(value, time_zone)?))
             };
             format!("{{{}}}", join_results(fields.iter().map(format_field), ",")?)
         }

@@ -5,8 +5,9 @@ use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use super::Jsonb;
+use super::limits::JsonbSize;
 use super::node::JsonbNode;
-use crate::{Cost, SqlResult, Type, drop_in_background};
+use crate::{Cost, SqlError, SqlResult, Type, drop_in_background, fail_statement};
 
 /// The memory of a typical tree, for each byte of its text.
 const BYTES_PER_TEXT_BYTE: usize = 4;
@@ -29,11 +30,22 @@ struct Content {
 }
 
 impl JsonbDocument {
+    pub(crate) fn parse(text: &str) -> SqlResult<Self> {
+        Jsonb::parse(text).map(Self::from_checked_tree)
+    }
+
+    /// `root` must come from the parser, or be a part of a document.
+    pub(super) fn from_checked_tree(root: Jsonb) -> Self {
+        let cost = Cost::of_json(&root);
+        let size = cost.is_high().then(|| root.get_size());
+        Self(Arc::new(Content { root: OnceLock::from(Some(root)), text: None, cost, size }))
+    }
+
     /// `text` must be the output of a [`Jsonb`].
     pub(crate) fn from_canonical(text: &str) -> SqlResult<Self> {
         let cost = Cost::of_parsing(text.len(), Type::Jsonb);
         if cost.is_high() {
-            return Jsonb::parse(text).map(Self::from);
+            return Self::parse(text);
         }
         let size = Some(size_of::<Jsonb>() + BYTES_PER_TEXT_BYTE * text.len());
         Ok(Self(Arc::new(Content { root: OnceLock::new(), text: Some(text.into()), cost, size })))
@@ -57,29 +69,25 @@ impl JsonbDocument {
     pub(crate) fn get_node(&self) -> JsonbNode<'_> {
         self.0.text.as_deref().map_or_else(|| JsonbNode::Tree(self), JsonbNode::Text)
     }
+}
 
-    pub(crate) fn format_for_storage(&self) -> SqlResult<String> {
-        match &self.0.text {
-            Some(text) => Ok(text.to_string()),
-            None => Ok(self.check_depth()?.to_string()),
-        }
+/// Fails if `root` exceeds the limits of depth or size.
+impl TryFrom<Jsonb> for JsonbDocument {
+    type Error = SqlError;
+
+    fn try_from(root: Jsonb) -> SqlResult<Self> {
+        let result = JsonbSize::default().add_tree(&root);
+        let document = Self::from_checked_tree(root);
+        result.map(|()| document)
     }
 }
 
-impl From<Jsonb> for JsonbDocument {
-    fn from(root: Jsonb) -> Self {
-        let cost = Cost::of_json(&root);
-        let size = cost.is_high().then(|| root.get_size());
-        Self(Arc::new(Content { root: OnceLock::from(Some(root)), text: None, cost, size }))
-    }
-}
-
-/// For comparing and hashing, which cannot fail. Functions report a corrupt text instead.
+/// For hashing and printing, which cannot return an error. A corrupt text fails the statement.
 impl Deref for JsonbDocument {
     type Target = Jsonb;
 
     fn deref(&self) -> &Jsonb {
-        self.get_root().unwrap_or(&Jsonb::Null)
+        self.get_root().inspect_err(fail_statement).unwrap_or(&Jsonb::Null)
     }
 }
 

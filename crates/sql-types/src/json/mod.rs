@@ -3,6 +3,7 @@
 mod access;
 pub(crate) mod build;
 mod document;
+mod limits;
 mod modify;
 mod node;
 mod output;
@@ -12,6 +13,8 @@ mod subscript;
 
 use std::cmp::Ordering;
 
+pub(crate) use limits::check_text_depth;
+use limits::{MAX_DEPTH, create_depth_error};
 pub use node::JsonbNode;
 pub(crate) use parser::validate;
 pub(crate) use path::normalize_path;
@@ -22,9 +25,6 @@ use crate::compare::compare_sequences;
 use crate::function::registry::Registry;
 use crate::interrupt::count_steps;
 use crate::{Numeric, SqlError, SqlResult};
-
-/// Bounds the recursion of every operation, which runs on a small coroutine stack.
-const MAX_DEPTH: usize = 128;
 
 /// A `jsonb` value. Equality is SQL's: the number 1.0 equals 1.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -92,20 +92,6 @@ impl Jsonb {
         !matches!(self, Self::Array(_) | Self::Object(_))
     }
 
-    /// Fails if the value is nested too deeply to be parsed again.
-    pub(crate) fn check_depth(&self) -> SqlResult<&Self> {
-        if self.get_depth() > MAX_DEPTH { Err(create_depth_error()) } else { Ok(self) }
-    }
-
-    fn get_depth(&self) -> usize {
-        let child_depth = match self {
-            Self::Array(elements) => elements.iter().map(Self::get_depth).max(),
-            Self::Object(members) => members.iter().map(|(_, value)| value.get_depth()).max(),
-            _ => return 0,
-        };
-        child_depth.unwrap_or(0) + 1
-    }
-
     /// PostgreSQL's B-tree order, in which an empty array at the top level precedes all scalars.
     pub(crate) fn compare(&self, other: &Self) -> Ordering {
         let is_nonempty = |value: &Self| *value != Self::Array(Vec::new());
@@ -169,10 +155,6 @@ fn resolve_index(index: i64, length: usize) -> Option<usize> {
 
 fn parse_index(path_element: &str) -> Option<i64> {
     path_element.trim_start().parse::<i32>().ok().map(i64::from)
-}
-
-fn create_depth_error() -> SqlError {
-    sql_error!(STATEMENT_TOO_COMPLEX, "JSON nesting exceeds the limit of {MAX_DEPTH} levels")
 }
 
 /// Returns the error for an `operation` on a JSON value of the wrong kind.

@@ -13,7 +13,7 @@ pub enum JsonbNode<'a> {
 impl JsonbNode<'_> {
     pub(super) fn to_document(self) -> SqlResult<JsonbDocument> {
         match self {
-            Self::Tree(json) => Ok(json.clone().into()),
+            Self::Tree(json) => Ok(JsonbDocument::from_checked_tree(json.clone())),
             Self::Text(text) => JsonbDocument::from_canonical(text),
         }
     }

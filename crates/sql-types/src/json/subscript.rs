@@ -22,26 +22,27 @@ pub fn assign_json_subscripts(
     };
     let path = subscripts.iter().map(to_step).collect::<SqlResult<Vec<_>>>()?;
     let mut document = match (document, subscripts) {
-        (Value::Jsonb(document), _) => Jsonb::clone(document),
+        (Value::Jsonb(document), _) => document.get_root()?.copy()?,
         (_, [Value::Int(_), ..]) => Jsonb::Array(Vec::new()),
         _ => Jsonb::Object(Vec::new()),
     };
-    let mut node = &mut document;
+    let (mut node, mut added_count) = (&mut document, 0);
     for (index, step) in path.iter().enumerate() {
         let missing_child = match path.get(index + 1).and_then(|next_step| parse_index(next_step)) {
             Some(_) => Jsonb::Array(Vec::new()),
             None => Jsonb::Object(Vec::new()),
         };
-        node = find_or_add_child(node, step, missing_child)?;
+        node = find_or_add_child(node, step, missing_child, &mut added_count)?;
     }
-    *node = if let Value::Jsonb(value) = value { Jsonb::clone(value) } else { Jsonb::Null };
-    Ok(Value::Jsonb(document.into()))
+    *node = if let Value::Jsonb(value) = value { value.get_root()?.copy()? } else { Jsonb::Null };
+    document.try_into().map(Value::Jsonb)
 }
 
 fn find_or_add_child<'a>(
     node: &'a mut Jsonb,
     step: &str,
     missing_child: Jsonb,
+    added_count: &mut usize,
 ) -> SqlResult<&'a mut Jsonb> {
     match node {
         Jsonb::Object(members) => {
@@ -64,7 +65,8 @@ fn find_or_add_child<'a>(
                 sql_error!(INVALID_PARAMETER_VALUE, "path element {position} is out of range")
             })?;
             if index >= elements.len() {
-                check_value_size(index * size_of::<Jsonb>())?;
+                *added_count += index - elements.len();
+                check_value_size(*added_count * size_of::<Jsonb>())?;
                 elements.resize(index, Jsonb::Null);
                 elements.push(missing_child);
             }

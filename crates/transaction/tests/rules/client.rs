@@ -43,6 +43,7 @@ static TABLES: LazyLock<[Arc<TableSchema>; 2]> = LazyLock::new(|| {
             used_columns: ColumnSet::from_iter([column]),
         };
         Arc::new(TableSchema {
+            composite_columns: Vec::new(),
             id,
             columns: (1..=4).map(|id| ColumnSchema { id, data_type: Type::Int8 }).collect(),
             row_id_column: Some(ID),

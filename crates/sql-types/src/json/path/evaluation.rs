@@ -5,10 +5,10 @@ use std::cmp::Ordering;
 
 use super::{LAST_LEVEL, Node, Path, Query, Step};
 use crate::json::find_member;
+use crate::json::limits::JsonbSize;
 use crate::text::regex::is_match;
 use crate::{
-    Jsonb, Numeric, SqlError, SqlResult, Type, Value, cast_value, check_value_size, count_steps,
-    resolve_function,
+    Jsonb, Numeric, SqlError, SqlResult, Type, Value, cast_value, count_steps, resolve_function,
 };
 
 enum Interruption {
@@ -51,10 +51,9 @@ pub(super) fn evaluate_path(
 ) -> SqlResult<(Vec<Jsonb>, bool)> {
     let (is_strict, current) = (path.is_strict, query.target);
     let scope = Scope { query, is_strict, ignores_structure: !is_strict, current, last_index: 0 };
-    let (mut items, mut byte_count) = (Vec::new(), 0);
+    let (mut items, mut size) = (Vec::new(), JsonbSize::default());
     let outcome = scope.visit_items(&path.root, &mut |item| {
-        byte_count += item.get_size();
-        check_value_size(byte_count / size_of::<Jsonb>())?;
+        size.add_tree(&item)?;
         items.push(item.copy()?);
         if stops_at_first && !is_strict { Err(Interruption::Stop) } else { Ok(()) }
     });

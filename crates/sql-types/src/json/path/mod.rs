@@ -110,7 +110,11 @@ impl<'a> Query<'a> {
     }
 
     fn list_values(self) -> SqlResult<Vec<Value>> {
-        Ok(self.find_items(false)?.0.into_iter().map(|item| Value::Jsonb(item.into())).collect())
+        self.find_items(false)?
+            .0
+            .into_iter()
+            .map(|item| item.try_into().map(Value::Jsonb))
+            .collect()
     }
 
     fn test_existence(self) -> SqlResult<Option<bool>> {

@@ -1,0 +1,17 @@
+# Records were compared without the types of their fields
+
+**Found by** an independent tester of queries (a model).
+
+**Symptom.** `DELETE ... WHERE total = ROW(7, 'EUR')` on a column of `(numeric, text)` deleted every EUR row. A `citext` field was case-sensitive in `GROUP BY`, set operations, `IN` and array functions, and an enum field was ordered by its label in `> ANY` and `percentile_disc`.
+
+**Cause.** A record had only names and values. The binder compensated by wrapping some operands in a sort key, and each construct had to ask for that. Below it, the last arm of the comparison called values of different representations equal.
+
+**Fix.** Each field carries its declared type, and `build_record` is the only constructor. The stored form is unchanged, so a scan adds the types from the table's schema. One comparator serves all operations, and fields that it cannot compare give 42804. The sort keys and the four refusals that guarded them are gone.
+
+A sort or a hash table cannot return an error, so there the comparator fails the statement as a cancellation does, and still returns a total order, without which Rust's sort may panic. An unknown enum label and a corrupt `jsonb` value take the same path. Such a failure was lost on a worker thread, and now returns with the job.
+
+**Rejected.** One function in the binder that admits a type to comparison. It knows the fields of a column or a constructor, but not those of an array element, a set operation or a polymorphic result, so it would have had to refuse them. Storing the types with the value would be a new format, and old rows would still lack them.
+
+**Cost.** A field takes 8 more bytes in memory.
+
+**Test.** `tests/conformance/record_comparisons.sql`.

@@ -1,0 +1,75 @@
+-- Each operation compares the fields of a record by their declared types.
+CREATE EXTENSION citext;
+CREATE TYPE level AS ENUM ('low', 'medium', 'high');
+CREATE TYPE amount AS (value numeric, currency text);
+CREATE TYPE contact AS (email citext, code bpchar);
+CREATE TYPE risk AS (level level, score int);
+CREATE TYPE profile AS (contact contact, risks risk[], levels level[]);
+CREATE TABLE payment (id int PRIMARY KEY, total amount);
+INSERT INTO payment VALUES (1, (7, 'EUR')), (2, (250, 'EUR')), (3, (7, 'USD'));
+CREATE TABLE member (id int PRIMARY KEY, contact contact, risk risk, profile profile);
+INSERT INTO member VALUES (1, ('a@example.com', 'x'), ('low', 0)), (2, ('A@EXAMPLE.COM', 'x '), ('medium', 0)), (3, ('b@example.com', 'x'), ('high', 0));
+UPDATE member SET profile = (contact, ARRAY[risk], ARRAY[(risk).level]);
+CREATE FUNCTION describe_risk(id int, OUT level level, OUT email citext) LANGUAGE plpgsql AS $$ BEGIN SELECT (m.risk).level, (m.contact).email INTO level, email FROM member m WHERE m.id = describe_risk.id; END $$;
+
+-- kind: dissimilar_fields
+-- error: 42804
+SELECT id FROM payment WHERE total = ROW(7, 'EUR'::text);
+-- error: 42804
+DELETE FROM payment WHERE total > ROW(7, 'EUR'::text);
+-- error: 42804
+SELECT id FROM payment WHERE total IN (ROW(7, 'EUR'::text), ROW(8, 'EUR'::text));
+-- error: 42804
+SELECT id FROM payment WHERE total = ANY (ARRAY[ROW(7, 'EUR'::text)]);
+-- error: 42804
+SELECT id FROM payment WHERE total > ALL (ARRAY[ROW(7, 'EUR'::text)]);
+-- error: 42804
+SELECT id FROM payment WHERE total IS DISTINCT FROM (SELECT (ARRAY[ROW(7, 'EUR'::text)])[1]);
+-- error: 42804
+SELECT nullif(total, ROW(7, 'EUR'::text)) FROM payment;
+-- error: 42804
+SELECT array_remove(ARRAY[ROW(1.5), ROW(2.5)], ROW(1));
+-- error: 42804
+SELECT array_position(ARRAY[ROW(1.5), ROW(2.5)], ROW(1));
+-- error: 42804
+SELECT ARRAY[ROW(1.5)] @> ARRAY[ROW(1)];
+-- error: 42804
+SELECT ARRAY[ROW(ROW(1.5))] = ARRAY[ROW(ROW(1))];
+-- error: 42804
+SELECT ARRAY[ROW('A'::citext)] = ARRAY[ROW('A'::text)];
+-- error: 42804
+SELECT ARRAY[ROW(1)] = ARRAY[ROW(1, 2)];
+SELECT id FROM payment WHERE total = ROW(7.0, 'EUR'::text);
+
+-- kind: equality_of_fields
+SELECT count(*) FROM (SELECT contact FROM member GROUP BY contact) q;
+SELECT count(*) FROM (SELECT contact FROM member UNION SELECT contact FROM member) q;
+SELECT count(*) FROM (SELECT contact FROM member WHERE id = 1 EXCEPT SELECT contact FROM member WHERE id = 2) q;
+SELECT count(*) FROM (SELECT contact FROM member WHERE id = 1 INTERSECT SELECT contact FROM member WHERE id = 2) q;
+SELECT id FROM member WHERE contact IN (SELECT contact FROM member WHERE id = 1) ORDER BY id;
+SELECT id FROM member WHERE contact NOT IN (SELECT contact FROM member WHERE id = 1) ORDER BY id;
+SELECT id FROM member WHERE contact = ANY (ARRAY(SELECT contact FROM member WHERE id = 1)) ORDER BY id;
+SELECT id FROM member WHERE contact IN ('(A@example.com,x)'::contact, '(c,x)'::contact) ORDER BY id;
+SELECT nullif(contact, (SELECT contact FROM member WHERE id = 1))::text FROM member ORDER BY id;
+SELECT CASE contact WHEN ROW('A@example.COM', 'x')::contact THEN 1 ELSE 0 END FROM member ORDER BY id;
+SELECT array_positions(array_agg(contact ORDER BY id), ROW('A@example.COM', 'x')::contact) FROM member;
+SELECT a.id, b.id FROM member a JOIN member b USING (contact) ORDER BY 1, 2;
+SELECT count(DISTINCT ROW(contact, 1)), count(DISTINCT contact) FROM member;
+SELECT id, count(*) OVER (PARTITION BY ROW(ROW(contact))) FROM member ORDER BY id;
+SELECT count(*) FROM (SELECT DISTINCT q FROM (SELECT (contact).email FROM member) q) r;
+SELECT count(*) FROM (SELECT DISTINCT (profile).contact FROM member) q;
+WITH RECURSIVE seen (contact) AS (SELECT contact FROM member WHERE id = 1 UNION SELECT m.contact FROM member m, seen) SELECT count(*) FROM seen;
+
+-- kind: order_of_fields
+SELECT id FROM member WHERE risk > ANY (ARRAY(SELECT risk FROM member WHERE id = 2)) ORDER BY id;
+SELECT percentile_disc(1) WITHIN GROUP (ORDER BY risk) FROM member;
+SELECT max(ARRAY[risk])::text, min(ARRAY[risk])::text FROM member;
+SELECT id FROM member ORDER BY profile DESC;
+SELECT id FROM member ORDER BY (profile).risks DESC;
+SELECT id FROM member ORDER BY ROW(ROW((profile).levels)) DESC;
+SELECT id FROM member ORDER BY describe_risk(id) DESC;
+SELECT greatest(risk, '(medium,0)'::risk) FROM member ORDER BY id;
+SELECT risk FROM member UNION SELECT risk FROM member ORDER BY 1;
+SELECT array_agg(DISTINCT risk) FROM member;
+SELECT FROM unnest('{high,low}'::level[]) AS level ORDER BY ROW(1, ROW(level));
+WITH pairs AS (SELECT ROW('medium'::level) AS low, ROW('high'::level) AS high) SELECT low < high, greatest(low, high) FROM pairs;
