@@ -7,9 +7,11 @@ import sys
 import uuid
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import replace
 from functools import partial
+from itertools import islice, product
+from pathlib import Path
 from threading import Event
 
 import psycopg
@@ -85,9 +87,11 @@ def run_writer(url: str, seed: int, stop: Event) -> list[uuid.UUID]:
 
 
 @contextmanager
-def follow_source(migration: Migration) -> Iterator[subprocess.Popen[str]]:
+def follow_source(
+    migration: Migration, *options: str, programs: Path | None = None
+) -> Iterator[subprocess.Popen[str]]:
     """Yields an import that has caught up once, and then kills it."""
-    with migration.start_import("--follow") as process:
+    with migration.start_import("--follow", *options, programs=programs) as process:
         try:
             lines = []
             for line in process.stderr or []:
@@ -199,6 +203,138 @@ def check_failed_cutover_permits_writes(servers: Servers) -> None:
             assert fetch_rows(url, "SELECT id FROM payments ORDER BY 1") == [(1,), (2,)]
 
 
+def check_cutover_blocks_every_write(servers: Servers) -> None:
+    script = f"""{PAYMENTS} CREATE TABLE entries (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE middle PARTITION OF entries DEFAULT PARTITION BY RANGE (id);
+        CREATE TABLE leaf PARTITION OF middle DEFAULT"""
+    with create_migration(servers, script) as migration:
+        migration.run_import("--follow", "--cutover")
+        writes = [f"INSERT INTO {table} VALUES (2)" for table in ("payments", "entries", "middle", "leaf")]
+        writes += ["CREATE TABLE added AS SELECT 1", "ALTER TABLE payments ALTER id TYPE int USING id + 1"]
+        with psycopg.connect(migration.source_url, autocommit=True) as connection:
+            for role, write in product(("origin", "replica"), writes):
+                connection.execute(f"SET session_replication_role = {role}".encode())
+                with suppress(psycopg.errors.ReadOnlySqlTransaction):
+                    connection.execute(write.encode())
+                    raise AssertionError(f"the source has accepted {write} in the role {role}")
+            connection.execute("CREATE TEMPORARY TABLE report AS TABLE payments")
+        migration.run_on_source(
+            "SELECT format('DROP SCHEMA %I CASCADE', nspname) FROM pg_namespace"
+            f" WHERE nspname ~ '^celldb_import_' \\gexec\n{';'.join(writes[:2] + writes[4:])}"
+        )
+
+
+@contextmanager
+def delay_pause(migration: Migration) -> Iterator[subprocess.Popen[str]]:
+    """Yields a cutover that has verified the copy. It stops no write until the block ends."""
+    with psycopg.connect(migration.source_url) as connection:
+        connection.execute("LOCK pg_event_trigger IN SHARE MODE")
+        process = migration.start_import("--follow", "--cutover")
+        # The first copy is verified too.
+        verifications = (line for line in process.stderr or [] if line.startswith("verified"))
+        assert len(list(islice(verifications, 2))) == 2
+        yield process
+
+
+def check_open_table_creation_prevents_cutover(servers: Servers) -> None:
+    with create_migration(servers, PAYMENTS) as migration:
+        with psycopg.connect(migration.source_url) as connection:
+            with delay_pause(migration) as process:
+                connection.execute("CREATE TABLE added AS SELECT 1")
+            errors = process.communicate()[1]
+        assert "is still open" in errors and not migration.has_target(), errors
+        check_cancelled_import_leaves_nothing(migration)
+
+
+def check_change_after_verification_prevents_cutover(servers: Servers) -> None:
+    swap = "ALTER TABLE payments{0} RENAME TO t; ALTER TABLE refunds{0} RENAME TO payments{0};"
+    swap += "ALTER TABLE t RENAME TO refunds{0};"
+    for change, expected in (
+        (f"DROP TABLE payments; {PAYMENTS}", "public.payments is not in the import's publication"),
+        ("ALTER TABLE payments ALTER id TYPE int USING id + 1", "public.payments was altered"),
+        ("ALTER TABLE refunds DROP note, ADD note text", "public.refunds was altered"),
+        (swap.format("") + swap.format("_pkey"), "public.payments was altered"),
+    ):
+        script = f"{PAYMENTS} ALTER TABLE payments ADD note text; CREATE TABLE refunds (LIKE payments INCLUDING ALL)"
+        with create_migration(servers, PAYMENTS if change.startswith("DROP") else script) as migration:
+            with delay_pause(migration) as process:
+                migration.run_on_source(change)
+            errors = process.communicate()[1]
+            assert expected in errors and not migration.has_target(), errors
+            check_cancelled_import_leaves_nothing(migration)
+
+
+def check_access_or_setting_change_prevents_cutover(servers: Servers) -> None:
+    role = f"role_{uuid.uuid4().hex}"
+    script = f"""{PAYMENTS} CREATE USER {role}; GRANT SELECT ON payments TO {role};
+        CREATE MATERIALIZED VIEW totals AS TABLE payments WITH NO DATA"""
+    options = ("--accept", "privileges")
+    with create_migration(servers, script) as migration:
+        with follow_source(migration, *options):
+            pass
+        for change, reversal, expected in (
+            (f"REVOKE SELECT ON payments FROM {role}", f"GRANT SELECT ON payments TO {role}", "privileges have"),
+            (f"ALTER ROLE {role} NOLOGIN", f"ALTER ROLE {role} LOGIN", "privileges have"),
+            (f"ALTER ROLE {role} SET app.store = 1", f"ALTER ROLE {role} RESET ALL", "privileges have"),
+            (
+                "ALTER DATABASE :DBNAME SET timezone = 'Asia/Tokyo'",
+                "ALTER DATABASE :DBNAME RESET ALL",
+                "settings have",
+            ),
+            ("REFRESH MATERIALIZED VIEW totals", "REFRESH MATERIALIZED VIEW totals WITH NO DATA", "schema has"),
+        ):
+            migration.run_on_source(change)
+            migration.check_refusal(f"{expected} changed", *options, "--follow", "--cutover")
+            migration.run_on_source(reversal)
+        migration.run_import(*options, "--follow", "--cutover")
+    servers.run_psql(servers.postgres_url, f"DROP ROLE {role}")
+
+
+def check_valid_writes_do_not_stop_import(servers: Servers) -> None:
+    script = """CREATE TABLE ranks (id int PRIMARY KEY, rank int UNIQUE DEFERRABLE);
+        INSERT INTO ranks SELECT n, n FROM generate_series(1, 1200) n;
+        CREATE TABLE periods (id int PRIMARY KEY, period int4range, EXCLUDE USING gist (period WITH &&) DEFERRABLE);
+        INSERT INTO periods VALUES (1, '[1,2)'), (2, '[2,3)');
+        CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (1);
+        CREATE TABLE lines (id int PRIMARY KEY REFERENCES items) PARTITION BY RANGE (id);
+        CREATE TABLE other_lines PARTITION OF lines DEFAULT; INSERT INTO lines VALUES (1);
+        CREATE TABLE versions (id regclass PRIMARY KEY, version int); INSERT INTO versions VALUES ('items', 1);
+        CREATE TABLE staging (id int PRIMARY KEY); INSERT INTO staging VALUES (1)"""
+    writes = """UPDATE ranks SET rank = rank + 1; UPDATE periods SET period = int4range(3 - id, 4 - id);
+        TRUNCATE periods; INSERT INTO periods VALUES (3, '[1,2)');
+        TRUNCATE items CASCADE; UPDATE versions SET version = 2"""
+    with create_migration(servers, script) as migration:
+        truncation = "UPDATE staging SET id = 2; TRUNCATE staging; INSERT INTO staging VALUES (3)"
+        run_truncation = f"psql -Xqc '{truncation}' {migration.source_url}"
+        wrapper = f'$PG_DUMP "$@" && case "$*" in *post-data*) {run_truncation};; esac'
+        with wrap_pg_dump(servers, wrapper) as programs, follow_source(migration, programs=programs):
+            pass
+        migration.run_on_source(writes)
+        url = migration.run_import("--follow", "--cutover")
+        for table in ("ranks", "periods", "items", "lines", "versions", "staging"):
+            query = f"SELECT t::text FROM {table} t ORDER BY 1"
+            assert fetch_rows(url, query) == fetch_rows(migration.source_url, query), table
+
+
+def check_member_of_owning_role_cuts_over(servers: Servers) -> None:
+    role = f"role_{uuid.uuid4().hex}"
+    script = f"""CREATE ROLE {role}_owners; CREATE USER {role} REPLICATION IN ROLE {role}_owners;
+        ALTER DATABASE :DBNAME OWNER TO {role}_owners; SET ROLE {role}_owners; {PAYMENTS}"""
+    with create_migration(servers, script) as migration:
+        member_migration = replace(migration, source_url=f"{migration.source_url}?user={role}")
+        url = member_migration.run_import("--follow", "--cutover")
+        assert fetch_rows(url, "TABLE payments") == [(1,)]
+    servers.run_psql(servers.postgres_url, f"DROP ROLE {role}, {role}_owners")
+
+
+def check_other_commands_keep_the_copy(servers: Servers) -> None:
+    with create_migration(servers, PAYMENTS) as migration:
+        with follow_source(migration):
+            pass
+        migration.check_refusal("has not finished")
+        assert "setting " not in migration.capture_import("--follow", "--cutover")[1]
+
+
 def check_dry_run_lists_every_obstacle(servers: Servers) -> None:
     script = f"""{PAYMENTS} CREATE TABLE keyless (id int); CREATE UNLOGGED TABLE cache (id int PRIMARY KEY);
         CREATE RULE first_rule AS ON DELETE TO payments DO NOTHING;
@@ -235,6 +371,13 @@ def main() -> int:
         check_cutover_refreshes_materialized_views,
         check_new_difference_needs_acceptance,
         check_failed_cutover_permits_writes,
+        check_cutover_blocks_every_write,
+        check_open_table_creation_prevents_cutover,
+        check_change_after_verification_prevents_cutover,
+        check_access_or_setting_change_prevents_cutover,
+        check_valid_writes_do_not_stop_import,
+        check_member_of_owning_role_cuts_over,
+        check_other_commands_keep_the_copy,
         check_dry_run_lists_every_obstacle,
     )
     return run_checks({check.__name__: partial(check, servers) for check in checks})

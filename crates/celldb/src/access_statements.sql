@@ -14,7 +14,7 @@ role_names (oid, name) AS (
     WHERE alias.rolname = 'pg_database_owner' AND owner.oid = datdba
     UNION ALL SELECT 0::oid, 'PUBLIC'
 ),
-schemas AS (SELECT * FROM pg_namespace WHERE nspname !~ '^(pg_|information_schema$)'),
+schemas AS (SELECT * FROM pg_namespace WHERE nspname !~ '^(pg_|celldb_import_[0-9a-f]{16}$|information_schema$)'),
 relations AS (
     SELECT c.*, format('%I.%I', nspname, relname) AS name
     FROM pg_class c JOIN schemas s ON s.oid = relnamespace

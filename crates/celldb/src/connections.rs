@@ -5,7 +5,6 @@ use std::io::{Write, stdout};
 use anyhow::ensure;
 use celldb_config::RegionConfig;
 use celldb_control::get_url;
-use celldb_protocol::session::OPERATOR_APPLICATION_NAME;
 use tokio_postgres::Client;
 
 use crate::sql_client::connect_to_database;
@@ -23,11 +22,9 @@ const TERMINATE_SESSIONS: &str = "
     WHERE pid <> pg_backend_pid() AND pid = coalesce($1, pid)";
 
 pub async fn connect_as_operator(config: &RegionConfig, name: &str) -> anyhow::Result<Client> {
-    let url = get_url(config, name).await?;
-    let url = format!("{url}&application_name={OPERATOR_APPLICATION_NAME}");
-    let client = connect_to_database(config, &url).await?;
-    // The tenant's settings and functions must not affect the operator's statements.
-    client.batch_execute("SET statement_timeout = 0; SET search_path = pg_catalog").await?;
+    let client = connect_to_database(config, &get_url(config, name).await?).await?;
+    // The tenant's functions must not affect the operator's statements.
+    client.batch_execute("SET search_path = pg_catalog").await?;
     Ok(client)
 }
 

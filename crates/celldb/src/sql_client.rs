@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use celldb_config::{RegionConfig, extract_tls_parameters};
+use celldb_protocol::session::OPERATOR_APPLICATION_NAME;
 use celldb_transport::{get_certificate_name, load_gateway_client_tls};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -21,16 +22,34 @@ const NEXT_HOST_DELAY: Duration = Duration::from_secs(2);
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(45);
 /// Four heartbeats.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Override the tenant's settings from the login on, and also after `DISCARD ALL`.
+const OPERATOR_SETTINGS: &[&str] = &[
+    "role=none",
+    "statement_timeout=0",
+    "lock_timeout=0",
+    "idle_in_transaction_session_timeout=5min",
+    "default_transaction_read_only=off",
+    "session_replication_role=origin",
+];
 
 pub async fn connect_to_database(config: &RegionConfig, url: &str) -> anyhow::Result<Client> {
-    open_first_connection(config, url, None).await.context("cannot connect to a gateway")
+    open_first_connection(config, &format_operator_url(url, &[]), None)
+        .await
+        .context("cannot connect to a gateway")
 }
 
 /// For callers that can start over. The connection closes once its gateway has gone silent.
 pub async fn connect_with_heartbeats(config: &RegionConfig, url: &str) -> anyhow::Result<Client> {
-    let url = format!("{url}&options=-ccelldb.keepalive_when_idle%3Don");
+    let url = format_operator_url(url, &["celldb.keepalive_when_idle=on"]);
     let client = open_first_connection(config, &url, Some(SILENCE_TIMEOUT)).await;
     client.context("cannot connect to a gateway")
+}
+
+/// The application name exempts the session from the tenant's connection limit.
+fn format_operator_url(url: &str, settings: &[&str]) -> String {
+    let settings = OPERATOR_SETTINGS.iter().chain(settings);
+    let options = Vec::from_iter(settings.map(|text| format!("-c{}", text.replace('=', "%3D"))));
+    format!("{url}&application_name={OPERATOR_APPLICATION_NAME}&options={}", options.join("%20"))
 }
 
 /// Starts an attempt on the next host whenever one fails or takes long. The driver's own timeout

@@ -5,6 +5,8 @@
 
 use anyhow::{Context, bail};
 use celldb_config::RegionConfig;
+use celldb_protocol::DatabaseId;
+use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
 use crate::DatabaseLocation;
@@ -22,7 +24,8 @@ pub struct StagedDatabase {
 /// still be running.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StagingConflict {
-    /// That database is discarded, and can then never be published.
+    /// That database is discarded, and can then never be published. The request fails instead if it
+    /// is [protected](StagedDatabase::protect).
     #[default]
     Replace,
     Fail,
@@ -49,6 +52,15 @@ pub async fn create_database_atomically(
     Ok(staged.url)
 }
 
+pub(crate) const MARKER_PREFIX: &str = "celldb-protects-";
+
+/// Returns the name of the database that [protects](StagedDatabase::protect) the database `id`.
+pub(crate) fn format_marker_name(cell_name: &str, id: DatabaseId) -> String {
+    let digest = digest(&SHA256, format!("{cell_name} {}", id.0).as_bytes());
+    let digits = digest.as_ref()[..12].iter().map(|byte| format!("{byte:02x}"));
+    MARKER_PREFIX.to_owned() + &String::from_iter(digits)
+}
+
 impl StagedDatabase {
     pub async fn create(
         config: &RegionConfig,
@@ -69,6 +81,15 @@ impl StagedDatabase {
             Reply::Staged(staged) => Ok(staged),
             _ => bail!("control sent an unexpected reply"),
         }
+    }
+
+    /// Keeps other commands from replacing this database, which is meant to outlive its creator.
+    ///
+    /// The mark is an empty staged database, which control discards once this one is no longer staged.
+    pub async fn protect(&self, config: &RegionConfig) -> anyhow::Result<()> {
+        let DatabaseLocation { cell, id, .. } = &self.location;
+        let name = format_marker_name(cell, *id);
+        Self::create(config, Some(cell), &name, StagingConflict::Replace).await.map(drop)
     }
 
     pub async fn publish(&self, config: &RegionConfig) -> anyhow::Result<()> {

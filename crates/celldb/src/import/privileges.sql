@@ -1,6 +1,7 @@
 -- The privileges that a role of this database lacks, and that the copy's owner has.
 WITH schemas AS (
-    SELECT oid, nspname, nspowner FROM pg_namespace WHERE nspname !~ '^(pg_|information_schema$)'
+    SELECT oid, nspname, nspowner FROM pg_namespace
+    WHERE nspname !~ '^(pg_|celldb_import_|information_schema$)'
 ), relations AS (
     SELECT oid, relkind, relowner, relacl FROM pg_class
     WHERE relkind IN ('r', 'v', 'S') AND relnamespace IN (SELECT oid FROM schemas)
@@ -36,6 +37,7 @@ WITH schemas AS (
     FROM roles, pg_proc
     -- That includes built-in functions and those of extensions, unless they were never public.
     WHERE proacl IS NOT NULL AND (tableoid, oid) NOT IN (SELECT classoid, objoid FROM pg_init_privs)
+        AND pronamespace::regnamespace::text !~ '^celldb_import_'
     UNION ALL
     SELECT role, 'SELECT', objoid::regclass::text, has_table_privilege(role, objoid, 'SELECT')
     FROM roles, pg_init_privs, aclexplode(initprivs)

@@ -102,6 +102,12 @@ impl SourceSettings {
             .then_some(role)
     }
 
+    /// Returns a text that changes with any value that [`Self::apply_to`] stores.
+    pub fn format_copied_values(&self) -> String {
+        let settings = self.settings.iter().filter(|setting| !setting.is_default);
+        settings.map(|Setting { name, value, .. }| format!("{name}={value:?};")).collect()
+    }
+
     /// Returns statements that give a session the settings which checks and functions can read,
     /// except those among `differences`.
     pub fn format_load_settings(&self, differences: &[Difference]) -> String {

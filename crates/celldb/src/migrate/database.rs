@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use celldb_config::RegionConfig;
 use celldb_control::find_url;
 use celldb_sql_parser::quote_literal;
@@ -18,6 +18,8 @@ const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// Overrides the database's settings. Under contention, `SERIALIZABLE` would abort a backfill.
 const BEGIN: &str = "BEGIN ISOLATION LEVEL READ COMMITTED, READ WRITE";
+/// Ends with the session, or at the `DISCARD ALL` before the next file. The key is "celldbmg" in ASCII.
+const TRY_LOCK: &str = "SELECT pg_catalog.pg_try_advisory_lock(7162249995199081831)";
 const HAS_HISTORY: &str = "SELECT pg_catalog.to_regclass('celldb.migrations') IS NOT NULL";
 const CREATE_HISTORY: &str = "CREATE SCHEMA IF NOT EXISTS celldb;
     CREATE TABLE IF NOT EXISTS celldb.migrations (
@@ -83,13 +85,11 @@ impl Migrator<'_> {
         is_first: bool,
     ) -> Result<(), Failure> {
         let Migration { version, file_name, checksum, statements, is_transactional } = migration;
-        let prepare_session = format!(
-            "SET statement_timeout = 0; SET default_transaction_read_only = off; SET lock_timeout = {}",
-            self.lock_timeout.as_millis()
-        );
+        let prepare_session = format!("SET lock_timeout = {}", self.lock_timeout.as_millis());
         client.batch_execute(&prepare_session).await.map_err(classify_error(file_name))?;
         let mut body = statements.join("\n;");
         if !is_transactional {
+            lock_pending_migration(client, migration).await?;
             client.batch_execute(&body).await.map_err(classify_error(file_name))?;
             body.clear();
         }
@@ -107,6 +107,21 @@ impl Migrator<'_> {
         })?;
         // One request, so that no round trip lengthens the file's locks.
         client.batch_execute(&format!("{body}\n;COMMIT")).await.map_err(classify_error(file_name))
+    }
+}
+
+/// Excludes other runs from a file that is recorded only after it has run. Otherwise a delayed run
+/// could repeat it after later files.
+async fn lock_pending_migration(client: &Client, migration: &Migration) -> Result<(), Failure> {
+    let Migration { version, file_name, .. } = migration;
+    let rows = client.query_typed(TRY_LOCK, &[]).await.map_err(classify_error(file_name))?;
+    if !rows.iter().any(|row| row.get(0)) {
+        return Err(Failure::Transient(anyhow!("{file_name}: another run is applying a file")));
+    }
+    let history = read_history(client).await.map_err(classify_error("celldb.migrations"))?;
+    match history.range(version..).next() {
+        Some(_) => Err(Failure::Transient(anyhow!("{file_name}: another run has applied it"))),
+        None => Ok(()),
     }
 }
 
@@ -141,7 +156,7 @@ fn classify_error(context: &str) -> impl Fn(tokio_postgres::Error) -> Failure {
         let Some(report) = error.as_db_error() else {
             return Failure::Transient(anyhow::Error::new(error).context(context.to_owned()));
         };
-        let error = anyhow::anyhow!("{context}: {} {}", report.code().code(), report.message());
+        let error = anyhow!("{context}: {} {}", report.code().code(), report.message());
         if is_transient(report) { Failure::Transient(error) } else { Failure::Permanent(error) }
     }
 }

@@ -9,9 +9,11 @@ use celldb_sql_parser::{ParsedStatement, parse_statements};
 use regex_lite::Regex;
 use sha2::{Digest, Sha256};
 
+use super::undo_section::check_sections;
+
 const MAX_FILE_MIB: u64 = 16;
-/// The comments with which migration tools divide a file. Both halves are valid SQL.
-const UNDO_MARKER: &str = r"(?im)^[ \t]*--[^a-z\n]*((goose|migrate)[: ]*)?(downs?|undo|create above / drop below)\b( migration| notransaction| transaction:\w+)?[^a-z\n]*$";
+/// Part of the name of a file that undoes a version.
+const UNDO_INFIXES: [&str; 4] = [".down.", ".revert.", ".rollback.", ".undo."];
 
 pub struct Migration {
     pub version: i64,
@@ -31,7 +33,8 @@ pub fn read_migrations(directory: &Path) -> anyhow::Result<Vec<Migration>> {
     for entry in entries.with_context(|| format!("cannot read {}", directory.display()))? {
         let file_name = entry.file_name().to_string_lossy().into_owned();
         let lowercase_name = file_name.to_lowercase();
-        let is_ignored = file_name.starts_with('.') || lowercase_name.ends_with(".down.sql");
+        let is_ignored = file_name.starts_with('.')
+            || UNDO_INFIXES.iter().any(|infix| lowercase_name.contains(infix));
         if lowercase_name.ends_with(".sql") && !is_ignored {
             let migration = read_migration(&entry.path(), file_name);
             migrations.push(migration.with_context(|| entry.path().display().to_string())?);
@@ -51,16 +54,11 @@ fn read_migration(path: &Path, file_name: String) -> anyhow::Result<Migration> {
     let version = pattern.captures(&file_name).and_then(|captures| captures[1].parse().ok());
     let version = version.context("the name must start with a version, as in 001_name.sql")?;
     let text = read_text(path)?;
-    if let Some(marker) = Regex::new(UNDO_MARKER)?.find(&text) {
-        bail!(
-            "the line {:?} starts the statements that undo it; remove that section",
-            marker.as_str().trim()
-        );
-    }
     let statements = parse_statements(&text).map_err(|error| {
         let prefix = text.chars().take(error.position.unwrap_or(0) as usize);
         anyhow!("line {}: {}", prefix.filter(|&c| c == '\n').count() + 1, error.message)
     })?;
+    check_sections(&text)?;
     let statements = remove_transaction_block(&statements);
     statements
         .iter()
@@ -143,7 +141,15 @@ mod tests {
 
     #[test]
     fn orders_by_number_and_ignores_other_files() {
-        let names = ["10_c.up.sql", "10_c.down.sql", "V2__b.SQL", "1.sql", "._1.sql", "README.md"];
+        let names = [
+            "10_c.up.sql",
+            "10_c.down.sql",
+            "V2__b.SQL",
+            "1.sql",
+            "._1.sql",
+            "README.md",
+            "3_d.rollback.sql",
+        ];
         let migrations = read_files(&names.map(|name| (name, &b"SELECT 1"[..]))).unwrap();
         assert_eq!(Vec::from_iter(migrations.iter().map(|file| file.version)), [1, 2, 10]);
     }

@@ -2,6 +2,7 @@
 
 mod database;
 mod files;
+mod undo_section;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};

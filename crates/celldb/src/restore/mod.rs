@@ -1,5 +1,6 @@
 //! `celldb db restore`: a new database from an archive.
 
+mod api_tokens;
 mod user_schema;
 
 use std::fmt;
@@ -17,7 +18,9 @@ use celldb_control::{
 use celldb_protocol::Lsn;
 use celldb_protocol::map_service::MapChangeError;
 
+use self::api_tokens::delete_revoked_tokens;
 use self::user_schema::replace_user_alias;
+use crate::api::API_DATABASE;
 use crate::progress::ProgressReporter;
 
 #[derive(clap::Args, Default)]
@@ -112,6 +115,9 @@ pub async fn restore_database(
             import_image(config, &convert_location(&staged.location), &image, progress).await?;
             let replacement = replace_user_alias(config, &staged.url, &source, &name);
             replacement.await.context("cannot adapt the search paths to the new name")?;
+            if name == API_DATABASE {
+                delete_revoked_tokens(config, request, &staged.url).await?;
+            }
             prepare(&staged.url).await
         });
     Ok(RestoredDatabase { url: creation.await?, point, lag })

@@ -281,3 +281,17 @@ async fn creates_each_database_once_over_tls_while_control_and_a_zone_fail() {
         (&json!("Idempotency-Key"), &json!("header"))
     );
 }
+
+#[tokio::test]
+async fn restore_keeps_revoked_tokens_revoked() {
+    let api = ApiRegion::start(1, false).await;
+    let kept_token = api.create_token("kept --scope read").await;
+    let revoked_token = api.create_token("revoked --scope read").await;
+    api.region.run("db restore celldb_api earlier").await.unwrap();
+    api.region.run("token revoke revoked").await.unwrap();
+    api.region.run("db delete celldb_api").await.unwrap();
+    api.region.run("db restore earlier celldb_api").await.unwrap();
+    for (token, status) in [(kept_token, 200), (revoked_token, 401)] {
+        assert_eq!(api.send_with_retries(&token, "GET /databases", json!({})).await.0, status);
+    }
+}

@@ -1,6 +1,7 @@
 //! `celldb db migrate`.
 
 use std::fs;
+use std::process::Command;
 
 use futures_util::future::join_all;
 
@@ -123,4 +124,55 @@ async fn writers_continue_while_a_migration_waits_for_a_lock() {
     assert!(tokio::join!(migrate(&region, "shop"), release_lock).0.starts_with("1 migrated"));
     workload.verify(&url).await;
     execute(&url, "SELECT note FROM entries").await;
+}
+
+#[tokio::test]
+async fn delayed_run_does_not_repeat_non_transactional_file() {
+    let region = TestRegion::start(1).await;
+    let url = region.create_database("shop").await;
+    execute(&url, "CREATE TABLE item (value integer); CREATE INDEX by_value ON item (value)").await;
+    let gate = connect(&url).await.unwrap();
+    gate.batch_execute("SELECT pg_advisory_lock(1)").await.unwrap();
+    write_migrations(
+        &region,
+        &[
+            ("1.sql", "SELECT pg_advisory_xact_lock(1)"),
+            ("2.sql", "DROP INDEX CONCURRENTLY IF EXISTS by_value"),
+            ("3.sql", "CREATE UNIQUE INDEX CONCURRENTLY IF NOT EXISTS by_value ON item (value)"),
+        ],
+    );
+    let mut command = build_command(["db", "migrate", "--lock-timeout-ms", "60000", "--config"]);
+    command.arg(region.region.get_config_path()).arg(region.directory.path().join("migrations"));
+    let mut delayed_run = command.arg("shop").spawn().unwrap();
+    let process_id = delayed_run.id().unwrap().to_string();
+    let send_signal = |signal: &str| {
+        assert!(Command::new("kill").args([signal, &process_id]).status().unwrap().success())
+    };
+    wait_until("the delayed run is in its first file", async || {
+        let query = "SELECT FROM pg_stat_activity WHERE cardinality(pg_blocking_pids(pid)) > 0";
+        !gate.query(query, &[]).await.unwrap().is_empty()
+    })
+    .await;
+    send_signal("-STOP");
+    gate.batch_execute("SELECT pg_advisory_unlock(1)").await.unwrap();
+    let output = migrate(&region, "shop").await;
+    send_signal("-CONT");
+    assert!(delayed_run.wait().await.unwrap().success() && !output.contains("error"), "{output}");
+    execute(&url, "DROP INDEX by_value").await;
+}
+
+#[tokio::test]
+async fn ignores_role_and_limits_of_tenant() {
+    let region = TestRegion::start(1).await;
+    let url = region.create_database("shop").await;
+    let client = connect(&url).await.unwrap();
+    let settings = "CREATE ROLE application; ALTER DATABASE shop SET role = application;
+        ALTER DATABASE shop SET idle_in_transaction_session_timeout = 1;
+        ALTER DATABASE shop SET default_transaction_read_only = on;
+        ALTER DATABASE shop CONNECTION LIMIT 1";
+    client.batch_execute(settings).await.unwrap();
+    write_migrations(&region, &[("1.sql", CREATE_ITEM), ("2.sql", INCREMENT)]);
+    assert!(migrate(&region, "shop --retry-seconds 0").await.starts_with("1 migrated"));
+    assert!(region.run("db export shop").await.unwrap().contains("FROM stdin;\n1\n"));
+    assert!(!region.run("db disconnect shop").await.unwrap().is_empty());
 }

@@ -1,12 +1,15 @@
 //! Control's operations on [staged](crate::staging) databases.
 
+use std::collections::BTreeSet;
 use std::slice;
 
 use anyhow::Context;
+use celldb_protocol::map::DatabaseEntry;
 use celldb_protocol::map_service::MapChange;
 
 use super::creation::Visibility;
 use super::{Databases, Location};
+use crate::staging::{MARKER_PREFIX, format_marker_name};
 use crate::{ControlError, ControlErrorKind, DatabaseLocation, StagedDatabase, StagingConflict};
 
 impl Databases {
@@ -20,6 +23,7 @@ impl Databases {
         if let Ok([earlier]) = self.locate_any_databases(names).as_deref()
             && earlier.is_staged
             && conflict == StagingConflict::Replace
+            && !self.is_protected(earlier)
         {
             self.discard_database(&self.describe_location(earlier)).await?;
         }
@@ -55,11 +59,39 @@ impl Databases {
     }
 
     pub async fn publish_database(&self, location: &DatabaseLocation) -> anyhow::Result<()> {
-        self.change_cell(&location.cell, MapChange::PublishDatabase(location.id)).await
+        self.change_cell(&location.cell, MapChange::PublishDatabase(location.id)).await?;
+        self.discard_unused_markers(&location.cell).await;
+        Ok(())
     }
 
     pub async fn discard_database(&self, location: &DatabaseLocation) -> anyhow::Result<()> {
-        self.change_cell(&location.cell, MapChange::DiscardStagedDatabase(location.id)).await
+        self.change_cell(&location.cell, MapChange::DiscardStagedDatabase(location.id)).await?;
+        self.discard_unused_markers(&location.cell).await;
+        Ok(())
+    }
+
+    fn is_protected(&self, location: &Location) -> bool {
+        let name = format_marker_name(&self.cells[location.cell_index].config.name, location.id);
+        self.locate_any_databases(&[name]).is_ok()
+    }
+
+    /// A marker that remains has no effect, and the next call discards it.
+    async fn discard_unused_markers(&self, cell_name: &str) {
+        let cell = self.cells.iter().find(|cell| cell.config.name == cell_name);
+        let Some(map) = cell.and_then(|cell| cell.get_map()) else { return };
+        let used_names = BTreeSet::from_iter(
+            map.staged_databases.iter().map(|&id| format_marker_name(cell_name, id)),
+        );
+        for id in &map.staged_databases {
+            let Some(DatabaseEntry { name, .. }) = map.databases.get(id) else { continue };
+            if name.starts_with(MARKER_PREFIX)
+                && !used_names.contains(name)
+                && let Err(error) =
+                    self.change_cell(cell_name, MapChange::DiscardStagedDatabase(*id)).await
+            {
+                tracing::warn!(name, "cannot discard an unused marker: {error:#}");
+            }
+        }
     }
 
     async fn change_cell(&self, cell_name: &str, change: MapChange) -> anyhow::Result<()> {

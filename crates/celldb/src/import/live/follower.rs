@@ -4,6 +4,7 @@
 //! has got, and the slot advances only afterwards.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
@@ -12,12 +13,12 @@ use celldb_postgres_wire::pgoutput::{Change, Message, Relation};
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use super::publisher::{ExportedSnapshot, Publisher, format_lsn, parse_lsn};
+use super::source_state::{DefinitionDigest, SCHEMA_CHANGE, TableVersions};
 use super::table::{Statement, Table, list_tables};
+use crate::import::settings::SourceSettings;
 use crate::import::source::Source;
 use crate::progress::ProgressReporter;
 
-const SCHEMA_CHANGE: &str =
-    "the source's schema has changed since the copy; run the import with --cancel, and then again";
 /// The source decodes at least this many messages at once, and then the rest of their transaction.
 const DECODED_MESSAGE_COUNT: usize = 50_000;
 const MAX_BATCH_STATEMENT_COUNT: usize = 500;
@@ -25,7 +26,8 @@ const MAX_BATCH_BYTES: usize = 1 << 20;
 const POSTGRES_EPOCH: Duration = Duration::from_secs(946_684_800);
 
 const CREATE_STATE: &str = "CREATE SCHEMA celldb_import; CREATE TABLE celldb_import.state
-    (commit_lsn bigint NOT NULL, change_count bigint NOT NULL, schema_digest bytea NOT NULL)";
+    (commit_lsn bigint NOT NULL, change_count bigint NOT NULL, definition_digest bytea NOT NULL,
+    copy_end_lsn bigint NOT NULL)";
 const HAS_STATE: &str = "SELECT pg_catalog.to_regclass('celldb_import.state') IS NOT NULL";
 pub const DROP_STATE: &str = "DROP SCHEMA celldb_import CASCADE";
 
@@ -35,22 +37,34 @@ type Position = (u64, u64);
 pub struct Follower<'a> {
     publisher: &'a Publisher,
     target: &'a Client,
+    target_name: &'a str,
     tables: BTreeMap<u32, Table>,
-    schema_digest: Vec<u8>,
+    definition_digest: Vec<u8>,
+    /// A table that was truncated before this LSN can have looked empty to the first copy.
+    copy_end_lsn: u64,
     stored_position: Position,
     /// The statements that lead from `stored_position` to `batch_position`.
     batch: Vec<Statement>,
     batch_position: Position,
     batch_bytes: usize,
+    is_in_transaction: bool,
+    /// The source's current transaction may violate a deferrable key until its end.
+    has_deferred_checks: bool,
     applied_count: u64,
     progress: ProgressReporter,
 }
 
-/// Marks the copy in `target` as complete up to `lsn`.
-pub async fn create_state(target: &Client, lsn: u64, schema_digest: &[u8]) -> anyhow::Result<()> {
+/// Marks the copy in `target` as complete up to `lsn`. The source was at `copy_end_lsn` after the copy.
+pub async fn create_state(
+    target: &Client,
+    lsn: u64,
+    digest: &DefinitionDigest,
+    copy_end_lsn: u64,
+) -> anyhow::Result<()> {
     target.batch_execute(&format!("BEGIN; {CREATE_STATE}")).await?;
-    let insert = "INSERT INTO celldb_import.state VALUES ($1, 0, $2)";
-    target.execute(insert, &[&lsn.cast_signed(), &schema_digest]).await?;
+    let insert = "INSERT INTO celldb_import.state VALUES ($1, 0, $2, $3)";
+    let (lsn, copy_end_lsn) = (lsn.cast_signed(), copy_end_lsn.cast_signed());
+    target.execute(insert, &[&lsn, &digest.to_bytes(), &copy_end_lsn]).await?;
     Ok(target.batch_execute("COMMIT").await?)
 }
 
@@ -63,6 +77,7 @@ impl<'a> Follower<'a> {
         publisher: &'a Publisher,
         source: &mut Source,
         target: &'a Client,
+        target_name: &'a str,
     ) -> anyhow::Result<Self> {
         target.batch_execute("SET session_replication_role = replica").await?;
         let state = target.query_one("TABLE celldb_import.state", &[]).await?;
@@ -71,27 +86,36 @@ impl<'a> Follower<'a> {
         let follower = Self {
             publisher,
             target,
+            target_name,
             tables: list_tables(source).await?.into_iter().map(|table| (table.id, table)).collect(),
-            schema_digest: state.get(2),
+            definition_digest: state.get(2),
+            copy_end_lsn: state
+                .try_get::<_, i64>(3)
+                .context("an earlier release has begun this import; run it with --cancel, and then again")?
+                .cast_unsigned(),
             stored_position: position,
             batch: Vec::new(),
             batch_position: position,
             batch_bytes: 0,
+            is_in_transaction: false,
+            has_deferred_checks: false,
             applied_count: 0,
             progress: ProgressReporter::new(),
         };
-        follower.check_schema(source, None).await.map(|()| follower)
+        follower.check_definitions(source, None).await.map(|_| follower)
     }
 
     /// Fails unless the definitions in `snapshot`, or else the current ones, are those of the copy.
-    pub async fn check_schema(
+    pub async fn check_definitions(
         &self,
-        source: &Source,
+        source: &mut Source,
         snapshot: Option<&ExportedSnapshot>,
-    ) -> anyhow::Result<()> {
-        let digest = self.publisher.digest_schema(source, snapshot).await?;
-        ensure!(digest == self.schema_digest, SCHEMA_CHANGE);
-        Ok(())
+    ) -> anyhow::Result<TableVersions> {
+        // Only a new session has the current settings.
+        let settings = SourceSettings::read(&mut source.connect_again()?, self.target_name).await?;
+        let digest = DefinitionDigest::read(self.publisher, source, &settings, snapshot).await?;
+        digest.check_equal(&self.definition_digest)?;
+        TableVersions::read(self.publisher, source).await
     }
 
     /// Applies every transaction that the source has made durable before this call.
@@ -141,8 +165,13 @@ impl<'a> Follower<'a> {
                     commit_time = SystemTime::UNIX_EPOCH + time;
                 }
                 _ if position.0 >= end_lsn => {}
-                Message::Commit { end_lsn: lsn, .. } if message_count >= DECODED_MESSAGE_COUNT => {
-                    applied_lsn = lsn
+                Message::Commit { end_lsn: lsn, .. } => {
+                    if message_count >= DECODED_MESSAGE_COUNT {
+                        applied_lsn = lsn;
+                    }
+                    if mem::take(&mut self.has_deferred_checks) {
+                        self.batch.push(("SET CONSTRAINTS ALL IMMEDIATE".to_owned(), false));
+                    }
                 }
                 Message::Relation(Relation { table_id, columns, .. }) => {
                     let column_names =
@@ -153,11 +182,14 @@ impl<'a> Follower<'a> {
                     position.1 += 1;
                     self.add_change(position, &change)?;
                 }
-                Message::Commit { .. } | Message::Type { .. } | Message::Origin { .. } => {}
+                Message::Type { .. } | Message::Origin { .. } => {}
             }
             if self.batch.len() >= MAX_BATCH_STATEMENT_COUNT || self.batch_bytes >= MAX_BATCH_BYTES
             {
-                self.commit_batch().await?;
+                match self.has_deferred_checks {
+                    true => self.send_batch().await?,
+                    false => self.commit_batch().await?,
+                }
                 self.report_lag(commit_time);
             }
         }
@@ -169,7 +201,13 @@ impl<'a> Follower<'a> {
         if position <= self.batch_position {
             return Ok(());
         }
-        let statements = match change {
+        if let Change::Insert { table_id, .. } | Change::Update { table_id, .. } = change
+            && self.get_table(*table_id)?.has_deferrable_key
+            && !mem::replace(&mut self.has_deferred_checks, true)
+        {
+            self.batch.push(("SET CONSTRAINTS ALL DEFERRED".to_owned(), false));
+        }
+        let mut statements = match change {
             Change::Insert { table_id, new_row } => {
                 vec![self.get_table(*table_id)?.format_insert(new_row)]
             }
@@ -182,9 +220,14 @@ impl<'a> Follower<'a> {
             Change::Truncate { table_ids, .. } => {
                 let names = table_ids.iter().map(|&id| Ok(self.get_table(id)?.name.as_str()));
                 let names: Vec<_> = names.collect::<anyhow::Result<_>>()?;
-                vec![(format!("TRUNCATE {}", names.join(", ")), false)]
+                // The source has truncated all referring tables, but names no partitioned one.
+                vec![(format!("TRUNCATE {} CASCADE", names.join(", ")), false)]
             }
         };
+        if position.0 < self.copy_end_lsn {
+            // The verification finds any other cause of a missing row.
+            statements.iter_mut().for_each(|(_, affects_one_row)| *affects_one_row = false);
+        }
         self.batch_bytes += statements.iter().map(|(text, _)| text.len()).sum::<usize>();
         self.batch.extend(statements);
         (self.batch_position, self.applied_count) = (position, self.applied_count + 1);
@@ -196,13 +239,24 @@ impl<'a> Follower<'a> {
     }
 
     async fn commit_batch(&mut self) -> anyhow::Result<()> {
+        self.send_batch().await?;
+        if mem::take(&mut self.is_in_transaction) {
+            self.target.batch_execute("COMMIT").await?;
+        }
+        Ok(())
+    }
+
+    async fn send_batch(&mut self) -> anyhow::Result<()> {
         if self.batch.is_empty() {
             return Ok(());
+        }
+        if !mem::replace(&mut self.is_in_transaction, true) {
+            self.target.batch_execute("BEGIN").await?;
         }
         let ((old_lsn, old_count), (lsn, count)) = (self.stored_position, self.batch_position);
         // If a concurrent run has advanced the position, the null fails this one.
         let mut request = format!(
-            "BEGIN; UPDATE celldb_import.state SET change_count = {count}, commit_lsn =
+            "UPDATE celldb_import.state SET change_count = {count}, commit_lsn =
                 CASE WHEN commit_lsn = {old_lsn} AND change_count = {old_count} THEN {lsn} END"
         );
         self.batch.iter().for_each(|(text, _)| request.extend([";", text]));
@@ -211,13 +265,12 @@ impl<'a> Follower<'a> {
             SimpleQueryMessage::CommandComplete(row_count) => Some(*row_count),
             _ => None,
         });
-        for ((text, affects_one_row), row_count) in self.batch.iter().zip(row_counts.skip(2)) {
+        for ((text, affects_one_row), row_count) in self.batch.iter().zip(row_counts.skip(1)) {
             ensure!(
                 row_count == 1 || !affects_one_row,
                 "the copy differs from its source: {row_count} rows match {text:.200}"
             );
         }
-        self.target.batch_execute("COMMIT").await?;
         self.batch.clear();
         (self.stored_position, self.batch_bytes) = (self.batch_position, 0);
         Ok(())

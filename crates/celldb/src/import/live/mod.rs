@@ -5,6 +5,7 @@
 
 mod follower;
 mod publisher;
+mod source_state;
 mod table;
 
 use std::time::{Duration, Instant};
@@ -16,8 +17,9 @@ use tokio::time::sleep;
 use tokio_postgres::Client;
 
 use self::follower::{DROP_STATE, Follower, create_state, has_state};
-use self::publisher::Publisher;
+use self::publisher::{Publisher, parse_lsn};
 pub use self::publisher::{check_not_cut_over, list_obstacles};
+use self::source_state::DefinitionDigest;
 use super::data::{SOURCE_SETTINGS, Snapshot, continue_transaction_ids};
 use super::differences::Obstacles;
 use super::objects::list_omitted_objects;
@@ -31,8 +33,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_CUTOVER_LAG: Duration = Duration::from_secs(1);
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// Overrides the settings that the import has copied.
-const PREPARE_TARGET: &str = "SET statement_timeout = 0; SET lock_timeout = 0;
-    SET idle_in_transaction_session_timeout = 0; SET default_transaction_read_only = off;
+const PREPARE_TARGET: &str = "SET idle_in_transaction_session_timeout = 0;
     SET default_transaction_isolation = 'read committed'";
 const LIST_MATERIALIZED_VIEWS: &str = "SELECT oid::regclass::text FROM pg_catalog.pg_class c
     WHERE relkind = 'm' AND relispopulated ORDER BY c.oid";
@@ -149,15 +150,17 @@ impl<'a> LiveImport<'a> {
         staged: &StagedDatabase,
     ) -> anyhow::Result<()> {
         let Self { config, arguments, publisher, source } = self;
+        staged.protect(config).await?;
         publisher.create_publication(source).await?;
         let exported = publisher.export_snapshot(source).await?;
         let snapshot = Snapshot::import(source, &exported.id).await?;
-        let (lsn, digest) = (exported.lsn, publisher.digest_schema(source, Some(&exported)).await?);
+        let digest = DefinitionDigest::read(publisher, source, settings, Some(&exported)).await?;
         let target = connect_to_database(config, &staged.url).await?;
         copy_database(source, settings, &snapshot, &target, &mut Obstacles::new(arguments)).await?;
-        source.run_statements("COMMIT").await?;
+        let end_lsn = source.run_statements("COMMIT; SELECT pg_current_wal_insert_lsn()").await?;
+        let lsn = exported.lsn;
         publisher.create_slot(source, exported).await?;
-        create_state(&target, lsn, &digest).await
+        create_state(&target, lsn, &digest, parse_lsn(&end_lsn)?).await
     }
 
     /// Returns when the source began to refuse writes.
@@ -167,7 +170,7 @@ impl<'a> LiveImport<'a> {
         target: &Client,
     ) -> anyhow::Result<Instant> {
         let Self { config, arguments, publisher, source } = self;
-        let mut follower = Follower::open(publisher, source, target).await?;
+        let mut follower = Follower::open(publisher, source, target, &arguments.name).await?;
         loop {
             follower.catch_up(source).await?;
             if arguments.cutover {
@@ -178,7 +181,7 @@ impl<'a> LiveImport<'a> {
         // Comparing every row takes long, so it precedes the pause.
         let exported = publisher.export_snapshot(source).await?;
         let snapshot = Snapshot::import(source, &exported.id).await?;
-        follower.check_schema(source, Some(&exported)).await?;
+        let verified_versions = follower.check_definitions(source, Some(&exported)).await?;
         let (lsn, digests) = (exported.lsn, snapshot.digest_tables(source).await?);
         exported.release().await?;
         source.run_statements("COMMIT").await?;
@@ -203,7 +206,7 @@ impl<'a> LiveImport<'a> {
         let cutover = async {
             publisher.refuse_writes(source).await?;
             follower.catch_up(source).await?;
-            follower.check_schema(source, None).await?;
+            follower.check_definitions(source, None).await?.check_equal(&verified_versions)?;
             // A dump of the schema omits these, so it does not show new ones.
             Obstacles::new(arguments).check_differences(&list_omitted_objects(source).await?)?;
             snapshot.copy_sequences(source, target).await?;

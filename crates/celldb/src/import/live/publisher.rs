@@ -2,7 +2,6 @@
 
 use anyhow::Context;
 use celldb_config::RegionConfig;
-use sha2::{Digest, Sha256};
 
 use super::table::{Table, list_tables};
 use crate::import::data::SOURCE_SETTINGS;
@@ -137,24 +136,10 @@ impl Publisher {
     }
 
     /// Returns once every transaction that has written has ended, and no other can write.
-    ///
-    /// Each table has a transaction of its own, which therefore takes part in no deadlock. A
-    /// subscription fires no such trigger, so changes can flow back.
     pub async fn refuse_writes(&self, source: &mut Source) -> anyhow::Result<()> {
-        let name = &self.name;
-        let mut statements = format!(
-            "CREATE SCHEMA {name};
-            CREATE FUNCTION {name}.refuse_write() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-                RAISE read_only_sql_transaction USING MESSAGE = 'this database has moved to celldb';
-            END $$"
-        );
-        for table in list_tables(source).await? {
-            statements += &format!(
-                "; BEGIN; {LOCK_TIMEOUT}; CREATE TRIGGER {name} BEFORE INSERT OR UPDATE OR DELETE OR \
-                 TRUNCATE ON {} EXECUTE FUNCTION {name}.refuse_write(); COMMIT",
-                table.name
-            );
-        }
+        let statements = include_str!("write_block.sql")
+            .replace("{name}", &self.name)
+            .replace("{lock_timeout}", &LOCK_TIMEOUT.replace('\'', "''"));
         source
             .run_statements(&statements)
             .await
@@ -176,6 +161,7 @@ impl Publisher {
         let statements = format!(
             "CREATE OR REPLACE FUNCTION {name}.refuse_write() RETURNS trigger LANGUAGE plpgsql
                 AS 'BEGIN RETURN NULL; END';
+            DROP FUNCTION IF EXISTS {name}.refuse_definition() CASCADE;
             SELECT format('SET lock_timeout = 3000; DROP TRIGGER {name} ON %s; SET lock_timeout = 0',
                 tgrelid::regclass) FROM pg_trigger WHERE tgname = '{name}' \\gexec
             DROP SCHEMA {name} CASCADE"
@@ -183,12 +169,12 @@ impl Publisher {
         source.run_statements(&statements).await.map(drop)
     }
 
-    /// Returns a digest of the definitions in `snapshot`, or of the current ones, without this import's.
-    pub async fn digest_schema(
+    /// Returns the definitions in `snapshot`, or of the current ones, without this import's.
+    pub async fn dump_schema(
         &self,
         source: &Source,
         snapshot: Option<&ExportedSnapshot>,
-    ) -> anyhow::Result<Vec<u8>> {
+    ) -> anyhow::Result<String> {
         let mut options = vec!["--schema-only", "--exclude-schema", &self.name];
         options.extend(snapshot.iter().flat_map(|snapshot| ["--snapshot", &snapshot.id]));
         let is_ignored = |line: &str| {
@@ -196,11 +182,12 @@ impl Publisher {
                 || ["\\restrict ", "\\unrestrict ", "-- Dumped "]
                     .iter()
                     .any(|start| line.starts_with(start))
-                || line.contains(&self.name)
         };
         let dump = source.run_pg_dump(&options).await?;
-        let lines = Vec::from_iter(dump.lines().filter(|line| !is_ignored(line)));
-        Ok(Sha256::digest(lines.join("\n")).to_vec())
+        // A blank line ends each of the import's statements, which may have several lines.
+        let entries = dump.split("\n\n").filter(|entry| !entry.contains(&self.name));
+        let lines = entries.flat_map(str::lines).filter(|line| !is_ignored(line));
+        Ok(Vec::from_iter(lines).join("\n"))
     }
 }
 

@@ -13,6 +13,8 @@ pub struct Table {
     pub name: String,
     /// Without generated columns, as in a replicated row.
     columns: Vec<Column>,
+    /// Whether it has a deferrable unique or exclusion constraint.
+    pub has_deferrable_key: bool,
     /// Why it cannot be replicated. In a publication, the source would refuse to update most such tables.
     pub obstacle: Option<String>,
 }
@@ -97,7 +99,7 @@ impl Table {
         self.join_fields(row, " AND ", |Column { name, type_name, is_key, .. }, field| {
             let (name, value) = (quote_identifier(name), format_value(field));
             match has_key {
-                true => is_key.then(|| format!("{name} = {value}")),
+                true => is_key.then(|| format!("{name} = {value}::{type_name}")),
                 false => {
                     Some(format!("{name}::text IS NOT DISTINCT FROM {value}::{type_name}::text"))
                 }

@@ -7,6 +7,7 @@ SELECT c.oid::bigint AS id, c.oid::regclass::text AS name,
         FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
         ORDER BY attnum
     ) AS columns,
+    EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND NOT indimmediate) AS has_deferrable_key,
     CASE
         WHEN NOT pg_has_role(relowner, 'USAGE') THEN 'is not owned by the role of the URL'
         WHEN relpersistence = 'u' THEN 'is unlogged'
