@@ -12,6 +12,7 @@ use celldb_protocol::page::FetchedPages;
 use celldb_protocol::{DatabaseId, Lsn, PageNumber, Round};
 use celldb_replication::Writer;
 
+use crate::append_rights::AppendRight;
 use crate::fetch_backlog::FetchBacklog;
 use crate::group_log::GroupLog;
 use crate::moves::ChangeTracker;
@@ -20,6 +21,8 @@ use crate::write_admission::{LogQuota, WriteAdmission};
 pub(crate) struct DatabaseLogHandle {
     pub group_log: Rc<GroupLog>,
     pub database: DatabaseId,
+    /// Without one, the handle only reads.
+    append_right: Cell<Option<AppendRight>>,
     admission: WriteAdmission,
     fetch_backlog: FetchBacklog,
     traffic: Cell<LogTraffic>,
@@ -33,6 +36,7 @@ impl DatabaseLogHandle {
         Self {
             group_log,
             database,
+            append_right: Cell::new(None),
             admission,
             fetch_backlog: FetchBacklog::default(),
             traffic: Cell::default(),
@@ -61,9 +65,27 @@ impl DatabaseLogHandle {
         tracker
     }
 
-    fn append_admitted(&self, payload: Bytes) -> Result<Lsn, LogError> {
+    /// Makes this the only handle that can append for the database, unless that has moved or is deleted.
+    pub fn acquire_append_right(&self) {
+        self.append_right.set(Some(self.group_log.append_rights.grant_right(self.database)));
+    }
+
+    /// Appends the encoded `MovedTo`, after which no handle can append for the database.
+    pub fn append_moved_to(&self, payload: Bytes) -> Result<Lsn, LogError> {
+        let lsn = self.append(payload)?;
+        self.group_log.append_rights.seal_database(self.database);
+        Ok(lsn)
+    }
+
+    fn append_admitted(
+        &self,
+        payload: Bytes,
+        admit: fn(&WriteAdmission, &GroupLog, &[u8]) -> Result<(), LogError>,
+    ) -> Result<Lsn, LogError> {
+        let right = self.append_right.get().ok_or(LogError::Fenced)?;
         let appended_bytes = self.traffic.get().appended_bytes + payload.len() as u64;
-        let lsn = self.group_log.append(payload)?;
+        let admit = |payload: &[u8]| admit(&self.admission, &self.group_log, payload);
+        let lsn = self.group_log.append_commit(right, payload, admit)?;
         self.traffic.update(|traffic| LogTraffic { appended_bytes, ..traffic });
         Ok(lsn)
     }
@@ -81,13 +103,11 @@ impl DatabaseLog for DatabaseLogHandle {
     }
 
     fn append(&self, payload: Bytes) -> Result<Lsn, LogError> {
-        self.admission.admit_commit(&self.group_log, &payload)?;
-        self.append_admitted(payload)
+        self.append_admitted(payload, WriteAdmission::admit_commit)
     }
 
     fn append_freeing_commit(&self, payload: Bytes) -> Result<Lsn, LogError> {
-        self.admission.admit_freeing_commit(&self.group_log, &payload)?;
-        self.append_admitted(payload)
+        self.append_admitted(payload, WriteAdmission::admit_freeing_commit)
     }
 
     fn get_committed_lsn(&self) -> Lsn {

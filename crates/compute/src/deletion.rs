@@ -3,7 +3,6 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use celldb_protocol::commit::CommitEncoder;
 use celldb_protocol::map_service::MapChange;
 use celldb_protocol::{CellMap, DatabaseId, Round};
 use celldb_transport::{MapClient, Network};
@@ -39,7 +38,7 @@ pub(crate) async fn run_deletions(
 async fn log_deletions(map: &CellMap, directory: &Directory) -> Vec<DatabaseId> {
     let appends = map.deleted_databases.iter().filter_map(|(database, group)| {
         let log = directory.find_log(*group)?;
-        let lsn = log.append(CommitEncoder::new(*database, 0).finish()).ok()?;
+        let lsn = log.append_deletion(*database).ok()?;
         Some((*database, log, lsn))
     });
     let mut databases = Vec::new();

@@ -112,7 +112,8 @@ impl Directory {
         self.groups.borrow().iter().map(measure).collect()
     }
 
-    /// Closes the database of `log`, after which it appends nothing.
+    /// Closes the database of `log`. It can still correct its migration marker, until another handle
+    /// acquires the right to append.
     pub fn suspend_database(self: &Rc<Self>, log: &DatabaseLogHandle) -> Suspension {
         self.suspended_databases.borrow_mut().push(log.database);
         let mut groups = self.groups.borrow_mut();
@@ -189,6 +190,7 @@ impl DatabaseDirectory for Directory {
         let open = || {
             let quota = LogQuota::new(self.max_log_bytes_per_second);
             let handle = DatabaseLogHandle::new(log.clone(), database).with_quota(quota);
+            handle.acquire_append_right();
             self.engine.open_database(database, Rc::new(handle))
         };
         Some(databases.entry(database).or_insert_with(open).clone())

@@ -7,10 +7,12 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use celldb_engine::LogError;
+use celldb_protocol::commit::CommitEncoder;
 use celldb_protocol::{DatabaseId, Epoch, GroupId, Lsn, Round};
 use celldb_replication::{TICK_INTERVAL, Writer};
 use tokio::sync::oneshot;
 
+use crate::append_rights::{AppendRight, AppendRights};
 use crate::log_client::LogClient;
 use crate::moves::ChangeTracker;
 
@@ -34,6 +36,7 @@ pub(crate) struct GroupLog {
     pub trackers: RefCell<BTreeMap<DatabaseId, Rc<ChangeTracker>>>,
     /// The size of the commits that have been admitted since the disks became full.
     pub full_disk_bytes: Cell<usize>,
+    pub append_rights: AppendRights,
     waiters: RefCell<Vec<Waiter>>,
 }
 
@@ -48,6 +51,7 @@ impl GroupLog {
             min_fetch_lsns: RefCell::default(),
             trackers: RefCell::default(),
             full_disk_bytes: Cell::default(),
+            append_rights: AppendRights::default(),
             waiters: RefCell::default(),
         }
     }
@@ -92,7 +96,25 @@ impl GroupLog {
         self.waiters.take();
     }
 
-    pub fn append(&self, payload: Bytes) -> Result<Lsn, LogError> {
+    /// Appends `payload` if `right` is valid and `admit` succeeds.
+    pub fn append_commit(
+        &self,
+        right: AppendRight,
+        payload: Bytes,
+        admit: impl FnOnce(&[u8]) -> Result<(), LogError>,
+    ) -> Result<Lsn, LogError> {
+        self.append_rights.check_right(right)?;
+        admit(&payload)?;
+        self.append_payload(payload)
+    }
+
+    /// Appends the record that removes all pages of `database`. Only another deletion can follow it.
+    pub fn append_deletion(&self, database: DatabaseId) -> Result<Lsn, LogError> {
+        self.append_rights.seal_database(database);
+        self.append_payload(CommitEncoder::new(database, 0).finish())
+    }
+
+    fn append_payload(&self, payload: Bytes) -> Result<Lsn, LogError> {
         self.client.request_round();
         self.use_writer(|writer| self.client.record_clock.append_commit(writer, payload))
     }

@@ -27,8 +27,10 @@ const MAP_TIMEOUT: Duration = Duration::from_secs(5);
 const MAP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The last request that was appended for a database.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct LastImport {
+    /// It has the budgets to which the earlier requests were charged.
+    log: Rc<DatabaseLogHandle>,
     group: GroupId,
     epoch: Epoch,
     source_epoch: Option<Epoch>,
@@ -76,7 +78,9 @@ impl Importer {
     async fn import_pages(&self, request: &ImportPages) -> Result<ImportOutcome, LogError> {
         let &ImportPages { group, epoch, database, source_epoch, sequence, .. } = request;
         let group_log = self.directory.find_log(group).filter(|log| log.get_epoch() == epoch);
-        let log = DatabaseLogHandle::new(group_log.ok_or(LogError::Fenced)?, database);
+        let group_log = group_log.ok_or(LogError::Fenced)?;
+        let log = (self.find_last_import(request))
+            .map_or_else(|| Rc::new(DatabaseLogHandle::new(group_log, database)), |last| last.log);
         if source_epoch.is_some() && self.find_last_import(request).is_none() {
             self.wait_for_current_map(&log).await?;
         }
@@ -101,9 +105,10 @@ impl Importer {
             Some(last) => last.lsn,
             None => match encode_pages(request, log.get_next_lsn()) {
                 Ok(encoder) => {
+                    log.acquire_append_right();
                     let lsn = log.append(encoder.finish())?;
                     log.group_log.set_min_fetch_lsn(database, lsn);
-                    self.record_import(request, lsn);
+                    self.record_import(request, Rc::clone(&log), lsn);
                     lsn
                 }
                 Err(outcome) => return Ok(outcome),
@@ -118,8 +123,8 @@ impl Importer {
         self.last_imports
             .borrow()
             .get(&request.database)
-            .copied()
-            .filter(|last| last.epoch == request.epoch)
+            .filter(|last| (last.group, last.epoch) == (request.group, request.epoch))
+            .cloned()
     }
 
     /// Waits for a map that names every source whose pages an earlier owner of the group has committed.
@@ -145,14 +150,14 @@ impl Importer {
     }
 
     /// Also forgets the databases for which no request can apply any more.
-    fn record_import(&self, request: &ImportPages, lsn: Lsn) {
+    fn record_import(&self, request: &ImportPages, log: Rc<DatabaseLogHandle>, lsn: Lsn) {
         let &ImportPages { group, epoch, database, source_epoch, sequence, .. } = request;
         let content_hash = hash_content(request);
         let mut last_imports = self.last_imports.borrow_mut();
         if last_imports
             .insert(
                 database,
-                LastImport { group, epoch, source_epoch, sequence, content_hash, lsn },
+                LastImport { log, group, epoch, source_epoch, sequence, content_hash, lsn },
             )
             .is_none()
         {

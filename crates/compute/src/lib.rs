@@ -3,6 +3,7 @@
 //! The node needs nothing that it keeps on disk (I8). This crate connects the replication state
 //! machines to sockets and timers, and presents each served group to the engine as a log.
 
+mod append_rights;
 mod clock_file;
 mod database_log;
 mod deletion;

@@ -160,6 +160,8 @@ impl<'a> DatabaseCopy<'a> {
                 let migration = mover.sessions.migrate_sessions(HoldScope::Database(log.database));
                 let suspension = mover.directory.suspend_database(log);
                 migration.wait_for_confirmation().await;
+                // A handoff that overlaps the cutover may still have a closed handle.
+                log.acquire_append_right();
                 return Ok(suspension);
             }
             let deadline = *deadline.get_or_insert(Instant::now() + POSTPONEMENT_TIMEOUT);

@@ -228,8 +228,8 @@ impl Move {
             lsn_offset: self.mover.client.get_map().moves.get_lsn_offset(self.log.database) + lsn.0,
         };
         let payload = record.encode_commit(self.log.database, lsn);
-        self.log
-            .append(payload.with_context(|| format!("the name of cell {cell} is too long"))?)?;
+        let payload = payload.with_context(|| format!("the name of cell {cell} is too long"))?;
+        self.log.append_moved_to(payload)?;
         drop(suspension);
         Ok((destination, record))
     }

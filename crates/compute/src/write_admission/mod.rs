@@ -32,12 +32,8 @@ const REFUSAL_REPORT_DURATION: Duration = Duration::from_secs(10);
 
 pub(crate) struct WriteAdmission {
     database: DatabaseId,
-    /// `None` for the commits of restores and moves.
-    client_limits: Option<ClientLimits>,
-}
-
-struct ClientLimits {
-    quota: LogQuota,
+    /// `None` for the commits of restores and moves, to which all other limits apply.
+    quota: Option<LogQuota>,
     space_throttle: SpaceThrottle,
     outage_throttle: SpaceThrottle,
     load_budget: LoadBudget,
@@ -47,27 +43,27 @@ struct ClientLimits {
 
 impl WriteAdmission {
     pub fn new(database: DatabaseId, quota: Option<LogQuota>) -> Self {
-        let client_limits = quota.map(|quota| ClientLimits {
+        Self {
+            database,
             quota,
             space_throttle: SpaceThrottle::new(),
             outage_throttle: SpaceThrottle::new(),
             load_budget: LoadBudget::new(),
             is_loading: Cell::new(false),
-        });
-        Self { database, client_limits }
+        }
     }
 
     /// Waits for the database's quota, its share of scarce space, a move that copies it, replicas
     /// whose pages lag, and the writer's window.
     pub async fn wait_for_capacity(&self, log: &GroupLog) -> Result<(), LogError> {
-        if let Some(limits) = &self.client_limits {
-            limits.quota.wait_for_tokens().await;
-            wait_for_space(limits, log).await?;
+        if let Some(quota) = &self.quota {
+            quota.wait_for_tokens().await;
         }
+        wait_for_space(self, log).await?;
         if let Some(tracker) = log.find_tracker(self.database) {
             Box::pin(tracker.wait_for_tokens()).await;
         }
-        if self.client_limits.as_ref().is_some_and(|limits| limits.is_loading.get()) {
+        if self.is_loading.get() {
             log.wait_for_replica_pages().await?;
         }
         wait_for_window(log).await
@@ -77,12 +73,10 @@ impl WriteAdmission {
     pub fn admit_commit(&self, log: &GroupLog, payload: &[u8]) -> Result<(), LogError> {
         // A small commit fits into the replicas' reserve, and `wait_for_capacity` has admitted it.
         if payload.len() >= MIN_BULK_COMMIT_BYTES {
-            let load_limits =
-                self.client_limits.as_ref().filter(|_| payload.len() >= MIN_LOAD_COMMIT_BYTES);
-            check_bulk_space(log, payload.len(), load_limits.is_some())?;
-            if let Some(limits) = load_limits
-                && !limits.load_budget.try_charge(payload.len(), find_hourly_load_limit(log))
-            {
+            // The commits of a restore or a move are parts of one load, whatever their size.
+            let is_load = payload.len() >= MIN_LOAD_COMMIT_BYTES || self.quota.is_none();
+            check_bulk_space(log, payload.len(), is_load)?;
+            if is_load && !self.load_budget.try_charge(payload.len(), find_hourly_load_limit(log)) {
                 return Err(record_refusal(log));
             }
         }
@@ -111,12 +105,12 @@ impl WriteAdmission {
         if let Some(tracker) = log.find_tracker(self.database) {
             tracker.record_commit(payload);
         }
-        if let Some(limits) = &self.client_limits {
-            limits.quota.record_append(payload.len());
-            limits.space_throttle.record_append(payload.len(), || find_rate_limit(log));
-            limits.outage_throttle.record_append(payload.len(), || find_outage_rate_limit(log));
-            limits.is_loading.set(payload.len() >= MIN_BULK_COMMIT_BYTES);
+        if let Some(quota) = &self.quota {
+            quota.record_append(payload.len());
         }
+        self.space_throttle.record_append(payload.len(), || find_rate_limit(log));
+        self.outage_throttle.record_append(payload.len(), || find_outage_rate_limit(log));
+        self.is_loading.set(payload.len() >= MIN_BULK_COMMIT_BYTES);
     }
 }
 
@@ -184,7 +178,7 @@ fn find_outage_limits(log: &GroupLog) -> Option<OutageLimits> {
     Some(OutageLimits::new(capacity_bytes, hours))
 }
 
-async fn wait_for_space(limits: &ClientLimits, log: &GroupLog) -> Result<(), LogError> {
+async fn wait_for_space(limits: &WriteAdmission, log: &GroupLog) -> Result<(), LogError> {
     for _ in 0..MAX_SPACE_POLL_COUNT {
         if !limits.space_throttle.is_exceeded(|| find_rate_limit(log))
             && !limits.outage_throttle.is_exceeded(|| find_outage_rate_limit(log))
