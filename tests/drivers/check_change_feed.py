@@ -453,6 +453,31 @@ def check_slots(cell: Cell) -> None:
     check_equal(state, "55000", "a snapshot does not outlive its definitions")
 
 
+def check_first_slot(cell: Cell) -> None:
+    connection = connect(cell.run_celldb("db", "create", "first_slot"))
+    connection.execute("BEGIN; SAVEPOINT attempt; CREATE TABLE notes (id int); ROLLBACK TO attempt")
+    query = "SELECT pg_create_logical_replication_slot('first', 'pgoutput')"
+    check_equal(find_error_state(connection, query), "25001", "no slot after DDL that was undone")
+
+
+def check_stream_of_lost_slot(cell: Cell) -> None:
+    url = cell.run_celldb("db", "create", "lost_slot")
+    connection = connect(url)
+    connection.execute("CREATE TABLE notes (body text); CREATE PUBLICATION feed FOR TABLE notes")
+    connection.execute("ALTER DATABASE lost_slot SET celldb.max_slot_lag_mib = 1")
+    connection.execute("SELECT pg_create_logical_replication_slot('lost', 'pgoutput')")
+    # The consumer reads to the end of the feed, and confirms nothing.
+    options = [*list_start_options("feed"), "--fsync-interval=3600", "--status-interval=3600"]
+    output_path = cell.directory / "lost_slot.bin"
+    with start_process(create_receiver_command(cell, url, "lost", *options), output_path) as process:
+        connection.execute("INSERT INTO notes VALUES (repeat('x', 2000000))")
+        wait_until(lambda: output_path.stat().st_size > 2000000, "the first commit")
+        connection.execute("INSERT INTO notes VALUES ('later')")
+        check_equal(process.wait(60), 1, "the stream of a lost slot fails")
+    status = fetch_value(connection, "SELECT wal_status FROM pg_replication_slots")
+    check_equal(status, "lost", "the slot has exceeded its limit")
+
+
 def check_privileges(cell: Cell) -> None:
     url = cell.run_celldb("db", "create", "private")
     owner = connect(url)
@@ -501,6 +526,8 @@ def main() -> None:
     ):
         compare_messages(cell, postgres_url)
         check_slots(cell)
+        check_first_slot(cell)
+        check_stream_of_lost_slot(cell)
         check_dumps(cell, postgres_url)
         check_id_snapshots(cell)
         check_privileges(cell)

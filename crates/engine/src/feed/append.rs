@@ -68,6 +68,7 @@ impl AppendOutcome {
         }
         for slot in self.lost_slots {
             feed.has_warned.set(false);
+            feed.lost_slot_count.update(|count| count.wrapping_add(1));
             metrics::counter!(LOST_SLOT_METRIC).increment(1);
             tracing::warn!(database = %id, slot, "a replication slot has exceeded its limit and is lost");
         }

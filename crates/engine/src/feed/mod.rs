@@ -39,6 +39,8 @@ pub(crate) struct FeedState {
     has_appended: Cell<bool>,
     /// Whether the log has the warning about a slot that is far behind.
     has_warned: Cell<bool>,
+    /// The number of slots that this epoch has invalidated, which need not change `end_lsn`.
+    lost_slot_count: Cell<u32>,
     has_resumed_trim: Cell<bool>,
     needs_trim: Cell<bool>,
     is_trimming: Cell<bool>,

@@ -264,7 +264,13 @@ impl SessionState {
         };
         check_absence(&self.open_feed()?.head)?;
         let (hold, mut lsn) = (self.acquire_slot(name)?, 0);
-        let acquisition = self.acquire_lock(Lock::MAINTENANCE, true)?;
+        // The session's own draft, even one that was rolled back to a savepoint, would miss the slot.
+        if self.acquire_lock(Lock::MAINTENANCE, true)? == Acquisition::AlreadyHeld {
+            return Err(sql_error!(
+                ACTIVE_SQL_TRANSACTION,
+                "cannot create logical replication slot in transaction that has performed writes"
+            ));
+        }
         let result = self.change_slots(|pages, root, head| {
             check_absence(head)?;
             // The empty transaction makes the LSN valid for the consumers of the other slots.
@@ -284,9 +290,7 @@ impl SessionState {
         });
         // Nothing has yielded since the commit.
         let snapshot = result.and_then(|()| self.database.export_head(&self.interrupt));
-        if acquisition == Acquisition::Granted {
-            self.release_lock(Lock::MAINTENANCE);
-        }
+        self.release_lock(Lock::MAINTENANCE);
         if is_temporary && snapshot.is_ok() {
             self.feed.keep_hold(&hold);
         }

@@ -25,6 +25,8 @@ pub struct ChangeStream {
     hold: Rc<SlotHold>,
     decoder: Decoder,
     confirmed_lsn: u64,
+    /// `FeedState::lost_slot_count` before the last check of the slot.
+    lost_slot_count: u32,
 }
 
 impl SessionState {
@@ -98,6 +100,7 @@ impl Session {
         resumed_position: Option<StreamPosition>,
     ) -> SqlResult<ChangeStream> {
         self.run_feed_operation(|| {
+            let lost_slot_count = self.0.database.feed.lost_slot_count.get();
             let (hold, view) = (self.0.acquire_slot(slot_name)?, self.0.open_feed()?);
             let lsn = resumed_position.map_or(start_lsn.0, |position| position.lsn);
             let mut decoder = self.0.open_decoder(&view, slot_name, lsn, options)?;
@@ -111,7 +114,13 @@ impl Session {
                 decoder.position = position;
             }
             let confirmed_lsn = view.head.get_slot(slot_name)?.confirmed_lsn;
-            Ok(ChangeStream { session: self.clone(), hold, decoder, confirmed_lsn })
+            Ok(ChangeStream {
+                session: self.clone(),
+                hold,
+                decoder,
+                confirmed_lsn,
+                lost_slot_count,
+            })
         })
     }
 }
@@ -126,17 +135,21 @@ impl ChangeStream {
         self.confirmed_lsn < self.decoder.position.lsn
     }
 
-    /// It does not block.
+    /// Returns whether [`read_batch`](Self::read_batch) would have no message and no error. It does not block.
     pub fn is_at_end(&self) -> bool {
-        self.session.0.database.feed.end_lsn.get() == Some(self.decoder.position.lsn)
+        let feed = &self.session.0.database.feed;
+        feed.end_lsn.get() == Some(self.decoder.position.lsn)
+            && feed.lost_slot_count.get() == self.lost_slot_count
     }
 
     /// Returns the next messages. They must wait at the output gate. An error ends the stream.
     pub fn read_batch(&mut self) -> SqlResult<Vec<FeedMessage>> {
-        let Self { session, hold, decoder, .. } = self;
+        let Self { session, hold, decoder, lost_slot_count, .. } = self;
         session.run_feed_operation(|| {
+            let current_count = session.0.database.feed.lost_slot_count.get();
             let (view, mut messages, mut byte_count) = (session.0.open_feed()?, Vec::new(), 0);
             view.head.get_valid_slot(&hold.name)?;
+            *lost_slot_count = current_count;
             for _ in 0..BATCH_CHUNK_COUNT {
                 let old_count = messages.len();
                 if byte_count >= BATCH_BYTES

@@ -131,6 +131,7 @@ impl<'a> StorageCommitter<'a> {
         let pages = CommitPages::new(head.pages, database.engine.options.max_database_bytes);
         let (mut writer, mut new_catalog) = (TreeWriter::new(pages, head.directory), None);
         if let Some(draft) = draft {
+            draft.check_base(writer.get_directory())?;
             draft.writer.get_pages().copy_to_commit(writer.get_pages_mut())?;
             writer.set_directory(draft.writer.get_directory().clone());
             if draft.has_changed_schema() {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use celldb_sql_catalog::Oid;
 use celldb_sql_catalog::physical::{Directory, TreeWriter};
-use celldb_sql_types::{Context, SqlResult, Value, sql_error};
+use celldb_sql_types::{Context, SqlError, SqlResult, Value, sql_error};
 use celldb_transaction::{
     CapturedChange, Draft, RowChange, RowId, RowWriter, SchemaChange, Snapshot, SpilledChanges,
     TableSchema,
@@ -74,6 +74,13 @@ impl StoredDraft {
 
     pub fn has_changed_schema(&self) -> bool {
         !Arc::ptr_eq(self.writer.get_directory(), &self.committed_directory)
+    }
+
+    /// Fails if the draft's directory would undo a change of `head_directory`, such as a new tree.
+    pub fn check_base(&self, head_directory: &Directory) -> SqlResult<()> {
+        (self.committed_directory.roots == head_directory.roots).then_some(()).ok_or_else(|| {
+            SqlError::internal("another commit has changed the trees under the maintenance lock")
+        })
     }
 
     pub fn create_stored_snapshot(&mut self) -> StoredSnapshot {
