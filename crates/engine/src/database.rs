@@ -151,11 +151,16 @@ impl Database {
     }
 
     /// Logs that the session with the random `key` must not resume. The database must be loaded.
+    /// If the append fails, the database is closed, so that no statement reports the termination.
     pub fn record_termination(&self, key: u128) {
         let mut header = self.0.header.borrow_mut();
         header.terminated_sessions.add_session(key);
-        // A termination must work on a full log too. The next header then has the key.
-        crate::run_in_host(|| self.0.append_header(&header.encode())).ok();
+        // A full log accepts a header, so an error means that this handle can append nothing more.
+        let result = crate::run_in_host(|| self.0.append_header(&header.encode()));
+        drop(header);
+        if result.is_err() {
+            self.close();
+        }
     }
 
     /// Blocks to look up whether [`record_termination`](Self::record_termination) has had `key`.
@@ -190,9 +195,7 @@ impl DatabaseState {
             if let Some(bytes) = header.filter(|bytes| !bytes.is_empty()) {
                 let mut header = Header::decode(&bytes)?;
                 let extensions = self.store.fetch_extension_pages(&header.extension_pages).await;
-                for page in extensions.inspect_err(close_if_fenced)? {
-                    header.add_extension(&page)?;
-                }
+                header.load_extensions(&extensions.inspect_err(close_if_fenced)?)?;
                 self.header.replace(header);
                 self.store.adapt_initial_fetch(
                     self.find_newest_schema().map(|schema| schema.directory.roots.get_last_root()),

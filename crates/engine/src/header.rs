@@ -3,7 +3,9 @@
 //!
 //! The header pages hold about a thousand positions. A database that has ever had more keeps all of
 //! them in *extension pages*, in the order of their ids, and logs only the page that has changed.
+//! Adding or removing a position moves others to the adjacent pages, so that logs all of them.
 
+mod extension_damage;
 mod sequence_states;
 mod setval_marks;
 mod terminated_sessions;
@@ -11,13 +13,14 @@ mod terminated_sessions;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use celldb_protocol::PageNumber;
 use celldb_protocol::page::PAGE_CONTENT_SIZE;
-use celldb_protocol::{Page, PageNumber};
 use celldb_sql_catalog::physical::TreeRoots;
 use celldb_sql_catalog::{Catalog, MAX_SEQUENCE_COUNT, Sequence};
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 use serde::{Deserialize, Serialize};
 
+use self::extension_damage::ExtensionDamage;
 use self::sequence_states::SequenceStates;
 use self::setval_marks::SetvalMarks;
 use self::terminated_sessions::TerminatedSessions;
@@ -118,6 +121,8 @@ pub(crate) struct Header {
     pub roots: Option<Arc<TreeRoots>>,
     sequences: SequenceStates,
     pub extension_pages: Vec<PageNumber>,
+    /// `None` without extension pages, and once they are known to be intact.
+    damage: Option<Box<ExtensionDamage>>,
     /// The positions of new and restarted sequences. Only their transaction sees them, and a takeover
     /// ends it, so they are logged with its commit.
     uncommitted_positions: BTreeMap<u32, Position>,
@@ -134,7 +139,7 @@ pub(crate) struct Header {
 }
 
 impl Header {
-    /// The caller must then pass each of `extension_pages` to [`add_extension`](Self::add_extension).
+    /// The caller must then pass `extension_pages` to [`load_extensions`](Self::load_extensions).
     pub fn decode(bytes: &[u8]) -> SqlResult<Self> {
         match bytes.split_first() {
             Some((&ROOTS_FORMAT_VERSION, fields)) => {
@@ -180,11 +185,6 @@ impl Header {
             header.migration = Some(postcard::from_bytes(rest)?);
         }
         Ok(header)
-    }
-
-    pub fn add_extension(&mut self, page: &Page) -> SqlResult<()> {
-        self.sequences.extend(postcard::from_bytes(page).map_err(create_decoding_error)?);
-        Ok(())
     }
 
     /// Encodes everything but the extension pages.
@@ -275,6 +275,7 @@ impl Header {
             roots: Some(schema.directory.roots.clone()),
             sequences,
             extension_pages: [&self.extension_pages, added_extension_pages].concat(),
+            damage: self.damage.as_ref().and_then(|damage| damage.follow_schema_change(catalog)),
             // The commit that creates the first pages precedes that of the transaction with the DDL.
             uncommitted_positions: match self.schema == SchemaFingerprint::default() {
                 true => self.uncommitted_positions.clone(),
@@ -297,7 +298,7 @@ impl Header {
 
     /// Returns `false` for a sequence that an open or a rolled-back transaction has created or restarted.
     pub fn is_sequence_committed(&self, sequence: &Sequence) -> bool {
-        self.sequences.get(sequence.state_id).is_some()
+        self.sequences.get(sequence.state_id).is_some() || self.is_position_lost(sequence.state_id)
     }
 
     pub fn get_sequence_position(&self, sequence: &Sequence) -> SqlResult<Position> {
@@ -350,9 +351,9 @@ impl Header {
             (false, false) => (state.logged.value..=from.value).contains(&value),
             _ => false,
         };
-        if let Some(reserved) = state.reservation.filter(is_reserved) {
-            let reservation = Some(Reservation { position, ..reserved });
-            self.sequences.insert(state_id, SequenceState { reservation, ..state });
+        let reservation = self.sequences.get_mut(state_id).and_then(|it| it.reservation.as_mut());
+        if let Some(reserved) = reservation.filter(|reserved| is_reserved(reserved)) {
+            reserved.position = position;
             return Ok(sequence_move);
         }
         let size = state
@@ -404,10 +405,9 @@ impl Header {
         &mut self,
         append: impl FnOnce(&EncodedHeader) -> SqlResult<()>,
     ) -> SqlResult<i64> {
-        let logged = Position { value: TRANSACTION_IDS.start, is_called: false };
         if self.sequences.get(TRANSACTION_IDS.state_id).is_none() {
-            self.sequences
-                .insert(TRANSACTION_IDS.state_id, SequenceState { logged, reservation: None });
+            let logged = Position { value: TRANSACTION_IDS.start, is_called: false };
+            self.uncommitted_positions.insert(TRANSACTION_IDS.state_id, logged);
         }
         Ok(self.advance_sequence(&TRANSACTION_IDS, append)?.to.value)
     }
@@ -430,6 +430,9 @@ impl Header {
     fn find_state(&self, sequence: &Sequence) -> SqlResult<SequenceState> {
         self.find_state_by_id(sequence.state_id).ok_or_else(|| {
             let name = &sequence.name;
+            if self.is_position_lost(sequence.state_id) {
+                return extension_damage::create_lost_position_error(name);
+            }
             sql_error!(
                 SERIALIZATION_FAILURE,
                 "sequence \"{name}\" was concurrently dropped or restarted"
@@ -443,13 +446,27 @@ impl Header {
         state: SequenceState,
         append: impl FnOnce(&EncodedHeader) -> SqlResult<()>,
     ) -> SqlResult<()> {
-        let Some(&previous_state) = self.sequences.get(state_id) else {
+        if let Some(old_state) = self.sequences.get_mut(state_id) {
+            let previous_state = std::mem::replace(old_state, state);
+            let header = match self.has_shifted_extensions() {
+                true => self.encode_with_extensions(),
+                false => self.encode_with_sequence(state_id),
+            };
+            append(&header).inspect_err(|_| {
+                self.sequences.get_mut(state_id).into_iter().for_each(|it| *it = previous_state)
+            })?;
+        } else if state_id == TRANSACTION_IDS.state_id || self.is_position_lost(state_id) {
+            let states = self.sequences.replace_states(&BTreeSet::new(), vec![(state_id, state)]);
+            let previous_states = std::mem::replace(&mut self.sequences, states);
+            append(&self.encode_with_extensions())
+                .inspect_err(|_| self.sequences = previous_states)?;
+            self.uncommitted_positions.remove(&state_id);
+        } else {
             self.uncommitted_positions.insert(state_id, state.get_position());
             return Ok(());
-        };
-        self.sequences.insert(state_id, state);
-        append(&self.encode_with_sequence(state_id))
-            .inspect_err(|_| self.sequences.insert(state_id, previous_state))
+        }
+        self.record_logged_state(state_id);
+        Ok(())
     }
 }
 

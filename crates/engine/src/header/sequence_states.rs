@@ -29,17 +29,6 @@ impl SequenceStates {
         (*id == state_id).then_some(state)
     }
 
-    pub fn insert(&mut self, state_id: u32, state: SequenceState) {
-        match self.get_mut(state_id) {
-            Some(old_state) => *old_state = state,
-            None => *self = self.replace_states(&BTreeSet::new(), vec![(state_id, state)]),
-        }
-    }
-
-    pub fn extend(&mut self, other: Self) {
-        *self = self.replace_states(&BTreeSet::new(), other.0.into());
-    }
-
     /// Returns a copy without `removed_ids`, and with `added_states` unless it has their ids.
     pub fn replace_states(
         &self,

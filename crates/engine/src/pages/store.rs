@@ -147,14 +147,15 @@ impl PageStore {
         })
     }
 
-    /// Returns the content of the header's extension pages. It must precede any commit.
+    /// Returns the content of the header's extension pages, in order. It must precede any commit.
     pub async fn fetch_extension_pages(
         &self,
         page_numbers: &[PageNumber],
     ) -> SqlResult<Vec<Arc<Page>>> {
         let mut extensions = Vec::new();
         for batch in page_numbers.chunks(MAX_PAGES_PER_FETCH) {
-            extensions.extend(self.fetch_pages(batch.to_vec()).await?.1.into_values());
+            let (_, mut pages) = self.fetch_pages(batch.to_vec()).await?;
+            extensions.extend(batch.iter().filter_map(|page_number| pages.remove(page_number)));
         }
         if extensions.len() < page_numbers.len() {
             return Err(sql_error!(

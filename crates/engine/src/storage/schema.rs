@@ -152,8 +152,17 @@ impl DatabaseState {
         let (header, schema) = (self.header.borrow(), &mut *self.schema.borrow_mut());
         if schema.as_ref().is_none_or(|schema| schema.fingerprint != header.schema) {
             *schema = self.engine.schemas.find_schema(header.schema, header.roots.as_ref());
+            drop(header);
+            schema.as_ref().inspect(|schema| self.verify_sequences(schema));
         }
         schema.clone()
+    }
+
+    /// Precedes the first use of `schema`, and thus of its sequences.
+    fn verify_sequences(&self, schema: &Schema) {
+        if self.header.borrow().needs_verification(schema.fingerprint) {
+            self.header.borrow_mut().verify_sequences(&schema.catalog);
+        }
     }
 
     pub(super) fn load_newest_schema(
@@ -168,6 +177,8 @@ impl DatabaseState {
         let directory = Arc::new(run_preemptible(interrupt, || Directory::load(head))?);
         let snapshot = StoredSnapshot { pages: head.clone(), directory, version: head.get_lsn().0 };
         let catalog = schemas.load_catalog(&snapshot, interrupt)?;
-        Ok(schemas.add_schema(catalog, &snapshot.directory, Some(fingerprint)))
+        let schema = schemas.add_schema(catalog, &snapshot.directory, Some(fingerprint));
+        self.verify_sequences(&schema);
+        Ok(schema)
     }
 }

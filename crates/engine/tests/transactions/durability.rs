@@ -65,6 +65,76 @@ fn sequence_ignores_rollback_and_never_repeats_after_takeover() {
     });
 }
 
+fn create_many_sequences(fixture: &Fixture) {
+    let statements = (0..1100).map(|index| {
+        format!("CREATE SEQUENCE s{index} INCREMENT {}", if index == 749 { -1 } else { 1 })
+    });
+    fixture.connect().run_all(&format!("BEGIN; {}; COMMIT", Vec::from_iter(statements).join(";")));
+}
+
+fn advance_sequences(fixture: &Fixture) -> Vec<String> {
+    (0..1100).map(|index| fixture.run(&format!("SELECT abs(nextval('s{index}'))"))).collect()
+}
+
+#[test]
+fn first_transaction_id_keeps_positions_in_extension_pages() {
+    run_test(|fixture| {
+        create_many_sequences(&fixture);
+        assert_eq!(fixture.run("SELECT txid_current(), nextval('s499')"), "3|1");
+        let mut expected_values = vec!["1"; 1100];
+        expected_values[499] = "33";
+        assert_eq!(advance_sequences(&fixture.take_over()), expected_values);
+    });
+}
+
+#[test]
+fn repairs_shifted_extension_pages() {
+    run_test(|fixture| {
+        let read_pages = || {
+            let pages =
+                fixture.log.fetch_pages((0..4096).collect(), fixture.log.get_committed_lsn());
+            block_on(pages).unwrap()
+        };
+        create_many_sequences(&fixture);
+        let old_pages = read_pages();
+        fixture.connect().run_all("SELECT txid_current(), nextval('s249'), nextval('s749')");
+        let new_pages = read_pages().pages;
+        let extensions = (4..4096).filter(|&index| old_pages.pages[index] != new_pages[index]);
+        // The first and the third page get the layout from before the first transaction id.
+        let mut encoder = CommitEncoder::new(DatabaseId(1), old_pages.page_count);
+        for index in extensions.step_by(2).take(2) {
+            let mut page = *old_pages.pages[index].as_ref().unwrap().first_chunk().unwrap();
+            stamp_page(&mut page, DatabaseId(1), index as u32, fixture.log.get_next_lsn());
+            encoder.add_page(index as u32, None, &page);
+        }
+        fixture.log.append(encoder.finish()).unwrap();
+
+        // The first append must not shift further positions, and the lost one stays lost after DDL.
+        let fixture = fixture.take_over();
+        assert_eq!(fixture.run("SELECT nextval('s1000')"), "1");
+        let fixture = fixture.take_over();
+        fixture.connect().run_all("CREATE TABLE notes (id int)");
+        let mut expected_values = vec!["1"; 1100];
+        [249, 749, 1000].into_iter().for_each(|index| expected_values[index] = "33");
+        expected_values[499] = "55000";
+        assert_eq!(advance_sequences(&fixture), expected_values);
+        assert_eq!(fixture.run("SELECT setval('s499', 70)"), "70");
+        assert_eq!(fixture.take_over().run("SELECT nextval('s499'), nextval('s500')"), "71|33");
+    });
+}
+
+#[test]
+fn failed_append_of_termination_closes_database() {
+    run_test(|fixture| {
+        fixture.database.record_termination(1);
+        let next_owner = fixture.take_over();
+        assert!(next_owner.database.is_session_terminated(1).unwrap());
+        assert!(!fixture.database.is_closed());
+        fixture.database.record_termination(2);
+        assert!(fixture.database.is_closed());
+    });
+}
+
 #[test]
 fn nextval_waits_for_its_reservation_but_not_for_later_commits() {
     run_test(|fixture| {
