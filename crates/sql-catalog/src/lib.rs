@@ -316,9 +316,15 @@ impl Catalog {
         }
     }
 
-    /// Returns the foreign keys that refer to the table `table_id`, with the tables that have
-    /// them, in creation order.
+    /// Returns the foreign keys that can refer to a row of the table `table_id`, with the tables that
+    /// have them: those that name it, in creation order, and then those that name an ancestor.
     pub fn get_referencing_keys(&self, table_id: Oid) -> Vec<(&Table, &ForeignKey)> {
+        let table = self.get_object(table_id).and_then(Object::as_table);
+        let ancestors = table.into_iter().flat_map(|table| self.list_ancestors(table));
+        ancestors.flat_map(|table| self.list_direct_referencing_keys(table.id)).collect()
+    }
+
+    fn list_direct_referencing_keys(&self, table_id: Oid) -> Vec<(&Table, &ForeignKey)> {
         let mut keys: Vec<_> = self
             .find_objects(ObjectKey::KeyTarget(table_id))
             .filter_map(Object::as_table)

@@ -12,7 +12,7 @@ use celldb_sql_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Index, IndexKey, Item, Object, ObjectKey, Oid, Table};
+use super::{Catalog, Constraint, Index, IndexKey, Item, Object, ObjectKey, Oid, Table};
 
 /// This type and its parts are in the disk format.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -158,6 +158,45 @@ impl Catalog {
         std::iter::successors(Some(table), |table| {
             self.get_object(table.get_parent_id()?)?.as_table()
         })
+    }
+
+    /// Returns the root of the partition hierarchy of `id`, which is `id` unless that is a partition.
+    pub fn get_root_id(&self, id: Oid) -> Oid {
+        let table = self.get_object(id).and_then(Object::as_table);
+        table.and_then(|table| self.list_ancestors(table).last()).map_or(id, |root| root.id)
+    }
+
+    /// Returns `table_id`, followed by the ids of [`Catalog::list_descendants`].
+    pub fn list_subtree_ids(&self, table_id: Oid) -> Vec<Oid> {
+        let descendants = self.list_descendants(table_id);
+        [table_id].into_iter().chain(descendants.iter().map(|table| table.id)).collect()
+    }
+
+    /// Returns the copies of `item` of the table `table_id` in its descendants, with their tables.
+    pub fn list_inherited_items(&self, table_id: Oid, item: Item) -> Vec<(&Table, Item)> {
+        let (mut items, mut copies) = (BTreeMap::from([(table_id, item)]), Vec::new());
+        for table in self.list_descendants(table_id) {
+            let source = table.get_parent_id().and_then(|id| items.get(&id));
+            if let Some(copy) = source.and_then(|&source| table.find_inherited_item(source)) {
+                items.insert(table.id, copy);
+                copies.push((table, copy));
+            }
+        }
+        copies
+    }
+
+    /// Returns the ids of `constraint` of `table` and of its copies in the descendants.
+    pub fn list_constraint_ids(&self, table: &Table, constraint: Constraint) -> Vec<Oid> {
+        let get_item = |table: &Table, constraint: Constraint| match constraint {
+            Constraint::Key(index, _) => Item::Index(table.id, index.id),
+            Constraint::Check(check) => Item::Check(table.id, check.id),
+            Constraint::ForeignKey(key) => Item::ForeignKey(table.id, key.id),
+        };
+        let copies = self.list_inherited_items(table.id, get_item(table, constraint)).into_iter();
+        let copies = copies.filter_map(|(table, item)| {
+            table.get_constraints().find(|&own| get_item(table, own) == item)
+        });
+        copies.map(|copy| copy.get_id()).chain([constraint.get_id()]).collect()
     }
 
     /// Returns the index that `table` has inherited from the index `index_id` of an ancestor.

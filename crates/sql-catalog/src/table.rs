@@ -82,6 +82,15 @@ impl Table {
         expression.column_names.iter().filter_map(|name| Some(self.find_column(name)?.id)).collect()
     }
 
+    /// Returns whether `expression` uses the row as one value, by the name of the table.
+    pub fn is_whole_row_used(&self, expression: &StoredExpr) -> bool {
+        let is_column = |name: &String| {
+            self.find_column(name).is_some()
+                || Self::SYSTEM_COLUMNS.iter().any(|&(_, system_name, _)| system_name == name)
+        };
+        !expression.column_names.iter().all(is_column)
+    }
+
     /// Returns the columns that `index` uses in any way.
     pub fn get_index_column_ids(&self, index: &Index) -> Vec<ColumnId> {
         let operand_ids =

@@ -4,9 +4,11 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use celldb_sql_catalog::{Oid, Sequence};
+use celldb_sql_catalog::{Catalog, Oid, Sequence};
 use celldb_sql_types::{SqlError, SqlResult};
+use celldb_transaction::TableLock;
 
+use crate::ddl::OpenedTables;
 use crate::notification::ChannelCommands;
 use crate::procedural::ProceduralState;
 use crate::rows::WorkSpace;
@@ -18,6 +20,8 @@ pub struct ExecutorState {
     pub(crate) transaction_state: RefCell<TransactionState>,
     pub(crate) procedural: ProceduralState,
     pub(crate) space: Rc<WorkSpace>,
+    /// Present while DDL runs.
+    pub(crate) opened_tables: RefCell<Option<Rc<OpenedTables>>>,
 }
 
 /// The state that is restored when a savepoint is rolled back or a run of a statement is discarded.
@@ -30,6 +34,8 @@ pub struct TransactionState {
     pub(crate) new_enum_labels: Vec<(Oid, i64)>,
     /// By [`Sequence::state_id`].
     sequence_changes: BTreeMap<Oid, SequenceChange>,
+    /// The table of each step of DDL that has changed row ids or stored columns, oldest first.
+    pub(crate) row_layout_changes: Vec<Oid>,
 }
 
 /// What a transaction has done to the definition of a sequence.
@@ -51,7 +57,23 @@ impl ExecutorState {
             transaction_state: RefCell::default(),
             procedural: ProceduralState::default(),
             space,
+            opened_tables: RefCell::default(),
         }
+    }
+
+    /// See [`OpenedTables::check_access`].
+    #[inline]
+    pub(crate) fn check_table_access(
+        &self,
+        table_locks: &[TableLock],
+        catalog: &Catalog,
+    ) -> SqlResult<()> {
+        let opened_tables = self.opened_tables.borrow();
+        opened_tables.as_ref().map_or(Ok(()), |tables| tables.check_access(table_locks, catalog))
+    }
+
+    pub(crate) fn record_row_layout_change(&self, table_id: Oid) {
+        self.transaction_state.borrow_mut().row_layout_changes.push(table_id);
     }
 
     pub(crate) fn record_sequence_change(&self, sequence: &Sequence, change: SequenceChange) {

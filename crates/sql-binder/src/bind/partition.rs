@@ -54,14 +54,9 @@ impl Binder<'_> {
     /// By then, DDL could hold that ancestor and wait for the target.
     fn lock_referenced_ancestors(&mut self, modification: &Modification) -> SqlResult<()> {
         if !matches!(modification.action, Action::Insert { on_conflict: None, .. }) {
-            let catalog = self.catalog;
-            let ancestors =
-                catalog.list_ancestors(catalog.get_table(modification.table_id)?).skip(1);
-            let ids = ancestors.map(|table| table.id);
-            self.findings
-                .tables
-                .locked
-                .extend(ids.filter(|&id| !catalog.get_referencing_keys(id).is_empty()));
+            let keys = self.catalog.get_referencing_keys(modification.table_id);
+            let ids = keys.iter().map(|(_, key)| key.referenced_table_id);
+            self.findings.tables.locked.extend(ids.filter(|&id| id != modification.table_id));
         }
         Ok(())
     }

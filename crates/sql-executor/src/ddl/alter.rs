@@ -70,7 +70,7 @@ impl SchemaEditor<'_> {
                         [AlterAction::AlterColumn { change: ColumnChange::Rename(_), .. }]
                     ) =>
             {
-                self.alter_table(table.id, actions)
+                self.alter_table(table.id, actions, name.is_only)
             }
             (Relation::Sequence(sequence), [AlterAction::SetSequenceOptions(options)]) => {
                 self.alter_sequence(sequence.id, options)
@@ -85,17 +85,25 @@ impl SchemaEditor<'_> {
         }
     }
 
-    pub(super) fn alter_table(&mut self, table_id: Oid, actions: &[AlterAction]) -> SqlResult<()> {
+    fn alter_table(
+        &mut self,
+        table_id: Oid,
+        actions: &[AlterAction],
+        is_only: bool,
+    ) -> SqlResult<()> {
+        let table_ids =
+            &if is_only { vec![table_id] } else { self.catalog.list_subtree_ids(table_id) };
         if !matches!(
             actions,
             [AlterAction::AlterColumn { change: ColumnChange::Rename(_), .. }
                 | AlterAction::RenameConstraint { .. }]
         ) {
-            self.check_no_deferred_checks(table_id)?;
+            table_ids.iter().try_for_each(|&id| self.check_no_deferred_checks(id))?;
         }
-        let type_changes = self.bind_type_changes(table_id, actions)?;
+        let type_changes = table_ids.iter().map(|&id| self.bind_type_changes(id, actions));
+        let type_changes = type_changes.collect::<SqlResult<_>>()?;
         for action in actions.iter().filter(|action| get_phase(action) == Phase::Drop) {
-            self.run_table_action(table_id, action.clone())?;
+            self.run_table_action(table_ids, action.clone())?;
         }
         self.apply_type_changes(type_changes)?;
         let mut pending_actions = actions.to_vec();
@@ -103,19 +111,22 @@ impl SchemaEditor<'_> {
         while let Some(index) =
             (0..pending_actions.len()).min_by_key(|&i| get_phase(&pending_actions[i]))
         {
-            let constraints = self.run_table_action(table_id, pending_actions.remove(index))?;
+            let constraints = self.run_table_action(table_ids, pending_actions.remove(index))?;
             pending_actions
                 .splice(index..index, constraints.into_iter().map(AlterAction::AddConstraint));
         }
         Ok(())
     }
 
-    /// Returns the constraints of a new column, which belong to later phases.
+    /// Returns the constraints of a new column, which belong to later phases. `table_ids` are the named
+    /// table and the partitions that the statement includes. A partition can override its defaults and
+    /// the states of its triggers, so those actions apply to it even if they leave the parent unchanged.
     fn run_table_action(
         &mut self,
-        table_id: Oid,
+        table_ids: &[Oid],
         action: AlterAction,
     ) -> SqlResult<Vec<ConstraintDefinition>> {
+        let table_id = table_ids[0];
         match action {
             AlterAction::AddColumn { column, constraints, if_not_exists } => {
                 if self.add_column(table_id, &column, if_not_exists)? {
@@ -130,6 +141,10 @@ impl SchemaEditor<'_> {
                     Err(error) => self.skip_or_fail(if_exists, error)?,
                 }
             }
+            AlterAction::AlterColumn {
+                name,
+                change: change @ (ColumnChange::SetDefault(_) | ColumnChange::SetNotNull(false)),
+            } => table_ids.iter().try_for_each(|&id| self.alter_column(id, &name, &change))?,
             AlterAction::AlterColumn { name, change } => {
                 self.alter_column(table_id, &name, &change)?
             }
@@ -140,9 +155,12 @@ impl SchemaEditor<'_> {
             AlterAction::RenameConstraint { name, new_name } => {
                 self.rename_constraint(table_id, &name, &new_name)?;
             }
-            AlterAction::SetTriggerEnabled { name, is_enabled } => {
-                self.set_triggers_enabled(table_id, name.as_deref(), is_enabled)?
-            }
+            AlterAction::SetTriggerEnabled { name, is_enabled } => self.set_triggers_enabled(
+                table_id,
+                name.as_deref(),
+                is_enabled,
+                table_ids.len() == 1,
+            )?,
             AlterAction::SetReplicaIdentity(identity) => {
                 self.set_replica_identity(table_id, &identity)?
             }

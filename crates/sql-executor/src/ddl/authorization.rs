@@ -6,15 +6,18 @@
 use std::collections::BTreeSet;
 
 use celldb_sql_catalog::{
-    Catalog, DATABASE_ID, ForeignKey, Object, Oid, TEMPORARY_SCHEMA, parse_temporary_schema,
+    Catalog, DATABASE_ID, ForeignKey, Item, Object, Oid, Relation, TEMPORARY_SCHEMA, Table,
+    parse_temporary_schema,
 };
 use celldb_sql_parser::ast::{
-    AccessCommand, CodeObject, CommentTarget, Definition, ObjectKind, Privileges, QualifiedName,
+    AccessCommand, AlterAction, CodeObject, ColumnChange, CommentTarget, ConstraintDefinition,
+    ConstraintKind, Definition, ObjectKind, PartitionAction, Privileges, QualifiedName,
     TableElement,
 };
 use celldb_sql_types::{SqlResult, sql_error};
 
 use super::SchemaEditor;
+use super::column::has_sequence;
 
 impl SchemaEditor<'_> {
     /// Returns the relation or the type `name`. An index stands for its table. The statement itself
@@ -57,31 +60,40 @@ impl SchemaEditor<'_> {
             .map_or(Ok(()), |id| self.catalog.check_ownership(id))
     }
 
-    fn check_truncation(
-        &self,
-        names: &[QualifiedName],
-        is_cascade: bool,
-        owns: bool,
-    ) -> SqlResult<()> {
-        let (catalog, mut index) = (&self.catalog, 0);
-        let ids = names.iter().filter_map(|name| self.find_named_object(name, false).transpose());
-        let mut ids = ids.collect::<SqlResult<Vec<_>>>()?;
-        while let Some(&id) = ids.get(index) {
-            catalog.check_privilege(id, Privileges::TRUNCATE)?;
-            for sequence in catalog.get_owned_sequences(id).filter(|_| owns) {
-                catalog.check_ownership(sequence.id)?;
-            }
-            let partition_ids = catalog.list_descendants(id).into_iter().map(|table| table.id);
-            for referenced_id in partition_ids.chain([id]).filter(|_| is_cascade) {
-                for (table, _) in catalog.get_referencing_keys(referenced_id) {
-                    let parent_id =
-                        catalog.list_ancestors(table).last().map_or(table.id, |root| root.id);
-                    ids.extend((!ids.contains(&parent_id)).then_some(parent_id));
-                }
-            }
-            index += 1;
+    /// The owner of a partitioned table may read and change all of its rows, whoever owns the partitions.
+    pub(super) fn check_hierarchy_ownership(&self, id: Oid) -> SqlResult<()> {
+        let catalog = self.previous;
+        let table = catalog.get_object(id).and_then(Object::as_table);
+        let mut ancestors = table.into_iter().flat_map(|table| catalog.list_ancestors(table));
+        if ancestors.any(|table| catalog.owns_object(table.id)) {
+            return Ok(());
         }
-        Ok(())
+        catalog.check_ownership(id)
+    }
+
+    /// Checks what the `actions` of `ALTER` need besides the ownership of the relation `name`.
+    fn authorize_actions(&self, name: &QualifiedName, actions: &[AlterAction]) -> SqlResult<()> {
+        let (catalog, Some(relation)) = (&self.catalog, self.catalog.find_relation(name)) else {
+            return Ok(());
+        };
+        if actions.iter().any(creates_relation_name) {
+            self.check_creation(catalog.get_schema_name(relation.get_object_id()))?;
+        }
+        if let Relation::Table(table) = relation
+            && !name.is_only
+            && actions.iter().any(|action| alters_partitions(action, table))
+        {
+            let descendants = catalog.list_descendants(table.id);
+            descendants.iter().try_for_each(|partition| catalog.check_ownership(partition.id))?;
+        }
+        actions.iter().try_for_each(|action| match action {
+            AlterAction::Partition(
+                PartitionAction::AttachTable { name, .. }
+                | PartitionAction::DetachTable { name, .. }
+                | PartitionAction::AttachIndex(name),
+            ) => self.check_named_ownership(name, false),
+            _ => Ok(()),
+        })
     }
 
     /// Precedes the locks of `definition`.
@@ -110,6 +122,9 @@ impl SchemaEditor<'_> {
             | Definition::CreateAggregate(_)
             | Definition::CreateFunction(_) => Ok(()),
             Definition::CreateTable(table) => {
+                if let Some(parent) = &table.partitioning.parent {
+                    self.check_named_ownership(&parent.table, false)?;
+                }
                 table.elements.iter().try_for_each(|element| match element {
                     TableElement::Like { source, .. }
                         if catalog.find_relation(source).is_some() =>
@@ -135,7 +150,7 @@ impl SchemaEditor<'_> {
                 })
             }
             Definition::Truncate { tables, restarts_identity, is_cascade } => {
-                self.check_truncation(tables, *is_cascade, *restarts_identity)
+                self.find_truncated_tables(tables, *restarts_identity, *is_cascade).map(drop)
             }
             Definition::Drop(drop) if drop.is_internal => Ok(()),
             Definition::Drop(drop) => drop.names.iter().try_for_each(|name| match drop.kind {
@@ -165,6 +180,10 @@ impl SchemaEditor<'_> {
             | Definition::Comment {
                 target: CommentTarget::Object(ObjectKind::Type, name), ..
             } => self.check_named_ownership(name, true),
+            Definition::Alter { name, actions, .. } => {
+                self.check_named_ownership(name, false)?;
+                self.authorize_actions(name, actions)
+            }
             _ if !names.is_empty() => {
                 names.iter().try_for_each(|name| self.check_named_ownership(name, false))
             }
@@ -257,16 +276,7 @@ impl SchemaEditor<'_> {
         if self.catalog.is_database_owner() {
             return Ok(());
         }
-        // A cascade, or a new name in stored text, reaches the objects of other roles.
-        let may_cascade = matches!(
-            definition,
-            Definition::Drop(_)
-                | Definition::DropCode { .. }
-                | Definition::Alter { .. }
-                | Definition::AlterFunction { .. }
-                | Definition::Truncate { .. }
-                | Definition::Access(_)
-        );
+        let may_cascade = may_reach_other_owners(definition);
         for id in self.catalog.list_changed_ids(previous) {
             let (old, new) = (previous.get_object(id), self.catalog.get_object(id));
             let (old_table, new_table) =
@@ -276,10 +286,9 @@ impl SchemaEditor<'_> {
                     old_table
                         .is_none_or(|old| old.foreign_keys.iter().all(|other| other.id != key.id))
                 };
-                let mut keys = table.foreign_keys.iter().filter(is_new);
-                if table.get_parent_id().is_none() {
-                    keys.try_for_each(|key| self.check_references(key))?;
-                }
+                (table.foreign_keys.iter().filter(is_new))
+                    .filter(|key| table.find_parent_item(Item::ForeignKey(id, key.id)).is_none())
+                    .try_for_each(|key| self.check_references(key))?;
                 let parent_ids =
                     [old_table.and_then(|old| old.get_parent_id()), table.get_parent_id()];
                 if parent_ids[0] != parent_ids[1] {
@@ -287,12 +296,84 @@ impl SchemaEditor<'_> {
                     ids.try_for_each(|id| self.catalog.check_ownership(id))?;
                 }
             }
-            let is_owned = previous.find_object_class(id).is_some()
-                && old.is_some_and(|object| object.as_schema().is_none());
-            if is_owned && old != new && !may_cascade {
-                previous.check_ownership(id)?;
+            let owned_id = match new.or(old) {
+                _ if old == new || may_cascade => continue,
+                Some(Object::Security(security)) => security.object_id,
+                Some(Object::Schema(_)) => continue,
+                _ => id,
+            };
+            if previous.find_object_class(owned_id).is_some() {
+                self.check_hierarchy_ownership(owned_id)?;
             }
         }
         Ok(())
+    }
+}
+
+/// Returns whether `definition` may change objects of other roles, by a cascade or by a new name in
+/// their stored text. Commands about roles and grants have their own checks.
+fn may_reach_other_owners(definition: &Definition) -> bool {
+    let is_drop_or_rename = |action: &AlterAction| {
+        matches!(
+            action,
+            AlterAction::Rename(_)
+                | AlterAction::RenameConstraint { .. }
+                | AlterAction::RenameEnumLabel { .. }
+                | AlterAction::DropColumn { .. }
+                | AlterAction::DropConstraint { .. }
+                | AlterAction::AlterColumn {
+                    change: ColumnChange::Rename(_) | ColumnChange::DropIdentity { .. },
+                    ..
+                }
+                // It can make the indexes of all ancestors valid.
+                | AlterAction::Partition(_)
+        )
+    };
+    match definition {
+        Definition::Alter { actions, .. } => actions.iter().any(is_drop_or_rename),
+        Definition::Drop(_)
+        | Definition::DropCode { .. }
+        | Definition::AlterFunction { .. }
+        | Definition::Access(_) => true,
+        _ => false,
+    }
+}
+
+/// Returns whether `action` adds a name to the relations of a schema.
+fn creates_relation_name(action: &AlterAction) -> bool {
+    let has_index = |constraint: &ConstraintDefinition| {
+        matches!(constraint.kind, ConstraintKind::Key { .. } | ConstraintKind::Exclusion(_))
+    };
+    match action {
+        AlterAction::Rename(_)
+        | AlterAction::AlterColumn { change: ColumnChange::AddIdentity(_), .. } => true,
+        AlterAction::AddConstraint(constraint) => has_index(constraint),
+        AlterAction::AddColumn { column, constraints, .. } => {
+            has_sequence(column) || constraints.iter().any(has_index)
+        }
+        _ => false,
+    }
+}
+
+/// Returns whether PostgreSQL repeats `action` on each partition of `table`, which needs its ownership.
+fn alters_partitions(action: &AlterAction, table: &Table) -> bool {
+    match action {
+        AlterAction::AddColumn { .. } | AlterAction::DropColumn { .. } => true,
+        AlterAction::AlterColumn { name, change } => match change {
+            ColumnChange::SetNotNull(true) => {
+                table.find_column(name).is_some_and(|column| !column.is_not_null)
+            }
+            ColumnChange::AddIdentity(_)
+            | ColumnChange::SetIdentity { .. }
+            | ColumnChange::DropIdentity { .. } => false,
+            _ => true,
+        },
+        AlterAction::AddConstraint(constraint) => {
+            matches!(constraint.kind, ConstraintKind::Check(_))
+        }
+        AlterAction::DropConstraint { name, .. } | AlterAction::RenameConstraint { name, .. } => {
+            table.checks.iter().any(|check| check.name == *name)
+        }
+        _ => false,
     }
 }

@@ -1,15 +1,22 @@
 //! Column definitions, `ADD COLUMN` and `ALTER COLUMN`.
 
+use std::sync::Arc;
+
 use celldb_sql_binder::bind::check_not_row_identifier;
+use celldb_sql_binder::schema_support::bind_column_value;
 use celldb_sql_catalog::{
-    Column, ColumnDefault, ColumnId, Oid, SequenceOwner, StoredExpr, Table, TypeDescriptor,
+    Catalog, Column, ColumnDefault, ColumnId, Oid, SequenceOwner, StoredExpr, Table, TypeDescriptor,
 };
 use celldb_sql_parser::ast::{self, ColumnChange, ColumnDefinition, Expr, TypeName};
 use celldb_sql_parser::parse_expression;
-use celldb_sql_types::{Category, NO_TYPMOD, SqlError, SqlResult, SqlState, Type, sql_error};
+use celldb_sql_types::{
+    Category, NO_TYPMOD, SqlError, SqlResult, SqlState, Type, Value, sql_error,
+};
+use celldb_transaction::SchemaChange;
 
 use super::SchemaEditor;
 use super::naming::{check_column_name, create_missing_column_error};
+use crate::environment::Environment;
 
 /// PostgreSQL's limit, which also counts dropped columns.
 pub(super) const MAX_COLUMN_COUNT: ColumnId = 1600;
@@ -46,8 +53,7 @@ impl SchemaEditor<'_> {
         definition: &ColumnDefinition,
     ) -> SqlResult<bool> {
         let is_serial = find_serial_type(&definition.type_name).is_some();
-        let has_sequence =
-            is_serial || matches!(definition.default, Some(ast::ColumnDefault::Identity(_)));
+        let has_sequence = has_sequence(definition);
         let name = &definition.name;
         if is_serial && definition.default.is_some() {
             return Err(sql_error!(
@@ -87,8 +93,7 @@ impl SchemaEditor<'_> {
         Ok(has_sequence || definition.is_nullable == Some(false))
     }
 
-    /// Returns false if `if_not_exists` skips the column. Existing rows are read or written only
-    /// if each needs its own value.
+    /// Adds a column to a table and its partitions. Returns false if `if_not_exists` skips it.
     pub(super) fn add_column(
         &mut self,
         table_id: Oid,
@@ -98,21 +103,74 @@ impl SchemaEditor<'_> {
         if let Err(error) = check_column_name(self.get_table(table_id)?, &definition.name) {
             return self.skip_or_fail(if_not_exists, error).map(|()| false);
         }
+        let (old_catalog, table_ids) =
+            (Arc::clone(&self.catalog), self.catalog.list_subtree_ids(table_id));
+        let is_not_null = self.define_last_column(table_id, definition)?;
+        table_ids[1..].iter().try_for_each(|&id| self.inherit_last_column(id))?;
+        let has_constant = self.fill_last_columns(&table_ids, &old_catalog)?;
+        for id in table_ids {
+            let table = self.get_table(id)?;
+            let column = table.get_column(table.last_column_id)?;
+            self.validate_domain(table, column)?;
+            if is_not_null && !has_constant {
+                self.validate_not_null(table, column)?;
+            }
+        }
+        for id in self.catalog.list_subtree_ids(table_id) {
+            let column_id = self.get_table(id)?.last_column_id;
+            self.update_column(id, column_id, |column| column.is_not_null = is_not_null)?;
+        }
+        Ok(true)
+    }
+
+    /// Appends a column to the table in the catalog, and returns whether it must not be null.
+    pub(super) fn define_last_column(
+        &mut self,
+        table_id: Oid,
+        definition: &ColumnDefinition,
+    ) -> SqlResult<bool> {
         let column_type = self.describe_column_type(&definition.type_name)?;
         self.edit_catalog()
             .update_table(table_id, |table| append_column(table, &definition.name, column_type))?;
-        let column_id = self.get_table(table_id)?.last_column_id;
-        let is_not_null = self.define_column(table_id, column_id, definition)?;
-        let table = self.get_table(table_id)?;
-        let column = table.get_column(column_id)?;
-        let default = self.get_default_value(column)?;
-        let has_constant = self.add_stored_column(table, column, default.as_ref())?;
-        self.validate_domain(table, column)?;
-        if is_not_null && !has_constant {
-            self.validate_not_null(table, column)?;
+        self.define_column(table_id, self.get_table(table_id)?.last_column_id, definition)
+    }
+
+    /// Stores the default of the last column of the tables `table_ids`, which `old_catalog` lacks. Rows
+    /// are written only if each needs its own value. Returns whether all have one value other than null.
+    fn fill_last_columns(&self, table_ids: &[Oid], old_catalog: &Arc<Catalog>) -> SqlResult<bool> {
+        let tables =
+            table_ids.iter().map(|&id| self.get_table(id)).collect::<SqlResult<Vec<_>>>()?;
+        let bind_default = |table: &Table| {
+            let column = table.get_column(table.last_column_id)?;
+            let default = self.get_default_value(column)?;
+            default
+                .map(|default| bind_column_value(&default, table, column, &self.catalog))
+                .transpose()
+        };
+        let mut default = bind_default(tables[0])?;
+        let value = &match default.take_if(|default| !default.is_row_dependent()) {
+            Some(default) => self
+                .compile_expressions(&[default], tables[0])?
+                .evaluate_first(&[], &Environment::new(old_catalog, self.host))?,
+            None => Value::Null,
+        };
+        for table in &tables {
+            self.change_schema(SchemaChange::AddColumn {
+                table: &*self.describe_columns(table)?,
+                value,
+            })?;
         }
-        self.update_column(table_id, column_id, |column| column.is_not_null = is_not_null)?;
-        Ok(true)
+        if default.is_some() {
+            let prepare_rewrite = |&table: &&Table| {
+                let new_value = bind_default(table)?.map(|value| (table.last_column_id, value));
+                self.prepare_rewrite(table, new_value.into_iter().collect())
+            };
+            let sources = tables.iter().map(prepare_rewrite).collect::<SqlResult<Vec<_>>>()?;
+            for (source, table) in sources.into_iter().zip(tables) {
+                self.rewrite_table(source, table)?;
+            }
+        }
+        Ok(!value.is_null())
     }
 
     fn create_nextval_call(&self, sequence_id: Oid) -> SqlResult<StoredExpr> {
@@ -278,6 +336,12 @@ fn is_in_primary_key(table: &Table, column_id: ColumnId) -> bool {
 fn check_generated_columns(table: &Table) -> SqlResult<()> {
     let generated_columns = table.columns.iter().filter(|column| column.is_generated());
     let expressions = generated_columns.filter_map(Column::get_expression);
+    if expressions.clone().any(|expression| table.is_whole_row_used(expression)) {
+        return Err(sql_error!(
+            INVALID_OBJECT_DEFINITION,
+            "cannot use whole-row variable in column generation expression"
+        ));
+    }
     for id in expressions.flat_map(|expression| table.get_used_column_ids(expression)) {
         let operand = table.get_column(id)?;
         if operand.is_generated() {
@@ -289,6 +353,11 @@ fn check_generated_columns(table: &Table) -> SqlResult<()> {
         }
     }
     Ok(())
+}
+
+pub(super) fn has_sequence(definition: &ColumnDefinition) -> bool {
+    find_serial_type(&definition.type_name).is_some()
+        || matches!(definition.default, Some(ast::ColumnDefault::Identity(_)))
 }
 
 fn find_serial_type(type_name: &TypeName) -> Option<Type> {

@@ -7,22 +7,22 @@ use std::collections::BTreeMap;
 
 use celldb_sql_binder::deparse::PrintStoredExpr;
 use celldb_sql_binder::schema_support::{bind_column_value, bind_table_condition};
-use celldb_sql_binder::tree::Expr;
 use celldb_sql_catalog::{Column, ColumnDefault, ColumnId, Dependency, Item, Object, Oid, Table};
 use celldb_sql_parser::ast::{AlterAction, ColumnChange};
 use celldb_sql_types::{NO_TYPMOD, SqlError, SqlResult, Type, sql_error};
+use celldb_transaction::TableLockMode;
 
 use super::SchemaEditor;
 use super::column::{check_column_type, resolve_column};
 use super::expression::create_column_reference;
 use super::naming::find_duplicate;
-use super::physical::TableScan;
+use super::rewrite::RewriteSource;
 
-/// The changes of type in one `ALTER TABLE`.
+/// The changes of type that one `ALTER TABLE` makes in one table.
 pub(super) struct TypeChanges {
     table_id: Oid,
-    /// The rows before the statement, if any change has a `new_value`.
-    source: Option<TableScan>,
+    /// The rows before the statement, unless all stored values stay.
+    source: Option<RewriteSource>,
     changes: Vec<TypeChange>,
 }
 
@@ -30,8 +30,6 @@ struct TypeChange {
     old_column: Column,
     data_type: Type,
     type_modifier: i32,
-    /// `None` if the stored values stay.
-    new_value: Option<Expr>,
 }
 
 impl SchemaEditor<'_> {
@@ -42,6 +40,7 @@ impl SchemaEditor<'_> {
         actions: &[AlterAction],
     ) -> SqlResult<TypeChanges> {
         let (table, mut changes) = (self.get_table(table_id)?, Vec::new());
+        let mut new_values = BTreeMap::new();
         for action in actions {
             let AlterAction::AlterColumn {
                 name,
@@ -69,27 +68,39 @@ impl SchemaEditor<'_> {
                 &self.catalog,
             )?;
             let keeps_values = using.is_none() && accepts_all_values(&old_column, &column);
-            let new_value = (!keeps_values).then_some(value);
-            changes.push(TypeChange { old_column, data_type, type_modifier, new_value });
+            new_values.extend((!keeps_values).then_some((old_column.id, value)));
+            changes.push(TypeChange { old_column, data_type, type_modifier });
         }
         if let Some(name) = find_duplicate(changes.iter().map(|change| &change.old_column.name)) {
             return Err(SqlError::unsupported(format!(
                 "changing the type of column \"{name}\" twice"
             )));
         }
-        let is_rewritten = changes.iter().any(|change| change.new_value.is_some());
-        let source = is_rewritten.then(|| self.scan_table(table, |_| true)).transpose()?;
+        let source = (!new_values.is_empty())
+            .then(|| self.prepare_rewrite(table, new_values))
+            .transpose()?;
         Ok(TypeChanges { table_id, source, changes })
     }
 
-    pub(super) fn apply_type_changes(&mut self, type_changes: TypeChanges) -> SqlResult<()> {
+    /// Changes all tables before it validates any, because a check may read the others.
+    pub(super) fn apply_type_changes(&mut self, all_changes: Vec<TypeChanges>) -> SqlResult<()> {
+        let rewritten_columns = Vec::from_iter(all_changes.iter().filter_map(|changes| {
+            Some((changes.table_id, changes.source.as_ref()?.column_ids.clone()))
+        }));
+        all_changes.into_iter().try_for_each(|changes| self.change_column_types(changes))?;
+        (rewritten_columns.iter()).try_for_each(|(table_id, column_ids)| {
+            self.revalidate_constraints(*table_id, column_ids)
+        })
+    }
+
+    fn change_column_types(&mut self, type_changes: TypeChanges) -> SqlResult<()> {
         let TypeChanges { table_id, source, changes } = type_changes;
         if changes.is_empty() {
             return Ok(());
         }
         let old_table = self.get_table(table_id)?.clone();
-        let (mut table, mut new_values) = (old_table.clone(), BTreeMap::new());
-        for &TypeChange { ref old_column, data_type, type_modifier, ref new_value } in &changes {
+        let mut table = old_table.clone();
+        for &TypeChange { ref old_column, data_type, type_modifier } in &changes {
             let column = resolve_column(&old_table, &old_column.name)?.clone();
             let column = Column { data_type, type_modifier, domain_id: None, ..column };
             self.check_type_is_changeable(&old_table, &column)?;
@@ -97,7 +108,6 @@ impl SchemaEditor<'_> {
                 self.set_sequence_type(sequence_id, data_type)?;
             }
             *table.get_column_mut(old_column.id)? = column;
-            new_values.extend(new_value.clone().map(|value| (old_column.id, value)));
         }
         // PostgreSQL creates these indexes anew, which changes the violation that it reports.
         table.indexes.sort_by_key(|index| {
@@ -110,10 +120,8 @@ impl SchemaEditor<'_> {
             self.edit_catalog().put_object(Object::Table(table));
             return Ok(());
         };
-        let column_ids: Vec<_> = new_values.keys().copied().collect();
-        self.rebind_expressions(&mut table, &column_ids)?;
-        self.rewrite_columns(source, table, &new_values)?;
-        self.revalidate_constraints(table_id, &column_ids)
+        self.rebind_expressions(&mut table, &source.column_ids)?;
+        self.rewrite_columns(source, table)
     }
 
     fn check_type_is_changeable(&self, table: &Table, column: &Column) -> SqlResult<()> {
@@ -170,21 +178,16 @@ impl SchemaEditor<'_> {
     }
 
     /// Replaces the table's definition with `table`, and the values of some columns.
-    fn rewrite_columns(
-        &mut self,
-        source: TableScan,
-        mut table: Table,
-        new_values: &BTreeMap<ColumnId, Expr>,
-    ) -> SqlResult<()> {
+    fn rewrite_columns(&mut self, source: RewriteSource, mut table: Table) -> SqlResult<()> {
         // A new value may be null or no integer, so the key moves to an ordinary index.
-        table.rowid_column_id.take_if(|id| new_values.contains_key(id));
+        table.rowid_column_id.take_if(|id| source.column_ids.contains(id));
         let (table_id, mut not_null_ids) = (table.id, Vec::new());
-        for &id in new_values.keys() {
+        for &id in &source.column_ids {
             not_null_ids
                 .extend(std::mem::take(&mut table.get_column_mut(id)?.is_not_null).then_some(id));
         }
         self.edit_catalog().put_object(Object::Table(table));
-        self.rewrite_table(source, self.get_table(table_id)?, new_values)?;
+        self.rewrite_table(source, self.get_table(table_id)?)?;
         not_null_ids.into_iter().try_for_each(|id| self.set_not_null(table_id, id))
     }
 
@@ -192,17 +195,22 @@ impl SchemaEditor<'_> {
         let has_changed_column = |ids: &[ColumnId]| ids.iter().any(|id| column_ids.contains(id));
         let table = self.get_table(table_id)?;
         for check in table.checks.iter().filter(|check| check.is_validated) {
-            if table.get_used_column_ids(&check.condition).iter().any(|id| column_ids.contains(id))
+            if has_changed_column(&table.get_used_column_ids(&check.condition))
+                || table.is_whole_row_used(&check.condition)
             {
                 self.validate_check(table, check)?;
             }
         }
         let own_keys = table.foreign_keys.iter().filter(|key| has_changed_column(&key.column_ids));
         let mut keys = self.catalog.get_referencing_keys(table_id);
-        keys.retain(|(_, key)| has_changed_column(&key.referenced_column_ids));
+        // The table that a key names validates it, also for its partitions.
+        keys.retain(|(_, key)| {
+            key.referenced_table_id == table_id && has_changed_column(&key.referenced_column_ids)
+        });
         for (child, key) in own_keys.map(|key| (table, key)).chain(keys) {
             self.check_foreign_key_types(child, key)?;
             if key.is_validated {
+                self.open_dependent_table(child.id, TableLockMode::AccessShare)?;
                 self.validate_foreign_key(child, key)?;
             }
         }

@@ -61,12 +61,14 @@ pub fn list_commit_statements(catalog: &Catalog) -> SqlResult<Vec<Statement>> {
                 "ON COMMIT DELETE ROWS for a table that has a trigger or that a foreign key references",
             ));
         }
-        texts.push(format!("DELETE FROM {}", format_name(table)));
+        // Each partition has its own action.
+        texts.push(format!("DELETE FROM ONLY {}", format_name(table)));
     }
-    texts.extend(
-        select_tables(CommitAction::Drop)
-            .map(|table| format!("DROP TABLE {} CASCADE", format_name(table))),
-    );
+    // A table takes its partitions with it.
+    let is_dropped = |table: &Table| table.commit_action == Some(CommitAction::Drop);
+    let dropped_tables = select_tables(CommitAction::Drop)
+        .filter(|table| !catalog.list_ancestors(table).skip(1).any(is_dropped));
+    texts.extend(dropped_tables.map(|table| format!("DROP TABLE {} CASCADE", format_name(table))));
     if texts.is_empty() {
         return Ok(Vec::new());
     }

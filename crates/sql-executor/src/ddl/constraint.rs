@@ -168,7 +168,10 @@ impl SchemaEditor<'_> {
         let item = match resolve_constraint(self.get_table(table_id)?, name) {
             Ok(Constraint::Key(index, _)) => Item::Index(table_id, index.id),
             Ok(Constraint::Check(check)) => Item::Check(table_id, check.id),
-            Ok(Constraint::ForeignKey(key)) => Item::ForeignKey(table_id, key.id),
+            Ok(Constraint::ForeignKey(key)) => {
+                self.check_not_pending(key.id, key.referenced_table_id)?;
+                Item::ForeignKey(table_id, key.id)
+            }
             Err(error) => return self.skip_or_fail(if_exists, error),
         };
         self.drop_items(vec![item], is_cascade)

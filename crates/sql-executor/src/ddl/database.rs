@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 
 use celldb_sql_binder::settings::normalize_database_value;
-use celldb_sql_catalog::{
-    CASE_MAPPING_SETTING, Catalog, ColumnDefault, IndexKeyValue, Object, Table,
-};
+use celldb_sql_catalog::{CASE_MAPPING_SETTING, Catalog, Index, Object, Table};
 use celldb_sql_parser::ast::{
     AlterAction, Collation, ColumnChange, Definition, SettingChange, TableElement,
     join_setting_values,
@@ -97,30 +95,41 @@ impl SchemaEditor<'_> {
 }
 
 /// Describes a part of `object` that stored rows or index keys have been computed or checked with.
+#[deny(clippy::wildcard_enum_match_arm)]
 fn find_evaluated_expression(object: &Object) -> Option<String> {
     match object {
-        Object::Extension(extension) if extension.name == "citext" => {
-            Some("extension citext".to_owned())
+        Object::Extension(extension) => {
+            (extension.name == "citext").then(|| "extension citext".to_owned())
         }
         Object::Domain(domain) => domain.checks.first().map(|_| format!("domain {}", domain.name)),
-        Object::Table(Table { checks, indexes, columns, .. }) => {
-            let index = indexes.iter().find(|index| {
-                index.predicate.is_some()
-                    || index
-                        .keys
-                        .iter()
-                        .any(|key| matches!(key.value, IndexKeyValue::Expression(_)))
-            });
-            let column = columns
-                .iter()
-                .find(|column| matches!(column.default, Some(ColumnDefault::Generated(_))));
-            index
-                .map(|index| format!("index {}", index.name))
-                .or(checks.first().map(|check| format!("constraint {}", check.name)))
-                .or(column.map(|column| format!("generated column {}", column.name)))
-        }
-        _ => None,
+        Object::Table(table) => find_table_expression(table),
+        // These are evaluated at each use, or have no expression.
+        Object::View(_)
+        | Object::Sequence(_)
+        | Object::Enum(_)
+        | Object::Function(_)
+        | Object::Trigger(_)
+        | Object::Settings(_)
+        | Object::Schema(_)
+        | Object::Composite(_)
+        | Object::Publication(_)
+        | Object::PublicationMember(_)
+        | Object::Role(_)
+        | Object::Security(_)
+        | Object::Policy(_) => None,
     }
+}
+
+fn find_table_expression(table: &Table) -> Option<String> {
+    let has_expression = |index: &Index| index.get_expressions().next().is_some();
+    let index = table.indexes.iter().find(|index| has_expression(index));
+    let column = table.columns.iter().find(|column| column.is_generated());
+    let key = table.partitioning.key.as_ref().filter(|key| has_expression(&key.to_index()));
+    index
+        .map(|index| format!("index {}", index.name))
+        .or(table.checks.first().map(|check| format!("constraint {}", check.name)))
+        .or(column.map(|column| format!("generated column {}", column.name)))
+        .or(key.map(|_| format!("the partition key of table {}", table.name)))
 }
 
 /// Columns do not store a collation, so none can override the database's case mapping.

@@ -97,7 +97,7 @@ impl SchemaEditor<'_> {
         }
         for &item in &all_items {
             if let Some(Object::Table(table)) = self.catalog.get_object(item.get_object_id()) {
-                self.lock_table(table.id, TableLockMode::AccessExclusive)?;
+                self.open_dependent_table(table.id, TableLockMode::AccessExclusive)?;
             }
             match item {
                 Item::Object(id) => self.remove_object(id)?,
@@ -110,7 +110,7 @@ impl SchemaEditor<'_> {
 
     fn remove_object(&mut self, id: Oid) -> SqlResult<()> {
         if let Some(Object::Table(_)) = self.catalog.get_object(id) {
-            self.check_no_deferred_checks(id)?;
+            self.open_for_row_change(id)?;
             self.drop_stored_table(id)?;
         }
         self.edit_catalog().remove_object(id);
@@ -144,9 +144,9 @@ impl SchemaEditor<'_> {
             return Ok(());
         };
         if table.is_rowid_index(&index) {
-            let source = self.scan_table(table, |_| true)?;
+            let source = self.prepare_rewrite(table, BTreeMap::new())?;
             table.rowid_column_id = None;
-            self.rewrite_table(source, table, &BTreeMap::new())
+            self.rewrite_table(source, table)
         } else if index.is_built() {
             self.change_schema(SchemaChange::DropIndex { table_id: table.id, index_id: id })
         } else {

@@ -7,6 +7,7 @@ use celldb_sql_types::SqlResult;
 use super::SchemaEditor;
 use super::index::list_key_names;
 use crate::write::exclusion::ExclusionRule;
+use crate::write::restrict_detail;
 
 impl SchemaEditor<'_> {
     pub(super) fn add_exclusion(
@@ -78,7 +79,8 @@ impl SchemaEditor<'_> {
         let environment = &self.create_environment();
         while let Some((row_id, row)) = scan.fetch_row(environment)? {
             if let Some(conflict) = rule.find_stored_conflict(row_id, row, environment)? {
-                return Err(rule.create_violation(table, &conflict, true, environment));
+                let error = rule.create_violation(table, &conflict, true, environment);
+                return Err(restrict_detail(error, &self.catalog, table.id, Some(index)));
             }
         }
         Ok(())

@@ -6,6 +6,7 @@ use celldb_sql_binder::deparse::{Canonicalizer, expand_enum_calls, qualify_names
 use celldb_sql_binder::schema_support::{
     bind_column_value, bind_table_condition, bind_table_expression, record_expression,
 };
+use celldb_sql_binder::tree;
 use celldb_sql_catalog::{Column, ColumnDefault, StoredExpr, Table};
 use celldb_sql_parser::ast::{Expr, ExprKind, Literal};
 use celldb_sql_types::{NO_TYPMOD, SqlError, SqlResult, Type, Volatility, sql_error};
@@ -86,9 +87,7 @@ impl SchemaEditor<'_> {
     ) -> SqlResult<()> {
         let bound = bind_table_expression(stored, table, &self.catalog)?;
         // Replacing the function would silently invalidate the stored values.
-        if bound.contains(&|node| {
-            node.get_callee().is_some_and(|callee| callee.get_user_function_id().is_some())
-        }) {
+        if calls_user_function(&bound) {
             return Err(SqlError::unsupported(format!("a user's function in {context}")));
         }
         match bound.get_volatility() {
@@ -99,6 +98,12 @@ impl SchemaEditor<'_> {
             )),
         }
     }
+}
+
+pub(super) fn calls_user_function(expression: &tree::Expr) -> bool {
+    expression.contains(&|node| {
+        node.get_callee().is_some_and(|callee| callee.get_user_function_id().is_some())
+    })
 }
 
 pub(super) fn create_column_reference(name: &str) -> Expr {

@@ -22,7 +22,6 @@ impl SchemaEditor<'_> {
         let column_names: Vec<_> = definition.columns.iter().map(String::as_str).collect();
         let name = self.choose_constraint_name(name, table, &column_names, "fkey")?;
         let parent = self.resolve_table(&definition.referenced_table)?;
-        self.lock_with_partitions(parent.id, TableLockMode::ShareRowExclusive)?;
         let column_ids = resolve_column_ids(table, &definition.columns)?;
         let (index, referenced_column_ids) =
             find_referenced_key(parent, &definition.referenced_columns)?;
@@ -47,6 +46,8 @@ impl SchemaEditor<'_> {
             is_validated,
             comment: None,
         };
+        self.check_references(&key)?;
+        self.lock_with_partitions(parent.id, TableLockMode::ShareRowExclusive)?;
         check_actions(table, &key)?;
         self.check_foreign_key_types(table, &key)?;
         if is_validated {

@@ -101,6 +101,7 @@ impl SchemaEditor<'_> {
         let old_function = self.catalog.find_functions(name).into_iter().find(is_same);
         (function.id, function.comment) = match old_function {
             Some(old_function) if is_replacing => {
+                self.catalog.check_ownership(old_function.id)?;
                 check_replacement(old_function, &function)?;
                 self.check_variadic_change(old_function, &function)?;
                 (old_function.id, old_function.comment.clone())

@@ -107,6 +107,7 @@ impl SchemaEditor<'_> {
                 "renaming a function that has a RETURN clause or that a stored expression or a view calls",
             ));
         }
+        self.check_creation(self.catalog.get_schema_name(function.id))?;
         let name = self.catalog.qualify_name(function.id, new_name);
         let is_same = |other: &Function| other.get_input_types() == function.get_input_types();
         if self.catalog.find_functions(&name).into_iter().any(is_same) {

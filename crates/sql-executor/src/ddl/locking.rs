@@ -8,8 +8,10 @@ use std::collections::BTreeSet;
 use celldb_sql_binder::TableLockMode::{
     AccessExclusive, Share, ShareRowExclusive, ShareUpdateExclusive,
 };
-use celldb_sql_catalog::{Catalog, Item, Object, Oid, Relation, TEMPORARY_SCHEMA};
-use celldb_sql_parser::ast::{self, AlterAction, ConstraintKind, Definition, Privileges};
+use celldb_sql_catalog::{Bindings, Catalog, Item, Object, Oid, Relation, TEMPORARY_SCHEMA};
+use celldb_sql_parser::ast::{
+    self, AlterAction, ConstraintKind, Definition, Privileges, SecurityOption,
+};
 use celldb_sql_types::{SqlResult, sql_error};
 use celldb_transaction::{TableLock, TableLockMode};
 
@@ -17,7 +19,7 @@ use super::SchemaEditor;
 use crate::environment::Environment;
 
 /// Returns the mode in which `definition` locks the existing relations that it changes.
-fn select_mode(definition: &Definition) -> TableLockMode {
+pub(super) fn select_mode(definition: &Definition) -> TableLockMode {
     match definition {
         Definition::Comment { .. } => ShareUpdateExclusive,
         Definition::CreateIndex(index) if index.is_concurrent => ShareUpdateExclusive,
@@ -116,16 +118,27 @@ pub(crate) fn list_explicit_locks(
     }
     let named_ids =
         table_ids.clone().into_iter().zip(&lock.tables).filter(|(_, name)| !name.is_only);
-    table_ids
-        .extend(named_ids.flat_map(|(id, _)| catalog.list_descendants(id)).map(|table| table.id));
+    let list_descendant_ids = |id| catalog.list_descendants(id).into_iter().map(|table| table.id);
+    table_ids.extend(named_ids.flat_map(|(id, _)| list_descendant_ids(id)));
     let (mut listed_ids, mut index) = (BTreeSet::from_iter(table_ids.iter().copied()), 0);
     while let Some(&id) = table_ids.get(index) {
-        if let Some(view @ Object::View(_)) = catalog.get_object(id) {
-            let used_ids = (view.list_dependencies().into_iter())
-                .map(|dependency| dependency.referenced.get_object_id());
-            table_ids.extend(used_ids.filter(|&id| is_lockable(id) && listed_ids.insert(id)));
-        }
         index += 1;
+        let Some(Object::View(view)) = catalog.get_object(id) else { continue };
+        let role_id = match catalog.has_security_option(id, SecurityOption::Invoker) {
+            true => catalog.get_role_id(),
+            false => catalog.get_owner_id(id),
+        };
+        // A function in `FROM` has a range too, but no dependency on the relation of its row type.
+        let Bindings { ranges, dependencies, .. } = &*view.query.bindings;
+        let used_ids = ranges.values().map(|range| range.relation_id);
+        for id in used_ids.filter(|&id| is_lockable(id) && dependencies.contains(&Item::Object(id)))
+        {
+            if !catalog.has_privilege(role_id, id, select_lock_privileges(lock.mode)) {
+                return Err(catalog.create_privilege_error(id));
+            }
+            let ids = [id].into_iter().chain(list_descendant_ids(id));
+            table_ids.extend(ids.filter(|&id| listed_ids.insert(id)));
+        }
     }
     Ok(table_ids.into_iter().map(|table_id| TableLock { table_id, mode: lock.mode }).collect())
 }

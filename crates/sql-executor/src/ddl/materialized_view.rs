@@ -86,7 +86,9 @@ impl SchemaEditor<'_> {
     fn populate_view(&self, table_id: Oid, deletes_rows: bool) -> SqlResult<u64> {
         let owner_id = self.catalog.get_owner_id(table_id);
         self.state.procedural.run_restricted(owner_id, &self.catalog, self.host, |catalog| {
-            self.insert_view_rows(table_id, deletes_rows, Catalog::clone(catalog))
+            self.fill_table(table_id, || {
+                self.insert_view_rows(table_id, deletes_rows, Catalog::clone(catalog))
+            })
         })
     }
 

@@ -30,6 +30,7 @@ mod like;
 mod locking;
 mod materialized_view;
 mod naming;
+mod opened_tables;
 mod operator_class;
 mod ownership;
 mod partition;
@@ -38,14 +39,17 @@ mod policy;
 mod publication;
 mod reload;
 mod rename;
+mod rewrite;
 mod role;
 mod schema;
 mod sequence;
 mod table;
 mod trigger;
+mod truncate;
 mod validation;
 mod view;
 
+use std::rc::Rc;
 use std::sync::Arc;
 
 use celldb_sql_binder::{system_catalog, tree::Expr};
@@ -54,13 +58,15 @@ use celldb_sql_parser::ast::{
     CodeObject, Definition, ObjectKind, QualifiedName, RoutineKind, Statement,
 };
 use celldb_sql_types::{SqlError, SqlResult, SqlState, Value, sql_error};
-use celldb_transaction::{RowStore, TableSchema};
+use celldb_transaction::{RowStore, TableLockMode, TableSchema};
 
 pub(crate) use self::commit_action::find_skipped_temporary_table;
 pub use self::commit_action::list_commit_statements;
 pub(crate) use self::locking::{list_explicit_locks, list_named_locks, lock_tables_explicitly};
+pub(crate) use self::opened_tables::OpenedTables;
 pub(crate) use self::reload::list_reload_failures;
 use crate::environment::Environment;
+use crate::procedural::RunningStatement;
 use crate::statement::CompiledExpressions;
 use crate::{CommandTag, ExecutorState, Host, create_table_schema};
 
@@ -70,6 +76,13 @@ const MAX_LIST_LENGTH: usize = 4096;
 /// The state of one running statement.
 struct SchemaEditor<'a> {
     catalog: Arc<Catalog>,
+    /// The catalog before the statement.
+    previous: &'a Catalog,
+    /// The mode in which the statement locks the tables that it changes.
+    lock_mode: TableLockMode,
+    opened_tables: Rc<OpenedTables>,
+    /// The statement that has called the function which runs this one.
+    running_statement: Option<&'a RunningStatement<'a>>,
     store: &'a dyn RowStore,
     state: &'a ExecutorState,
     host: &'a dyn Host,
@@ -146,7 +159,23 @@ pub(crate) fn execute(definition: &Definition, environment: &Environment) -> Sql
         SchemaEditor::new(environment).should_create_relation(name, true)?;
         return Ok(CommandTag { command: get_command(definition), row_count: None });
     }
-    let mut editor = SchemaEditor::new(environment);
+    let editor = SchemaEditor {
+        lock_mode: locking::select_mode(definition),
+        ..SchemaEditor::new(environment)
+    };
+    let opened_tables = &environment.state.opened_tables;
+    let outer_tables = opened_tables.replace(Some(Rc::clone(&editor.opened_tables)));
+    let result = run_steps(definition, editor, environment);
+    opened_tables.replace(outer_tables);
+    result
+}
+
+fn run_steps(
+    definition: &Definition,
+    mut editor: SchemaEditor,
+    environment: &Environment,
+) -> SqlResult<CommandTag> {
+    let catalog = environment.catalog;
     editor.authorize_definition(definition)?;
     if let Definition::Access(command) = definition {
         editor.end_blocking_sessions(command)?;
@@ -156,7 +185,7 @@ pub(crate) fn execute(definition: &Definition, environment: &Environment) -> Sql
             partition::extend_locks(definition, list_named_locks(definition, catalog), catalog);
         environment.store.begin_definition(&locks, locking::is_temporary(definition, catalog))?;
     }
-    editor.prepare_partitions(definition)?;
+    editor.check_partition_restrictions(definition)?;
     let mut tag = CommandTag { command: get_command(definition), row_count: None };
     match definition {
         Definition::CreateSchema { name, if_not_exists, .. } => {
@@ -221,6 +250,7 @@ pub(crate) fn execute(definition: &Definition, environment: &Environment) -> Sql
         }
     }
     editor.update_partitions(definition, catalog)?;
+    editor.opened_tables.check_no_refusal()?;
     editor.authorize_changes(definition, catalog)?;
     editor.update_security(definition, catalog)?;
     editor.lock_changed_objects(definition, catalog)?;
@@ -255,8 +285,17 @@ fn check_list_length(definition: &Definition) -> SqlResult<()> {
 
 impl<'a> SchemaEditor<'a> {
     fn new(environment: &Environment<'a>) -> Self {
-        let Environment { catalog, host, store, state, .. } = *environment;
-        Self { catalog: Arc::clone(catalog), store, state, host }
+        let Environment { catalog, host, store, state, running_statement, .. } = *environment;
+        Self {
+            catalog: Arc::clone(catalog),
+            previous: catalog,
+            lock_mode: TableLockMode::AccessExclusive,
+            opened_tables: Rc::default(),
+            running_statement,
+            store,
+            state,
+            host,
+        }
     }
 
     fn edit_catalog(&mut self) -> &mut Catalog {
@@ -296,18 +335,6 @@ impl<'a> SchemaEditor<'a> {
 
     fn send_notice(&self, message: String) {
         self.host.send_notice(SqlError::new(SqlState::SUCCESSFUL_COMPLETION, message));
-    }
-
-    /// PostgreSQL refuses to change a table whose writes still wait for a deferred check.
-    fn check_no_deferred_checks(&self, table_id: Oid) -> SqlResult<()> {
-        if self.state.transaction_state.borrow().constraints.has_pending_events(table_id) {
-            let name = &self.get_table(table_id)?.name;
-            return Err(sql_error!(
-                OBJECT_IN_USE,
-                "cannot change table \"{name}\" because it has pending trigger events"
-            ));
-        }
-        Ok(())
     }
 
     fn find_relation(&self, name: &QualifiedName) -> SqlResult<Option<Relation<'_>>> {

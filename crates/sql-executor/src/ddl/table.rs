@@ -1,19 +1,16 @@
-//! `CREATE TABLE` and `TRUNCATE`.
+//! `CREATE TABLE`.
 
-use celldb_sql_binder::TableLockMode;
 use celldb_sql_binder::schema_support::{QueryDescription, describe_query};
-use celldb_sql_catalog::{Catalog, ColumnId, Object, Oid, Table};
+use celldb_sql_catalog::{Catalog, ColumnId, Object, Table};
 use celldb_sql_parser::ast::{
     ConstraintDefinition, ConstraintKind, CreateTable, CreateTableAs, Insert, QualifiedName, Query,
     Statement, TableElement,
 };
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
-use celldb_transaction::SchemaChange;
 
 use super::SchemaEditor;
 use super::column::append_column;
 use super::naming::find_duplicate;
-use crate::write::run_with_truncate_triggers;
 
 impl SchemaEditor<'_> {
     pub(super) fn create_table(&mut self, definition: &CreateTable) -> SqlResult<()> {
@@ -131,74 +128,6 @@ impl SchemaEditor<'_> {
             .try_for_each(|column| self.check_storable_rows(column.get_type()))?;
         check_distinct_columns(description.columns.iter().map(|column| &column.name))?;
         Ok(description)
-    }
-
-    pub(super) fn truncate_tables(
-        &mut self,
-        names: &[QualifiedName],
-        restarts_identity: bool,
-        is_cascade: bool,
-    ) -> SqlResult<()> {
-        let table_ids = self.find_truncated_tables(names, is_cascade)?;
-        for &table_id in &table_ids {
-            self.lock_table(table_id, TableLockMode::AccessExclusive)?;
-            self.check_no_deferred_checks(table_id)?;
-        }
-        run_with_truncate_triggers(&self.create_environment(), &table_ids, || {
-            table_ids.iter().try_for_each(|&table_id| {
-                self.change_schema(SchemaChange::TruncateTable(table_id))
-            })?;
-            self.capture_truncation(&table_ids, is_cascade, restarts_identity)
-        })?;
-        if restarts_identity {
-            let owned_sequences =
-                table_ids.iter().flat_map(|&id| self.catalog.get_owned_sequences(id));
-            for sequence in owned_sequences.cloned().collect::<Vec<_>>() {
-                let start = sequence.start;
-                self.restart_sequence(sequence, start)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns the tables called `names`, and with `is_cascade` all tables that refer to them.
-    fn find_truncated_tables(
-        &self,
-        names: &[QualifiedName],
-        is_cascade: bool,
-    ) -> SqlResult<Vec<Oid>> {
-        let get_id = |name| Ok(self.resolve_table(name)?.id);
-        let mut table_ids = names.iter().map(get_id).collect::<SqlResult<Vec<_>>>()?;
-        let descendants = table_ids.iter().flat_map(|&id| self.catalog.list_descendants(id));
-        let descendant_ids =
-            std::collections::BTreeSet::from_iter(descendants.map(|table| table.id));
-        table_ids.retain(|id| !descendant_ids.contains(id));
-        table_ids.extend(descendant_ids);
-        let mut pending_ids = table_ids.clone();
-        while let Some(table_id) = pending_ids.pop() {
-            let ancestors = self.catalog.list_ancestors(self.get_table(table_id)?);
-            for (child, _) in
-                ancestors.flat_map(|table| self.catalog.get_referencing_keys(table.id))
-            {
-                if table_ids.contains(&child.id) {
-                    continue;
-                }
-                if !is_cascade {
-                    let (child, parent) = (&child.name, &self.get_table(table_id)?.name);
-                    let error = sql_error!(
-                        FEATURE_NOT_SUPPORTED,
-                        "cannot truncate a table referenced in a foreign key constraint"
-                    );
-                    return Err(
-                        error.with_detail(format!("Table \"{child}\" references \"{parent}\"."))
-                    );
-                }
-                self.send_notice(format!("truncate cascades to table \"{}\"", child.name));
-                table_ids.push(child.id);
-                pending_ids.push(child.id);
-            }
-        }
-        Ok(table_ids)
     }
 }
 

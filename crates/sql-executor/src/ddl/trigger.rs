@@ -1,7 +1,7 @@
 //! `CREATE TRIGGER`, and the changes of a table that concern its triggers.
 
 use celldb_sql_binder::schema_support::record_trigger_condition;
-use celldb_sql_catalog::{FunctionResult, Object, Oid, Relation, StoredBody, Table, Trigger};
+use celldb_sql_catalog::{FunctionResult, Item, Object, Oid, Relation, StoredBody, Table, Trigger};
 use celldb_sql_parser::ast::{CreateTrigger, Language, TransitionTables, TriggerOperation};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 
@@ -43,7 +43,11 @@ impl SchemaEditor<'_> {
         }
         let (id, comment) = match self.catalog.find_trigger(table.id, name) {
             None => (new_id, None),
-            Some(old) if definition.is_replacing && old.deferral.or(deferral).is_none() => {
+            Some(old)
+                if definition.is_replacing
+                    && old.deferral.or(deferral).is_none()
+                    && table.find_parent_item(Item::Object(old.id)).is_none() =>
+            {
                 (old.id, old.comment.clone())
             }
             Some(_) => {
@@ -74,7 +78,10 @@ impl SchemaEditor<'_> {
         if let Some(condition) = &definition.condition {
             trigger.condition = Some(self.store_trigger_condition(&trigger, condition)?);
         }
-        self.edit_catalog().put_object(Object::Trigger(trigger));
+        self.edit_catalog().put_object(Object::Trigger(trigger.clone()));
+        if definition.is_replacing && is_per_row {
+            self.replace_partition_triggers(&trigger)?;
+        }
         Ok(())
     }
 
@@ -100,26 +107,42 @@ impl SchemaEditor<'_> {
         })
     }
 
-    /// Changes the trigger `name`, or every trigger of the table if that is `None`.
+    /// Changes the trigger `name`, or every trigger of the table if that is `None`, and unless
+    /// `is_only` their copies in the partitions.
     pub(super) fn set_triggers_enabled(
         &mut self,
         table_id: Oid,
         name: Option<&str>,
         is_enabled: bool,
+        is_only: bool,
     ) -> SqlResult<()> {
-        let triggers = match name {
+        let mut triggers = match name {
             Some(name) => vec![self.resolve_trigger(self.get_table(table_id)?, name)?.clone()],
-            None => self
-                .catalog
-                .get_triggers()
-                .filter(|trigger| trigger.table_id == table_id)
-                .cloned()
-                .collect(),
+            None => self.catalog.list_table_triggers(table_id).cloned().collect(),
         };
+        let copies = (triggers.iter().filter(|_| !is_only))
+            .flat_map(|trigger| {
+                self.catalog.list_inherited_items(table_id, Item::Object(trigger.id))
+            })
+            .filter_map(|(_, item)| self.catalog.get_object(item.get_object_id())?.as_trigger());
+        triggers.extend(Vec::from_iter(copies.cloned()));
         for trigger in triggers {
             self.edit_catalog().put_object(Object::Trigger(Trigger { is_enabled, ..trigger }));
         }
         Ok(())
+    }
+
+    /// Applies `OR REPLACE` to the partitions of the table of the row trigger `trigger`. Their copies
+    /// are enabled again, and their own triggers with its name give way to new copies.
+    fn replace_partition_triggers(&mut self, trigger: &Trigger) -> SqlResult<()> {
+        self.set_triggers_enabled(trigger.table_id, Some(&trigger.name), true, false)?;
+        let mut own_items = Vec::new();
+        for table in self.catalog.list_descendants(trigger.table_id) {
+            let own = self.catalog.find_trigger(table.id, &trigger.name);
+            let item = own.filter(|own| own.deferral.is_none()).map(|own| Item::Object(own.id));
+            own_items.extend(item.filter(|&item| table.find_parent_item(item).is_none()));
+        }
+        self.drop_items(own_items, false)
     }
 }
 

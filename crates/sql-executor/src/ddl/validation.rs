@@ -5,6 +5,7 @@ use celldb_sql_catalog::{Check, Column, Domain, ForeignKey, Table};
 use celldb_sql_parser::ast::Statement;
 use celldb_sql_parser::{parse_expression, parse_query, quote_identifier};
 use celldb_sql_types::{SqlResult, Value, format_text, sql_error};
+use celldb_transaction::TableLockMode;
 
 use super::SchemaEditor;
 
@@ -40,7 +41,13 @@ impl SchemaEditor<'_> {
     pub(super) fn validate_not_null(&self, table: &Table, column: &Column) -> SqlResult<()> {
         let (table_name, name) = (&table.name, &column.name);
         if self.has_not_null_check(table, column)?
-            || self.find_row(table, "1", &format!("{} IS NULL", quote_identifier(name)))?.is_none()
+            || self
+                .find_row(
+                    table,
+                    "1",
+                    &format!("{} IS NOT DISTINCT FROM NULL", quote_identifier(name)),
+                )?
+                .is_none()
         {
             return Ok(());
         }
@@ -80,6 +87,7 @@ impl SchemaEditor<'_> {
         for table in self.catalog.get_tables() {
             for column in table.columns.iter().filter(|column| column.domain_id == Some(domain.id))
             {
+                self.open_dependent_table(table.id, TableLockMode::AccessShare)?;
                 let (table_name, name) = (&table.name, &column.name);
                 let condition = format!(
                     "(SELECT NOT ({}) FROM (SELECT checked.{} AS {}) AS input)",
@@ -116,6 +124,49 @@ impl SchemaEditor<'_> {
     pub(super) fn validate_foreign_key(&self, table: &Table, key: &ForeignKey) -> SqlResult<()> {
         self.check_references(key)?;
         let parent = self.get_table(key.referenced_table_id)?;
+        let Some(subject) = self.find_referencing_key(table, key, parent, false)? else {
+            return Ok(());
+        };
+        let error = sql_error!(
+            FOREIGN_KEY_VIOLATION,
+            "insert or update on table \"{}\" violates foreign key constraint \"{}\"",
+            table.name,
+            key.name
+        );
+        let detail = format!("{subject} is not present in table \"{}\".", parent.name);
+        Err(error.with_detail(detail).with_table(&table.name).with_constraint(&key.name))
+    }
+
+    /// Fails if `key` of `table` refers to a row of `partition`, which has left the referenced table.
+    pub(super) fn check_unreferenced(
+        &self,
+        partition: &Table,
+        table: &Table,
+        key: &ForeignKey,
+    ) -> SqlResult<()> {
+        let Some(subject) = self.find_referencing_key(table, key, partition, true)? else {
+            return Ok(());
+        };
+        let error = sql_error!(
+            FOREIGN_KEY_VIOLATION,
+            "removing partition \"{}\" violates foreign key constraint \"{}\"",
+            partition.name,
+            key.name
+        );
+        let detail = format!("{subject} is still referenced from table \"{}\".", table.name);
+        Err(error.with_detail(detail).with_table(&table.name).with_constraint(&key.name))
+    }
+
+    /// Describes a value of `key` in `table` that is present in `searched`, or absent unless
+    /// `is_present`. `searched` has the columns of the referenced table.
+    fn find_referencing_key(
+        &self,
+        table: &Table,
+        key: &ForeignKey,
+        searched: &Table,
+        is_present: bool,
+    ) -> SqlResult<Option<String>> {
+        let parent = self.get_table(key.referenced_table_id)?;
         let (mut values, mut matches) = (Vec::new(), Vec::new());
         let id_pairs = key.column_ids.iter().zip(&key.referenced_column_ids);
         for ((&id, &parent_id), cast) in id_pairs.zip(key.list_casts(table, parent)?) {
@@ -128,29 +179,22 @@ impl SchemaEditor<'_> {
         let null_tests: Vec<_> =
             values.iter().map(|value| format!("{value} IS NOT NULL")).collect();
         let condition = format!(
-            "({}) AND NOT EXISTS (SELECT 1 FROM {} AS parent WHERE {})",
+            "({}) AND {} EXISTS (SELECT 1 FROM {} AS parent WHERE {})",
             null_tests.join(if key.is_match_full { " OR " } else { " AND " }),
-            self.format_table_name(parent),
+            if is_present { "" } else { "NOT" },
+            self.format_table_name(searched),
             matches.join(" AND "),
         );
         let Some(row) = self.find_row(table, &values.join(", "), &condition)? else {
-            return Ok(());
+            return Ok(None);
         };
+        if !self.catalog.can_show_values(table.id, &key.column_ids) {
+            return Ok(Some("Key".to_owned()));
+        }
         let time_zone = self.host.get_time_zone();
         let values: Vec<_> = row.iter().map(|value| format_text(value, &time_zone)).collect();
-        let detail = format!(
-            "Key ({})=({}) is not present in table \"{}\".",
-            table.get_column_names(&key.column_ids)?.join(", "),
-            values.join(", "),
-            parent.name,
-        );
-        let error = sql_error!(
-            FOREIGN_KEY_VIOLATION,
-            "insert or update on table \"{}\" violates foreign key constraint \"{}\"",
-            table.name,
-            key.name
-        );
-        Err(error.with_detail(detail).with_table(&table.name).with_constraint(&key.name))
+        let names = table.get_column_names(&key.column_ids)?;
+        Ok(Some(format!("Key ({})=({})", names.join(", "), values.join(", "))))
     }
 
     fn format_table_name(&self, table: &Table) -> String {

@@ -39,6 +39,7 @@ impl SchemaEditor<'_> {
         let (id, comment) = match self.catalog.resolve_relation(name).ok().filter(|_| *is_replacing)
         {
             Some(Relation::View(old_view)) => {
+                self.catalog.check_ownership(old_view.id)?;
                 self.check_replacement(old_view, &mut columns, &query.bindings)?;
                 (old_view.id, old_view.comment.clone())
             }

@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 
 use celldb_sql_binder::bind::Recording;
 use celldb_sql_binder::{Binder, Parameters, TableUse};
-use celldb_sql_catalog::{Bindings, Catalog, Oid, ResultColumn};
+use celldb_sql_catalog::{Bindings, Catalog, Item, Oid, ResultColumn};
 use celldb_sql_parser::ast::{
     AlterAction, ChannelCommand, CopyTarget, Deferral, Definition, QualifiedName, Statement,
 };
@@ -400,13 +400,19 @@ fn resolve_constraints(
         let is_searched = |table_id| first_index.is_some() && find_index(table_id) == first_index;
         let constraints = catalog
             .get_constraints()
-            .filter_map(|(table, constraint)| is_searched(table.id).then_some(constraint))
-            .filter(|constraint| constraint.get_name() == name)
-            .map(|constraint| (constraint.get_id(), constraint.get_deferral()));
+            .filter(|(table, constraint)| is_searched(table.id) && constraint.get_name() == name)
+            .map(|(table, constraint)| {
+                (catalog.list_constraint_ids(table, constraint), constraint.get_deferral())
+            });
         let triggers = catalog
             .get_triggers()
             .filter(|trigger| trigger.name == *name && is_searched(trigger.table_id))
-            .filter_map(|trigger| Some((trigger.id, trigger.deferral?)));
+            .filter_map(|trigger| {
+                let copies =
+                    catalog.list_inherited_items(trigger.table_id, Item::Object(trigger.id));
+                let ids = copies.iter().map(|(_, item)| item.get_object_id()).chain([trigger.id]);
+                Some((ids.collect(), trigger.deferral?))
+            });
         let matches: Vec<_> = constraints.chain(triggers).collect();
         if matches.is_empty() {
             return Err(sql_error!(UNDEFINED_OBJECT, "constraint \"{name}\" does not exist"));
@@ -414,7 +420,7 @@ fn resolve_constraints(
         if is_deferred && matches.iter().any(|&(_, deferral)| deferral == Deferral::NotDeferrable) {
             return Err(sql_error!(WRONG_OBJECT_TYPE, "constraint \"{name}\" is not deferrable"));
         }
-        ids.extend(matches.into_iter().map(|(id, _)| id));
+        ids.extend(matches.into_iter().flat_map(|(ids, _)| ids));
     }
     Ok(ids)
 }

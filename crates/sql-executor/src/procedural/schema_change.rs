@@ -3,6 +3,7 @@
 //! A running call loads the catalog again before its next statement. A running statement keeps its
 //! plan, so the tables that it can still reach must not change.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use celldb_sql_catalog::{Catalog, Object, Oid};
@@ -33,7 +34,7 @@ impl<'a> RunningStatement<'a> {
         Self { table_locks, catalog: environment.catalog, outer: environment.running_statement }
     }
 
-    fn check_not_in_use(&self, table_id: Oid) -> SqlResult<()> {
+    pub fn check_not_in_use(&self, table_id: Oid) -> SqlResult<()> {
         if let Some(Object::Table(table)) = self.catalog.get_object(table_id) {
             // A statement reads the partitions of its table, and obeys the bounds of its ancestors.
             let ancestor_ids =
@@ -67,16 +68,18 @@ impl<'a> RunningStatement<'a> {
     }
 
     /// Returns the tables that the checks and the referential actions of the statement can reach.
-    fn list_key_tables(&self) -> Vec<Oid> {
+    fn list_key_tables(&self) -> BTreeSet<Oid> {
         let locks = self.table_locks.iter().filter(|lock| lock.mode == TableLockMode::RowExclusive);
         let (mut pending_ids, mut table_ids) =
-            (Vec::from_iter(locks.map(|lock| lock.table_id)), Vec::new());
+            (Vec::from_iter(locks.map(|lock| lock.table_id)), BTreeSet::new());
         while let Some(id) = pending_ids.pop() {
-            if let (Ok(table), false) = (self.catalog.get_table(id), table_ids.contains(&id)) {
-                table_ids.push(id);
+            if let Ok(table) = self.catalog.get_table(id)
+                && table_ids.insert(id)
+            {
                 pending_ids.extend(table.foreign_keys.iter().map(|key| key.referenced_table_id));
                 let children = self.catalog.get_referencing_keys(id);
                 pending_ids.extend(children.into_iter().map(|(child, _)| child.id));
+                pending_ids.extend(self.catalog.list_partitions(id).map(|table| table.id));
             }
         }
         table_ids
@@ -182,10 +185,6 @@ impl Interpreter<'_> {
         host.check_writable(ddl::get_command(definition))?;
         let check_not_in_use =
             |id| running_statement.map_or(Ok(()), |outer| outer.check_not_in_use(id));
-        if let Definition::Truncate { .. } = definition {
-            let locks = ddl::list_named_locks(definition, catalog);
-            locks.iter().try_for_each(|lock| check_not_in_use(lock.table_id))?;
-        }
         let tag = run_definition(definition, environment).map_err(remove_position)?;
         if ddl::find_skipped_temporary_table(definition, catalog).is_some() {
             return Ok(tag);

@@ -105,6 +105,7 @@ impl Interpreter<'_> {
                 false => environment.host.check_writable(command)?,
             }
         }
+        environment.state.check_table_access(&statement.table_locks, environment.catalog)?;
         let mut sink = LimitedSink { rows: RowBuffer::default(), limit: row_limit };
         let (query, row_count) = match row_limit {
             RowLimit::Cursor if is_query => {

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use celldb_sql_binder::Binder;
 use celldb_sql_binder::tree::{self, Step};
-use celldb_sql_catalog::{Catalog, Object};
+use celldb_sql_catalog::{Catalog, Object, Oid};
 use celldb_sql_planner::{PlanVariant, PlanVariants};
 use celldb_sql_types::{SqlResult, Value};
 use celldb_transaction::{TableLock, TableLockMode, TableSchema};
@@ -55,13 +55,21 @@ pub(crate) struct DataStatement {
 }
 
 self_cell!(
-    /// A query between two fetches.
-    pub(crate) struct SuspendedQuery {
+    struct OwnedRun {
         owner: Arc<PlanVariant<CompiledPlan>>,
         #[not_covariant]
         dependent: PlanRun,
     }
 );
+
+/// A query between two fetches.
+pub(crate) struct SuspendedQuery {
+    run: OwnedRun,
+    /// The tables whose rows it locks, which it finds again by their ids.
+    locked_table_ids: Vec<Oid>,
+    /// The number of the transaction's changes of row layouts that precede the query.
+    layout_change_count: usize,
+}
 
 impl DataStatement {
     /// `binder` has bound `tree`.
@@ -178,8 +186,20 @@ impl DataStatement {
         environment: &Environment,
     ) -> SqlResult<SuspendedQuery> {
         let plan = self.choose_plan(parameters, environment)?;
-        SuspendedQuery::try_new(plan, |variant| {
-            PlanRun::start(&variant.plan, self, parameters, environment)
+        let locks = self.table_locks.iter().filter(|lock| lock.mode == TableLockMode::RowShare);
+        Ok(SuspendedQuery {
+            run: OwnedRun::try_new(plan, |variant| {
+                PlanRun::start(&variant.plan, self, parameters, environment)
+            })?,
+            locked_table_ids: locks
+                .flat_map(|lock| self.catalog.list_subtree_ids(lock.table_id))
+                .collect(),
+            layout_change_count: environment
+                .state
+                .transaction_state
+                .borrow()
+                .row_layout_changes
+                .len(),
         })
     }
 }
@@ -191,7 +211,23 @@ impl SuspendedQuery {
         environment: &Environment,
         sink: &mut dyn RowSink,
     ) -> SqlResult<u64> {
-        self.with_dependent_mut(|_, run| run.fetch_rows(sink.get_fetch_limit(), environment, sink))
+        self.check_row_layouts(environment)?;
+        self.run
+            .with_dependent_mut(|_, run| run.fetch_rows(sink.get_fetch_limit(), environment, sink))
+    }
+
+    fn check_row_layouts(&self, environment: &Environment) -> SqlResult<()> {
+        let changed_ids = &environment.state.transaction_state.borrow().row_layout_changes;
+        let mut changed_ids = changed_ids.iter().skip(self.layout_change_count);
+        if self.locked_table_ids.is_empty()
+            || !changed_ids.any(|id| self.locked_table_ids.contains(id))
+        {
+            return Ok(());
+        }
+        Err(celldb_sql_types::sql_error!(
+            OBJECT_IN_USE,
+            "a table has been altered, truncated or dropped while a query was locking its rows"
+        ))
     }
 }
 

@@ -65,6 +65,10 @@ impl ConstraintState {
         self.pending_constraints.keys().any(|&(_, id)| id == table_id)
     }
 
+    pub fn is_pending(&self, constraint_id: Oid, table_id: Oid) -> bool {
+        self.pending_constraints.contains_key(&(constraint_id, table_id))
+    }
+
     /// Removes and returns all deferred events, if any of them is due.
     fn take_due_events(&mut self, is_commit: bool) -> Option<EventQueue> {
         let is_due = |(&(id, _), &deferral)| is_commit || !self.timing.is_deferred(id, deferral);

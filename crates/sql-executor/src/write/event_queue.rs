@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use celldb_sql_catalog::Oid;
+use celldb_sql_catalog::{Oid, Trigger};
 use celldb_sql_parser::ast::{Deferral, TriggerOperation};
 use celldb_sql_types::{SqlResult, Value};
 use celldb_transaction::Command;
@@ -19,7 +19,9 @@ use super::trigger::fire_queued_trigger;
 use crate::environment::Environment;
 use crate::rows::WorkSpace;
 
-type StatementTrigger = (Oid, TriggerOperation);
+/// A trigger, its operation, and the number of closed transition tables of its table. As in PostgreSQL,
+/// it fires again for the referential actions that follow the closing of one.
+type StatementTrigger = (Oid, TriggerOperation, usize);
 
 #[derive(Clone, Default)]
 pub(crate) struct EventQueue {
@@ -107,7 +109,7 @@ impl EventQueue {
         space: &Rc<WorkSpace>,
     ) -> SqlResult<()> {
         if header.kind == EventKind::StatementTrigger {
-            let trigger = (header.owner_id, header.operation);
+            let trigger = self.identify_trigger(header.owner_id, header.table_id, header.operation);
             self.statement_events.retain(|&(other, _)| other != trigger);
             self.statement_events.push((trigger, self.log.get_end()));
         }
@@ -115,14 +117,24 @@ impl EventQueue {
         self.log.push(header, old_values, new_values, space)
     }
 
-    /// Returns false if the `BEFORE` statement trigger `trigger_id` has already fired.
+    fn identify_trigger(
+        &self,
+        trigger_id: Oid,
+        table_id: Oid,
+        operation: TriggerOperation,
+    ) -> StatementTrigger {
+        (trigger_id, operation, self.transitions.count_closed_tables(table_id, operation))
+    }
+
+    /// Returns false if the `BEFORE` statement trigger `trigger` has already fired.
     pub(super) fn record_before_statement(
         &mut self,
-        trigger_id: Oid,
+        trigger: &Trigger,
         operation: TriggerOperation,
     ) -> bool {
-        let is_first = !self.fired_triggers.contains(&(trigger_id, operation));
-        self.fired_triggers.extend(is_first.then_some((trigger_id, operation)));
+        let trigger = self.identify_trigger(trigger.id, trigger.table_id, operation);
+        let is_first = !self.fired_triggers.contains(&trigger);
+        self.fired_triggers.extend(is_first.then_some(trigger));
         is_first
     }
 

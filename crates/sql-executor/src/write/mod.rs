@@ -41,7 +41,8 @@ pub(crate) use self::increment::SharingTest;
 use self::target::{TargetCompiler, TargetProgram};
 pub(crate) use self::transition::TransitionRows;
 use self::trigger::TriggerSet;
-pub(crate) use self::trigger::run_with_truncate_triggers;
+pub(crate) use self::trigger::fire_truncate_triggers;
+pub(crate) use self::violation::restrict_detail;
 
 use crate::compiler::Compiler;
 use crate::execution::Execution;

@@ -65,11 +65,13 @@ pub(super) struct BoundGuard {
     mover: Option<RowMover>,
 }
 
-/// Deletes a row and inserts its new version. For a foreign key that refers to the named table or
-/// to an ancestor of that, this is still an update.
+/// Deletes a row and inserts its new version. For a foreign key that refers to an ancestor of the
+/// leaf, this is still an update.
 pub(super) struct RowMover {
     deletion: TableWriter,
     updated_keys: KeyWatcher,
+    /// The lowest table between the leaf and the named one that a foreign key refers to.
+    referenced_partition_id: Option<Oid>,
     /// The named table, if its update triggers have transition tables.
     transition_table_id: Option<Oid>,
     destinations: Arc<Destinations>,
@@ -219,20 +221,27 @@ impl TargetCompiler<'_, '_> {
 
     fn compile_mover(&mut self, destinations: Arc<Destinations>) -> SqlResult<RowMover> {
         let catalog = self.compiler.catalog;
-        let tables = catalog.list_ancestors(catalog.get_table(destinations.table_id)?);
-        let table_ids = Vec::from_iter(tables.map(|table| table.id));
         let mut deletion = self.compile_writer(TriggerOperation::Delete, ColumnIndexes::new())?;
-        deletion.keys.retain_referenced_keys(|id| !table_ids.contains(&id));
+        deletion.keys.retain_referenced_keys(|id| id == self.table.id);
         let mut updated_keys = KeyWatcher::new(
             catalog,
             self.table,
             TriggerOperation::Update,
             &self.list_all_columns(),
         )?;
-        updated_keys.retain_referenced_keys(|id| table_ids.contains(&id));
+        updated_keys.retain_referenced_keys(|id| id != self.table.id);
+        let referenced_partition_id = (catalog.list_ancestors(self.table).map(|table| table.id))
+            .take_while(|&id| id != destinations.table_id)
+            .find(|&id| updated_keys.list_referenced_table_ids().any(|other| other == id));
         let transition_table_id =
             self.find_transition_table(destinations.table_id, TriggerOperation::Update)?;
-        Ok(RowMover { transition_table_id, deletion, updated_keys, destinations })
+        Ok(RowMover {
+            transition_table_id,
+            deletion,
+            updated_keys,
+            referenced_partition_id,
+            destinations,
+        })
     }
 }
 
@@ -320,7 +329,7 @@ impl RowMover {
         registers: &mut [Value],
         execution: &Execution,
     ) -> WriteResult {
-        let (Self { deletion, updated_keys, transition_table_id, destinations }, environment) =
+        let (Self { deletion, updated_keys, transition_table_id, destinations, .. }, environment) =
             (self, &execution.environment);
         if !deletion.triggers.fire_before_row(Some(&old_row.values), None, environment)? {
             return Ok(None);
@@ -332,9 +341,17 @@ impl RowMover {
         events.borrow_mut().transitions.is_suspended = true;
         execution.store.record_partition_move(deletion.schema.id, old_row.row_id);
         deletion.delete_row(old_row, execution)?;
-        let new_row = destinations.insert_row(row, registers, execution)?;
+        let new_row = destinations.insert_row(row.clone(), registers, execution)?;
         events.borrow_mut().transitions.is_suspended = false;
         if !environment.host.is_replica_session() {
+            if let Some(table_id) = self.referenced_partition_id
+                && !destinations.router.contains_row(table_id, &row, environment)?
+            {
+                return Err(SqlError::unsupported(format!(
+                    "moving a row out of the partitioned partition \"{}\", which a foreign key refers to,",
+                    execution.catalog.get_table(table_id)?.name
+                )));
+            }
             if new_row.is_none() && updated_keys.list_columns().next().is_some() {
                 return Err(SqlError::unsupported(
                     "a trigger that skips a referenced row which moves to its partition",

@@ -41,6 +41,13 @@ impl TransitionList {
         })
     }
 
+    pub fn count_closed_tables(&self, table_id: Oid, operation: TriggerOperation) -> usize {
+        let is_closed = |rows: &&TransitionRows| {
+            (rows.table_id, rows.operation, rows.is_closed) == (table_id, operation, true)
+        };
+        self.tables.iter().filter(is_closed).count()
+    }
+
     pub fn add_row(
         &mut self,
         table_id: Oid,

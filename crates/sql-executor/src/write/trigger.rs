@@ -113,7 +113,7 @@ impl TriggerSet {
     ) -> SqlResult<()> {
         let event = &TriggerEvent { operation: self.operation, old_row: None, new_row: None };
         for trigger in list_triggers(&self.before_statement, environment.catalog) {
-            let is_first = events.borrow_mut().record_before_statement(trigger.id, self.operation);
+            let is_first = events.borrow_mut().record_before_statement(trigger, self.operation);
             if is_first && test_trigger_condition(trigger, event, environment)? {
                 fire_trigger(trigger, event, environment)?;
             }
@@ -239,24 +239,20 @@ pub(super) fn fire_queued_trigger(
     environment.state.procedural.run_with_transition_rows(rows, fire).map(drop)
 }
 
-/// Runs `truncate`, which empties the tables `table_ids`, between their triggers.
-pub(crate) fn run_with_truncate_triggers(
-    environment: &Environment,
+/// Fires the `BEFORE` or the `AFTER` triggers of the truncation of the tables `table_ids`.
+pub(crate) fn fire_truncate_triggers(
     table_ids: &[Oid],
-    truncate: impl FnOnce() -> SqlResult<()>,
+    is_before: bool,
+    environment: &Environment,
 ) -> SqlResult<()> {
     let (events, catalog) = (RefCell::default(), environment.catalog);
-    let find_triggers = |&id| {
-        Ok(TriggerSet::new(
-            catalog,
-            catalog.get_table(id)?,
-            TriggerOperation::Truncate,
-            &ColumnIndexes::new(),
-        ))
-    };
-    let trigger_sets = table_ids.iter().map(find_triggers).collect::<SqlResult<Vec<_>>>()?;
-    trigger_sets.iter().try_for_each(|set| set.fire_before_statement(&events, environment))?;
-    truncate()?;
-    trigger_sets.iter().try_for_each(|set| set.queue_statement_events(&events, environment))?;
+    for &id in table_ids {
+        let (table, columns) = (catalog.get_table(id)?, &ColumnIndexes::new());
+        let triggers = TriggerSet::new(catalog, table, TriggerOperation::Truncate, columns);
+        match is_before {
+            true => triggers.fire_before_statement(&events, environment)?,
+            false => triggers.queue_statement_events(&events, environment)?,
+        }
+    }
     fire_events(events.into_inner(), environment)
 }

@@ -51,7 +51,7 @@ pub(super) fn create_type_error(table: &Table, column_index: usize) -> SqlError 
 /// Removes the detail of `error`, unless the current role may read the stored values in it: those of
 /// `index`, or else of the whole row.
 #[cold]
-pub(super) fn restrict_detail(
+pub(crate) fn restrict_detail(
     mut error: SqlError,
     catalog: &Catalog,
     table_id: Oid,

@@ -4,6 +4,7 @@ mod catalog_lookups;
 mod concurrent_index;
 mod expression_keys;
 mod limits;
+mod opened_tables;
 mod printed_views;
 mod schema;
 mod upgrade;

@@ -119,6 +119,24 @@ impl<'e> SchemaEditor<'e> {
         })
     }
 
+    /// Defines the column that the parent of the partition `table_id` has just got.
+    pub(in crate::ddl) fn inherit_last_column(&mut self, table_id: Oid) -> SqlResult<()> {
+        let parent_id = self.get_table(table_id)?.get_parent_id();
+        let parent = self.get_table(parent_id.ok_or_else(create_missing_copy_error)?)?;
+        let column = parent.get_column(parent.last_column_id)?;
+        if matches!(column.default, Some(ColumnDefault::Identity { .. })) {
+            return Err(sql_error!(
+                INVALID_TABLE_DEFINITION,
+                "cannot recursively add identity column to table that has child tables"
+            ));
+        }
+        let source = Item::Column(parent.id, column.id);
+        let definition = self.copy_inherited_columns(parent)?.pop();
+        self.define_last_column(table_id, &definition.ok_or_else(create_missing_copy_error)?)?;
+        let item = Item::Column(table_id, self.get_table(table_id)?.last_column_id);
+        self.record_inheritance(table_id, item, source)
+    }
+
     fn inherit_columns(&mut self, link: &Link) -> SqlResult<()> {
         let Link { parent, table_id, .. } = *link;
         for (index, column) in parent.columns.iter().enumerate() {
@@ -132,17 +150,8 @@ impl<'e> SchemaEditor<'e> {
                     }
                     continue;
                 }
-                Some(Err(_)) if link.is_only => return Err(create_only_error("column")),
-                Some(Err(_)) if matches!(column.default, Some(ColumnDefault::Identity { .. })) => {
-                    return Err(sql_error!(
-                        INVALID_TABLE_DEFINITION,
-                        "cannot recursively add identity column to table that has child tables"
-                    ));
-                }
-                Some(Err(_)) => {
-                    let definition = &self.copy_inherited_columns(parent)?[index];
-                    self.add_column(table_id, definition, false)?;
-                }
+                // `inherit_last_column` has added it.
+                Some(Err(_)) => continue,
                 None => {}
             }
             let item = Item::Column(table_id, self.get_table(table_id)?.columns[index].id);
@@ -287,28 +296,25 @@ impl<'e> SchemaEditor<'e> {
             let table = self.get_table(table_id)?;
             let column_ids = map_column_ids(&source.column_ids, parent, table)?;
             let own = self.catalog.find_trigger(table_id, &source.name);
-            let (id, comment) = match (table.find_inherited_item(Item::Object(source.id)), own) {
-                (Some(_), _)
-                    if link.is_only
-                        && get_old(source.id)
-                            .is_some_and(|old| old.is_enabled != source.is_enabled) =>
-                {
-                    continue;
-                }
-                (Some(item), own) => {
-                    (item.get_object_id(), own.and_then(|own| own.comment.clone()))
-                }
-                (None, Some(_)) => {
-                    return Err(sql_error!(
-                        DUPLICATE_OBJECT,
-                        "trigger \"{}\" for relation \"{}\" already exists",
-                        source.name,
-                        table.name
-                    ));
-                }
-                (None, None) => (self.edit_catalog().allocate_id()?, None),
-            };
-            let mut trigger = Trigger { id, table_id, column_ids, comment, ..source.clone() };
+            let (id, comment, is_enabled) =
+                match (table.find_inherited_item(Item::Object(source.id)), own) {
+                    (Some(item), own) => (
+                        item.get_object_id(),
+                        own.and_then(|own| own.comment.clone()),
+                        own.map_or(source.is_enabled, |own| own.is_enabled),
+                    ),
+                    (None, Some(_)) => {
+                        return Err(sql_error!(
+                            DUPLICATE_OBJECT,
+                            "trigger \"{}\" for relation \"{}\" already exists",
+                            source.name,
+                            table.name
+                        ));
+                    }
+                    (None, None) => (self.edit_catalog().allocate_id()?, None, source.is_enabled),
+                };
+            let mut trigger =
+                Trigger { id, table_id, column_ids, comment, is_enabled, ..source.clone() };
             if let Some(text) = format_trigger_condition(&source, &self.catalog)? {
                 // The text has the parentheses that storing it adds.
                 let text =
@@ -382,7 +388,7 @@ impl<'e> SchemaEditor<'e> {
     }
 }
 
-fn create_only_error(noun: &str) -> SqlError {
+pub(super) fn create_only_error(noun: &str) -> SqlError {
     sql_error!(INVALID_TABLE_DEFINITION, "{noun} must be added to child tables too")
 }
 

@@ -14,8 +14,8 @@ use celldb_sql_binder::TableLockMode::{AccessExclusive, ShareRowExclusive};
 use celldb_sql_binder::partition::{MAX_LEAF_COUNT, is_hashable, list_key_types};
 use celldb_sql_catalog::{Item, Object, Oid, PartitionKey, PartitionParent, Relation, Table};
 use celldb_sql_parser::ast::{
-    ColumnDefinition, LikeProperty, PartitionAction, PartitionBoundDefinition, PartitionClauses,
-    PartitionKeyDefinition, PartitionOf, PartitionStrategy, QualifiedName,
+    ColumnDefinition, Deferral, LikeProperty, PartitionAction, PartitionBoundDefinition,
+    PartitionClauses, PartitionKeyDefinition, PartitionOf, PartitionStrategy, QualifiedName,
 };
 use celldb_sql_types::{SqlError, SqlResult, SqlState, sql_error};
 
@@ -96,10 +96,11 @@ impl SchemaEditor<'_> {
             return create_error("cannot use constant expression as partition key");
         }
         let column_ids = table.get_index_column_ids(&index);
+        let uses_row = index.get_expressions().any(|stored| table.is_whole_row_used(stored));
         if table
             .columns
             .iter()
-            .any(|column| column.is_generated() && column_ids.contains(&column.id))
+            .any(|column| column.is_generated() && (uses_row || column_ids.contains(&column.id)))
         {
             return create_error("cannot use generated column in partition key");
         }
@@ -173,8 +174,7 @@ impl SchemaEditor<'_> {
     }
 
     fn lock_hierarchy(&self, table_id: Oid) -> SqlResult<()> {
-        let descendants = self.catalog.list_descendants(table_id).into_iter().map(|table| table.id);
-        [table_id].into_iter().chain(descendants).try_for_each(|id| {
+        self.catalog.list_subtree_ids(table_id).into_iter().try_for_each(|id| {
             self.lock_table(id, AccessExclusive)?;
             self.check_no_deferred_checks(id)
         })
@@ -200,9 +200,9 @@ impl SchemaEditor<'_> {
         let mut table = self.get_table(table_id)?.clone();
         if table.rowid_column_id.is_some() {
             // PARTITION-3.
-            let source = self.scan_table(&table, |_| true)?;
+            let source = self.prepare_rewrite(&table, BTreeMap::new())?;
             table.rowid_column_id = None;
-            self.rewrite_table(source, &table, &BTreeMap::new())?;
+            self.rewrite_table(source, &table)?;
             self.edit_catalog().put_object(Object::Table(table));
         }
         if !self.has_only_valid_rows(table_id)? {
@@ -241,6 +241,7 @@ impl SchemaEditor<'_> {
         }
         let table_id = table.id;
         self.lock_hierarchy(table_id)?;
+        self.finish_deferred_key_checks(parent)?;
         self.edit_catalog().update_table(table_id, |table| {
             table.partitioning.parent = None;
             Ok(())
@@ -250,24 +251,20 @@ impl SchemaEditor<'_> {
         let triggers =
             triggers.filter(|item| self.catalog.get_object(item.get_object_id()).is_some());
         self.drop_items(triggers.collect(), false)?;
-        self.check_detached_keys(parent_id, &name.name)
+        for (referencing, key) in self.catalog.get_referencing_keys(parent_id) {
+            self.open_dependent_table(referencing.id, ShareRowExclusive)?;
+            self.check_unreferenced(self.get_table(table_id)?, referencing, key)?;
+        }
+        Ok(())
     }
 
-    /// Fails if a row refers to one of the partition `name`, which has left the table `parent_id`.
-    fn check_detached_keys(&self, parent_id: Oid, name: &str) -> SqlResult<()> {
-        for ancestor in self.catalog.list_ancestors(self.get_table(parent_id)?) {
-            for (table, key) in self.catalog.get_referencing_keys(ancestor.id) {
-                self.lock_table(table.id, ShareRowExclusive)?;
-                self.validate_foreign_key(table, key).map_err(|mut error| {
-                    if error.state == SqlState::FOREIGN_KEY_VIOLATION {
-                        error.message = format!(
-                            "removing partition \"{name}\" violates foreign key constraint \"{}\"",
-                            key.name
-                        );
-                    }
-                    error
-                })?;
-            }
+    /// A deferred check for a removed referenced row searches the table that has the key, and would miss
+    /// a partition that has left `parent` by then. An immediate check holds a lock on that table.
+    fn finish_deferred_key_checks(&self, parent: &Table) -> SqlResult<()> {
+        let keys = self.catalog.list_ancestors(parent).flat_map(|table| &table.foreign_keys);
+        for key in keys.filter(|key| key.deferral != Deferral::NotDeferrable) {
+            self.check_not_pending(key.id, key.referenced_table_id)?;
+            self.lock_with_partitions(key.referenced_table_id, ShareRowExclusive)?;
         }
         Ok(())
     }

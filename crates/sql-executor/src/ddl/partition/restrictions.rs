@@ -6,9 +6,7 @@ use celldb_sql_binder::partition::get_key;
 use celldb_sql_catalog::{
     Catalog, Column, ColumnDefault, Constraint, Item, Object, Oid, Relation, Table,
 };
-use celldb_sql_parser::ast::{
-    AlterAction, ColumnChange, Definition, PartitionAction, QualifiedName,
-};
+use celldb_sql_parser::ast::{AlterAction, ColumnChange, Definition, ObjectKind, PartitionAction};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use celldb_transaction::{TableLock, TableLockMode};
 
@@ -35,7 +33,7 @@ pub(in crate::ddl) fn extend_locks(
         {
             (matches!(action, PartitionAction::DetachTable { .. }), false)
         }
-        Definition::Drop(drop) => (drop.kind == celldb_sql_parser::ast::ObjectKind::Table, true),
+        Definition::Drop(drop) => (drop.kind == ObjectKind::Table, true),
         _ => (false, true),
     };
     let mut all_locks = Vec::new();
@@ -106,9 +104,6 @@ pub(super) fn check_inherited_definitions(
     parent: &Table,
     is_only: bool,
 ) -> SqlResult<()> {
-    if table.columns.len() != parent.columns.len() {
-        return Err(sql_error!(WRONG_OBJECT_TYPE, "cannot add column to a partition"));
-    }
     for (own, column) in table.columns.iter().zip(&parent.columns) {
         let name = &column.name;
         let problem = match own {
@@ -173,6 +168,22 @@ pub(super) fn check_partitioned_table(table: &Table) -> SqlResult<()> {
     Ok(())
 }
 
+/// Refuses the `actions` that would give the partition `table` other columns or values than its parent
+/// can have. A rewrite to the same type leaves no trace in the catalog.
+fn check_partition_actions(table: &Table, actions: &[AlterAction]) -> SqlResult<()> {
+    actions.iter().try_for_each(|action| match action {
+        AlterAction::AddColumn { .. } => {
+            Err(sql_error!(WRONG_OBJECT_TYPE, "cannot add column to a partition"))
+        }
+        AlterAction::AlterColumn { name, change: ColumnChange::SetType { .. } }
+            if table.find_column(name).is_some() =>
+        {
+            Err(sql_error!(INVALID_TABLE_DEFINITION, "cannot alter inherited column \"{name}\""))
+        }
+        _ => Ok(()),
+    })
+}
+
 fn is_key_column(table: &Table, name: &str) -> bool {
     let ids =
         table.partitioning.key.as_ref().map(|key| table.get_index_column_ids(&key.to_index()));
@@ -193,26 +204,31 @@ impl SchemaEditor<'_> {
         table_id: Oid,
         mode: TableLockMode,
     ) -> SqlResult<()> {
-        self.lock_table(table_id, mode)?;
-        let descendants = self.catalog.list_descendants(table_id);
-        descendants.iter().try_for_each(|table| self.lock_table(table.id, mode))
+        self.catalog
+            .list_subtree_ids(table_id)
+            .into_iter()
+            .try_for_each(|id| self.lock_table(id, mode))
     }
 
-    fn find_partitioned_table(&self, name: &QualifiedName) -> Option<&Table> {
-        let (Relation::Table(table) | Relation::Index(table, _)) =
-            self.catalog.find_relation(name)?
-        else {
-            return None;
-        };
-        table.is_partitioned().then_some(table)
-    }
-
-    /// Precedes each statement. It refuses the forms that do not apply to a partitioned table, and
-    /// applies those changes of columns to the partitions that the catalogs would not reveal.
-    pub(in crate::ddl) fn prepare_partitions(&mut self, definition: &Definition) -> SqlResult<()> {
+    /// Precedes each statement, and refuses the forms that do not apply to a partitioned table or to a
+    /// partition.
+    pub(in crate::ddl) fn check_partition_restrictions(
+        &self,
+        definition: &Definition,
+    ) -> SqlResult<()> {
         for name in definition.get_object_names() {
-            let Some(table) = self.find_partitioned_table(name) else { continue };
+            let Some(Relation::Table(table) | Relation::Index(table, _)) =
+                self.catalog.find_relation(name)
+            else {
+                continue;
+            };
+            if let (Definition::Alter { kind: ObjectKind::Table, actions, .. }, Some(_)) =
+                (definition, table.get_parent_id())
+            {
+                check_partition_actions(table, actions)?;
+            }
             match definition {
+                _ if !table.is_partitioned() => {}
                 Definition::CreateIndex(index) if index.is_concurrent => {
                     return Err(SqlError::unsupported(
                         "CREATE INDEX CONCURRENTLY on a partitioned table",
@@ -230,7 +246,7 @@ impl SchemaEditor<'_> {
                     ));
                 }
                 Definition::Alter { actions, .. } => {
-                    self.prepare_actions(table.id, actions, name.is_only)?
+                    self.check_parent_actions(table.id, actions, name.is_only)?
                 }
                 _ => {}
             }
@@ -238,15 +254,14 @@ impl SchemaEditor<'_> {
         Ok(())
     }
 
-    fn prepare_actions(
-        &mut self,
+    fn check_parent_actions(
+        &self,
         table_id: Oid,
         actions: &[AlterAction],
         is_only: bool,
     ) -> SqlResult<()> {
         let (table, descendants) =
             (self.get_table(table_id)?, self.catalog.list_descendants(table_id));
-        let mut column_changes = Vec::new();
         for action in actions {
             match action {
                 AlterAction::DropColumn { .. }
@@ -275,19 +290,13 @@ impl SchemaEditor<'_> {
                             "changing the type of a referenced column of a partitioned table",
                         ));
                     }
-                    column_changes.push(action.clone());
                 }
-                AlterAction::AlterColumn {
-                    name,
-                    change: ColumnChange::SetDefault(_) | ColumnChange::SetNotNull(false),
-                } if !is_only => {
-                    let is_added = |action: &AlterAction| matches!(action, AlterAction::AddColumn { column, .. } if column.name == *name);
-                    if !descendants.is_empty() && actions.iter().any(is_added) {
-                        return Err(SqlError::unsupported(
-                            "adding and altering a column of a partitioned table in one statement",
-                        ));
-                    }
-                    column_changes.extend(table.find_column(name).map(|_| action.clone()));
+                AlterAction::AddColumn { column, .. }
+                    if is_only
+                        && !descendants.is_empty()
+                        && table.find_column(&column.name).is_none() =>
+                {
+                    return Err(super::inheritance::create_only_error("column"));
                 }
                 AlterAction::AddConstraint(constraint)
                     if matches!(
@@ -302,17 +311,7 @@ impl SchemaEditor<'_> {
                 _ => {}
             }
         }
-        if !actions
-            .iter()
-            .any(|action| matches!(action, AlterAction::Partition(_) | AlterAction::Rename(_)))
-        {
-            descendants.iter().try_for_each(|table| self.check_no_deferred_checks(table.id))?;
-        }
-        let table_ids =
-            descendants.iter().rev().map(|table| table.id).filter(|_| !column_changes.is_empty());
-        Vec::from_iter(table_ids)
-            .into_iter()
-            .try_for_each(|id| self.alter_table(id, &column_changes))
+        Ok(())
     }
 
     /// Refuses to drop `items` if a partition needs one. Adds the foreign keys that `is_cascade` drops
@@ -334,10 +333,9 @@ impl SchemaEditor<'_> {
                 continue;
             };
             if item == Item::Object(table_id) {
-                let ancestors = self.catalog.list_ancestors(table).skip(1);
-                let ancestors =
-                    ancestors.filter(|table| !all_items.contains(&Item::Object(table.id)));
-                let keys = ancestors.flat_map(|table| self.catalog.get_referencing_keys(table.id));
+                let keys = self.catalog.get_referencing_keys(table_id).into_iter();
+                let keys = keys
+                    .filter(|(_, key)| !all_items.contains(&Item::Object(key.referenced_table_id)));
                 referencing_keys
                     .extend(keys.map(|(table, key)| Item::ForeignKey(table.id, key.id)));
             } else if !all_items.contains(&Item::Object(table_id)) {

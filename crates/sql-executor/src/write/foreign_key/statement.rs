@@ -96,6 +96,9 @@ impl Reference<'_> {
                 statement
             }
         };
+        self.environment
+            .state
+            .check_table_access(&statement.table_locks, self.environment.catalog)?;
         statement.run_with_events(parameters, events, self.environment, &mut DiscardSink)
     }
 

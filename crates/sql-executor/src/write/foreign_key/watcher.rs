@@ -33,9 +33,9 @@ struct WatchedKey {
 }
 
 impl KeyWatcher {
-    pub fn new<'a>(
-        catalog: &'a Catalog,
-        table: &'a Table,
+    pub fn new(
+        catalog: &Catalog,
+        table: &Table,
         operation: TriggerOperation,
         written_columns: &ColumnIndexes,
     ) -> SqlResult<Self> {
@@ -53,10 +53,7 @@ impl KeyWatcher {
         };
         let mut keys = Vec::new();
         if operation != TriggerOperation::Insert {
-            let list_keys = |owner: &'a Table| {
-                catalog.get_referencing_keys(owner.id).into_iter().map(move |pair| (owner, pair))
-            };
-            for (owner, (referencing, key)) in catalog.list_ancestors(table).flat_map(list_keys) {
+            for (referencing, key) in catalog.get_referencing_keys(table.id) {
                 // The key of a partitioned table also acts on its partitions.
                 if referencing.find_parent_item(Item::ForeignKey(referencing.id, key.id)).is_some()
                 {
@@ -70,7 +67,7 @@ impl KeyWatcher {
                     EventKind::ReferencedKey,
                     referencing.id,
                     key,
-                    (owner, &key.referenced_column_ids),
+                    (catalog.get_table(key.referenced_table_id)?, &key.referenced_column_ids),
                     deferral,
                 )?);
             }
@@ -99,6 +96,10 @@ impl KeyWatcher {
         self.keys.retain(|key| {
             key.header.kind == EventKind::ReferencedKey && is_kept(key.referenced_table_id)
         });
+    }
+
+    pub fn list_referenced_table_ids(&self) -> impl Iterator<Item = Oid> {
+        self.keys.iter().map(|key| key.referenced_table_id)
     }
 
     pub fn list_columns(&self) -> impl Iterator<Item = usize> {
