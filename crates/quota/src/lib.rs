@@ -7,4 +7,6 @@ mod pool;
 mod working_memory;
 
 pub use pool::{Account, Charge, Pool, Refusal};
-pub use working_memory::{STEP_BYTES, WorkingMemory, get_available_bytes, set_account_source};
+pub use working_memory::{
+    STEP_BYTES, WorkingMemory, charge_running_database, get_available_bytes, set_account_source,
+};

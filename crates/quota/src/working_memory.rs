@@ -25,6 +25,11 @@ pub fn get_available_bytes() -> usize {
     find_account().map_or(usize::MAX, |account| account.get_available_amount())
 }
 
+/// Charges exactly `byte_count` bytes to the database of the running statement, if there is one.
+pub fn charge_running_database(byte_count: usize) -> SqlResult<Option<Charge>> {
+    find_account().map(|account| account.charge(byte_count)).transpose()
+}
+
 /// The memory of one buffer, which is charged to the database whose statement makes it grow.
 #[derive(Default)]
 pub struct WorkingMemory(Option<Charge>);

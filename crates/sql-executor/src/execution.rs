@@ -12,6 +12,7 @@ use celldb_transaction::{LockOutcome, RowId, RowLockRequest, TableSchema};
 use crate::compiler::Compiler;
 use crate::environment::Environment;
 use crate::expression::ProgramHost;
+use crate::operator::filter_arguments::ArgumentCopies;
 use crate::operator::{
     CommonTableNode, CommonTableRows, NarrowingFilters, SubplanCall, SubplanNode, WorkTables,
 };
@@ -32,6 +33,7 @@ pub(crate) struct SharedState<'p> {
     common_tables: Vec<Option<Box<dyn CommonTableRows + 'p>>>,
     work_tables: WorkTables,
     pub narrowing_filters: NarrowingFilters,
+    pub argument_copies: ArgumentCopies,
     pub register_memory: RegisterMemory,
     pub events: RefCell<EventQueue>,
     /// The rows that all scans have read, before their filters.

@@ -4,6 +4,7 @@
 //! 2. `rewrite` applies the rules that always help.
 //! 3. `optimize` chooses join orders and methods by cost, and `access` the indexes. `estimate` derives
 //!    their inputs from [`Statistics`].
+//! 4. `verification` checks the result.
 //!
 //! [`PlanVariants`] decides which databases and parameter values share a plan.
 
@@ -24,6 +25,7 @@ mod scalar_analysis;
 mod statistics;
 mod translate;
 mod variants;
+mod verification;
 
 use celldb_sql_binder::tree::{Expr, SourceId, Statement};
 use celldb_sql_catalog::{Catalog, Table};
@@ -41,6 +43,7 @@ pub use sample_cache::{SampleCache, SampleKey};
 pub use statistics::{NoStatistics, SAMPLE_ROW_COUNT, Statistics};
 use translate::Translator;
 pub use variants::{PlanVariant, PlanVariants};
+use verification::verify_plan;
 
 #[derive(Clone, Copy)]
 pub struct PlanRequest<'a> {
@@ -76,6 +79,7 @@ pub fn plan_statement(statement: &Statement, request: &PlanRequest) -> SqlResult
         tree.operator.visit_read_slots(&mut |slot| planner.used_slots.extend([slot]));
     }
     let root = dependencies.optimize(&tree, &columns, &mut planner)?;
+    verify_plan(Some(&root), &planner.definitions, &planner.protected_row_ids)?;
     let (definitions, assumptions) = planner.into_results();
     Ok(PhysicalPlan { definitions, root, columns, assumptions })
 }
@@ -101,6 +105,7 @@ pub fn plan_expressions(
     }
     if !dependencies.is_empty() {
         dependencies.optimize(&Logical::create_single_row(), &[], &mut planner)?;
+        verify_plan(None, &planner.definitions, &planner.protected_row_ids)?;
     }
     Ok(ExpressionPlan { definitions: planner.into_results().0, expressions })
 }

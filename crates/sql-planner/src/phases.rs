@@ -99,6 +99,9 @@ impl Dependencies {
 
     fn rewrite_common_table(&mut self, index: usize, planner: &mut Planner) -> SqlResult<usize> {
         if let Some(mut query) = planner.stored_queries[index].take() {
+            if planner.is_ordered(&query.root) {
+                planner.ordered_table_indexes.push(index);
+            }
             self.table_heights[index] =
                 self.rewrite_tree(&mut query.root, &query.columns, planner)?;
             self.trees.push(Dependency::CommonTable { index, query });

@@ -13,7 +13,7 @@ use crate::access::IndexShape;
 use crate::assumptions::Assumptions;
 use crate::estimate::{Measure, Observation, Probe};
 use crate::evaluate::{EvaluationError, Evaluator};
-use crate::logical::{Logical, Scan, StoredQuery, Subquery};
+use crate::logical::{Logical, Operator, Scan, StoredQuery, Subquery};
 use crate::plan::{Definitions, Scalar, Slot};
 use crate::scalar_analysis::SlotSet;
 
@@ -36,11 +36,15 @@ pub(crate) struct Planner<'a> {
     pub scans: Vec<Scan>,
     /// By the row id of a scan.
     pub aliases: FxHashMap<Slot, Arc<str>>,
+    /// The row ids of the scans to which policies apply.
+    pub protected_row_ids: SlotSet,
     /// For each group key, the slot that it copies.
     copied_slots: FxHashMap<Slot, Slot>,
     /// `None` once the tree has been merged into another or rewritten.
     pub subqueries: Vec<Option<Subquery>>,
     pub stored_queries: Vec<Option<StoredQuery>>,
+    /// The indexes of the stored queries that have an order and have left `stored_queries`.
+    pub ordered_table_indexes: Vec<usize>,
     /// The slots that the rewritten trees read.
     pub used_slots: SlotSet,
     /// The subplans and common tables that have been optimized.
@@ -75,9 +79,11 @@ impl<'a> Planner<'a> {
             slot_types: RefCell::default(),
             scans: Vec::new(),
             aliases: FxHashMap::default(),
+            protected_row_ids: SlotSet::default(),
             copied_slots: FxHashMap::default(),
             subqueries: Vec::new(),
             stored_queries: Vec::new(),
+            ordered_table_indexes: Vec::new(),
             used_slots: SlotSet::default(),
             definitions: Definitions::default(),
             index_shapes: RefCell::default(),
@@ -124,6 +130,24 @@ impl<'a> Planner<'a> {
         let slot = self.copied_slots.get(&slot).copied().unwrap_or(slot);
         let scan = self.scans.get(self.scans.partition_point(|scan| scan.row_id < slot))?;
         (scan.row.first <= slot).then_some((scan, slot))
+    }
+
+    /// Returns whether the rows of `tree` have the order of an `ORDER BY` in it.
+    pub fn is_ordered<'t>(&'t self, mut tree: &'t Logical) -> bool {
+        loop {
+            tree = match (&tree.operator, &tree.inputs[..]) {
+                (Operator::Sort(_), _) => return true,
+                (Operator::CommonTableScan { index, .. }, _) => {
+                    match &self.stored_queries[*index] {
+                        Some(query) => &query.root,
+                        None => return self.ordered_table_indexes.contains(index),
+                    }
+                }
+                (Operator::Aggregate(_), _) => return false,
+                (_, [input]) => input,
+                _ => return false,
+            }
+        }
     }
 
     /// Returns whether the statement can afford `amount` more optional work.

@@ -196,6 +196,39 @@ SET ROLE clerk;
 ALTER TABLE own_events ATTACH PARTITION january FOR VALUES IN (1);
 TRUNCATE events;
 
+-- kind: access_paths
+RESET ROLE;
+CREATE TABLE charges (id int, store int, note text, details jsonb) PARTITION BY RANGE (id);
+CREATE TABLE early_charges PARTITION OF charges FOR VALUES FROM (0) TO (1000);
+CREATE TABLE late_charges PARTITION OF charges DEFAULT PARTITION BY HASH (id);
+CREATE TABLE late_charges_0 PARTITION OF late_charges FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+INSERT INTO charges SELECT i, i % 2, CASE i % 2 WHEN 1 THEN i::text ELSE 'secret' END, jsonb_build_object('batch', i / 2) FROM generate_series(1, 4000) i;
+CREATE TABLE refunds AS TABLE charges;
+CREATE INDEX ON charges USING gin (details);
+CREATE INDEX ON refunds USING gin (details);
+ANALYZE charges, refunds;
+ALTER TABLE charges ENABLE ROW LEVEL SECURITY;
+ALTER TABLE refunds ENABLE ROW LEVEL SECURITY;
+CREATE POLICY own_store ON charges USING (store = current_setting('app.store')::int + 0);
+CREATE POLICY own_store ON refunds USING (store = current_setting('app.store')::int + 0);
+GRANT ALL ON charges, refunds TO clerk;
+SET ROLE clerk;
+SET app.store = 1;
+SELECT id FROM charges WHERE note::int = 1717;
+SELECT id FROM charges WHERE note::int > 0 ORDER BY id DESC LIMIT 2;
+SELECT id FROM charges WHERE note::int = 17 FOR UPDATE;
+UPDATE charges SET details = details WHERE note::int = 17;
+DELETE FROM charges WHERE note::int = 19;
+SELECT id FROM refunds WHERE (details @> '{"batch": 5}' AND note::int > 0) OR details @> '{"batch": 7}' ORDER BY id;
+SELECT id FROM charges WHERE (details @> '{"batch": 5}' AND note::int > 0) OR details @> '{"batch": 7}' ORDER BY id;
+SELECT count(*) FROM charges JOIN refunds ON charges.note::int = refunds.note::int;
+SELECT count(*) FROM charges LEFT JOIN refunds ON false;
+UPDATE charges SET note = note WHERE false;
+DELETE FROM refunds WHERE NULL;
+MERGE INTO refunds USING (SELECT 1) s ON false WHEN MATCHED THEN DELETE;
+RESET ROLE;
+DROP TABLE charges, refunds;
+
 -- kind: cleanup
 RESET ROLE;
 DROP OWNED BY keeper CASCADE;

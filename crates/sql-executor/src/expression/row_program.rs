@@ -22,6 +22,7 @@ pub(crate) struct RowProgram {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RowOperand {
     Column(usize),
+    Constant(usize),
     Argument(usize),
 }
 
@@ -53,6 +54,7 @@ impl RowProgram {
     pub fn evaluate_with(
         &self,
         row: &[Value],
+        constants: &[Value],
         arguments: &[Value],
         context: &dyn Context,
     ) -> SqlResult<Value> {
@@ -60,6 +62,7 @@ impl RowProgram {
         for (register, operand) in registers.0.iter_mut().zip(&self.operands) {
             register.assign(match *operand {
                 RowOperand::Column(index) => &row[index],
+                RowOperand::Constant(index) => &constants[index],
                 RowOperand::Argument(index) => &arguments[index],
             });
         }
@@ -86,7 +89,7 @@ impl fmt::Debug for RowProgram {
 
 impl RowExpression for RowProgram {
     fn evaluate(&self, row: &[Value], context: &dyn Context) -> SqlResult<Value> {
-        self.evaluate_with(row, &[], context)
+        self.evaluate_with(row, &[], &[], context)
     }
 }
 

@@ -9,6 +9,7 @@ mod aggregate;
 mod append;
 mod common_table;
 mod distinct;
+pub(crate) mod filter_arguments;
 mod function_scan;
 mod hash_aggregate;
 mod hash_join;

@@ -7,21 +7,25 @@ use celldb_sql_planner::plan::{Scalar, ScalarKind, Slot, TableScan};
 use celldb_sql_types::{Context, SqlResult, Value, Volatility};
 use celldb_transaction::RowFilter;
 
+use super::filter_arguments::FilterArguments;
 use crate::compiler::Compiler;
 use crate::execution::Execution;
 use crate::expression::{Program, RowOperand, RowProgram};
-use crate::registers::{Register, add_column, read_registers};
+use crate::registers::{Register, add_column};
 
 /// An immutable expression over a row of a scan, which can be evaluated after its statement.
 pub(super) struct ScanExpression {
     program: Arc<RowProgram>,
-    /// The parameters and outer slots that it reads.
+    /// The parameters that it reads, and other values that are the same for each start of the scan.
+    constants: Vec<Register>,
+    /// The other slots that it reads.
     arguments: Vec<Register>,
 }
 
 pub(super) struct BoundExpression {
     program: Arc<RowProgram>,
-    arguments: Vec<Value>,
+    constants: FilterArguments,
+    arguments: FilterArguments,
 }
 
 /// The comparisons with a stable expression or an uncorrelated subquery. They are bound after the first
@@ -49,18 +53,26 @@ pub(super) fn is_detachable(scalar: &Scalar, scan: &TableScan) -> bool {
 }
 
 impl ScanExpression {
-    pub fn new(scalar: Scalar, scan: &TableScan, compiler: &mut Compiler) -> Self {
-        let mut arguments = Vec::new();
+    /// `constant_slots` have the same values throughout an execution.
+    pub fn new(
+        scalar: Scalar,
+        scan: &TableScan,
+        constant_slots: &[Slot],
+        compiler: &mut Compiler,
+    ) -> Self {
+        let (mut constants, mut arguments) = (Vec::new(), Vec::new());
         let program = RowProgram::new(scalar, compiler.catalog, |operand| {
-            match scan.columns.iter().find(|column| Some(column.1) == operand.as_slot()) {
-                Some(&(column_index, _)) => RowOperand::Column(column_index),
-                None => RowOperand::Argument(add_column(
-                    &mut arguments,
-                    compiler.create_builder().add_value(operand),
-                )),
+            let slot = operand.as_slot();
+            if let Some(&(index, _)) = scan.columns.iter().find(|column| Some(column.1) == slot) {
+                return RowOperand::Column(index);
+            }
+            let register = compiler.create_builder().add_value(operand);
+            match slot.is_none_or(|slot| constant_slots.contains(&slot)) {
+                true => RowOperand::Constant(add_column(&mut constants, register)),
+                false => RowOperand::Argument(add_column(&mut arguments, register)),
             }
         });
-        Self { program: Arc::new(program), arguments }
+        Self { program: Arc::new(program), constants, arguments }
     }
 
     /// Returns `None` if no condition of `scan` is immutable.
@@ -69,18 +81,27 @@ impl ScanExpression {
         let conditions = Vec::from_iter(conditions.cloned());
         let condition =
             Scalar { data_type: conditions.first()?.data_type, kind: ScalarKind::And(conditions) };
-        Some(Self::new(condition, scan, compiler))
+        Some(Self::new(condition, scan, &[], compiler))
     }
 
-    pub fn bind_values(&self, registers: &[Value]) -> BoundExpression {
-        let arguments = read_registers(registers, &self.arguments).map(Value::copy).collect();
-        BoundExpression { program: Arc::clone(&self.program), arguments }
+    /// Returns `None` if the values are too large to keep. The read then covers its whole range.
+    pub fn bind_values(
+        &self,
+        registers: &[Value],
+        execution: &Execution,
+    ) -> Option<BoundExpression> {
+        let copies = &execution.shared.argument_copies;
+        Some(BoundExpression {
+            constants: copies.share_constants(registers, &self.constants)?,
+            arguments: copies.copy_values(registers, &self.arguments)?,
+            program: Arc::clone(&self.program),
+        })
     }
 }
 
 impl BoundExpression {
     pub fn evaluate(&self, row: &[Value], context: &dyn Context) -> SqlResult<Value> {
-        self.program.evaluate_with(row, &self.arguments, context)
+        self.program.evaluate_with(row, &self.constants, &self.arguments, context)
     }
 }
 
@@ -122,9 +143,12 @@ impl LateConditions {
         }
         let condition =
             Scalar { data_type: conditions.first()?.data_type, kind: ScalarKind::And(conditions) };
+        let constants =
+            operands.iter().filter(|(_, value)| !value.contains(&|part| part.as_slot().is_some()));
+        let constant_slots = Vec::from_iter(constants.map(|(slot, _)| *slot));
         Some(Self {
             operands: compiler.compile_projection(&operands),
-            condition: ScanExpression::new(condition, scan, compiler),
+            condition: ScanExpression::new(condition, scan, &constant_slots, compiler),
         })
     }
 
@@ -136,7 +160,9 @@ impl LateConditions {
         execution: &Execution,
     ) -> SqlResult<()> {
         self.operands.run(registers, execution)?;
-        filter.0.get_or_init(|| self.condition.bind_values(registers));
+        if let Some(condition) = self.condition.bind_values(registers, execution) {
+            filter.0.get_or_init(|| condition);
+        }
         Ok(())
     }
 }

@@ -105,7 +105,8 @@ impl Compiler<'_> {
                     part.as_slot().is_some_and(|slot| scan.columns.iter().all(|own| own.1 != slot))
                 };
                 if keys.iter().all(|key| is_detachable(key, scan) && !key.contains(&is_foreign)) {
-                    let keys = keys.into_iter().map(|key| ScanExpression::new(key, scan, self));
+                    let keys =
+                        keys.into_iter().map(|key| ScanExpression::new(key, scan, &[], self));
                     sources.push((ScanId::new(scan), keys.collect()));
                 }
             }
@@ -174,12 +175,14 @@ impl KeySources {
         if !execution.store.records_reads() {
             return None;
         }
-        let (filters, keys) =
-            (&mut *execution.shared.narrowing_filters.0.borrow_mut(), Rc::default());
-        filters.retain(|(_, filter)| filter.keys.get().is_none());
+        let (filters, keys) = (&execution.shared.narrowing_filters.0, Rc::default());
+        filters.borrow_mut().retain(|(_, filter)| filter.keys.get().is_none());
         for (scan_id, expressions) in &self.0 {
-            let expressions = expressions.iter().map(|key| key.bind_values(registers)).collect();
-            filters.push((*scan_id, Rc::new(KeyFilter { expressions, keys: Rc::clone(&keys) })));
+            let bound = expressions.iter().map(|key| key.bind_values(registers, execution));
+            if let Some(expressions) = bound.collect() {
+                let filter = KeyFilter { expressions, keys: Rc::clone(&keys) };
+                filters.borrow_mut().push((*scan_id, Rc::new(filter)));
+            }
         }
         Some(Narrowing { keys })
     }

@@ -150,8 +150,10 @@ impl Scan<'_> {
         if self.phase == Phase::Start {
             ranges.program.run(registers, execution)?;
             if execution.store.records_reads() {
-                let mut filter =
-                    read_filter.as_ref().map(|filter| Rc::new(filter.bind_values(registers)) as _);
+                let bound = read_filter
+                    .as_ref()
+                    .and_then(|filter| filter.bind_values(registers, execution));
+                let mut filter = bound.map(|filter| Rc::new(filter) as _);
                 if self.node.late_conditions.is_some() {
                     filter = add_condition(filter, self.late_filter.insert(Rc::default()).clone());
                 }

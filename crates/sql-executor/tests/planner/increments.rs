@@ -84,6 +84,8 @@ fn rejects_updates_that_read_the_row_or_affect_others() {
         "debt + 1",
         "visits + get_fee()",
         "visits + (SELECT 1)",
+        "visits + random()",
+        "visits + 1, updated_at = clock_timestamp()",
     ];
     let assignments =
         assignments.into_iter().chain(values.map(|value| format!("visits = {value}")));
@@ -94,6 +96,7 @@ fn rejects_updates_that_read_the_row_or_affect_others() {
         "id IN (1, 2)",
         "id = get_fee()",
         "id = 1 RETURNING visits",
+        "id = 1 RETURNING clock_timestamp()",
     ];
     let conditions = conditions.map(|condition| format!("visits = visits + 1 WHERE {condition}"));
     for clauses in

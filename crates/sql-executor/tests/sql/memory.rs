@@ -115,3 +115,33 @@ fn charges_a_large_plan_while_it_runs() {
     limit_database_memory(1 << 20);
     assert_eq!(run_plan().unwrap_err().state, SqlState::OUT_OF_MEMORY);
 }
+
+#[test]
+fn shares_and_charges_the_arguments_of_read_filters() {
+    const MAX_BYTES: usize = 256 << 20;
+    const ARRAY_BYTES: usize = 10_000 * size_of::<celldb_sql_types::Value>();
+    let mut session = TestSession::new(
+        "CREATE TABLE items (id int PRIMARY KEY, product_id int);
+         INSERT INTO items SELECT i, i FROM generate_series(1, 300) i",
+    );
+    (session.plan_options.enable_hash_join, session.plan_options.enable_merge_join) =
+        (false, false);
+    session.plan_options.enable_decorrelation = false;
+    limit_database_memory(MAX_BYTES);
+    for (excluded_ids, max_bytes) in [
+        ("ARRAY(SELECT generate_series(1001, 11000))", 2 * ARRAY_BYTES),
+        ("excluded_ids", 33 << 20),
+    ] {
+        session.query_rows("BEGIN");
+        let query = format!(
+            "SELECT count(*) FROM generate_series(1, 300) n,
+                 (SELECT array_agg(i) FROM generate_series(1001, 11000) i) e (excluded_ids)
+             WHERE EXISTS (SELECT FROM items WHERE id = n AND (product_id + 1000 = ANY ({excluded_ids})))"
+        );
+        assert_eq!(session.query_rows(&query), ["300"]);
+        let charged_bytes = MAX_BYTES - celldb_quota::get_available_bytes();
+        assert!((ARRAY_BYTES..max_bytes).contains(&charged_bytes), "{charged_bytes}: {query}");
+        session.query_rows("ROLLBACK");
+        assert_eq!(celldb_quota::get_available_bytes(), MAX_BYTES);
+    }
+}

@@ -14,7 +14,7 @@ mod system_scan;
 mod term_search;
 mod text_prefix;
 
-use celldb_sql_catalog::Table;
+use celldb_sql_catalog::{Oid, Table};
 use celldb_sql_types::{SqlResult, count_steps};
 
 pub(crate) use index_shape::IndexShape;
@@ -24,7 +24,7 @@ use crate::estimate::Measure;
 use crate::estimate::cost::{self, get_penalty};
 use crate::logical::Scan;
 use crate::optimize::{Goal, Path, PathSet};
-use crate::plan::{Estimate, KeyValues, NodeKind, NullEntries, Scalar, TableScan};
+use crate::plan::{Estimate, KeyRanges, KeyValues, NodeKind, NullEntries, Scalar, TableScan};
 use crate::planner::Planner;
 
 /// A skip scan enumerates the combinations of at most this many consecutive keys.
@@ -247,26 +247,40 @@ impl<'a> ScanPlanner<'a> {
         )
         .add_row_cost(entry_cost);
         let scan = TableScan {
-            table_id: self.table.id,
-            alias: self.planner.aliases.get(&self.scan.row_id).cloned(),
-            index_id: shape.index_id,
-            columns: used_columns
-                .into_iter()
-                .map(|index| (index, self.scan.row.get_slot(index)))
-                .collect(),
-            row_id: Some(self.scan.row_id),
-            ranges: matched.ranges,
-            term_conditions: Vec::new(),
             is_backward,
-            filter: order_policies_first(matched.filter),
             is_unique: matched.is_unique,
-            expected_entry_count: entry_count,
+            ..self.create_scan(shape.index_id, matched.ranges, matched.filter, entry_count)
         };
         Path::new(estimate.with_row_count(row_count), move || {
             NodeKind::Scan(Box::new(scan.clone()))
         })
         .with_order(sorted_key_count)
         .with_single_row(matched.is_unique)
+    }
+
+    /// Every access path builds its scan here, so that the policies are the first condition.
+    fn create_scan(
+        &self,
+        index_id: Option<Oid>,
+        ranges: KeyRanges,
+        mut filter: Vec<&Scalar>,
+        expected_entry_count: f64,
+    ) -> TableScan {
+        filter.sort_by_key(|condition| !condition.is_policy_filter());
+        let used_columns = self.list_used_columns().into_iter();
+        TableScan {
+            table_id: self.table.id,
+            alias: self.planner.aliases.get(&self.scan.row_id).cloned(),
+            index_id,
+            columns: used_columns.map(|index| (index, self.scan.row.get_slot(index))).collect(),
+            row_id: Some(self.scan.row_id),
+            ranges,
+            term_conditions: Vec::new(),
+            is_backward: false,
+            filter: filter.into_iter().cloned().collect(),
+            is_unique: false,
+            expected_entry_count,
+        }
     }
 
     /// Returns the cost for one entry. The conditions are assumed to be equally selective.
@@ -279,9 +293,4 @@ impl<'a> ScanPlanner<'a> {
             self.planner.estimate_cost([condition]) + selectivity * later_cost
         })
     }
-}
-
-fn order_policies_first(mut filter: Vec<&Scalar>) -> Vec<Scalar> {
-    filter.sort_by_key(|condition| !condition.is_policy_filter());
-    filter.into_iter().cloned().collect()
 }

@@ -41,9 +41,11 @@ impl Planner<'_> {
         all_conditions: &[Scalar],
         goal: &Goal,
     ) -> SqlResult<PathSet> {
-        // A leaf has only a part of the row id.
-        let (late_conditions, conditions): (Vec<_>, Vec<_>) = (all_conditions.iter().cloned())
-            .partition(|condition| condition.reads_slot(|slot| slot == scan.row_id));
+        // A leaf has only a part of the row id. The policy filter ignores the value of that argument.
+        let (late_conditions, conditions): (Vec<_>, Vec<_>) =
+            all_conditions.iter().cloned().partition(|condition| {
+                !condition.is_policy_filter() && condition.reads_slot(|slot| slot == scan.row_id)
+            });
         let mut leaf_goal = goal.translate_ranking(|key| {
             scan.row.find_column_index(key.as_slot().filter(|_| !goal.is_grouping)?)?;
             Some(key.clone())

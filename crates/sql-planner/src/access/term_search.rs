@@ -91,22 +91,10 @@ impl ScanPlanner<'_> {
             + cost::CLUSTERED_ROW_LOOKUP
             + self.planner.estimate_cost(conditions.iter().copied());
         let estimate = Estimate::new(entry_count, startup_cost, 0.0).add_row_cost(row_cost);
-        let columns = self
-            .list_used_columns()
-            .into_iter()
-            .map(|index| (index, self.scan.row.get_slot(index)));
+        let ranges = KeyRanges { prefix: operands, ..KeyRanges::default() };
         let scan = TableScan {
-            table_id: self.table.id,
-            alias: self.planner.aliases.get(&self.scan.row_id).cloned(),
-            index_id: Some(index.id),
-            columns: columns.collect(),
-            row_id: Some(self.scan.row_id),
-            ranges: KeyRanges { prefix: operands, ..KeyRanges::default() },
             term_conditions,
-            is_backward: false,
-            filter: conditions.iter().copied().cloned().collect(),
-            is_unique: false,
-            expected_entry_count: entry_count,
+            ..self.create_scan(Some(index.id), ranges, conditions.to_vec(), entry_count)
         };
         let create_node = move || NodeKind::Scan(Box::new(scan.clone()));
         Ok(Some(Path::new(estimate.with_row_count(row_count.min(entry_count)), create_node)))

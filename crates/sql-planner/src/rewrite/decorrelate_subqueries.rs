@@ -2,6 +2,7 @@
 
 use celldb_sql_types::SqlResult;
 
+use super::push_down_filters::push_down_filter;
 use super::simplify_expressions;
 use crate::logical::{Logical, Member, Operator, Subquery};
 use crate::optimize::MAX_JOIN_MEMBER_COUNT;
@@ -13,9 +14,22 @@ pub(super) fn decorrelate_subqueries(tree: &mut Logical, planner: &mut Planner) 
     if let Operator::Filter(conditions) | Operator::Join { conditions, .. } = &tree.operator
         && conditions.iter().any(Scalar::has_subplan)
     {
-        convert_conditions(tree, planner)?;
+        if !planner.is_ordered(tree) {
+            convert_conditions(tree, planner)?;
+        } else if is_above_projection_or_sort(tree) {
+            // A join would lose the order. Conditions that cannot move below the sort stay subplans.
+            push_down_filter(tree);
+        }
     }
     tree.inputs.iter_mut().try_for_each(|input| decorrelate_subqueries(input, planner))
+}
+
+/// A filter that moves through these operators is not copied.
+fn is_above_projection_or_sort(mut tree: &Logical) -> bool {
+    while let Operator::Filter(_) = tree.operator {
+        tree = &tree.inputs[0];
+    }
+    matches!(tree.operator, Operator::Project(_) | Operator::Sort(_))
 }
 
 fn convert_conditions(tree: &mut Logical, planner: &mut Planner) -> SqlResult<()> {

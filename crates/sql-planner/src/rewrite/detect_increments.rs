@@ -62,7 +62,9 @@ fn convert_update(
         Some(scan.row.get_slot(index))
     };
     let is_key_value = |value: &Scalar| {
-        !value.reads_slot(|slot| find_key_slot(slot).is_none()) && !value.may_read_tables()
+        !value.reads_slot(|slot| find_key_slot(slot).is_none())
+            && !value.may_read_tables()
+            && !value.is_volatile()
     };
     if has_dependents(table, &assigned_ids, planner.request.catalog)
         || !target.rules.policy_checks.is_empty()
@@ -127,7 +129,7 @@ fn convert_update(
 fn find_key_columns(table: &Table, scan: &Scan, conditions: &[Scalar]) -> Option<Vec<usize>> {
     let find_column = |condition: &Scalar| {
         let is_key_test = |(_, operator, value): &(_, Comparison, &Scalar)| {
-            *operator == Comparison::Equal && is_independent(value) && !value.is_volatile()
+            *operator == Comparison::Equal && is_independent(value)
         };
         scan.row
             .find_column_index(condition.list_comparison_forms().find(is_key_test)?.0.as_slot()?)
@@ -158,8 +160,9 @@ fn has_dependents(table: &Table, column_ids: &[ColumnId], catalog: &Catalog) -> 
         })
 }
 
+/// An increment computes its operands before its lock, so their values must not depend on that time.
 fn is_independent(value: &Scalar) -> bool {
-    !value.reads_slot(|_| true) && !value.may_read_tables()
+    !value.reads_slot(|_| true) && !value.may_read_tables() && !value.is_volatile()
 }
 
 struct OperandExtractor<'a> {

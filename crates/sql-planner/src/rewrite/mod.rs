@@ -30,10 +30,15 @@ use crate::logical::{Logical, Operator};
 use crate::plan::{Conditions, Projection, Scalar};
 use crate::planner::Planner;
 use crate::scalar_analysis::{MAX_COPIED_NODE_COUNT, Substitution};
+use crate::verification::verify_order_is_kept;
 
 /// Rewrites a tree whose results are already in `planner.used_slots`.
 pub(crate) fn rewrite_tree(tree: &mut Logical, planner: &mut Planner) -> SqlResult<()> {
     simplify_expressions(tree, planner)?;
+    verify_order_is_kept(tree, |tree| rewrite_operators(tree, planner))
+}
+
+fn rewrite_operators(tree: &mut Logical, planner: &mut Planner) -> SqlResult<()> {
     if planner.request.options.enable_decorrelation {
         decorrelate_subqueries::decorrelate_subqueries(tree, planner)?;
     }

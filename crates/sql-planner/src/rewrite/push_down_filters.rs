@@ -1,6 +1,7 @@
 //! Moves each condition to the lowest operator at which it has the same effect.
 
-use celldb_sql_types::{SqlResult, Volatility};
+use celldb_sql_binder::routine::internal;
+use celldb_sql_types::{SqlResult, Type, Volatility};
 
 use super::reduce_outer_joins::reduce_outer_joins;
 use super::{apply_top_down, can_substitute, create_substitution};
@@ -44,6 +45,7 @@ fn push_through_operator(tree: &mut Logical, conditions: &mut Conditions) {
     let selects_groups = |condition: &Scalar, keys: &[Slot]| {
         !condition.is_volatile()
             && !condition.reads_slot(|slot| local_slots.contains(&slot) && !keys.contains(&slot))
+            && !may_split_equal_values(condition, &local_slots)
     };
     let rename = |mut conditions: Conditions, from: &[Slot], to: &[Slot]| {
         let find_slot = |slot| Some(to[from.iter().position(|&other| other == slot)?]);
@@ -96,13 +98,26 @@ fn push_through_operator(tree: &mut Logical, conditions: &mut Conditions) {
             ..
         } if tree.inputs.iter().any(Logical::is_volatile) => return,
         Operator::Combine {
-            kind: CombineKind::Append | CombineKind::SetOperation { .. },
+            kind: kind @ (CombineKind::Append | CombineKind::SetOperation { .. }),
             sources,
             columns,
         } => {
             const MAX_TOTAL_NODE_COUNT: usize = 100_000;
+            // `EXCEPT` removes rows, for which a call could fail.
+            let calls_routine = |node: &Scalar| {
+                matches!(node.kind, ScalarKind::Call { .. } | ScalarKind::Subplan { .. })
+                    && node.reads_any(&local_slots)
+            };
+            let keeps_result = |condition: &Scalar| match *kind {
+                CombineKind::SetOperation { is_intersection, .. } => {
+                    !may_split_equal_values(condition, &local_slots)
+                        && (is_intersection || !condition.contains(&calls_routine))
+                }
+                _ => true,
+            };
             let moved = extract(&|condition| {
                 !condition.is_volatile()
+                    && keeps_result(condition)
                     && condition.count_nodes() * local_slots.len() <= MAX_TOTAL_NODE_COUNT
             });
             for (input, source) in tree.inputs.iter_mut().zip(&*sources) {
@@ -113,6 +128,64 @@ fn push_through_operator(tree: &mut Logical, conditions: &mut Conditions) {
         _ => return,
     };
     tree.inputs[0].add_filter(moved);
+}
+
+/// Returns false only if `scalar` has the same result for all values of `slots` that are equal, such
+/// as 1.0 and 1.00. Otherwise a filter below a grouping would remove only a part of a group.
+fn may_split_equal_values(scalar: &Scalar, slots: &SlotSet) -> bool {
+    let compares_operands = match &scalar.kind {
+        ScalarKind::Slot(slot) => {
+            return slots.contains(slot) && !has_identical_equal_values(scalar.data_type);
+        }
+        ScalarKind::Compare { .. }
+        | ScalarKind::CompareRows { .. }
+        | ScalarKind::IsDistinct { .. }
+        | ScalarKind::IsNull(_)
+        | ScalarKind::InList { .. }
+        | ScalarKind::InArray { .. } => true,
+        // This cast removes the padding.
+        ScalarKind::Call { callee, .. } => {
+            callee.get_name() == internal::CAST.name
+                && (callee.argument_types[0], scalar.data_type) == (Type::Bpchar, Type::Text)
+        }
+        _ => false,
+    };
+    let mut may_split = false;
+    scalar.visit_operands(&mut |operand| {
+        let is_compared_slot = compares_operands && operand.as_slot().is_some();
+        may_split = may_split || (!is_compared_slot && may_split_equal_values(operand, slots));
+    });
+    may_split
+}
+
+fn has_identical_equal_values(data_type: Type) -> bool {
+    use Type::*;
+    let element_type = data_type.get_element_type().unwrap_or(data_type);
+    element_type.is_integer()
+        || element_type.is_object_id()
+        || matches!(
+            element_type,
+            Bool | Text
+                | Varchar
+                | Char
+                | Name
+                | Bytea
+                | Uuid
+                | Inet
+                | Enum(_)
+                | Tid
+                | Xid8
+                | PgLsn
+                | Date
+                | Time
+                | Timestamp
+                | Timestamptz
+                | Int4Range
+                | Int8Range
+                | TsRange
+                | TstzRange
+                | DateRange
+        )
 }
 
 /// Moves the conditions of a join that concern one input into that input.

@@ -1,5 +1,6 @@
 //! Expressions and their subqueries.
 
+use celldb_sql_binder::routine::access::POLICY_FILTER;
 use celldb_sql_binder::tree::{ColumnRef, Expr, ExprKind, Field, Query};
 use celldb_sql_types::{SqlError, SqlResult, Value, Volatility, count_steps};
 
@@ -23,6 +24,9 @@ impl<'a> Translator<'a, '_> {
                 let arguments = self.translate_list(arguments)?;
                 if let Some(value) = self.inline_call(callee, &arguments)? {
                     return Ok(value.with_type(data_type));
+                }
+                if callee.get_name() == POLICY_FILTER.name {
+                    self.planner.protected_row_ids.extend(arguments[1].as_slot());
                 }
                 ScalarKind::Call { callee: callee.clone(), arguments }
             }
