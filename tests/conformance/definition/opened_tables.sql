@@ -146,6 +146,28 @@ INSERT INTO batch VALUES (1);
 SELECT * FROM batch;
 DROP TABLE batch;
 
+-- kind: deferred_exclusion
+CREATE TABLE prices (id int, valid int4range, amount int, EXCLUDE USING gist (valid WITH &&) DEFERRABLE);
+INSERT INTO prices VALUES (1, '[1,100)', 5);
+CREATE FUNCTION delete_free_prices() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM prices WHERE amount = 0; RETURN NULL; END';
+CREATE TRIGGER clean_up AFTER INSERT ON prices FOR EACH ROW EXECUTE FUNCTION delete_free_prices();
+-- error: 23P01
+INSERT INTO prices VALUES (2, '[30,40)', 7), (3, '[10,20)', 0);
+-- error: 23P01
+INSERT INTO prices VALUES (2, '[30,40)', 7), (3, '[20,25)', 0), (4, '[10,20)', 0), (5, 'empty', 0);
+INSERT INTO prices VALUES (2, '[130,140)', 7), (3, '[20,25)', 0), (4, '[10,20)', 0);
+SELECT * FROM prices ORDER BY id;
+
+-- kind: early_refusals
+CREATE MATERIALIZED VIEW due_amounts AS SELECT 30 AS amount;
+-- error: 42809
+SELECT * FROM (SELECT * FROM due_amounts) AS due FOR SHARE;
+-- error: 22005
+CREATE FUNCTION get_rate() RETURNS int LANGUAGE plpgsql AS 'DECLARE rate CONSTANT int := 2; BEGIN rate := 3; RETURN rate; EXCEPTION WHEN OTHERS THEN RETURN 0; END';
+-- error: 22005
+DO '<<top>> DECLARE rate CONSTANT int := 2; BEGIN SELECT 3 INTO top.rate; EXCEPTION WHEN OTHERS THEN NULL; END';
+DO 'DECLARE rate CONSTANT int := 2; BEGIN FOR rate IN 1..2 LOOP rate := 3; END LOOP; DECLARE rate int; BEGIN rate := 4; END; END';
+
 -- kind: privileges
 CREATE ROLE clerk;
 GRANT CREATE ON SCHEMA public TO clerk;
@@ -166,7 +188,21 @@ GRANT SELECT, UPDATE ON invoker_secrets, owner_secrets TO clerk;
 CREATE TABLE events (year int, note text NOT NULL) PARTITION BY LIST (year);
 CREATE TABLE old_events PARTITION OF events DEFAULT;
 ALTER TABLE events OWNER TO clerk;
+CREATE TABLE wallets (pins int[], sides pair, note text);
+GRANT UPDATE, INSERT (note) ON wallets TO clerk;
 SET ROLE clerk;
+UPDATE wallets SET pins[1] = 5, pins[2] = 6, sides.debit = 1;
+-- error: 42501
+UPDATE wallets SET pins[1] = pins[2];
+-- error: 42501
+UPDATE wallets SET pins[length(note)] = 1;
+-- error: 42501
+UPDATE wallets SET sides.debit = (sides).credit;
+-- error: 42501
+UPDATE wallets SET (note, pins) = (SELECT note, NULL::int[]);
+-- error: 42501
+-- stdin: ""
+COPY wallets (pins) FROM STDIN;
 -- error: 42501
 TRUNCATE other_orders CASCADE;
 -- error: 42501

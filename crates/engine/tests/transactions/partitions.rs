@@ -189,3 +189,30 @@ fn frees_dropped_partition_later_also_after_takeover() {
         });
     }
 }
+
+#[test]
+fn detach_waits_for_deferred_check_of_deleted_referenced_row() {
+    run_at_both_levels(|fixture, begin| {
+        fixture.connect().run_all(
+            "ALTER TABLE ledger ADD FOREIGN KEY (id) REFERENCES accounts INITIALLY DEFERRED",
+        );
+        let [deleter] = fixture.begin(&format!("{begin}; DELETE FROM accounts WHERE id = 2"));
+        let detach = fixture.connect().start_blocked("ALTER TABLE ledger DETACH PARTITION second");
+        assert_eq!(deleter.run("COMMIT"), "23503");
+        assert_eq!(detach.finish(), "ALTER TABLE");
+    });
+}
+
+#[test]
+fn older_transaction_checks_deferred_key_of_detached_partition() {
+    run_at_both_levels(|fixture, begin| {
+        fixture.connect().run_all(
+            "ALTER TABLE ledger ADD FOREIGN KEY (id) REFERENCES accounts INITIALLY DEFERRED",
+        );
+        let [deleter, writer] = fixture.begin(&format!("{begin}; SELECT FROM accounts"));
+        writer.run_all("UPDATE accounts SET balance = 0 WHERE id = 1");
+        assert_eq!(fixture.run("ALTER TABLE ledger DETACH PARTITION second"), "ALTER TABLE");
+        deleter.run_all("DELETE FROM accounts WHERE id = 2");
+        assert_eq!(deleter.run("COMMIT"), "23503");
+    });
+}

@@ -273,3 +273,26 @@ fn rollback_after_a_concurrent_unique_index_commits_no_duplicate() {
         });
     }
 }
+
+#[test]
+fn pending_increment_is_checked_against_an_index_that_a_later_increment_has_adopted() {
+    for begin in ["BEGIN", BEGIN_READ_COMMITTED] {
+        run_test(move |fixture| {
+            fixture.connect().run_all(
+                "CREATE TABLE notes (id int PRIMARY KEY, code int, size int);
+                INSERT INTO notes VALUES (1, 1, 0), (2, 2, 0), (3, 3, 0)",
+            );
+            let [holder] = fixture.begin("BEGIN; INSERT INTO notes VALUES (9, 9)");
+            let build = fixture.connect().start_blocked(CREATE_INDEX);
+            let [writer] = fixture.begin(begin);
+            writer.run_all(
+                "UPDATE notes SET size = abs(size) WHERE id = 3; UPDATE notes SET code = code + 1 WHERE id = 1",
+            );
+            holder.run_all("COMMIT");
+            assert_eq!(build.finish(), "CREATE INDEX");
+            writer.run_all("UPDATE notes SET size = size + 5 WHERE id = 3");
+            assert_eq!(writer.run("COMMIT"), "40001");
+            assert_eq!(fixture.run("SELECT code FROM notes ORDER BY id"), "1, 2, 3, 9");
+        });
+    }
+}

@@ -41,20 +41,19 @@ impl AccessState {
 
 /// The columns that some expressions read, each with its source.
 #[derive(Default)]
-struct ColumnReads(Vec<ColumnRef>);
+pub(super) struct ColumnReads(pub Vec<ColumnRef>);
 
 impl ColumnReads {
     fn add_node(&mut self, node: &Expr) {
         self.0.extend(node.as_column());
     }
 
-    fn add_exprs<'e>(&mut self, exprs: impl IntoIterator<Item = &'e Expr>) {
+    pub fn add_exprs<'e>(&mut self, exprs: impl IntoIterator<Item = &'e Expr>) {
         exprs.into_iter().for_each(|expr| expr.visit(&mut |node| self.add_node(node)));
     }
 
     fn add_set_clause(&mut self, set: &SetClause) {
-        self.add_exprs(set.row_values.iter().map(|(_, value)| value));
-        self.add_exprs(set.assignments.iter().map(|assignment| &assignment.value));
+        self.0.extend(&set.explicit_reads);
     }
 
     /// Returns the columns of the relation `object` that are read through `sources`.

@@ -1,5 +1,6 @@
 //! Binding of `FOR UPDATE` and its weaker forms.
 
+use celldb_sql_catalog::Table;
 use celldb_sql_parser::ast::{self, JoinKind, LockStrength, WaitPolicy};
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
@@ -80,6 +81,14 @@ impl Binder<'_> {
                 Err(SqlError::unsupported("FOR UPDATE on the nullable side of an outer join"))
             }
             (Some((strength, wait_policy)), &mut FromItem::Table { id: source, table_id }) => {
+                if let Table { name, materialization: Some(_), .. } =
+                    self.catalog.get_table(table_id)?
+                {
+                    return Err(sql_error!(
+                        WRONG_OBJECT_TYPE,
+                        "cannot lock rows in materialized view \"{name}\""
+                    ));
+                }
                 self.findings.locks_rows = true;
                 self.findings.tables.locked.insert(table_id);
                 let rowid = Expr::from_column(source, Field::Rowid, Type::Int8, false);

@@ -4,6 +4,7 @@ use celldb_sql_catalog::{Column, ColumnDefault, Relation, ResultColumn, Table};
 use celldb_sql_parser::ast::{self, ColumnName, ExprKind as Syntax, QualifiedName, SelectItem};
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
+use super::access::ColumnReads;
 use super::call::create_internal_call;
 use super::expression::create_scalar_subquery;
 use super::record::select_field;
@@ -170,7 +171,9 @@ impl<'a> Binder<'a> {
                 }
             }
         }
-        let mut assignments = self.bind_element_assignments(table, syntax)?;
+        let mut reads = ColumnReads::default();
+        reads.add_exprs(row_values.iter().map(|(_, value)| value));
+        let mut assignments = self.bind_element_assignments(table, syntax, &mut reads)?;
         for (name, value) in values {
             let column_index = resolve_target_column(table, name)?;
             if assignments.iter().any(|assignment| assignment.column_index == column_index) {
@@ -182,11 +185,12 @@ impl<'a> Binder<'a> {
             }
             let value =
                 self.bind_new_value(&table.columns[column_index], value).locate(name.position)?;
+            reads.add_exprs([&value]);
             assignments.push(Assignment { column_index, value });
         }
         // Volatile values are computed in the order of the columns.
         assignments.sort_by_key(|assignment| assignment.column_index);
-        Ok(SetClause { row_values, assignments })
+        Ok(SetClause { row_values, assignments, explicit_reads: reads.0 })
     }
 
     pub(super) fn bind_value_or_default(&mut self, value: &ast::Expr) -> SqlResult<Option<Expr>> {

@@ -5,6 +5,7 @@ use celldb_sql_catalog::{Column, Table};
 use celldb_sql_parser::ast;
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
+use super::access::ColumnReads;
 use super::call::{create_internal_call, create_record};
 use super::modification::resolve_target_column;
 use super::record::select_field;
@@ -16,11 +17,13 @@ use crate::tree::{Assignment, Expr, SourceId};
 const MAX_ASSIGNMENT_COUNT: usize = 100;
 
 impl Binder<'_> {
-    /// Returns one assignment for each column of which `syntax` assigns elements.
+    /// Returns one assignment for each column of which `syntax` assigns elements. Adds the
+    /// columns that the subscripts and the values use to `reads`.
     pub(super) fn bind_element_assignments(
         &mut self,
         table: &Table,
         syntax: &[ast::Assignment],
+        reads: &mut ColumnReads,
     ) -> SqlResult<Vec<Assignment>> {
         let (mut assignments, mut assignment_count) = (Vec::<Assignment>::new(), 0);
         for assignment in syntax {
@@ -45,10 +48,10 @@ impl Binder<'_> {
             let column = &table.columns[column_index];
             let changed = match assignment {
                 ast::Assignment::Element { subscripts, .. } => {
-                    self.bind_changed_container(column, container, subscripts, value)
+                    self.bind_changed_container(column, container, subscripts, value, reads)
                 }
                 ast::Assignment::Field { field, .. } => {
-                    self.bind_changed_record(column, container, field, value)
+                    self.bind_changed_record(column, container, field, value, reads)
                 }
                 _ => continue,
             };
@@ -67,6 +70,7 @@ impl Binder<'_> {
         record: Expr,
         field_name: &str,
         value: &ast::Expr,
+        reads: &mut ColumnReads,
     ) -> SqlResult<Expr> {
         let name = &column.name;
         let composite = self.catalog.find_composite(column.get_type()).ok_or_else(|| {
@@ -87,6 +91,7 @@ impl Binder<'_> {
                 let value = self.bind_value_or_default(value)?;
                 let value =
                     value.ok_or_else(|| SqlError::unsupported("setting a field to DEFAULT"))?;
+                reads.add_exprs([&value]);
                 self.coerce_to_column(value, field)?
             } else {
                 select_field(self.copy_expr(&record)?, index, field.get_type())
@@ -102,6 +107,7 @@ impl Binder<'_> {
         container: Expr,
         subscripts: &[ast::Expr],
         value: &ast::Expr,
+        reads: &mut ColumnReads,
     ) -> SqlResult<Expr> {
         let data_type = column.data_type;
         let (builtin, element_type, subscripts) = match (data_type.get_element_type(), subscripts) {
@@ -123,6 +129,7 @@ impl Binder<'_> {
         };
         let value = self.bind_value_or_default(value)?;
         let value = value.ok_or_else(|| SqlError::unsupported("setting an element to DEFAULT"))?;
+        reads.add_exprs(subscripts.iter().chain([&value]));
         let element = Column::new(column.id, &column.name, element_type, column.type_modifier);
         let mut arguments = vec![container, self.coerce_to_column(value, &element)?];
         arguments.extend(subscripts);

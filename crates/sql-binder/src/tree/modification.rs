@@ -9,7 +9,7 @@ use std::sync::Arc;
 use celldb_sql_catalog::{Oid, ResultColumn};
 use celldb_sql_types::{SqlError, sql_error};
 
-use super::{CommonTable, Expr, FromItem, Query, SourceId, TableLockMode};
+use super::{ColumnRef, CommonTable, Expr, FromItem, Query, SourceId, TableLockMode};
 
 #[derive(Clone, Debug)]
 pub struct Modification {
@@ -72,6 +72,9 @@ pub struct SetClause {
     pub row_values: Vec<(SourceId, Expr)>,
     /// In the order of the columns.
     pub assignments: Vec<Assignment>,
+    /// The columns that the text of the clause reads. The assignment of an element or a field also
+    /// reads its own column, which needs no privilege.
+    pub explicit_reads: Vec<ColumnRef>,
 }
 
 #[derive(Clone, Debug)]

@@ -80,11 +80,13 @@ impl SchemaEditor<'_> {
         self.edit_catalog().put_object(Object::Function(function));
         self.set_security_options(id, [(celldb_sql_parser::ast::SecurityOption::Definer, false)]);
         self.set_function_security(id, &definition.options);
-        if definition.language == Language::Sql
-            && !is_polymorphic
-            && self.host.get_setting("check_function_bodies").as_deref() != Some("off")
-        {
-            check_sql_function(self.catalog.get_function(id)?, &self.create_environment())?;
+        if self.host.get_setting("check_function_bodies").as_deref() == Some("off") {
+            return Ok(());
+        }
+        let function = self.catalog.get_function(id)?;
+        function.body.tree.check_assignments()?;
+        if definition.language == Language::Sql && !is_polymorphic {
+            check_sql_function(function, &self.create_environment())?;
         }
         Ok(())
     }

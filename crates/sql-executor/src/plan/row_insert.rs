@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use celldb_sql_parser::ast::{self, ColumnName, CopyTarget, Statement};
+use celldb_sql_parser::ast::{self, ColumnName, CopyTarget, Privileges, Statement};
 use celldb_sql_parser::parse_query;
 use celldb_sql_types::{SqlError, SqlResult, Type};
 
@@ -51,6 +51,18 @@ pub(super) fn compile_completion(
     copy: &CopyTarget,
     catalog: &Arc<Catalog>,
 ) -> SqlResult<Arc<Plan>> {
+    // The insert lists no column, so its own check would accept the privilege on any.
+    let table = Binder::new(catalog, Parameters::default()).resolve_target(&copy.table)?;
+    let columns = copy.columns.iter().filter_map(|column| table.find_column(&column.name));
+    let column_ids = Vec::from_iter(columns.map(|column| column.id));
+    if !catalog.has_column_privilege(
+        catalog.get_role_id(),
+        table.id,
+        Privileges::INSERT,
+        &column_ids,
+    ) {
+        return Err(catalog.create_privilege_error(table.id));
+    }
     let source = Some(parse_query("SELECT WHERE false")?);
     let insert =
         ast::Insert { columns: Vec::new(), source, copy_filter: None, ..create_insert(copy) };

@@ -64,6 +64,7 @@ pub(crate) fn run_anonymous_block(
     mode: CallMode,
     environment: &Environment,
 ) -> SqlResult<CallOutcome> {
+    body.check_assignments()?;
     let mut memory = WorkingMemory::default();
     memory.resize(body.byte_count)?;
     let mut interpreter = Interpreter::new(environment, body, None);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use celldb_sql_catalog::Oid;
 use celldb_sql_parser::ast::Deferral;
 use celldb_sql_types::SqlResult;
-use celldb_transaction::Command;
+use celldb_transaction::{Command, TableLock, TableLockMode};
 
 use super::event_log::{Event, EventKind};
 use super::event_queue::EventQueue;
@@ -88,6 +88,11 @@ pub(super) fn defer_event(event: &Event, environment: &Environment) -> SqlResult
     let constraint = find_constraint(&header, environment.catalog)
         .filter(|_| header.kind == EventKind::ReferencedKey);
     let written_table_id = constraint.map_or(header.table_id, |(_, key)| key.referenced_table_id);
+    // The check searches the partitions that the table has then, so none may leave it meanwhile.
+    if let Some((table, _)) = constraint.filter(|(table, _)| table.is_partitioned()) {
+        let lock = TableLock { table_id: table.id, mode: TableLockMode::RowShare };
+        environment.store.lock_table(lock, true)?;
+    }
     let mut state = borrow_constraints(environment);
     state.pending_constraints.insert((header.owner_id, written_table_id), header.deferral);
     state.deferred_events.push(

@@ -169,7 +169,11 @@ impl EventQueue {
                         .is_some_and(|timing| timing.is_deferred(owner_id, deferral)) => {}
                     EventKind::RowMove => {}
                     EventKind::ExclusionKey => {
-                        exclusion_checker.handle_event(&event, environment)?
+                        // The pending triggers may still remove that row, so its check comes last.
+                        if let Some(key) = exclusion_checker.handle_event(&event, environment)? {
+                            let space = &environment.state.space;
+                            self.push(event.header, std::iter::empty(), key.iter(), space)?
+                        }
                     }
                     EventKind::StatementTrigger if self.is_replaced(&event) => {}
                     EventKind::RowTrigger | EventKind::StatementTrigger => {

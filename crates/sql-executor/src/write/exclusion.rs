@@ -52,7 +52,12 @@ pub(super) struct ExclusionChecker {
 }
 
 impl ExclusionChecker {
-    pub fn handle_event(&mut self, event: &Event, environment: &Environment) -> SqlResult<()> {
+    /// Returns a key that must be checked again. See [`ExclusionRule::check_written_key`].
+    pub fn handle_event(
+        &mut self,
+        event: &Event,
+        environment: &Environment,
+    ) -> SqlResult<Option<Vec<Value>>> {
         let EventHeader { owner_id, table_id, .. } = event.header;
         let is_owner = |index: &Index| {
             index.constraint.as_ref().is_some_and(|constraint| constraint.id == owner_id)
@@ -68,7 +73,7 @@ impl ExclusionChecker {
             )?);
         }
         let rule = self.rules.iter().find(|rule| is_owner(&rule.index));
-        rule.map_or(Ok(()), |rule| rule.check_written_key(event.new_values, environment))
+        rule.map_or(Ok(None), |rule| rule.check_written_key(event.new_values, environment))
     }
 }
 
@@ -163,6 +168,20 @@ impl ExclusionRule {
         Ok(true)
     }
 
+    /// Returns the bound of the rows that equal `key` in the keys that are compared with `=`.
+    fn get_group_bound<'k>(&self, key: &'k [Value]) -> Bound<&'k [Value]> {
+        match &key[..self.prefix_length] {
+            [] => Bound::Unbounded,
+            prefix => Bound::Included(prefix),
+        }
+    }
+
+    /// Returns whether the constraint keeps the ranges of a group disjoint. If any two overlap, then two
+    /// neighbors in the index do, so a row is compared only with its neighbors.
+    fn has_disjoint_ranges(&self) -> bool {
+        matches!(self.operators[..], [Some(Function { name: "&&", .. })])
+    }
+
     /// Returns a row of the newest state, other than `own_id`, that conflicts with `key`.
     fn search_conflict(
         self: &Arc<Self>,
@@ -174,12 +193,7 @@ impl ExclusionRule {
         let command = environment.store.begin_command(kind, &[], environment)?;
         let filter = Rc::new(ConflictFilter { rule: Arc::clone(self), key: key.to_vec() });
         let mut cursor = environment.store.open_cursor(&command, &self.scan, Some(filter))?;
-        let group = match &key[..self.prefix_length] {
-            [] => Bound::Unbounded,
-            prefix => Bound::Included(prefix),
-        };
-        // The ranges of a group are then disjoint, so only the two neighbors of `key` can overlap it.
-        let is_disjoint = matches!(self.operators[..], [Some(Function { name: "&&", .. })]);
+        let (group, is_disjoint) = (self.get_group_bound(key), self.has_disjoint_ranges());
         let searches = match is_disjoint {
             true => vec![
                 (KeyRange { start: Bound::Included(key), end: group }, Direction::Forward),
@@ -256,24 +270,37 @@ impl ExclusionRule {
         Ok(self.find_conflict(&key, &|| Ok(Some(None)), true, command, environment)?.is_some())
     }
 
-    /// Tests one of the rows that have `key`, if any still has it.
+    /// Tests one of the rows that have `key`. If none has it any more, the removed row may have stood
+    /// between its successor and a range that overlaps both, so this returns the successor's key.
     fn check_written_key(
         self: &Arc<Self>,
         key: &[Value],
         environment: &Environment,
-    ) -> SqlResult<()> {
+    ) -> SqlResult<Option<Vec<Value>>> {
         let begin_command =
             || environment.store.begin_command(CommandKind::Constraint, &[], environment);
-        let find_own_id = &|| {
+        let find_first_row = |range| {
             let mut cursor = environment.store.open_cursor(&begin_command()?, &self.scan, None)?;
-            cursor.seek(KeyRange::from_prefix(key), Direction::Forward, environment)?;
+            cursor.seek(range, Direction::Forward, environment)?;
             let mut row = vec![Value::Null; self.scan.table.columns.len()];
-            Ok(cursor.fetch_row(&mut row, environment)?.map(Some))
+            Ok(cursor.fetch_row(&mut row, environment)?.map(|row_id| (row_id, row)))
+        };
+        let is_removed = Cell::new(false);
+        let find_own_id = &|| {
+            let row: SqlResult<_> = find_first_row(KeyRange::from_prefix(key));
+            let row_id = row?.map(|(row_id, _)| Some(row_id));
+            is_removed.set(row_id.is_none());
+            Ok(row_id)
         };
         self.raise_violation(
             self.find_conflict(key, find_own_id, false, &begin_command()?, environment)?,
             environment,
-        )
+        )?;
+        if !is_removed.get() || !self.has_disjoint_ranges() {
+            return Ok(None);
+        }
+        let later_keys = KeyRange { start: Bound::Excluded(key), end: self.get_group_bound(key) };
+        find_first_row(later_keys)?.map_or(Ok(None), |(_, row)| self.compute_key(&row, environment))
     }
 
     /// `find_own_id` returns `None` if the row with `key` is gone, and otherwise its id if it has one.

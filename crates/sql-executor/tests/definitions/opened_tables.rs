@@ -98,6 +98,16 @@ fn row_move_inside_referenced_partition_is_an_update() {
 }
 
 #[test]
+fn partition_key_expression_fixes_the_case_mapping() {
+    let mut session =
+        TestSession::new("CREATE TABLE payees (name text) PARTITION BY LIST (lower(name))");
+    let database_name = session.query_rows("SELECT current_database()").remove(0);
+    let text = format!("ALTER DATABASE {database_name} SET celldb.case_mapping = 'unicode'");
+    assert_fails(&mut session, &text, SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE);
+    session.query_rows(&format!("DROP TABLE payees; {text}"));
+}
+
+#[test]
 fn pending_events_prevent_detach_and_cascading_drop_of_column() {
     let mut session = TestSession::new(LEDGER);
     session.query_rows(

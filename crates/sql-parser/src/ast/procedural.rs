@@ -1,6 +1,6 @@
 //! The body of a function or of `DO`. A body in the language `sql` uses the same tree as PL/pgSQL.
 
-use celldb_sql_types::{Cost, SqlError, SqlResult, SqlState, drop_in_background};
+use celldb_sql_types::{Cost, SqlError, SqlResult, SqlState, drop_in_background, sql_error};
 
 use super::{QualifiedName, SessionStatement, Statement, TypeName};
 
@@ -15,8 +15,19 @@ pub struct Body {
     pub writes_rows: bool,
     /// The body has `EXECUTE`.
     pub has_dynamic_statement: bool,
+    /// The first variable that is assigned although it is `CONSTANT`. A stored body may have one.
+    pub assigned_constant: Option<String>,
     /// The approximate memory of `block`.
     pub byte_count: usize,
+}
+
+impl Body {
+    /// Refuses a new body for an error that its own handlers could catch at run time.
+    pub fn check_assignments(&self) -> SqlResult<()> {
+        self.assigned_constant.as_ref().map_or(Ok(()), |name| {
+            Err(sql_error!(ERROR_IN_ASSIGNMENT, "variable \"{name}\" is declared CONSTANT"))
+        })
+    }
 }
 
 impl Drop for Body {

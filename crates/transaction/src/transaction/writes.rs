@@ -164,7 +164,16 @@ impl Transaction {
             stored_row: change.old_row,
             new_row: change.new_row,
         };
-        self.writes.borrow().open_table(table).borrow_mut().add_write(write);
+        let writes = self.writes.borrow().open_table(table);
+        let writes = &mut *writes.borrow_mut();
+        // A pending increment can have an older schema, and has then claimed no key of a later index.
+        if !Arc::ptr_eq(&writes.table, table) {
+            let indexes = writes.table.indexes.iter();
+            let late_indexes =
+                indexes.filter(|late| table.indexes.iter().all(|own| own.id != late.id));
+            writes.late_indexes.extend(late_indexes.map(|index| (index.id, None)));
+        }
+        writes.add_write(write);
         Ok(())
     }
 

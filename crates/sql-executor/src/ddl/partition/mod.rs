@@ -14,8 +14,8 @@ use celldb_sql_binder::TableLockMode::{AccessExclusive, ShareRowExclusive};
 use celldb_sql_binder::partition::{MAX_LEAF_COUNT, is_hashable, list_key_types};
 use celldb_sql_catalog::{Item, Object, Oid, PartitionKey, PartitionParent, Relation, Table};
 use celldb_sql_parser::ast::{
-    ColumnDefinition, Deferral, LikeProperty, PartitionAction, PartitionBoundDefinition,
-    PartitionClauses, PartitionKeyDefinition, PartitionOf, PartitionStrategy, QualifiedName,
+    ColumnDefinition, LikeProperty, PartitionAction, PartitionBoundDefinition, PartitionClauses,
+    PartitionKeyDefinition, PartitionOf, PartitionStrategy, QualifiedName,
 };
 use celldb_sql_types::{SqlError, SqlResult, SqlState, sql_error};
 
@@ -241,7 +241,9 @@ impl SchemaEditor<'_> {
         }
         let table_id = table.id;
         self.lock_hierarchy(table_id)?;
-        self.finish_deferred_key_checks(parent)?;
+        // The deferred check of a removed referenced row would no longer search this partition.
+        (self.catalog.list_ancestors(parent).flat_map(|table| &table.foreign_keys))
+            .try_for_each(|key| self.check_not_pending(key.id, key.referenced_table_id))?;
         self.edit_catalog().update_table(table_id, |table| {
             table.partitioning.parent = None;
             Ok(())
@@ -254,17 +256,6 @@ impl SchemaEditor<'_> {
         for (referencing, key) in self.catalog.get_referencing_keys(parent_id) {
             self.open_dependent_table(referencing.id, ShareRowExclusive)?;
             self.check_unreferenced(self.get_table(table_id)?, referencing, key)?;
-        }
-        Ok(())
-    }
-
-    /// A deferred check for a removed referenced row searches the table that has the key, and would miss
-    /// a partition that has left `parent` by then. An immediate check holds a lock on that table.
-    fn finish_deferred_key_checks(&self, parent: &Table) -> SqlResult<()> {
-        let keys = self.catalog.list_ancestors(parent).flat_map(|table| &table.foreign_keys);
-        for key in keys.filter(|key| key.deferral != Deferral::NotDeferrable) {
-            self.check_not_pending(key.id, key.referenced_table_id)?;
-            self.lock_with_partitions(key.referenced_table_id, ShareRowExclusive)?;
         }
         Ok(())
     }

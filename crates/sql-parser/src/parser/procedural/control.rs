@@ -2,7 +2,7 @@
 
 use celldb_sql_types::{SqlResult, sql_error};
 
-use super::BodyParser;
+use super::{BodyParser, ScopedVariable};
 use crate::ast::procedural::{
     Block, Declaration, DeclaredType, Embedded, Instruction, LoopKind, Target, TransactionEnd,
 };
@@ -145,8 +145,14 @@ impl BodyParser<'_, '_> {
             LoopKind::Endless
         };
         self.sql.expect("loop")?;
+        let outer_count = self.variables.len();
+        if let LoopKind::Integers { variable, .. } = &kind {
+            let (label, name) = (label.clone(), variable.clone());
+            self.variables.push(ScopedVariable { label, name, is_constant: false });
+        }
         self.constructs.push((label.clone(), true));
         let instructions = self.parse_instructions()?;
+        self.variables.truncate(outer_count);
         self.constructs.pop();
         self.sql.expect_sequence(&["end", "loop"])?;
         self.sql.parse_optional_identifier()?;
@@ -154,6 +160,7 @@ impl BodyParser<'_, '_> {
     }
 
     fn parse_for(&mut self) -> SqlResult<LoopKind> {
+        let assigned_constant = self.assigned_constant.clone();
         let targets = self.parse_targets()?;
         self.sql.expect("in")?;
         let is_reverse = self.sql.accept("reverse");
@@ -161,6 +168,8 @@ impl BodyParser<'_, '_> {
         let ([Target { variable, field: None }], true) = (&targets[..], has_range) else {
             return Ok(LoopKind::Rows { targets, command: self.parse_command(&["loop"])? });
         };
+        // This loop declares its variable.
+        self.assigned_constant = assigned_constant;
         let first = self.parse_expression(&[".."])?;
         self.sql.expect("..")?;
         let last = self.parse_expression(&["by", "loop"])?;

@@ -25,6 +25,16 @@ struct BodyParser<'p, 'a> {
     /// See [`Body::assigned_fields`].
     assigned_fields: Option<Vec<String>>,
     has_dynamic_statement: bool,
+    /// The declared variables that are in scope, innermost last.
+    variables: Vec<ScopedVariable>,
+    /// See [`Body::assigned_constant`].
+    assigned_constant: Option<String>,
+}
+
+struct ScopedVariable {
+    label: Option<String>,
+    name: String,
+    is_constant: bool,
 }
 
 impl Parser<'_> {
@@ -41,6 +51,7 @@ impl Parser<'_> {
             assigned_fields: None,
             writes_rows: self.writes_rows,
             has_dynamic_statement: false,
+            assigned_constant: None,
             byte_count: self.estimate_tree_bytes(),
         })
     }
@@ -78,6 +89,8 @@ impl Parser<'_> {
             constructs: Vec::new(),
             assigned_fields: Some(Vec::new()),
             has_dynamic_statement: false,
+            variables: Vec::new(),
+            assigned_constant: None,
         };
         let label = parser.parse_label()?;
         let block = parser.parse_block(label)?;
@@ -87,6 +100,7 @@ impl Parser<'_> {
             name_priority: name_priority.unwrap_or_default(),
             assigned_fields: parser.assigned_fields,
             has_dynamic_statement: parser.has_dynamic_statement,
+            assigned_constant: parser.assigned_constant,
             writes_rows: self.writes_rows,
             byte_count: self.estimate_tree_bytes(),
         })
@@ -120,6 +134,14 @@ impl BodyParser<'_, '_> {
             }
         }
         self.sql.expect("begin")?;
+        let outer_count = self.variables.len();
+        self.variables.extend(declarations.iter().map(
+            |Declaration { name, is_constant, .. }| ScopedVariable {
+                label: label.clone(),
+                name: name.clone(),
+                is_constant: *is_constant,
+            },
+        ));
         self.constructs.push((label.clone(), false));
         let instructions = self.parse_instructions()?;
         let mut handlers = Vec::new();
@@ -129,6 +151,7 @@ impl BodyParser<'_, '_> {
             }
         }
         self.constructs.pop();
+        self.variables.truncate(outer_count);
         self.sql.expect("end")?;
         self.sql.parse_optional_identifier()?;
         Ok(Block { label, declarations, instructions, handlers })
@@ -211,6 +234,16 @@ impl BodyParser<'_, '_> {
             Target { variable, field: self.sql.parse_clause(&["."], Parser::parse_label)? };
 
         self.record_assignment(&target);
+        let variables = || self.variables.iter().rev();
+        let variable =
+            variables().find(|variable| variable.name == target.variable).or_else(|| {
+                variables().find(|ScopedVariable { label, name, .. }| {
+                    label.as_ref() == Some(&target.variable) && Some(name) == target.field.as_ref()
+                })
+            });
+        if let Some(ScopedVariable { name, is_constant: true, .. }) = variable {
+            self.assigned_constant.get_or_insert_with(|| name.clone());
+        }
         Ok(target)
     }
 
