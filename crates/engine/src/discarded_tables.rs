@@ -12,9 +12,7 @@ use celldb_sql_types::{SqlError, SqlResult, TimeZone};
 use tokio::time::sleep;
 
 use crate::database::DatabaseState;
-use crate::{
-    Isolation, Session, SessionContext, SettingsRestorer, TransactionOptions, run_coroutine,
-};
+use crate::{Isolation, Session, SessionContext, TransactionOptions, run_coroutine};
 
 /// Leaves the maintenance lock to the other statements of a migration, and separates failed attempts.
 const START_DELAY: Duration = Duration::from_secs(1);
@@ -102,10 +100,6 @@ impl SessionContext for InternalContext {
 
     fn set_setting(&self, name: &str, _: Option<&str>, _: bool) -> SqlResult<String> {
         Err(SqlError::internal(format!("an internal session cannot set {name}")))
-    }
-
-    fn save_settings(self: Rc<Self>) -> SettingsRestorer {
-        Box::new(|| {})
     }
 
     fn describe_activity(&self) -> Option<SessionActivity> {

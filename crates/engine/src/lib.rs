@@ -49,7 +49,7 @@ pub use log::{DatabaseLog, LogError, LogTraffic};
 pub use pages::{FIRST_PAGE_NUMBER, HEADER_PAGE_COUNT, has_unreclaimed_pages};
 pub use preemption::{is_in_host, is_running_sql_code, run_in_host};
 pub use receipts::{MAX_RECEIPT_RESULT_SIZE, Receipt, ReceiptStatus, remove_receipts};
-pub use session::{Session, SessionContext, SettingsRestorer};
+pub use session::{Session, SessionContext};
 pub use transaction::{
     Isolation, Portal, Savepoint, Transaction, TransactionOptions, read_clock, set_clock_correction,
 };

@@ -8,9 +8,9 @@ use std::time::Duration;
 use celldb_protocol::Lsn;
 use celldb_protocol::sequence_values::SequenceValues;
 use celldb_protocol::session::{RequestPoint, SavedLockKey};
-use celldb_sql_binder::{SessionActivity, SessionSignal, SettingDescription};
+use celldb_sql_binder::{SessionActivity, SessionSignal, SessionUser, SettingDescription};
 use celldb_sql_catalog::{OWNER_ROLE_ID, Oid};
-use celldb_sql_executor::{ExecutorState, Plan, RaiseLevel};
+use celldb_sql_executor::{ExecutorState, Plan, RaiseLevel, SavedSettings};
 use celldb_sql_types::{SqlError, SqlResult, TimeZone, Value};
 use celldb_transaction::locks::{Acquisition, Lock, LockOwner, LockTable, LockTarget};
 
@@ -24,9 +24,6 @@ use crate::session_changes::SessionChanges;
 use crate::storage::DatabaseStorage;
 use crate::transaction::TransactionContext;
 use crate::{Receipt, Transaction, TransactionOptions};
-
-/// Restores the settings that a session had when this was created.
-pub type SettingsRestorer = Box<dyn FnOnce()>;
 
 /// The settings and the identity of a client connection.
 pub trait SessionContext {
@@ -75,8 +72,10 @@ pub trait SessionContext {
     fn describe_settings(&self) -> Vec<SettingDescription>;
     /// Implements `set_config`, and returns the new value. A `value` of `None` resets the setting.
     fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String>;
-    /// Precedes the first `set_setting` of a statement that may restart.
-    fn save_settings(self: Rc<Self>) -> SettingsRestorer;
+    /// Precedes each `set_setting` that may have to be undone.
+    fn save_settings(self: Rc<Self>) -> SqlResult<Rc<dyn SavedSettings>> {
+        Err(SqlError::unsupported("changing a setting in a session without a client"))
+    }
     /// Returns the session's row of `pg_stat_activity` without its lock wait, or `None` if it has ended.
     fn describe_activity(&self) -> Option<SessionActivity>;
     /// Returns `false` for the read-only user.
@@ -91,7 +90,7 @@ pub trait SessionContext {
         Ok(Vec::new())
     }
     /// Returns the user of such a session. It may block.
-    fn find_detached_user(&self, _process_id: i32) -> SqlResult<Option<String>> {
+    fn find_detached_user(&self, _process_id: i32) -> SqlResult<Option<SessionUser>> {
         Ok(None)
     }
     /// Ends such a session, and returns whether it has been found earlier in this statement.

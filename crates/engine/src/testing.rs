@@ -276,10 +276,6 @@ impl SessionContext for TestContext {
         Err(SqlError::unsupported(name))
     }
 
-    fn save_settings(self: Rc<Self>) -> crate::SettingsRestorer {
-        Box::new(|| {})
-    }
-
     fn send_notice(&self, _notice: SqlError) {}
 
     fn send_raised(&self, _level: celldb_sql_executor::RaiseLevel, message: SqlError) {

@@ -50,11 +50,11 @@ impl Default for Usage {
 }
 
 fn measure_entry(entry: &StatementUsage) -> usize {
-    size_of::<StatementUsage>() + entry.user_name.len() + entry.text.len()
+    size_of::<StatementUsage>() + entry.text.len()
 }
 
 impl StatementTable {
-    fn add_call(&mut self, user_name: &str, text: &str, time: Duration, row_count: u64) {
+    fn add_call(&mut self, user_id: u32, text: &str, time: Duration, row_count: u64) {
         if self.byte_count > MAX_STATEMENT_BYTES {
             let mut entries = Vec::from_iter(self.entries.drain());
             entries
@@ -64,9 +64,9 @@ impl StatementTable {
             self.entries.extend(entries);
         }
         let entry =
-            self.entries.entry(FxBuildHasher.hash_one((user_name, text))).or_insert_with(|| {
+            self.entries.entry(FxBuildHasher.hash_one((user_id, text))).or_insert_with(|| {
                 let entry = StatementUsage {
-                    user_name: user_name.to_owned(),
+                    user_id,
                     query_id: FxBuildHasher.hash_one(text) as i64,
                     text: text[..text.floor_char_boundary(MAX_TEXT_BYTES)].to_owned(),
                     min_time: time,
@@ -151,8 +151,8 @@ impl Database {
     }
 
     /// `text` has parameters in place of its literals.
-    pub fn record_statement(&self, user_name: &str, text: &str, time: Duration, row_count: u64) {
-        self.0.usage.statements.borrow_mut().add_call(user_name, text, time, row_count);
+    pub fn record_statement(&self, user_id: u32, text: &str, time: Duration, row_count: u64) {
+        self.0.usage.statements.borrow_mut().add_call(user_id, text, time, row_count);
     }
 }
 
@@ -164,8 +164,8 @@ mod tests {
     fn keeps_frequent_statement_within_memory_limit() {
         let mut table = StatementTable::default();
         for index in 0..10_000 {
-            table.add_call("shop", "SELECT $1", Duration::from_millis(1 + index % 2), 1);
-            table.add_call("shop", &format!("SELECT a{index} FROM payments"), Duration::ZERO, 0);
+            table.add_call(10, "SELECT $1", Duration::from_millis(1 + index % 2), 1);
+            table.add_call(10, &format!("SELECT a{index} FROM payments"), Duration::ZERO, 0);
         }
         let entries = table.list_entries();
         assert!(

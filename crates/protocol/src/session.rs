@@ -187,6 +187,8 @@ pub struct DetachedSession {
     pub process_id: i32,
     pub user: String,
     pub application_name: String,
+    #[serde(with = "crate::version::Since::<8>")]
+    pub access: Option<crate::credentials::Access>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,7 +1,8 @@
 //! What `pg_stat_activity` shows of a session.
 
 use celldb_engine::read_clock;
-use celldb_sql_binder::{ActivityState, SessionActivity};
+use celldb_sql_binder::{ActivityState, SessionActivity, SessionUser};
+use celldb_sql_catalog::INVALID_ROLE_ID;
 
 /// PostgreSQL's default for `track_activity_query_size`, without the terminator.
 const MAX_QUERY_BYTES: usize = 1023;
@@ -16,7 +17,7 @@ impl Activity {
         let start_time = read_clock();
         Self(SessionActivity {
             process_id,
-            user_name: String::new(),
+            user: SessionUser::Id(INVALID_ROLE_ID),
             application_name: String::new(),
             start_time,
             transaction_start_time: None,
@@ -53,9 +54,9 @@ impl Activity {
         }
     }
 
-    pub fn describe(&self, user_name: String, application_name: String) -> SessionActivity {
+    pub fn describe(&self, user: SessionUser, application_name: String) -> SessionActivity {
         let query = shorten_query(&self.0.query);
-        SessionActivity { user_name, application_name, query, ..self.0.clone() }
+        SessionActivity { user, application_name, query, ..self.0.clone() }
     }
 }
 

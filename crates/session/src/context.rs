@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use celldb_engine::{MAX_RECEIPT_RESULT_SIZE, Receipt, SessionContext, SettingsRestorer};
+use celldb_engine::{MAX_RECEIPT_RESULT_SIZE, Receipt, SessionContext};
 use celldb_postgres_wire::backend::{self, Severity};
 use celldb_protocol::credentials::{Access, Login};
 use celldb_protocol::sequence_values::SequenceValues;
@@ -13,11 +13,11 @@ use celldb_protocol::session::{
     CLIENT_ADDRESS_SETTING, PASSWORD_SCOPE_SETTING, RequestPoint, SavedLockKey, SessionKey,
     SessionState, StateChange,
 };
-use celldb_sql_binder::{SessionActivity, SessionSignal, SettingDescription};
+use celldb_sql_binder::{SessionActivity, SessionSignal, SessionUser, SettingDescription};
 use celldb_sql_catalog::{
     INVALID_ROLE_ID, OWNER_ROLE_ID, Oid, READER_ROLE_ID, SearchPath, SessionRoles,
 };
-use celldb_sql_executor::RaiseLevel;
+use celldb_sql_executor::{RaiseLevel, SavedSettings};
 use celldb_sql_types::{SqlError, SqlResult, SqlState, TimeZone};
 
 use crate::activity::Activity;
@@ -163,6 +163,39 @@ impl Context {
     }
 }
 
+struct SettingsCopy {
+    context: Rc<Context>,
+    values: Rc<Values>,
+}
+
+impl SavedSettings for SettingsCopy {
+    fn measure_bytes(&self) -> usize {
+        self.values.measure_bytes()
+    }
+
+    fn roll_back(&self) {
+        self.context.settings.borrow_mut().roll_back_to(Rc::clone(&self.values));
+    }
+
+    fn restore(&self) {
+        self.context.settings.borrow_mut().restore_values(Rc::clone(&self.values));
+    }
+
+    fn end_clause(&self, name: &str) -> SqlResult<()> {
+        self.context.settings.borrow_mut().end_clause(name, &self.values)
+    }
+}
+
+/// Returns the role that has authenticated with `access`.
+pub fn get_role_id(access: Access) -> Oid {
+    match access {
+        Access::ReadWrite => OWNER_ROLE_ID,
+        Access::ReadOnly => READER_ROLE_ID,
+        Access::Role(id) => id,
+        Access::RoleLookup => INVALID_ROLE_ID,
+    }
+}
+
 impl SessionContext for Context {
     fn get_time_zone(&self) -> TimeZone {
         self.settings.borrow().get_values().time_zone.clone()
@@ -177,12 +210,7 @@ impl SessionContext for Context {
     }
 
     fn get_login_role_id(&self) -> Oid {
-        match self.login.access {
-            Access::ReadWrite => OWNER_ROLE_ID,
-            Access::ReadOnly => READER_ROLE_ID,
-            Access::Role(id) => id,
-            Access::RoleLookup => INVALID_ROLE_ID,
-        }
+        get_role_id(self.login.access)
     }
 
     fn get_client_address(&self) -> Option<SocketAddr> {
@@ -229,9 +257,9 @@ impl SessionContext for Context {
         Ok(settings.find_value(&name).unwrap_or_default())
     }
 
-    fn save_settings(self: Rc<Self>) -> SettingsRestorer {
+    fn save_settings(self: Rc<Self>) -> SqlResult<Rc<dyn SavedSettings>> {
         let values = Rc::clone(self.settings.borrow().get_values());
-        Box::new(move || self.settings.borrow_mut().restore_values(values))
+        Ok(Rc::new(SettingsCopy { context: self, values }))
     }
 
     fn send_raised(&self, level: RaiseLevel, message: SqlError) {
@@ -252,7 +280,11 @@ impl SessionContext for Context {
         }
         self.attachment.borrow().upgrade().filter(|attachment| !attachment.is_closed())?;
         let application_name = self.get_setting("application_name").unwrap_or_default();
-        Some(self.activity.borrow().describe(self.user.clone(), application_name))
+        Some(
+            self.activity
+                .borrow()
+                .describe(SessionUser::Id(self.get_login_role_id()), application_name),
+        )
     }
 
     fn is_owner(&self) -> bool {
@@ -279,7 +311,7 @@ impl SessionContext for Context {
         self.detached_sessions.list_sessions(&self.get_attachment())
     }
 
-    fn find_detached_user(&self, process_id: i32) -> SqlResult<Option<String>> {
+    fn find_detached_user(&self, process_id: i32) -> SqlResult<Option<SessionUser>> {
         self.detached_sessions.find_user(&self.get_attachment(), process_id)
     }
 

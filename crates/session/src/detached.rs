@@ -9,11 +9,12 @@ use std::rc::Rc;
 
 use celldb_engine::Database;
 use celldb_protocol::session::{CallAnswer, DetachedSession, GatewayCall, ToGateway};
-use celldb_sql_binder::SessionActivity;
+use celldb_sql_binder::{SessionActivity, SessionUser};
 use celldb_sql_types::SqlResult;
 
 use crate::activity::Activity;
 use crate::attachment::Attachment;
+use crate::context::get_role_id;
 use crate::link::{Link, LinkTable};
 
 /// By process id.
@@ -23,6 +24,11 @@ pub struct DetachedSessions {
     links: Rc<RefCell<LinkTable>>,
     /// Kept until the end of the statement, which may signal each of them.
     answers: RefCell<Option<Answers>>,
+}
+
+fn get_user(session: &DetachedSession) -> SessionUser {
+    let id = session.access.map(get_role_id);
+    id.map_or_else(|| SessionUser::Name(session.user.clone()), SessionUser::Id)
 }
 
 impl DetachedSessions {
@@ -48,8 +54,8 @@ impl DetachedSessions {
             }
         }
         let describe = |(_, session): &(_, DetachedSession)| {
-            let DetachedSession { process_id, user, application_name, .. } = session.clone();
-            Activity::new(process_id).describe(user, application_name)
+            Activity::new(session.process_id)
+                .describe(get_user(session), session.application_name.clone())
         };
         let rows = answers.values().map(describe).collect();
         self.answers.replace(Some(answers));
@@ -57,13 +63,17 @@ impl DetachedSessions {
     }
 
     /// Returns the user of the session `process_id`. It may block.
-    pub fn find_user(&self, attachment: &Attachment, process_id: i32) -> SqlResult<Option<String>> {
+    pub fn find_user(
+        &self,
+        attachment: &Attachment,
+        process_id: i32,
+    ) -> SqlResult<Option<SessionUser>> {
         if self.answers.borrow().is_none() {
             self.list_sessions(attachment)?;
         }
         let answers = self.answers.borrow();
         let answer = answers.as_ref().and_then(|answers| answers.get(&process_id));
-        Ok(answer.map(|(_, session)| session.user.clone()))
+        Ok(answer.map(|(_, session)| get_user(session)))
     }
 
     /// Returns whether the last answers have the session `process_id`.

@@ -1,6 +1,6 @@
 //! The interface through which routines reach their session.
 
-use celldb_sql_catalog::{OWNER_ROLE_ID, Oid, SearchPath, Sequence, SessionRoles};
+use celldb_sql_catalog::{Definer, OWNER_ROLE_ID, Oid, SearchPath, Sequence, SessionRoles};
 use celldb_sql_types::{SqlError, SqlResult, TimeZone, Timestamp};
 
 use crate::AdvisoryKey;
@@ -45,15 +45,15 @@ pub trait SessionHost {
         OWNER_ROLE_ID
     }
 
-    /// `definer_id` replaces the current role.
-    fn get_session_roles(&self, definer_id: Option<Oid>) -> Option<SessionRoles> {
+    /// `definer` replaces the current role.
+    fn get_session_roles(&self, definer: Option<Definer>) -> Option<SessionRoles> {
         let values = SessionRoles::SETTINGS.map(|name| self.get_setting(name));
         let login = (self.get_login_role_id(), &*self.get_user_name());
         SessionRoles::new(
             login,
             &self.get_database_name(),
             values.each_ref().map(Option::as_deref),
-            definer_id,
+            definer,
         )
     }
 

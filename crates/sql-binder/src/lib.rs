@@ -19,7 +19,7 @@ pub mod tree;
 mod upgrade;
 mod usage;
 
-pub use activity::{ActivityHost, ActivityState, SessionActivity, SessionSignal};
+pub use activity::{ActivityHost, ActivityState, SessionActivity, SessionSignal, SessionUser};
 pub use bind::{Binder, Findings, Parameters, TableUse};
 pub use celldb_transaction::locks::{AdvisoryKey, LockStatus, LockedObject};
 pub use environment::{CompileContext, Environment, create_context_snapshot};

@@ -25,7 +25,7 @@ pub struct DatabaseUsage {
 /// The executions of statements that differ only in their literals.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct StatementUsage {
-    pub user_name: String,
+    pub user_id: u32,
     pub query_id: i64,
     pub text: String,
     pub call_count: u64,

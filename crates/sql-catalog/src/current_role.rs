@@ -2,10 +2,55 @@
 
 use celldb_sql_types::{SqlResult, sql_error};
 
-use super::{Catalog, INVALID_ROLE_ID, OWNER_ROLE_ID, Oid};
+use super::{Catalog, INVALID_ROLE_ID, OWNER_ROLE_ID, Oid, Role};
 
 /// It switches off triggers and foreign keys, so only the database's owner may set it.
 pub const REPLICATION_ROLE_SETTING: &str = "session_replication_role";
+
+/// For each setting that names a role, the internal setting with the id and the name that the role
+/// had at the assignment. An earlier release changes only the first, so the names must agree.
+pub const ROLE_ID_SETTINGS: [(&str, &str); 2] =
+    [("session_authorization", "celldb.session_authorization_id"), ("role", "celldb.role_id")];
+
+/// Returns the entry of [`ROLE_ID_SETTINGS`] for the lowercase setting `name`.
+pub fn find_role_id_setting(name: &str) -> Option<&'static str> {
+    ROLE_ID_SETTINGS.iter().find(|(other, _)| *other == name).map(|(_, id_name)| *id_name)
+}
+
+/// Fails if the lowercase setting `name` is an internal one of [`ROLE_ID_SETTINGS`].
+fn check_public_setting(name: &str) -> SqlResult<()> {
+    if ROLE_ID_SETTINGS.iter().any(|&(_, id_name)| id_name == name) {
+        return Err(sql_error!(
+            CANT_CHANGE_RUNTIME_PARAM,
+            "parameter \"{name}\" cannot be changed"
+        ));
+    }
+    Ok(())
+}
+
+/// The role that a setting names.
+#[derive(Clone, Debug)]
+enum SelectedRole {
+    Id(Oid),
+    /// An earlier release has assigned the setting.
+    Name(String),
+}
+
+impl SelectedRole {
+    fn new(name: &str, id_setting: Option<&str>) -> Self {
+        let entry = id_setting.and_then(|value| value.split_once(' '));
+        let id = entry.filter(|(_, other)| *other == name).and_then(|(id, _)| id.parse().ok());
+        id.map_or_else(|| Self::Name(name.to_owned()), Self::Id)
+    }
+}
+
+/// The role whose code is running, such as the owner of a `SECURITY DEFINER` function.
+#[derive(Clone, Copy, Debug)]
+pub struct Definer {
+    pub id: Oid,
+    /// The value of `row_security` comes from this role's code, and not from its caller.
+    pub has_set_row_security: bool,
+}
 
 /// What decides the current role of a session.
 ///
@@ -15,23 +60,27 @@ pub struct SessionRoles {
     /// The name of the database's owner.
     pub owner_name: String,
     /// The role that has authenticated.
-    pub login_id: Oid,
-    /// The setting `session_authorization`, unless it is the name of the login.
-    pub session_user: Option<String>,
+    login_id: Oid,
+    /// The setting `session_authorization`, unless it is the login.
+    session_user: Option<SelectedRole>,
     /// The setting `role`, unless it is `none`.
-    pub role: Option<String>,
-    /// The owner of the innermost running `SECURITY DEFINER` function.
-    pub definer_id: Option<Oid>,
-    pub is_row_security_off: bool,
+    role: Option<SelectedRole>,
+    /// The innermost one.
+    definer: Option<Definer>,
+    is_row_security_off: bool,
 }
 
 impl SessionRoles {
     /// The settings that [`SessionRoles::new`] reads.
-    pub const SETTINGS: [&str; 3] = ["session_authorization", "role", "row_security"];
+    pub const SETTINGS: [&str; 5] = {
+        let [(session_user, session_user_id), (role, role_id)] = ROLE_ID_SETTINGS;
+        [session_user, session_user_id, role, role_id, "row_security"]
+    };
 
     /// Returns whether [`Catalog::check_role_setting`] can refuse the lowercase setting `name`.
     pub fn is_checked_setting(name: &str) -> bool {
-        matches!(name, "role" | "session_authorization" | REPLICATION_ROLE_SETTING)
+        name == REPLICATION_ROLE_SETTING
+            || ROLE_ID_SETTINGS.iter().any(|&(other, id_name)| name == other || name == id_name)
     }
 
     /// Returns `None` for the database's owner with default settings. `values` are those of
@@ -39,39 +88,52 @@ impl SessionRoles {
     pub fn new(
         (login_id, login_name): (Oid, &str),
         owner_name: &str,
-        values: [Option<&str>; 3],
-        definer_id: Option<Oid>,
+        values: [Option<&str>; 5],
+        definer: Option<Definer>,
     ) -> Option<Self> {
-        let [session_user, role, row_security] = values;
-        let session_user = session_user.filter(|name| !["", login_name].contains(name));
-        let (role, is_row_security_off) =
-            (role.filter(|&name| name != "none"), row_security == Some("off"));
+        let [session_user, session_user_id, role, role_id, row_security] = values;
+        let session_user = (session_user.filter(|name| !["", login_name].contains(name)))
+            .map(|name| SelectedRole::new(name, session_user_id));
+        let role = role.filter(|&name| name != "none").map(|name| SelectedRole::new(name, role_id));
+        let is_row_security_off = row_security == Some("off");
         let is_default = login_id == OWNER_ROLE_ID
-            && session_user.or(role).is_none()
-            && definer_id.is_none()
+            && session_user.is_none()
+            && role.is_none()
+            && definer.is_none()
             && !is_row_security_off;
         (!is_default).then(|| Self {
             owner_name: owner_name.to_owned(),
             login_id,
-            session_user: session_user.map(str::to_owned),
-            role: role.map(str::to_owned),
-            definer_id,
+            session_user,
+            role,
+            definer,
             is_row_security_off,
         })
     }
 }
 
+/// What happens to a statement on a table whose policies apply to the current role.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PolicyMode {
+    Apply,
+    /// `row_security` is off.
+    Refuse,
+    /// The database's owner has switched `row_security` off itself. It could drop the policies, and
+    /// must be able to dump all rows.
+    Bypass,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct CurrentRole {
     id: Oid,
-    is_row_security_off: bool,
+    policy_mode: PolicyMode,
     /// See [`Catalog::set_table_exemption`].
     is_exempt: bool,
 }
 
 impl Default for CurrentRole {
     fn default() -> Self {
-        Self { id: OWNER_ROLE_ID, is_row_security_off: false, is_exempt: false }
+        Self { id: OWNER_ROLE_ID, policy_mode: PolicyMode::Apply, is_exempt: false }
     }
 }
 
@@ -85,8 +147,8 @@ impl Catalog {
         self.role.id == OWNER_ROLE_ID
     }
 
-    pub fn is_row_security_off(&self) -> bool {
-        self.role.is_row_security_off
+    pub fn get_policy_mode(&self) -> PolicyMode {
+        self.role.policy_mode
     }
 
     /// Returns whether no privilege and no policy can restrict a statement.
@@ -106,9 +168,16 @@ impl Catalog {
 
     /// Identifies the content and the current role. Only catalogs with equal keys can share a plan.
     pub fn get_plan_key(&self) -> u128 {
-        let CurrentRole { id, is_row_security_off, is_exempt } = self.role;
-        let flags = u128::from(is_row_security_off) << 1 | u128::from(is_exempt);
-        self.hash ^ (u128::from(id ^ OWNER_ROLE_ID) << 2 | flags)
+        let CurrentRole { id, policy_mode, is_exempt } = self.role;
+        let flags = (policy_mode as u128) << 1 | u128::from(is_exempt);
+        self.hash ^ (u128::from(id ^ OWNER_ROLE_ID) << 3 | flags)
+    }
+
+    fn find_selected_role(&self, role: &SelectedRole, owner_name: &str) -> Option<&Role> {
+        match role {
+            SelectedRole::Id(id) => self.find_role(*id),
+            SelectedRole::Name(name) => self.find_named_role(name, owner_name),
+        }
     }
 
     /// Returns the id of `session_user`.
@@ -117,8 +186,8 @@ impl Catalog {
             return OWNER_ROLE_ID;
         };
         let role = match session_user {
-            Some(name) => self
-                .find_named_role(name, owner_name)
+            Some(selected) => self
+                .find_selected_role(selected, owner_name)
                 .filter(|role| [OWNER_ROLE_ID, role.id].contains(login_id)),
             None => self.find_role(*login_id),
         };
@@ -126,21 +195,25 @@ impl Catalog {
     }
 
     pub(crate) fn resolve_current_role(&self, roles: Option<&SessionRoles>) -> CurrentRole {
-        let Some(SessionRoles { owner_name, role, definer_id, is_row_security_off, .. }) = roles
+        let Some(SessionRoles { owner_name, role, definer, is_row_security_off, .. }) = roles
         else {
             return CurrentRole::default();
         };
         let session_id = self.find_session_role_id(roles);
-        let selected_id = role.as_ref().map_or(session_id, |name| {
-            let role = self.find_named_role(name, owner_name);
+        let selected_id = role.as_ref().map_or(session_id, |selected| {
+            let role = self.find_selected_role(selected, owner_name);
             let role = role.filter(|role| self.is_member(session_id, role.id));
             role.map_or(INVALID_ROLE_ID, |role| role.id)
         });
-        CurrentRole {
-            id: definer_id.unwrap_or(selected_id),
-            is_row_security_off: *is_row_security_off && self.has_security_objects(),
-            is_exempt: false,
-        }
+        let id = definer.map_or(selected_id, |definer| definer.id);
+        let is_own_setting =
+            id == selected_id || definer.is_some_and(|definer| definer.has_set_row_security);
+        let policy_mode = match *is_row_security_off && self.has_security_objects() {
+            false => PolicyMode::Apply,
+            true if id == OWNER_ROLE_ID && is_own_setting => PolicyMode::Bypass,
+            true => PolicyMode::Refuse,
+        };
+        CurrentRole { id, policy_mode, is_exempt: false }
     }
 
     /// Returns `None` if the current role already is that of `roles`.
@@ -158,23 +231,25 @@ impl Catalog {
     }
 
     /// Fails unless a session with `roles` may assign `value` to the lowercase setting `name`.
+    /// Returns the entry of [`ROLE_ID_SETTINGS`] that must be assigned with it, and its value.
     pub fn check_role_setting(
         &self,
         (name, value): (&str, Option<&str>),
         roles: Option<&SessionRoles>,
         owner_name: &str,
-    ) -> SqlResult<()> {
-        if !matches!(name, "role" | "session_authorization") {
-            return value.map_or(Ok(()), |_| self.check_setting_privilege(name));
-        }
-        if roles.is_some_and(|roles| roles.definer_id.is_some()) {
+    ) -> SqlResult<Option<(&'static str, String)>> {
+        check_public_setting(name)?;
+        let Some(id_name) = find_role_id_setting(name) else {
+            return value.map_or(Ok(()), |_| self.check_setting_privilege(name)).map(|()| None);
+        };
+        if roles.is_some_and(|roles| roles.definer.is_some()) {
             return Err(sql_error!(
                 INSUFFICIENT_PRIVILEGE,
                 "cannot set parameter \"{name}\" within security-definer function"
             ));
         }
         let Some(value) = value.filter(|&value| (name, value) != ("role", "none")) else {
-            return Ok(());
+            return Ok(None);
         };
         let role = self.find_named_role(value, owner_name).ok_or_else(|| {
             sql_error!(INVALID_PARAMETER_VALUE, "role \"{value}\" does not exist")
@@ -184,7 +259,7 @@ impl Catalog {
             _ => roles.is_none_or(|roles| [OWNER_ROLE_ID, role.id].contains(&roles.login_id)),
         };
         if is_allowed {
-            return Ok(());
+            return Ok(Some((id_name, format!("{} {value}", role.id))));
         }
         let subject = name.replace('_', " ");
         Err(sql_error!(INSUFFICIENT_PRIVILEGE, "permission denied to set {subject} \"{value}\""))

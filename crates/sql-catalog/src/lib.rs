@@ -46,7 +46,10 @@ pub use bindings::{ArgumentCasts, Bindings, BoundCall, BoundFields, BoundLiteral
 pub use cache::CatalogCache;
 pub use composite::Composite;
 use current_role::CurrentRole;
-pub use current_role::{REPLICATION_ROLE_SETTING, SessionRoles};
+pub use current_role::{
+    Definer, PolicyMode, REPLICATION_ROLE_SETTING, ROLE_ID_SETTINGS, SessionRoles,
+    find_role_id_setting,
+};
 pub use dependency::{Dependency, Item};
 pub use domain::Domain;
 use id_map::IdMap;

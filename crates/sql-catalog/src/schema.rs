@@ -69,7 +69,7 @@ impl Catalog {
     /// Returns the same content, in which names are looked up through `path` and with its role.
     pub fn with_search_path(self: Arc<Self>, path: &SearchPath) -> Arc<Self> {
         let catalog = self.replace_role(path.1.as_deref()).map_or(self, Arc::new);
-        catalog.replace_search_path(&path.0).map_or(catalog, Arc::new)
+        catalog.apply_search_path(path).map_or(catalog, Arc::new)
     }
 
     /// Returns the same content with the search path and the role of `other`.

@@ -3,13 +3,16 @@
 use std::sync::Arc;
 
 use crate::{
-    PUBLIC_SCHEMA, SessionRoles, TEMPORARY_SCHEMA, format_temporary_schema, parse_temporary_schema,
+    Catalog, PUBLIC_SCHEMA, SessionRoles, TEMPORARY_SCHEMA, format_temporary_schema,
+    parse_temporary_schema,
 };
+
+const USER_ALIAS: &str = "$user";
 
 /// Names of schemas, which need not exist, and the roles that decide which of them are usable. Without
 /// roles, the current role is the database's owner.
 #[derive(Clone, Debug)]
-pub struct SearchPath(pub Arc<[String]>, pub Option<Arc<SessionRoles>>);
+pub struct SearchPath(Arc<[String]>, pub Option<Arc<SessionRoles>>);
 
 impl Default for SearchPath {
     fn default() -> Self {
@@ -18,24 +21,38 @@ impl Default for SearchPath {
 }
 
 impl SearchPath {
-    /// `setting` is the value of `search_path` in the session with `session_key`. `user` is the
-    /// name of the login, or of the definer in `roles`.
-    pub fn new(setting: &str, user: &str, session_key: u128, roles: Option<SessionRoles>) -> Self {
-        let selected = roles.as_ref().filter(|roles| roles.definer_id.is_none());
-        let user = selected
-            .and_then(|roles| roles.role.as_deref().or(roles.session_user.as_deref()))
-            .unwrap_or(user);
+    /// `setting` is the value of `search_path` in the session with `session_key`. `login_name`
+    /// replaces `$user` if there are no `roles`.
+    pub fn new(
+        setting: &str,
+        login_name: &str,
+        session_key: u128,
+        roles: Option<SessionRoles>,
+    ) -> Self {
         let mut names = split_schemas(setting);
         names.retain(|name| parse_temporary_schema(name).is_none());
         if !names.iter().any(|name| name == TEMPORARY_SCHEMA) {
             names.insert(0, TEMPORARY_SCHEMA.to_owned());
         }
         let expand_alias = |name: String| match name.as_str() {
-            "$user" => user.to_owned(),
+            USER_ALIAS if roles.is_none() => login_name.to_owned(),
             TEMPORARY_SCHEMA => format_temporary_schema(session_key),
             _ => name,
         };
         Self(names.into_iter().map(expand_alias).collect(), roles.map(Arc::new))
+    }
+}
+
+impl Catalog {
+    /// Like [`Catalog::replace_search_path`]. `$user` is the present name of the current role.
+    pub fn apply_search_path(&self, SearchPath(names, roles): &SearchPath) -> Option<Self> {
+        let Some(roles) = roles.as_ref().filter(|_| names.iter().any(|name| name == USER_ALIAS))
+        else {
+            return self.replace_search_path(names);
+        };
+        let user = self.format_role_name(self.get_role_id(), &roles.owner_name);
+        let expand_alias = |name: &String| if name == USER_ALIAS { &user } else { name }.clone();
+        self.replace_search_path(&names.iter().map(expand_alias).collect::<Vec<_>>())
     }
 }
 

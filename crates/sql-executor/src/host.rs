@@ -7,6 +7,7 @@ pub use celldb_sql_parser::ast::procedural::RaiseLevel;
 use celldb_sql_planner::PlanOptions;
 use celldb_sql_types::{SqlError, SqlResult, Timestamp, Value};
 use celldb_transaction::RowStore;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use crate::{ExecutorState, PlanCache};
@@ -29,6 +30,8 @@ pub trait Host: SessionHost {
 
     /// Adds a line to the audit log. `role` has run `command`, which has changed `objects`.
     fn log_definition(&self, _role: &str, _command: &str, _objects: &str) {}
+
+    fn save_settings(&self) -> SqlResult<Rc<dyn SavedSettings>>;
 
     /// Returns `false` for the read-only user.
     fn is_owner(&self) -> bool;
@@ -63,6 +66,19 @@ pub trait Host: SessionHost {
     fn get_plan_options(&self) -> PlanOptions {
         PlanOptions::default()
     }
+}
+
+/// A copy of all settings of a session, with both their session and their `SET LOCAL` values.
+pub trait SavedSettings {
+    /// Returns the memory that the copy keeps once the session has changed a setting.
+    fn measure_bytes(&self) -> usize;
+    /// Undoes all later changes, like a rollback to a savepoint.
+    fn roll_back(&self);
+    /// Undoes all later changes of discarded work, which leaves no custom setting behind.
+    fn restore(&self);
+    /// Ends a function's `SET` clause for the lowercase setting `name`. As in PostgreSQL, a later
+    /// `SET` without `LOCAL` outlasts the clause.
+    fn end_clause(&self, name: &str) -> SqlResult<()>;
 }
 
 #[derive(Clone, Copy, Debug, Default)]

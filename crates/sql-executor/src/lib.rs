@@ -31,7 +31,7 @@ pub use celldb_sql_planner::PlanOptions;
 pub use ddl::list_commit_statements;
 pub use environment::create_context;
 pub use execute::{Portal, Segment, execute, execute_segment, explain, run_deferred_constraints};
-pub use host::{Host, PageReads, RaiseLevel, RowSink};
+pub use host::{Host, PageReads, RaiseLevel, RowSink, SavedSettings};
 pub use plan::{
     CommandTag, Plan, PlanCache, compile, compile_row_insert, compile_row_insert_completion,
     is_data_statement, redact_literals,

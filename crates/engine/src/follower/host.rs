@@ -136,6 +136,10 @@ impl Host for FollowerHost {
         self.decline_query()
     }
 
+    fn save_settings(&self) -> SqlResult<std::rc::Rc<dyn celldb_sql_executor::SavedSettings>> {
+        self.decline_query()
+    }
+
     fn is_owner(&self) -> bool {
         false
     }

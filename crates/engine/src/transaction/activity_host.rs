@@ -2,9 +2,11 @@
 
 use celldb_sql_binder::{
     ActivityHost, DatabaseUsage, LockStatus, SessionActivity, SessionHost, SessionSignal,
-    StatementUsage,
+    SessionUser, StatementUsage,
 };
-use celldb_sql_catalog::{OWNER_ROLE_ID, Oid, READ_ALL_STATS_ROLE_ID, SIGNAL_BACKEND_ROLE_ID};
+use celldb_sql_catalog::{
+    Catalog, OWNER_ROLE_ID, Oid, READ_ALL_STATS_ROLE_ID, SIGNAL_BACKEND_ROLE_ID,
+};
 use celldb_sql_types::{SqlResult, sql_error};
 
 use super::TransactionContext;
@@ -12,18 +14,21 @@ use super::TransactionContext;
 impl TransactionContext {
     /// Returns a test of whether the current role acts for a user, or has the role `override_id`.
     /// As with a superuser in PostgreSQL, that does not extend to a signal to the database's owner.
-    fn create_user_test(&self, override_id: Oid) -> SqlResult<impl Fn(&str) -> bool> {
-        let catalog = self.read_catalog()?.with_search_path(&self.get_search_path());
-        let (role_id, owner_name) = (catalog.get_role_id(), self.get_database_name());
-        Ok(move |user_name: &str| {
-            let user_id = catalog.find_named_role(user_name, &owner_name).map(|user| user.id);
+    fn create_user_test(
+        &self,
+        catalog: &Catalog,
+        override_id: Oid,
+    ) -> impl Fn(&SessionUser) -> bool {
+        let owner_name = self.get_database_name();
+        move |user| {
+            let user_id = user.find_role_id(catalog, &owner_name);
             let may_override =
                 override_id != SIGNAL_BACKEND_ROLE_ID || user_id != Some(OWNER_ROLE_ID);
             user_id
                 .into_iter()
                 .chain(may_override.then_some(override_id))
-                .any(|id| catalog.has_privileges_of(role_id, id))
-        })
+                .any(|id| catalog.has_privileges_of(catalog.get_role_id(), id))
+        }
     }
 }
 
@@ -32,10 +37,10 @@ impl ActivityHost for TransactionContext {
         Ok(self)
     }
 
-    fn list_sessions(&self) -> SqlResult<Vec<SessionActivity>> {
-        let is_visible = self.create_user_test(READ_ALL_STATS_ROLE_ID)?;
+    fn list_sessions(&self, catalog: &Catalog) -> SqlResult<Vec<SessionActivity>> {
+        let is_visible = self.create_user_test(catalog, READ_ALL_STATS_ROLE_ID);
         let mut rows = self.session.list_sessions()?;
-        for row in rows.iter_mut().filter(|row| !is_visible(&row.user_name)) {
+        for row in rows.iter_mut().filter(|row| !is_visible(&row.user)) {
             row.query = "<insufficient privilege>".to_owned();
         }
         Ok(rows)
@@ -50,18 +55,17 @@ impl ActivityHost for TransactionContext {
         [counts.inserted_count, counts.updated_count, counts.deleted_count]
     }
 
-    fn list_statements(&self) -> Vec<StatementUsage> {
-        let is_visible = self.create_user_test(READ_ALL_STATS_ROLE_ID).ok();
-        let is_visible = |name: &str| is_visible.as_ref().is_some_and(|test| test(name));
+    fn list_statements(&self, catalog: &Catalog) -> Vec<StatementUsage> {
+        let is_visible = self.create_user_test(catalog, READ_ALL_STATS_ROLE_ID);
         let mut rows = self.session.database.usage.statements.borrow().list_entries();
-        for row in rows.iter_mut().filter(|row| !is_visible(&row.user_name)) {
+        for row in rows.iter_mut().filter(|row| !is_visible(&SessionUser::Id(row.user_id))) {
             (row.text, row.query_id) = ("<insufficient privilege>".to_owned(), 0);
         }
         rows
     }
 
-    fn reset_statements(&self) -> SqlResult<()> {
-        if !self.read_catalog()?.with_search_path(&self.get_search_path()).is_database_owner() {
+    fn reset_statements(&self, catalog: &Catalog) -> SqlResult<()> {
+        if !catalog.is_database_owner() {
             return Err(sql_error!(
                 INSUFFICIENT_PRIVILEGE,
                 "permission denied for function pg_stat_statements_reset"
@@ -82,9 +86,14 @@ impl ActivityHost for TransactionContext {
         }))
     }
 
-    fn signal_session(&self, process_id: i32, signal: SessionSignal) -> SqlResult<bool> {
+    fn signal_session(
+        &self,
+        process_id: i32,
+        signal: SessionSignal,
+        catalog: &Catalog,
+    ) -> SqlResult<bool> {
         let context = &self.session.context;
-        let may_signal = self.create_user_test(SIGNAL_BACKEND_ROLE_ID)?;
+        let may_signal = self.create_user_test(catalog, SIGNAL_BACKEND_ROLE_ID);
         context.prepare_signal()?;
         let sessions = &self.session.database.sessions;
         let detached_user = match sessions.find_session(process_id)? {
@@ -92,7 +101,9 @@ impl ActivityHost for TransactionContext {
             None => context.find_detached_user(process_id)?,
         };
         // The session may have attached meanwhile.
-        let user = sessions.find_session(process_id)?.map(|target| target.context.get_user_name());
+        let user = sessions
+            .find_session(process_id)?
+            .map(|target| SessionUser::Id(target.context.get_login_role_id()));
         let Some(user) = user.or(detached_user) else { return Ok(false) };
         if !may_signal(&user) {
             return Err(sql_error!(

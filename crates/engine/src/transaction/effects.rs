@@ -2,11 +2,12 @@
 //!
 //! Anything that the client or another session could act on either waits here, or forbids a restart.
 
+use std::rc::Rc;
+
 use celldb_quota::WorkingMemory;
-use celldb_sql_executor::RaiseLevel;
+use celldb_sql_executor::{RaiseLevel, SavedSettings};
 use celldb_sql_types::{SqlError, SqlResult};
 
-use crate::SettingsRestorer;
 use crate::session::SessionState;
 use crate::session_changes::SessionChanges;
 
@@ -20,12 +21,12 @@ pub(super) struct Effects {
     /// The charge for `notices`, and their bytes.
     notice_memory: Option<(WorkingMemory, usize)>,
     pub session_changes: SessionChanges,
-    pub restore_settings: Option<SettingsRestorer>,
+    pub saved_settings: Option<Rc<dyn SavedSettings>>,
 }
 
 impl Effects {
     pub fn keep(self, session: &SessionState) {
-        let Self { notices, notice_memory: _, session_changes, restore_settings: _ } = self;
+        let Self { notices, notice_memory: _, session_changes, saved_settings: _ } = self;
         session.changes.borrow_mut().append(session_changes);
         for notice in notices {
             match notice {
@@ -36,8 +37,8 @@ impl Effects {
     }
 
     pub fn discard(self, session: &SessionState) -> SqlResult<()> {
-        let Self { notices: _, notice_memory: _, session_changes, restore_settings } = self;
-        restore_settings.into_iter().for_each(|restore| restore());
+        let Self { notices: _, notice_memory: _, session_changes, saved_settings } = self;
+        saved_settings.inspect(|settings| settings.restore());
         session_changes.undo(session)
     }
 

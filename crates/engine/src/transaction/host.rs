@@ -138,6 +138,10 @@ impl Host for TransactionContext {
         self.storage.prefetch_searches(searches, false)
     }
 
+    fn save_settings(&self) -> SqlResult<std::rc::Rc<dyn celldb_sql_executor::SavedSettings>> {
+        self.session.context.clone().save_settings()
+    }
+
     fn is_owner(&self) -> bool {
         self.session.context.is_owner()
     }
@@ -228,12 +232,11 @@ impl SessionHost for TransactionContext {
     }
 
     fn set_setting(&self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<String> {
-        let context = &self.session.context;
-        self.effects
-            .borrow_mut()
-            .restore_settings
-            .get_or_insert_with(|| context.clone().save_settings());
-        context.set_setting(name, value, is_local)
+        let saved_settings = &mut self.effects.borrow_mut().saved_settings;
+        if saved_settings.is_none() {
+            *saved_settings = Some(self.save_settings()?);
+        }
+        self.session.context.set_setting(name, value, is_local)
     }
 
     fn send_notice(&self, notice: SqlError) {

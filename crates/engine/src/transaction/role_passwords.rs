@@ -80,10 +80,13 @@ impl Transaction {
         Ok(stored.filter(|stored| Some(stored.scope) == scope).map(|stored| stored.verifier))
     }
 
-    /// Returns the number of sessions with the user name of this one, which is included.
-    pub fn count_user_sessions(&self) -> SqlResult<usize> {
-        let user_name = self.context.session.context.get_user_name();
+    /// Returns the number of sessions with the login role of this one, which is included.
+    pub fn count_user_sessions(&self, catalog: &celldb_sql_catalog::Catalog) -> SqlResult<usize> {
+        let context = &self.context.session.context;
+        let (role_id, owner_name) = (context.get_login_role_id(), context.get_database_name());
         let sessions = self.context.session.list_sessions()?;
-        Ok(sessions.iter().filter(|session| session.user_name == user_name).count())
+        let user_ids =
+            sessions.iter().map(|session| session.user.find_role_id(catalog, &owner_name));
+        Ok(user_ids.filter(|&id| id == Some(role_id)).count())
     }
 }

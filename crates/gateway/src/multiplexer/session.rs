@@ -321,6 +321,7 @@ impl Session {
             resumption_key: state.find_resumption_key(),
             process_id: state.process_id,
             user: state.user.clone(),
+            access: Some(state.login.access),
             application_name: name[..name.floor_char_boundary(MAX_APPLICATION_NAME_BYTES)].into(),
         })
     }

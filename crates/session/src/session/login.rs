@@ -26,29 +26,37 @@ impl Session {
         Ok(())
     }
 
-    /// Returns the settings of `ALTER DATABASE` and `ALTER ROLE`. As in PostgreSQL, a later change
-    /// does not affect this session, so the gateway saves them for the next owner.
-    pub(super) fn load_database_settings(&mut self) -> SqlResult<Vec<(String, String)>> {
-        let catalog =
-            self.get_catalog().and_then(|catalog| self.check_login(&catalog).map(|()| catalog));
+    /// Calls `read`, which reads the catalog before the session's first statement on this owner.
+    pub(super) fn read_at_login<T>(
+        &mut self,
+        read: impl FnOnce(&mut Self) -> SqlResult<T>,
+    ) -> SqlResult<T> {
+        let result = read(self);
         self.block.release_unused_snapshot();
         // The epoch has ended or the database has moved, so the next owner answers.
-        if catalog.as_ref().is_err_and(|error| error.state == SqlState::SERIALIZATION_FAILURE) {
+        if result.as_ref().is_err_and(|error| error.state == SqlState::SERIALIZATION_FAILURE) {
             self.attachment.check_open()?;
             self.attachment.detach();
         }
-        let catalog = catalog?;
+        result
+    }
+
+    /// Returns the settings of `ALTER DATABASE` and `ALTER ROLE`. As in PostgreSQL, a later change
+    /// does not affect this session, so the gateway saves them for the next owner.
+    pub(super) fn load_database_settings(&mut self) -> SqlResult<Vec<(String, String)>> {
+        let (catalog, values) = self.read_at_login(|session| {
+            let catalog = session.get_catalog()?;
+            session.check_login(&catalog)?;
+            let mut values = catalog.get_settings().values.clone();
+            let role = catalog.find_role(session.context.get_login_role_id());
+            values.extend(role.into_iter().flat_map(|role| role.settings.clone()));
+            session.bind_initial_role(&mut values)?;
+            Ok((catalog, values))
+        })?;
         let stored_settings = catalog.get_settings();
         if let Some(limit) = stored_settings.get_connection_limit() {
             self.check_connection_limit(limit)?;
         }
-        let mut values = stored_settings.values.clone();
-        values.extend(
-            catalog
-                .find_role(self.context.get_login_role_id())
-                .into_iter()
-                .flat_map(|role| role.settings.clone()),
-        );
         let mut settings = Vec::from_iter(values);
         if stored_settings.get_case_mapping() != CaseMapping::default() {
             settings.push(("lc_ctype".into(), stored_settings.get_character_type().into()));

@@ -677,6 +677,9 @@ impl Session {
         }
         if state.resumption_count.is_some_and(|count| count > 0) {
             normalize_supplied_settings(state)?;
+            if state.login.access.is_role() {
+                self.check_role_resumption(state)?;
+            }
         }
         self.context.settings.borrow_mut().restore_committed(
             state.database_settings.take().unwrap_or_default(),

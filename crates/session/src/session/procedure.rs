@@ -10,6 +10,7 @@
 use std::sync::Arc;
 
 use celldb_engine::SessionContext;
+use celldb_postgres_wire::is_retryable_state;
 use celldb_protocol::session::Phase;
 use celldb_sql_executor::{CommandTag, Continuation, Plan, RowSink, Segment};
 use celldb_sql_types::{SqlError, SqlResult, SqlState, Value, sql_error};
@@ -20,10 +21,6 @@ use crate::rows::Destination;
 
 /// The notices of further segments are dropped.
 const MAX_NOTICE_BYTES: usize = 1 << 20;
-
-/// The errors that tell a client to run its request again, besides those of class 40.
-const RETRYABLE_STATES: [SqlState; 2] =
-    [SqlState::INSUFFICIENT_RESOURCES, SqlState::CANNOT_CONNECT_NOW];
 
 /// The outcome of a segment, and the output parameters after the last one.
 type SegmentResult = (Segment, Option<Vec<Value>>);
@@ -66,8 +63,7 @@ impl Session {
             };
             result =
                 self.retry_segment(plan, parameters, &continuation, notices).map_err(|error| {
-                    let is_retryable = error.state.as_str().starts_with("40")
-                        || RETRYABLE_STATES.contains(&error.state);
+                    let is_retryable = is_retryable_state(error.state.as_str().as_bytes());
                     if is_retryable { create_partial_call_error(&error) } else { error }
                 })?;
         }

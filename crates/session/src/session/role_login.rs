@@ -1,11 +1,16 @@
 //! The login of a role: the look-up of its password for a gateway, and the checks of its session.
 
+use std::collections::BTreeMap;
+
 use celldb_engine::{SessionContext, read_clock};
-use celldb_postgres_wire::backend::{self, create_password_error};
+use celldb_postgres_wire::backend::{self, Severity, create_password_error};
 use celldb_protocol::credentials::{Access, ROLE_PASSWORD_PARAMETER, RolePassword};
-use celldb_sql_catalog::{Catalog, DATABASE_ID, REPLICATION_ROLE_SETTING, Role, SessionRoles};
+use celldb_protocol::session::SessionState;
+use celldb_sql_catalog::{
+    Catalog, DATABASE_ID, OWNER_ROLE_ID, REPLICATION_ROLE_SETTING, Role, SessionRoles,
+};
 use celldb_sql_parser::ast::{Privileges, RoleAttribute};
-use celldb_sql_types::{SqlResult, sql_error};
+use celldb_sql_types::{SqlError, SqlResult, SqlState, sql_error};
 
 use super::Session;
 
@@ -23,17 +28,70 @@ impl Session {
         };
         let check_startup_setting = |session: &mut Self, (name, default)| {
             let value = session.context.get_setting(name).filter(|value| value != default);
-            value.map_or(Ok(()), |value| session.check_setting_privilege(name, Some(&value)))
+            value.map_or(Ok(()), |value| {
+                session.check_setting_privilege(name, Some(&value)).map(drop)
+            })
         };
         let settings = [("role", "none"), (REPLICATION_ROLE_SETTING, "origin")];
         let result = result.and_then(|()| {
             settings.into_iter().try_for_each(|setting| check_startup_setting(self, setting))
         });
-        result.inspect_err(|error| {
-let (database, user) = (self.context.get_database_name(), self.context.get_user_name());
-let (client, sqlstate) = (self.context.get_client_address().map(tracing::field::display), error.state.as_str());
-tracing::info!(target: "celldb::audit", database, user, client, sqlstate, "login failed");
-})
+        result.inspect_err(|error| self.log_failed_login(error))
+    }
+
+    fn log_failed_login(&self, error: &SqlError) {
+        let (database, user) = (self.context.get_database_name(), self.context.get_user_name());
+        let client = self.context.get_client_address().map(tracing::field::display);
+        let sqlstate = error.state.as_str();
+        tracing::info!(target: "celldb::audit", database, user, client, sqlstate, "login failed");
+    }
+
+    /// Adds the id of the initial `role` to the stored `settings` of a new session. As in PostgreSQL,
+    /// a stored role that the session may not select is ignored with a warning.
+    pub(super) fn bind_initial_role(
+        &mut self,
+        settings: &mut BTreeMap<String, String>,
+    ) -> SqlResult<()> {
+        let startup_role = self.context.get_setting("role").filter(|name| name != "none");
+        let Some(name) = startup_role.or_else(|| settings.get("role").cloned()) else {
+            return Ok(());
+        };
+        match self.check_setting_privilege("role", Some(&name)) {
+            Ok(id_setting) => settings.extend(id_setting.map(|(name, id)| (name.to_owned(), id))),
+            Err(error)
+                if [SqlState::INSUFFICIENT_PRIVILEGE, SqlState::INVALID_PARAMETER_VALUE]
+                    .contains(&error.state) =>
+            {
+                settings.remove("role");
+                self.context.add_notice(Severity::Warning, error);
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// A ticket proves an earlier login, and no gateway reports a session while its proxy holds it
+    /// alone. So a role must still be able to log in, and to have the settings in `state`.
+    pub(super) fn check_role_resumption(&mut self, state: &SessionState) -> SqlResult<()> {
+        // A quarantine refuses the request, but does not end its session.
+        let refusal = self.block.refusal.take();
+        let catalog = self.read_at_login(Self::get_catalog);
+        self.block.refusal = refusal;
+        let catalog = catalog?;
+        let role =
+            self.find_login_role(&catalog).inspect_err(|error| self.log_failed_login(error))?;
+        let stored_values = [&role.settings, &catalog.get_settings().values]
+            .map(|values| values.get(REPLICATION_ROLE_SETTING));
+        let supplied = state.database_settings.iter().flatten().chain(&state.settings);
+        let mut supplied =
+            supplied.filter(|(name, value)| name == REPLICATION_ROLE_SETTING && value != "origin");
+        match supplied.find(|(_, value)| !stored_values.contains(&Some(value))) {
+            Some((name, value)) if !catalog.is_member(role.id, OWNER_ROLE_ID) => Err(sql_error!(
+                INSUFFICIENT_PRIVILEGE,
+                "the session of a role cannot resume with {name} = {value}"
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// Reports the password of the role with the session's user name, if it has a valid one.
@@ -57,7 +115,7 @@ tracing::info!(target: "celldb::audit", database, user, client, sqlstate, "login
     }
 
     /// The role may have changed since the gateway has looked its password up.
-    fn check_role_login(&mut self, catalog: &Catalog) -> SqlResult<()> {
+    fn find_login_role<'a>(&self, catalog: &'a Catalog) -> SqlResult<&'a Role> {
         let (name, login) = (self.context.get_user_name(), self.context.login);
         let role = catalog
             .find_role(self.context.get_login_role_id())
@@ -77,9 +135,15 @@ tracing::info!(target: "celldb::audit", database, user, client, sqlstate, "login
             )
             .with_detail("User does not have CONNECT privilege."));
         }
-        if let Ok(limit) = usize::try_from(role.connection_limit)
-            && self.block.access_database(&mut self.output.gate)?.count_user_sessions()? > limit
+        Ok(role)
+    }
+
+    fn check_role_login(&mut self, catalog: &Catalog) -> SqlResult<()> {
+        if let Ok(limit) = usize::try_from(self.find_login_role(catalog)?.connection_limit)
+            && self.block.access_database(&mut self.output.gate)?.count_user_sessions(catalog)?
+                > limit
         {
+            let name = self.context.get_user_name();
             return Err(sql_error!(
                 TOO_MANY_CONNECTIONS,
                 "too many connections for role \"{name}\""
@@ -88,14 +152,14 @@ tracing::info!(target: "celldb::audit", database, user, client, sqlstate, "login
         Ok(())
     }
 
-    /// Fails unless the session may assign `value` to the setting `name`.
+    /// Calls [`Catalog::check_role_setting`] for this session.
     pub(super) fn check_setting_privilege(
         &mut self,
         name: &str,
         value: Option<&str>,
-    ) -> SqlResult<()> {
+    ) -> SqlResult<Option<(&'static str, String)>> {
         if !SessionRoles::is_checked_setting(name) {
-            return Ok(());
+            return Ok(None);
         }
         let (roles, owner_name) =
             (self.context.get_search_path().1, self.context.get_database_name());

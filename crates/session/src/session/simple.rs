@@ -46,7 +46,7 @@ impl Session {
                 self.finish_step()?;
                 self.set_restart_point();
             }
-            self.is_multi_statement = count > 1;
+            self.is_multi_statement = count > 1 || self.block.has_statements();
             self.is_last_statement = index + 1 == count;
             self.detect_lock_release(command_text);
             let timer = self.begin_statement(command)?;

@@ -34,7 +34,12 @@ impl Session {
         if let (Ok(completion), true) = (&result, database.tracks_statements()) {
             let row_count =
                 if let Completion::Command(tag) = completion { tag.row_count } else { None };
-            database.record_statement(&user, &text, time, row_count.unwrap_or(0));
+            database.record_statement(
+                self.context.get_login_role_id(),
+                &text,
+                time,
+                row_count.unwrap_or(0),
+            );
         }
         let threshold = self.context.settings.borrow().get_values().slow_statement_threshold;
         if threshold.is_some_and(|threshold| time >= threshold) && database.admit_log_line() {

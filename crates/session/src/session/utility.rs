@@ -169,8 +169,11 @@ impl Session {
                 modes.is_deferrable = parse_bool(value).ok_or_else(|| create_error(value))?
             }
             (_, value) => {
-                self.check_setting_privilege(name, value)?;
-                return self.context.settings.borrow_mut().set_value(name, value, is_local);
+                let id_setting = self.check_setting_privilege(name, value)?;
+                let mut settings = self.context.settings.borrow_mut();
+                settings.set_value(name, value, is_local)?;
+                return id_setting
+                    .map_or(Ok(()), |(name, id)| settings.set_value(name, Some(&id), is_local));
             }
         }
         self.block.set_modes(modes)

@@ -13,7 +13,9 @@ use celldb_sql_binder::settings::{
 pub use celldb_sql_binder::settings::{
     create_unknown_setting_error, format_bool, get_display_name, parse_bool,
 };
-use celldb_sql_catalog::{CASE_MAPPING_SETTING, REPLICATION_ROLE_SETTING, SessionRoles};
+use celldb_sql_catalog::{
+    CASE_MAPPING_SETTING, ROLE_ID_SETTINGS, SessionRoles, find_role_id_setting,
+};
 use celldb_sql_executor::PlanOptions;
 use celldb_sql_types::{IntervalStyle, SqlResult, TimeZone, sql_error};
 
@@ -31,7 +33,7 @@ type ValueMap = BTreeMap<Rc<str>, Rc<str>>;
 type Entries = (Option<Rc<str>>, Option<Rc<str>>);
 
 /// The entries of `search_path` and of [`SessionRoles::SETTINGS`], or `None` for a default.
-pub type ScopeSettings = (Option<Rc<str>>, [Option<Rc<str>>; 3]);
+pub type ScopeSettings = (Option<Rc<str>>, [Option<Rc<str>>; SessionRoles::SETTINGS.len()]);
 
 /// One version of a session's settings.
 #[derive(Clone)]
@@ -161,6 +163,10 @@ impl Values {
             .then(|| StateChange::Settings(self.session.iter().map(copy_entry).collect()))
     }
 
+    pub fn measure_bytes(&self) -> usize {
+        size_of::<Self>() + self.byte_count + (self.session.len() + self.local.len()) * ENTRY_BYTES
+    }
+
     /// Returns the memory that this version takes in addition to `previous`.
     pub fn measure_growth(&self, previous: &Self) -> usize {
         if std::ptr::eq(self, previous) {
@@ -204,12 +210,6 @@ pub fn normalize_supplied_settings(state: &mut SessionState) -> SqlResult<()> {
         // A reset leaves a custom setting with an empty value.
         if !(value.is_empty() && name.contains('.') && find_definition(name).is_none()) {
             *value = normalize_value(name, value)?;
-        }
-        if state.login.access.is_role() && name == REPLICATION_ROLE_SETTING && value != "origin" {
-            return Err(sql_error!(
-                INSUFFICIENT_PRIVILEGE,
-                "the session of a role cannot resume with {name} = {value}"
-            ));
         }
     }
     let session = state.settings.iter().map(|(name, value)| (name[..].into(), value[..].into()));
@@ -300,7 +300,10 @@ impl Settings {
     /// Sets the setting with the lowercase `name`, or resets it if `value` is `None`.
     pub fn set_value(&mut self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<()> {
         if name == "session_authorization" {
-            self.set_value("role", Some("none"), is_local)?;
+            self.set_value("role", value.map(|_| "none"), is_local)?;
+        }
+        if let (Some(id_name), None) = (find_role_id_setting(name), value) {
+            self.set_value(id_name, None, is_local)?;
         }
         let Values { startup, session, .. } = &*self.current;
         let reset_value = find_in_maps([startup; 3], name).unwrap_or_default();
@@ -320,16 +323,41 @@ impl Settings {
         })
     }
 
+    /// Implements [`SavedSettings::end_clause`](celldb_sql_executor::SavedSettings::end_clause).
+    pub fn end_clause(&mut self, name: &str, saved: &Values) -> SqlResult<()> {
+        if name == "session_authorization" {
+            self.end_clause("role", saved)?;
+        }
+        if let Some(id_name) = find_role_id_setting(name) {
+            self.end_clause(id_name, saved)?;
+        }
+        // An assignment without `LOCAL` removes the local entry, and replaces the session's.
+        let session_entry = self.current.session.get(name).cloned();
+        let is_unchanged = match (&session_entry, saved.session.get(name)) {
+            (Some(entry), None) => entry.is_empty(),
+            (entry, saved_entry) => entry.as_ref() == saved_entry,
+        };
+        if !is_unchanged || !self.current.local.contains_key(name) {
+            return Ok(());
+        }
+        let values = Rc::make_mut(&mut self.current);
+        values.replace_entries(name, (session_entry, saved.local.get(name).cloned()));
+        values.parse_fields()
+    }
+
     /// Implements `RESET ALL`, which `keeps_roles`, and the reset of `DISCARD ALL`.
     pub fn reset_values(&mut self, keeps_roles: bool) -> SqlResult<()> {
         let Values { startup, session, local, .. } = &*self.current;
         let list_kept = |map: &ValueMap| -> ValueMap {
-            let names = ["role", "session_authorization"].into_iter().filter(|_| keeps_roles);
+            let names =
+                ROLE_ID_SETTINGS.into_iter().flat_map(<[_; 2]>::from).filter(|_| keeps_roles);
             names.filter_map(|name| Some((name.into(), map.get(name)?.clone()))).collect()
         };
         let custom_names = session.keys().filter(|name| find_in_maps([startup; 3], name).is_none());
-        let (mut reset_session, kept_local) = (list_kept(session), list_kept(local));
-        reset_session.extend(custom_names.map(|name| (name.clone(), Rc::default())));
+        let mut reset_session: ValueMap =
+            custom_names.map(|name| (name.clone(), Rc::default())).collect();
+        reset_session.extend(list_kept(session));
+        let kept_local = list_kept(local);
         if reset_session == *session && kept_local == *local {
             return Ok(());
         }

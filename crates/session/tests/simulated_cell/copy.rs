@@ -158,6 +158,21 @@ fn repeats_copy_outside_a_block_after_a_conflict() {
 }
 
 #[test]
+fn does_not_repeat_copy_that_shares_its_transaction() {
+    run_scenario(async |cell| {
+        let (mut loader, mut writer) =
+            (connect_with_table(&cell).await, Client::connect(&cell, 1).await);
+        loader.query(RATE_SCHEMA).await;
+        loader.send(Messages::new().run("INSERT INTO items VALUES (9)").query(COPY_PAYMENTS)).await;
+        loader.send(Messages::new().copy_data(b"1\n")).await;
+        writer.query("UPDATE rates SET rate = 2").await;
+        assert_eq!(loader.send(Messages::new().copy_done()).await, "ERROR 40001; idle");
+        let answer = loader.query("SELECT item FROM payments").await;
+        assert_eq!(answer, "<item>; SELECT 0; idle");
+    });
+}
+
+#[test]
 fn repeated_copy_sends_only_the_notices_of_its_last_run() {
     run_scenario(async |cell| {
         let (mut loader, mut writer) =

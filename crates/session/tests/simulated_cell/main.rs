@@ -35,6 +35,7 @@ mod replays;
 mod replicated_log;
 mod resumptions;
 mod retries;
+mod roles;
 mod session_state;
 mod settings;
 mod transactions;

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
+use celldb_protocol::FormatVersion;
 use celldb_protocol::NodeId;
-use celldb_protocol::encoding::encode;
 use celldb_protocol::session::{SessionMessage, ToCompute, TransactionState};
 use celldb_session::{EventSource, MessageSender};
 use celldb_transport::Event;
@@ -112,7 +112,9 @@ impl MessageSender for Endpoint {
             .into_iter()
             .for_each(|mutation| mutate_message(&mut message, peer, mutation));
         let latency = Duration::from_millis(environment.draw_number(1..=3));
-        let duration = Duration::from_micros(encode(&message).len() as u64 / BYTES_PER_MICROSECOND);
+        let mut bytes = Vec::new();
+        FormatVersion::NEWEST.encode_into(&message, &mut bytes);
+        let duration = Duration::from_micros(bytes.len() as u64 / BYTES_PER_MICROSECOND);
         self.network.use_pipe((self.node, peer), |pipe| {
             pipe.idle_time = pipe.idle_time.max(Instant::now()) + duration;
             let arrival_time = pipe.idle_time + latency;

@@ -1,6 +1,8 @@
 //! Calls that commit, through takeovers and conflicts.
 
-use crate::cell::{SimulatedCell, run_scenario, sleep_millis};
+use celldb_engine::EngineOptions;
+
+use crate::cell::{SimulatedCell, run_scenario, simulate_with_options, sleep_millis};
 use crate::client::{Client, Messages};
 use crate::failover::connect_with_table;
 
@@ -117,5 +119,22 @@ fn the_first_temporary_table_of_a_session_hides_a_table_after_a_commit() {
         END $$";
         client.check_queries(&[(call, "DO; idle")]).await;
         check_items(&mut client, "kept").await;
+    });
+}
+
+#[test]
+fn a_call_that_has_committed_gets_no_retryable_error() {
+    let options = EngineOptions { max_open_transactions: 4, ..EngineOptions::default() };
+    simulate_with_options(0, None, options, async |cell| {
+        let mut client = connect_with_procedure(&cell).await;
+        let others = [Client::connect(&cell, 1).await, Client::connect(&cell, 1).await];
+        cell.get_log().set_stalled(true);
+        client.submit(Messages::new().query("CALL insert_twice()"));
+        sleep_millis(50).await;
+        // These take the database's transaction slots while the call waits for its first commit.
+        others.iter().for_each(|other| other.submit(Messages::new().query("BEGIN; TABLE items")));
+        sleep_millis(50).await;
+        cell.get_log().set_stalled(false);
+        assert_eq!(client.receive().await, "ERROR 2D000; idle");
     });
 }

@@ -329,3 +329,75 @@ fn an_invalid_snapshot_ends_only_its_session() {
         assert_eq!(client.query("SELECT 1 AS a").await, "<a>; (1); SELECT 1; idle");
     });
 }
+
+/// Creates the role `name` with `options`, and returns its login.
+async fn create_user(client: &mut Client, name: &str, options: &str) -> Access {
+    client.query(&format!("CREATE USER {name} {options}")).await;
+    let answer = client.query(&format!("SELECT oid FROM pg_roles WHERE rolname = '{name}'")).await;
+    Access::Role(answer.split(['(', ')']).nth(1).unwrap().parse().unwrap())
+}
+
+#[test]
+fn a_snapshot_gives_a_role_no_other_role() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        let clerk = create_user(&mut client, "clerk", "").await;
+        let auditor = create_user(&mut client, "auditor", "").await;
+        client.query("GRANT SELECT ON items TO auditor").await;
+        let text = "SELECT * FROM public.items";
+        assert_eq!(resume_with_snapshot(&cell, auditor, Default::default(), text).await, None);
+        let Access::Role(auditor_id) = auditor else { unreachable!() };
+        for (setting, id_setting) in celldb_sql_catalog::ROLE_ID_SETTINGS {
+            for (name, id) in [
+                ("tenant", None),
+                ("auditor", None),
+                ("clerk", Some(10)),
+                ("clerk", Some(auditor_id)),
+            ] {
+                let mut settings = vec![(setting.into(), name.into())];
+                settings.extend(id.map(|id| (id_setting.into(), format!("{id} {name}"))));
+                let snapshot = SessionSnapshot { settings: settings.clone(), ..Default::default() };
+                let state = resume_with_snapshot(&cell, clerk, snapshot, text).await;
+                assert_eq!(state.as_deref(), Some("42501"), "{settings:?}");
+            }
+        }
+    });
+}
+
+#[test]
+fn a_role_resumes_only_while_it_could_log_in() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        for (name, change, expected) in [
+            ("unchanged", "ALTER ROLE unchanged CONNECTION LIMIT 0", None),
+            ("locked", "ALTER ROLE locked NOLOGIN", Some("08007")),
+            ("rotated", "ALTER ROLE rotated PASSWORD NULL", Some("08007")),
+            ("expired", "ALTER ROLE expired VALID UNTIL '2001-01-01'", Some("08007")),
+            ("dropped", "DROP ROLE dropped", Some("08007")),
+        ] {
+            let access = create_user(&mut client, name, "").await;
+            assert!(!client.query(change).await.contains("ERROR"), "{change}");
+            let snapshot =
+                SessionSnapshot { database_settings: Some(Vec::new()), ..Default::default() };
+            let state = resume_with_snapshot(&cell, access, snapshot, "SELECT 1").await;
+            assert_eq!(state.as_deref(), expected, "{change}");
+        }
+    });
+}
+
+#[test]
+fn a_role_resumes_as_a_replica_only_if_it_may_be_one() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        let clerk = create_user(&mut client, "clerk", "").await;
+        let loader = create_user(&mut client, "loader", "").await;
+        let member = create_user(&mut client, "member", "IN ROLE tenant").await;
+        client.query("ALTER ROLE loader SET session_replication_role = replica").await;
+        for (access, expected) in [(clerk, Some("08007")), (loader, None), (member, None)] {
+            let settings = vec![("session_replication_role".into(), "replica".into())];
+            let snapshot = SessionSnapshot { settings, ..Default::default() };
+            let state = resume_with_snapshot(&cell, access, snapshot, "SELECT 1").await;
+            assert_eq!(state.as_deref(), expected, "{access:?}");
+        }
+    });
+}

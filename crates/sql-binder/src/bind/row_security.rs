@@ -4,7 +4,7 @@
 //! comparisons with which an index is searched. The whole filter is therefore the argument of one
 //! [`POLICY_FILTER`] call, which no rewrite takes apart, and which a scan tests first.
 
-use celldb_sql_catalog::{Oid, Policy, StoredQuery};
+use celldb_sql_catalog::{Oid, Policy, PolicyMode, StoredQuery};
 use celldb_sql_parser::ast::{JoinKind, Privileges, TriggerOperation};
 use celldb_sql_types::{SqlError, SqlResult, Type, Value, sql_error};
 
@@ -54,15 +54,16 @@ impl Binder<'_> {
             return Ok(false);
         }
         let name = &catalog.get_table(table_id)?.name;
-        if catalog.is_row_security_off() {
-            // The database's owner could drop the policies, and must be able to dump all rows.
-            if !catalog.is_database_owner() {
+        match catalog.get_policy_mode() {
+            PolicyMode::Apply => {}
+            PolicyMode::Bypass => return Ok(false),
+            PolicyMode::Refuse => {
                 self.deny_statement(sql_error!(
                     INSUFFICIENT_PRIVILEGE,
                     "query would be affected by row-level security policy for table \"{name}\""
                 ));
+                return Ok(false);
             }
-            return Ok(false);
         }
         self.findings.hides_rows = true;
         Ok(true)

@@ -1,6 +1,6 @@
 //! The routines of row security, and those that show the session's roles and client.
 
-use celldb_sql_catalog::{Catalog, INVALID_ROLE_ID, Oid, READER_ROLE_ID};
+use celldb_sql_catalog::{INVALID_ROLE_ID, Oid, READER_ROLE_ID};
 use celldb_sql_parser::ast::Privileges;
 use celldb_sql_types::Type::{Bool, Inet, Int4, Name, Oid as OidType, Text};
 use celldb_sql_types::Volatility::Stable;
@@ -92,11 +92,17 @@ pub(super) fn check_sequence_change(
     callee: &Callee,
     sequence_id: Oid,
     privileges: Privileges,
-    catalog: &Catalog,
+    environment: &dyn Environment,
 ) -> SqlResult<()> {
-    // The read-only user gets the error of a read-only transaction.
-    if callee.options == [IDENTITY_OPTION] || catalog.get_role_id() == READER_ROLE_ID {
+    if callee.options == [IDENTITY_OPTION] {
         return Ok(());
     }
-    catalog.check_privilege(sequence_id, privileges)
+    let (catalog, host) = (environment.get_catalog(), environment.get_host());
+    catalog.check_privilege(sequence_id, privileges).or_else(|denial| {
+        // The read-only user gets the error of a read-only transaction.
+        if host.get_login_role_id() == READER_ROLE_ID {
+            host.check_writable(&format!("{}()", callee.get_name()))?;
+        }
+        Err(denial)
+    })
 }

@@ -19,7 +19,11 @@ pub(super) static ADMINISTRATION_FUNCTIONS: &[SessionFunction] = &[
     // Each scan of `pg_stat_activity` shows the current state.
     define("pg_stat_clear_snapshot", NO_ARGUMENTS, Void, Volatile, |_, _, _| Ok(VOID)),
     define("pg_stat_statements_reset", NO_ARGUMENTS, Void, Volatile, |_, _, environment| {
-        environment.get_host().get_activity_host()?.reset_statements().map(|()| VOID)
+        environment
+            .get_host()
+            .get_activity_host()?
+            .reset_statements(environment.get_catalog())
+            .map(|()| VOID)
     }),
     define("pg_database_size", &[&[Name], &[Oid]], Int8, Volatile, measure_database),
     define("pg_relation_size", &[&[Regclass], &[Regclass, Text]], Int8, Volatile, measure_relation),
@@ -88,8 +92,11 @@ fn signal_session(
         "pg_cancel_backend" => SessionSignal::Cancel,
         _ => SessionSignal::Terminate,
     };
-    let exists =
-        environment.get_host().get_activity_host()?.signal_session(process_id as i32, signal)?;
+    let exists = environment.get_host().get_activity_host()?.signal_session(
+        process_id as i32,
+        signal,
+        environment.get_catalog(),
+    )?;
     if !exists {
         let message = format!("PID {process_id} is not a session of this database");
         environment.get_host().send_notice(SqlError::new(SqlState::WARNING, message));

@@ -121,7 +121,7 @@ fn advance_sequence(
         callee,
         sequence.id,
         Privileges::USAGE | Privileges::UPDATE,
-        environment.get_catalog(),
+        environment,
     )?;
     environment.check_sequence_use(sequence, false)?;
     environment.get_host().advance_sequence(sequence).map(Value::Int)
@@ -174,7 +174,7 @@ fn set_sequence(
         [_, Value::Int(value), Value::Bool(is_called)] => (value, is_called),
         _ => return Err(callee.create_misuse_error()),
     };
-    check_sequence_change(callee, sequence.id, Privileges::UPDATE, environment.get_catalog())?;
+    check_sequence_change(callee, sequence.id, Privileges::UPDATE, environment)?;
     if !(*minimum..=*maximum).contains(&value) {
         return Err(sql_error!(
             NUMERIC_VALUE_OUT_OF_RANGE,

@@ -1,11 +1,12 @@
 //! The sessions and the locks of the database.
 
+use celldb_sql_catalog::Catalog;
 use celldb_sql_types::Value;
 
 use super::SystemRelation;
 use super::database::DATABASE_OID;
 use super::definition::define_relation;
-use crate::{ActivityState, AdvisoryKey, LockedObject};
+use crate::{ActivityState, AdvisoryKey, LockedObject, SessionUser};
 
 fn get_state_name(state: ActivityState) -> &'static str {
     match state {
@@ -38,16 +39,21 @@ fn split_advisory_key(object: LockedObject) -> Option<[u32; 3]> {
     }
 }
 
+/// Returns `None` for a role that has been dropped.
+fn format_user(user: &SessionUser, catalog: &Catalog, owner_name: &str) -> Option<String> {
+    let role = catalog.find_role(user.find_role_id(catalog, owner_name)?)?;
+    Some(catalog.format_role_name(role.id, owner_name))
+}
+
 pub(super) const RELATIONS: &[SystemRelation] = &[
     define_relation!(System "pg_stat_activity" 12222 |catalog, host|
-    for session in host.get_activity_host()?.list_sessions()? => {
+    for session in host.get_activity_host()?.list_sessions(catalog)? => {
         datid: Oid = DATABASE_OID,
         datname: Name = host.get_database_name(),
         pid: Int4 = session.process_id,
         leader_pid: Int4,
-        usesysid: Oid =
-            catalog.find_named_role(&session.user_name, &host.get_database_name()).map(|role| role.id),
-        usename: Name = session.user_name,
+        usesysid: Oid = session.user.find_role_id(catalog, &host.get_database_name()),
+        usename: Name = format_user(&session.user, catalog, &host.get_database_name()),
         application_name: Text = session.application_name,
         client_addr: Inet,
         client_hostname: Text,

@@ -5,9 +5,9 @@ use std::time::Duration;
 use celldb_sql_catalog::Catalog;
 use celldb_sql_types::{SqlResult, Value, sql_error};
 
+use super::SystemRelation;
 use super::database::DATABASE_OID;
 use super::definition::define_relation;
-use super::{OWNER_OID, SystemRelation};
 use crate::{STATEMENT_STATISTICS, SessionHost, StatementUsage};
 
 fn to_milliseconds(time: Duration) -> Value {
@@ -22,7 +22,7 @@ fn list_statements(catalog: &Catalog, host: &dyn SessionHost) -> SqlResult<Vec<S
         )
         .with_hint(format!("Run CREATE EXTENSION {STATEMENT_STATISTICS}.")));
     }
-    Ok(host.get_activity_host()?.list_statements())
+    Ok(host.get_activity_host()?.list_statements(catalog))
 }
 
 fn compute_deviation(statement: &StatementUsage) -> Value {
@@ -32,11 +32,11 @@ fn compute_deviation(statement: &StatementUsage) -> Value {
 }
 
 pub(super) const RELATIONS: &[SystemRelation] = &[
-    define_relation!(System "pg_stat_database" 12270 |_, host|
+    define_relation!(System "pg_stat_database" 12270 |catalog, host|
     for usage in [host.get_activity_host()?.describe_usage()] => {
         datid: Oid = DATABASE_OID,
         datname: Name = host.get_database_name(),
-        numbackends: Int4 = host.get_activity_host()?.list_sessions()?.len(),
+        numbackends: Int4 = host.get_activity_host()?.list_sessions(catalog)?.len(),
         xact_commit: Int8 = usage.commit_count as i64,
         xact_rollback: Int8 = usage.rollback_count as i64,
         blks_read: Int8 = usage.fetched_page_count as i64,
@@ -81,7 +81,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
     }),
     define_relation!(System "pg_stat_statements" 12901 |catalog, host|
     for statement in list_statements(catalog, host)? => {
-        userid: Oid = OWNER_OID,
+        userid: Oid = statement.user_id,
         dbid: Oid = DATABASE_OID,
         toplevel: Bool = true,
         queryid: Int8 = statement.query_id,

@@ -144,16 +144,20 @@ impl SchemaEditor<'_> {
         let (Some(role), Ok(activity)) = (role, self.host.get_activity_host()) else {
             return Ok(());
         };
-        let (name, locks) = (self.format_role(role.id), activity.list_locks()?);
-        for session in activity.list_sessions()? {
+        let (owner_name, locks) = (self.host.get_database_name(), activity.list_locks()?);
+        for session in activity.list_sessions(&self.catalog)? {
             let is_blocking = |lock: &LockStatus| {
                 lock.process_id == session.process_id && lock.object == LockedObject::Maintenance
             };
-            if session.user_name == name
+            if session.user.find_role_id(&self.catalog, &owner_name) == Some(role.id)
                 && session.process_id != self.host.get_backend_pid()
                 && locks.iter().any(is_blocking)
             {
-                activity.signal_session(session.process_id, SessionSignal::Terminate)?;
+                activity.signal_session(
+                    session.process_id,
+                    SessionSignal::Terminate,
+                    &self.catalog,
+                )?;
             }
         }
         Ok(())

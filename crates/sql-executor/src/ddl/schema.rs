@@ -71,7 +71,7 @@ impl SchemaEditor<'_> {
                 self.add_schema(schema.clone())?;
             }
             let search_path = self.state.procedural.settings.get_search_path(self.host);
-            if let Some(catalog) = self.catalog.replace_search_path(&search_path.0) {
+            if let Some(catalog) = self.catalog.apply_search_path(&search_path) {
                 self.catalog = catalog.into();
             }
         } else if schema != PUBLIC_SCHEMA

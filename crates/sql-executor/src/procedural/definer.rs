@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use celldb_sql_catalog::{Catalog, Function, FunctionResult, Oid, SessionRoles};
+use celldb_sql_catalog::{Catalog, Definer, Function, FunctionResult, Oid, SessionRoles};
 use celldb_sql_parser::ast::{Privileges, SecurityOption};
 use celldb_sql_types::{SqlResult, sql_error};
 
@@ -22,11 +22,13 @@ impl ProceduralState {
         if catalog.is_unrestricted() {
             return run(catalog);
         }
-        let name = catalog.format_role_name(role_id, &host.get_database_name());
-        let outer_definer = self.settings.definer.replace(Some((role_id, name)));
-        let own_catalog = catalog.replace_role(host.get_session_roles(Some(role_id)).as_ref());
+        let outer_definer = self.settings.definer.get();
+        let same_definer = outer_definer.filter(|definer| definer.id == role_id);
+        let definer = same_definer.or(Some(Definer { id: role_id, has_set_row_security: false }));
+        self.settings.definer.set(definer);
+        let own_catalog = catalog.replace_role(host.get_session_roles(definer).as_ref());
         let result = run(own_catalog.map(Arc::new).as_ref().unwrap_or(catalog));
-        self.settings.definer.replace(outer_definer);
+        self.settings.definer.set(outer_definer);
         result
     }
 

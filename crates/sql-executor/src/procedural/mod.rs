@@ -178,7 +178,7 @@ impl<'a> Interpreter<'a> {
             Self::new(caller, &function.body.tree, Some((function.id, context_id)));
         interpreter.search_path = function.find_search_path().map(Into::into);
         interpreter.new_catalog =
-            search_path.and_then(|path| caller.catalog.replace_search_path(&path.0)).map(Arc::new);
+            search_path.and_then(|path| caller.catalog.apply_search_path(&path)).map(Arc::new);
         interpreter.is_volatile = function.volatility == Volatility::Volatile;
         interpreter.bindings = function.body.bindings.clone();
         interpreter.returns_set = function.returns_set;

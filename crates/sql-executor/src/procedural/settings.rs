@@ -1,44 +1,44 @@
 //! The settings that bodies change: `SET` clauses, `SET` statements and `set_config`.
 //!
 //! A function's `search_path` is kept here, so that the most common clause copies no settings of the
-//! session. Any other clause is a `SET LOCAL`, and another one at the end of the call.
+//! session. Any other clause is a `SET LOCAL`. Changes are undone only from a saved copy.
 
 use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::sync::Arc;
 
-use celldb_sql_catalog::{Oid, SearchPath, SessionRoles};
+use celldb_sql_catalog::{Definer, SearchPath, SessionRoles};
 use celldb_sql_types::SqlResult;
 
 use super::ProceduralState;
-use crate::Host;
 use crate::rows::MemoryBudget;
+use crate::{Host, SavedSettings};
 
 const SEARCH_PATH: &str = "search_path";
+
+type ChargedCopy = Rc<(Rc<dyn SavedSettings>, MemoryBudget)>;
 
 #[derive(Default)]
 pub(crate) struct SettingState {
     /// Replaces the session's value while a function with `SET search_path` runs.
     search_path: RefCell<Option<Arc<str>>>,
-    /// The id and the name of the role that replaces the current one.
-    pub(super) definer: RefCell<Option<(Oid, String)>>,
+    /// The number of assignments of `search_path` without `LOCAL`.
+    search_path_change_count: Cell<u64>,
+    /// Replaces the current role.
+    pub(super) definer: Cell<Option<Definer>>,
     /// See [`ProceduralState::run_restricted`].
     pub(super) is_restricted: Cell<bool>,
-    /// The number of running functions with `SET` clauses, and of blocks with handlers.
-    scope_count: Cell<usize>,
-    /// The changes of the session's settings inside those.
-    changes: RefCell<(Vec<SettingChange>, MemoryBudget)>,
-}
-
-struct SettingChange {
-    name: String,
-    old_value: Option<String>,
-    is_local: bool,
+    /// For each running function with `SET` clauses and each block with handlers, the session's
+    /// settings at its start. They are copied at the first change.
+    copies: RefCell<Vec<Option<ChargedCopy>>>,
 }
 
 /// The settings at the start of a function or a block. [`SettingState::close_scope`] must follow.
 pub(super) struct SettingScope {
     search_path: Option<Arc<str>>,
-    change_count: usize,
+    search_path_change_count: u64,
+    definer: Option<Definer>,
+    copy_index: usize,
 }
 
 impl SettingState {
@@ -50,13 +50,12 @@ impl SettingState {
     }
 
     pub fn get_search_path(&self, host: &dyn Host) -> SearchPath {
-        if let Some((id, name)) = &*self.definer.borrow() {
-            let setting = self.get_setting(host, SEARCH_PATH).unwrap_or_default();
+        if let Some(definer) = self.definer.get() {
             return SearchPath::new(
-                &setting,
-                name,
+                &self.get_setting(host, SEARCH_PATH).unwrap_or_default(),
+                &host.get_user_name(),
                 host.get_session_key(),
-                host.get_session_roles(Some(*id)),
+                host.get_session_roles(Some(definer)),
             );
         }
         match &*self.search_path.borrow() {
@@ -65,6 +64,21 @@ impl SettingState {
         }
     }
 
+    /// Gives each open scope that has none a copy of the session's settings.
+    fn save_copy(&self, host: &dyn Host) -> SqlResult<()> {
+        if self.copies.borrow().last().is_none_or(Option::is_some) {
+            return Ok(());
+        }
+        let (settings, mut memory) = (host.save_settings()?, MemoryBudget::default());
+        memory.charge_bytes(settings.measure_bytes())?;
+        let (copy, mut copies) = (Rc::new((settings, memory)), self.copies.borrow_mut());
+        for entry in copies.iter_mut().rev().take_while(|entry| entry.is_none()) {
+            *entry = Some(Rc::clone(&copy));
+        }
+        Ok(())
+    }
+
+    /// Checks the privilege to assign the lowercase setting `name`, and returns its new value.
     fn change_session_setting(
         &self,
         host: &dyn Host,
@@ -72,39 +86,50 @@ impl SettingState {
         value: Option<&str>,
         is_local: bool,
     ) -> SqlResult<String> {
-        if self.scope_count.get() == 0 {
-            return host.set_setting(name, value, is_local);
+        let mut id_setting = None;
+        if SessionRoles::is_checked_setting(name) {
+            let (path, owner_name) = (self.get_search_path(host), host.get_database_name());
+            let catalog = host.load_catalog()?.with_search_path(&path);
+            id_setting =
+                catalog.check_role_setting((name, value), path.1.as_deref(), &owner_name)?;
         }
-        let old_value = host.get_setting(name);
-        let byte_count =
-            size_of::<SettingChange>() + name.len() + old_value.as_ref().map_or(0, String::len);
-        self.changes.borrow_mut().1.charge_bytes(byte_count)?;
+        self.save_copy(host)?;
         let new_value = host.set_setting(name, value, is_local)?;
-        let name = name.to_ascii_lowercase();
-        self.changes.borrow_mut().0.push(SettingChange { name, old_value, is_local });
+        if let Some((id_name, id)) = id_setting {
+            host.set_setting(id_name, Some(&id), is_local)?;
+        }
+        if name == "row_security" {
+            // A reset returns to the value with which the caller has logged in.
+            let has_set_row_security = value.is_some();
+            self.definer.update(|definer| Some(Definer { has_set_row_security, ..definer? }));
+        }
         Ok(new_value)
     }
 
     pub(super) fn open_scope(&self) -> SettingScope {
-        self.scope_count.update(|count| count + 1);
-        let (search_path, change_count) =
-            (self.search_path.borrow().clone(), self.changes.borrow().0.len());
-        SettingScope { search_path, change_count }
-    }
-
-    pub(super) fn close_scope(&self) {
-        self.scope_count.update(|count| count - 1);
-        if self.scope_count.get() == 0 && !self.changes.borrow().0.is_empty() {
-            self.changes.take();
+        let mut copies = self.copies.borrow_mut();
+        copies.push(None);
+        SettingScope {
+            search_path: self.search_path.borrow().clone(),
+            search_path_change_count: self.search_path_change_count.get(),
+            definer: self.definer.get(),
+            copy_index: copies.len() - 1,
         }
     }
 
-    pub(super) fn roll_back_to(&self, scope: &SettingScope, host: &dyn Host) -> SqlResult<()> {
+    pub(super) fn close_scope(&self) {
+        self.copies.borrow_mut().pop();
+    }
+
+    fn find_copy(&self, scope: &SettingScope) -> Option<Rc<dyn SavedSettings>> {
+        self.copies.borrow()[scope.copy_index].as_ref().map(|copy| Rc::clone(&copy.0))
+    }
+
+    pub(super) fn roll_back_to(&self, scope: &SettingScope) {
         self.search_path.replace(scope.search_path.clone());
-        let changes = self.changes.borrow_mut().0.split_off(scope.change_count);
-        changes.iter().rev().try_for_each(|SettingChange { name, old_value, is_local }| {
-            host.set_setting(name, old_value.as_deref(), *is_local).map(drop)
-        })
+        self.search_path_change_count.set(scope.search_path_change_count);
+        self.definer.set(scope.definer);
+        self.find_copy(scope).inspect(|copy| copy.roll_back());
     }
 
     /// Calls `run` with the `SET` clauses `settings`, of which `search_path` is one if it is present.
@@ -115,29 +140,26 @@ impl SettingState {
         host: &dyn Host,
         run: impl FnOnce() -> SqlResult<T>,
     ) -> SqlResult<T> {
-        let (scope, mut old_values) = (self.open_scope(), Vec::new());
+        let scope = self.open_scope();
         let has_search_path = search_path.is_some();
         if has_search_path {
             self.search_path.replace(search_path);
         }
-        let mut session_settings = settings.iter().filter(|(name, _)| name != SEARCH_PATH);
-        let applied = session_settings.try_for_each(|(name, value)| {
-            old_values.push((name, host.get_setting(name)));
+        let clauses = || settings.iter().filter(|(name, _)| name != SEARCH_PATH);
+        let applied = clauses().try_for_each(|(name, value)| {
             self.change_session_setting(host, name, Some(value), true).map(drop)
         });
         let result = applied.and_then(|()| run());
         // As in PostgreSQL, a `SET` without `LOCAL` outlasts the clause.
-        let is_overridden = |name: &str| {
-            let changes = &self.changes.borrow().0[scope.change_count..];
-            changes.iter().any(|change| !change.is_local && change.name == name)
-        };
-        if has_search_path && !(scope.search_path.is_some() && is_overridden(SEARCH_PATH)) {
+        let is_overridden = self.search_path_change_count.get() != scope.search_path_change_count;
+        if has_search_path && !(scope.search_path.is_some() && is_overridden) {
             self.search_path.replace(scope.search_path.clone());
         }
-        old_values.retain(|(name, _)| !is_overridden(name));
-        let restored = old_values.iter().try_for_each(|(name, value)| {
-            self.change_session_setting(host, name, value.as_deref(), true).map(drop)
-        });
+        if clauses().any(|(name, _)| name == "row_security") {
+            self.definer.set(scope.definer);
+        }
+        let restored = (self.find_copy(&scope))
+            .map_or(Ok(()), |copy| clauses().try_for_each(|(name, _)| copy.end_clause(name)));
         self.close_scope();
         result.and_then(|output| restored.map(|()| output))
     }
@@ -153,31 +175,19 @@ impl ProceduralState {
         is_local: bool,
     ) -> SqlResult<String> {
         self.check_unrestricted("change a setting")?;
-        let (settings, lowercase_name) = (&self.settings, &name.to_ascii_lowercase());
-        if SessionRoles::is_checked_setting(lowercase_name) {
-            let path = settings.get_search_path(host);
-            let catalog = host.load_catalog()?.with_search_path(&path);
-            catalog.check_role_setting(
-                (lowercase_name, value),
-                path.1.as_deref(),
-                &host.get_database_name(),
-            )?;
-        }
-        if SessionRoles::SETTINGS.contains(&lowercase_name.as_str()) {
+        let (settings, name) = (&self.settings, &*name.to_ascii_lowercase());
+        if name == SEARCH_PATH || SessionRoles::SETTINGS.contains(&name) {
             self.record_search_path_change();
         }
-        if !name.eq_ignore_ascii_case(SEARCH_PATH) {
+        if name != SEARCH_PATH || settings.search_path.borrow().is_none() {
             return settings.change_session_setting(host, name, value, is_local);
         }
-        self.record_search_path_change();
-        if settings.search_path.borrow().is_none() {
-            return settings.change_session_setting(host, name, value, is_local);
-        }
-        // Only the session knows the value of a reset.
-        let session_value = host.get_setting(name);
+        // Only the session can normalize the value, and knows that of a reset.
+        let saved = host.save_settings()?;
         let new_value = settings.change_session_setting(host, name, value, is_local)?;
-        if is_local {
-            settings.change_session_setting(host, name, session_value.as_deref(), true)?;
+        match is_local {
+            true => saved.restore(),
+            false => settings.search_path_change_count.update(|count| count + 1),
         }
         settings.search_path.replace(Some(new_value.as_str().into()));
         Ok(new_value)

@@ -30,11 +30,12 @@ impl<'a> Subtransaction<'a> {
     }
 
     pub fn roll_back(self) -> SqlResult<()> {
-        let Environment { host, store, state, .. } = self.environment;
+        let Environment { store, state, .. } = self.environment;
         store.roll_back_to(&self.savepoint)?;
         state.restore_transaction_state(&self.state);
         state.procedural.record_rollback_to(self.catalog_version);
-        state.procedural.settings.roll_back_to(&self.settings, *host)
+        state.procedural.settings.roll_back_to(&self.settings);
+        Ok(())
     }
 }
 

@@ -1,5 +1,6 @@
 //! The [`Host`] of a test session.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -14,7 +15,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::TestSession;
 use super::transaction_block::Block;
-use crate::{ExecutorState, Host, PlanCache, RaiseLevel};
+use super::transaction_block::Changes;
+use crate::{ExecutorState, Host, PlanCache, RaiseLevel, SavedSettings};
 
 const USER_NAME: &str = "test";
 
@@ -88,7 +90,51 @@ impl CatalogWriter for TestHost<'_> {
     }
 }
 
+/// The changes of a transaction, and a copy of their settings.
+struct SettingsCopy(Rc<RefCell<Changes>>, [BTreeMap<String, String>; 2]);
+
+impl SavedSettings for SettingsCopy {
+    fn measure_bytes(&self) -> usize {
+        self.1.iter().flatten().map(|(name, value)| name.len() + value.len()).sum()
+    }
+
+    fn roll_back(&self) {
+        for (settings, saved) in self.0.borrow_mut().settings.iter_mut().zip(&self.1) {
+            settings.retain(|name, _| name.contains('.'));
+            settings.values_mut().for_each(String::clear);
+            settings.extend(saved.clone());
+        }
+    }
+
+    fn restore(&self) {
+        self.0.borrow_mut().settings = self.1.clone();
+    }
+
+    fn end_clause(&self, name: &str) -> SqlResult<()> {
+        let ([current, session], [saved_current, saved_session]) =
+            (&mut self.0.borrow_mut().settings, &self.1);
+        let coupled_name = (name == "session_authorization").then_some("role");
+        for name in [name]
+            .into_iter()
+            .chain(coupled_name)
+            .filter(|&name| session.get(name) == saved_session.get(name))
+        {
+            match saved_current.get(name).cloned().or_else(|| name.contains('.').then(String::new))
+            {
+                Some(value) => current.insert(name.to_owned(), value),
+                None => current.remove(name),
+            };
+        }
+        Ok(())
+    }
+}
+
 impl Host for TestHost<'_> {
+    fn save_settings(&self) -> SqlResult<Rc<dyn SavedSettings>> {
+        let changes = &self.block.changes;
+        Ok(Rc::new(SettingsCopy(Rc::clone(changes), changes.borrow().settings.clone())))
+    }
+
     fn get_row_store(&self) -> &dyn RowStore {
         &self.block.transaction
     }

@@ -33,7 +33,7 @@ pub(super) struct Block {
     status: TransactionStatus,
     pub transaction: Transaction,
     pub state: ExecutorState,
-    pub changes: RefCell<Changes>,
+    pub changes: Rc<RefCell<Changes>>,
     pub start_time: Timestamp,
     pub id: OnceCell<i64>,
     savepoints: Vec<(String, Savepoint, TransactionState, Changes)>,
@@ -72,10 +72,10 @@ impl TestSession {
             status: TransactionStatus::Idle,
             transaction: self.database.rows.begin(Isolation::Serializable),
             state: ExecutorState::new(Rc::clone(&self.space)),
-            changes: RefCell::new(Changes {
+            changes: Rc::new(RefCell::new(Changes {
                 catalog_rows: None,
                 settings: [(); 2].map(|()| self.settings.clone()),
-            }),
+            })),
             start_time: read_clock(),
             id: OnceCell::new(),
             savepoints: Vec::new(),
@@ -154,7 +154,7 @@ impl TestSession {
         let (Some(block), catalog) = (self.block.take(), context?) else { return Ok(()) };
         let committer = &mut TreeCommitter { database: &self.database.rows, catalog: &catalog };
         block.transaction.commit(committer, &celldb_sql_binder::CompileContext::new(&catalog))?;
-        let Changes { catalog_rows, settings: [_, settings] } = block.changes.into_inner();
+        let Changes { catalog_rows, settings: [_, settings] } = block.changes.take();
         if let Some(rows) = catalog_rows {
             self.database.catalog_rows.replace(rows);
         }
@@ -202,7 +202,7 @@ impl TestSession {
             }
             Savepoint(name) => {
                 let (state, changes) =
-                    (block.state.get_transaction_state(), block.changes.get_mut().clone());
+                    (block.state.get_transaction_state(), block.changes.borrow_mut().clone());
                 block.savepoints.push((
                     name.clone(),
                     block.transaction.create_savepoint()?,
@@ -220,7 +220,7 @@ impl TestSession {
                 block.savepoints.truncate(index + 1);
                 let (_, savepoint, state, changes) = &block.savepoints[index];
                 block.state.restore_transaction_state(state);
-                (block.status, *block.changes.get_mut()) =
+                (block.status, *block.changes.borrow_mut()) =
                     (TransactionStatus::InBlock, changes.clone());
                 block.transaction.roll_back_to(savepoint).map(|()| "ROLLBACK")
             }
@@ -233,7 +233,7 @@ impl TestSession {
             self.open_block().transaction = self.database.rows.begin(Isolation::ReadCommitted);
         }
         if let Some(is_read_only) = modes.is_read_only {
-            let [settings, _] = &mut self.open_block().changes.get_mut().settings;
+            let [settings, _] = &mut self.open_block().changes.borrow_mut().settings;
             settings.insert(
                 "transaction_read_only".to_owned(),
                 celldb_sql_binder::settings::format_bool(is_read_only),
