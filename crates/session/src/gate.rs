@@ -5,8 +5,7 @@
 //! 2. a quorum has confirmed the epoch in a round sent after the request arrived, so that no other
 //!    owner had acknowledged a write before the request began.
 //!
-//! Within a transaction, one round covers all reads of the same snapshot. It also covers the tags of
-//! later writes, which take effect only if the transaction commits in this epoch.
+//! Within a transaction, one round covers all reads of the same snapshot.
 
 use celldb_protocol::{Lsn, Round};
 use celldb_sql_executor::Plan;
@@ -27,19 +26,6 @@ enum Snapshot {
     Confirmed,
 }
 
-/// What the statements in the pending output tell the client, in ascending order of what that needs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Content {
-    #[default]
-    NoStatement,
-    /// See [`OutputGate::record_write_tag`].
-    WriteTags,
-    /// The engine reports the commits on which these depend.
-    TrackedReads,
-    /// These may depend on any commit in the session's snapshots.
-    UntrackedReads,
-}
-
 #[derive(Debug, Default)]
 pub struct OutputGate {
     arrival_round: Round,
@@ -51,9 +37,9 @@ pub struct OutputGate {
     needs_round: bool,
     /// The open transaction has called [`record_live_read`](Self::record_live_read).
     has_live_read: bool,
-    content: Content,
-    /// A round has confirmed some snapshot of the open transaction.
-    is_transaction_confirmed: bool,
+    /// Pending output may depend on any commit in the session's snapshots. Otherwise the engine reports
+    /// the commits on which it depends.
+    has_untracked_read: bool,
 }
 
 impl OutputGate {
@@ -77,38 +63,24 @@ impl OutputGate {
 
     /// Records a read whose dependencies the engine does not report one by one.
     pub fn record_untracked_read(&mut self) {
-        self.add_content(Content::UntrackedReads);
+        self.has_untracked_read = true;
     }
 
-    pub fn record_tracked_read(&mut self) {
-        self.add_content(Content::TrackedReads);
-    }
-
-    /// Follows a `plan` that has written at least one row, and has left the transaction with writes.
-    pub fn record_write_tag(&mut self, plan: &Plan) {
-        if returns_only_tag(plan) {
-            self.add_content(Content::WriteTags);
-            // A rollback to a savepoint may leave the commit without a record.
-            self.has_live_read = true;
-        }
-    }
-
-    fn add_content(&mut self, content: Content) {
-        self.content = self.content.max(content);
+    /// Follows a write. A rollback to a savepoint may leave the commit without a record, and that
+    /// commit must still confirm the epoch.
+    pub fn record_write(&mut self) {
+        self.has_live_read = true;
     }
 
     /// Precedes each reply. Returns whether it may depend on any commit in the session's snapshots.
     pub fn finish_content(&mut self) -> bool {
-        let content = std::mem::take(&mut self.content);
-        self.needs_round &= !(content == Content::WriteTags && self.is_transaction_confirmed);
-        content == Content::UntrackedReads
+        std::mem::take(&mut self.has_untracked_read)
     }
 
     /// Records the use of state that is outside the snapshot, such as a lock or a sequence. A later
     /// owner has its own, so the confirmation of the snapshot does not cover it.
     pub fn record_live_read(&mut self) {
         (self.needs_round, self.has_live_read) = (true, true);
-        self.record_tracked_read();
     }
 
     pub fn has_live_read(&self) -> bool {
@@ -119,8 +91,6 @@ impl OutputGate {
     pub fn record_plan(&mut self, plan: &Plan) {
         if !plan.is_data_statement() {
             self.record_untracked_read();
-        } else if !returns_only_tag(plan) {
-            self.record_tracked_read();
         }
         let is_plain_query = plan.is_read_only() && plan.is_data_statement();
         if !plan.always_writes() && !is_plain_query {
@@ -131,7 +101,6 @@ impl OutputGate {
     /// A commit tells the client that the transaction has held its locks until now.
     pub fn finish_transaction(&mut self, is_committed: bool) {
         self.needs_round |= std::mem::take(&mut self.has_live_read) && is_committed;
-        self.is_transaction_confirmed = false;
         if self.snapshot == Snapshot::Unconfirmed {
             self.snapshot = Snapshot::Unused;
         }
@@ -141,7 +110,6 @@ impl OutputGate {
     /// has looked for a receipt, or the reader has answered it.
     pub fn record_detached_read(&mut self, last_lsn: Lsn) {
         self.detached_lsn = last_lsn;
-        self.record_tracked_read();
         self.needs_round = true;
     }
 
@@ -160,17 +128,9 @@ impl OutputGate {
         self.confirmed_lsn = self.confirmed_lsn.max(condition.lsn);
         self.needs_round = false;
         if self.snapshot == Snapshot::Unconfirmed {
-            (self.snapshot, self.is_transaction_confirmed) = (Snapshot::Confirmed, true);
+            self.snapshot = Snapshot::Confirmed;
         }
     }
-}
-
-/// A function or a trigger could send what it has read in a notice.
-fn returns_only_tag(plan: &Plan) -> bool {
-    plan.is_data_statement()
-        && plan.always_writes()
-        && !plan.returns_rows()
-        && !plan.may_run_functions()
 }
 
 #[cfg(test)]

@@ -11,11 +11,14 @@ use celldb_sql_types::{
 
 use crate::SessionHost;
 use crate::routine::Callee;
+use crate::system_catalog::CatalogQuery;
 
 /// The surroundings of a running statement, which the executor provides to routines.
 pub trait Environment: Context {
     fn get_catalog(&self) -> &Catalog;
     fn get_host(&self) -> &dyn SessionHost;
+    /// Precedes a query of the catalog, so that later DDL which changes its result is a conflict.
+    fn record_catalog_query(&self, create_query: &dyn Fn() -> CatalogQuery);
 
     /// Runs the function [`Callee::get_user_function_id`], which may be strict.
     fn call_user_function(&self, callee: &Callee, arguments: &[Value]) -> SqlResult<Value>;

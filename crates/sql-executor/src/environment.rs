@@ -1,11 +1,13 @@
 //! The surroundings of a running statement.
 
+use std::rc::Rc;
 use std::sync::Arc;
 
 use celldb_sql_binder::routine::Callee;
+use celldb_sql_binder::system_catalog::{CatalogQuery, RecordedQuery};
 use celldb_sql_binder::{SessionHost, create_context_snapshot};
 use celldb_sql_catalog::{Catalog, Function, Oid, Sequence};
-use celldb_sql_parser::ast::ChannelCommand;
+use celldb_sql_parser::ast::{ChannelCommand, Privileges};
 use celldb_sql_types::{
     CaseMapping, Context, ContextSnapshot, EnumType, RowIterator, SqlError, SqlResult, TimeContext,
     TimeZone, Timestamp, Value,
@@ -13,6 +15,7 @@ use celldb_sql_types::{
 use celldb_transaction::{Command, RowStore};
 
 use crate::procedural::{CatalogVersion, RunningStatement};
+use crate::statement::check_newest_access;
 use crate::{ExecutorState, Host, ddl, procedural};
 
 #[derive(Clone, Copy)]
@@ -44,6 +47,11 @@ impl<'a> Environment<'a> {
         }
     }
 
+    fn check_newest_execution(&self, callee: &Callee) -> SqlResult<()> {
+        let function_id = callee.get_user_function_id().unwrap_or_default();
+        check_newest_access(function_id, Privileges::EXECUTE, self)
+    }
+
     pub fn get_command(&self) -> SqlResult<&'a Command> {
         self.command.ok_or_else(|| SqlError::internal("a table was accessed outside a command"))
     }
@@ -63,11 +71,17 @@ impl celldb_sql_binder::Environment for Environment<'_> {
         self.host
     }
 
+    fn record_catalog_query(&self, create_query: &dyn Fn() -> CatalogQuery) {
+        self.store.record_catalog_read(&|| Rc::new(RecordedQuery::new(create_query(), self)));
+    }
+
     fn call_user_function(&self, callee: &Callee, arguments: &[Value]) -> SqlResult<Value> {
+        self.check_newest_execution(callee)?;
         procedural::call_for_value(callee, arguments, self)
     }
 
     fn open_user_function(&self, callee: &Callee, arguments: Vec<Value>) -> SqlResult<RowIterator> {
+        self.check_newest_execution(callee)?;
         procedural::call_for_rows(callee, arguments, self)
     }
 
@@ -88,6 +102,7 @@ impl celldb_sql_binder::Environment for Environment<'_> {
     }
 
     fn check_sequence_use(&self, sequence: &Sequence, is_assignment: bool) -> SqlResult<()> {
+        check_newest_access(sequence.id, Privileges::USAGE | Privileges::UPDATE, self)?;
         self.state.check_sequence_use(sequence, is_assignment)
     }
 

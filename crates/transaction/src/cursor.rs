@@ -9,7 +9,7 @@ use celldb_sql_types::{Context, SqlResult, Term, Value, count_steps};
 
 use crate::dependencies::DependencyTracker;
 use crate::key::{IndexEntry, create_row_key};
-use crate::read_set::{Claim, Read, ReadNumber, ReadSet, ReadVersions};
+use crate::read_set::{Claim, Read, ReadNumber, ReadSet, ReadVersions, ScanEnd};
 use crate::term_cursor::TermCursor;
 use crate::write_set::SharedTableWrites;
 use crate::{
@@ -100,7 +100,7 @@ impl Cursor {
             filter,
             claim: None,
             columns: self.scan.columns.iter().map(|column| column.column_index).collect(),
-            versions: ReadVersions { validated: self.command.0.snapshot_version, observed },
+            versions: ReadVersions::new(self.command.0.snapshot_version, observed),
             open_read: None,
         });
     }
@@ -270,7 +270,7 @@ impl Cursor {
         let Some(recorder) = &mut self.recorder else { return };
         let is_open = !is_unique_lookup(&self.scan, &self.range);
         let read = Read {
-            is_open,
+            is_suspended: is_open,
             is_search: is_open && recorder.claim.is_none(),
             filter: recorder.filter.clone(),
             claim: recorder.claim.clone(),
@@ -302,21 +302,27 @@ impl Cursor {
 
     /// Removes the part of the range that the scan has not reached from the read set.
     fn finish_read(&mut self) {
-        let Some(recorder) = &mut self.recorder else { return };
-        let Some(number) = recorder.open_read.take() else { return };
-        let ScanSpec { table, path, .. } = &*self.scan;
+        let open_read = self.recorder.as_mut().and_then(|recorder| recorder.open_read.take());
+        let Some(number) = open_read else { return };
+        let end = self.find_scan_end();
+        if let Some(recorder) = &self.recorder {
+            recorder.reads.borrow_mut().finish_read(&self.scan.table, number, end);
+        }
+    }
+
+    /// Returns `None` unless the scan has stopped at a row.
+    fn find_scan_end(&mut self) -> Option<ScanEnd> {
         let (key, row_id) = match (self.stored_position, self.written.as_deref()) {
             (Position::Returned(row_id), _) => {
-                let Ok(key) = read_stored_key(&mut *self.stored, *path, row_id) else { return };
-                (key, row_id)
+                (read_stored_key(&mut *self.stored, self.scan.path, row_id).ok()?, row_id)
             }
             (_, Some(WrittenRows { remaining, position: Position::Returned(row_id), .. })) => {
                 (remaining[usize::from(self.direction == Direction::Backward)].key.clone(), *row_id)
             }
-            _ => return,
+            _ => return None,
         };
         let row_id = self.stored.has_row_id_order().then_some(row_id);
-        recorder.reads.borrow_mut().shorten_read(table, number, self.direction, key, row_id);
+        Some(ScanEnd { direction: self.direction, key, row_id })
     }
 }
 

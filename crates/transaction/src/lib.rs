@@ -11,6 +11,8 @@
 //! - TXN-4: the snapshot advances only over commits that conflict with no read, and not once frozen.
 //! - TXN-5: a writer commits directly after the version up to which it has validated its reads.
 //! - TXN-6: each read reports the last commit without which its result could differ.
+//! - TXN-7: the catalog moves only over DDL that changes nothing the transaction has used. Without a
+//!   read set, the first observation fixes both the snapshot and the catalog.
 
 mod command;
 mod cursor;
@@ -57,8 +59,9 @@ pub use schema::{
 };
 pub use shared_access::SharedAccess;
 pub use storage::{
-    CarriedColumn, Committer, Draft, RangeEstimate, RowChange, RowWriter, SchemaChange, Snapshot,
-    Storage, StoredCursor, TableChanges, UsedCode, UsedDefinitions, Version,
+    CarriedColumn, CatalogRead, Committer, Definitions, Draft, RangeEstimate, RowChange, RowWriter,
+    SchemaChange, Snapshot, Storage, StoredCursor, TableChanges, UsedCode, UsedDefinitions,
+    Version,
 };
 pub use transaction::{
     Isolation, Limits, Savepoint, Transaction, TransactionHost, TransactionManager,

@@ -26,13 +26,28 @@ pub(crate) struct ReadVersions {
     pub validated: Version,
     /// The newest commit whose rows the read may have returned.
     pub observed: Version,
+    /// Whether `validated` is the snapshot of a command that the transaction's snapshot has passed.
+    pub is_late: bool,
 }
 
 impl ReadVersions {
-    fn merge(self, other: Self) -> Self {
+    pub fn new(validated: Version, observed: Version) -> Self {
+        Self { validated, observed, is_late: false }
+    }
+
+    /// The snapshot has reached `snapshot_version` only after a validation, which leaves the versions
+    /// of an unchanged table's reads as they are.
+    pub fn follow_snapshot(&mut self, snapshot_version: Version) {
+        if !self.is_late {
+            self.validated = self.validated.max(snapshot_version);
+        }
+    }
+
+    pub fn merge(self, other: Self) -> Self {
         Self {
             validated: self.validated.min(other.validated),
             observed: self.observed.max(other.observed),
+            is_late: self.is_late || other.is_late,
         }
     }
 }
@@ -41,7 +56,7 @@ pub(crate) struct Read {
     pub path: AccessPath,
     pub range: KeyRange<Key>,
     /// Whether `range` is that of one seek, whose cursor may still shorten it.
-    pub is_open: bool,
+    pub is_suspended: bool,
     /// Whether it is, or replaces, a scan of more than one key that ignores no locked row.
     pub is_search: bool,
     /// If the scan has stopped among the entries that equal its last bound: the last one's row.
@@ -62,7 +77,7 @@ impl Read {
         Self {
             path,
             range,
-            is_open: false,
+            is_suspended: false,
             is_search: false,
             last_row: None,
             filter: None,
@@ -76,6 +91,14 @@ impl Read {
         let range = KeyRange::from_prefix(create_row_key(row_id));
         Self::new(AccessPath::Table, range, columns, versions)
     }
+}
+
+/// The entry at which a scan has stopped before the end of its range.
+pub(crate) struct ScanEnd {
+    pub direction: Direction,
+    pub key: Key,
+    /// Present if entries with equal keys are in the order of their row ids.
+    pub row_id: Option<RowId>,
 }
 
 /// The `SKIP LOCKED` scans of one command on one table.
@@ -102,7 +125,7 @@ pub(crate) type ReadNumber = u64;
 /// The reads that have used one schema of a table.
 pub(crate) struct TableReads {
     pub table: Arc<TableSchema>,
-    /// The transaction's snapshot at the first read. A later one may have another schema.
+    /// The oldest snapshot of these reads. A later one may have another schema.
     pub first_version: Version,
     /// In ascending order of their numbers.
     pub reads: Vec<(ReadNumber, Read)>,
@@ -125,6 +148,8 @@ pub(crate) struct ReadSet {
     /// See [`UsedDefinitions::probed_table_ids`](crate::UsedDefinitions::probed_table_ids).
     pub probed_table_ids: FxHashSet<TableId>,
     pub newer_rows: FxHashMap<TableId, NewerRows>,
+    /// The version to which the transaction's snapshot has last advanced.
+    pub snapshot_version: Version,
     next_number: ReadNumber,
     max_read_count: usize,
     claims: FxHashMap<(CommandId, TableId), Rc<Claim>>,
@@ -138,6 +163,7 @@ impl ReadSet {
             tables: Vec::new(),
             probed_table_ids: FxHashSet::default(),
             newer_rows: FxHashMap::default(),
+            snapshot_version: 0,
             next_number: 0,
             max_read_count,
             claims: FxHashMap::default(),
@@ -165,6 +191,7 @@ impl ReadSet {
 
     pub fn add_read(&mut self, table: &Arc<TableSchema>, mut read: Read) -> ReadNumber {
         read.columns = read.columns.union(table.get_key_columns(read.path));
+        read.versions.is_late = read.versions.validated < self.snapshot_version;
         let (number, table_reads) = self.prepare_read(table, read.columns, read.versions);
         table_reads.reads.push((number, read));
         number
@@ -174,6 +201,8 @@ impl ReadSet {
     pub fn add_probed_row(&mut self, table: &Arc<TableSchema>, row: &Row, versions: ReadVersions) {
         let key_columns = table.list_unique_paths().map(|path| table.get_key_columns(path));
         if let Some(columns) = key_columns.reduce(ColumnSet::union) {
+            let is_late = versions.validated < self.snapshot_version;
+            let versions = ReadVersions { is_late, ..versions };
             let (number, table_reads) = self.prepare_read(table, columns, versions);
             table_reads.probed_rows.push((number, row.clone(), versions));
         }
@@ -201,6 +230,7 @@ impl ReadSet {
         if table_reads.reads.len() + table_reads.probed_rows.len() >= self.max_read_count {
             table_reads.merge_reads();
         }
+        table_reads.first_version = table_reads.first_version.min(versions.validated);
         table_reads.columns = table_reads.columns.union(columns);
         table_reads.versions = table_reads.versions.merge(versions);
         self.next_number += 1;
@@ -211,14 +241,12 @@ impl ReadSet {
         self.tables.iter().rposition(|reads| Arc::ptr_eq(&reads.table, table))
     }
 
-    /// Ends the range of the read `number` at `last_key`, where its scan has stopped.
-    pub fn shorten_read(
+    /// Follows the scan of the read `number`, and ends its range at `end`.
+    pub fn finish_read(
         &mut self,
         table: &Arc<TableSchema>,
         number: ReadNumber,
-        direction: Direction,
-        last_key: Key,
-        last_row_id: Option<RowId>,
+        end: Option<ScanEnd>,
     ) {
         let Some(table_index) = self.find_table(table) else { return };
         let table_reads = &mut self.tables[table_index];
@@ -227,13 +255,14 @@ impl ReadSet {
             return;
         };
         let read = &mut table_reads.reads[index].1;
-        if !read.is_open {
+        let was_suspended = std::mem::take(&mut read.is_suspended);
+        let Some(ScanEnd { direction, key, row_id }) = end.filter(|_| was_suspended) else {
             return;
-        }
-        read.last_row = last_row_id.map(|row_id| (direction, row_id));
+        };
+        read.last_row = row_id.map(|row_id| (direction, row_id));
         match direction {
-            Direction::Forward => read.range.end = Bound::Included(last_key),
-            Direction::Backward => read.range.start = Bound::Included(last_key),
+            Direction::Forward => read.range.end = Bound::Included(key),
+            Direction::Backward => read.range.start = Bound::Included(key),
         }
     }
 

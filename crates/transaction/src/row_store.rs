@@ -6,8 +6,9 @@ use std::sync::Arc;
 use celldb_sql_types::{Context, SqlError, SqlResult, SqlState, Value};
 
 use crate::{
-    CarriedColumn, ColumnSet, Command, Cursor, KeyRange, LockMode, RangeEstimate, Row, RowId,
-    Savepoint, SchemaChange, TableId, TableLockMode, TableSchema, WaitPolicy,
+    CarriedColumn, CatalogRead, ColumnSet, Command, Cursor, Definitions, KeyRange, LockMode,
+    RangeEstimate, Row, RowId, Savepoint, SchemaChange, TableId, TableLockMode, TableSchema,
+    WaitPolicy,
 };
 
 /// One transaction, as its statements see it.
@@ -30,6 +31,21 @@ pub trait RowStore {
 
     /// Returns whether reads are validated. If not, [`open_cursor`](Self::open_cursor) needs no filter.
     fn records_reads(&self) -> bool;
+
+    /// Records that a statement depends on the definitions of the catalog objects `ids`.
+    fn record_used_objects(&self, ids: &[u32]);
+
+    /// Records a query of the system catalogs. It calls `create_read` only if reads are validated.
+    fn record_catalog_read(&self, create_read: &dyn Fn() -> CatalogRead);
+
+    /// Follows an error in binding a statement, which may depend on any object or on its absence.
+    fn record_failed_binding(&self);
+
+    /// Returns the catalog of the newest commit, or `None` if the transaction's cannot precede it.
+    fn find_newest_definitions(&self) -> SqlResult<Option<Definitions>>;
+
+    /// Fails with a restart if the next attempt of the statement can have a newer catalog.
+    fn request_newer_catalog(&self) -> SqlResult<()>;
 
     /// Returns a cursor that sees what `command` sees, for as long as it exists.
     ///
@@ -296,6 +312,11 @@ pub trait RowFilter {
 pub trait Increment {
     /// Returns the columns of the unique key that identifies the row.
     fn get_key_columns(&self) -> ColumnSet;
+
+    /// Returns the columns on which the success of [`apply_to_row`](Self::apply_to_row) depends.
+    fn get_used_columns(&self) -> ColumnSet {
+        ColumnSet::ALL
+    }
 
     /// Changes `row` and checks its constraints. It may be called several times, on different versions.
     fn apply_to_row(&self, row: &mut [Value], context: &dyn Context) -> SqlResult<()>;

@@ -34,13 +34,19 @@ pub trait Storage {
     /// Returns the schema of a table in the newest commit, after a concurrent change of its indexes.
     fn get_newest_schema(&self, table_id: TableId) -> SqlResult<Arc<TableSchema>>;
 
-    /// Returns whether the definitions in `used` mean the same in the catalogs of both states.
-    fn has_equal_definitions(
+    /// Returns the catalog of `state`, or `None` if this storage has only rows.
+    fn load_definitions(&self, _state: &dyn Snapshot) -> SqlResult<Option<Definitions>> {
+        Ok(None)
+    }
+
+    /// Returns the tables of `state` that share their topmost partitioned table with `table_id`, which
+    /// is one of them.
+    fn list_partition_tree(
         &self,
-        _states: [&dyn Snapshot; 2],
-        _used: &UsedDefinitions,
-    ) -> SqlResult<bool> {
-        Ok(true)
+        _state: &dyn Snapshot,
+        table_id: TableId,
+    ) -> SqlResult<Vec<TableId>> {
+        Ok(vec![table_id])
     }
 
     /// Returns a private copy of the newest commit, for DDL or a large transaction. The caller holds
@@ -48,13 +54,23 @@ pub trait Storage {
     fn create_draft(&self) -> SqlResult<Box<dyn Draft>>;
 }
 
+/// A catalog, whose type only the [`Storage`] and the executor know.
+pub type Definitions = Arc<dyn Any + Send + Sync>;
+
+/// A query of the system catalogs, which the [`TransactionHost`](crate::TransactionHost) can repeat.
+pub type CatalogRead = Rc<dyn Any>;
+
 /// The parts of the catalog on which a transaction's results depend. A reader does not lock them.
 pub struct UsedDefinitions {
+    /// The objects that its statements name, and the tables behind their views.
+    pub object_ids: Vec<u32>,
     /// Each with its used columns.
     pub tables: Vec<(TableId, Vec<ColumnSchema>)>,
     /// The tables whose constraints have accepted a write that was then undone.
     pub probed_table_ids: Vec<TableId>,
     pub code: UsedCode,
+    /// `None` if a result may depend on any object.
+    pub catalog_reads: Option<Vec<CatalogRead>>,
 }
 
 /// The kinds of objects of which a transaction may have used any.

@@ -17,7 +17,7 @@ use crate::key_filter::KeyFilter;
 use crate::read_set::{Claim, Read, ReadSet, ReadVersions, TableReads};
 use crate::rescan::{StatePair, has_equal_results};
 use crate::{
-    AccessPath, ColumnSet, Direction, Key, KeyOrder, KeyRange, Row, RowFilter, TableId,
+    AccessPath, ColumnSet, Direction, Key, KeyOrder, KeyRange, Row, RowFilter, Snapshot, TableId,
     TableSchema, Version,
 };
 
@@ -43,26 +43,41 @@ struct TreeImages<'a> {
     unknown_key_version: Version,
 }
 
+/// The reads that a validation examines.
+#[derive(Clone, Copy)]
+pub(crate) struct ReadSelection<'a> {
+    pub is_table_selected: &'a dyn Fn(TableId) -> bool,
+    /// Whether it omits the scans of open cursors, which may yet stop before a changed row.
+    pub skips_suspended: bool,
+}
+
+impl ReadSelection<'_> {
+    fn includes_read(&self, read: &Read) -> bool {
+        !(self.skips_suspended && read.is_suspended)
+    }
+}
+
 /// The inputs of one validation. It may yield, and `history` may grow meanwhile.
 pub(crate) struct Validation<'a> {
     pub history: &'a RefCell<History>,
     pub version: Version,
+    pub selection: ReadSelection<'a>,
     /// Returns the transaction's snapshot and the state at `version`, if a table has kept its
     /// definition since the given version. They are compared where `history` lacks the changed rows.
     pub open_states: &'a dyn Fn(TableId, Version) -> SqlResult<Option<StatePair>>,
+    /// Returns the snapshot with the given version, which a late read has used.
+    pub find_earlier_snapshot: &'a dyn Fn(Version) -> Option<Rc<dyn Snapshot>>,
     pub context: &'a dyn Context,
 }
 
 impl ReadSet {
     /// Returns whether each read of a selected table has the same result in the snapshot, in the
     /// state that it has observed, and at `validation.version`.
-    pub fn validate_reads(
-        &mut self,
-        validation: &Validation,
-        is_selected: &dyn Fn(TableId) -> bool,
-    ) -> SqlResult<bool> {
+    pub fn validate_reads(&mut self, validation: &Validation) -> SqlResult<bool> {
+        let is_selected = validation.selection.is_table_selected;
         for table_reads in self.tables.iter_mut().filter(|reads| is_selected(reads.table.id)) {
-            if !table_reads.validate_reads(validation, &mut self.ignored_writers)? {
+            let ignored_writers = &mut self.ignored_writers;
+            if !table_reads.validate_reads(validation, self.snapshot_version, ignored_writers)? {
                 return Ok(false);
             }
         }
@@ -73,14 +88,21 @@ impl ReadSet {
 impl TableReads {
     fn validate_reads(
         &mut self,
-        &Validation { history, version, open_states, context }: &Validation,
+        validation: &Validation,
+        snapshot_version: Version,
         ignored_writers: &mut Vec<Rc<Vec<TableReads>>>,
     ) -> SqlResult<bool> {
-        let ReadVersions { validated, observed } = self.versions;
+        let &Validation { history, version, selection, context, .. } = validation;
+        self.versions.follow_snapshot(snapshot_version);
+        let ReadVersions { validated, observed, is_late } = self.versions;
         let last_version = version.max(observed);
         if validated >= last_version
             || validated >= history.borrow().get_versions(self.table.id).any_row
         {
+            if is_late {
+                self.convert_probed_rows(context)?;
+                self.mark_validated(version, selection);
+            }
             return Ok(true);
         }
         // Filters and row images have the labels of an enum, and such a commit may have renamed one.
@@ -88,6 +110,7 @@ impl TableReads {
             return Ok(false);
         }
         self.convert_probed_rows(context)?;
+        self.reads.iter_mut().for_each(|(_, read)| read.versions.follow_snapshot(snapshot_version));
         let table = &self.table;
         let should_sort = self.reads.len() > MAX_SCANNING_READ_COUNT;
         let ranges = self.reads.iter().map(|(_, read)| (read.path, &read.range));
@@ -110,7 +133,7 @@ impl TableReads {
         for (_, read) in &self.reads {
             count_steps(1)?;
             let versions = read.versions.validated + 1..=version.max(read.versions.observed);
-            if versions.is_empty() {
+            if versions.is_empty() || !selection.includes_read(read) {
                 continue;
             }
             let index = trees.iter().position(|tree| tree.path == read.path).unwrap_or(trees.len());
@@ -121,12 +144,7 @@ impl TableReads {
             let mut images = trees[index].find_matches(read, versions, context);
             let is_valid = match &read.claim {
                 _ if unknown_version > read.versions.validated => {
-                    let table_versions = history.borrow().get_versions(table.id);
-                    let is_sufficient = is_rescan_sufficient(table, read, table_versions, version);
-                    match open_states(table.id, self.first_version)?.filter(|_| is_sufficient) {
-                        Some(states) => has_equal_results(table, read, states, context)?,
-                        None => false,
-                    }
+                    self.rescan_read(read, validation)?
                 }
                 Some(claim) => claim.ignore_images(images.collect(), ignored_writers),
                 None => images.next().is_none(),
@@ -135,11 +153,47 @@ impl TableReads {
                 return Ok(false);
             }
         }
-        for (_, Read { versions, .. }) in &mut self.reads {
-            versions.validated = versions.validated.max(versions.observed).max(version);
-        }
-        self.versions.validated = validated.max(version);
+        self.mark_validated(version, selection);
         Ok(true)
+    }
+
+    /// Validates `read` without the history, in each state from the one that it has used.
+    fn rescan_read(&self, read: &Read, validation: &Validation) -> SqlResult<bool> {
+        let &Validation { history, version, open_states, context, .. } = validation;
+        let table = &self.table;
+        let table_versions = history.borrow().get_versions(table.id);
+        let states = open_states(table.id, self.first_version)?;
+        let Some([snapshot, state]) =
+            states.filter(|_| is_rescan_sufficient(table, read, table_versions, version))
+        else {
+            return Ok(false);
+        };
+        if read.versions.is_late {
+            let Some(earlier) = (validation.find_earlier_snapshot)(read.versions.validated) else {
+                return Ok(false);
+            };
+            if !has_equal_results(table, read, [earlier, snapshot.clone()], context)? {
+                return Ok(false);
+            }
+        }
+        has_equal_results(table, read, [snapshot, state], context)
+    }
+
+    /// Records that no commit up to `version`, or up to the state that it has observed, conflicts with
+    /// a read of `selection`.
+    fn mark_validated(&mut self, version: Version, selection: ReadSelection) {
+        let validated = self.versions.validated.max(version);
+        self.versions = ReadVersions::new(validated, self.versions.observed);
+        for (_, read) in &mut self.reads {
+            let ReadVersions { validated, observed, .. } = read.versions;
+            match selection.includes_read(read) {
+                true => {
+                    read.versions =
+                        ReadVersions::new(validated.max(observed).max(version), observed)
+                }
+                false => self.versions = self.versions.merge(read.versions),
+            }
+        }
     }
 
     /// Returns whether one of `changes`, which are those of this table, conflicts with a selected read.
@@ -300,7 +354,7 @@ fn is_rescan_sufficient(
     table_versions: TableVersions,
     version: Version,
 ) -> bool {
-    let ReadVersions { validated, observed } = read.versions;
+    let ReadVersions { validated, observed, .. } = read.versions;
     let key_columns = table.list_unique_paths().map(|path| table.get_key_columns(path));
     let uses_only_keys =
         key_columns.reduce(ColumnSet::union).is_some_and(|keys| keys.union(read.columns) == keys);

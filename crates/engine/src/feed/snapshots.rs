@@ -3,13 +3,15 @@
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
-use celldb_sql_catalog::physical::Directory;
-use celldb_sql_types::{SqlResult, sql_error};
+use celldb_sql_catalog::physical::{Directory, SystemTree};
+use celldb_sql_types::{PgLsn, SqlResult, sql_error};
 
+use super::format::Head;
 use crate::Session;
 use crate::database::DatabaseState;
 use crate::interrupt::Interrupt;
 use crate::pages::Snapshot;
+use crate::session::SessionState;
 use crate::storage::{DatabaseStorage, StoredSnapshot};
 
 /// Other sessions can import it for as long as this exists.
@@ -46,6 +48,16 @@ impl DatabaseState {
     ) -> SqlResult<Rc<ExportedSnapshot>> {
         let storage = DatabaseStorage::new(self.clone(), interrupt.clone(), Rc::default());
         Ok(self.export_snapshot(&storage.open_head()?.0))
+    }
+}
+
+impl SessionState {
+    /// Returns the LSN that follows the changes of all commits in `snapshot`, and precedes all others.
+    pub fn read_snapshot_feed_end(&self, snapshot: &StoredSnapshot) -> SqlResult<PgLsn> {
+        self.observe_database();
+        let root = snapshot.directory.find_system_root(SystemTree::ChangeFeed);
+        let head = root.map(|root| Head::read(&snapshot.pages, root)).transpose()?;
+        Ok(PgLsn(head.map_or(0, |head| head.end_lsn)))
     }
 }
 

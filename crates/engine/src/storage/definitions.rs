@@ -1,33 +1,165 @@
-//! Decides whether DDL conflicts with what a serializable transaction has read without a table lock.
+//! Decides whether DDL conflicts with what a serializable transaction has used without a table lock.
+
+#![deny(clippy::wildcard_enum_match_arm)]
 
 use std::collections::BTreeSet;
 
-use celldb_sql_catalog::{Catalog, Column, Object, Oid};
-use celldb_transaction::{ColumnSchema, UsedCode, UsedDefinitions};
+use celldb_sql_binder::SessionHost;
+use celldb_sql_binder::system_catalog::RecordedQuery;
+use celldb_sql_catalog::{Catalog, Column, Object, Oid, Role, parse_temporary_schema};
+use celldb_sql_parser::ast::SecurityOption;
+use celldb_transaction::{CatalogRead, ColumnSchema, UsedCode, UsedDefinitions};
 
-/// Returns whether the same statements would read the same columns and run the same code in `new`.
-pub(super) fn has_equal_definitions(old: &Catalog, new: &Catalog, used: &UsedDefinitions) -> bool {
-    let is_used_code = |id| match old.get_object(id) {
-        Some(Object::View(_)) => used.code >= UsedCode::Views,
-        Some(Object::Function(_)) => used.code >= UsedCode::ViewsAndFunctions,
-        _ => false,
+/// Returns whether the same statements would read the same columns under the same policies, run the
+/// same code and find the same rows of the system catalogs in both `catalogs`.
+pub(crate) fn has_equal_definitions(
+    catalogs: [&Catalog; 2],
+    used: &UsedDefinitions,
+    host: &dyn SessionHost,
+) -> bool {
+    let mut used_ids = BTreeSet::from_iter(used.object_ids.iter().copied());
+    used_ids.extend(used.tables.iter().map(|(id, _)| id).chain(&used.probed_table_ids));
+    let comparison = Comparison { catalogs, used, used_ids };
+    let has_equal_results = |read: &CatalogRead| {
+        let query = read.downcast_ref::<RecordedQuery>();
+        query.is_some_and(|query| query.has_equal_results(catalogs, host))
     };
-    let has_changed_code =
-        |id| is_used_code(id) && !old.is_temporary(id) && old.get_object(id) != new.get_object(id);
-    !old.list_changed_ids(new).into_iter().any(has_changed_code)
-        && !used.probed_table_ids.iter().any(|&id| has_new_constraint([old, new], id))
-        && used.tables.iter().all(|(id, columns)| has_equal_names([old, new], *id, columns))
-        && has_equal_partitions([old, new], used)
+    let changes = list_permanent_changes(catalogs);
+    changes.is_empty()
+        || (!changes.into_iter().any(|change| comparison.is_conflict(change))
+            && !used.probed_table_ids.iter().any(|&id| has_new_constraint(catalogs, id))
+            && used.tables.iter().all(|(id, columns)| has_equal_names(catalogs, *id, columns))
+            && used.object_ids.iter().all(|&id| has_equal_names(catalogs, id, &[]))
+            && has_equal_partitions(catalogs, used)
+            && used.catalog_reads.as_ref().is_some_and(|reads| reads.iter().all(has_equal_results)))
 }
 
-fn has_equal_names(catalogs: [&Catalog; 2], table_id: Oid, columns: &[ColumnSchema]) -> bool {
+/// Returns the old and the new version of each changed object that all sessions can use.
+pub(crate) fn list_permanent_changes(catalogs: [&Catalog; 2]) -> Vec<[Option<&Object>; 2]> {
+    let is_permanent = |catalog: &Catalog, object: &Object| {
+        let id = match object {
+            Object::Security(security) => security.object_id,
+            Object::Trigger(trigger) => trigger.table_id,
+            Object::Policy(policy) => policy.table_id,
+            Object::Table(_)
+            | Object::View(_)
+            | Object::Sequence(_)
+            | Object::Enum(_)
+            | Object::Function(_)
+            | Object::Extension(_)
+            | Object::Domain(_)
+            | Object::Settings(_)
+            | Object::Schema(_)
+            | Object::Composite(_)
+            | Object::Publication(_)
+            | Object::PublicationMember(_)
+            | Object::Role(_) => object.get_id(),
+        };
+        match catalog.get_object(id).and_then(Object::as_schema) {
+            Some(schema) => parse_temporary_schema(&schema.name).is_none(),
+            None => !catalog.is_temporary(id),
+        }
+    };
+    let ids = catalogs[0].list_changed_ids(catalogs[1]).into_iter();
+    let changes = ids.map(|id| catalogs.map(|catalog| catalog.get_object(id)));
+    Vec::from_iter(changes.filter(|versions| {
+        versions[0] != versions[1]
+            && (catalogs.iter().zip(versions))
+                .any(|(catalog, object)| object.is_some_and(|object| is_permanent(catalog, object)))
+    }))
+}
+
+struct Comparison<'a> {
+    catalogs: [&'a Catalog; 2],
+    used: &'a UsedDefinitions,
+    used_ids: BTreeSet<Oid>,
+}
+
+impl Comparison<'_> {
+    /// Returns whether the change of an object from `old` to `new` may affect a statement so far.
+    fn is_conflict(&self, [old, new]: [Option<&Object>; 2]) -> bool {
+        let Some(object) = old.or(new) else { return false };
+        let is_used = self.used_ids.contains(&object.get_id());
+        // A statement that has used a dropped type or extension has named it, or what went with it.
+        let is_altered = old.is_some() && (new.is_some() || is_used);
+        match object {
+            Object::View(_) => old.is_some() && self.used.code >= UsedCode::Views,
+            Object::Function(_) => {
+                old.is_some() && (is_used || self.used.code >= UsedCode::ViewsAndFunctions)
+            }
+            // A new label changes no value.
+            Object::Enum(old) if let Some(Object::Enum(new)) = new => {
+                let labels = new.definition.get_labels();
+                !old.definition.get_labels().iter().all(|label| labels.contains(label))
+            }
+            Object::Enum(_) | Object::Domain(_) | Object::Composite(_) | Object::Extension(_) => {
+                is_altered
+            }
+            Object::Settings(_) => {
+                let [old, new] =
+                    self.catalogs.map(|catalog| catalog.get_settings().get_case_mapping());
+                old != new
+            }
+            Object::Security(security) => self.has_other_authority(security.object_id),
+            Object::Policy(_) => [old, new]
+                .into_iter()
+                .filter_map(|object| object?.as_policy())
+                .any(|policy| self.is_protected_and_used(policy.table_id)),
+            Object::Role(role) => {
+                let describe = |role: &Role| {
+                    (role.name.clone(), role.attributes.clone(), role.memberships.clone())
+                };
+                let [old, new] =
+                    self.catalogs.map(|catalog| catalog.find_role(role.id).map(describe));
+                old.is_some()
+                    && old != new
+                    && self.used_ids.iter().any(|&id| self.is_protected_and_used(id))
+            }
+            // A write that stays holds the lock of its table.
+            Object::Trigger(trigger) => {
+                let probed_tables = (self.used.probed_table_ids.iter())
+                    .filter_map(|&id| self.catalogs[0].get_table(id).ok());
+                probed_tables
+                    .flat_map(|table| self.catalogs[0].list_ancestors(table))
+                    .any(|table| table.id == trigger.table_id)
+            }
+            // The names, columns and partitions of the used relations are compared separately.
+            Object::Table(_) | Object::Sequence(_) | Object::Schema(_) => false,
+            // They select the changes of a commit, and no result of a statement.
+            Object::Publication(_) | Object::PublicationMember(_) => false,
+        }
+    }
+
+    fn is_protected_and_used(&self, table_id: Oid) -> bool {
+        let is_protected =
+            |catalog: &&Catalog| catalog.has_security_option(table_id, SecurityOption::RowSecurity);
+        self.used_ids.contains(&table_id) && self.catalogs.iter().any(is_protected)
+    }
+
+    /// Returns whether a use of the object `id` would obey other policies, or act as another role.
+    /// A privilege only permits a statement, and each statement checks the newest ones.
+    fn has_other_authority(&self, id: Oid) -> bool {
+        let [old, new] = self.catalogs.map(|catalog| catalog.get_security(id));
+        let is_used = match self.catalogs[0].get_object(id) {
+            Some(Object::View(_)) => self.used.code >= UsedCode::Views,
+            Some(Object::Function(_)) => self.used.code >= UsedCode::ViewsAndFunctions,
+            Some(_) => self.is_protected_and_used(id),
+            None => false,
+        };
+        is_used && (old.options != new.options || old.owner_id != new.owner_id)
+    }
+}
+
+fn has_equal_names(catalogs: [&Catalog; 2], relation_id: Oid, columns: &[ColumnSchema]) -> bool {
     let [old, new] = catalogs.map(|catalog| {
-        let table = catalog.get_table(table_id).ok()?;
+        let relation = catalog.find_relation_by_id(relation_id)?;
+        let name = catalog.qualify_name(relation.get_object_id(), relation.get_name());
         let columns = columns.iter().map(|used| {
-            let column = table.columns.iter().find(|column| column.id as u32 == used.id)?;
+            let mut columns = catalog.get_table(relation_id).ok()?.columns.iter();
+            let column = columns.find(|column| column.id as u32 == used.id)?;
             Some((&column.name, column.data_type))
         });
-        Some((catalog.qualify_name(table_id, &table.name).quote(), Vec::from_iter(columns)))
+        Some((name.quote(), Vec::from_iter(columns)))
     });
     // The transaction itself has created a table that the old catalog lacks.
     old.is_none() || old == new

@@ -17,12 +17,11 @@ use celldb_sql_catalog::physical::{KeySearch, TreeSnapshot};
 use celldb_sql_catalog::{Catalog, CatalogWriter, Oid};
 use celldb_sql_executor::PageReads;
 use celldb_sql_types::SqlResult;
-use celldb_transaction::{
-    Draft, Snapshot, Storage, TableId, TableSchema, UsedDefinitions, Version,
-};
+use celldb_transaction::{Definitions, Draft, Snapshot, Storage, TableId, TableSchema, Version};
 use smallvec::SmallVec;
 
 pub(crate) use commit::StorageCommitter;
+pub(crate) use definitions::{has_equal_definitions, list_permanent_changes};
 use draft::StoredDraft;
 pub(crate) use draft::write_catalog_row;
 pub(crate) use schema::{Schema, SchemaCache, SchemaFingerprint};
@@ -241,13 +240,25 @@ impl Storage for DatabaseStorage {
         celldb_sql_executor::create_table_schema(catalog.get_table(table_id)?, catalog)
     }
 
-    fn has_equal_definitions(
+    fn load_definitions(&self, state: &dyn Snapshot) -> SqlResult<Option<Definitions>> {
+        Ok(Some(self.load_catalog(state)?))
+    }
+
+    fn list_partition_tree(
         &self,
-        [old, new]: [&dyn Snapshot; 2],
-        used: &UsedDefinitions,
-    ) -> SqlResult<bool> {
-        let (old, new) = (self.load_catalog(old)?, self.load_catalog(new)?);
-        Ok(definitions::has_equal_definitions(&old, &new, used))
+        state: &dyn Snapshot,
+        table_id: TableId,
+    ) -> SqlResult<Vec<TableId>> {
+        let catalog = self.load_catalog(state)?;
+        let table = catalog.get_table(table_id).ok();
+        let root = table.and_then(|table| catalog.list_ancestors(table).last());
+        Ok(match root.filter(|root| root.is_partitioned()) {
+            Some(root) => {
+                let tables = catalog.list_descendants(root.id).into_iter().chain([root]);
+                tables.map(|table| table.id).collect()
+            }
+            None => vec![table_id],
+        })
     }
 
     fn create_draft(&self) -> SqlResult<Box<dyn Draft>> {

@@ -1,14 +1,14 @@
 //! Replication slots and exported snapshots, as a transaction uses them.
 
 use celldb_sql_binder::{ChangeRequest, FeedHost, SlotStatus};
-use celldb_sql_catalog::{Catalog, parse_temporary_schema};
+use celldb_sql_catalog::Catalog;
 use celldb_sql_types::{IdSnapshot, PgLsn, RowIterator, SqlError, SqlResult, sql_error};
 use celldb_transaction::SlotAdvance;
 
 use super::{Isolation, Transaction, TransactionContext, TransactionOptions};
 use crate::ExportedSnapshot;
 use crate::preemption::run_in_host;
-use crate::storage::downcast_snapshot;
+use crate::storage::{downcast_snapshot, list_permanent_changes};
 
 const MAX_EXPORTED_SNAPSHOT_COUNT: usize = 1000;
 
@@ -31,8 +31,17 @@ impl FeedHost for TransactionContext {
         run_in_host(|| self.session.list_slots())
     }
 
+    /// At the default level, a consumer that reads the tables and streams from the result gets each
+    /// commit once.
     fn read_feed_end(&self) -> SqlResult<PgLsn> {
-        run_in_host(|| self.session.read_feed_end())
+        if self.options.get().isolation != Isolation::Serializable {
+            return run_in_host(|| self.session.read_feed_end());
+        }
+        self.freeze_snapshot();
+        run_in_host(|| {
+            let snapshot = self.rows.get_row_snapshot()?;
+            self.session.read_snapshot_feed_end(downcast_snapshot(&*snapshot))
+        })
     }
 
     fn create_slot(&self, name: &str, plugin: &str, is_temporary: bool) -> SqlResult<PgLsn> {
@@ -68,6 +77,7 @@ impl FeedHost for TransactionContext {
     }
 
     fn describe_snapshot(&self) -> SqlResult<IdSnapshot> {
+        self.freeze_snapshot();
         self.describe_id_snapshot()
     }
 
@@ -81,7 +91,7 @@ impl FeedHost for TransactionContext {
             ));
         }
         self.freeze_snapshot();
-        let snapshot = run_in_host(|| self.rows.get_catalog_snapshot())?;
+        let snapshot = run_in_host(|| self.rows.get_row_snapshot())?;
         self.session.observe_database();
         let exported = self.session.database.export_snapshot(downcast_snapshot(&*snapshot));
         let name = exported.get_name().to_owned();
@@ -116,10 +126,8 @@ impl Transaction {
         self.context.prepare_access()?;
         let snapshot = storage.adopt_snapshot(exported);
         // Privileges and policies are a part of the snapshot, and must not outlive their revocation.
-        if has_permanent_change([
-            &*storage.load_catalog(&*snapshot)?,
-            &storage.open_head()?.1.catalog,
-        ]) {
+        let (old, new) = (storage.load_catalog(&*snapshot)?, storage.open_head()?.1);
+        if !list_permanent_changes([&old, &new.catalog]).is_empty() {
             return Err(sql_error!(
                 OBJECT_NOT_IN_PREREQUISITE_STATE,
                 "cannot import snapshot \"{}\" because definitions or privileges have changed since its export",
@@ -130,17 +138,4 @@ impl Transaction {
         self.has_run_statement = true;
         Ok(())
     }
-}
-
-fn has_permanent_change([old, new]: [&Catalog; 2]) -> bool {
-    let is_permanent = |catalog: &Catalog, id| {
-        catalog.get_object(id).is_some_and(|object| match object.as_schema() {
-            Some(schema) => parse_temporary_schema(&schema.name).is_none(),
-            None => !catalog.is_temporary(id),
-        })
-    };
-    let mut changed_ids = old.list_changed_ids(new).into_iter();
-    changed_ids.any(|id| {
-        old.get_object(id) != new.get_object(id) && (is_permanent(old, id) || is_permanent(new, id))
-    })
 }

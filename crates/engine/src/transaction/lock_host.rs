@@ -4,13 +4,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_sql_types::SqlResult;
-use celldb_transaction::TransactionHost;
 use celldb_transaction::locks::{Lock, LockOwner, LockTarget, LockWaiter};
+use celldb_transaction::{Definitions, TransactionHost, UsedDefinitions};
 
 use super::stall_limit::is_warming_up;
 use crate::advisory_locks::LockScope;
 use crate::memory::MemoryCharge;
 use crate::session::SessionState;
+use crate::storage::{has_equal_definitions, list_permanent_changes};
 
 /// A transaction with less memory is far from pinning a table.
 const LARGE_TRANSACTION_BYTES: usize = 16 << 10;
@@ -57,6 +58,21 @@ impl TransactionHost for LockHost {
         let advisory_locks = &mut *self.session.advisory_locks.borrow_mut();
         advisory_locks.remove_lock(lock, LockScope::Transaction);
         !advisory_locks.has_lock(lock)
+    }
+
+    fn has_equal_definitions(&self, catalogs: [&Definitions; 2], used: &UsedDefinitions) -> bool {
+        let transaction = self.session.transaction.borrow().upgrade();
+        let (Some(transaction), [Some(old), Some(new)]) =
+            (transaction, catalogs.map(|catalog| catalog.downcast_ref()))
+        else {
+            return false;
+        };
+        // A repeated query could read a sequence, which would apply the increments during validation.
+        let has_reads = used.catalog_reads.as_ref().is_some_and(|reads| !reads.is_empty());
+        if has_reads && transaction.rows.has_shared_increments() {
+            return list_permanent_changes([old, new]).is_empty();
+        }
+        has_equal_definitions([old, new], used, &*transaction)
     }
 
     fn is_cache_warming_up(&self) -> bool {

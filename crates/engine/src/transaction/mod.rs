@@ -27,6 +27,7 @@ use std::sync::Arc;
 use celldb_sql_catalog::Catalog;
 use celldb_sql_types::{SqlResult, Timestamp, sql_error};
 pub use celldb_transaction::Isolation;
+use celldb_transaction::RowStore;
 
 pub use self::clock::{read_clock, set_clock_correction};
 use crate::preemption::run_in_host;
@@ -213,6 +214,22 @@ impl Transaction {
             // The start of a statement moves to a newer catalog, if that is possible.
             false => context.run_statement(|| context.read_catalog()),
         }
+    }
+
+    /// Follows an error in compiling a statement against `catalog`. Returns whether the transaction has
+    /// moved to another catalog, with which the caller must compile it again.
+    pub fn handle_failed_binding(&mut self, catalog: &Catalog) -> SqlResult<bool> {
+        let context = &*self.context;
+        let is_replaced = |other: &Catalog| other.get_hash() != catalog.get_hash();
+        let newest_schema = context.session.database.find_newest_schema();
+        if newest_schema.is_none_or(|schema| is_replaced(&schema.catalog)) {
+            context.rows.allow_snapshot_advance();
+            if is_replaced(&*context.run_statement(|| context.read_catalog())?) {
+                return Ok(true);
+            }
+        }
+        context.rows.record_failed_binding();
+        Ok(false)
     }
 
     fn check_not_failed(&self) -> SqlResult<()> {

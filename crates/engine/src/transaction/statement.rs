@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
+use celldb_sql_binder::SessionHost;
+use celldb_sql_catalog::Catalog;
 use celldb_sql_executor::{
     CommandTag, Continuation, Plan, RowSink, Segment, create_context, execute, execute_segment,
     explain,
 };
 use celldb_sql_parser::ast::Explain;
 use celldb_sql_planner::Explanation;
-use celldb_sql_types::{SqlResult, Value};
+use celldb_sql_types::{SqlResult, SqlState, Value, sql_error};
 use celldb_transaction::{CommandKind, RowStore, UsedCode};
 
 use super::output::StatementOutput;
@@ -45,6 +47,31 @@ impl TransactionContext {
             })
         });
         result.and_then(|output| self.stall_limit.check_pages_held().map(|()| output))
+    }
+
+    /// Fails if the session has lost the role of `plan`, or the privilege for its `LOCK TABLE`, since
+    /// the transaction's catalog. The executor checks the privileges of queries and modifications.
+    fn check_newest_role(&self, plan: &Plan) -> SqlResult<()> {
+        let newest = self.rows.find_newest_definitions()?;
+        let Some(newest) = newest.and_then(|newest| newest.downcast::<Catalog>().ok()) else {
+            return Ok(());
+        };
+        let (old, path) = (plan.get_catalog(), self.get_search_path());
+        let [old_role_id, new_role_id] =
+            [old, &newest].map(|catalog| catalog.clone().with_search_path(&path).get_role_id());
+        if old_role_id != new_role_id {
+            return Err(sql_error!(
+                INSUFFICIENT_PRIVILEGE,
+                "permission denied because the current role has been dropped or revoked"
+            ));
+        }
+        if plan.get_command() == "LOCK TABLE"
+            && let Err(error) = plan.recompile(&newest)
+            && error.state == SqlState::INSUFFICIENT_PRIVILEGE
+        {
+            return Err(error);
+        }
+        Ok(())
     }
 
     fn check_plan_writable(&self, plan: &Plan) -> SqlResult<()> {
@@ -173,22 +200,26 @@ impl Transaction {
             {
                 context.storage.prefetch_searches(searches, plan.always_writes())?;
             }
-            let result = context.run_statement(|| {
+            context.run_statement(|| {
                 if should_update_plan {
+                    context.check_newest_role(&plan)?;
                     context.plan_updater.update_plan(&mut plan, &context.read_catalog()?)?;
                 }
                 context.may_run_functions.set(plan.may_run_functions());
+                context.rows.record_used_code(match plan.may_run_functions() {
+                    true => UsedCode::ViewsAndFunctions,
+                    false if plan.reads_view() => UsedCode::Views,
+                    false => UsedCode::None,
+                });
                 if plan.only_validates_rows() {
                     context.rows.declare_constraint_validation();
                 }
-                attempt(context, &plan)
-            });
-            context.rows.record_used_code(match plan.may_run_functions() {
-                true => UsedCode::ViewsAndFunctions,
-                false if plan.reads_view() => UsedCode::Views,
-                false => UsedCode::None,
-            });
-            result
+                let result = attempt(context, &plan);
+                if plan.is_data_statement() || plan.is_block() {
+                    context.rows.fix_snapshot();
+                }
+                result
+            })
         })
     }
 

@@ -71,16 +71,20 @@ impl Session {
         Ok(catalog)
     }
 
-    /// Calls `compile`, and again if the schema has changed during the wait for the plan's lock.
+    /// Calls `compile`, and again if the schema has changed during the wait for the plan's lock, or
+    /// if it has failed and the transaction can move to a newer schema.
     pub(super) fn compile_on_locked_schema(
         &mut self,
         mut compile: impl FnMut(&Self, &Arc<Catalog>) -> SqlResult<Arc<Plan>>,
     ) -> SqlResult<Arc<Plan>> {
         loop {
             let catalog = self.get_catalog()?;
-            let plan = compile(self, &catalog)?;
-            if self.block.access_tracked_state(&mut self.output.gate)?.lock_schema(&plan)? {
-                return Ok(plan);
+            let result = compile(self, &catalog);
+            let transaction = self.block.access_tracked_state(&mut self.output.gate)?;
+            match result {
+                Ok(plan) if transaction.lock_schema(&plan)? => return Ok(plan),
+                Err(error) if !transaction.handle_failed_binding(&catalog)? => return Err(error),
+                Ok(_) | Err(_) => {}
             }
         }
     }
@@ -281,11 +285,8 @@ impl Session {
             (true, false) => self.output.gate.record_live_read(),
             (false, _) => {}
         }
-        match &result {
-            Ok(CommandTag { row_count: Some(1..), .. }) if transaction.has_writes() => {
-                self.output.gate.record_write_tag(plan)
-            }
-            _ => self.output.gate.record_tracked_read(),
+        if result.is_ok() && plan.always_writes() {
+            self.output.gate.record_write();
         }
         if transaction.take_nested_schema_change() && result.is_ok() {
             // This notices new temporary objects before another session can see them.

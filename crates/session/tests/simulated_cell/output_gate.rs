@@ -18,7 +18,7 @@ fn a_statement_waits_only_for_the_commits_that_it_has_read() {
             let (mut client, writer) =
                 (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
             client.query(SETUP).await;
-            client.query(BEGIN).await;
+            client.query("BEGIN; SELECT FROM items WHERE id = 0").await;
             cell.get_log().set_stalled(true);
             let text = "UPDATE items SET count = 1 WHERE id = 1; INSERT INTO items VALUES (3)";
             writer.submit(Messages::new().query(text));
@@ -33,11 +33,11 @@ fn a_statement_waits_only_for_the_commits_that_it_has_read() {
 }
 
 #[test]
-fn a_replaced_owner_sends_only_the_tags_of_writes_that_cannot_commit() {
+fn a_replaced_owner_sends_no_tag_at_read_committed() {
     const UPDATE: &str = "UPDATE items SET count = 1 WHERE id = 1";
     const FAILURE: &str = "ERROR 40001; failed";
     let cases = [
-        (BEGIN.to_owned(), UPDATE.to_owned(), "UPDATE 1; open"),
+        (BEGIN.to_owned(), UPDATE.to_owned(), FAILURE),
         (BEGIN.to_owned(), format!("{UPDATE} RETURNING id"), FAILURE),
         (BEGIN.to_owned(), format!("{UPDATE}; TABLE items"), FAILURE),
         (BEGIN.to_owned(), format!("TABLE items; {UPDATE}"), FAILURE),
@@ -67,16 +67,16 @@ fn a_replaced_owner_sends_only_the_tags_of_writes_that_cannot_commit() {
 }
 
 #[test]
-fn the_first_write_of_each_transaction_needs_a_round() {
+fn each_write_at_read_committed_needs_a_round() {
     run_scenario(async |cell| {
         let mut client = Client::connect(&cell, 0).await;
         client.query(SETUP).await;
         for _ in 0..2 {
             client.query("BEGIN ISOLATION LEVEL READ COMMITTED").await;
-            for needs_round in [true, false] {
+            for _ in 0..2 {
                 let round = cell.get_log().get_sent_round();
                 client.query("UPDATE items SET count = count + 1").await;
-                assert_eq!(cell.get_log().get_sent_round() > round, needs_round);
+                assert!(cell.get_log().get_sent_round() > round);
             }
             client.query("ROLLBACK").await;
         }

@@ -264,6 +264,7 @@ impl Binder<'_> {
                 if target.is_object_id() && target != Type::Oid =>
             {
                 let oid = system_catalog::parse_object_name(name, target, self.catalog)?;
+                self.findings.usage.object_ids.insert(oid);
                 Value::Int(oid.into())
             }
             ExprKind::Constant(_) if is_object_name(target) => return Ok(expr),

@@ -5,6 +5,7 @@ use celldb_sql_types::{SqlResult, Type, Value, Volatility, encode_storage};
 
 use super::{Body, Builtin, Callee, ScalarBody};
 use crate::environment::Environment;
+use crate::system_catalog::CatalogQuery;
 
 const fn define(name: &'static str, body: ScalarBody) -> Builtin {
     Builtin { name, volatility: Volatility::Stable, is_strict: false, body: Body::Scalar(body) }
@@ -49,7 +50,9 @@ pub fn resolve_enum_function(name: &str, types: &[Type]) -> Option<Callee> {
 }
 
 fn list_labels(callee: &Callee, environment: &dyn Environment) -> SqlResult<Vec<Value>> {
-    let enum_type = environment.find_enum(callee.argument_types[0].get_oid());
+    let enum_id = callee.argument_types[0].get_oid();
+    environment.record_catalog_query(&|| CatalogQuery::EnumLabels(enum_id));
+    let enum_type = environment.find_enum(enum_id);
     let labels = enum_type.ok_or_else(|| callee.create_misuse_error())?.get_labels();
     Ok(labels.iter().map(|label| Value::Text(label.text.clone())).collect())
 }

@@ -12,7 +12,7 @@ use celldb_sql_types::{
 
 use super::{Body, Builtin, Callee, CatalogBody, PureBody, ScalarBody, is_distinct, is_null};
 use crate::environment::Environment;
-use crate::system_catalog;
+use crate::system_catalog::{self, CatalogQuery};
 
 /// Resolving the name of a function searches all functions.
 const STEPS_PER_OBJECT_NAME: usize = 128;
@@ -235,6 +235,7 @@ pub fn convert_value(
             convert_value(names, Type::TEXT_ARRAY, target, environment)
         }
         (Value::Text(name), _, None) if is_object_name(target) => {
+            environment.record_catalog_query(&|| CatalogQuery::ObjectId(name.clone(), target));
             let oid = system_catalog::resolve_object_name(
                 &name,
                 target,
@@ -245,6 +246,7 @@ pub fn convert_value(
         }
         (oid @ Value::Int(_), ..) if is_string(source) => Ok(oid),
         (Value::Int(oid), ..) if is_object_name(source) && is_string(target) => {
+            environment.record_catalog_query(&|| CatalogQuery::ObjectName(oid as u32, source));
             let name =
                 system_catalog::format_object_name(oid as u32, source, environment.get_catalog());
             Ok(Value::Text(name))

@@ -26,7 +26,7 @@ pub use session::{SessionFunction, list_session_functions};
 pub use user_function::{USER_AGGREGATE, UserAggregate};
 
 use crate::environment::{CompileContext, Environment};
-use crate::system_catalog::{CatalogFunction, SystemRelation};
+use crate::system_catalog::{CatalogFunction, CatalogQuery, SystemRelation};
 use crate::tree::Comparison;
 
 /// A routine together with the concrete types of one call.
@@ -211,6 +211,9 @@ impl Callee {
                     self.check_result_size(body(self, arguments, environment)?)
                 }
                 Routine::Catalog(function) => {
+                    environment.record_catalog_query(&|| {
+                        CatalogQuery::Function(function, arguments.to_vec())
+                    });
                     (function.implementation)(catalog, environment.get_host(), arguments)
                 }
                 _ => Err(self.create_misuse_error()),
@@ -295,6 +298,9 @@ impl Callee {
                 body(self, arguments, environment)
             }
             Routine::SystemRelation(relation) => {
+                environment.record_catalog_query(&|| {
+                    CatalogQuery::Relation(relation, arguments.first().cloned())
+                });
                 let rows = relation.read_rows(
                     arguments.first(),
                     environment.get_catalog(),

@@ -17,6 +17,7 @@ mod object_name;
 pub(crate) mod partitions;
 mod privilege_functions;
 pub(crate) mod publications;
+mod recorded_query;
 mod relations;
 mod roles;
 mod routines;
@@ -31,6 +32,7 @@ pub use definition::SystemRelation;
 pub use function::{CatalogFunction, find_functions};
 pub use object_name::parse_object_name;
 pub use object_name::{format_object_name, resolve_object_name};
+pub use recorded_query::{CatalogQuery, RecordedQuery};
 pub use roles::explode_acl;
 
 use celldb_sql_catalog::{Catalog, OWNER_ROLE_ID as OWNER_OID, Oid, PUBLIC_SCHEMA};

@@ -126,6 +126,7 @@ impl Interpreter<'_> {
         binder.trigger_id = self.trigger_id;
         let bound = binder
             .bind_with_variables(statement, variables, self.name_priority)
+            .inspect_err(|_| self.caller.store.record_failed_binding())
             .map_err(remove_position)?;
         binder.parameters.check_declared(parameter_types.len())?;
         if !self.is_volatile

@@ -23,6 +23,13 @@ pub(crate) struct CatalogVersion {
     search_path: u32,
 }
 
+impl CatalogVersion {
+    /// Returns a version whose schema is older than this one's.
+    pub fn outdate_schema(self) -> Self {
+        Self { schema: self.schema.wrapping_sub(1), ..self }
+    }
+}
+
 pub(crate) struct RunningStatement<'a> {
     table_locks: &'a [TableLock],
     catalog: &'a Catalog,
@@ -143,16 +150,25 @@ impl Interpreter<'_> {
     /// Precedes each statement.
     #[inline]
     pub(super) fn refresh_catalog(&mut self) -> SqlResult<()> {
-        if self.catalog_version == self.get_state().catalog_version.get() {
+        if self.catalog_version == self.select_catalog_version() {
             return Ok(());
         }
         self.reload_catalog()
     }
 
+    /// A call that shares its caller's command reads that command's rows, and so keeps its schema.
+    fn select_catalog_version(&self) -> CatalogVersion {
+        let version = self.get_state().catalog_version.get();
+        match self.caller.command.is_some() && !self.is_volatile {
+            true => CatalogVersion { schema: self.catalog_version.schema, ..version },
+            false => version,
+        }
+    }
+
     #[cold]
     fn reload_catalog(&mut self) -> SqlResult<()> {
         let Environment { host, state, .. } = *self.caller;
-        let version = state.procedural.catalog_version.get();
+        let version = self.select_catalog_version();
         let mut catalog = Arc::clone(self.get_catalog());
         if version.schema != self.catalog_version.schema {
             catalog = host.load_catalog()?;

@@ -6,10 +6,11 @@ mod folding;
 mod key_search;
 mod partition_sample;
 mod planning;
+mod privileges;
 mod run;
 mod statistics;
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use celldb_sql_binder::Binder;
 use celldb_sql_binder::tree::{self, Step};
@@ -24,6 +25,7 @@ pub(crate) use self::cache::{CacheEntry, StatementCache, estimate_statement_byte
 pub(crate) use self::expressions::CompiledExpressions;
 pub(crate) use self::key_search::{has_same_form, list_full_indexes};
 use self::partition_sample::PartitionSample;
+pub(crate) use self::privileges::check_newest_access;
 pub(crate) use self::run::{CompiledPlan, PlanRun};
 use crate::environment::Environment;
 use crate::procedural::RunningStatement;
@@ -51,6 +53,12 @@ pub(crate) struct DataStatement {
     /// See [`Findings::denial`](celldb_sql_binder::Findings::denial).
     denial: Option<celldb_sql_types::SqlError>,
     hides_rows: bool,
+    /// The catalog objects that the statement names.
+    named_ids: Vec<u32>,
+    /// Those and the tables of `table_locks`.
+    used_ids: Vec<u32>,
+    /// The hash of the last newer catalog that has revoked nothing from this statement.
+    approved_hash: Mutex<Option<u128>>,
     pub role: StatementRole,
 }
 
@@ -88,6 +96,8 @@ impl DataStatement {
             tree.table_locks.iter().filter_map(|lock| catalog.get_table(lock.table_id).ok());
         let partitioned_tables = tables.clone().filter(|table| table.is_partitioned());
         let calls = &findings.eager_calls;
+        let mut used_ids = findings.usage.object_ids.clone();
+        used_ids.extend(tree.table_locks.iter().map(|lock| lock.table_id));
         Ok(Self {
             partition_samples: partitioned_tables
                 .clone()
@@ -111,6 +121,9 @@ impl DataStatement {
             role: StatementRole::Whole,
             denial: findings.denial.clone(),
             hides_rows: findings.hides_rows,
+            named_ids: Vec::from_iter(findings.usage.object_ids.iter().copied()),
+            used_ids: Vec::from_iter(used_ids),
+            approved_hash: Mutex::default(),
             tree,
         })
     }

@@ -1,6 +1,9 @@
 //! A physical plan in executable form, and one execution of it.
 
+use std::sync::Arc;
+
 use celldb_quota::WorkingMemory;
+use celldb_sql_catalog::Catalog;
 use celldb_sql_planner::plan::{NodeKind, PhysicalPlan, PlanNode, Scalar, ScalarKind, WriteAction};
 use celldb_sql_types::{SqlResult, Value, Volatility};
 use celldb_transaction::{Command, CommandKind};
@@ -42,6 +45,8 @@ pub(crate) struct PlanRun<'p> {
     shared: SharedState<'p>,
     registers: RegisterFile,
     command: Option<Command>,
+    /// The catalog of the rows that `command` sees, if functions may share that command.
+    catalog: Option<Arc<Catalog>>,
     _plan_memory: WorkingMemory,
 }
 
@@ -168,12 +173,15 @@ impl<'p> PlanRun<'p> {
             None if statement.table_locks.is_empty() => None,
             None => Some(begin_command()?),
         };
+        environment.store.record_used_objects(&statement.used_ids);
+        statement.check_newest_privileges(environment)?;
         Ok(Self {
             plan,
             root: Some(plan.root.create_operator()),
             shared,
             registers,
             command,
+            catalog: statement.may_run_functions.then(|| Arc::clone(environment.catalog)),
             _plan_memory: plan_memory,
         })
     }
@@ -195,7 +203,15 @@ impl<'p> PlanRun<'p> {
         sink: &mut dyn RowSink,
     ) -> SqlResult<u64> {
         let Some(mut root) = self.root.take() else { return Ok(0) };
-        let environment = Environment { command: self.command.as_ref(), ..*environment };
+        let mut environment = Environment { command: self.command.as_ref(), ..*environment };
+        // After DDL between two fetches, only a function that begins its own commands loads the result.
+        let own_catalog = (self.catalog.as_ref())
+            .filter(|catalog| catalog.get_hash() != environment.catalog.get_hash())
+            .map(|catalog| Arc::clone(catalog).with_scope_of(environment.catalog));
+        if let Some(catalog) = &own_catalog {
+            environment.catalog = catalog;
+            environment.catalog_version = environment.catalog_version.outdate_schema();
+        }
         let (registers, execution) =
             (&mut self.registers.0[..], &Execution { environment, shared: &self.shared });
         for row_count in 0..row_limit {

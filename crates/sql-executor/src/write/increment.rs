@@ -44,6 +44,7 @@ struct Formula {
     assignments: Assignments,
     rules: RowRules,
     key_columns: ColumnSet,
+    used_columns: ColumnSet,
 }
 
 struct BoundIncrement {
@@ -81,11 +82,14 @@ impl TargetCompiler<'_, '_> {
         let mut target_compiler = TargetCompiler::new(&mut compiler, self.target)?;
         let written_columns =
             set.assignments.iter().map(|assignment| assignment.column_index).collect();
+        let assignments = target_compiler.compile_assignments(set);
+        let rules = target_compiler.compile_rules(&written_columns);
         Ok(Formula {
             catalog: Arc::clone(catalog),
             operand_registers: to_registers(increment.operands.iter().map(|(slot, _)| slot)),
-            assignments: target_compiler.compile_assignments(set),
-            rules: target_compiler.compile_rules(&written_columns),
+            assignments,
+            used_columns: rules.list_used_columns().collect(),
+            rules,
             key_columns: increment.key_column_indexes.iter().copied().collect(),
             layout: compiler.layout,
         })
@@ -160,6 +164,10 @@ impl RowAction for IncrementUpdate {
 impl Increment for BoundIncrement {
     fn get_key_columns(&self) -> ColumnSet {
         self.formula.key_columns
+    }
+
+    fn get_used_columns(&self) -> ColumnSet {
+        self.formula.used_columns
     }
 
     fn apply_to_row(&self, row: &mut [Value], context: &dyn Context) -> SqlResult<()> {

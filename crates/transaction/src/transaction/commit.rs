@@ -3,13 +3,14 @@
 use std::rc::Rc;
 
 use celldb_sql_types::{Context, SqlResult};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Transaction;
 use crate::command::CommittedState;
 use crate::history::CommittedChange;
 use crate::read_set::TableReads;
 use crate::write_set::{TableWrites, Write};
-use crate::{ColumnSet, Committer, Draft, LockMode, TableChanges, TableSchema, Version};
+use crate::{ColumnSet, Committer, Draft, LockMode, TableChanges, TableId, TableSchema, Version};
 
 impl Transaction {
     /// Returns the new version, or `None` if the transaction has written nothing. Deferred checks and
@@ -141,43 +142,81 @@ impl Transaction {
 
     /// Fails a frozen transaction that searches and writes a table, if a later commit has done so too
     /// and has missed one of its rows. A search below the transaction's own id excludes exactly the
-    /// later rows, so validation finds no conflict.
+    /// later rows, so validation finds no conflict. All partitions of a table count as that table.
     fn check_later_searches(&self, context: &dyn Context) -> SqlResult<()> {
         if !self.is_snapshot_frozen() {
             return Ok(());
         }
+        let committed = self.get_committed_state()?;
+        let version = committed.snapshot.get_version();
+        if version == self.storage.get_head_version() {
+            return Ok(());
+        }
         let reads = self.reads.borrow();
-        let version = self.get_committed_state()?.snapshot.get_version();
         let has_search = |table: &&TableReads| table.reads.iter().any(|(_, read)| read.is_search);
+        let mut checked_ids = FxHashSet::default();
         for table_id in reads.tables.iter().filter(has_search).map(|reads| reads.table.id) {
-            let versions = self.get_table_versions(table_id);
-            if versions.any_row <= version {
+            if checked_ids.contains(&table_id) {
                 continue;
             }
-            let writes = self.writes.borrow().find_table(table_id);
-            if self.pinning.flushed_tables.borrow().contains_key(&table_id)
-                || (writes.is_some() && versions.unknown_rows > version)
-            {
+            let state = &**committed.get_catalog_snapshot();
+            let table_ids = self.storage.list_partition_tree(state, table_id)?;
+            if self.has_later_search(&table_ids, version, context)? {
                 return Err(self.create_conflict_error());
             }
-            let Some(writes) = writes else { continue };
-            let changes = Vec::from_iter(
-                create_history_changes(&writes.borrow(), 0, Rc::default()).map(Rc::new),
-            );
-            let mut writers = Vec::from_iter(
-                (self.manager.history.borrow().list_changes(table_id, version))
-                    .map(|change| change.writer_reads.clone()),
-            );
-            writers.dedup_by(|left, right| Rc::ptr_eq(left, right));
-            for later_reads in writers.iter().flat_map(|reads| reads.iter()) {
-                if later_reads.table.id == table_id
-                    && later_reads.is_affected_by(&changes, |read| read.is_search, context)?
-                {
-                    return Err(self.create_conflict_error());
-                }
-            }
+            checked_ids.extend(table_ids);
         }
         Ok(())
+    }
+
+    /// Returns whether a commit after `version` that has written one of `table_ids` may have searched
+    /// one of them for a row that this transaction writes.
+    fn has_later_search(
+        &self,
+        table_ids: &[TableId],
+        version: Version,
+        context: &dyn Context,
+    ) -> SqlResult<bool> {
+        let (mut has_change, mut has_unknown_change) = (false, false);
+        for versions in table_ids.iter().map(|&table_id| self.get_table_versions(table_id)) {
+            has_change |= versions.any_row > version;
+            has_unknown_change |= versions.unknown_rows > version;
+        }
+        if !has_change {
+            return Ok(false);
+        }
+        let mut changes = FxHashMap::default();
+        for &table_id in table_ids {
+            let writes = self.writes.borrow().find_table(table_id);
+            if self.pinning.flushed_tables.borrow().contains_key(&table_id)
+                || (writes.is_some() && has_unknown_change)
+            {
+                return Ok(true);
+            }
+            if let Some(writes) = writes {
+                let writes = writes.borrow();
+                let rows = create_history_changes(&writes, 0, Rc::default()).map(Rc::new);
+                changes.insert(table_id, Vec::from_iter(rows));
+            }
+        }
+        if changes.is_empty() {
+            return Ok(false);
+        }
+        let mut writers = Vec::new();
+        for &table_id in table_ids {
+            let history = self.manager.history.borrow();
+            let later_changes = history.list_changes(table_id, version);
+            writers.extend(later_changes.map(|change| change.writer_reads.clone()));
+        }
+        writers.dedup_by(|left, right| Rc::ptr_eq(left, right));
+        for later_reads in writers.iter().flat_map(|reads| reads.iter()) {
+            if let Some(changes) = changes.get(&later_reads.table.id)
+                && later_reads.is_affected_by(changes, |read| read.is_search, context)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn publish_keys(

@@ -76,6 +76,7 @@ impl Transaction {
         is_temporary: bool,
     ) -> SqlResult<()> {
         self.lock_for_definition(table_locks)?;
+        self.snapshot.follows_catalog.set(true);
         self.definition.is_running.set(true);
         self.definition.has_changed_catalog.set(true);
         if !is_temporary {
@@ -83,6 +84,10 @@ impl Transaction {
             self.pinning.protects_reads.set(self.should_protect_reads());
         }
         self.check_catalog(self.manager.history.borrow().definition_version)
+    }
+
+    pub(super) fn has_changed_catalog(&self) -> bool {
+        self.definition.has_changed_catalog.get()
     }
 
     pub(super) fn finish_definition(&self) {

@@ -52,7 +52,7 @@ impl Transaction {
                 .read_newest_row(command, table, row_id, ColumnSet::ALL, context)?
                 .has_changed(index.used_columns)
         {
-            self.handle_conflict()?;
+            return Err(self.create_restart_or_conflict_error());
         }
         Ok(Some(row_id))
     }

@@ -4,16 +4,17 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use celldb_sql_types::{Context, SqlResult};
+use celldb_sql_types::{Context, SqlResult, Value};
+use smallvec::SmallVec;
 
 use super::Transaction;
 use super::row_locks::create_row_lock;
 use crate::command::CommandId;
 use crate::locks::{Acquisition, Lock};
-use crate::read_set::{NewerRow, Read, ReadVersions};
+use crate::read_set::{NewerRow, Read, ReadSet, ReadVersions};
 use crate::{
-    ColumnSet, Command, CommandKind, Increment, LockMode, Row, RowChange, RowId, RowStore, TableId,
-    TableSchema,
+    ColumnSet, Command, CommandKind, Increment, LockMode, Row, RowChange, RowFilter, RowId,
+    RowStore, TableId, TableSchema,
 };
 
 /// Bounds the work that each attempt to commit repeats.
@@ -25,6 +26,18 @@ pub(super) struct SharedIncrements {
     list: RefCell<Vec<SharedIncrement>>,
     /// The number of leading ones that have become ordinary writes.
     applied_count: Cell<usize>,
+    /// For each table, the columns on which the success of the applied increments has depended.
+    used_columns: RefCell<SmallVec<[(TableId, ColumnSet); 2]>>,
+}
+
+/// Matches the versions of a row on which a sequence of increments fails.
+struct FailureFilter(Vec<Rc<dyn Increment>>);
+
+impl RowFilter for FailureFilter {
+    fn matches_row(&self, row: &[Value], context: &dyn Context) -> SqlResult<bool> {
+        let mut row = row.to_vec();
+        Ok(self.0.iter().any(|increment| increment.apply_to_row(&mut row, context).is_err()))
+    }
 }
 
 struct SharedIncrement {
@@ -71,6 +84,42 @@ impl SharedIncrements {
     pub fn has_pending(&self) -> bool {
         self.applied_count.get() < self.list.borrow().len()
     }
+
+    fn add_used_columns(&self, table_id: TableId, increment: &dyn Increment) {
+        let tables = &mut *self.used_columns.borrow_mut();
+        match tables.iter_mut().find(|(id, _)| *id == table_id) {
+            Some((_, columns)) => *columns = columns.union(increment.get_used_columns()),
+            None => tables.push((table_id, increment.get_used_columns())),
+        }
+    }
+
+    /// Returns the columns of `table_id` that the applied increments have used without a read.
+    pub fn get_used_columns(&self, table_id: TableId) -> ColumnSet {
+        let tables = self.used_columns.borrow();
+        tables.iter().find(|(id, _)| *id == table_id).map_or(ColumnSet::EMPTY, |entry| entry.1)
+    }
+
+    /// Precedes a rollback of the pending increments from `first_index` on, and records that each has
+    /// succeeded. A later change of its row conflicts only if the increment would then fail.
+    pub fn convert_to_reads(
+        &self,
+        first_index: usize,
+        versions: ReadVersions,
+        reads: &mut ReadSet,
+    ) {
+        let list = self.list.borrow();
+        for index in first_index.max(self.applied_count.get())..list.len() {
+            let SharedIncrement { table, row_id, increment, .. } = &list[index];
+            let has_same_row =
+                |other: &&SharedIncrement| (other.table.id, other.row_id) == (table.id, *row_id);
+            let row_increments = list[self.applied_count.get()..=index].iter().filter(has_same_row);
+            let filter =
+                FailureFilter(row_increments.map(|other| other.increment.clone()).collect());
+            let read = Read::from_row(*row_id, increment.get_used_columns(), versions);
+            reads.probed_table_ids.insert(table.id);
+            reads.add_read(table, Read { filter: Some(Rc::new(filter)), ..read });
+        }
+    }
 }
 
 fn compute_row(increment: &dyn Increment, row: &Row, context: &dyn Context) -> SqlResult<Row> {
@@ -102,11 +151,13 @@ impl Transaction {
         }
         let mode = if is_shared { LockMode::Increment } else { LockMode::NoKeyUpdate };
         self.hold_row_lock(table.id, create_row_lock(table.id, row_id, mode), true)?;
-        let visible_columns = if is_shared { increment.get_key_columns() } else { ColumnSet::ALL };
+        // Even the tag of a shared increment reveals that its arithmetic has not failed.
+        let used_columns = increment.get_key_columns().union(increment.get_used_columns());
+        let visible_columns = if is_shared { used_columns } else { ColumnSet::ALL };
         let newest = self.read_newest_row(command, table, row_id, visible_columns, context)?;
         let has_lost_key = newest.has_changed(increment.get_key_columns());
         let Some(row) = newest.values.filter(|_| !has_lost_key) else {
-            return self.handle_conflict().map(|()| false);
+            return self.admit_newer_version().map(|()| false);
         };
         let new_row = compute_row(&*increment, &row, context).or_else(|error| {
             if newest.change.is_some() && self.is_serializable() {
@@ -126,6 +177,7 @@ impl Transaction {
         if newest.change.is_some() && self.records_reads() {
             self.record_outdated_lock(table.id);
         }
+        self.increments.add_used_columns(table.id, &*increment);
         self.adopt_schema(table, context)?;
         self.capture_row(None, table, [Some(&row), Some(&new_row)]);
         let change = RowChange { row_id, old_row: Some(row), new_row: Some(new_row) };
@@ -145,6 +197,7 @@ impl Transaction {
         if self.records_reads() {
             let list = self.increments.list.borrow();
             for shared in &list[first_index..] {
+                self.increments.add_used_columns(shared.table.id, &*shared.increment);
                 self.record_later_change(shared)?;
             }
         }
@@ -239,7 +292,7 @@ impl Transaction {
                     let read = Read::from_row(
                         row_id,
                         ColumnSet::ALL,
-                        ReadVersions { validated, observed },
+                        ReadVersions::new(validated, observed),
                     );
                     self.reads.borrow_mut().add_read(table, read);
                 }

@@ -16,6 +16,7 @@ mod statement;
 mod statistics;
 mod store;
 mod unique_keys;
+mod used_definitions;
 mod writes;
 
 use std::cell::{Cell, RefCell};
@@ -31,7 +32,7 @@ use crate::locks::{Lock, LockOwner, LockTarget, LockWaiter};
 use crate::read_set::ReadSet;
 use crate::row_moves::RowMoves;
 use crate::write_set::{WriteNumber, WriteSet};
-use crate::{Draft, Storage, Version};
+use crate::{Definitions, Draft, Storage, UsedDefinitions, Version};
 use appends::AppendState;
 use capture::CaptureState;
 use definition::DefinitionState;
@@ -42,6 +43,7 @@ use pinning::PinningState;
 pub use savepoint::{Savepoint, WriteMark};
 use snapshot::SnapshotState;
 use statement::StatementState;
+use used_definitions::DefinitionUse;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Isolation {
@@ -73,6 +75,11 @@ pub trait TransactionHost: LockWaiter {
     /// if the session still holds it.
     fn end_advisory_lock(&self, _lock: Lock) -> bool {
         true
+    }
+
+    /// Returns whether all that is `used` means the same in an older and a newer catalog.
+    fn has_equal_definitions(&self, _catalogs: [&Definitions; 2], _used: &UsedDefinitions) -> bool {
+        false
     }
 
     /// Returns whether statements are likely to wait for pages, during which a pinned table would stop
@@ -108,6 +115,7 @@ pub struct Transaction {
     capture: CaptureState,
     pinning: PinningState,
     definition: DefinitionState,
+    definition_use: DefinitionUse,
     draft: RefCell<Option<Box<dyn Draft>>>,
     /// Whether it holds the database lock, as every transaction that writes or locks rows does.
     is_writer: Cell<bool>,
@@ -146,6 +154,7 @@ impl Transaction {
             capture: CaptureState::default(),
             pinning: PinningState::default(),
             definition: DefinitionState::default(),
+            definition_use: DefinitionUse::default(),
             draft: RefCell::default(),
             is_writer: Cell::new(false),
             first_write_version: Cell::new(0),

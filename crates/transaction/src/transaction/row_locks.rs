@@ -153,7 +153,7 @@ impl Transaction {
             if request.wait_policy == WaitPolicy::Wait && self.is_serializable() {
                 self.host.record_changed_row(lock);
             }
-            self.handle_conflict()?;
+            self.admit_newer_version()?;
         }
         self.record_row_read(command, table, row_id, used_columns, newest.version);
         self.limit_table_size(table, context)?;
@@ -225,7 +225,7 @@ impl Transaction {
         observed: Version,
     ) {
         if self.records_reads() {
-            let versions = ReadVersions { validated: command.0.snapshot_version, observed };
+            let versions = ReadVersions::new(command.0.snapshot_version, observed);
             self.reads.borrow_mut().add_read(table, Read::from_row(row_id, columns, versions));
         }
     }

@@ -64,12 +64,17 @@ impl Transaction {
     /// Records what the success of the writes since `savepoint` has revealed (TXN-3).
     pub(super) fn convert_writes_to_reads(&self, savepoint: &Savepoint) -> SqlResult<()> {
         let first_number = savepoint.next_write_number;
-        if !self.records_reads() || first_number == self.next_write_number.get() {
+        let increment_count = savepoint.increment_counts.0;
+        if !self.records_reads()
+            || (first_number == self.next_write_number.get()
+                && increment_count == self.increments.get_counts().0)
+        {
             return Ok(());
         }
         let validated = self.get_committed_state()?.snapshot.get_version();
-        let versions = ReadVersions { validated, observed: self.storage.get_head_version() };
+        let versions = ReadVersions::new(validated, self.storage.get_head_version());
         let reads = &mut *self.reads.borrow_mut();
+        self.increments.convert_to_reads(increment_count, versions, reads);
         for writes in self.writes.borrow().list_tables() {
             let writes = writes.borrow();
             for write in writes.list_writes_from(first_number) {
@@ -77,7 +82,8 @@ impl Transaction {
                 reads.probed_table_ids.insert(writes.table.id);
                 reads.add_probed_row(&writes.table, new_row, versions);
                 if let Some(stored_row) = &write.stored_row {
-                    let columns = ColumnSet::from_difference(stored_row, new_row);
+                    let columns = ColumnSet::from_difference(stored_row, new_row)
+                        .union(self.increments.get_used_columns(writes.table.id));
                     reads.add_read(&writes.table, Read::from_row(write.row_id, columns, versions));
                 }
             }

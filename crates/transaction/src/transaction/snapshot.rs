@@ -8,8 +8,10 @@ use celldb_sql_types::{Context, SqlResult};
 use super::Transaction;
 use crate::command::{CommittedState, RedefinedTables};
 use crate::history::TableVersions;
-use crate::validation::Validation;
-use crate::{RowStore, SharedAccess, Snapshot, TableId, UsedCode, UsedDefinitions, Version};
+use crate::validation::{ReadSelection, Validation};
+use crate::{
+    Command, CommandKind, RowStore, SharedAccess, Snapshot, TableId, TableSchema, Version,
+};
 
 #[derive(Default)]
 pub(super) struct SnapshotState {
@@ -21,10 +23,12 @@ pub(super) struct SnapshotState {
     pub is_frozen: Cell<bool>,
     /// Whether a read conflicts with a later commit, so that no attempt to advance can succeed.
     pub has_conflict: Cell<bool>,
-    pub has_opened_cursor: Cell<bool>,
+    /// Whether each statement needs the newest catalog, even if the snapshot cannot advance.
+    pub follows_catalog: Cell<bool>,
+    /// The earlier snapshots from which open commands may have read since the last advance.
+    earlier_snapshots: RefCell<Vec<Rc<dyn Snapshot>>>,
     /// Whether the transaction has taken a lock. One that only reads keeps its first snapshot.
     may_advance: Cell<bool>,
-    used_code: Cell<UsedCode>,
     /// The tables in which the transaction has locked a row that has changed since the snapshot.
     outdated_table_ids: RefCell<Vec<TableId>>,
 }
@@ -68,16 +72,40 @@ impl Transaction {
     /// Follows a lock, so that later commands can see what its previous holder has committed.
     pub fn allow_snapshot_advance(&self) {
         self.snapshot.may_advance.set(true);
+        self.statement.has_taken_lock.set(true);
+    }
+
+    /// Follows a query, after which the snapshot moves only through validation. One that has only taken
+    /// a lock leaves the choice of the snapshot to the next statement.
+    pub fn fix_snapshot(&self) {
+        if !self.statement.has_taken_lock.get() {
+            self.definition_use.record_observation();
+        }
+    }
+
+    /// Returns the committed state from which the running statement reads rows.
+    pub fn get_row_snapshot(&self) -> SqlResult<Rc<dyn Snapshot>> {
+        let _access = SharedAccess::begin();
+        Ok(self.get_committed_state()?.snapshot)
+    }
+
+    pub(super) fn find_committed_catalog_snapshot(&self) -> Option<Rc<dyn Snapshot>> {
+        Some(self.snapshot.committed.borrow().as_ref()?.get_catalog_snapshot().clone())
     }
 
     /// Returns the state whose catalog the running statement must use.
     pub fn get_catalog_snapshot(&self) -> SqlResult<Rc<dyn Snapshot>> {
         let _access = SharedAccess::begin();
         self.publish_draft(None)?;
-        match &self.writes.borrow().draft_snapshot {
-            Some(snapshot) => Ok(snapshot.clone()),
-            None => Ok(self.get_committed_state()?.get_catalog_snapshot().clone()),
+        let draft_snapshot = self.writes.borrow().draft_snapshot.clone();
+        if let Some(snapshot) =
+            draft_snapshot.clone().filter(|_| self.snapshot.follows_catalog.get())
+        {
+            return Ok(snapshot);
         }
+        // A draft lies on a later commit, whose catalog may be newer than the transaction may see.
+        let committed = self.get_committed_state()?.get_catalog_snapshot().clone();
+        Ok(draft_snapshot.filter(|_| !self.has_definition_after(&*committed)).unwrap_or(committed))
     }
 
     pub(super) fn get_committed_state(&self) -> SqlResult<CommittedState> {
@@ -129,39 +157,71 @@ impl Transaction {
         self.manager.history.borrow().get_versions(table_id)
     }
 
+    /// Returns whether the snapshot may move at all. Validation then decides whether it does.
+    fn is_snapshot_movable(&self) -> bool {
+        let SnapshotState { is_frozen, has_conflict, may_advance, .. } = &self.snapshot;
+        if is_frozen.get() || has_conflict.get() {
+            return false;
+        }
+        if !self.is_serializable()
+            || !(self.definition_use.is_observed() || self.has_open_command())
+        {
+            return true;
+        }
+        // An open command may still read the old snapshot, and a reader must not fail for that.
+        let keeps_cursor_snapshot = self.statement.has_earlier_command.get()
+            && !(self.is_writer.get() || self.statement.has_taken_lock.get());
+        self.records_reads() && may_advance.get() && !keeps_cursor_snapshot
+    }
+
     /// Moves the snapshot to the newest commit, if the isolation level permits it.
     pub(super) fn advance_snapshot(&self, context: &dyn Context) -> SqlResult<()> {
-        let SnapshotState { committed, is_frozen, has_conflict, .. } = &self.snapshot;
-        // An open command may still read the old snapshot, which only validation can reconcile.
-        let is_fixed = self.is_serializable()
-            && (self.snapshot.has_opened_cursor.get() || self.has_open_command())
-            && !(self.records_reads() && self.snapshot.may_advance.get());
-        if is_fixed
-            || is_frozen.get()
-            || has_conflict.get()
-            || self.get_committed_state()?.snapshot.get_version() == self.storage.get_head_version()
-        {
+        if !self.is_snapshot_movable() {
+            return Ok(());
+        }
+        let old = self.get_committed_state()?;
+        if old.snapshot.get_version() == self.storage.get_head_version() {
             return Ok(());
         }
         let head = self.open_head()?;
-        if self.validate_reads(head.get_version(), Some(&head), context)? {
-            committed.replace(Some(CommittedState::new(head)));
-            if !self.has_open_command() {
-                self.reads.borrow_mut().newer_rows.clear();
-                self.snapshot.outdated_table_ids.take();
-            }
-        } else {
+        if self.has_unrecorded_snapshot() && self.has_outdated_catalog() {
+            return self.restart_on_newer_snapshot();
+        }
+        if !self.validate_reads(head.get_version(), Some(&head), context)? {
             // An open cursor may yet stop before the changed row.
-            has_conflict.set(!self.has_open_command());
+            self.snapshot.has_conflict.set(!self.has_open_command());
+            return Ok(());
+        }
+        self.retain_definitions(&**old.get_catalog_snapshot())?;
+        self.reads.borrow_mut().snapshot_version = head.get_version();
+        self.snapshot.committed.replace(Some(CommittedState::new(head)));
+        if self.records_reads() && self.has_open_command() {
+            self.snapshot.earlier_snapshots.borrow_mut().push(old.snapshot);
+        }
+        self.close_earlier_snapshots();
+        if !self.has_open_command() {
+            self.reads.borrow_mut().newer_rows.clear();
+            self.snapshot.outdated_table_ids.take();
         }
         Ok(())
+    }
+
+    /// Follows the validation of the reads from earlier snapshots, and drops those that no command has.
+    fn close_earlier_snapshots(&self) {
+        let snapshots = &mut *self.snapshot.earlier_snapshots.borrow_mut();
+        snapshots.retain(|snapshot| Rc::strong_count(snapshot) > 1);
+    }
+
+    /// Returns whether all statements must see one state, although no read set can validate another.
+    fn has_unrecorded_snapshot(&self) -> bool {
+        self.is_serializable() && !self.records_reads()
     }
 
     /// Moves a writer whose snapshot precedes a schema change to the newest catalog.
     pub(super) fn advance_catalog(&self) -> SqlResult<()> {
         let committed = self.get_committed_state()?;
         let definition_version = self.manager.history.borrow().definition_version;
-        if !self.is_writer.get()
+        if !self.snapshot.follows_catalog.get()
             || definition_version <= committed.get_catalog_snapshot().get_version()
         {
             return Ok(());
@@ -170,6 +230,7 @@ impl Transaction {
         if !self.validate_definitions(&*snapshot)? {
             return Err(self.create_conflict_error());
         }
+        self.retain_definitions(&**committed.get_catalog_snapshot())?;
         let table_ids =
             self.manager.history.borrow().list_redefined_tables(committed.snapshot.get_version());
         let redefined = Some(Rc::new(RedefinedTables { snapshot, table_ids }));
@@ -177,26 +238,42 @@ impl Transaction {
         Ok(())
     }
 
-    /// Follows a statement that has used `code`.
-    pub fn record_used_code(&self, code: UsedCode) {
-        self.snapshot.used_code.update(|used_code| used_code.max(code));
+    /// Fails if `command` would read later rows of `table` than its snapshot has, with no validation.
+    /// Only DDL on temporary objects gives such a transaction a later catalog.
+    pub(super) fn check_unrecorded_read(
+        &self,
+        command: &Command,
+        table: &TableSchema,
+    ) -> SqlResult<()> {
+        let snapshot_version = command.0.snapshot_version;
+        if self.has_unrecorded_snapshot()
+            && !table.is_temporary
+            && command.0.kind != CommandKind::Definition
+            && command.0.select_snapshot(table.id).get_version() > snapshot_version
+        {
+            return Err(self.create_conflict_error());
+        }
+        Ok(())
     }
 
-    /// Returns whether DDL up to `state` has left the meaning of the earlier statements unchanged.
-    fn validate_definitions(&self, state: &dyn Snapshot) -> SqlResult<bool> {
-        let definition_version = self.manager.history.borrow().definition_version;
-        let Some(committed) = &*self.snapshot.committed.borrow() else { return Ok(true) };
-        let old_state = committed.get_catalog_snapshot();
-        if !self.records_reads()
-            || definition_version.min(state.get_version()) <= old_state.get_version()
-        {
+    /// Follows a statement. Returns whether all that it has read from other states than the snapshot is
+    /// the same there: redefined or flushed tables, and whatever an older command reads.
+    pub(super) fn validate_other_states(&self, context: &dyn Context) -> SqlResult<bool> {
+        if !self.records_reads() {
             return Ok(true);
         }
-        let tables = self.reads.borrow().list_used_columns();
-        let probed_table_ids = self.reads.borrow().probed_table_ids.iter().copied().collect();
-        let used =
-            UsedDefinitions { tables, probed_table_ids, code: self.snapshot.used_code.get() };
-        self.storage.has_equal_definitions([&**old_state, state], &used)
+        let CommittedState { snapshot, redefined } = self.get_committed_state()?;
+        if redefined.is_some()
+            || self.writes.borrow().draft_snapshot.is_some()
+            || !self.snapshot.earlier_snapshots.borrow().is_empty()
+        {
+            let selection = ReadSelection { is_table_selected: &|_| true, skips_suspended: true };
+            if !self.validate_tables(snapshot.get_version(), None, selection, context)? {
+                return Ok(false);
+            }
+            self.close_earlier_snapshots();
+        }
+        self.validate_earlier_definitions()
     }
 
     /// Follows the lock of a row of `table_id` that has changed, but in no column used so far.
@@ -218,8 +295,9 @@ impl Transaction {
         }
         let (head, table_ids) =
             (self.open_head()?, self.snapshot.outdated_table_ids.borrow().clone());
-        let is_selected = |table_id| table_ids.contains(&table_id);
-        match self.validate_tables(head.get_version(), Some(&head), &is_selected, context)? {
+        let is_table_selected = &|table_id| table_ids.contains(&table_id);
+        let selection = ReadSelection { is_table_selected, skips_suspended: false };
+        match self.validate_tables(head.get_version(), Some(&head), selection, context)? {
             true => Ok(()),
             false => Err(self.create_conflict_error()),
         }
@@ -233,14 +311,15 @@ impl Transaction {
         state: Option<&Rc<dyn Snapshot>>,
         context: &dyn Context,
     ) -> SqlResult<bool> {
-        self.validate_tables(version, state, &|_| true, context)
+        let selection = ReadSelection { is_table_selected: &|_| true, skips_suspended: false };
+        self.validate_tables(version, state, selection, context)
     }
 
     fn validate_tables(
         &self,
         version: Version,
         state: Option<&Rc<dyn Snapshot>>,
-        is_selected: &dyn Fn(TableId) -> bool,
+        selection: ReadSelection,
         context: &dyn Context,
     ) -> SqlResult<bool> {
         if let Some(state) = state
@@ -255,8 +334,17 @@ impl Transaction {
                 || self.get_table_versions(table_id).definition > first_version;
             Ok((!is_redefined).then_some([snapshot, state]))
         };
-        let history = &self.manager.history;
-        let validation = Validation { history, version, open_states: &open_states, context };
-        self.reads.borrow_mut().validate_reads(&validation, is_selected)
+        let find_earlier_snapshot = |version| {
+            let snapshots = self.snapshot.earlier_snapshots.borrow();
+            snapshots.iter().find(|snapshot| snapshot.get_version() == version).cloned()
+        };
+        self.reads.borrow_mut().validate_reads(&Validation {
+            history: &self.manager.history,
+            version,
+            selection,
+            open_states: &open_states,
+            find_earlier_snapshot: &find_earlier_snapshot,
+            context,
+        })
     }
 }

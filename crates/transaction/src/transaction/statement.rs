@@ -28,6 +28,10 @@ pub(super) struct StatementState {
     validates_constraint: Cell<bool>,
     /// The commit whose catalog the statement uses, while it runs.
     catalog_version: Cell<Option<Version>>,
+    /// Whether a command of an earlier statement is open, as that of a cursor is.
+    pub has_earlier_command: Cell<bool>,
+    /// Whether the running or the last statement has called [`Transaction::allow_snapshot_advance`].
+    pub has_taken_lock: Cell<bool>,
 }
 
 impl Transaction {
@@ -60,6 +64,8 @@ impl Transaction {
         let StatementState { is_restartable, is_refreshable, needs_restart, .. } = &self.statement;
         let (savepoint, was_frozen) = (self.create_savepoint()?, self.is_snapshot_frozen());
         let first_read_number = self.reads.borrow().get_next_number();
+        let definition_use_mark = self.definition_use.create_mark();
+        self.statement.has_taken_lock.set(false);
         let max_restart_count = match self.is_serializable() {
             true => MAX_SERIALIZABLE_RESTART_COUNT,
             false => MAX_READ_COMMITTED_RESTART_COUNT,
@@ -72,7 +78,7 @@ impl Transaction {
                 is_restartable.set(true);
                 is_refreshable
                     .set(!was_frozen && has_advanced && restart_count < max_restart_count);
-                attempt().and_then(|()| self.validate_newer_tables(context))
+                attempt().and_then(|()| self.check_other_states(context))
             });
             if !needs_restart.take() {
                 let result = result.and_then(|()| self.validate_locked_rows(context));
@@ -87,6 +93,7 @@ impl Transaction {
             }
             self.locks.retain_later_locks(savepoint.lock_count);
             self.reads.borrow_mut().discard_reads(first_read_number);
+            self.definition_use.restore_mark(&definition_use_mark, self.has_open_command());
             self.snapshot.is_frozen.set(was_frozen);
             self.snapshot.has_conflict.set(false);
         };
@@ -99,26 +106,19 @@ impl Transaction {
         result
     }
 
-    /// A redefined or flushed table is read at a later commit than the others. This fails a statement
-    /// whose result depends on the difference, which the commit would fail too.
-    fn validate_newer_tables(&self, context: &dyn Context) -> SqlResult<()> {
-        if !self.records_reads() || self.has_open_command() {
-            return Ok(());
+    /// Fails a statement whose result depends on the difference between two states.
+    fn check_other_states(&self, context: &dyn Context) -> SqlResult<()> {
+        match self.validate_other_states(context)? {
+            true => Ok(()),
+            false => Err(self.create_restart_or_conflict_error()),
         }
-        let committed = self.get_committed_state()?;
-        let has_newer_table =
-            committed.redefined.is_some() || self.writes.borrow().draft_snapshot.is_some();
-        if has_newer_table
-            && !self.validate_reads(committed.snapshot.get_version(), None, context)?
-        {
-            return self.handle_conflict();
-        }
-        Ok(())
     }
 
     /// Returns the version of the snapshot.
     fn begin_attempt(&self, context: &dyn Context) -> SqlResult<Version> {
         self.check_draft()?;
+        self.statement.catalog_version.set(None);
+        self.statement.has_earlier_command.set(self.has_open_command());
         self.advance_snapshot(context)?;
         self.advance_catalog()?;
         let committed = self.get_committed_state()?;
@@ -140,11 +140,25 @@ impl Transaction {
 
     /// Restarts the statement, if possible, to give it the catalog of a later commit.
     pub fn refresh_catalog(&self) -> SqlResult<()> {
-        let definition_version = self.manager.history.borrow().definition_version;
-        match self.statement.catalog_version.get() {
-            Some(version) if version < definition_version => self.restart_on_newer_snapshot(),
-            _ => Ok(()),
+        if self.has_outdated_catalog() { self.restart_on_newer_snapshot() } else { Ok(()) }
+    }
+
+    /// Like [`refresh_catalog`](Self::refresh_catalog), but also for a writer whose snapshot is frozen.
+    pub(super) fn restart_on_newer_catalog(&self) -> SqlResult<()> {
+        if self.snapshot.follows_catalog.get() && self.statement.is_restartable.get() {
+            self.check_catalog(self.manager.history.borrow().definition_version)?;
         }
+        self.refresh_catalog()
+    }
+
+    /// Returns whether DDL has committed after the catalog of the running statement.
+    pub(super) fn has_outdated_catalog(&self) -> bool {
+        let definition_version = self.manager.history.borrow().definition_version;
+        self.statement.catalog_version.get().is_some_and(|version| version < definition_version)
+    }
+
+    pub(super) fn is_statement_running(&self) -> bool {
+        self.statement.catalog_version.get().is_some()
     }
 
     /// Fails with a restart if the statement's next attempt can see a newer snapshot.
@@ -156,10 +170,18 @@ impl Transaction {
         }
     }
 
-    /// Follows the discovery that the statement depends on a commit after its snapshot.
-    pub(super) fn handle_conflict(&self) -> SqlResult<()> {
-        self.restart_on_newer_snapshot()?;
-        if self.is_serializable() { Err(self.create_conflict_error()) } else { Ok(()) }
+    /// Ends an attempt that depends on a commit after its snapshot, and cannot continue with that.
+    pub(super) fn create_restart_or_conflict_error(&self) -> SqlError {
+        self.restart_on_newer_snapshot().err().unwrap_or_else(|| self.create_conflict_error())
+    }
+
+    /// Precedes the use of a row or a key that a commit after the snapshot has changed. Only a
+    /// `READ COMMITTED` statement that cannot restart continues, and must test that version again.
+    pub(super) fn admit_newer_version(&self) -> SqlResult<()> {
+        match self.is_serializable() {
+            true => Err(self.create_restart_or_conflict_error()),
+            false => self.restart_on_newer_snapshot(),
+        }
     }
 
     fn request_restart(&self) -> SqlError {
@@ -184,7 +206,7 @@ impl Transaction {
         let history = self.manager.history.borrow();
         let catalog_version = self.statement.catalog_version.get().unwrap_or(Version::MAX);
         if history.definition_version <= catalog_version
-            || (!self.is_writer.get() && snapshot_version <= catalog_version)
+            || (!self.snapshot.follows_catalog.get() && snapshot_version <= catalog_version)
         {
             return Ok(());
         }
@@ -198,6 +220,9 @@ impl Transaction {
             self.locks
                 .hold_lasting_lock(Lock { target: LockTarget::Database, mode: Mode::SHARED })?;
             self.is_writer.set(true);
+            if self.records_reads() || !self.is_serializable() {
+                self.snapshot.follows_catalog.set(true);
+            }
             self.first_write_version.set(self.storage.get_head_version());
             self.allow_snapshot_advance();
         }
@@ -264,9 +289,20 @@ impl Transaction {
 
     fn lock_used_tables(&self, tables: &[TableLock]) -> SqlResult<()> {
         tables.iter().try_for_each(|&table| match self.is_writer.get() {
-            true => self.locks.open_table(table),
+            true => self.locks.open_table(table).map(|()| self.follow_written_table(table)),
             false => self.locks.wait_until_readable(table.table_id),
         })
+    }
+
+    /// A write needs the newest definition of its table, even in a transaction without a read set.
+    fn follow_written_table(&self, TableLock { table_id, mode }: TableLock) {
+        let follows_catalog = &self.snapshot.follows_catalog;
+        if !follows_catalog.get() && mode != TableLockMode::AccessShare {
+            let definition_version = self.get_table_versions(table_id).definition;
+            let catalog_version = self.statement.catalog_version.get();
+            follows_catalog
+                .set(catalog_version.is_some_and(|version| version < definition_version));
+        }
     }
 
     pub(super) fn has_open_command(&self) -> bool {

@@ -7,10 +7,10 @@ use celldb_sql_types::{Context, SqlResult, Value};
 
 use super::Transaction;
 use crate::{
-    AccessPath, Command, CommandKind, Cursor, ExclusionCheck, Increment, KeyConflict, KeyRange,
-    LockOutcome, LockedRow, NewIndex, RangeEstimate, Row, RowFilter, RowId, RowLockRequest,
-    RowStore, Savepoint, ScanSpec, SchemaChange, SharedAccess, TableId, TableLock, TableSchema,
-    WriteOutcome,
+    AccessPath, CatalogRead, Command, CommandKind, Cursor, Definitions, ExclusionCheck, Increment,
+    KeyConflict, KeyRange, LockOutcome, LockedRow, NewIndex, RangeEstimate, Row, RowFilter, RowId,
+    RowLockRequest, RowStore, Savepoint, ScanSpec, SchemaChange, SharedAccess, TableId, TableLock,
+    TableSchema, WriteOutcome,
 };
 
 impl RowStore for Transaction {
@@ -32,6 +32,27 @@ impl RowStore for Transaction {
         self.is_serializable() && !self.options.is_read_only
     }
 
+    fn record_used_objects(&self, ids: &[u32]) {
+        self.add_used_objects(ids);
+    }
+
+    fn record_catalog_read(&self, create_read: &dyn Fn() -> CatalogRead) {
+        self.add_catalog_read(create_read);
+    }
+
+    fn record_failed_binding(&self) {
+        self.definition_use.record_whole_catalog();
+    }
+
+    fn find_newest_definitions(&self) -> SqlResult<Option<Definitions>> {
+        let _access = SharedAccess::begin();
+        self.load_newest_definitions()
+    }
+
+    fn request_newer_catalog(&self) -> SqlResult<()> {
+        self.restart_on_newer_catalog()
+    }
+
     fn open_cursor(
         &self,
         command: &Command,
@@ -40,7 +61,8 @@ impl RowStore for Transaction {
     ) -> SqlResult<Cursor> {
         let _access = SharedAccess::begin();
         self.check_definition(scan.table.id, command.0.snapshot_version)?;
-        self.snapshot.has_opened_cursor.set(true);
+        self.check_unrecorded_read(command, &scan.table)?;
+        self.definition_use.record_observation();
         let mut cursor = Cursor::new(command, scan, &self.dependencies)?;
         if self.records_reads() && command.0.kind != CommandKind::Definition {
             cursor.record_reads(&self.manager, &self.reads, filter);

@@ -66,7 +66,7 @@ impl Transaction {
             owner_id = self.lock_or_find_key(&key)?;
         }
         if !self.agrees_with_snapshot(&key, owner_id.is_some())? {
-            self.handle_conflict()?;
+            return Err(self.create_restart_or_conflict_error());
         }
         self.record_key_read(&key);
         let Some(row_id) = owner_id else { return Ok(None) };
@@ -75,7 +75,7 @@ impl Transaction {
         if let Some(RowLockRequest { used_columns, .. }) = request {
             let newest = self.read_newest_row(command, table, row_id, ColumnSet::ALL, context)?;
             if self.is_serializable() && writer_id.is_none() && newest.has_changed(used_columns) {
-                self.handle_conflict()?;
+                return Err(self.create_restart_or_conflict_error());
             }
             if newest.change.is_some() && self.records_reads() {
                 self.record_outdated_lock(table.id);
@@ -178,7 +178,7 @@ impl Transaction {
     /// Returns the versions of a read of the newest state by `command`.
     pub(super) fn get_probe_versions(&self, command: &Command) -> ReadVersions {
         let observed = self.storage.get_head_version();
-        ReadVersions { validated: command.0.snapshot_version, observed }
+        ReadVersions::new(command.0.snapshot_version, observed)
     }
 }
 

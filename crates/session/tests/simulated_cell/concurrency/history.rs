@@ -81,7 +81,7 @@ impl Transaction {
 }
 
 /// Returns the answer to each statement in a summary of [`Client::receive`].
-fn parse_answers(summary: &str) -> Vec<Answer> {
+pub fn parse_answers(summary: &str) -> Vec<Answer> {
     let (mut answers, mut rows) = (Vec::new(), Vec::<Vec<i64>>::new());
     for message in summary.split("; ") {
         if let Some(values) = message.strip_prefix('(') {

@@ -2,6 +2,7 @@
 //!
 //! `CELLDB_SEEDS=FIRST..END` selects other seeds. See docs/testing.md.
 
+mod catalog_changes;
 mod checker;
 mod commit_order;
 mod history;
@@ -12,6 +13,7 @@ mod low_limits;
 mod model;
 mod operation;
 mod ordered_transfers;
+mod snapshots;
 mod table_locks;
 
 use std::ops::Range;

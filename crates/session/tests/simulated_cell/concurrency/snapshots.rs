@@ -1,0 +1,285 @@
+//! A statement's rows, catalog and privileges come from one state.
+
+use std::time::Duration;
+
+use celldb_engine::EngineOptions;
+
+use crate::cell::simulate_with_options;
+use crate::client::Client;
+
+const SCHEMA: &str = "
+    CREATE TABLE accounts (id int PRIMARY KEY, balance int, minimum int, CHECK (balance >= minimum));
+    INSERT INTO accounts VALUES (1, 100, 0), (2, 100, 0);
+    CREATE TABLE savings (balance int); INSERT INTO savings VALUES (0);
+    CREATE TABLE audit (total int);
+    CREATE TYPE status AS ENUM ('open', 'paid');
+    CREATE ROLE staff; CREATE ROLE teller IN ROLE staff;
+    GRANT ALL ON accounts, audit TO teller; GRANT SELECT ON savings TO staff";
+const WRITE: &str = "INSERT INTO audit VALUES (1)";
+const WRITE_AND_COMMIT: &str = "INSERT INTO audit VALUES (1); COMMIT";
+const TRANSFER: &str = "UPDATE accounts SET balance = balance - 30 WHERE id = 1;
+    UPDATE savings SET balance = balance + 30";
+
+/// Runs `setup` and then `steps`, which alternate between two sessions and of which only the last may
+/// fail. Returns the rows of the last one, or its SQLSTATE, or else its last tag.
+fn run_steps_with_history(history_bytes: usize, setup: &str, steps: &[&str]) -> String {
+    let mut options = EngineOptions { time_slice: Duration::MAX, ..EngineOptions::default() };
+    options.escalation.limits.history_bytes = history_bytes;
+    simulate_with_options(0, None, options, async |cell| {
+        let mut clients = [Client::connect(&cell, 1).await, Client::connect(&cell, 0).await];
+        let setup = format!("{SCHEMA}; {setup}");
+        let mut summary = String::new();
+        for (index, text) in [&*setup].iter().chain(steps).enumerate() {
+            assert!(!summary.contains("ERROR"), "step {} of {steps:?}: {summary}", index - 1);
+            summary = clients[index % 2].query(text).await;
+        }
+        let messages = Vec::from_iter(summary.split("; "));
+        let rows = Vec::from_iter(messages.iter().copied().filter(|text| text.starts_with('(')));
+        match messages.iter().find_map(|text| text.strip_prefix("ERROR ")) {
+            Some(state) => state.to_owned(),
+            None if rows.is_empty() => messages[messages.len() - 2].to_owned(),
+            None => rows.join(" "),
+        }
+    })
+}
+
+#[track_caller]
+fn check_steps(setup: &str, steps: &[&str], expected: &str) {
+    assert_eq!(run_steps_with_history(8 << 20, setup, steps), expected, "{setup}: {steps:?}");
+}
+
+#[test]
+fn validates_the_late_read_of_a_cursor_from_its_own_snapshot() {
+    let setup = "CREATE TABLE parts (id int PRIMARY KEY, balance int) PARTITION BY LIST (id);
+        CREATE TABLE part_1 PARTITION OF parts FOR VALUES IN (1);
+        CREATE TABLE part_2 PARTITION OF parts FOR VALUES IN (2, 3);
+        INSERT INTO parts VALUES (1, 100), (2, 100), (3, 100)";
+    let begin = format!(
+        "BEGIN; DECLARE rows CURSOR FOR SELECT balance FROM parts WHERE id < 3; FETCH rows; {WRITE}"
+    );
+    for history_bytes in [0, 8 << 20] {
+        for (changed_id, expected) in [(2, "40001"), (3, "(100)")] {
+            let deposit = format!("UPDATE parts SET balance = 150 WHERE id = {changed_id}");
+            let finish = "FETCH rows; UPDATE parts SET balance = 110 WHERE id = 2; COMMIT";
+            let result = run_steps_with_history(history_bytes, setup, &[&begin, &deposit, finish]);
+            assert_eq!(result, expected, "{history_bytes} bytes of history: {deposit}");
+        }
+    }
+}
+
+#[test]
+fn any_query_fixes_the_snapshot() {
+    for begin in ["BEGIN", "BEGIN READ ONLY"] {
+        for query in ["SELECT count(*) FROM pg_class", "SELECT 1", "DO $$ BEGIN END $$"] {
+            let steps = [&format!("{begin}; {query}"), TRANSFER, "TABLE savings"];
+            check_steps("", &steps, "(0)");
+        }
+        for lock in ["LOCK savings IN ACCESS SHARE MODE", "SELECT pg_advisory_xact_lock(1)"] {
+            check_steps("", &[&format!("{begin}; {lock}"), TRANSFER, "TABLE savings"], "(30)");
+        }
+    }
+}
+
+#[test]
+fn a_writer_conflicts_only_with_ddl_that_changes_its_catalog_query() {
+    const CREATE: &str = "CREATE TABLE reserves (balance int)";
+    for (query, definition, expected) in [
+        ("SELECT tablename FROM pg_tables", CREATE, "40001"),
+        ("SELECT tablename FROM pg_tables", "CREATE TEMP TABLE notes (id int)", "COMMIT"),
+        ("SELECT to_regclass('reserves')", CREATE, "40001"),
+        ("SELECT to_regclass('savings')", CREATE, "COMMIT"),
+        ("SELECT relname FROM pg_class WHERE relname = 'savings'", CREATE, "COMMIT"),
+        ("SELECT 'savings'::regclass::oid", "ALTER TABLE savings RENAME TO old", "40001"),
+        ("SELECT ('sav' || lower('INGS'))::regclass::oid", "DROP TABLE savings", "40001"),
+        ("SELECT enum_range(NULL::status)", "ALTER TYPE status ADD VALUE 'void'", "40001"),
+        ("SELECT 'open'::status", "ALTER TYPE status ADD VALUE 'void'", "COMMIT"),
+        ("SELECT 'open'::status", "ALTER TYPE status RENAME VALUE 'open' TO 'due'", "40001"),
+        (
+            "SELECT has_table_privilege('staff', 'audit', 'SELECT')",
+            "GRANT ALL ON audit TO staff",
+            "40001",
+        ),
+        ("SELECT FROM savings WHERE false", "DROP TABLE savings", "40001"),
+    ] {
+        check_steps("", &[&format!("BEGIN; {query}"), definition, WRITE_AND_COMMIT], expected);
+    }
+}
+
+#[test]
+fn a_missing_table_moves_the_snapshot_or_counts_as_read() {
+    const CREATE: &str = "CREATE TABLE reserves AS SELECT 5 AS balance";
+    check_steps("", &["BEGIN; TABLE savings", CREATE, "TABLE reserves"], "(5)");
+    let migration = format!("{CREATE}; {TRANSFER}");
+    check_steps("", &["BEGIN; TABLE savings", &migration, "TABLE reserves"], "42P01");
+    let probe = "BEGIN;
+        DO $$ BEGIN PERFORM FROM reserves; EXCEPTION WHEN undefined_table THEN NULL; END $$";
+    check_steps("", &[probe, CREATE, WRITE_AND_COMMIT], "40001");
+}
+
+#[test]
+fn a_cursor_keeps_its_tables_and_the_snapshot_of_a_reader() {
+    const DECLARE: &str = "BEGIN; DECLARE rows CURSOR FOR TABLE savings";
+    let replace = "ALTER TABLE savings RENAME TO old; CREATE TABLE savings AS SELECT 7 AS balance";
+    check_steps("", &[DECLARE, replace, &format!("{WRITE}; TABLE savings; FETCH rows")], "40001");
+    let rename = "ALTER TABLE savings RENAME balance TO old; ALTER TABLE savings ADD balance int";
+    check_steps("", &[DECLARE, rename, &format!("{WRITE}; FETCH rows; COMMIT")], "40001");
+    let begin = format!("{DECLARE}; SELECT pg_advisory_xact_lock(1)");
+    check_steps("", &[&begin, TRANSFER, "TABLE savings; FETCH rows; COMMIT"], "(0) (0)");
+}
+
+#[test]
+fn an_open_cursor_does_not_postpone_the_validation_of_other_reads() {
+    let begin = format!(
+        "BEGIN; DECLARE rows CURSOR FOR TABLE audit; SELECT balance FROM accounts; {WRITE}"
+    );
+    let migration = format!("{TRANSFER}; ALTER TABLE savings ADD note text");
+    check_steps("", &[&begin, &migration, "SELECT balance FROM savings"], "40001");
+}
+
+#[test]
+fn a_read_only_transaction_that_writes_a_temporary_table_keeps_its_snapshot() {
+    let migration = format!("{TRANSFER}; ALTER TABLE savings ADD note text");
+    for action in ["PRESERVE", "DELETE"] {
+        let begin = format!(
+            "CREATE TEMP TABLE sums (amount bigint) ON COMMIT {action} ROWS; COMMIT;
+             BEGIN READ ONLY; INSERT INTO sums SELECT sum(balance) FROM accounts"
+        );
+        let finish = "INSERT INTO sums SELECT balance FROM savings;
+            SELECT sum(amount) FROM sums; COMMIT";
+        check_steps("", &[&begin, &migration, finish], "(200)");
+    }
+}
+
+#[test]
+fn a_stable_function_of_a_cursor_keeps_the_catalog_of_the_cursor() {
+    let setup = "CREATE TABLE invoices AS SELECT '2026-02-01'::date AS due_on;
+        CREATE FUNCTION get_due_date() RETURNS date LANGUAGE plpgsql STABLE
+            AS 'BEGIN RETURN (SELECT max(due_on)::date FROM invoices); END';
+        CREATE FUNCTION add_audit_row(id int) RETURNS int LANGUAGE sql
+            AS 'INSERT INTO audit (total) VALUES (id) RETURNING total'";
+    let declare = |call| {
+        format!(
+            "BEGIN ISOLATION LEVEL READ COMMITTED;
+             DECLARE rows CURSOR FOR SELECT {call} FROM accounts"
+        )
+    };
+    let stable_cursor = declare("CASE WHEN id > 0 THEN get_due_date() END");
+    for migration in [
+        "ALTER TABLE invoices ALTER due_on TYPE timestamp",
+        "ALTER TABLE invoices ADD note text; CREATE INDEX ON invoices (due_on)",
+    ] {
+        check_steps(setup, &[&stable_cursor, migration, "FETCH rows"], "(2026-02-01)");
+        check_steps(setup, &[&format!("{stable_cursor}; {migration}; FETCH rows")], "(2026-02-01)");
+    }
+    let constraint = "ALTER TABLE audit ADD CHECK (total > 1)";
+    check_steps(setup, &[&declare("add_audit_row(id)"), constraint, "FETCH rows"], "23514");
+}
+
+#[test]
+fn a_writer_conflicts_with_a_change_of_the_policies_that_it_has_read_under() {
+    let setup = "ALTER TABLE accounts ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY first ON accounts USING (id = 1);
+        CREATE POLICY second ON accounts TO staff USING (id = 2)";
+    for (definition, expected) in [
+        ("ALTER POLICY first ON accounts USING (false)", "40001"),
+        ("CREATE POLICY third ON accounts USING (true)", "40001"),
+        ("DROP POLICY first ON accounts", "40001"),
+        ("ALTER TABLE accounts DISABLE ROW LEVEL SECURITY", "40001"),
+        ("ALTER TABLE accounts OWNER TO teller", "40001"),
+        ("REVOKE staff FROM teller", "40001"),
+        ("ALTER TABLE savings ENABLE ROW LEVEL SECURITY", "COMMIT"),
+        ("CREATE ROLE auditor; GRANT SELECT ON accounts TO auditor", "COMMIT"),
+    ] {
+        let steps = ["SET ROLE teller; BEGIN; TABLE accounts", definition, WRITE_AND_COMMIT];
+        check_steps(setup, &steps, expected);
+    }
+}
+
+#[test]
+fn a_revocation_applies_to_the_next_statement_of_an_open_transaction() {
+    let setup = "CREATE VIEW totals AS TABLE savings; GRANT SELECT ON totals TO teller;
+        CREATE SEQUENCE numbers; GRANT USAGE ON numbers TO teller;
+        CREATE FUNCTION get_total() RETURNS int LANGUAGE plpgsql SECURITY DEFINER
+            AS 'BEGIN RETURN (TABLE savings); END';
+        CREATE FUNCTION count_accounts() RETURNS int LANGUAGE plpgsql
+            AS 'BEGIN RETURN (SELECT count(*) FROM accounts); END';
+        CREATE VIEW calls AS SELECT get_total(); GRANT SELECT ON calls TO teller";
+    const REVOKE: &str = "REVOKE ALL ON accounts FROM teller";
+    const REVOKE_EXECUTE: &str = "REVOKE ALL ON FUNCTION get_total FROM PUBLIC";
+    for (definition, statement, expected) in [
+        (REVOKE, "TABLE accounts", "42501"),
+        (REVOKE, "EXECUTE debit", "42501"),
+        (REVOKE, "SELECT count_accounts()", "42501"),
+        (REVOKE, "LOCK accounts", "42501"),
+        (REVOKE, "COPY accounts TO STDOUT", "42501"),
+        (REVOKE, "TABLE savings", "(0)"),
+        ("REVOKE DELETE ON accounts FROM teller", "EXECUTE debit", "UPDATE 1"),
+        ("REVOKE DELETE ON accounts FROM teller", "SELECT count(*) FROM accounts", "(2)"),
+        ("REVOKE staff FROM teller", "TABLE savings", "42501"),
+        ("REVOKE staff FROM teller", "TABLE totals", "40001"),
+        ("REVOKE ALL ON audit FROM teller", "TABLE totals", "(0)"),
+        ("REVOKE ALL ON totals FROM teller", "TABLE totals", "42501"),
+        ("REVOKE ALL ON numbers FROM teller", "SELECT nextval('numbers'::text)", "42501"),
+        ("REVOKE ALL ON SCHEMA public FROM PUBLIC", "TABLE public.savings", "42501"),
+        (REVOKE_EXECUTE, "SELECT get_total()", "42501"),
+        (REVOKE_EXECUTE, "DO $$ DECLARE total int := get_total(); BEGIN END $$", "42501"),
+        (REVOKE_EXECUTE, "TABLE calls", "40001"),
+        ("ALTER TABLE accounts ENABLE ROW LEVEL SECURITY", "TABLE accounts", "40001"),
+        ("DROP TABLE accounts", "SELECT count(*) FROM accounts", "(2)"),
+    ] {
+        let begin = "SET ROLE teller;
+            PREPARE debit AS UPDATE accounts SET balance = balance - 1 WHERE id = 1;
+            COMMIT; BEGIN; TABLE audit";
+        check_steps(setup, &[begin, definition, statement], expected);
+    }
+    let begin = "SET SESSION AUTHORIZATION teller; SET ROLE staff; BEGIN; TABLE savings";
+    check_steps("", &[begin, "REVOKE staff FROM teller", "TABLE savings"], "42501");
+}
+
+#[test]
+fn the_feed_position_of_a_transaction_is_that_of_its_snapshot() {
+    let setup = "CREATE PUBLICATION changes FOR TABLE audit; COMMIT;
+        SELECT pg_create_logical_replication_slot('consumer', 'pgoutput')";
+    let has_moved = "SELECT pg_current_wal_lsn() > current_setting('app.start')::pg_lsn";
+    for (level, expected) in [("SERIALIZABLE", "(f)"), ("READ COMMITTED", "(t)")] {
+        let begin = format!(
+            "BEGIN ISOLATION LEVEL {level};
+             SELECT set_config('app.start', pg_current_wal_lsn()::text, true)"
+        );
+        check_steps(setup, &[&begin, WRITE, has_moved], expected);
+    }
+}
+
+#[test]
+fn a_rolled_back_increment_counts_as_a_read_of_what_permitted_it() {
+    let setup = "CREATE TABLE counters (id int PRIMARY KEY, count smallint);
+        INSERT INTO counters VALUES (1, 0)";
+    const DEBIT: &str = "UPDATE accounts SET balance = balance - 80 WHERE id = 1";
+    const CREDIT: &str = "UPDATE counters SET count = count + 20000 WHERE id = 1";
+    for (increment, change, expected) in [
+        (DEBIT, "UPDATE accounts SET minimum = 50", "40001"),
+        (CREDIT, "UPDATE counters SET count = 20000", "40001"),
+        (CREDIT, "UPDATE counters SET count = 5", "COMMIT"),
+    ] {
+        let begin = format!("BEGIN; SAVEPOINT test; {increment}; ROLLBACK TO test");
+        check_steps(setup, &[&begin, change, WRITE_AND_COMMIT], expected);
+    }
+}
+
+#[test]
+fn a_partitioned_ledger_loses_no_posting() {
+    let setup = "CREATE TABLE ledger (id serial PRIMARY KEY, amount int, balance int)
+            PARTITION BY RANGE (id);
+        CREATE TABLE ledger_1 PARTITION OF ledger FOR VALUES FROM (0) TO (3);
+        CREATE TABLE ledger_2 PARTITION OF ledger FOR VALUES FROM (3) TO (MAXVALUE);
+        INSERT INTO ledger (amount, balance) VALUES (100, 100)";
+    let insert = "BEGIN; INSERT INTO ledger (amount) VALUES (10)";
+    let format_update = |id| {
+        format!(
+            "UPDATE ledger SET balance = amount + (SELECT balance FROM ledger WHERE id < {id}
+                ORDER BY id DESC LIMIT 1) WHERE id = {id}; COMMIT"
+        )
+    };
+    let later_posting = format!("{insert}; {}", format_update(3));
+    check_steps(setup, &[insert, &later_posting, &format_update(2)], "40001");
+}
