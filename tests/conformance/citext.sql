@@ -41,3 +41,20 @@ DROP VIEW citext_stored;
 DROP TABLE citext_orders;
 DROP DOMAIN citext_code;
 DROP TYPE citext_state;
+
+-- kind: reference_to_text
+CREATE TABLE text_codes (code text PRIMARY KEY);
+CREATE TABLE coded_orders (id int PRIMARY KEY, code citext REFERENCES text_codes DEFERRABLE);
+INSERT INTO text_codes VALUES ('eur'), ('Eur');
+INSERT INTO coded_orders VALUES (1, 'eur');
+UPDATE coded_orders SET code = 'Eur';
+-- error: 23503
+UPDATE coded_orders SET code = 'EUR';
+-- error: 23503
+INSERT INTO coded_orders VALUES (1, 'eur') ON CONFLICT (id) DO UPDATE SET code = 'EUR';
+BEGIN;
+SET CONSTRAINTS ALL DEFERRED;
+INSERT INTO coded_orders VALUES (2, 'EUR');
+UPDATE coded_orders SET code = 'eur' WHERE id = 2;
+COMMIT;
+DROP TABLE coded_orders, text_codes;

@@ -73,3 +73,21 @@ SELECT risk FROM member UNION SELECT risk FROM member ORDER BY 1;
 SELECT array_agg(DISTINCT risk) FROM member;
 SELECT FROM unnest('{high,low}'::level[]) AS level ORDER BY ROW(1, ROW(level));
 WITH pairs AS (SELECT ROW('medium'::level) AS low, ROW('high'::level) AS high) SELECT low < high, greatest(low, high) FROM pairs;
+
+-- kind: parameters
+-- parameters: ["(10,EUR)"]
+SELECT $1::amount::text, to_jsonb($1), pg_typeof($1)::text;
+-- parameters: ["(10,EUR)", "(9,EUR)"]
+SELECT $1::amount > $2::amount, greatest($1, $2)::text, ($1).value;
+
+-- kind: strings_with_own_equality
+SELECT mode() WITHIN GROUP (ORDER BY (contact).email DESC) = 'a@example.com', mode() WITHIN GROUP (ORDER BY (contact).code) = 'x' FROM member;
+SELECT array_remove(array_agg((contact).code), 'x'), array_replace(array_agg((contact).code), 'x', 'y') FROM member;
+
+-- kind: indexed_records
+CREATE TABLE login (id int PRIMARY KEY, email citext, level level);
+INSERT INTO login SELECT i, (ARRAY['user', 'USER'])[i % 2 + 1] || i / 2, (enum_range(NULL::level))[i % 3 + 1] FROM generate_series(1, 3000) i;
+CREATE INDEX ON login ((ROW(email, 'x')::contact));
+CREATE INDEX ON login ((ROW(level, id)::risk));
+SELECT id FROM login WHERE ROW(email, 'x')::contact = ROW('User7', 'x')::contact ORDER BY id;
+SELECT id FROM login ORDER BY ROW(level, id)::risk LIMIT 2;

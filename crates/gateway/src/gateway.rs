@@ -201,6 +201,12 @@ impl Gateway {
     /// Adopts `map`. The sessions of databases that are no longer in it follow them, or end.
     pub fn handle_map(&self, map: Arc<CellMap>) {
         let sessions = self.clients.borrow().list_sessions(|id| !map.databases.contains_key(&id));
+        let previous_map = self.databases.get_map();
+        for (&database, record) in &map.crashes {
+            if previous_map.as_ref().and_then(|map| map.crashes.get(&database)) != Some(record) {
+                self.multiplexer.borrow_mut().quarantine_requests(database, record.last_crash.boot);
+            }
+        }
         self.databases.set_map(Arc::clone(&map));
         self.multiplexer.borrow_mut().add_groups(list_tenant_groups(&map));
         for (id, database) in sessions {

@@ -144,6 +144,26 @@ impl Object {
         }
     }
 
+    /// Returns the text of each definition that has [bindings](Self::get_bindings_mut).
+    pub fn list_bound_texts(&self) -> Vec<String> {
+        let mut copy = self.clone();
+        let expressions = copy.get_expressions_mut().into_iter();
+        let mut texts = Vec::from_iter(expressions.map(|stored| std::mem::take(&mut stored.text)));
+        match copy {
+            Self::View(view) => texts.push(view.query.text),
+            Self::Policy(policy) => {
+                texts.extend(policy.filter.into_iter().chain(policy.check).map(|query| query.text))
+            }
+            Self::Table(table) => texts.extend(table.materialization.map(|view| view.query.text)),
+            Self::Trigger(trigger) => texts.extend(trigger.condition.map(|body| body.text)),
+            Self::Function(function) if function.body.bindings.is_some() => {
+                texts.push(function.body.text)
+            }
+            _ => {}
+        }
+        texts
+    }
+
     /// Returns the object itself if it is a relation, followed by its indexes.
     pub fn get_relations(&self) -> impl Iterator<Item = Relation<'_>> {
         let relation = match self {

@@ -154,8 +154,12 @@ fn get_length(array: &[Value], dimension: i64) -> Option<usize> {
     (dimension == 1 && !array.is_empty()).then_some(array.len())
 }
 
-fn concatenate(left: Option<&[Value]>, right: Option<&[Value]>) -> Option<Vec<Value>> {
-    left.or(right).map(|_| [left.unwrap_or_default(), right.unwrap_or_default()].concat())
+fn concatenate(left: Option<&[Value]>, right: Option<&[Value]>) -> SqlResult<Option<Vec<Value>>> {
+    let parts = [left.unwrap_or_default(), right.unwrap_or_default()];
+    check_element_count(parts[0].len() + parts[1].len())?;
+    let elements = parts.into_iter().flatten();
+    check_value_size(elements.map(|element| element.get_size() - size_of::<Value>()).sum())?;
+    Ok(left.or(right).map(|_| parts.concat()))
 }
 
 fn wrap_element(element: Option<&Value>) -> Option<&[Value]> {
@@ -165,12 +169,13 @@ fn wrap_element(element: Option<&Value>) -> Option<&[Value]> {
 /// Removes the elements that are not distinct from `old` if `new` is `None`.
 fn replace_elements(
     array: &[Value],
+    element_type: Type,
     old: Option<&Value>,
     new: Option<&Value>,
 ) -> SqlResult<Vec<Value>> {
     let (mut elements, mut added_bytes) = (Vec::with_capacity(array.len()), 0);
     for element in array {
-        if !is_same(element, old)? {
+        if !test_equality(element, old.unwrap_or(&Value::Null), element_type)? {
             elements.push(element.clone());
         } else if let Some(new) = new {
             added_bytes += new.get_size().saturating_sub(element.get_size());
@@ -234,17 +239,34 @@ fn split_option(option: Value) -> SqlResult<Vec<Value>> {
     })
 }
 
+/// The binder trims the `char(n)` arguments of the other searches, which return no elements.
+pub(crate) fn register_replacements<const IGNORES_PADDING: bool>(registry: &mut Registry) {
+    const fn get_type(ignores_padding: bool) -> Type {
+        if ignores_padding { Type::Bpchar } else { Type::Unknown }
+    }
+    define_functions! { registry;
+        "array_remove"(array: AnyCompatibleArray, target: Nullable<AnyCompatible>)
+            -> AnyCompatibleArray =
+            replace_elements(array, get_type(IGNORES_PADDING), target, None)?;
+        "array_replace"(
+            array: AnyCompatibleArray, old: Nullable<AnyCompatible>, new: Nullable<AnyCompatible>
+        ) -> AnyCompatibleArray =
+            replace_elements(array, get_type(IGNORES_PADDING), old, new.or(Some(&Value::Null)))?;
+    }
+}
+
 pub(crate) fn register_functions(registry: &mut Registry) {
+    register_replacements::<false>(registry);
     define_functions! { registry, context;
         "@>"(left: AnyArray, right: AnyArray) -> Bool = !has_target(left, right, false)?;
         "<@"(left: AnyArray, right: AnyArray) -> Bool = !has_target(right, left, false)?;
         "&&"(left: AnyArray, right: AnyArray) -> Bool = has_target(right, left, true)?;
         "|| array_cat"(left: Nullable<AnyCompatibleArray>, right: Nullable<AnyCompatibleArray>)
-            -> Nullable<AnyCompatibleArray> = concatenate(left, right);
+            -> Nullable<AnyCompatibleArray> = concatenate(left, right)?;
         "|| array_append"(array: Nullable<AnyCompatibleArray>, element: Nullable<AnyCompatible>)
-            -> Nullable<AnyCompatibleArray> = concatenate(array, wrap_element(element));
+            -> Nullable<AnyCompatibleArray> = concatenate(array, wrap_element(element))?;
         "|| array_prepend"(element: Nullable<AnyCompatible>, array: Nullable<AnyCompatibleArray>)
-            -> Nullable<AnyCompatibleArray> = concatenate(wrap_element(element), array);
+            -> Nullable<AnyCompatibleArray> = concatenate(wrap_element(element), array)?;
         "cardinality"(array: AnyArray) -> Int4 = array.len();
         "array_length array_upper"(array: AnyArray, dimension: Int4) -> Nullable<Int4> =
             get_length(array, dimension);
@@ -261,11 +283,6 @@ pub(crate) fn register_functions(registry: &mut Registry) {
         "array_positions"(array: AnyCompatibleArray, target: Nullable<AnyCompatible>)
             -> Int4Array = find_indexes(array, target)
                 .map(|index| index.map(Value::Int)).collect::<SqlResult<Vec<_>>>()?;
-        "array_remove"(array: AnyCompatibleArray, target: Nullable<AnyCompatible>)
-            -> AnyCompatibleArray = replace_elements(array, target, None)?;
-        "array_replace"(
-            array: AnyCompatibleArray, old: Nullable<AnyCompatible>, new: Nullable<AnyCompatible>
-        ) -> AnyCompatibleArray = replace_elements(array, old, new.or(Some(&Value::Null)))?;
         "width_bucket"(value: AnyCompatible, thresholds: AnyCompatibleArray) -> Int4 =
             find_bucket(value, thresholds, context)?;
         "trim_array"(array: AnyArray, count: Int4) -> AnyArray = trim_elements(array, count)?;

@@ -47,7 +47,7 @@ mod value;
 mod vector;
 
 pub use abbreviated_key::AbbreviatedKey;
-pub use aggregate::{Accumulator, AccumulatorFactory, SlidingAccumulator};
+pub use aggregate::{Accumulator, AccumulatorFactory, SlidingAccumulator, select_mode_accumulator};
 pub use cast::{Cast, CastContext, cast_value, find_cast, select_common_type};
 pub use codec::binary::{parse_binary, write_binary};
 pub use codec::collation::Collation;
@@ -60,7 +60,7 @@ pub use data_type::{Category, ElementOid, FIRST_USER_OID, Type};
 pub use datetime::{Date, Interval, IntervalStyle, TimeZone, Timestamp, list_time_zones};
 pub use enumeration::{EnumLabel, EnumType, LabelPosition};
 pub use error::{ErrorFields, SqlError, SqlResult};
-pub use function::registry::{find_overloads, list_functions};
+pub use function::registry::{find_overloads, list_functions, select_char_variant};
 pub use function::resolve::{ResolvedCall, resolve_function, resolve_operator, select_overload};
 pub use function::{
     Function, Implementation, RowIterator, ScalarFunction, SetFunction, Volatility,

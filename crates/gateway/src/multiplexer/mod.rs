@@ -10,6 +10,7 @@
 //!    receipt of a commit by an earlier attempt.
 
 mod calls;
+mod crashes;
 mod eviction;
 mod link;
 mod migration;

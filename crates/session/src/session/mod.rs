@@ -704,10 +704,9 @@ impl Drop for Session {
 /// Returns the error of every statement that needs the database, if the request is refused.
 fn find_refusal(is_overloaded: bool, retry: Option<Retry>) -> Option<SqlError> {
     if retry.is_some_and(|retry| retry.is_quarantined) {
-        return Some(
-            create_takeover_error()
-                .with_detail("Several compute nodes failed while they ran this request."),
-        );
+        return Some(create_takeover_error().with_detail(
+            "This request may have made a compute node fail, so it was not repeated.",
+        ));
     }
     is_overloaded.then(create_overload_error)
 }

@@ -283,7 +283,7 @@ pub struct SimulatedCell {
     pub network: Rc<Network>,
     pub gateways: [Rc<Gateway>; 2],
     pub compute_nodes: [Rc<ComputeNode>; 2],
-    epoch: Cell<Epoch>,
+    pub epoch: Cell<Epoch>,
     log: RefCell<Rc<EpochLog>>,
 }
 

@@ -79,6 +79,30 @@ fn a_request_that_outlives_two_owners_is_resolved_but_not_run_again() {
 }
 
 #[test]
+fn a_request_whose_owner_reports_a_crash_is_resolved_but_not_run_again() {
+    for (is_own_database, should_adopt_tail, expected) in [
+        (true, false, "ERROR 40001; idle"),
+        (true, true, "INSERT 0 1; idle"),
+        (false, false, "INSERT 0 1; idle"),
+    ] {
+        run_scenario(async |cell| {
+            let mut client = connect_with_table(&cell).await;
+            cell.get_log().set_stalled(true);
+            client.submit(Messages::new().query("INSERT INTO items VALUES (1)"));
+            sleep_millis(250).await;
+            let database =
+                celldb_protocol::DatabaseId(crate::cell::DATABASE.0 + u64::from(!is_own_database));
+            let boot = cell.epoch.get().boot;
+            cell.gateways[0].update(|multiplexer| multiplexer.quarantine_requests(database, boot));
+            cell.network.reset_connection(GATEWAYS[0], cell.get_owner_id(), true);
+            cell.fail_over_to_new_process(should_adopt_tail);
+            assert_eq!(client.receive().await, expected);
+            client.check_queries(&[("INSERT INTO items VALUES (2)", "INSERT 0 1; idle")]).await;
+        });
+    }
+}
+
+#[test]
 fn an_interactive_commit_gets_its_true_outcome() {
     for (should_adopt_tail, outcome, count) in
         [(true, "COMMIT; idle", 1), (false, "ERROR 40001; idle", 0)]

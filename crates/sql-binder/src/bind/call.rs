@@ -294,8 +294,13 @@ impl Binder<'_> {
                 let arguments = self.coerce_all(arguments, &callee.argument_types)?;
                 (callee, arguments)
             }
-            Resolution::Library(resolved) => {
+            Resolution::Library(mut resolved) => {
                 let arguments = self.coerce_arguments(arguments, &resolved)?;
+                if resolved.result_type.get_element_type() == Some(Type::Bpchar)
+                    && !self.bindings.has_legacy_comparisons
+                {
+                    resolved.function = celldb_sql_types::select_char_variant(resolved.function);
+                }
                 (Callee::from_resolved(Routine::Function, resolved), arguments)
             }
             Resolution::Cast(target) => {

@@ -24,6 +24,7 @@ impl Binder<'_> {
         context: CastContext,
     ) -> SqlResult<Expr> {
         let source = value.data_type;
+        self.parameters.record_row_cast(&value, target);
         if value.get_type() == target {
             return Ok(value);
         }
@@ -74,6 +75,17 @@ impl Binder<'_> {
             }
         };
         Ok(result.with_type(target))
+    }
+
+    /// Returns the value of `parameter`, which is the text of a value of the row type `target`.
+    pub(super) fn parse_row_parameter(
+        &mut self,
+        parameter: Expr,
+        target: TypeDescriptor,
+    ) -> SqlResult<Expr> {
+        let id = ValueType::from_descriptor(target).get_object_id();
+        let id = id.ok_or_else(|| SqlError::internal("a row type has no owner"))?;
+        self.cast_to_rows(parameter, id, target, CastContext::Explicit)
     }
 
     /// Returns whether a column of the type `target` accepts `value`. A parameter that is cast to a row

@@ -3,9 +3,12 @@
 //! As in PostgreSQL, an undeclared parameter takes the type that it is first cast to, and every
 //! later reference has that type from the start.
 
-use celldb_sql_catalog::{Catalog, Composite, Object, Oid, TypeDescriptor};
+use celldb_sql_catalog::{
+    Catalog, Composite, Object, Oid, TypeDescriptor, ValueType, get_row_type_owner,
+};
 use celldb_sql_types::{FIRST_USER_OID, SqlError, SqlResult, SqlState, Type, sql_error};
 
+use crate::routine::internal;
 use crate::tree::{Expr, ExprKind};
 
 /// The declared type of a parameter that replaces a string literal.
@@ -25,13 +28,25 @@ struct Entry {
     /// The references that were bound before the type was known, and have not been cast.
     untyped_count: usize,
     is_literal: bool,
+    /// A row type, or an array of one. The value is text, which each reference parses.
+    row_type: Option<TypeDescriptor>,
+    /// The declaration, and the references without a cast, that depend on `row_type`. Without any,
+    /// the parameter is described as `text`, which drivers can send without knowing the fields.
+    row_use_count: usize,
 }
 
 impl Entry {
     fn new(declared_type: Type) -> Self {
         let is_literal = declared_type == UNTYPED_LITERAL;
         let data_type = if is_literal { Type::Unknown } else { declared_type };
-        Self { data_type, nominal_oid: None, untyped_count: 0, is_literal }
+        Self {
+            data_type,
+            nominal_oid: None,
+            untyped_count: 0,
+            is_literal,
+            row_type: None,
+            row_use_count: 0,
+        }
     }
 
     fn create_reference(&self, index: usize) -> Expr {
@@ -48,21 +63,16 @@ impl Parameters {
         Self { is_allowed: true, entries: declared_types.iter().copied().map(Entry::new).collect() }
     }
 
-    /// Recognizes the declared types that are domains. See [`Parameters::get_described_types`].
+    /// Recognizes the declared types that are domains or row types. See [`Parameters::get_described_types`].
     pub fn resolve_domains(mut self, catalog: &Catalog) -> Self {
         for entry in &mut self.entries {
             if let Type::Enum(id) = entry.data_type
                 && let Some(Object::Domain(domain)) = catalog.get_object(id)
             {
                 (entry.data_type, entry.nominal_oid) = (domain.data_type, Some(id));
-            } else if entry.data_type.get_oid() >= FIRST_USER_OID
-                && catalog.get_composites().any(|composite| {
-                    (composite.id..=composite.id + Composite::ARRAY_OID_OFFSET)
-                        .contains(&entry.data_type.get_oid())
-                })
-            {
-                // A cast parses it.
-                entry.data_type = Type::Unknown;
+            } else if let Some(row_type) = find_row_type(entry.data_type.get_oid(), catalog) {
+                (entry.data_type, entry.row_type) = (Type::Text, Some(row_type));
+                entry.row_use_count = 1;
             }
         }
         self
@@ -73,6 +83,34 @@ impl Parameters {
         matches!(expr.kind, ExprKind::Parameter(index)
             if self.entries.get(index).is_some_and(|entry| !entry.is_literal))
             && expr.data_type == Type::Text
+    }
+
+    /// Returns the row type to which a new reference to `parameter` must be cast.
+    pub(super) fn use_row_type(&mut self, parameter: &Expr) -> Option<TypeDescriptor> {
+        let ExprKind::Parameter(index) = parameter.kind else { return None };
+        let entry = &mut self.entries[index];
+        entry.row_use_count += usize::from(entry.row_type.is_some());
+        entry.row_type
+    }
+
+    /// Records that `value` is converted to the row type `target`. The first conversion of an untyped
+    /// parameter gives it that type.
+    pub(super) fn record_row_cast(&mut self, value: &Expr, target: TypeDescriptor) {
+        match &value.kind {
+            &ExprKind::Parameter(index) if value.data_type == Type::Unknown => {
+                let entry = &mut self.entries[index];
+                entry.row_type = entry.row_type.or((!entry.is_literal).then_some(target));
+            }
+            ExprKind::Call { callee, arguments }
+                if callee.get_name() == internal::PARSE_ROWS.name
+                    && let ExprKind::Parameter(index) = arguments[0].kind
+                    && let Some(entry) = self.entries.get_mut(index)
+                    && entry.row_type == Some(target) =>
+            {
+                entry.row_use_count = entry.row_use_count.saturating_sub(1);
+            }
+            _ => {}
+        }
     }
 
     pub(super) fn is_void(&self, number: u16) -> bool {
@@ -139,7 +177,10 @@ impl Parameters {
     pub fn get_described_types(&self) -> Vec<Type> {
         self.entries
             .iter()
-            .map(|entry| entry.nominal_oid.map_or(entry.data_type, Type::Enum))
+            .map(|entry| match entry.row_type.filter(|_| entry.row_use_count > 0) {
+                Some(row_type) => Type::from_oid(row_type.get_oid()).unwrap_or(Type::Text),
+                None => entry.nominal_oid.map_or(entry.data_type, Type::Enum),
+            })
             .collect()
     }
 
@@ -176,6 +217,20 @@ impl Parameters {
         };
         self.entries.iter().enumerate().map(get_type).collect()
     }
+}
+
+/// Returns the row type, or the array of a composite type, that has `type_oid`.
+fn find_row_type(type_oid: Oid, catalog: &Catalog) -> Option<TypeDescriptor> {
+    if type_oid < FIRST_USER_OID {
+        return None;
+    }
+    let id = get_row_type_owner(type_oid);
+    if let Some(Object::Table(_) | Object::View(_) | Object::Composite(_)) = catalog.get_object(id)
+    {
+        return Some(TypeDescriptor::from_relation(id));
+    }
+    let composite = catalog.get_object(type_oid - Composite::ARRAY_OID_OFFSET)?.as_composite()?;
+    Some(ValueType::CompositeArray(composite.id).describe(catalog))
 }
 
 fn create_untyped_error(state: SqlState, index: usize) -> SqlError {

@@ -173,7 +173,10 @@ impl Binder<'_> {
             Some(row) => self.create_whole_row(row.clone()),
             None => {
                 let parameter = self.parameters.bind_reference(number)?;
-                self.apply_domain_modifier(parameter)
+                match self.parameters.use_row_type(&parameter) {
+                    Some(target) => self.parse_row_parameter(parameter, target),
+                    None => self.apply_domain_modifier(parameter),
+                }
             }
         }
     }

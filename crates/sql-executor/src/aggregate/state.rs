@@ -8,7 +8,7 @@ use celldb_sql_catalog::{Oid, TypeArguments};
 use celldb_sql_types::{
     Accumulator, AccumulatorFactory, Category, Context, Cost, Function, Implementation, Numeric,
     SqlError, SqlResult, Type, Value, compare_values, drop_in_background, offload,
-    run_with_context, should_offload,
+    run_with_context, select_mode_accumulator, should_offload,
 };
 
 use crate::environment::Environment;
@@ -64,6 +64,7 @@ impl AggregateKind {
                 Self::IntegerSum { result_type: function.result_type, is_average }
             }
             ("sum" | "avg", [Type::Numeric], _) => Self::NumericSum { is_average },
+            ("mode", &[data_type], _) => Self::General(select_mode_accumulator(data_type)),
             (_, _, Implementation::Aggregate(create_accumulator)) => {
                 Self::General(create_accumulator)
             }

@@ -1,8 +1,11 @@
 //! `CREATE TYPE ... AS ENUM` and `ALTER TYPE`.
 
-use celldb_sql_catalog::{Enum, Object};
+use std::sync::Arc;
+
+use celldb_sql_catalog::{Bindings, BoundCall, ColumnId, Enum, Object, Oid};
 use celldb_sql_parser::ast::{AlterAction, EnumNeighbor, QualifiedName};
-use celldb_sql_types::{EnumType, LabelPosition, SqlError, SqlResult, SqlState, Type};
+use celldb_sql_parser::lexer::{Lexer, TokenKind};
+use celldb_sql_types::{EnumType, LabelPosition, SqlError, SqlResult, SqlState, Type, count_steps};
 
 use super::SchemaEditor;
 
@@ -58,14 +61,8 @@ impl SchemaEditor<'_> {
                 new_labels.extend(labels.map(|label| (user_enum.id, label.rank)));
             }
             AlterAction::RenameEnumLabel { label, new_label } => {
-                let mut columns = self.catalog.get_tables().flat_map(|table| &table.columns);
-                if columns.any(|column| {
-                    self.catalog.has_enum_field(column.get_type(), &|id| id == user_enum.id)
-                }) {
-                    return Err(celldb_sql_types::SqlError::unsupported(
-                        "renaming a label of an enum that a column of a composite type stores",
-                    ));
-                }
+                self.check_label_is_not_stored(user_enum.id, label)?;
+                self.check_labels_are_not_in_use(user_enum.id)?;
                 user_enum.definition.rename_label(label, new_label)?;
                 self.store.flush_all_writes(&self.create_environment())?;
             }
@@ -73,8 +70,82 @@ impl SchemaEditor<'_> {
                 self.check_user_type_name(&self.catalog.qualify_name(user_enum.id, new_name))?;
                 user_enum.definition.name.clone_from(new_name);
             }
-            _ => {}
+            _ => return Err(SqlError::unsupported("this change of an enum")),
         }
         self.put_renamed_object(Object::Enum(user_enum))
     }
+
+    /// A record stores an enum as its label, both in a row and in a literal of a definition.
+    fn check_label_is_not_stored(&self, enum_id: Oid, label: &str) -> SqlResult<()> {
+        let has_enum_field =
+            |descriptor| self.catalog.has_enum_field(descriptor, &|id| id == enum_id);
+        let mut columns = self.catalog.get_tables().flat_map(|table| &table.columns);
+        if columns.any(|column| has_enum_field(column.get_type())) {
+            return Err(SqlError::unsupported(
+                "renaming a label of an enum that a column of a composite type stores",
+            ));
+        }
+        let has_enum_column = |id| {
+            self.catalog.get_row_columns(id).iter().any(|column| {
+                is_enum_or_array(column.data_type, enum_id) || has_enum_field(column.get_type())
+            })
+        };
+        for object in self.catalog.get_objects() {
+            count_steps(1)?;
+            let converts_to_row = |bindings: &mut Arc<Bindings>| {
+                let casts = bindings.calls.values().flat_map(|call| match call {
+                    BoundCall::User { argument_casts, .. } => &argument_casts[..],
+                    BoundCall::BuiltIn | BoundCall::Extension { .. } => &[],
+                });
+                let cast_ids = casts.flatten().filter_map(|target| target.get_object_id());
+                let mut ids = bindings.types.values().copied().chain(cast_ids);
+                ids.any(has_enum_column)
+            };
+            if object.clone().get_bindings_mut().into_iter().any(converts_to_row)
+                && object.list_bound_texts().iter().any(|text| has_row_literal(text, label))
+            {
+                return Err(SqlError::unsupported(format!(
+                    "renaming a label that a row literal of {} may contain",
+                    self.catalog.describe_object(object.get_id())
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Running statements and pending events hold the labels of the rows that they have read.
+    fn check_labels_are_not_in_use(&self, enum_id: Oid) -> SqlResult<()> {
+        for table in self.catalog.get_tables() {
+            let columns =
+                table.columns.iter().filter(|column| is_enum_or_array(column.data_type, enum_id));
+            let column_ids = Vec::from_iter(columns.map(|column| column.id));
+            if column_ids.is_empty() {
+                continue;
+            }
+            self.running_statement.map_or(Ok(()), |outer| outer.check_not_in_use(table.id))?;
+            let has_enum = |ids: &[ColumnId]| ids.iter().any(|id| column_ids.contains(id));
+            if self.catalog.list_table_triggers(table.id).next().is_some()
+                || table.foreign_keys.iter().any(|key| has_enum(&key.column_ids))
+                || table.indexes.iter().any(|index| {
+                    index.restricts_rows() && has_enum(&table.get_index_column_ids(index))
+                })
+            {
+                self.check_no_deferred_checks(table.id)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn is_enum_or_array(data_type: Type, enum_id: Oid) -> bool {
+    data_type.get_element_type().unwrap_or(data_type) == Type::Enum(enum_id)
+}
+
+/// Returns whether the SQL `text` has a string that may be a row, or an array of rows, with `label`.
+fn has_row_literal(text: &str, label: &str) -> bool {
+    let unescaped_prefix = label.split(['"', '\\']).next().unwrap_or_default();
+    Lexer::new(text).flatten().any(|token| {
+        matches!(token.kind, TokenKind::String(value)
+            if value.contains('(') && value.contains(unescaped_prefix))
+    })
 }

@@ -135,7 +135,14 @@ impl SchemaEditor<'_> {
             let data_type = match &key.value {
                 IndexKeyValue::Column(id) => table.get_column(*id)?.data_type,
                 IndexKeyValue::Expression(stored) => {
-                    bind_table_expression(stored, table, &self.catalog)?.data_type
+                    let key = bind_table_expression(stored, table, &self.catalog)?;
+                    if index.restricts_rows() && !self.catalog.has_stored_order(key.get_type()) {
+                        return Err(SqlError::unsupported(
+                            "a constraint on records with these fields",
+                        )
+                        .with_hint("Index the fields."));
+                    }
+                    key.data_type
                 }
             };
             check_operator_class(index, key_index, data_type, &self.catalog)

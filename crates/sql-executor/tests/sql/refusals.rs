@@ -136,3 +136,23 @@ fn rejects_an_alias_that_names_another_relation() {
     assert_eq!(error.state.as_str(), "42712");
     assert_unsupported(&mut session, "SELECT FROM entry, south.entry");
 }
+
+#[test]
+fn refuses_to_rename_a_label_that_a_record_or_a_running_statement_holds() {
+    let rename = "ALTER TYPE status RENAME VALUE 'open' TO 'pending'";
+    let mut session = TestSession::new(&format!(
+        "CREATE TYPE status AS ENUM ('open', 'held'); CREATE TYPE state AS (status status);
+         CREATE TABLE item (status status UNIQUE DEFERRABLE INITIALLY DEFERRED);
+         CREATE FUNCTION rename_label() RETURNS int LANGUAGE plpgsql AS $$ BEGIN {rename}; RETURN 1; END $$"
+    ));
+    for (statement, expected) in [
+        ("CREATE VIEW initial AS SELECT '(open)'::state", "0A000"),
+        ("CREATE UNIQUE INDEX ON item ((ROW(status)::state))", "0A000"),
+        ("INSERT INTO item VALUES ('open'), ('open')", "55006"),
+        ("INSERT INTO item SELECT 'open' WHERE rename_label() = 1", "55006"),
+    ] {
+        let error = session.run_sql(&format!("{statement}; {rename}")).unwrap_err();
+        assert_eq!(error.state.as_str(), expected, "{statement}");
+    }
+    session.run_sql("SELECT rename_label()").unwrap();
+}

@@ -116,6 +116,7 @@ fn limits_the_size_of_built_values() {
     for (declaration, assignment) in [
         ("text", nested_call.as_str()),
         (large_document, "value := value || value"),
+        ("text[] := ARRAY[repeat('x', 1000000)]", "value := value || value; EXIT WHEN round = 7"),
         (large_document, &format!("PERFORM jsonb_path_query_array(value, '${copies}')")),
         (
             "text",

@@ -119,6 +119,10 @@ impl Planner<'_> {
         values
             .drain(bound.keys.len()..)
             .for_each(|condition| simplify_condition(condition).append_conjuncts(&mut predicate));
+        // No query implies this predicate, so none searches keys that are in another order.
+        if !bound.keys.iter().all(|key| self.request.catalog.has_stored_order(key.get_type())) {
+            predicate.push(Scalar::from_bool(false));
+        }
         Ok((values, predicate))
     }
 }

@@ -8,6 +8,7 @@ mod statistics;
 
 use std::collections::VecDeque;
 
+pub use self::ordered_set::select_mode_accumulator;
 use crate::function::registry::Registry;
 use crate::{
     Context, Cost, Implementation, SqlError, SqlResult, Type, Value, Volatility, count_steps,

@@ -1,10 +1,9 @@
 //! The `WITHIN GROUP` aggregates. Rows must arrive in the order of that clause, each with the
 //! direct argument, if there is one, before the sorted value.
 
-use super::Accumulator;
-use crate::compare::compare_untyped;
+use super::{Accumulator, AccumulatorFactory};
 use crate::function::registry::Registry;
-use crate::{Context, Cost, SqlResult, Type, Value};
+use crate::{Context, Cost, SqlResult, Type, Value, are_equal};
 
 struct OrderedSet {
     /// The non-null inputs.
@@ -75,9 +74,23 @@ fn interpolate(values: &[Value], fraction: f64) -> SqlResult<Value> {
 }
 
 /// Returns the first of the most frequent values.
-fn select_mode(values: &[Value], _: f64) -> SqlResult<Value> {
-    let runs = values.chunk_by(|left, right| compare_untyped(left, right).is_eq());
+fn select_mode(values: &[Value], element_type: Type) -> SqlResult<Value> {
+    let array_type = element_type.get_array_type().filter(|_| matches!(values[0], Value::Array(_)));
+    let runs =
+        values.chunk_by(|left, right| are_equal(left, right, array_type.unwrap_or(element_type)));
     Ok(runs.rev().max_by_key(|run| run.len()).map_or(Value::Null, |run| run[0].clone()))
+}
+
+/// Returns the accumulator of `mode` for values of `data_type`.
+pub fn select_mode_accumulator(data_type: Type) -> AccumulatorFactory {
+    match data_type.get_element_type().unwrap_or(data_type) {
+        Type::Bpchar => || create_ordered_set(|values, _| select_mode(values, Type::Bpchar)),
+        Type::Citext => || create_ordered_set(|values, _| select_mode(values, Type::Citext)),
+        Type::AsciiCitext => {
+            || create_ordered_set(|values, _| select_mode(values, Type::AsciiCitext))
+        }
+        _ => || create_ordered_set(|values, _| select_mode(values, Type::Unknown)),
+    }
 }
 
 fn create_ordered_set(select: fn(&[Value], f64) -> SqlResult<Value>) -> Box<dyn Accumulator> {
@@ -100,5 +113,5 @@ pub(super) fn register_functions(registry: &mut Registry) {
     let create = || create_ordered_set(select_discrete);
     registry.add_aggregate("percentile_disc", &[Float8, AnyElement], AnyElement, create);
     registry.add_aggregate("percentile_disc", &[to_array(Float8), AnyElement], AnyArray, create);
-    registry.add_aggregate("mode", &[AnyElement], AnyElement, || create_ordered_set(select_mode));
+    registry.add_aggregate("mode", &[AnyElement], AnyElement, select_mode_accumulator(AnyElement));
 }

@@ -82,3 +82,13 @@ pub fn list_functions() -> &'static [Function] {
 pub fn find_overloads(name: &str) -> &'static [&'static Function] {
     OVERLOADS.get(name).map_or(&[], Vec::as_slice)
 }
+
+/// Returns the variant of `function` for an array of `char(n)`, or `function` itself if it has none.
+pub fn select_char_variant(function: &'static Function) -> &'static Function {
+    static VARIANTS: LazyLock<Vec<Function>> = LazyLock::new(|| {
+        let mut registry = Registry::default();
+        array::register_replacements::<true>(&mut registry);
+        registry.0
+    });
+    VARIANTS.iter().find(|variant| variant.name == function.name).unwrap_or(function)
+}

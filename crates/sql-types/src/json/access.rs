@@ -295,6 +295,6 @@ pub(super) fn register_functions(registry: &mut Registry) {
             find_keys(json, keys).any(|is_found| is_found);
         "?& jsonb_exists_all"(json: Jsonb, keys: TextArray) -> Bool =
             find_keys(json, keys).all(|is_found| is_found);
-        "jsonb_pretty"(json: Jsonb) -> Text = format!("{json:#}");
+        "jsonb_pretty"(json: Jsonb) -> Text = json.format_indented()?;
     }
 }

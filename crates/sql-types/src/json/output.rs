@@ -4,6 +4,7 @@ use std::fmt::{self, Display, Formatter, Write};
 
 use super::Jsonb;
 use crate::interrupt::count_steps;
+use crate::{MAX_VALUE_BYTES, SqlResult, check_value_size};
 
 /// Displays a string as a JSON string.
 pub(super) struct Quoted<'a>(pub &'a str);
@@ -38,7 +39,26 @@ impl Display for Jsonb {
     }
 }
 
+/// A string that refuses to grow beyond the limit of a value.
+struct LimitedString(String);
+
+impl Write for LimitedString {
+    fn write_str(&mut self, text: &str) -> fmt::Result {
+        self.0.push_str(text);
+        if self.0.len() > MAX_VALUE_BYTES { Err(fmt::Error) } else { Ok(()) }
+    }
+}
+
 impl Jsonb {
+    /// The indentation can make the text hundreds of times as large as the value.
+    pub(super) fn format_indented(&self) -> SqlResult<String> {
+        let mut output = LimitedString(String::new());
+        if write!(output, "{self:#}").is_err() {
+            check_value_size(output.0.len())?;
+        }
+        Ok(output.0)
+    }
+
     fn write(&self, formatter: &mut Formatter<'_>, depth: usize) -> fmt::Result {
         // `to_string` panics on an error. The next check of the statement reports it again.
         count_steps(1).ok();

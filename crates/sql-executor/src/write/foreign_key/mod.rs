@@ -144,7 +144,7 @@ impl<'a> Reference<'a> {
                 _ => return self.finds_row(Purpose::FindNewKey, event.new_values),
             }
         }
-        let columns = watcher::locate_columns(table, &constraint.column_ids)?;
+        let columns = watcher::locate_referencing_columns(table, constraint, environment.catalog)?;
         let schema = create_table_schema(table, environment.catalog)?;
         let reader = RowReader::new(&schema, &columns.iter().map(|&(index, _)| index).collect());
         let command = environment.store.begin_command(CommandKind::Constraint, &[], environment)?;

@@ -39,17 +39,19 @@ impl KeyWatcher {
         operation: TriggerOperation,
         written_columns: &ColumnIndexes,
     ) -> SqlResult<Self> {
-        let watch_key = |kind, table_id, key: &ForeignKey, (owner, column_ids), deferral| {
-            let header =
-                EventHeader { kind, operation, deferral, owner_id: key.id, table_id, row_id: 0 };
-            let is_match_full = key.is_match_full && kind == EventKind::ReferencingKey;
-            locate_columns(owner, column_ids).map(|columns| WatchedKey {
-                referenced_table_id: key.referenced_table_id,
-                header,
-                is_match_full,
-                is_validated: key.is_validated,
-                columns,
-            })
+        let watch_key = |kind, table_id, key: &ForeignKey, columns, deferral| WatchedKey {
+            header: EventHeader {
+                kind,
+                operation,
+                deferral,
+                owner_id: key.id,
+                table_id,
+                row_id: 0,
+            },
+            referenced_table_id: key.referenced_table_id,
+            is_match_full: key.is_match_full && kind == EventKind::ReferencingKey,
+            is_validated: key.is_validated,
+            columns,
         };
         let mut keys = Vec::new();
         if operation != TriggerOperation::Insert {
@@ -67,9 +69,9 @@ impl KeyWatcher {
                     EventKind::ReferencedKey,
                     referencing.id,
                     key,
-                    (catalog.get_table(key.referenced_table_id)?, &key.referenced_column_ids),
+                    locate_referenced_columns(key, catalog)?,
                     deferral,
-                )?);
+                ));
             }
         }
         for key in table.foreign_keys.iter().filter(|_| operation != TriggerOperation::Delete) {
@@ -77,9 +79,9 @@ impl KeyWatcher {
                 EventKind::ReferencingKey,
                 table.id,
                 key,
-                (table, &key.column_ids),
+                locate_referencing_columns(table, key, catalog)?,
                 key.deferral,
-            )?);
+            ));
         }
         if operation == TriggerOperation::Update {
             keys.retain(|key| key.columns.iter().any(|(index, _)| written_columns.contains(index)));
@@ -168,7 +170,29 @@ impl WatchedKey {
     }
 }
 
-pub(super) fn locate_columns(table: &Table, column_ids: &[ColumnId]) -> SqlResult<KeyColumns> {
+fn locate_referenced_columns(key: &ForeignKey, catalog: &Catalog) -> SqlResult<KeyColumns> {
+    locate_columns(catalog.get_table(key.referenced_table_id)?, &key.referenced_column_ids)
+}
+
+/// Values that are equal in the returned types refer to the same row. Two `citext` values that differ
+/// in case are equal, but do not refer to the same `text`.
+pub(super) fn locate_referencing_columns(
+    table: &Table,
+    key: &ForeignKey,
+    catalog: &Catalog,
+) -> SqlResult<KeyColumns> {
+    let mut columns = locate_columns(table, &key.column_ids)?;
+    for ((_, data_type), (_, referenced_type)) in
+        columns.iter_mut().zip(locate_referenced_columns(key, catalog)?)
+    {
+        if data_type.has_comparison_key() && *data_type != referenced_type {
+            *data_type = Type::Text;
+        }
+    }
+    Ok(columns)
+}
+
+fn locate_columns(table: &Table, column_ids: &[ColumnId]) -> SqlResult<KeyColumns> {
     let locate_column =
         |&id| table.get_column_index(id).map(|index| (index, table.columns[index].data_type));
     column_ids.iter().map(locate_column).collect()

@@ -157,8 +157,11 @@ impl<'a> Scope<'a> {
 
     /// In the lax mode, the elements of an array replace it.
     fn list_operands(self, node: &'a Node) -> Outcome<Vec<Item<'a>>> {
-        let mut items = Vec::new();
+        let (mut items, mut computed_size) = (Vec::new(), JsonbSize::default());
         self.visit_items(node, &mut |item| {
+            if let Cow::Owned(computed) = &item {
+                computed_size.add_tree(computed)?;
+            }
             match item {
                 Cow::Borrowed(Jsonb::Array(elements)) if !self.is_strict => {
                     items.extend(elements.iter().map(Cow::Borrowed));
