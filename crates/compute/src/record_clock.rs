@@ -22,7 +22,8 @@ const MAX_READING_TIME: Duration = Duration::from_micros(20);
 pub(crate) struct RecordClock {
     clocks: RefCell<ReplicaClocks>,
     log_nodes: RefCell<Vec<NodeId>>,
-    correction_micros: Cell<i64>,
+    /// The last argument of [`set_clock_correction`].
+    boot_time_micros: Cell<Option<i64>>,
     /// `None` without an archive, the only reader of time markers.
     marker_interval: Option<Duration>,
 }
@@ -33,7 +34,7 @@ impl RecordClock {
         Self {
             clocks: RefCell::default(),
             log_nodes: RefCell::default(),
-            correction_micros: Cell::new(0),
+            boot_time_micros: Cell::new(None),
             marker_interval: cell.archive.as_ref().map(|_| interval),
         }
     }
@@ -83,13 +84,14 @@ impl RecordClock {
             let median = median.filter(|median| median.trust != ClockTrust::Doubtful)?;
             Some(median.unix_time.as_micros() as i64 - local_micros)
         };
-        let previous = self.correction_micros.get();
+        let local_boot_time = local_micros - uptime.as_micros() as i64;
+        let previous = self.boot_time_micros.get().map_or(0, |time| time - local_boot_time);
         let correction = match find_correction(previous) {
             Some(correction) if correction != previous && find_correction(0) == Some(0) => 0,
             correction => correction.unwrap_or(previous),
         };
-        self.correction_micros.set(correction);
-        set_clock_correction(correction);
+        self.boot_time_micros.set(Some(local_boot_time + correction));
+        set_clock_correction(local_boot_time + correction);
     }
 
     /// A commit never waits for a clock. Without a median, its time is doubtful.

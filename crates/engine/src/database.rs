@@ -36,6 +36,7 @@ pub(crate) struct DatabaseState {
     pub memory: Rc<MemoryBudget>,
     pub transaction_slots: Account,
     pub sessions: SessionTable,
+    pub setval_observers: crate::setval_observers::SetvalObservers,
     pub transactions: Rc<TransactionManager>,
     /// Usually that of `header`.
     pub schema: RefCell<Option<Rc<Schema>>>,
@@ -73,6 +74,7 @@ impl Database {
             engine,
             log,
             sessions: SessionTable::default(),
+            setval_observers: Default::default(),
             schema: RefCell::default(),
             header: RefCell::default(),
             last_lsn: Cell::default(),

@@ -265,7 +265,13 @@ impl Header {
         let added =
             new_ids.difference(&old_ids).filter_map(|&id| Some((id, self.find_state_by_id(id)?)));
         let removed_ids = &old_ids - &new_ids;
-        let sequences = self.sequences.replace_states(&removed_ids, added.collect());
+        let mut sequences = self.sequences.replace_states(&removed_ids, added.collect());
+        // A reservation is sized for the former increment and bounds.
+        for &id in old_ids.intersection(&new_ids) {
+            if let Some(state) = sequences.get_mut(id) {
+                *state = SequenceState { logged: state.get_position(), reservation: None };
+            }
+        }
         let retired =
             removed_ids.iter().filter_map(|&id| Some((id, self.sequences.get(id)?.get_position())));
         let retired = Vec::from_iter(self.retired_positions.iter().copied().chain(retired));

@@ -31,6 +31,7 @@ mod seen_lsns;
 mod session;
 mod session_changes;
 mod session_table;
+mod setval_observers;
 mod storage;
 pub mod testing;
 mod transaction;

@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use crate::advisory_locks::{LockScope, decrement_count};
 use crate::header::SequenceMove;
 use crate::session::SessionState;
+use crate::setval_observers::ObservationFlag;
 
 /// An undo log, whose size is bounded by the numbers of sequences and of held advisory locks.
 #[derive(Default)]
@@ -20,6 +21,7 @@ pub(crate) struct SessionChanges {
     previous_values: Option<SequenceValues>,
     /// For each sequence, the last moves between which no other session has moved it.
     sequence_moves: SmallVec<[SequenceMove; 1]>,
+    pub setval_flags: Vec<ObservationFlag>,
     /// The acquisitions of advisory locks that have not been released.
     acquired_locks: FxHashMap<Lock, u64>,
     /// The releases of earlier acquisitions. Another session may have taken such a lock since.
@@ -76,6 +78,7 @@ impl SessionChanges {
         let Self {
             previous_values,
             sequence_moves,
+            setval_flags,
             acquired_locks,
             released_locks,
             is_irreversible,
@@ -84,6 +87,7 @@ impl SessionChanges {
             self.previous_values = previous_values;
         }
         sequence_moves.into_iter().for_each(|next| self.add_sequence_move(next));
+        self.setval_flags.extend(setval_flags);
         for (lock, count) in released_locks {
             (0..count).for_each(|_| self.add_release(lock));
         }
@@ -98,6 +102,7 @@ impl SessionChanges {
         let header = session.database.header.borrow();
         let is_reversible = |last: &SequenceMove| !last.has_setval || header.is_last_move(last);
         !self.is_irreversible
+            && !self.setval_flags.iter().any(|flag| flag.get())
             && self.released_locks.is_empty()
             && self.sequence_moves.iter().all(is_reversible)
     }

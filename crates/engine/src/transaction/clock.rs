@@ -10,6 +10,7 @@ use std::time::SystemTime;
 
 use celldb_sql_executor::create_context;
 use celldb_sql_types::{TimeContext, TimeZone, Timestamp};
+use rustix::time::{ClockId, clock_gettime};
 
 use super::{Isolation, Transaction, TransactionContext};
 use crate::preemption::fail_statement;
@@ -17,19 +18,24 @@ use crate::preemption::fail_statement;
 /// A committed time that is further ahead of the clock has come from a wrong one.
 const MAX_LEAD_MICROS: i64 = 10_000_000;
 
-static CLOCK_CORRECTION_MICROS: AtomicI64 = AtomicI64::new(0);
+/// The cell's Unix time at which `CLOCK_BOOTTIME` was zero, or 0 while that is unknown.
+static BOOT_TIME_MICROS: AtomicI64 = AtomicI64::new(0);
 
-/// Returns the machine's time plus the correction.
+/// Returns the cell's time, or the machine's until [`set_clock_correction`] has been called.
 pub fn read_clock() -> Timestamp {
-    let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    let correction = CLOCK_CORRECTION_MICROS.load(Ordering::Relaxed);
-    Timestamp::from_unix_micros(unix_time.as_micros() as i64 + correction)
+    Timestamp::from_unix_micros(match BOOT_TIME_MICROS.load(Ordering::Relaxed) {
+        0 => SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64,
+        boot_time => {
+            let uptime = clock_gettime(ClockId::Boottime);
+            boot_time + uptime.tv_sec * 1_000_000 + uptime.tv_nsec / 1000
+        }
+    })
 }
 
-/// Sets the difference between the cell's time and this machine's, so that the times of successive
-/// owners increase whatever their own clocks are.
+/// Sets the difference between the cell's time and `CLOCK_BOOTTIME`, which never steps, so that times
+/// increase whatever the wall clocks of successive owners do.
 pub fn set_clock_correction(micros: i64) {
-    CLOCK_CORRECTION_MICROS.store(micros, Ordering::Relaxed);
+    BOOT_TIME_MICROS.store(micros, Ordering::Relaxed);
 }
 
 pub(super) struct Times {

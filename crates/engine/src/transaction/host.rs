@@ -280,6 +280,10 @@ impl SessionHost for TransactionContext {
         run_in_host(|| session.database.set_sequence_position(sequence, to, caller))?;
         session.observe_database();
         let changes = &mut self.effects.borrow_mut().session_changes;
+        let observers = &session.database.setval_observers;
+        changes
+            .setval_flags
+            .extend(observers.record_setval(sequence.state_id, self.get_session_key()));
         if let Some(from) = previous_position {
             changes.add_sequence_move(SequenceMove {
                 state_id: sequence.state_id,
@@ -316,6 +320,10 @@ impl SessionHost for TransactionContext {
     fn get_sequence_state(&self, sequence: &Sequence) -> SqlResult<(i64, bool)> {
         self.freeze_snapshot();
         self.session.observe_header();
+        self.session
+            .database
+            .setval_observers
+            .record_read(sequence.state_id, self.get_session_key());
         let position = self.session.database.header.borrow().get_last_position(sequence)?;
         Ok((position.value, position.is_called))
     }

@@ -1,6 +1,10 @@
 //! Calls that commit, through takeovers and conflicts.
 
-use celldb_engine::EngineOptions;
+use std::rc::Rc;
+
+use celldb_engine::testing::{MemoryLog, TestContext};
+use celldb_engine::{EngineOptions, TransactionOptions, run_coroutine};
+use celldb_protocol::Epoch;
 
 use crate::cell::{SimulatedCell, run_scenario, simulate_with_options, sleep_millis};
 use crate::client::{Client, Messages};
@@ -126,15 +130,26 @@ fn the_first_temporary_table_of_a_session_hides_a_table_after_a_commit() {
 fn a_call_that_has_committed_gets_no_retryable_error() {
     let options = EngineOptions { max_open_transactions: 4, ..EngineOptions::default() };
     simulate_with_options(0, None, options, async |cell| {
-        let mut client = connect_with_procedure(&cell).await;
-        let others = [Client::connect(&cell, 1).await, Client::connect(&cell, 1).await];
-        cell.get_log().set_stalled(true);
-        client.submit(Messages::new().query("CALL insert_twice()"));
-        sleep_millis(50).await;
-        // These take the database's transaction slots while the call waits for its first commit.
-        others.iter().for_each(|other| other.submit(Messages::new().query("BEGIN; TABLE items")));
-        sleep_millis(50).await;
-        cell.get_log().set_stalled(false);
+        let mut client = connect_with_table(&cell).await;
+        let mut blocker = Client::connect(&cell, 1).await;
+        blocker.query("BEGIN; TABLE items").await;
+        let call = "DO $$ BEGIN INSERT INTO items VALUES (1, 'first'); PERFORM pg_sleep(1);
+            COMMIT; INSERT INTO items VALUES (2, 'second'); END $$";
+        client.submit(Messages::new().query(call));
+        sleep_millis(500).await;
+        // The transactions of other databases shrink the share of this one to the blocker's.
+        let owner = Rc::clone(cell.get_owner());
+        let _transactions = run_coroutine(move || {
+            [(); 2].map(|()| {
+                owner.serve_database(Epoch::default(), MemoryLog::new());
+                let session =
+                    owner.find_database().unwrap().open_session(Rc::new(TestContext::default()));
+                let mut transaction = session.begin(TransactionOptions::default());
+                transaction.get_catalog().unwrap();
+                (transaction, session)
+            })
+        })
+        .await;
         assert_eq!(client.receive().await, "ERROR 2D000; idle");
     });
 }

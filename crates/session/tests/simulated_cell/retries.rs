@@ -78,3 +78,41 @@ fn a_request_that_outlives_two_silent_owners_is_resolved_but_not_run_again() {
         });
     }
 }
+
+#[test]
+fn a_retry_undoes_no_setval_that_another_session_has_seen() {
+    for observation in ["PERFORM setval('ids', 1000)", "PERFORM last_value FROM ids"] {
+        run_scenario(async |cell| {
+            let [mut first, mut second] =
+                [Client::connect(&cell, 0).await, Client::connect(&cell, 1).await];
+            first
+                .query("CREATE SEQUENCE ids; CREATE TABLE migrations (version int PRIMARY KEY)")
+                .await;
+            let format_migration = |body: &str| {
+                format!(
+                    "DO $$ BEGIN IF NOT EXISTS (TABLE migrations) THEN
+                        {body}; INSERT INTO migrations VALUES (1); END IF; END $$"
+                )
+            };
+            let text = format_migration("PERFORM setval('ids', 1000); PERFORM pg_sleep(1)");
+            first.submit(Messages::new().query(&text));
+            sleep_millis(500).await;
+            assert_eq!(second.query(&format_migration(observation)).await, "DO; idle");
+            assert_eq!(first.receive().await, "ERROR 40001; idle");
+            let answer = second.query("SELECT nextval('ids')").await;
+            assert_eq!(answer, "<nextval>; (1001); SELECT 1; idle");
+        });
+    }
+}
+
+#[test]
+fn a_takeover_skips_no_values_that_a_former_increment_has_reserved() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        client.query("CREATE SEQUENCE ids INCREMENT 10000").await;
+        client.query("SELECT nextval('ids')").await;
+        client.query("ALTER SEQUENCE ids INCREMENT 1").await;
+        cell.fail_over(true);
+        assert_eq!(client.query("SELECT nextval('ids')").await, "<nextval>; (2); SELECT 1; idle");
+    });
+}
