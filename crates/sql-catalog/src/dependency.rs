@@ -222,7 +222,7 @@ impl GraphBuilder {
     fn add_indexes(&mut self, table: &Table) {
         for index in &table.indexes {
             let item = Item::Index(table.id, index.id);
-            self.add_member(item, table, &table.get_index_column_ids(index));
+            self.add_member(item, table, &table.list_named_column_ids(index));
             index
                 .get_expressions()
                 .for_each(|expression| self.add_definition(item, &expression.bindings));

@@ -84,15 +84,25 @@ impl Table {
 
     /// Returns whether `expression` uses the row as one value, by the name of the table.
     pub fn is_whole_row_used(&self, expression: &StoredExpr) -> bool {
-        let is_column = |name: &String| {
-            self.find_column(name).is_some()
-                || Self::SYSTEM_COLUMNS.iter().any(|&(_, system_name, _)| system_name == name)
-        };
-        !expression.column_names.iter().all(is_column)
+        !expression.column_names.iter().all(|name| self.has_column_name(name))
+    }
+
+    /// Returns whether a column or a system column is called `name`.
+    pub fn has_column_name(&self, name: &str) -> bool {
+        self.find_column(name).is_some()
+            || Self::SYSTEM_COLUMNS.iter().any(|&(_, system_name, _)| system_name == name)
     }
 
     /// Returns the columns that `index` uses in any way.
     pub fn get_index_column_ids(&self, index: &Index) -> Vec<ColumnId> {
+        match index.get_expressions().any(|stored| self.is_whole_row_used(stored)) {
+            true => self.columns.iter().map(|column| column.id).collect(),
+            false => self.list_named_column_ids(index),
+        }
+    }
+
+    /// Returns the columns that the definition of `index` names.
+    pub(crate) fn list_named_column_ids(&self, index: &Index) -> Vec<ColumnId> {
         let operand_ids =
             index.get_expressions().flat_map(|stored| self.get_used_column_ids(stored));
         let key_ids = index.keys.iter().filter_map(IndexKey::get_column_id);

@@ -76,6 +76,23 @@ COMMIT;
 CREATE TABLE fees (net int, gross int GENERATED ALWAYS AS (net + 3) STORED) PARTITION BY LIST ((fees IS NOT NULL));
 -- error: 42P17
 CREATE TABLE payees (iban text, is_complete bool GENERATED ALWAYS AS (payees IS NOT NULL) STORED);
+CREATE TABLE drafts (payer int, payee int, CONSTRAINT has_party CHECK (NOT drafts IS NULL));
+INSERT INTO drafts VALUES (1, 2), (1, NULL);
+CREATE INDEX complete_drafts ON drafts (payer) WHERE drafts IS NOT NULL;
+CREATE UNIQUE INDEX one_draft_of_each_kind ON drafts ((drafts IS NOT NULL));
+SELECT * FROM drafts WHERE drafts IS NOT NULL AND payer = 1;
+ALTER TABLE drafts RENAME TO transfers;
+-- error: 23514
+INSERT INTO transfers VALUES (NULL, NULL);
+-- error: 23505
+UPDATE transfers SET payee = 3;
+DELETE FROM transfers;
+CREATE TABLE forms (payer int, payee int) PARTITION BY LIST ((forms IS NOT NULL));
+CREATE TABLE complete_forms PARTITION OF forms FOR VALUES IN (true);
+CREATE TABLE other_forms PARTITION OF forms DEFAULT;
+INSERT INTO forms VALUES (1, NULL);
+UPDATE forms SET payee = 2;
+SELECT * FROM complete_forms;
 CREATE TYPE pair AS (debit int, credit int);
 CREATE TABLE entries (sides pair);
 INSERT INTO entries VALUES (ROW(NULL, NULL));
@@ -188,6 +205,7 @@ GRANT SELECT, UPDATE ON invoker_secrets, owner_secrets TO clerk;
 CREATE TABLE events (year int, note text NOT NULL) PARTITION BY LIST (year);
 CREATE TABLE old_events PARTITION OF events DEFAULT;
 ALTER TABLE events OWNER TO clerk;
+GRANT TRIGGER ON orders, other_orders, receipts TO clerk;
 CREATE TABLE wallets (pins int[], sides pair, note text);
 GRANT UPDATE, INSERT (note) ON wallets TO clerk;
 SET ROLE clerk;
@@ -241,6 +259,9 @@ ALTER TABLE events ALTER note TYPE int USING note::int;
 -- error: 42501
 ALTER TABLE events ADD CHECK (note <> '');
 ALTER TABLE events ALTER note SET NOT NULL;
+CREATE TRIGGER audited AFTER INSERT ON orders FOR EACH ROW EXECUTE FUNCTION audit_row();
+-- error: 42501
+CREATE TRIGGER audited AFTER INSERT ON receipts FOR EACH ROW EXECUTE FUNCTION audit_row();
 CREATE INDEX ON events (note);
 RESET ROLE;
 REVOKE CREATE ON SCHEMA public FROM clerk;

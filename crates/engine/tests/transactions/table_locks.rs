@@ -296,3 +296,18 @@ fn pending_increment_is_checked_against_an_index_that_a_later_increment_has_adop
         });
     }
 }
+
+#[test]
+fn pending_increment_reaches_a_late_index_after_its_own_ddl_is_rolled_back() {
+    run_test(|fixture| {
+        let [holder] = fixture.begin("BEGIN; UPDATE accounts SET balance = 5 WHERE id = 2");
+        let build =
+            fixture.connect().start_blocked("CREATE INDEX CONCURRENTLY ON accounts (balance)");
+        let [writer] =
+            fixture.begin("BEGIN; UPDATE accounts SET balance = balance + 1 WHERE id = 1");
+        holder.run_all("COMMIT");
+        assert_eq!(build.finish(), "CREATE INDEX");
+        writer.run_all("SAVEPOINT; ALTER TABLE accounts ADD remark text; ROLLBACK TO; COMMIT");
+        assert_eq!(fixture.run("SELECT id FROM accounts WHERE balance = 101"), "1");
+    });
+}

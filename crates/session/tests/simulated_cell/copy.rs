@@ -362,3 +362,19 @@ fn no_function_shows_that_a_copy_runs_row_by_row() {
         });
     }
 }
+
+#[test]
+fn second_copy_sees_the_rows_of_the_first() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        let setup = "CREATE FUNCTION has_name(text) RETURNS bool STABLE LANGUAGE sql
+            AS 'SELECT EXISTS (SELECT FROM items WHERE name = $1)'; BEGIN";
+        client.query(setup).await;
+        for (data, expected) in
+            [(b"1\ta\n2\tb\n", "COPY 2; open"), (b"3\tb\n4\tc\n", "COPY 1; open")]
+        {
+            client.query("COPY items FROM STDIN WHERE NOT has_name(name)").await;
+            assert_eq!(client.send(Messages::new().copy_data(data).copy_done()).await, expected);
+        }
+    });
+}

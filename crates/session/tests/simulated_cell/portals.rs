@@ -309,3 +309,20 @@ fn a_cursor_locks_no_row_of_a_table_that_has_been_altered() {
         });
     }
 }
+
+#[test]
+fn a_cursor_locks_its_partition_again_after_a_rollback_to_a_savepoint() {
+    run_scenario(async |cell| {
+        let (mut worker, mut other) =
+            (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
+        let setup = "CREATE TABLE jobs (id int) PARTITION BY LIST (id);
+            CREATE TABLE other_jobs PARTITION OF jobs DEFAULT; INSERT INTO jobs VALUES (1), (2)";
+        worker.query(setup).await;
+        let start = "BEGIN; DECLARE due CURSOR FOR SELECT id FROM jobs FOR UPDATE;
+            SAVEPOINT item; FETCH due; ROLLBACK TO item";
+        worker.query(start).await;
+        assert_eq!(worker.query("FETCH due").await, "<id>; (2); FETCH 1; open");
+        let answer = other.query("BEGIN; LOCK TABLE other_jobs IN EXCLUSIVE MODE NOWAIT").await;
+        assert!(answer.contains("55P03"), "{answer}");
+    });
+}

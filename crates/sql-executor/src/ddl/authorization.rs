@@ -144,6 +144,9 @@ impl SchemaEditor<'_> {
             }
             Definition::CreateTrigger(trigger) => {
                 self.check_named_privilege(&trigger.table, Privileges::TRIGGER)?;
+                let table = catalog.find_relation(&trigger.table).filter(|_| trigger.is_per_row);
+                (table.into_iter().flat_map(|table| catalog.list_descendants(table.get_id())))
+                    .try_for_each(|table| catalog.check_privilege(table.id, Privileges::TRIGGER))?;
                 let function = self.resolve_function(&trigger.function, Some(&[])).ok();
                 function.map_or(Ok(()), |function| {
                     catalog.check_privilege(function.id, Privileges::EXECUTE)
@@ -311,7 +314,7 @@ impl SchemaEditor<'_> {
 }
 
 /// Returns whether `definition` may change objects of other roles, by a cascade or by a new name in
-/// their stored text. Commands about roles and grants have their own checks.
+/// their stored text. Triggers, roles and grants have their own checks.
 fn may_reach_other_owners(definition: &Definition) -> bool {
     let is_drop_or_rename = |action: &AlterAction| {
         matches!(
@@ -334,6 +337,7 @@ fn may_reach_other_owners(definition: &Definition) -> bool {
         Definition::Drop(_)
         | Definition::DropCode { .. }
         | Definition::AlterFunction { .. }
+        | Definition::CreateTrigger(_)
         | Definition::Access(_) => true,
         _ => false,
     }

@@ -16,6 +16,7 @@ use celldb_transaction::SchemaChange;
 
 use super::SchemaEditor;
 use super::naming::{check_column_name, create_missing_column_error};
+use super::whole_row::{check_no_whole_row_key, check_whole_row_name};
 use crate::environment::Environment;
 
 /// PostgreSQL's limit, which also counts dropped columns.
@@ -129,6 +130,9 @@ impl SchemaEditor<'_> {
         table_id: Oid,
         definition: &ColumnDefinition,
     ) -> SqlResult<bool> {
+        let table = self.get_table(table_id)?;
+        check_no_whole_row_key(table)?;
+        check_whole_row_name(table, &table.name, &definition.name)?;
         let column_type = self.describe_column_type(&definition.type_name)?;
         self.edit_catalog()
             .update_table(table_id, |table| append_column(table, &definition.name, column_type))?;

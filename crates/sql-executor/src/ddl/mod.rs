@@ -48,6 +48,7 @@ mod trigger;
 mod truncate;
 mod validation;
 mod view;
+mod whole_row;
 
 use std::rc::Rc;
 use std::sync::Arc;

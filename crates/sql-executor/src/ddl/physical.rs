@@ -10,6 +10,7 @@ use celldb_transaction::{
 };
 
 use super::SchemaEditor;
+use super::whole_row::check_no_whole_row_key;
 
 /// The rows that a table had when the scan was opened, even if it has been changed or dropped since.
 pub(super) struct TableScan {
@@ -86,6 +87,7 @@ impl SchemaEditor<'_> {
 
     /// Removes the column `id` from `table`. Its values stay in the rows until they are rewritten.
     pub(super) fn drop_stored_column(&self, table: &mut Table, id: ColumnId) -> SqlResult<()> {
+        check_no_whole_row_key(table)?;
         let column_index = table.get_column_index(id)?;
         self.change_schema(SchemaChange::DropColumn {
             table: &*self.describe_table(table)?,

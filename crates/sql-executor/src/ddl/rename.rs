@@ -12,6 +12,7 @@ use super::naming::{
     check_column_name, check_constraint_name, create_duplicate_column_error,
     create_missing_column_error,
 };
+use super::whole_row::check_whole_row_name;
 
 impl SchemaEditor<'_> {
     pub(super) fn rename_relation(&mut self, id: Oid, new_name: &str) -> SqlResult<()> {
@@ -22,7 +23,11 @@ impl SchemaEditor<'_> {
         let object = match relation {
             Relation::Table(table) => {
                 self.check_type_name(qualified_name)?;
-                Object::Table(Table { name, ..table.clone() })
+                (table.columns.iter())
+                    .try_for_each(|column| check_whole_row_name(table, new_name, &column.name))?;
+                let mut table = Table { name, ..table.clone() };
+                self.rename_whole_rows(&mut table)?;
+                Object::Table(table)
             }
             Relation::View(view) => {
                 self.check_type_name(qualified_name)?;
@@ -53,6 +58,7 @@ impl SchemaEditor<'_> {
     ) -> SqlResult<()> {
         let mut table = self.get_table(table_id)?.clone();
         check_column_name(&table, new_name)?;
+        check_whole_row_name(&table, &table.name, new_name)?;
         new_name.clone_into(&mut table.get_column_mut(column_id)?.name);
         self.put_renamed_object(Object::Table(table))
     }

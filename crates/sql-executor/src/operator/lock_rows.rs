@@ -5,7 +5,9 @@ use std::sync::Arc;
 use celldb_sql_binder::partition::split_row_id;
 use celldb_sql_planner::plan::{LockStrength, PlanNode, RecheckStep, RowLock, WaitPolicy};
 use celldb_sql_types::{SqlResult, Value};
-use celldb_transaction::{LockMode, LockOutcome, RowLockRequest, TableSchema};
+use celldb_transaction::{
+    LockMode, LockOutcome, RowLockRequest, TableLock, TableLockMode, TableSchema,
+};
 
 use super::{BoxedNode, BoxedOperator, Node, Operator};
 use crate::compiler::Compiler;
@@ -110,7 +112,15 @@ impl LockRows<'_> {
         for Lock { table, leaves, row_id, request, columns } in &self.node.locks {
             let Some(row_id) = registers[*row_id].as_int() else { continue };
             let (table, row_id) = match (!leaves.is_empty()).then(|| split_row_id(row_id)) {
-                Some((leaf_number, row_id)) => (&leaves[leaf_number], row_id),
+                Some((leaf_number, row_id)) => {
+                    // A rollback to a savepoint between two fetches can release the scan's lock.
+                    let lock = TableLock {
+                        table_id: leaves[leaf_number].id,
+                        mode: TableLockMode::RowShare,
+                    };
+                    execution.store.join_command(execution.get_command()?, &[lock])?;
+                    (&leaves[leaf_number], row_id)
+                }
                 None => (table, row_id),
             };
             match execution.lock_row(table, row_id, *request)? {

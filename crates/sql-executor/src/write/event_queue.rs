@@ -86,7 +86,10 @@ impl EventQueue {
         environment: &Environment,
     ) -> SqlResult<()> {
         match role {
-            StatementRole::Whole | StatementRole::CopyCompletion => {
+            StatementRole::Whole => fire_events(std::mem::take(self), environment)?,
+            StatementRole::CopyCompletion => {
+                // This execution shares the command only if it may run functions itself.
+                borrow_constraints(environment).copy_command = None;
                 fire_events(std::mem::take(self), environment)?
             }
             StatementRole::CopiedRow => {

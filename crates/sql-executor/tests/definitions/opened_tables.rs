@@ -108,6 +108,30 @@ fn partition_key_expression_fixes_the_case_mapping() {
 }
 
 #[test]
+fn later_action_on_new_column_reaches_partitions() {
+    let mut session = TestSession::new(LEDGER);
+    session.query_rows("ALTER TABLE ledger ADD fee int DEFAULT 1, ALTER fee SET NOT NULL");
+    assert_fails(&mut session, "UPDATE third SET fee = NULL", SqlState::NOT_NULL_VIOLATION);
+}
+
+#[test]
+fn refuses_changes_of_the_meaning_of_a_whole_row() {
+    let mut session = TestSession::new(
+        "CREATE TABLE drafts (payer int, payee int); CREATE INDEX ON drafts ((drafts IS NULL));
+        CREATE TABLE forms (payer int, CHECK (forms IS NOT NULL))",
+    );
+    for text in [
+        "ALTER TABLE drafts ADD note text",
+        "ALTER TABLE drafts DROP payee",
+        "ALTER TABLE forms ADD forms text",
+        "ALTER TABLE forms RENAME payer TO forms",
+        "ALTER TABLE forms RENAME TO payer",
+    ] {
+        assert_fails(&mut session, text, SqlState::FEATURE_NOT_SUPPORTED);
+    }
+}
+
+#[test]
 fn pending_events_prevent_detach_and_cascading_drop_of_column() {
     let mut session = TestSession::new(LEDGER);
     session.query_rows(

@@ -185,9 +185,12 @@ impl Transaction {
         context: &dyn Context,
     ) -> SqlResult<()> {
         let Some(writes) = self.writes.borrow().find_table(table_id) else { return Ok(()) };
+        // A rollback to a savepoint may have undone the transaction's own DDL.
+        let has_own_definition = self.has_redefined_table(table_id)
+            && self.writes.borrow().find_draft_snapshot(table_id).is_some();
         let is_outdated = self.get_table_versions(table_id).definition
             > self.first_write_version.get()
-            && !self.has_redefined_table(table_id);
+            && !has_own_definition;
         let table = match is_outdated {
             true => self.storage.get_newest_schema(table_id)?,
             false => writes.borrow().table.clone(),

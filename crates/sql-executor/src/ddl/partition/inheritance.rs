@@ -150,7 +150,11 @@ impl<'e> SchemaEditor<'e> {
                     }
                     continue;
                 }
-                // `inherit_last_column` has added it.
+                // `inherit_last_column` has added it, but a later action may have changed it.
+                Some(Err(_)) if column.is_not_null => {
+                    self.alter_column(table_id, &column.name, &ColumnChange::SetNotNull(true))?;
+                    continue;
+                }
                 Some(Err(_)) => continue,
                 None => {}
             }
