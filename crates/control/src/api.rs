@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::ensure;
+use celldb_config::Secret;
 use celldb_protocol::archive::Removals;
 use celldb_protocol::credentials::Access;
 use celldb_protocol::moves::DatabaseAddress;
@@ -71,6 +72,23 @@ pub enum Operation {
     RevokeOldPasswords(Access),
     CancelMove,
     DropForwards,
+    /// Like `RotatePassword`, if the password still has `fingerprint`. If an earlier attempt with the
+    /// same `nonce` has replaced it, this returns that URL. Otherwise it is superseded.
+    RotatePasswordOnce {
+        access: Access,
+        overlap: Option<Duration>,
+        fingerprint: String,
+        nonce: u64,
+    },
+}
+
+impl Operation {
+    /// Identifies the user and the password of `url`, and reveals neither. The hosts do not affect it.
+    pub fn compute_fingerprint(secret: &Secret, url: &str) -> String {
+        let credentials = url.split_once('@').map_or(url, |(credentials, _)| credentials);
+        String::from_utf8_lossy(secret.derive(&format!("API request {credentials}")).as_bytes())
+            .into()
+    }
 }
 
 #[derive(Serialize, Deserialize)]

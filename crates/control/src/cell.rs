@@ -1,11 +1,12 @@
 //! Control's connection to one cell.
 
 use std::cell::Cell;
+use std::future::pending;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use celldb_config::{CellConfig, NodeConfig, RegionConfig};
 use celldb_protocol::CellMap;
 use celldb_protocol::admin::ProcessStatus;
@@ -16,6 +17,7 @@ use celldb_transport::{
     Channel, MapClient, MapClientError, MapSubscription, Network, SOLE_NODE_ID,
 };
 use futures_util::future::join_all;
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 
@@ -36,10 +38,18 @@ pub(crate) struct CellHandle {
     idle_client: Cell<Option<MapClient>>,
     /// Whether `subscription` has a map that was read by quorum since this process started.
     is_current: Cell<bool>,
+    /// Whether the last periodic refresh has failed, and none has succeeded since.
+    is_unresponsive: watch::Sender<bool>,
+    /// For the requests that wait for an unresponsive cell. All cells share them.
+    wait_permits: Rc<Semaphore>,
 }
 
 impl CellHandle {
-    pub fn start(config: &RegionConfig, cell: &CellConfig) -> anyhow::Result<Rc<Self>> {
+    pub fn start(
+        config: &RegionConfig,
+        cell: &CellConfig,
+        wait_permits: Rc<Semaphore>,
+    ) -> anyhow::Result<Rc<Self>> {
         let network = Network::connect(config, &cell.name)?;
         let subscription = MapSubscription::start(&network)?;
         spawn_local(network.clone().request_restart_after_rebuild());
@@ -54,6 +64,8 @@ impl CellHandle {
             routers,
             idle_client: Cell::new(None),
             is_current: Cell::new(false),
+            is_unresponsive: watch::Sender::new(false),
+            wait_permits,
         });
         spawn_local(Rc::clone(&handle).follow_cell());
         Ok(handle)
@@ -71,6 +83,17 @@ impl CellHandle {
     pub fn require_accepted(&self) -> anyhow::Result<()> {
         ensure!(!self.refuses_clients(), describe_rollback(&self.config.name));
         Ok(())
+    }
+
+    pub fn is_unresponsive(&self) -> bool {
+        *self.is_unresponsive.borrow()
+    }
+
+    /// Fails if the cell is unresponsive, and too many requests wait for such cells. Otherwise those
+    /// would use up control's limit on requests. Keep the result while waiting.
+    pub fn admit_wait(&self) -> anyhow::Result<Option<SemaphorePermit<'_>>> {
+        let permit = self.is_unresponsive().then(|| self.wait_permits.try_acquire());
+        permit.transpose().map_err(|_| anyhow!("{} does not answer", self.config.name))
     }
 
     pub fn get_control_term(&self) -> Option<u64> {
@@ -100,7 +123,21 @@ impl CellHandle {
     }
 
     /// Returns whether the known map has got every change that was committed before this call.
+    /// It gives up early if [`admit_wait`](Self::admit_wait) fails.
     pub async fn refresh_map(&self, time_limit: Duration) -> bool {
+        let wait_for_refusal = async {
+            self.is_unresponsive.subscribe().wait_for(|&value| value).await.ok();
+            if let Ok(_permit) = self.admit_wait() {
+                pending().await
+            }
+        };
+        tokio::select! {
+            is_current = self.read_current_map(time_limit) => is_current,
+            () = wait_for_refusal => false,
+        }
+    }
+
+    async fn read_current_map(&self, time_limit: Duration) -> bool {
         let refresh = async {
             let mut client = self.take_client();
             let known_version = self.subscription.get_map().map_or(0, |map| map.version);
@@ -111,6 +148,7 @@ impl CellHandle {
             self.idle_client.set(Some(client));
             self.subscription.wait_for_version(version).await;
             self.is_current.set(true);
+            self.is_unresponsive.send_replace(false);
             Some(())
         };
         matches!(timeout(time_limit, refresh).await, Ok(Some(())))
@@ -135,7 +173,10 @@ impl CellHandle {
         loop {
             self.update_routers().await;
             // Only a quorum read shows that the version of the map has gone back.
-            tokio::join!(sleep(ROUTER_UPDATE_INTERVAL), self.refresh_map(ROUTER_UPDATE_INTERVAL));
+            let refresh = self.read_current_map(ROUTER_UPDATE_INTERVAL);
+            if !tokio::join!(sleep(ROUTER_UPDATE_INTERVAL), refresh).1 {
+                self.is_unresponsive.send_replace(true);
+            }
         }
     }
 

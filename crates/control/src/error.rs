@@ -16,6 +16,8 @@ pub enum ControlErrorKind {
     NotFound,
     AlreadyExists,
     Other,
+    /// Another request has replaced the password that this one was to replace.
+    Superseded,
 }
 
 impl ControlError {

@@ -14,7 +14,7 @@ use tracing::info;
 use crate::api::{ControlMessage, MAX_NAMES_PER_REQUEST, Operation, Reply, Request};
 use crate::databases::Databases;
 
-const MAX_CONCURRENT_REQUESTS: usize = 64;
+pub(crate) const MAX_CONCURRENT_REQUESTS: usize = 64;
 
 /// Serves the admin API. The transport admits only callers that know the control secret.
 pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<()> {
@@ -98,6 +98,9 @@ async fn handle_request(databases: &Databases, request: Request) -> anyhow::Resu
         Operation::GetReadOnlyUrl => databases.get_read_only_urls(&names).await,
         &Operation::RotatePassword { access, overlap } => {
             databases.rotate_passwords(&names, access, overlap).await
+        }
+        &Operation::RotatePasswordOnce { access, overlap, ref fingerprint, nonce } => {
+            databases.rotate_password_once(&names, access, overlap, fingerprint, nonce).await
         }
         &Operation::RevokeOldPasswords(access) => {
             databases.revoke_old_passwords(&names, access).await.map(|()| Vec::new())

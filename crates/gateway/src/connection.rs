@@ -156,6 +156,7 @@ impl Connection<'_> {
         let mut next_report_time = Instant::now();
         let mut poller = StreamPoller::default();
         poller.record_reply(self.gateway.is_streaming(id), 0);
+        keepalive.is_copying = self.gateway.is_copying(id);
         loop {
             if is_proxied {
                 self.handle_proxy_messages(stream)?;
@@ -211,6 +212,7 @@ impl Connection<'_> {
                         data = [ticket, data].concat().into();
                     }
                     keepalive.record_output(&data);
+                    keepalive.is_copying = self.gateway.is_copying(id);
                     throttle.wait_for_turn().await;
                     stream.release_taken_input();
                     stream.write_with_read_ahead(&data, ticks, must_follow).await?;

@@ -140,6 +140,10 @@ impl Gateway {
         self.multiplexer.borrow().is_streaming(id)
     }
 
+    pub fn is_copying(&self, id: SessionId) -> bool {
+        self.multiplexer.borrow().is_copying(id)
+    }
+
     pub fn get_state_bytes(&self, id: SessionId) -> usize {
         self.multiplexer.borrow().get_state_bytes(id)
     }

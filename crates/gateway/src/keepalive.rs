@@ -1,10 +1,10 @@
 //! Messages that show a waiting client that its gateway is alive.
 //!
 //! A client that gives up after a second of silence can then run statements of any duration. The
-//! message repeats a `ParameterStatus`, which the protocol allows at any time. See
-//! `journal/client-timeouts.md`.
+//! message repeats a `ParameterStatus`, which the protocol allows at any time, but Go's lib/pq does
+//! not during a `COPY`. See `journal/client-timeouts.md`.
 
-use celldb_postgres_wire::backend::write_parameter_status;
+use celldb_postgres_wire::backend::{Severity, write_error, write_parameter_status};
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_sql_types::{SqlResult, sql_error};
 
@@ -23,18 +23,29 @@ pub struct Keepalive {
     interval_tick_count: u32,
     silent_tick_count: u32,
     pub covers_idle_time: bool,
+    /// The client has asked for the messages. Others get no notices, which libpq would print.
+    is_requested: bool,
+    /// From the CopyInResponse to the end of the request that finishes the `COPY`.
+    pub is_copying: bool,
 }
 
 impl Keepalive {
     pub fn from_settings(startup_settings: &[(String, String)]) -> SqlResult<Self> {
         let interval_ms =
-            parse_setting(startup_settings, INTERVAL_SETTING, |text| text.parse().ok())?
-                .unwrap_or(DEFAULT_INTERVAL_MS);
+            parse_setting(startup_settings, INTERVAL_SETTING, |text| text.parse().ok())?;
         let parse_switch = |text: &str| ["off", "on"].contains(&text).then_some(text == "on");
         let covers_idle_time =
             parse_setting(startup_settings, IDLE_SETTING, parse_switch)?.unwrap_or(false);
+        let is_requested = interval_ms.is_some() || covers_idle_time;
+        let interval_ms = interval_ms.unwrap_or(DEFAULT_INTERVAL_MS);
         let interval_tick_count = interval_ms.div_ceil(HEARTBEAT_INTERVAL.as_millis() as u32);
-        Ok(Self { interval_tick_count, silent_tick_count: 0, covers_idle_time })
+        Ok(Self {
+            interval_tick_count,
+            silent_tick_count: 0,
+            covers_idle_time,
+            is_requested,
+            is_copying: false,
+        })
     }
 
     pub fn record_output(&mut self, data: &[u8]) {
@@ -47,9 +58,14 @@ impl Keepalive {
     pub fn handle_tick(&mut self) -> Option<Vec<u8>> {
         self.silent_tick_count =
             (self.silent_tick_count + 1).checked_rem(self.interval_tick_count)?;
-        (self.silent_tick_count == 0).then(|| {
+        (self.silent_tick_count == 0 && (self.is_requested || !self.is_copying)).then(|| {
             let mut message = Vec::new();
-            write_parameter_status(&mut message, "server_encoding", "UTF8");
+            if self.is_copying {
+                let notice = sql_error!(SUCCESSFUL_COMPLETION, "COPY is in progress");
+                write_error(&mut message, Severity::Info, &notice);
+            } else {
+                write_parameter_status(&mut message, "server_encoding", "UTF8");
+            }
             message
         })
     }

@@ -80,7 +80,10 @@ impl Gateway {
         startup: &Startup,
         client: &mut ClientStream,
     ) -> Result<Option<RolePassword>, ConnectionEnd> {
-        if !self.accepts_role_logins() {
+        // A staged database serves only its creator, and one that is open can receive no pages.
+        let map = self.databases.get_map();
+        let is_staged = map.is_some_and(|map| map.staged_databases.contains(&database));
+        if is_staged || !self.accepts_role_logins() {
             return Ok(None);
         }
         let settings = startup.settings.iter().filter(|(name, _)| name == PASSWORD_SCOPE_SETTING);

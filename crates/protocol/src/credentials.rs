@@ -97,6 +97,11 @@ impl Credential {
         [&self.current].into_iter().chain(overlap.map(|(password, _)| password))
     }
 
+    /// Returns the end of the last rotation's overlap, unless it had none or it was revoked.
+    pub fn get_overlap_end_time(&self) -> Option<SystemTime> {
+        self.overlap.as_deref().map(|&(_, end_time)| end_time)
+    }
+
     /// Ends the overlap, and the sessions of all passwords but the current one.
     pub fn revoke_old_passwords(&mut self) {
         (self.overlap, self.first_unrevoked_number) = (None, self.current.number);

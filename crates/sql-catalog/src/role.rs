@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use celldb_sql_parser::ast::{ObjectClass, RoleAttribute};
+use celldb_sql_parser::lexer::{READER_SUFFIX, truncate_identifier};
 use celldb_sql_types::{SqlResult, sql_error};
 use serde::{Deserialize, Serialize};
 
@@ -112,7 +113,7 @@ impl Object {
 fn find_user_id(name: &str, owner_name: &str) -> Option<Oid> {
     match name.strip_prefix(owner_name)? {
         "" => Some(OWNER_ROLE_ID),
-        "_readonly" => Some(READER_ROLE_ID),
+        READER_SUFFIX => Some(READER_ROLE_ID),
         _ => None,
     }
 }
@@ -135,6 +136,8 @@ impl Catalog {
         if let Some(id) = find_user_id(name, owner_name) {
             return self.find_role(id);
         }
+        // The parser has left it to this function to truncate such a name.
+        let name = if name.ends_with(READER_SUFFIX) { truncate_identifier(name) } else { name };
         let find_substitute = || {
             let role =
                 self.find_role(name.trim_end_matches('_').rsplit_once('_')?.1.parse().ok()?)?;
@@ -159,7 +162,7 @@ impl Catalog {
     pub fn format_role_name(&self, id: Oid, owner_name: &str) -> String {
         match self.find_role(id) {
             _ if id == OWNER_ROLE_ID => owner_name.to_owned(),
-            _ if id == READER_ROLE_ID => format!("{owner_name}_readonly"),
+            _ if id == READER_ROLE_ID => format!("{owner_name}{READER_SUFFIX}"),
             Some(Role { name, .. }) if find_user_id(name, owner_name).is_some() => {
                 let mut substitute = format!("{}_{id}", &name[..name.floor_char_boundary(40)]);
                 while self.find_stored_role(&substitute).is_some() {

@@ -6,6 +6,8 @@ use celldb_sql_types::{SqlError, SqlResult, count_steps, sql_error};
 
 /// Longer identifiers are truncated, as in PostgreSQL.
 pub const MAX_IDENTIFIER_BYTES: usize = 63;
+/// The name of a database's read-only user is the database's with this suffix, so it may be longer.
+pub const READER_SUFFIX: &str = "_readonly";
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Token<'a> {
@@ -364,7 +366,7 @@ impl<'a> Lexer<'a> {
 }
 
 /// Returns the longest prefix of `name` that is a valid identifier length.
-fn truncate_identifier(name: &str) -> &str {
+pub fn truncate_identifier(name: &str) -> &str {
     &name[..name.floor_char_boundary(MAX_IDENTIFIER_BYTES)]
 }
 

@@ -61,6 +61,7 @@ impl From<anyhow::Error> for ApiError {
             _ if error.is::<SourceError>() => ErrorCode::SourceUnusable,
             ControlErrorKind::NotFound => ErrorCode::NotFound,
             ControlErrorKind::AlreadyExists => ErrorCode::AlreadyExists,
+            ControlErrorKind::Superseded => ErrorCode::Superseded,
             ControlErrorKind::Other => ErrorCode::Unavailable,
         };
         code.with_message(error)

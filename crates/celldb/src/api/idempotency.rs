@@ -7,6 +7,8 @@
 use std::collections::BTreeSet;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use celldb_control::Operation;
+
 use super::Api;
 use super::error::{ApiResult, ErrorCode};
 use super::tokens::format_secret;
@@ -84,6 +86,21 @@ impl<'a> RequestRecord<'a> {
         self.update(url, false).await
     }
 
+    /// Returns the fingerprint that the first attempt has stored. A first attempt stores that of `url`.
+    pub async fn prepare_once(&self, url: &str) -> anyhow::Result<String> {
+        match &self.fingerprint {
+            Some(fingerprint) => Ok(fingerprint.clone()),
+            None => self.prepare(url).await.map(|()| self.compute_fingerprint(url)),
+        }
+    }
+
+    /// Returns a number that only the attempts of this request to change `fingerprint` have.
+    pub fn derive_nonce(&self, fingerprint: &str) -> u64 {
+        let (token_name, key) = self.key.clone().unwrap_or_default();
+        let digest = self.compute_digest(&format!("nonce {fingerprint} {token_name} {key}"));
+        u64::from_str_radix(&digest[..16], 16).expect("a digest is hexadecimal")
+    }
+
     pub async fn complete(&self, url: &str) -> anyhow::Result<()> {
         self.update(url, true).await
     }
@@ -103,7 +120,7 @@ impl<'a> RequestRecord<'a> {
     }
 
     fn compute_fingerprint(&self, url: &str) -> String {
-        self.compute_digest(url.split_once('@').map_or(url, |(credentials, _)| credentials))
+        Operation::compute_fingerprint(&self.api.config.control.secret, url)
     }
 
     fn compute_digest(&self, text: &str) -> String {

@@ -148,20 +148,19 @@ impl Api {
         access: Access,
         overlap: Option<Duration>,
     ) -> ApiResult<String> {
-        if record.has_key() {
-            // The record has the old password's fingerprint until it is complete, and then the new one's.
-            let url = self.get_url(name, access).await?;
-            match (record.is_complete, record.matches_url(&url)) {
-                (true, true) => return Ok(url),
-                (true, false) => return Err(create_superseded_error(name)),
-                (false, false) if record.has_fingerprint() => {
-                    record.complete(&url).await?;
-                    return Ok(url);
-                }
-                (false, _) => record.prepare(&url).await?,
-            }
+        if !record.has_key() {
+            let operation = Operation::RotatePassword { access, overlap };
+            return Ok(self.apply_operation(operation, name).await?);
         }
-        let url = self.apply_operation(Operation::RotatePassword { access, overlap }, name).await?;
+        // The record has the old password's fingerprint until it is complete, and then the new one's.
+        let url = self.get_url(name, access).await?;
+        if record.is_complete {
+            return record.matches_url(&url).then_some(url).ok_or(create_superseded_error(name));
+        }
+        let fingerprint = record.prepare_once(&url).await?;
+        let nonce = record.derive_nonce(&fingerprint);
+        let operation = Operation::RotatePasswordOnce { access, overlap, fingerprint, nonce };
+        let url = self.apply_operation(operation, name).await?;
         record.complete(&url).await?;
         Ok(url)
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use celldb_config::{Address, ArchiveLocation, PortReservation};
-use celldb_control::{StagedDatabase, StagingConflict};
+use celldb_control::{Operation, StagedDatabase, StagingConflict};
 use celldb_transport::{create_provider, load_gateway_client_tls};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
@@ -247,6 +247,47 @@ async fn repeated_request_has_one_effect_also_if_its_completion_was_not_recorded
     store.batch_execute(undo_completion).await.unwrap();
     assert_eq!(delete().await.get_error(), (409, "superseded"));
     assert_eq!(read_value(&namesake).await, Ok(5));
+}
+
+#[tokio::test]
+async fn repeated_rotation_does_not_adopt_another_change_of_the_password() {
+    let api = ApiRegion::start(1, false).await;
+    let token = api.create_token("admin --scope credentials").await;
+    let store =
+        connect(api.region.run("db url celldb_api").await.unwrap().trim_end()).await.unwrap();
+    // An attempt then ends after it has stored the old password's fingerprint.
+    let interrupt =
+        "CREATE FUNCTION fail() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''x''; END';
+        CREATE TRIGGER interrupt BEFORE UPDATE ON requests FOR EACH ROW
+            WHEN (new.is_complete) EXECUTE FUNCTION fail()";
+    store.batch_execute(interrupt).await.unwrap();
+    let bodies = [json!({}), json!({"overlap_seconds": 600})];
+    let commands: [&[&str]; 3] =
+        [&["rotate-password"], &["rotate-password --overlap-seconds 3600"], &["delete", "create"]];
+    let mut requests = Vec::new();
+    for (body, commands) in bodies.iter().flat_map(|body| commands.map(|list| (body, list))) {
+        let name = format!("shop{}", requests.len());
+        api.region.create_database(&name).await;
+        let request = format!("POST /databases/{name}/rotate-password {name}");
+        assert_eq!(api.send(&token, &request, body.clone()).await.0, 503);
+        requests.push((name, request, body, commands));
+    }
+    store.batch_execute("DROP TRIGGER interrupt ON requests").await.unwrap();
+    for (name, request, body, commands) in requests {
+        let url = api.region.run(&format!("db url {name}")).await.unwrap();
+        let copy = "INSERT INTO requests (token_name, key, digest, fingerprint)
+            SELECT token_name, key || $2, digest, $3 FROM requests WHERE key = $1";
+        // This record is that of a request whose first attempt has had no effect.
+        let fingerprint =
+            Operation::compute_fingerprint(&api.region.get_config().control.secret, &url);
+        store.execute(copy, &[&name, &"_refused", &fingerprint]).await.unwrap();
+        assert_eq!(api.send(&token, &request, body.clone()).await.get_url(), url.trim_end());
+        for command in commands {
+            api.region.run(&format!("db {command} {name}")).await.unwrap();
+        }
+        let reply = api.send(&token, &format!("{request}_refused"), body.clone()).await;
+        assert_eq!(reply.get_error(), (409, "superseded"), "{body} after {commands:?}");
+    }
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use celldb_protocol::map::Role;
+use futures_util::SinkExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::process::Command;
@@ -186,4 +187,46 @@ async fn gateway_keeps_descriptors_for_its_cell_however_many_clients_connect() {
     }
     assert!((100..400).contains(&clients.len()), "client_count={}", clients.len());
     region.run("status --wait 30").await.unwrap();
+}
+
+/// Returns the tags of the messages that follow a CopyInResponse, up to its ReadyForQuery.
+async fn list_tags_after_copy_start(region: &TestRegion, url: &str) -> String {
+    let gateway = region.get_config().cells[0].list_nodes(Role::Gateway).next().unwrap();
+    let address = gateway.client_address.as_ref().unwrap().as_tuple();
+    let (mut reader, mut writer) = TcpStream::connect(address).await.unwrap().into_split();
+    let (socket, relay) = tokio::io::duplex(1 << 16);
+    let (mut relay_reader, mut relay_writer) = tokio::io::split(relay);
+    tokio::spawn(async move { tokio::io::copy(&mut relay_reader, &mut writer).await });
+    let config: tokio_postgres::Config = url.parse().unwrap();
+    tokio::spawn(async move {
+        let (client, connection) = config.connect_raw(socket, NoTls).await.unwrap();
+        tokio::spawn(connection);
+        let mut sink = Box::pin(client.copy_in("COPY item FROM STDIN").await.unwrap());
+        sink.send(&b"1\n"[..]).await.unwrap();
+        sink.as_mut().finish().await
+    });
+    let mut tags = String::new();
+    while !(tags.contains('G') && tags.ends_with('Z')) {
+        let (tag, length) = (reader.read_u8().await.unwrap(), reader.read_u32().await.unwrap());
+        let mut body = vec![0; length as usize - 4];
+        reader.read_exact(&mut body).await.unwrap();
+        relay_writer.write_all(&[&[tag][..], &length.to_be_bytes(), &body].concat()).await.unwrap();
+        tags.push(tag.into());
+    }
+    tags.split_once('G').unwrap().1.to_owned()
+}
+
+#[tokio::test]
+async fn sends_no_parameter_status_during_copy() {
+    let region = TestRegion::start(1).await;
+    let url = region.create_database("shop").await;
+    let definitions = "CREATE TABLE item (value int);
+        CREATE FUNCTION sleep() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN PERFORM pg_sleep(3); RETURN new; END';
+        CREATE TRIGGER sleep BEFORE INSERT ON item FOR EACH ROW EXECUTE FUNCTION sleep()";
+    connect(&url).await.unwrap().batch_execute(definitions).await.unwrap();
+    assert_eq!(list_tags_after_copy_start(&region, &url).await, "CZ");
+    let url = format!("{url}&options=-ccelldb.keepalive_ms%3D200");
+    let tags = list_tags_after_copy_start(&region, &url).await;
+    assert!(tags.starts_with('N') && tags.replace('N', "") == "CZ", "{tags}");
 }

@@ -2,9 +2,10 @@
 
 use std::fs;
 use std::process::Stdio;
+use std::time::Duration;
 
 use celldb_config::PortReservation;
-use celldb_control::get_status;
+use celldb_control::{Operation, apply_operation, get_status};
 use celldb_protocol::map::Role;
 use futures_util::future::join_all;
 
@@ -164,4 +165,34 @@ async fn keeps_name_in_one_cell_when_timed_out_creation_is_repeated() {
     region.wait_until_healthy().await;
     let databases = get_status(region.get_config()).await.unwrap().databases;
     assert_eq!(databases.iter().filter(|database| database.name == "shop").count(), 1);
+}
+
+#[tokio::test]
+async fn failed_cell_gets_no_new_database_and_leaves_permits_for_other_cells() {
+    let region = TestRegion::start(2).await;
+    region.create_database("--cell cell1 first second").await;
+    region.create_database("--cell cell2 shop").await;
+    let log_nodes = region.get_config().cells[1].list_nodes(Role::Log);
+    log_nodes.for_each(|node| region.region.kill_node(&node.name).unwrap());
+
+    let repeat_deletion = async |_| {
+        loop {
+            let names = ["shop".to_owned()];
+            apply_operation(region.get_config(), &Operation::Delete, &names).await.unwrap_err();
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    };
+    let mut attempt_count = 0;
+    // A creation that waits for its timeout has another error.
+    let wait_for_refusal = wait_until("control refuses to wait for the cell", async || {
+        attempt_count += 1;
+        let result = region.run(&format!("db create --cell cell2 refused{attempt_count}")).await;
+        result == build_failure("cell2 does not answer")
+    });
+    tokio::select! {
+        _ = join_all((0..48).map(repeat_deletion)) => unreachable!(),
+        () = wait_for_refusal => {}
+    }
+    region.create_database("third").await;
+    assert_eq!(region.run("db list --cell cell1").await.unwrap(), "first\nsecond\nthird\n");
 }

@@ -314,6 +314,7 @@ async fn keeps_serving_while_destination_is_frozen_and_cancels_move() {
     let expected = build_failure(r#"database "shop" is being moved to cell2"#);
     assert_eq!(region.run("db delete shop").await, expected);
     assert_eq!(region.run("db rotate-password shop").await, expected);
+    assert_eq!(region.run("db move --cell cell1 shop").await, expected);
     assert_eq!(region.run("db list --cell cell2").await.unwrap(), "");
     let gateway = region.list_cell_nodes("cell2", Role::Gateway).next().unwrap();
     let destination_url = replace_hosts(&url, gateway.client_address.as_ref().unwrap());

@@ -145,3 +145,31 @@ async fn login_works_without_zone_and_control() {
         nodes().for_each(|node| region.region.start_node(&node.name).unwrap());
     }
 }
+
+#[tokio::test]
+async fn name_of_read_only_user_is_not_truncated() {
+    let region = TestRegion::start(1).await;
+    for name in ["t".repeat(58), "t".repeat(63)] {
+        let url = region.create_database(&name).await;
+        write_value(&url, 1).await;
+        let (owner, other) = (connect(&url).await.unwrap(), format!("{}_readonly", "r".repeat(60)));
+        let result = run_sql(&owner, &format!("CREATE ROLE {name}_readonly")).await;
+        assert_eq!(result, Err("42710".to_owned()));
+        let definitions = format!(
+            "CREATE ROLE analyst; GRANT {name}_readonly TO analyst;
+            CREATE ROLE {other} IN ROLE \"{name}_readonly\""
+        );
+        run_sql(&owner, &definitions).await.unwrap();
+        for selection in [
+            "ROLE analyst".to_owned(),
+            format!("ROLE {other}"),
+            format!("ROLE {}", &other[..63]),
+            format!("role = {name}_READONLY"),
+            format!("SESSION AUTHORIZATION {name}_readonly"),
+        ] {
+            run_sql(&owner, &format!("SET {selection}; TABLE item")).await.unwrap();
+            let result = run_sql(&owner, "DELETE FROM item").await;
+            assert_eq!(result, Err("42501".to_owned()), "{selection}");
+        }
+    }
+}

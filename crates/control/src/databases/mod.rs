@@ -21,12 +21,14 @@ use celldb_protocol::map::{DatabaseEntry, ScramVerifier};
 use celldb_protocol::map_service::{MapChange, MapChangeError, NewDatabase};
 use celldb_protocol::{CellMap, DatabaseId};
 use futures_util::future::join_all;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use self::creation::{CreationQueue, PendingNames, Visibility};
 use self::term::TermClaim;
 use crate::cell::{CellHandle, MAP_TIMEOUT};
 use crate::credentials::build_url;
+use crate::server::MAX_CONCURRENT_REQUESTS;
 use crate::{
     ControlError, ControlErrorKind, DatabaseListing, DatabaseLocation, compute_database_limit,
 };
@@ -54,7 +56,9 @@ struct Location {
 
 impl Databases {
     pub fn start(config: Arc<RegionConfig>) -> anyhow::Result<Self> {
-        let cells = config.cells.iter().map(|cell| CellHandle::start(&config, cell));
+        let wait_permits = Rc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS / 2));
+        let start_cell = |cell| CellHandle::start(&config, cell, Rc::clone(&wait_permits));
+        let cells = config.cells.iter().map(start_cell);
         let cells: Vec<_> = cells.collect::<anyhow::Result<_>>()?;
         let pending_names = PendingNames::default();
         let start_queue = |cell| CreationQueue::start(Rc::clone(cell), Rc::clone(&pending_names));
@@ -101,7 +105,7 @@ impl Databases {
         }
     }
 
-    /// Creates the databases in `cell_name`, or else in the cells that have the most room.
+    /// Creates the databases in `cell_name`, or else in the responsive cells that have the most room.
     pub async fn create_databases(
         &self,
         cell_name: Option<&str>,
@@ -124,6 +128,8 @@ impl Databases {
         // Nothing yields until the names are pending and the terms have been read.
         self.check_new_names(names)?;
         let cell_indexes = self.choose_cells(cell_name, names.len())?;
+        let cells = BTreeSet::from_iter(&cell_indexes).into_iter().map(|&index| &self.cells[index]);
+        let _permits = cells.map(|cell| cell.admit_wait()).collect::<Result<Vec<_>, _>>()?;
         self.pending_names.borrow_mut().extend(names.iter().cloned().zip(cell_indexes.clone()));
         let databases = names.iter().zip(verifiers).map(|(name, verifier)| NewDatabase {
             name: name.clone(),
@@ -213,7 +219,8 @@ impl Databases {
             let get_room =
                 |index: usize| limits[index].database_count.saturating_sub(counts[index]);
             let index = (0..counts.len()).filter(is_eligible).min_by_key(|&index| {
-                (self.cells[index].refuses_clients(), Reverse(get_room(index)))
+                let (cell, room) = (&self.cells[index], get_room(index));
+                (cell.refuses_clients(), room == 0, cell.is_unresponsive(), Reverse(room))
             });
             let index = index.context("the region has no cell")?;
             self.cells[index].require_accepted()?;

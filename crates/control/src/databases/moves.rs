@@ -5,7 +5,7 @@ use std::mem;
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use celldb_config::CellConfig;
 use celldb_protocol::CellMap;
 use celldb_protocol::map::Role;
@@ -61,6 +61,8 @@ impl Databases {
             }
             let change = MoveChange::Begin { database, destination: destination.to_owned() };
             cell.change_map(vec![MapChange::Move(change)]).await?;
+        } else if let Some(outgoing) = get_map()?.moves.find_active_move(database) {
+            bail!("database {name:?} is being moved to {}", outgoing.destination);
         }
         Ok((DatabaseAddress { cell: cell.config.name.clone(), database }, get_map()?.version))
     }

@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 use std::convert::identity;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, bail, ensure};
 use celldb_placement::apply_change;
-use celldb_protocol::credentials::{Access, Credentials, PASSWORD_SCOPE_BYTES, Password};
+use celldb_protocol::credentials::{
+    Access, Credential, Credentials, PASSWORD_SCOPE_BYTES, Password,
+};
 use celldb_protocol::map::ScramVerifier;
 use celldb_protocol::map_service::MapChange;
 use tokio::task::spawn_blocking;
@@ -14,6 +16,12 @@ use tokio::task::spawn_blocking;
 use super::refresh::LOOKUP_TIMEOUT;
 use super::{Databases, Location};
 use crate::credentials::{PasswordSeed, build_user_url, compute_verifiers, require_derivable};
+use crate::{ControlError, ControlErrorKind, Operation};
+
+fn compute_end_time(overlap: Option<Duration>) -> anyhow::Result<Option<SystemTime>> {
+    let add = |overlap| SystemTime::now().checked_add(overlap).context("the overlap is too long");
+    overlap.map(add).transpose()
+}
 
 impl Location {
     fn get_password(&self, access: Access) -> anyhow::Result<&Password> {
@@ -45,23 +53,20 @@ impl Databases {
         let mut urls = Vec::new();
         for ((location, password), verifier) in locations.iter().zip(passwords).zip(verifiers) {
             require_derivable(&location.entry.name, password, &verifier)?;
-            let cell = &self.cells[location.cell_index].config;
-            urls.push(build_user_url(
-                &self.config,
-                cell,
-                location.id,
-                &location.entry,
-                access,
-                password,
-            ));
+            urls.push(self.build_user_url(location, access, password));
         }
         Ok(urls)
+    }
+
+    fn build_user_url(&self, location: &Location, access: Access, password: &Password) -> String {
+        let cell = &self.cells[location.cell_index].config;
+        build_user_url(&self.config, cell, location.id, &location.entry, access, password)
     }
 
     pub async fn get_read_only_urls(&self, names: &[String]) -> anyhow::Result<Vec<String>> {
         let mut locations = self.locate_distinct_databases(names)?;
         locations.retain(|location| location.get_password(Access::ReadOnly).is_err());
-        self.replace_passwords(&locations, Access::ReadOnly, None).await?;
+        self.replace_passwords(&locations, Access::ReadOnly, None, None).await?;
         self.get_urls(names, Access::ReadOnly).await
     }
 
@@ -71,13 +76,53 @@ impl Databases {
         access: Access,
         overlap: Option<Duration>,
     ) -> anyhow::Result<Vec<String>> {
-        let get_end_time =
-            |overlap| SystemTime::now().checked_add(overlap).context("the overlap is too long");
-        let end_time = overlap.map(get_end_time).transpose()?;
+        let end_time = compute_end_time(overlap)?;
         let locations = self.locate_distinct_databases(names)?;
-        if let Err(error) = self.replace_passwords(&locations, access, end_time).await {
+        if let Err(error) = self.replace_passwords(&locations, access, end_time, None).await {
             return Err(self.describe_partial_rotation(&locations, error).await);
         }
+        self.get_urls(names, access).await
+    }
+
+    /// See [`Operation::RotatePasswordOnce`].
+    pub async fn rotate_password_once(
+        &self,
+        names: &[String],
+        access: Access,
+        overlap: Option<Duration>,
+        fingerprint: &str,
+        nonce: u64,
+    ) -> anyhow::Result<Vec<String>> {
+        let (locations, end_time) = (self.locate_databases(names)?, compute_end_time(overlap)?);
+        let [location] = &locations[..] else { bail!("expected 1 name, got {}", names.len()) };
+        let has_fingerprint = |password: &Password| {
+            let url = self.build_user_url(location, access, password);
+            Operation::compute_fingerprint(&self.config.control.secret, &url) == fingerprint
+        };
+        // With an overlap the salt stays, so any such rotation gives the same password. One whose
+        // overlap ends no later than `end_time` has had the requested effect.
+        let is_rotated = |credential: &Credential| match end_time {
+            None => credential.current.verifier.salt.ends_with(&nonce.to_le_bytes()),
+            Some(_) => {
+                let Password { number, verifier } = credential.current.clone();
+                number > 0
+                    && has_fingerprint(&Password { number: number - 1, verifier })
+                    && credential.get_overlap_end_time() <= end_time
+            }
+        };
+        let credential = location.entry.credentials.find_credential(access);
+        if credential.is_some_and(|credential| has_fingerprint(&credential.current)) {
+            self.replace_passwords(&locations, access, end_time, Some(nonce)).await?;
+            return self.get_urls(names, access).await;
+        }
+        let message = format!(
+            "since the first request with this key, database {:?} was deleted or got a new password",
+            location.entry.name
+        );
+        ensure!(
+            credential.is_some_and(is_rotated),
+            ControlError { kind: ControlErrorKind::Superseded, message }
+        );
         self.get_urls(names, access).await
     }
 
@@ -124,15 +169,20 @@ impl Databases {
         }
     }
 
+    /// Without an overlap, each new salt ends with `nonce`, if that is present.
     async fn replace_passwords(
         &self,
         locations: &[Location],
         access: Access,
         overlap_end_time: Option<SystemTime>,
+        nonce: Option<u64>,
     ) -> anyhow::Result<()> {
         let create_seed = |location: &Location| {
             let previous = location.get_password(access).ok().map(PasswordSeed::from);
             let mut seed = PasswordSeed { number: 0, salt: rand::random() };
+            if let Some(nonce) = nonce {
+                seed.salt[PASSWORD_SCOPE_BYTES..].copy_from_slice(&nonce.to_le_bytes());
+            }
             if let Some(previous) = previous {
                 // The passwords of the database's roles are bound to the start of the salt.
                 let kept_bytes = overlap_end_time.map_or(PASSWORD_SCOPE_BYTES, |_| seed.salt.len());

@@ -463,6 +463,10 @@ impl Multiplexer {
             .is_some_and(|session| matches!(session.state.phase, Phase::Streaming(_)))
     }
 
+    pub fn is_copying(&self, id: SessionId) -> bool {
+        self.sessions.get(&id).is_some_and(Session::is_copying)
+    }
+
     pub fn get_unanswered_request(&self, id: SessionId) -> UnansweredRequest {
         self.sessions.get(&id).map_or(UnansweredRequest::None, Session::get_unanswered_request)
     }

@@ -140,6 +140,7 @@ struct RestartPoint {
     output: OutputMark,
     statement_version: usize,
     settings: Rc<Values>,
+    reported_settings: Option<Rc<Values>>,
     has_session_locks: bool,
     /// The output and the statement version after the Parse that follows this point.
     parse_end: Option<(OutputMark, usize)>,
@@ -533,6 +534,7 @@ impl Session {
                 output: self.output.create_mark(),
                 statement_version: self.statements.get_version(),
                 settings: Rc::clone(self.context.settings.borrow().get_values()),
+                reported_settings: self.context.settings.borrow().get_reported(),
                 has_session_locks: self.has_session_locks,
                 parse_end: None,
             });
@@ -550,6 +552,7 @@ impl Session {
         }
         self.has_session_locks = point.has_session_locks;
         self.context.settings.borrow_mut().restore_values(point.settings);
+        self.context.settings.borrow_mut().restore_reported(point.reported_settings);
         self.statements.roll_back(point.statement_version);
         let begin_time = self.block.begin_time;
         self.roll_back_for_restart()?;

@@ -401,6 +401,16 @@ impl Settings {
         self.current = values;
     }
 
+    /// Returns the values that the output so far has reported, for [`Settings::restore_reported`].
+    pub fn get_reported(&self) -> Option<Rc<Values>> {
+        self.reported.clone()
+    }
+
+    /// Call it when output is discarded, so that its ParameterStatus messages are written again.
+    pub fn restore_reported(&mut self, values: Option<Rc<Values>>) {
+        self.reported = values;
+    }
+
     /// Appends a ParameterStatus for each reported setting that has changed since the last call.
     pub fn write_changes(&mut self, output: &mut Vec<u8>) {
         if self.reported.as_ref().is_some_and(|reported| Rc::ptr_eq(reported, &self.current)) {

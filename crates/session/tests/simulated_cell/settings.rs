@@ -267,3 +267,27 @@ fn planner_settings_change_the_plan() {
         assert!(client.query(explain).await.contains("Seq Scan"));
     });
 }
+
+#[test]
+fn a_repeated_transaction_reports_its_changes() {
+    run_scenario(async |cell| {
+        let (mut holder, mut client) =
+            (Client::connect(&cell, 0).await, Client::connect(&cell, 1).await);
+        holder.query("CREATE TABLE items (count int); INSERT INTO items VALUES (1)").await;
+        holder.query("BEGIN; UPDATE items SET count = count * 2").await;
+        client.parameters.clear();
+        let texts = [
+            "BEGIN",
+            "SET application_name = 'changed'",
+            "SELECT txid_current() > 0, count FROM items",
+            "UPDATE items SET count = count * 3",
+            "COMMIT",
+        ];
+        client.submit(texts.into_iter().fold(Messages::new(), Messages::query));
+        sleep_millis(100).await;
+        holder.query("COMMIT").await;
+        let answer = client.receive().await;
+        assert!(answer.contains("2); SELECT 1") && answer.ends_with("COMMIT; idle"), "{answer}");
+        assert_eq!(client.parameters, ["application_name=changed"]);
+    });
+}

@@ -8,6 +8,7 @@ use celldb_sql_catalog::{
 use celldb_sql_parser::ast::{
     AccessCommand, MembershipChange, Password, RoleAttribute, RoleName, RoleOption, SettingChange,
 };
+use celldb_sql_parser::lexer::truncate_identifier;
 use celldb_sql_types::{SqlError, SqlResult, Type, Value, parse_text, sql_error};
 
 use super::SchemaEditor;
@@ -163,13 +164,16 @@ impl SchemaEditor<'_> {
         Ok(())
     }
 
-    fn check_new_role_name(&self, name: &str) -> SqlResult<()> {
+    /// Returns the name to store, because the parser does not truncate every name of a role.
+    fn check_new_role_name(&self, name: &str) -> SqlResult<String> {
         if name.starts_with("pg_") {
             return Err(sql_error!(RESERVED_NAME, "role name \"{name}\" is reserved"));
         }
-        match self.catalog.find_named_role(name, &self.host.get_database_name()) {
+        let (stored_name, owner_name) = (truncate_identifier(name), self.host.get_database_name());
+        let find_role = |name| self.catalog.find_named_role(name, &owner_name);
+        match find_role(name).or_else(|| find_role(stored_name)) {
             Some(_) => Err(sql_error!(DUPLICATE_OBJECT, "role \"{name}\" already exists")),
-            None => Ok(()),
+            None => Ok(stored_name.to_owned()),
         }
     }
 
@@ -177,8 +181,8 @@ impl SchemaEditor<'_> {
         if !self.catalog.has_role_attribute(RoleAttribute::CreateRole) {
             return Err(create_denial("create role"));
         }
-        self.check_new_role_name(name)?;
-        let role = Role::new(self.edit_catalog().allocate_id()?, name.to_owned());
+        let stored_name = self.check_new_role_name(name)?;
+        let role = Role::new(self.edit_catalog().allocate_id()?, stored_name);
         self.apply_role_options(role, options)?;
         let own_name = vec![RoleName::Named(name.to_owned())];
         for option in options {
@@ -290,8 +294,7 @@ impl SchemaEditor<'_> {
     fn rename_role(&mut self, name: &RoleName, new_name: &str) -> SqlResult<()> {
         self.check_role_removable(self.resolve_role(name)?, "renamed")?;
         let role = self.resolve_managed_role(name)?;
-        self.check_new_role_name(new_name)?;
-        self.put_role(Role { name: new_name.to_owned(), ..role });
+        self.put_role(Role { name: self.check_new_role_name(new_name)?, ..role });
         Ok(())
     }
 

@@ -8,6 +8,7 @@ use crate::ast::{
     PolicyClauses, PrivilegeChange, Privileges, RoleAttribute, RoleName, RoleOption,
     SecurityAction, SecurityOption,
 };
+use crate::lexer::{MAX_IDENTIFIER_BYTES, READER_SUFFIX};
 
 const ROLE_KEYWORDS: &[&str] = &["role", "user", "group"];
 
@@ -117,13 +118,26 @@ impl Parser<'_> {
         } else if self.peek_category(0) == Some(KeywordCategory::Reserved) {
             return Err(self.create_syntax_error());
         }
-        match self.parse_label()? {
+        match self.parse_role_label()? {
             name if name == "public" => Ok(RoleName::Public),
             name if name == "none" => {
                 Err(self.locate_error(sql_error!(RESERVED_NAME, "role name \"none\" is reserved")))
             }
             name => Ok(RoleName::Named(name)),
         }
+    }
+
+    /// Does not truncate a name that may be the read-only user's, which could make it the owner's.
+    pub(super) fn parse_role_label(&mut self) -> SqlResult<String> {
+        let (index, name) = (self.index, self.parse_label()?);
+        let text = &self.text[self.tokens[index].start..self.tokens[index].end];
+        let full_name = match text.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
+            Some(quoted_name) => quoted_name.to_owned(),
+            None => text.to_ascii_lowercase(),
+        };
+        let is_kept = (full_name.strip_suffix(READER_SUFFIX))
+            .is_some_and(|owner| owner.len() <= MAX_IDENTIFIER_BYTES && !owner.contains('"'));
+        Ok(if is_kept { full_name } else { name })
     }
 
     fn parse_role_names(&mut self) -> SqlResult<Vec<RoleName>> {

@@ -146,7 +146,9 @@ impl Parser<'_> {
                 self.refuse_keywords("CREATE SCHEMA with", &["create", "grant"])?;
                 let name = match (name, &owner) {
                     (Some(name), _) => name,
-                    (None, Some(RoleName::Named(name))) => name.clone(),
+                    (None, Some(RoleName::Named(name))) => {
+                        crate::lexer::truncate_identifier(name).to_owned()
+                    }
                     (None, Some(_)) => {
                         return Err(self.create_unsupported_error("a schema without a name"));
                     }

@@ -94,7 +94,8 @@ impl Parser<'_> {
                 return Ok(SettingChange::Set { name: name.into(), values });
             }
             let is_default = self.accept_any(&["default", "local"]);
-            let values = if is_default { Vec::new() } else { vec![self.parse_option_value()?] };
+            let values =
+                if is_default { Vec::new() } else { vec![self.parse_setting_value(name)?] };
             return Ok(SettingChange::Set { name: name.into(), values });
         }
         let name = self.parse_setting_name()?;
@@ -103,9 +104,16 @@ impl Parser<'_> {
         }
         self.expect_choice(&[(&["="], ()), (&["to"], ())])?;
         let is_default = self.accept("default");
-        let values =
-            if is_default { Vec::new() } else { self.parse_list(Self::parse_option_value)? };
+        let parse_value = |parser: &mut Self| parser.parse_setting_value(&name);
+        let values = if is_default { Vec::new() } else { self.parse_list(parse_value)? };
         Ok(SettingChange::Set { name, values })
+    }
+
+    fn parse_setting_value(&mut self, setting_name: &str) -> SqlResult<String> {
+        match setting_name {
+            "role" | "session_authorization" if self.is_at_identifier() => self.parse_role_label(),
+            _ => self.parse_option_value(),
+        }
     }
 
     fn parse_setting_name(&mut self) -> SqlResult<String> {

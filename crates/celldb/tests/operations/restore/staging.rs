@@ -7,7 +7,7 @@ use celldb_control::{StagingConflict, create_database_atomically};
 use celldb_protocol::map::Role;
 
 use super::{add_entries, count_entries, create_source, enable_archive, wait_until_archived};
-use crate::harness::{TestRegion, build_command, read_value, wait_until, write_value};
+use crate::harness::{TestRegion, build_command, connect, read_value, wait_until, write_value};
 
 #[tokio::test]
 async fn repeats_killed_restore_under_name_of_deleted_source() {
@@ -49,6 +49,10 @@ async fn publishes_only_last_of_overlapping_loads_and_discards_failed_one() {
     let result =
         create_database_atomically(config, None, "shop", StagingConflict::Replace, async |first| {
             write_value(&first.url, 1).await;
+            let owner = connect(&first.url).await.unwrap();
+            owner.batch_execute("CREATE USER clerk PASSWORD 'secret'").await.unwrap();
+            let url = format!("postgresql://clerk:secret@{}", first.url.split_once('@').unwrap().1);
+            assert_eq!(connect(&url).await.err().as_deref(), Some("28P01"));
             for arguments in ["db create shop", "db url shop", "db rotate-password shop"] {
                 let error = region.run(arguments).await.unwrap_err();
                 assert!(error.contains("has not finished"), "{error}");

@@ -1,0 +1,15 @@
+# A failed cell blocked control's work in the others
+
+**Found by** an independent tester of the operator's tools (a model).
+
+**Symptom.** If the cell with the most room was down, every creation without `--cell` failed. With 200 API clients that repeated requests for that cell, a rotation in a healthy one took 12 s.
+
+**Cause.** Control discarded the result of its periodic refresh of each cell. A request for a failed cell kept one of 64 shared permits for 15 s.
+
+**Fix.** A cell is unresponsive from a failed periodic refresh to the next successful one. It gets a new database only if no other has room. At most 32 requests wait for such cells, and the others fail at once, also those that were already waiting.
+
+**Rejected.** Refusing every request for an unresponsive cell would fail the commands that now outlast a failover of its map.
+
+**Cost.** Control needs up to 4 s to notice. A creation in that time still goes to the failed cell.
+
+**Test.** `failed_cell_gets_no_new_database_and_leaves_permits_for_other_cells`.
