@@ -18,6 +18,10 @@ TOTALS = """CREATE TABLE payments (total amount); CREATE TABLE requests (body js
     CREATE VIEW totals AS SELECT total FROM requests, jsonb_populate_record(NULL::payments, body);
     CREATE FUNCTION list_totals() RETURNS SETOF totals LANGUAGE sql AS 'TABLE totals';
     INSERT INTO payments VALUES (1)"""
+LEDGER = """CREATE TABLE ledger (month int, amount int) PARTITION BY LIST (month);
+    CREATE TABLE ledger_1 PARTITION OF ledger FOR VALUES IN (1) PARTITION BY LIST (month);
+    CREATE TABLE ledger_leaf PARTITION OF ledger_1 DEFAULT;
+    CREATE TABLE ledger_2 PARTITION OF ledger FOR VALUES IN (2); INSERT INTO ledger VALUES (1, 500), (1, 500);"""
 
 # The script that fills a database, and statements whose outcomes each copy must reproduce.
 CASES: dict[str, tuple[str, list[str]]] = {
@@ -128,6 +132,31 @@ CASES: dict[str, tuple[str, list[str]]] = {
         CREATE FUNCTION public.get_a() RETURNS int SET search_path = "$user", public
             LANGUAGE sql AS 'TABLE t'""",
         ["SELECT a, get_a() FROM t"],
+    ),
+    "order_of_refreshes": (
+        """CREATE TABLE payments AS SELECT 1 AS amount; CREATE VIEW amounts AS TABLE payments;
+        CREATE FUNCTION get_total() RETURNS bigint LANGUAGE sql AS 'SELECT 0::bigint';
+        CREATE MATERIALIZED VIEW total AS SELECT get_total(); CREATE MATERIALIZED VIEW report AS TABLE amounts;
+        CREATE MATERIALIZED VIEW cached AS TABLE payments; CREATE OR REPLACE VIEW amounts AS TABLE cached;
+        CREATE OR REPLACE FUNCTION get_total() RETURNS bigint LANGUAGE sql AS 'SELECT sum(amount) FROM report';
+        REFRESH MATERIALIZED VIEW total; REFRESH MATERIALIZED VIEW cached WITH NO DATA""",
+        ["TABLE total", "TABLE report", "TABLE cached"],
+    ),
+    "partition_fails_check": (
+        f"""CREATE FUNCTION is_allowed(amount int) RETURNS bool RETURN amount < 1000; {LEDGER}
+        ALTER TABLE ledger ADD CHECK (is_allowed(amount));
+        CREATE OR REPLACE FUNCTION is_allowed(amount int) RETURNS bool RETURN amount < 100""",
+        ["TABLE ledger", "INSERT INTO ledger VALUES (1, 500)"],
+    ),
+    "invalid_indexes": (
+        f"""{LEDGER} CREATE UNIQUE INDEX everywhere ON ONLY ledger (month, amount);
+        ALTER TABLE ONLY ledger ADD UNIQUE (amount, month);
+        CREATE UNIQUE INDEX second ON ledger_2 (month, amount); ALTER INDEX everywhere ATTACH PARTITION second""",
+        [
+            "TABLE ledger",
+            """SELECT relname, indisvalid, relispartition FROM pg_index JOIN pg_class ON oid = indexrelid
+            WHERE relnamespace = 'public'::regnamespace ORDER BY 1""",
+        ],
     ),
     "defaults": ("", ["SHOW default_transaction_isolation", "SHOW timezone"]),
 }

@@ -77,6 +77,12 @@ DIFFERENCES = [
         f"{PAYMENTS} CREATE TABLE t (id int REFERENCES payments); ALTER TABLE t DISABLE TRIGGER ALL",
         "disabled_constraints",
     ),
+    ('ALTER DATABASE :"DBNAME" SET row_security = off', "omitted_settings"),
+    (
+        "CREATE MATERIALIZED VIEW a AS SELECT 1; CREATE MATERIALIZED VIEW b AS TABLE a;"
+        " REFRESH MATERIALIZED VIEW a WITH NO DATA",
+        "unpopulated_views",
+    ),
     ("DROP SCHEMA public; CREATE SCHEMA app; CREATE TABLE app.t (id int)", "public_schema"),
     ("CREATE TABLE t (id int); ALTER SCHEMA public RENAME TO app", "public_schema"),
 ]

@@ -5,6 +5,8 @@ use serde::Deserialize;
 
 /// Returns the fields of [`AccessStatement`]. Its statements follow all other definitions.
 pub const ACCESS_STATEMENTS: &str = include_str!("access_statements.sql");
+const READER_PLACEHOLDER: &str = "celldb_read_only_user_5f0c91d7";
+const IS_CELLDB: &str = "pg_catalog.version() LIKE '%celldb%'";
 
 #[derive(Deserialize)]
 pub struct AccessStatement {
@@ -16,20 +18,44 @@ pub struct AccessStatement {
 
 impl AccessStatement {
     /// The roles of a PostgreSQL server are shared by its databases, so a dump reuses an existing one.
-    pub fn format_statement(&self, may_reuse_role: bool) -> String {
-        let (subject, statement) = (quote_literal(&self.subject), quote_literal(&self.statement));
+    /// `source_name` is the name of the database that has returned the statement.
+    pub fn format_statement(&self, may_reuse_role: bool, source_name: &str) -> String {
+        let (mut subject, mut statement) =
+            (quote_literal(&self.subject), quote_literal(&self.statement));
+        let has_reader = self.statement.contains(READER_PLACEHOLDER);
+        if has_reader {
+            subject = format_reader_name(source_name);
+            statement = format!(
+                "pg_catalog.replace({statement}, '{READER_PLACEHOLDER}', pg_catalog.quote_ident({subject}))"
+            );
+        }
         let body = match self.kind.as_str() {
             "database" => {
                 format!("EXECUTE pg_catalog.format({statement}, pg_catalog.current_database());")
             }
-            "role" if may_reuse_role => format!(
+            // In PostgreSQL, the user who loads a dump may have privileges beyond its database.
+            "owner_membership" => format!(
+                "IF {IS_CELLDB} THEN EXECUTE pg_catalog.format({statement}, session_user); \
+                 ELSE RAISE WARNING 'the role % was a member of the database''s owner', {subject}; END IF;"
+            ),
+            "role" if may_reuse_role || has_reader => format!(
                 "IF NOT EXISTS (SELECT FROM pg_catalog.pg_roles WHERE rolname = {subject}) \
                  THEN EXECUTE {statement}; END IF;"
             ),
+            _ if has_reader => format!("EXECUTE {statement};"),
             _ => return self.statement.clone(),
         };
         format!("DO {}", quote_with_dollars(&format!(" BEGIN {body} END "), "role"))
     }
+}
+
+/// Returns an expression for the role that replaces the read-only user of the database `source_name`.
+pub fn format_reader_name(source_name: &str) -> String {
+    let source_name = quote_literal(source_name);
+    format!(
+        "((CASE WHEN {IS_CELLDB} THEN pg_catalog.current_database()::text ELSE {source_name} END) \
+         || '_readonly')"
+    )
 }
 
 pub fn quote_with_dollars(text: &str, label: &str) -> String {

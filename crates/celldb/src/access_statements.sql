@@ -1,9 +1,11 @@
 -- The statements that copy the roles, owners, privileges and policies of the current database, in
 -- their order. It runs on PostgreSQL and on celldb, with `search_path = pg_catalog`.
 WITH
--- The user who runs the statements replaces the session's user and the superusers.
+-- The user who runs the statements replaces the session's user and the superusers. The read-only
+-- user of celldb is named after its database, so a placeholder stands for it.
 roles AS (
     SELECT *, CASE WHEN rolsuper OR rolname = session_user THEN 'CURRENT_USER'
+        WHEN rolname = current_database() || '_readonly' AND version() ~ 'celldb' THEN 'celldb_read_only_user_5f0c91d7'
         ELSE quote_ident(rolname) END AS name
     FROM pg_roles
 ),
@@ -90,7 +92,8 @@ copied_roles AS (
             UNION SELECT grantee FROM grant_changes
             UNION SELECT unnest(polroles) FROM pg_policy
             UNION SELECT defaclrole FROM pg_default_acl
-            UNION SELECT oid FROM roles WHERE version() ~ 'celldb' AND oid >= 16384
+            UNION SELECT oid FROM roles WHERE version() ~ 'celldb'
+                AND (oid >= 16384 OR rolbypassrls OR oid IN (SELECT setrole FROM pg_db_role_setting))
         ) AS named
         UNION SELECT CASE oid WHEN roleid THEN member ELSE roleid END
         FROM related, memberships WHERE oid = member OR oid = roleid AND oid >= 16384
@@ -118,6 +121,12 @@ statements (position, kind, subject, statement) AS (
         CASE WHEN bool_or(admin_option) THEN ' WITH ADMIN OPTION' END)
     FROM memberships JOIN roles granted ON granted.oid = roleid
     JOIN copied_roles receiver ON receiver.oid = member GROUP BY granted.name, receiver.name
+    UNION ALL SELECT 3, 'bypass', '', format('ALTER ROLE %s BYPASSRLS', name)
+    FROM copied_roles WHERE rolbypassrls AND oid < 16384
+    UNION ALL SELECT 3, 'owner_membership', receiver.rolname::text, format('GRANT %%I TO %s%s',
+        replace(receiver.name, '%', '%%'), CASE WHEN bool_or(admin_option) THEN ' WITH ADMIN OPTION' END)
+    FROM pg_auth_members JOIN roles granted ON granted.oid = roleid AND granted.name = 'CURRENT_USER'
+    JOIN copied_roles receiver ON receiver.oid = member GROUP BY receiver.rolname, receiver.name
     -- A sequence of a column follows its table.
     UNION ALL SELECT CASE kind WHEN 'SCHEMA' THEN 4 ELSE 5 END, 'owner', '',
         format('ALTER %s %s OWNER TO %s', kind, o.name, r.name)

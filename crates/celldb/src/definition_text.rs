@@ -44,38 +44,75 @@ pub fn has_any_word(statement: &str, expected_words: &[&str]) -> bool {
     expected_words.iter().any(|&word| words.contains(word))
 }
 
-/// Replaces `"$user"` by `user` in a value of `search_path`.
-pub fn expand_user_in_path(path: &str, user: &str) -> String {
-    let mut is_quoted = false;
-    let schemas = path.split(|character| {
-        is_quoted ^= character == '"';
-        character == ',' && !is_quoted
-    });
-    let expand = |schema: &str| match schema.trim() {
-        alias if alias.trim_matches('"') == USER_ALIAS => {
-            schema.replace(alias, &quote_identifier(user))
-        }
-        _ => schema.to_owned(),
-    };
-    schemas.map(expand).collect::<Vec<_>>().join(",")
+/// What replaces `"$user"` in a search path of a copy, whose owner has another name than the source's.
+pub struct UserAlias {
+    /// The name of the source's owner.
+    pub schema: String,
+    /// The alias stays before `schema`, so that other roles still find their own schemas.
+    pub is_kept: bool,
 }
 
-/// Replaces `'$user'` by `user` in the clause `SET search_path TO` of `CREATE FUNCTION`.
-pub fn expand_user_in_function(statement: &str, user: &str) -> String {
-    let tokens: Vec<_> = Lexer::new(statement).flatten().collect();
-    let clause_index = tokens
-        .windows(3)
-        .position(|clause| &statement[clause[0].start..clause[2].end] == "SET search_path TO");
-    let schemas = clause_index.map_or(&[][..], |index| &tokens[index + 3..]).iter();
-    let (mut text, mut offset) = (String::new(), 0);
-    for token in schemas.take_while(|token| !matches!(token.kind, TokenKind::Word(_))) {
-        if token.kind == TokenKind::String(USER_ALIAS.into()) {
-            text += &statement[offset..token.start];
-            text += &quote_literal(user);
-            offset = token.end;
-        }
+impl UserAlias {
+    /// Returns `None` if neither the owner's `old_name` nor its new name is a schema.
+    pub fn for_new_owner(
+        old_name: &str,
+        has_old_schema: bool,
+        has_new_schema: bool,
+    ) -> Option<Self> {
+        (has_old_schema || has_new_schema)
+            .then(|| Self { schema: old_name.to_owned(), is_kept: !has_new_schema })
     }
-    text + &statement[offset..]
+
+    fn format_replacement(&self, alias: &str, schema: &str) -> String {
+        if self.is_kept { format!("{alias}, {schema}") } else { schema.to_owned() }
+    }
+
+    /// `path` is a value of `search_path`.
+    pub fn expand_in_path(&self, path: &str) -> String {
+        let expand = |schema: &str| match schema.trim() {
+            alias if alias.trim_matches('"') == USER_ALIAS => schema
+                .replace(alias, &self.format_replacement(alias, &quote_identifier(&self.schema))),
+            _ => schema.to_owned(),
+        };
+        split_path(path).map(expand).collect::<Vec<_>>().join(",")
+    }
+
+    /// Changes the clause `SET search_path TO` of `CREATE FUNCTION`.
+    pub fn expand_in_function(&self, statement: &str) -> String {
+        let tokens: Vec<_> = Lexer::new(statement).flatten().collect();
+        let clause_index = tokens
+            .windows(3)
+            .position(|clause| &statement[clause[0].start..clause[2].end] == "SET search_path TO");
+        let schemas = clause_index.map_or(&[][..], |index| &tokens[index + 3..]).iter();
+        let (mut text, mut offset) = (String::new(), 0);
+        for token in schemas.take_while(|token| !matches!(token.kind, TokenKind::Word(_))) {
+            if token.kind == TokenKind::String(USER_ALIAS.into()) {
+                let alias = &statement[token.start..token.end];
+                text += &statement[offset..token.start];
+                text += &self.format_replacement(alias, &quote_literal(&self.schema));
+                offset = token.end;
+            }
+        }
+        text + &statement[offset..]
+    }
+}
+
+fn split_path(path: &str) -> impl Iterator<Item = &str> {
+    let mut is_quoted = false;
+    path.split(move |character| {
+        is_quoted ^= character == '"';
+        character == ',' && !is_quoted
+    })
+}
+
+/// Returns a value of `search_path` as the list of literals that `SET` takes.
+pub fn format_path_as_list(path: &str) -> String {
+    let unquote = |name: &str| match name.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'))
+    {
+        Some(content) => content.replace("\"\"", "\""),
+        None => name.to_ascii_lowercase(),
+    };
+    Vec::from_iter(split_path(path).map(|name| quote_literal(&unquote(name.trim())))).join(", ")
 }
 
 #[cfg(test)]
@@ -97,9 +134,11 @@ mod tests {
 
     #[test]
     fn expands_only_the_alias() {
-        let path = expand_user_in_path("\"$user\", \"a,$user,b\",$user", "A b");
+        let create_alias = |schema: &str| UserAlias { schema: schema.to_owned(), is_kept: false };
+        let path = create_alias("A b").expand_in_path("\"$user\", \"a,$user,b\",$user");
         assert_eq!(path, "\"A b\", \"a,$user,b\",\"A b\"");
-        let function = expand_user_in_function("SET search_path TO 'a', '$user' AS '$user'", "b");
+        let function =
+            create_alias("b").expand_in_function("SET search_path TO 'a', '$user' AS '$user'");
         assert_eq!(function, "SET search_path TO 'a', 'b' AS '$user'");
     }
 }

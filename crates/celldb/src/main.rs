@@ -25,6 +25,7 @@ mod remove;
 mod restore;
 mod sql_client;
 mod status;
+mod stored_settings;
 mod table;
 mod usage;
 

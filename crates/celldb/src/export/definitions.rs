@@ -9,7 +9,7 @@ use tokio_postgres::{Client, Row};
 use super::checks::adapt_checks;
 use super::settings::Settings;
 use super::{queries, query_catalog};
-use crate::definition_text::{expand_user_in_function, list_words};
+use crate::definition_text::list_words;
 
 /// A statement that creates the object `oid`.
 pub struct Definition {
@@ -21,6 +21,7 @@ pub struct Definition {
 pub struct Schema {
     pub before_data: Vec<String>,
     pub after_data: Vec<String>,
+    pub refreshes: Vec<String>,
 }
 
 pub async fn read_schema(client: &Client, settings: &Settings) -> anyhow::Result<Schema> {
@@ -35,11 +36,13 @@ pub async fn read_schema(client: &Client, settings: &Settings) -> anyhow::Result
     let mut indexes = read_definitions(client, queries::KEYS_AND_INDEXES, get_dependencies).await?;
     let mut checks = read_definitions(client, queries::CHECKS, get_dependencies).await?;
     let stubs = read_definitions(client, queries::STUBS, |row| Ok(row.try_get(2)?)).await?;
-    if let Some(user) = &settings.user_schema {
+    if let Some(alias) = &settings.user_alias {
         for Definition { statement, .. } in &mut code {
-            *statement = expand_user_in_function(statement, user);
+            *statement = alias.expand_in_function(statement);
         }
     }
+    let names = read_definitions(client, &[queries::CODE_NAMES], |_| Ok(Vec::new())).await?;
+    let refreshes = list_refreshes(client, &code, &names).await?;
     // The oldest unique index reports a row that violates several.
     indexes.sort_by_key(|index| index.oid);
     code.extend(indexes);
@@ -49,7 +52,6 @@ pub async fn read_schema(client: &Client, settings: &Settings) -> anyhow::Result
     let mut domain_checks: Vec<_> =
         checks.extract_if(.., |check| check.statement.starts_with("ALTER DOMAIN")).collect();
     if query_catalog(client, queries::OBJECT_NAME_COLUMNS).await?.is_empty() {
-        let names = read_definitions(client, &[queries::CODE_NAMES], |_| Ok(Vec::new())).await?;
         let required_oids = find_required_oids(&objects, &domain_checks, &code, &names);
         objects.extend(code.extract_if(.., |definition| required_oids.contains(&definition.oid)));
     } else {
@@ -62,7 +64,44 @@ pub async fn read_schema(client: &Client, settings: &Settings) -> anyhow::Result
         |checks: Vec<Definition>| checks.into_iter().map(|check| check.statement).collect();
     let after_data =
         [into_statements(domain_checks), sort_definitions(code, &stubs)?, into_statements(checks)];
-    Ok(Schema { before_data: sort_definitions(objects, &stubs)?, after_data: after_data.concat() })
+    let before_data = sort_definitions(objects, &stubs)?;
+    Ok(Schema { before_data, after_data: after_data.concat(), refreshes })
+}
+
+/// Refreshes each populated materialized view after those that it reads, which are emptied again if
+/// they are not populated.
+async fn list_refreshes(
+    client: &Client,
+    code: &[Definition],
+    names: &[Definition],
+) -> anyhow::Result<Vec<String>> {
+    let code: HashMap<_, _> = code.iter().map(|definition| (definition.oid, definition)).collect();
+    let mut views = HashMap::<Oid, (String, bool)>::new();
+    // A depth-first search. The flag says whether the object's inputs have been visited.
+    let mut stack = Vec::new();
+    for row in query_catalog(client, queries::REFRESH_TARGETS).await?.iter().rev() {
+        let (oid, is_populated) = (row.try_get(1)?, row.try_get(2)?);
+        views.insert(oid, (row.try_get(0)?, is_populated));
+        stack.extend(Some((oid, false)).filter(|_| is_populated));
+    }
+    let (mut visited_oids, mut refreshes, mut resets) = (HashSet::new(), Vec::new(), Vec::new());
+    while let Some((oid, has_visited_inputs)) = stack.pop() {
+        if has_visited_inputs {
+            let Some((name, is_populated)) = views.get(&oid) else { continue };
+            let statement = format!("REFRESH MATERIALIZED VIEW {name}");
+            resets.extend((!is_populated).then(|| format!("{statement} WITH NO DATA")));
+            refreshes.push(statement);
+        } else if let Some(definition) = code.get(&oid).filter(|_| visited_oids.insert(oid)) {
+            stack.push((oid, true));
+            stack.extend(definition.required_oids.iter().map(|&oid| (oid, false)));
+            if definition.statement.starts_with("CREATE OR REPLACE FUNCTION") {
+                let words = list_words(&definition.statement);
+                let named_objects = names.iter().filter(|name| words.contains(&name.statement));
+                stack.extend(named_objects.map(|name| (name.oid, false)));
+            }
+        }
+    }
+    Ok([refreshes, resets].concat())
 }
 
 /// Returns what `objects` and `checks` need among `code`. The body of a function has no

@@ -26,7 +26,7 @@ use crate::progress::ProgressReporter;
 /// Overrides the database's settings. The reader of standard output may stall for any time. The
 /// search path hides the tenant's functions, and makes the catalogs print names with their schemas.
 const BEGIN_SNAPSHOT: &str = "SET idle_in_transaction_session_timeout = 0;
-    SET statement_timeout = 0; SET TimeZone = 'UTC'; SET search_path = pg_catalog;
+    SET IntervalStyle = postgres; SET TimeZone = 'UTC'; SET search_path = pg_catalog;
     SET row_security = off; BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY";
 
 const DUMP_HEADER: &str =
@@ -43,19 +43,20 @@ const TRANSACTION_ID_WORDS: &[&str] = &["pg_current_xact_id", "txid_current", "x
 pub async fn run(config: &RegionConfig, name: &str) -> anyhow::Result<()> {
     let client = connect_as_operator(config, name).await?;
     let mut output = BufWriter::new(stdout());
-    write_dump(&client, &mut output).await.context("the dump is incomplete")?;
+    write_dump(&client, name, &mut output).await.context("the dump is incomplete")?;
     Ok(output.flush()?)
 }
 
-async fn write_dump(client: &Client, output: &mut impl Write) -> anyhow::Result<()> {
+async fn write_dump(client: &Client, name: &str, output: &mut impl Write) -> anyhow::Result<()> {
     client.batch_execute(BEGIN_SNAPSHOT).await?;
     check_views(client).await?;
     check_definitions(client).await?;
-    let mut settings = settings::read_settings(client).await?;
+    let mut settings = settings::read_settings(client, name).await?;
     let schema = definitions::read_schema(client, &settings).await?;
     let position_queries = generate_statements(client, &[queries::SEQUENCE_POSITIONS]).await?;
     let mut last_statements = generate_statements(client, queries::AFTER_DATA).await?;
-    insert_before_refreshes(&mut last_statements, list_access_statements(client).await?);
+    last_statements.extend(schema.refreshes);
+    insert_before_refreshes(&mut last_statements, list_access_statements(client, name).await?);
     let after_data = [
         generate_statements(client, &position_queries).await?,
         schema.after_data,
@@ -96,11 +97,11 @@ async fn write_dump(client: &Client, output: &mut impl Write) -> anyhow::Result<
     Ok(writeln!(output, "\n{end}\nCOMMIT;")?)
 }
 
-async fn list_access_statements(client: &Client) -> anyhow::Result<Vec<String>> {
+async fn list_access_statements(client: &Client, name: &str) -> anyhow::Result<Vec<String>> {
     let rows = client.query(ACCESS_STATEMENTS, &[]).await?;
     let format_row = |row: &Row| {
         let (kind, subject, statement) = (row.try_get(0)?, row.try_get(1)?, row.try_get(2)?);
-        Ok(AccessStatement { kind, subject, statement }.format_statement(true))
+        Ok(AccessStatement { kind, subject, statement }.format_statement(true, name))
     };
     rows.iter().map(format_row).collect()
 }

@@ -27,15 +27,26 @@ pub const CHECKS: &[&str] = &[DOMAIN_CHECKS, TABLE_CHECKS];
 pub const STUBS: &[&str] = &[FUNCTION_STUBS, VIEW_STUBS];
 
 /// Nothing depends on these statements.
-pub const AFTER_DATA: &[&str] =
-    &[SEQUENCE_OWNERS, DEFAULTS, PARTITIONS, FOREIGN_KEYS, TRIGGERS, INHERITED_TRIGGERS, REFRESHES];
+pub const AFTER_DATA: &[&str] = &[
+    SEQUENCE_OWNERS,
+    DEFAULTS,
+    PARTITIONS,
+    INVALID_INDEXES,
+    INVALID_INDEX_MEMBERS,
+    FOREIGN_KEYS,
+    TRIGGERS,
+    INHERITED_TRIGGERS,
+];
 
 pub const COMMENTS: &[&str] =
     &[SCHEMA_COMMENTS, RELATION_COMMENTS, CONSTRAINT_COMMENTS, TYPE_COMMENTS, CODE_COMMENTS];
 
-/// Has a row, with the name of the database's owner, if `"$user"` can name a schema.
-pub const USER_SCHEMA: &str = "
-    SELECT current_database()::text FROM schemas WHERE nspname <> 'public' LIMIT 1";
+/// Returns whether `"$user"` can name a schema, whether it does for a role that keeps its name in a
+/// copy, and whether it does for the read-only user.
+pub const USER_SCHEMAS: &str = "
+    SELECT EXISTS (SELECT FROM schemas WHERE nspname <> 'public'),
+        EXISTS (SELECT FROM schemas JOIN pg_catalog.pg_roles r ON rolname = nspname WHERE r.oid >= 16384),
+        EXISTS (SELECT FROM schemas WHERE nspname = current_database() || '_readonly')";
 
 /// Has a row if a stored value can name a view, a function or an index.
 pub const OBJECT_NAME_COLUMNS: &str = "
@@ -65,7 +76,7 @@ const EXTENSIONS: &str = "
 /// the view's OID.
 pub const DEPENDENCIES: &str = "
     SELECT objid, refobjid FROM pg_catalog.pg_depend
-    WHERE deptype <> 'a' AND (objid <> refobjid OR classid = 'pg_catalog.pg_proc'::regclass)
+    WHERE deptype IN ('n', 'i', 'e') AND (objid <> refobjid OR classid = 'pg_catalog.pg_proc'::regclass)
     UNION ALL
     SELECT objid, conindid FROM pg_catalog.pg_depend JOIN pg_catalog.pg_constraint k ON k.oid = refobjid
     WHERE classid = 'pg_catalog.pg_rewrite'::regclass
@@ -191,7 +202,8 @@ const SEQUENCE_OWNERS: &str = "
     JOIN relations s ON s.oid = objid
     JOIN relations t ON t.oid = refobjid
     JOIN pg_catalog.pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
-    WHERE deptype = 'a' ORDER BY s.relation_name";
+    WHERE deptype = 'a' AND s.relkind = 'S' AND classid = 'pg_catalog.pg_class'::regclass
+    ORDER BY s.relation_name";
 
 /// Only `ALTER SEQUENCE` can give the sequence another type than that of its column.
 const IDENTITIES: &str = r"
@@ -249,7 +261,7 @@ const KEYS: &str = "
     SELECT format('ALTER TABLE %s ADD CONSTRAINT %I %s',
         relation_name, conname, pg_get_constraintdef(k.oid)), conindid
     FROM pg_catalog.pg_constraint k JOIN relations c ON c.oid = conrelid
-    WHERE contype IN ('p', 'u', 'x')";
+    WHERE contype IN ('p', 'u', 'x') AND conindid IN (SELECT indexrelid FROM pg_catalog.pg_index WHERE indisvalid)";
 
 const TABLE_CHECKS: &str = "
     SELECT format('ALTER TABLE %s ADD CONSTRAINT %I %s',
@@ -264,9 +276,14 @@ const DOMAIN_CHECKS: &str = "
     ORDER BY type_name, conname";
 
 /// Returns the OID and the name of each validated check, a `FROM` item whose rows must satisfy it, its
-/// condition, and whether that calls a user's function.
+/// condition, and whether that calls a user's function. The check of a partitioned table has the rows
+/// of its partitions' checks.
 pub const CHECK_CONDITIONS: &str = "
-    SELECT k.oid, conname::text,
+    SELECT unnest(k.oid || ARRAY(
+            SELECT a.oid FROM pg_partition_ancestors(k.conrelid) JOIN pg_catalog.pg_constraint a
+                ON a.conrelid = relid AND a.conname = k.conname AND a.oid <> k.oid
+            WHERE relispartition AND a.contype = 'c' AND a.convalidated)),
+        conname::text,
         CASE WHEN column_name IS NULL THEN relation_name
             ELSE format('(SELECT %I AS value FROM %s) AS checked', column_name, relation_name) END,
         pg_get_expr(conbin, conrelid),
@@ -284,7 +301,22 @@ const INDEXES: &str = "
     SELECT pg_get_indexdef(indexrelid), indexrelid
     FROM pg_catalog.pg_index JOIN relations c ON c.oid = indrelid
     WHERE indexrelid NOT IN (SELECT conindid FROM pg_catalog.pg_constraint WHERE contype <> 'f')
+        AND indisvalid
     ORDER BY 1";
+
+/// Such an index of a partitioned table is missing on some partition, where `ATTACH PARTITION` would
+/// build it.
+const INVALID_INDEXES: &str = "
+    SELECT CASE WHEN k.oid IS NULL THEN pg_get_indexdef(indexrelid) ELSE format(
+        'ALTER TABLE ONLY %s ADD CONSTRAINT %I %s', relation_name, conname, pg_get_constraintdef(k.oid)) END
+    FROM pg_catalog.pg_index JOIN relations c ON c.oid = indrelid
+    LEFT JOIN pg_catalog.pg_constraint k ON conindid = indexrelid AND contype <> 'f'
+    WHERE NOT indisvalid AND relkind = 'p' ORDER BY indexrelid";
+
+const INVALID_INDEX_MEMBERS: &str = "
+    SELECT format('ALTER INDEX %s ATTACH PARTITION %s', p.relation_name, c.relation_name)
+    FROM pg_catalog.pg_inherits JOIN pg_catalog.pg_index ON indexrelid = inhparent AND NOT indisvalid
+    JOIN relations c ON c.oid = inhrelid JOIN relations p ON p.oid = inhparent ORDER BY c.oid";
 
 /// The actions of foreign keys run in the order of their creation. A partitioned table adopts the
 /// keys of its partitions, which therefore come first.
@@ -311,9 +343,9 @@ const MATERIALIZED_VIEWS: &str = r"
     FROM relations c
     WHERE relkind = 'm' ORDER BY c.oid";
 
-const REFRESHES: &str = "
-    SELECT format('REFRESH MATERIALIZED VIEW %s', relation_name)
-    FROM relations WHERE relkind = 'm' AND relispopulated ORDER BY oid";
+/// Returns the name and the OID of each materialized view, and whether it is populated.
+pub const REFRESH_TARGETS: &str = "
+    SELECT relation_name, oid, relispopulated FROM relations WHERE relkind = 'm' ORDER BY oid";
 
 const VIEW_STUBS: &str = concat!(
     "SELECT format('CREATE VIEW %s AS SELECT %s', relation_name, outputs), c.oid, ",

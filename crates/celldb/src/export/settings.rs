@@ -2,11 +2,16 @@
 
 use std::collections::BTreeMap;
 
+use anyhow::Context;
 use celldb_sql_types::quote_literal;
 use tokio_postgres::Client;
 
-use super::{generate_statements, queries};
-use crate::definition_text::expand_user_in_path;
+use super::{queries, query_catalog};
+use crate::access_statements::format_reader_name;
+use crate::definition_text::UserAlias;
+use crate::stored_settings::{
+    DEFAULT_SEARCH_PATH, OWNER_NAME, format_alias_expansion, format_stored_setting,
+};
 
 const CASE_MAPPING_SETTING: &str = "celldb.case_mapping";
 const TRANSACTION_ID_SETTING: &str = "celldb.transaction_id_offset";
@@ -14,7 +19,6 @@ const TRANSACTION_ID_SETTING: &str = "celldb.transaction_id_offset";
 /// The defaults that PostgreSQL may not share.
 const DEFAULTS: [(&str, &str); 2] =
     [("default_transaction_isolation", "serializable"), ("timezone", "UTC")];
-const DEFAULT_SEARCH_PATH: &str = "\"$user\", public";
 
 /// PostgreSQL fixes the case mapping when it creates a database, so there it can only be checked.
 const REQUIRE_UNICODE: &str = "DO $$ BEGIN
@@ -27,45 +31,81 @@ END $$";
 
 pub struct Settings {
     /// What `"$user"` stands for, if the role that loads the dump could change its meaning.
-    pub user_schema: Option<String>,
+    pub user_alias: Option<UserAlias>,
     /// The settings under which checks are evaluated, for the transaction that loads the dump.
     pub load_settings: Vec<String>,
     pub before_schema: Vec<String>,
-    /// These also change the loading transaction, so they come last.
+    /// These may name roles.
     pub after_schema: Vec<String>,
     transaction_id_offset: Option<String>,
 }
 
-pub async fn read_settings(client: &Client) -> anyhow::Result<Settings> {
-    let query = "SELECT unnest(setconfig) FROM pg_db_role_setting";
-    let assignments = generate_statements(client, &[query]).await?;
-    let stored_values = assignments.iter().filter_map(|assignment| assignment.split_once('='));
-    let mut values: BTreeMap<_, _> = (DEFAULTS.into_iter().chain(stored_values))
-        .map(|(name, value)| (name.to_ascii_lowercase(), value.to_owned()))
-        .collect();
+type Values = BTreeMap<String, String>;
+
+/// Returns the stored settings of the role `role_name`, or those of the database if that is empty.
+async fn read_values(client: &Client, role_name: &str) -> anyhow::Result<Values> {
+    let query =
+        "SELECT unnest(setconfig) FROM pg_db_role_setting LEFT JOIN pg_roles r ON r.oid = setrole
+        WHERE CASE setrole WHEN 0 THEN '' ELSE rolname::text END = $1";
+    let mut values = Values::new();
+    for row in client.query(query, &[&role_name]).await? {
+        let assignment = row.try_get::<_, &str>(0)?.split_once('=');
+        values
+            .extend(assignment.map(|(name, value)| (name.to_ascii_lowercase(), value.to_owned())));
+    }
     // Earlier releases stored these, but they have never had an effect.
     values.retain(|name, _| !name.starts_with("plpgsql."));
+    Ok(values)
+}
 
-    let user_schema = generate_statements(client, &[queries::USER_SCHEMA]).await?.pop();
-    let mut path = values.get("search_path").map_or(DEFAULT_SEARCH_PATH, String::as_str).to_owned();
-    if let Some(user) = &user_schema {
-        path = expand_user_in_path(&path, user);
-        values.insert("search_path".to_owned(), path.clone());
-    }
+/// `name` is that of the database and of its owner. The access statements have other roles' settings.
+pub async fn read_settings(client: &Client, name: &str) -> anyhow::Result<Settings> {
+    let mut values =
+        Values::from(DEFAULTS.map(|(name, value)| (name.to_owned(), value.to_owned())));
+    values.extend(read_values(client, "").await?);
     let is_unicode = values.remove(CASE_MAPPING_SETTING).is_some_and(|value| value == "unicode");
     let transaction_id_offset = values.remove(TRANSACTION_ID_SETTING);
+    let reader_name = format!("{name}_readonly");
+    let (owner_values, reader_values) =
+        (read_values(client, name).await?, read_values(client, &reader_name).await?);
+    let get_path = |role_values: &Values| {
+        let path = role_values.get("search_path").or(values.get("search_path"));
+        path.map_or(DEFAULT_SEARCH_PATH, String::as_str).to_owned()
+    };
+
+    let mut after_schema = Vec::new();
+    for (role_name, values) in [(None, &values), (Some(OWNER_NAME), &owner_values)] {
+        let format_setting =
+            |(name, value): (&String, &String)| format_stored_setting(role_name, name, value);
+        after_schema.extend(values.iter().map(format_setting));
+    }
+    let row =
+        query_catalog(client, queries::USER_SCHEMAS).await?.pop().context("expected a row")?;
+    let (has_schemas, is_kept, has_reader_schema) =
+        (row.try_get(0)?, row.try_get(1)?, row.try_get(2)?);
+    if has_schemas {
+        after_schema.push(format_alias_expansion(OWNER_NAME, name, &get_path(&owner_values)));
+    }
+    if has_reader_schema {
+        let path = get_path(&reader_values);
+        after_schema.push(format_alias_expansion(&format_reader_name(name), &reader_name, &path));
+    }
+    after_schema.retain(|statement| !statement.is_empty());
 
     // The dump qualifies the user's objects, so only the bodies of functions need `path`.
+    let create_alias = |is_kept| UserAlias { schema: name.to_owned(), is_kept };
+    let path = create_alias(false).expand_in_path(&get_path(&owner_values));
     let path = if path.trim().is_empty() { "\"\"" } else { &path };
+    values.extend(owner_values);
     let load_settings = (values.iter())
         .filter(|(name, _)| name.contains('.') || ["intervalstyle", "timezone"].contains(&&***name))
         .map(|(name, value)| format_local_assignment(name, value))
         .chain([format_local_assignment("search_path", &format!("pg_catalog, {path}"))]);
     Ok(Settings {
-        user_schema,
+        user_alias: has_schemas.then(|| create_alias(is_kept)),
         load_settings: load_settings.collect(),
         before_schema: is_unicode.then(|| REQUIRE_UNICODE.to_owned()).into_iter().collect(),
-        after_schema: values.iter().map(|(name, value)| format_assignment(name, value)).collect(),
+        after_schema,
         transaction_id_offset,
     })
 }
@@ -89,13 +129,4 @@ impl Settings {
 /// Unlike `SET`, `set_config` takes a list in the form in which it is stored.
 fn format_local_assignment(name: &str, value: &str) -> String {
     format!("SELECT pg_catalog.set_config({}, {}, true)", quote_literal(name), quote_literal(value))
-}
-
-fn format_assignment(name: &str, value: &str) -> String {
-    let body = format!(
-        "BEGIN EXECUTE pg_catalog.format('ALTER DATABASE %I SET %I FROM CURRENT', \
-         pg_catalog.current_database(), {}); END",
-        quote_literal(name)
-    );
-    format!("{};\nDO {}", format_local_assignment(name, value), quote_literal(&body))
 }

@@ -160,8 +160,8 @@ async fn copy_database(
         Script::parse(&source.dump_section(&snapshot.id, "pre-data").await?, obstacles)?;
     let mut after_data =
         Script::parse(&source.dump_section(&snapshot.id, "post-data").await?, obstacles)?;
-    if let Some(user) = settings.get_user_schema() {
-        before_data.expand_user_alias(user);
+    if let Some(alias) = settings.get_user_alias() {
+        before_data.expand_user_alias(&alias);
     }
 
     let mut differences = settings.apply_to(target).await?;
@@ -185,6 +185,7 @@ async fn copy_database(
         return Ok(());
     }
 
+    target.batch_execute(&settings.format_alias_expansion()).await?;
     target.batch_execute(&load_settings).await?;
     let digests = snapshot.copy_tables(source, target).await?;
     snapshot.copy_sequences(source, target).await?;

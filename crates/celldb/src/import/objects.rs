@@ -12,13 +12,14 @@ const OMITTED_OBJECTS: &str = include_str!("omitted_objects.sql");
 const PRIVILEGES: &str = include_str!("privileges.sql");
 
 /// The summaries of the names that those two queries return.
-const DIFFERENCES: [(&str, &str); 8] = [
+const DIFFERENCES: [(&str, &str); 9] = [
     ("disabled_constraints", "the source has disabled the triggers of these, and celldb cannot"),
     ("invalid_indexes", "these invalid indexes reject duplicates, and are not copied"),
     ("public_schema", "the source has dropped or renamed this schema, and celldb cannot"),
     ("large_objects", "large objects are not copied"),
     ("system_schema_objects", "these are in pg_catalog or information_schema, and are not copied"),
     ("omitted_settings", "these settings of the database or of the role are not copied"),
+    ("unpopulated_views", "these read an unpopulated materialized view, and will be unpopulated"),
     ("subscriptions", "these are not copied, so their tables receive no more rows"),
     ("privileges", "the copy's URL has every privilege, but in the source"),
 ];
@@ -52,7 +53,8 @@ pub async fn list_omitted_objects(source: &mut Source) -> anyhow::Result<Vec<Dif
 /// Names the functions whose statements [`check_definitions`] cannot see.
 pub fn list_dynamic_functions(before_data: &Script) -> Option<Difference> {
     let functions = before_data.find_statements(|statement| {
-        statement.starts_with("CREATE FUNCTION") && has_any_word(statement, &["execute"])
+        ["CREATE FUNCTION", "CREATE PROCEDURE"].iter().any(|start| statement.starts_with(start))
+            && has_any_word(statement, &["execute"])
     });
     let summary = "the statements that these build for EXECUTE are not checked";
     describe_list("dynamic_sql", summary, functions).map(Difference::into_note)

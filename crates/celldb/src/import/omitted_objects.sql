@@ -26,8 +26,17 @@ SELECT DISTINCT 'omitted_settings', assignment FROM pg_db_role_setting, unnest(s
 WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
     AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
     AND assignment !~* '^client_encoding=(utf-?8|unicode)$'
-    AND split_part(assignment, '=', 1) IN ('application_name', 'backslash_quote',
-        'check_function_bodies', 'client_encoding', 'default_transaction_deferrable')
+    AND (split_part(assignment, '=', 1) IN ('application_name', 'backslash_quote', 'check_function_bodies',
+            'client_encoding', 'default_transaction_deferrable', 'gin_fuzzy_search_limit', 'row_security')
+        OR setrole = 0 AND starts_with(assignment, 'role='))
+UNION ALL
+-- pg_dump refreshes no materialized view that reads an unpopulated one.
+SELECT 'unpopulated_views', oid::regclass::text FROM pg_class WHERE relkind = 'm' AND relispopulated AND oid IN (
+    WITH RECURSIVE readers (oid) AS (
+        SELECT oid FROM pg_class WHERE relkind = 'm' AND NOT relispopulated
+        UNION SELECT ev_class FROM readers, pg_depend JOIN pg_rewrite r ON r.oid = objid
+        WHERE (classid, refclassid, refobjid) = ('pg_rewrite'::regclass, 'pg_class'::regclass, readers.oid)
+    ) TABLE readers)
 UNION ALL
 SELECT 'publications', quote_ident(pubname) FROM pg_publication WHERE pubname !~ '^celldb_import_'
 UNION ALL

@@ -12,7 +12,7 @@ use tokio_postgres::Client;
 use super::differences::{Difference, Obstacles, describe_list};
 use super::source::Source;
 use crate::access_statements::{ACCESS_STATEMENTS, AccessStatement, insert_before_refreshes};
-use crate::definition_text::expand_user_in_function;
+use crate::definition_text::UserAlias;
 use crate::progress::ProgressReporter;
 
 const ENTRY_SEPARATOR: &str = "\n--\n-- Name: ";
@@ -95,14 +95,14 @@ impl Script {
         Ok(Self { statements, collations })
     }
 
-    pub fn expand_user_alias(&mut self, user: &str) {
+    pub fn expand_user_alias(&mut self, alias: &UserAlias) {
         for statement in &mut self.statements {
-            *statement = expand_user_in_function(statement, user);
+            *statement = alias.expand_in_function(statement);
         }
     }
 
     /// Adds the roles, owners and privileges of the source, and replaces the policies of the dump,
-    /// in which the copy's owner has another name. Returns notes on what the roles lose.
+    /// in which the copy's owner has another name. Returns what the roles lose.
     pub async fn add_access_statements(
         &mut self,
         source: &mut Source,
@@ -113,16 +113,21 @@ impl Script {
             row.kind == "setting" && !name.contains('.') && !ROLE_SETTINGS.contains(&&*name)
         };
         let settings = rows.extract_if(.., is_unsupported).map(|row| row.statement).collect();
+        let members = rows.extract_if(.., |row| row.kind == "owner_membership");
+        let members = members.map(|row| row.subject).collect();
+        let source_name = source.run_statements("SELECT current_database()").await?;
         let roles =
             rows.iter().filter(|row| row.kind == "role").map(|row| row.subject.clone()).collect();
         self.statements.retain(|statement| !statement.starts_with("CREATE POLICY "));
-        let statements = rows.iter().map(|row| row.format_statement(false));
+        let statements = rows.iter().map(|row| row.format_statement(false, &source_name));
         insert_before_refreshes(&mut self.statements, statements);
         let notes = [
             describe_list("roles", "these are copied without their passwords", roles),
             describe_list("omitted_role_settings", "these are not copied", settings),
         ];
-        Ok(notes.into_iter().flatten().map(Difference::into_note).collect())
+        let summary = "these lose their membership in the URL's role or in a superuser";
+        let memberships = describe_list("owner_memberships", summary, members);
+        Ok(notes.into_iter().flatten().map(Difference::into_note).chain(memberships).collect())
     }
 
     /// Unique indexes are checked, and the actions of foreign keys run, in the order of their

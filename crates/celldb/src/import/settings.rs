@@ -9,7 +9,8 @@ use tokio_postgres::error::SqlState;
 use super::differences::{Difference, describe_list};
 use super::schema::{CollateClause, Script};
 use super::source::Source;
-use crate::definition_text::{DATABASE_WORDS, ROLE_WORDS, expand_user_in_path, has_any_word};
+use crate::definition_text::{DATABASE_WORDS, ROLE_WORDS, UserAlias, has_any_word};
+use crate::stored_settings::{OWNER_NAME, format_alias_expansion, format_stored_setting};
 
 /// Later queries must not resolve names in a schema that the source's users can write to.
 const SECURE_SEARCH_PATH: &str = "SHOW search_path; SET search_path = pg_catalog";
@@ -44,6 +45,10 @@ struct Setting {
     is_default: bool,
     /// Other roles that set their own value, and that value.
     role_values: Vec<(String, String)>,
+    /// It is an application's own setting, and `value` is that of the URL's role alone.
+    is_for_role: bool,
+    /// The stored value for all roles.
+    database_value: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -86,26 +91,35 @@ impl SourceSettings {
         };
         let target_name = target_name.to_owned();
         let mut result = Self { settings, locale, names, target_name, shadowing_objects };
-        let expanded_path =
-            result.get_user_schema().map(|user| expand_user_in_path(&search_path, user));
         if let Some(setting) = result.settings.iter_mut().find(|other| other.name == "search_path")
         {
-            setting.value = expanded_path.unwrap_or(search_path);
+            setting.value = search_path;
         }
         Ok(result)
     }
 
-    /// Returns the source's role, if `"$user"` would name another schema in the copy.
-    pub fn get_user_schema(&self) -> Option<&str> {
+    /// Returns `None` unless `"$user"` would name another schema in the copy.
+    pub fn get_user_alias(&self) -> Option<UserAlias> {
         let Self { names: Names { role, schemas, .. }, target_name, .. } = self;
-        (role != target_name && (schemas.contains(role) || schemas.contains(target_name)))
-            .then_some(role)
+        UserAlias::for_new_owner(role, schemas.contains(role), schemas.contains(target_name))
+            .filter(|_| role != target_name)
+    }
+
+    /// Returns the statement that gives the copy's owner the search path of the URL's role.
+    pub fn format_alias_expansion(&self) -> String {
+        let paths = self.settings.iter().filter(|setting| setting.name == "search_path");
+        paths
+            .map(|path| format_alias_expansion(OWNER_NAME, &self.names.role, &path.value))
+            .collect()
     }
 
     /// Returns a text that changes with any value that [`Self::apply_to`] stores.
     pub fn format_copied_values(&self) -> String {
         let settings = self.settings.iter().filter(|setting| !setting.is_default);
-        settings.map(|Setting { name, value, .. }| format!("{name}={value:?};")).collect()
+        let format_setting = |Setting { name, value, is_for_role, database_value, .. }: &_| {
+            format!("{:?}", (name, value, is_for_role, database_value))
+        };
+        settings.map(format_setting).collect()
     }
 
     /// Returns statements that give a session the settings which checks and functions can read,
@@ -117,7 +131,11 @@ impl SourceSettings {
                 && differences.iter().all(|difference| difference.name != *name)
         };
         let assignments = self.settings.iter().filter(is_selected).map(|setting| {
-            let (name, value) = (quote_literal(&setting.name), quote_literal(&setting.value));
+            let value = match self.get_user_alias().filter(|_| setting.name == "search_path") {
+                Some(alias) => alias.expand_in_path(&setting.value),
+                None => setting.value.clone(),
+            };
+            let (name, value) = (quote_literal(&setting.name), quote_literal(&value));
             format!("SELECT pg_catalog.set_config({name}, {value}, false);")
         });
         assignments.collect()
@@ -153,16 +171,16 @@ impl SourceSettings {
             "search_path prefers these to built-in objects, and celldb searches pg_catalog first",
             self.shadowing_objects.iter().map(|object| object.description.clone()).collect(),
         ));
-        for Setting { name, value, .. } in
+        for Setting { name, value, is_for_role, database_value, .. } in
             self.settings.iter().filter(|setting| !setting.is_default)
         {
-            // Unlike SET, set_config takes a list in the form that SHOW prints.
-            let statements = format!(
-                "SELECT set_config({}, {}, true); {command} {} FROM CURRENT",
-                quote_literal(name),
-                quote_literal(value),
-                quote_identifier(name)
-            );
+            let (role_value, database_value) = match is_for_role {
+                true => (Some(value), database_value.as_ref()),
+                false => (None, Some(value)),
+            };
+            let statements = [(Some(OWNER_NAME), role_value), (None, database_value)]
+                .map(|(role, value)| value.map(|value| format_stored_setting(role, name, value)));
+            let statements = Vec::from_iter(statements.into_iter().flatten()).join(";");
             match target.batch_execute(&statements).await {
                 // The value of an application's own setting may be a secret.
                 Ok(()) => eprintln!("setting {name}"),

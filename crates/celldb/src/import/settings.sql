@@ -35,5 +35,10 @@ SELECT name, coalesce(current_setting(name, true), '') AS value, is_default, ARR
     UNION ALL
     -- This role's own value hides the one that the others get.
     SELECT jsonb_build_array('all other roles', '') WHERE source IN ('user', 'database user')
-) AS role_values
+) AS role_values,
+    source IS NULL AND name IN (
+        SELECT name FROM assignments WHERE setrole = (SELECT oid FROM pg_roles WHERE rolname = session_user)
+    ) AS is_for_role,
+    (SELECT value FROM assignments WHERE assignments.name = settings.name AND setrole = 0
+        ORDER BY setdatabase DESC LIMIT 1) AS database_value
 FROM settings ORDER BY name

@@ -2,23 +2,34 @@
 //! it another owner.
 
 use celldb_config::RegionConfig;
+use celldb_sql_types::quote_literal;
 
-use crate::definition_text::{expand_user_in_function, expand_user_in_path};
+use crate::definition_text::UserAlias;
 use crate::sql_client::connect_to_database;
+use crate::stored_settings::{DEFAULT_SEARCH_PATH, format_alias_expansion};
 
-/// Overrides the database's settings.
-const PREPARE_SESSION: &str = "SET statement_timeout = 0; SET lock_timeout = 0;
-    SET idle_in_transaction_session_timeout = 0; SET default_transaction_read_only = off;
-    SET check_function_bodies = off; SET search_path = pg_catalog";
-const HAS_USER_SCHEMA: &str =
-    "SELECT count(*) > 0 FROM pg_namespace WHERE nspname::text IN ($1, $2)";
+const PREPARE_SESSION: &str = "SET check_function_bodies = off; SET search_path = pg_catalog";
+const HAS_SCHEMAS: &str =
+    "SELECT bool_or(nspname::text = $1), bool_or(nspname::text = $2) FROM pg_namespace";
 const LIST_FUNCTIONS: &str = "
     SELECT pg_get_functiondef(p.oid) FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
-    WHERE strpos(proconfig::text, '$user') > 0 AND nspname !~ '^pg_'";
-const STORE_DEFAULT_PATH: &str = "DO $$ BEGIN
-    EXECUTE format('ALTER DATABASE %I SET search_path FROM CURRENT', current_database()); END $$";
+    WHERE strpos(proconfig::text, '$user') > 0 AND nspname !~ '^pg_'
+        AND (NOT prosecdef OR pg_get_userbyid(proowner) = session_user)";
+/// Returns the new and the old name of each renamed role, and its stored search path. A role that had
+/// the copy's name has its OID as a suffix.
+const LIST_RENAMED_ROLES: &str = "
+    SELECT rolname::text, old_name, (
+        SELECT substr(assignment, strpos(assignment, '=') + 1)
+        FROM pg_db_role_setting, unnest(setconfig) assignment
+        WHERE setrole IN (0, r.oid) AND starts_with(assignment, 'search_path=')
+        ORDER BY setrole DESC LIMIT 1)
+    FROM pg_roles r, (VALUES (''), ('_readonly')) AS users (suffix), LATERAL (VALUES
+        ($2::text || suffix, $1::text || suffix), (left($2 || suffix, 40) || '_' || r.oid, $2 || suffix)
+    ) AS names (new_name, old_name)
+    WHERE rolname::text = new_name";
 
-/// Replaces the alias by `source_name` in the database `name` at `url`, if either is a schema.
+/// Makes the alias stand for the schemas that it named before the database at `url` was renamed from
+/// `source_name` to `name`.
 pub async fn replace_user_alias(
     config: &RegionConfig,
     url: &str,
@@ -29,18 +40,17 @@ pub async fn replace_user_alias(
         return Ok(());
     }
     let client = connect_to_database(config, url).await?;
-    let default_path: String = client.query_one("SHOW search_path", &[]).await?.get(0);
     client.batch_execute(PREPARE_SESSION).await?;
-    if !client.query_one(HAS_USER_SCHEMA, &[&source_name, &name]).await?.get::<_, bool>(0) {
-        return Ok(());
+    let row = client.query_one(HAS_SCHEMAS, &[&source_name, &name]).await?;
+    if let Some(alias) = UserAlias::for_new_owner(source_name, row.get(0), row.get(1)) {
+        for row in client.query(LIST_FUNCTIONS, &[]).await? {
+            client.batch_execute(&alias.expand_in_function(row.get(0))).await?;
+        }
     }
-    for row in client.query(LIST_FUNCTIONS, &[]).await? {
-        client.batch_execute(&expand_user_in_function(row.get(0), source_name)).await?;
-    }
-    let path = expand_user_in_path(&default_path, source_name);
-    if path != default_path {
-        client.execute("SELECT set_config('search_path', $1, false)", &[&path]).await?;
-        client.batch_execute(STORE_DEFAULT_PATH).await?;
+    for row in client.query(LIST_RENAMED_ROLES, &[&source_name, &name]).await? {
+        let role_name = format!("{}::text", quote_literal(row.get(0)));
+        let path = row.get::<_, Option<&str>>(2).unwrap_or(DEFAULT_SEARCH_PATH);
+        client.batch_execute(&format_alias_expansion(&role_name, row.get(1), path)).await?;
     }
     Ok(())
 }
