@@ -31,8 +31,8 @@ NOTES = """CREATE EXTENSION citext; CREATE TABLE labels (label citext); INSERT I
 CITEXT_TESTS = """label = 'secret', 'secret' <> label, label LIKE 's' || '%', label NOT LIKE 's%' ESCAPE '!',
     label ~ '^s', label IN ('secret', 'a'), label NOT IN ('secret'), label IN (TABLE labels),
     label NOT IN (TABLE labels), label = ANY ('{{secret}}'), label BETWEEN 'r' AND 't' AND true,
-    label IS DISTINCT FROM 'secret', label = 'secret'::text, (label, 1) = ('secret', 1),
-    CASE label WHEN 'secret' THEN 1 END, nullif(label, 'secret')"""
+    label IS DISTINCT FROM 'secret', label = 'secret'::text, label SIMILAR TO 's%',
+    CASE label WHEN 'secret' THEN 1 WHEN 'open' THEN 2 END, label NOT LIKE ALL ('{{s%}}')"""
 
 
 @dataclass(frozen=True)

@@ -138,6 +138,47 @@ def restore_archives(servers: Servers, url: str) -> str:
     return description
 
 
+def list_archive_dependencies(servers: Servers, url: str) -> str:
+    """Describes what each entry of an archive waits for in `pg_restore --jobs`, directly or not."""
+    for file_name in ("payments_schema.sql", "export_cases.sql", "dependency_cases.sql"):
+        servers.run_psql(url, (DIRECTORY / file_name).read_text())
+    with tempfile.TemporaryDirectory() as directory:
+        archive = Path(directory, "archive")
+        run_command(servers.postgres_bin / "pg_dump", "--format=custom", "--file", archive, url)
+        listing = run_command(servers.postgres_bin / "pg_restore", "--list", "--verbose", archive)
+    entries = re.findall(r"^(\d+); \d+ \d+ (.*) \S*(?:\n;\s+depends on: (.*))?$", listing, re.MULTILINE)
+    names = {number: name for number, name, _ in entries}
+    inputs = {number: set(numbers.split()) & names.keys() for number, _, numbers in entries}
+
+    def list_inputs(number: str) -> set[str]:
+        return inputs[number].union(*map(list_inputs, inputs[number]))
+
+    # The entries that precede the rows run in one session, and in the order of the archive.
+    is_parallel = re.compile(r"(FK |CHECK )?CONSTRAINT|INDEX|TRIGGER|POLICY|ROW|MATERIALIZED VIEW DATA|PUBLICATION")
+    is_table = re.compile(r"TABLE (?!DATA|ATTACH)|MATERIALIZED VIEW")
+    lines = (
+        f"{name} follows {names[other]}"
+        for number, name in names.items()
+        for other in list_inputs(number)
+        if is_parallel.match(name) and (is_parallel.match(names[other]) or is_table.match(names[other]))
+    )
+    return "\n".join(sorted(lines))
+
+
+def print_time_constants(servers: Servers, url: str) -> str:
+    """ActiveRecord sets this style, and reads a default in another as null."""
+    script = """CREATE TABLE plans (term interval DEFAULT 'P30D' CHECK (term < '1 year'),
+            terms interval[] DEFAULT '{1 hour}', due timestamptz(3) DEFAULT '2030-01-01 00:00+02',
+            deadline timestamptz DEFAULT now() + interval '1 day', note text DEFAULT '30 days');
+        CREATE INDEX ON plans (term) WHERE due > '2030-01-01 00:00+00';
+        SET intervalstyle = iso_8601; SET timezone = 'Asia/Tokyo';
+        SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef ORDER BY adnum;
+        SELECT column_default FROM information_schema.columns WHERE table_name = 'plans' ORDER BY ordinal_position;
+        SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'plans'::regclass;
+        SELECT pg_get_indexdef('plans_term_idx'::regclass)"""
+    return servers.run_psql(url, script)
+
+
 def run_sqlalchemy(_: Servers, url: str) -> str:
     return run_command(sys.executable, DIRECTORY / "sqlalchemy_application.py", url)
 
@@ -190,6 +231,8 @@ def main() -> int:
         export_stateful_checks,
         run_pg_dump,
         restore_archives,
+        list_archive_dependencies,
+        print_time_constants,
     )
     results = [compare_outputs(servers, scenario) for scenario in scenarios]
     return 0 if all(results) else 1

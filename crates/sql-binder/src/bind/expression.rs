@@ -17,6 +17,11 @@ impl Binder<'_> {
         self.descend(|binder| binder.bind_syntax(&expr.kind, expr.position))
             .and_then(|bound| self.check_case_mapping(&expr.kind).map(|()| bound))
             .and_then(|bound| self.check_row_identifier_use(&bound).map(|()| bound))
+            .inspect(|bound| {
+                if let Some(uses) = &mut self.findings.usage.citext_uses {
+                    uses.record_expression(expr, bound.data_type);
+                }
+            })
             .locate(expr.position)
     }
 
@@ -206,6 +211,11 @@ impl Binder<'_> {
         self.subquery_depth += 1;
         let result = self.bind_typed_query(query);
         self.subquery_depth -= 1;
+        if let (Some(uses), Ok([column])) =
+            (&mut self.findings.usage.citext_uses, result.as_ref().map(|bound| &bound.columns[..]))
+        {
+            uses.record_query(query, column.data_type);
+        }
         result
     }
 

@@ -5,6 +5,7 @@ mod aggregate;
 mod bit_string;
 mod call;
 mod call_probe;
+mod citext_use;
 mod coercion;
 mod collation;
 mod common_table;
@@ -190,6 +191,8 @@ pub struct Usage {
     pub names: Option<BTreeMap<u32, NameUse>>,
     /// Recorded only if `names` is.
     pub relation_references: Vec<RelationReference>,
+    /// Recorded only if it is not `None`.
+    pub citext_uses: Option<Box<citext_use::CitextUses>>,
     /// Present while a definition is bound for the first time.
     recording: Option<Box<Recording>>,
 }

@@ -25,6 +25,8 @@ pub struct QualifiedColumn {
     pub name: String,
     /// The name, with its qualifier if it has one, does not identify the column.
     pub is_ambiguous: bool,
+    /// It belongs to the first `FROM` item of the outermost query.
+    pub is_in_first_range: bool,
 }
 
 /// A use of a `FROM` item without an alias, as a qualifier, as a whole row or in `FOR UPDATE OF`.
@@ -35,6 +37,8 @@ pub struct RelationReference {
     pub position: Position,
     /// Without its schema, the name would refer to another `FROM` item.
     pub is_shadowed: bool,
+    /// It refers to the first `FROM` item of the outermost query.
+    pub is_first_range: bool,
     pub kind: ReferenceKind,
     /// The name of the `FROM` item.
     pub range_name: String,
@@ -66,10 +70,17 @@ impl Binder<'_> {
             relation_id,
             position: name.position,
             is_shadowed,
+            is_first_range: self
+                .find_first_range()
+                .is_some_and(|first| first.source == range.source),
             kind,
             range_name: name.name.clone(),
         };
         self.findings.usage.relation_references.push(reference);
+    }
+
+    fn find_first_range(&self) -> Option<&Range> {
+        self.scopes.iter().flat_map(Scope::get_ranges).next()
     }
 
     /// Records that the references from `start_index` on are in an output with the implicit `name`.
@@ -111,6 +122,7 @@ impl Binder<'_> {
             range_name: range.map(|range| range.name.clone()),
             relation_id: range.and_then(Range::find_unaliased_relation),
             name: column.name.clone(),
+            is_in_first_range: self.find_first_range().as_ref().is_some_and(has_column),
             is_ambiguous: match range {
                 Some(range) => find_column(range.columns.iter(), &column.name).is_err(),
                 None => self.find_visible_column(&column.name).is_err(),

@@ -6,11 +6,13 @@ use std::sync::Arc;
 use celldb_sql_catalog::{Catalog, Object, StoredExpr, Table};
 use celldb_sql_parser::ast::{self, ExprKind};
 use celldb_sql_parser::parse_expression;
-use celldb_sql_types::{SqlResult, select_common_type};
+use celldb_sql_types::{NO_TYPMOD, SqlResult, select_common_type};
 
 use super::bound_text::BoundText;
 use super::canonical::{create_cast, create_type_name};
+use super::citext::{are_citext_operators_hidden, format_null_row, qualify_in_expression};
 use super::{Style, format_expression};
+use crate::bind::Parameters;
 use crate::schema_support::bind_table_expression;
 
 /// The printed forms of a stored expression.
@@ -22,6 +24,9 @@ pub trait PrintStoredExpr: Sized {
     fn create_syntax(&self, catalog: &Catalog) -> SqlResult<ast::Expr>;
 
     fn format_in_style(&self, catalog: &Catalog, style: Style) -> SqlResult<String>;
+
+    /// Like [`Self::format_explicit`], with the schemas that PostgreSQL needs for operators.
+    fn format_for_dump(&self, catalog: &Catalog) -> SqlResult<String>;
 
     /// `catalog` must have the default search path, so that the number of tokens stays the same.
     fn update_names(&self, catalog: &Catalog) -> SqlResult<Self>;
@@ -48,11 +53,12 @@ impl PrintStoredExpr for StoredExpr {
     }
 
     fn format_in_style(&self, catalog: &Catalog, style: Style) -> SqlResult<String> {
-        let mut expr = parse_expression(&self.format_explicit(catalog)?)?;
-        if catalog.find_citext_type().is_some() && !catalog.get_extension_qualifier().is_empty() {
-            qualify_citext_operators(&mut expr, &find_scope(self, catalog), catalog);
-        }
-        format_expression(&expr, style)
+        let expr = parse_expression(&self.format_explicit(catalog)?)?;
+        qualify_citext_operators(format_expression(&expr, style)?, self, catalog)
+    }
+
+    fn format_for_dump(&self, catalog: &Catalog) -> SqlResult<String> {
+        qualify_citext_operators(self.format_explicit(catalog)?, self, catalog)
     }
 
     fn update_names(&self, catalog: &Catalog) -> SqlResult<Self> {
@@ -106,17 +112,26 @@ fn find_scope<'a>(stored: &StoredExpr, catalog: &'a Catalog) -> Cow<'a, Table> {
     Cow::Owned(domain.map(|domain| domain.create_scope()).unwrap_or_default())
 }
 
-/// Without its schema, PostgreSQL would resolve each of them to the operator of `text`.
-fn qualify_citext_operators(expr: &mut ast::Expr, scope: &Table, catalog: &Catalog) {
-    expr.visit_mut(&mut |node| {
-        if let ExprKind::Binary { operator, left, .. }
-        | ExprKind::QuantifiedArray { operator, left, .. } = &mut node.kind
-            && bind_table_expression(&**left, scope, catalog)
-                .is_ok_and(|operand| operand.data_type.is_citext())
-        {
-            *operator = format!("OPERATOR(public.{operator})");
+/// Returns `text`, a printed form of `stored`, with comparisons of `citext` that need no search path.
+fn qualify_citext_operators(
+    text: String,
+    stored: &StoredExpr,
+    catalog: &Catalog,
+) -> SqlResult<String> {
+    if !are_citext_operators_hidden(catalog) {
+        return Ok(text);
+    }
+    let scope = find_scope(stored, catalog);
+    let source = match catalog.get_table(scope.id) {
+        Ok(_) => catalog.qualify_name(scope.id, &scope.name).quote(),
+        Err(_) => {
+            let columns = scope.columns.iter().map(|column| {
+                (column.name.as_str(), catalog.format_type(column.data_type, NO_TYPMOD))
+            });
+            format_null_row("scope", columns)
         }
-    });
+    };
+    qualify_in_expression(&text, &source, Parameters::default(), catalog)
 }
 
 /// Casts the values of each `CASE operand WHEN value` in `text` to the type that they have in

@@ -10,7 +10,9 @@ use celldb_sql_types::{NO_TYPMOD, SqlResult, Type, Volatility, sql_error};
 
 use super::Style;
 use super::bound_text::BoundText;
+use super::citext::{are_citext_operators_hidden, format_null_row, qualify_in_expression};
 use super::definition::{format_columns, format_table};
+use crate::bind::Parameters;
 use crate::deparse::PrintStoredExpr;
 use crate::settings::get_display_name;
 
@@ -109,7 +111,17 @@ fn format_bound_body(body: &StoredBody, catalog: &Catalog) -> SqlResult<Option<S
 }
 
 pub fn format_return_clause(function: &Function, catalog: &Catalog) -> SqlResult<Option<String>> {
-    Ok(format_bound_body(&function.body, catalog)?.map(|expression| format!("RETURN {expression}")))
+    let Some(mut expression) = format_bound_body(&function.body, catalog)? else { return Ok(None) };
+    if are_citext_operators_hidden(catalog) {
+        let named_parameters =
+            function.parameters.iter().filter(|parameter| !parameter.name.is_empty());
+        let columns = named_parameters
+            .map(|parameter| (&*parameter.name, format_value_type(parameter.value_type, catalog)));
+        let types = Vec::from_iter(function.get_input_types().into_iter().map(ValueType::get_type));
+        let source = format_null_row(&function.name, columns);
+        expression = qualify_in_expression(&expression, &source, Parameters::new(&types), catalog)?;
+    }
+    Ok(Some(format!("RETURN {expression}")))
 }
 
 fn quote_body(body: &str, kind: &str) -> String {
@@ -160,7 +172,12 @@ pub fn format_function(function: &Function, catalog: &Catalog) -> SqlResult<Stri
 }
 
 pub fn format_trigger_condition(trigger: &Trigger, catalog: &Catalog) -> SqlResult<Option<String>> {
-    trigger.condition.as_ref().map_or(Ok(None), |condition| format_bound_body(condition, catalog))
+    let Some(condition) = &trigger.condition else { return Ok(None) };
+    let table = format_table(catalog.get_table(trigger.table_id)?, catalog, Style::Full);
+    let source = format!("{table} AS new, {table} AS old");
+    let qualify =
+        |text: String| qualify_in_expression(&text, &source, Parameters::default(), catalog);
+    format_bound_body(condition, catalog)?.map(qualify).transpose()
 }
 
 /// Returns `EXECUTE FUNCTION name(arguments)`.

@@ -53,6 +53,15 @@ impl<'a> TokenEditor<'a> {
         }
     }
 
+    pub fn count_tokens(&self) -> usize {
+        self.tokens.len()
+    }
+
+    /// Returns the text of the tokens `indexes`, without the edits.
+    pub fn get_text(&self, indexes: RangeInclusive<usize>) -> &str {
+        &self.text[self.tokens[*indexes.start()].start..self.tokens[*indexes.end()].end]
+    }
+
     pub fn list_identifiers(&self) -> impl Iterator<Item = &str> {
         (0..self.tokens.len()).filter_map(|index| self.get_identifier(index))
     }

@@ -6,6 +6,7 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use celldb_sql_catalog::{BoundRange, Catalog, ColumnId, Oid, View};
@@ -13,6 +14,7 @@ use celldb_sql_parser::parse_query;
 use celldb_sql_types::{SqlError, SqlResult, check_interrupt, quote_identifier};
 
 use super::bound_text::BoundText;
+use super::citext::qualify_citext_comparisons;
 use super::token_editor::TokenEditor;
 use crate::bind::{Binder, NameUse, Parameters, QualifiedColumn, ReferenceKind, RelationReference};
 
@@ -27,6 +29,8 @@ struct ViewPrinter<'a> {
     has_added_alias: bool,
     /// A reference could not be rewritten to one of `fresh_aliases`.
     has_stale_reference: bool,
+    /// The `FROM` item that `write_own_table` has written.
+    own_range_position: Option<u32>,
 }
 
 /// What the names in the text of a view refer to.
@@ -59,44 +63,47 @@ pub fn format_equivalent_view(view: &View, catalog: &Catalog) -> SqlResult<Strin
 }
 
 /// Prints the query of a policy, whose table is its first `FROM` item. `CREATE POLICY` can give that
-/// table no alias, so its columns get their current names, and a qualifier only in a subquery.
+/// table no alias, so it and its columns get their current names.
 pub(super) fn format_without_own_aliases(view: &View, catalog: &Catalog) -> SqlResult<String> {
-    let (mut names, mut printer) =
-        (resolve_names(view, catalog)?, ViewPrinter::new(view, catalog)?);
-    let ranges = &view.query.bindings.ranges;
-    let Some((&position, range)) = ranges.first_key_value() else { return printer.text.format() };
-    let (table, editor) = (catalog.get_table(range.relation_id)?, &mut printer.text.editor);
-    let old_name = editor
-        .get_identifier(editor.find_name_end(editor.find_token(position)?))
-        .map(str::to_owned);
-    let format_column = |old_name: &str| {
-        let (id, _) = range.columns.iter().find(|(_, name)| name == old_name)?;
-        Some(quote_identifier(&table.get_column(*id).ok()?.name))
-    };
-    let own_references =
-        names.references.iter().filter(|reference| reference.relation_id == table.id);
-    for reference in own_references {
-        let start = editor.find_token(reference.position.0)?;
-        let end = editor.find_name_end(start);
-        let column = editor.get_identifier(end).filter(|_| end > start).and_then(format_column);
-        let text =
-            Vec::from_iter([quote_identifier(&table.name)].into_iter().chain(column)).join(".");
-        let is_star = editor.get_symbol(end) == "*";
-        editor.replace_tokens(start..=if is_star { end - 2 } else { end }, text);
-        names.uses.remove(&reference.position.0);
-    }
-    for name_use in names.uses.values_mut() {
-        if let NameUse::Column(column) = name_use
-            && column.relation_id == Some(table.id)
-            && column.range_name == old_name
-            && let Some((id, _)) = range.columns.iter().find(|(_, name)| *name == column.name)
-        {
-            column.name.clone_from(&table.get_column(*id)?.name);
-            column.range_name = (ranges.len() > 1).then(|| table.name.clone());
+    let mut names = resolve_names(view, catalog)?;
+    let own_names = OwnNames::extract(&mut names);
+    let print = |has_fresh_aliases| {
+        let mut printer = ViewPrinter::new(view, catalog)?;
+        printer.write_own_table(&own_names)?;
+        if has_fresh_aliases {
+            printer.write_fresh_aliases(&names);
         }
+        printer.write_query(&names).map(|()| printer)
+    };
+    let mut printer = print(false)?;
+    if printer.has_added_alias && names.list_shadowed_references().next().is_some() {
+        printer = print(true)?;
     }
-    printer.write_query(&names)?;
-    printer.text.format()
+    qualify_citext_comparisons(printer.text.format()?, Parameters::default(), catalog)
+}
+
+/// The names in a policy that refer to the row under test, by character position.
+struct OwnNames {
+    /// The columns without a qualifier, and their names in the text.
+    columns: Vec<(u32, String)>,
+    references: Vec<u32>,
+}
+
+impl OwnNames {
+    fn extract(names: &mut ViewNames) -> Self {
+        let references = names.references.extract_if(.., |reference| reference.is_first_range);
+        let references = Vec::from_iter(references.map(|reference| reference.position.0));
+        let mut columns = Vec::new();
+        names.uses.retain(|position, name_use| match name_use {
+            _ if references.contains(position) => false,
+            NameUse::Column(column) if column.is_in_first_range => {
+                columns.push((*position, column.name.clone()));
+                false
+            }
+            _ => true,
+        });
+        Self { columns, references }
+    }
 }
 
 fn print_view<'a>(view: &'a View, catalog: &'a Catalog) -> SqlResult<ViewPrinter<'a>> {
@@ -153,12 +160,63 @@ impl<'a> ViewPrinter<'a> {
             fresh_aliases: BTreeMap::new(),
             has_added_alias: false,
             has_stale_reference: false,
+            own_range_position: None,
         })
     }
 
     fn format(self, view: &View) -> SqlResult<String> {
         let catalog = self.text.catalog;
-        Ok(format!(" {};", apply_column_names(self.text.format()?, view, catalog)))
+        let query = apply_column_names(self.text.format()?, view, catalog);
+        Ok(format!(" {};", qualify_citext_comparisons(query, Parameters::default(), catalog)?))
+    }
+
+    fn write_own_table(&mut self, names: &OwnNames) -> SqlResult<()> {
+        let BoundText { editor, bindings, catalog } = &mut self.text;
+        let Some((&position, range)) = bindings.ranges.first_key_value() else { return Ok(()) };
+        let table = catalog.get_table(range.relation_id)?;
+        self.own_range_position = Some(position);
+        self.used_names.insert(table.name.clone());
+        let mut spans = Vec::new();
+        for &position in [position].iter().chain(&names.references) {
+            let start = editor.find_token(position)?;
+            spans.push(start..=editor.find_name_end(start));
+        }
+        // Only the schema tells the table from a `FROM` item of a subquery that has its name.
+        let may_be_hidden = (0..editor.count_tokens()).any(|index| {
+            editor.get_identifier(index) == Some(&table.name)
+                && !spans.iter().any(|span| span.contains(&index))
+        });
+        let full_name = catalog.qualify_name(table.id, &table.name).quote();
+        let qualifier = match may_be_hidden {
+            true => full_name.clone(),
+            false => quote_identifier(&table.name).into_owned(),
+        };
+        let format_column = |old_name: &str| {
+            let id = range.columns.iter().find(|(_, name)| name == old_name).map(|(id, _)| *id);
+            let column = id.and_then(|id| table.get_column(id).ok());
+            quote_identifier(column.map_or(old_name, |column| &column.name)).into_owned()
+        };
+        let has_subquery = bindings.ranges.len() > 1
+            || (1..editor.count_tokens()).any(|index| editor.get_symbol(index) == "select");
+        for (position, old_name) in &names.columns {
+            let (index, name) = (editor.find_token(*position)?, format_column(old_name));
+            let text = if has_subquery { format!("{qualifier}.{name}") } else { name };
+            editor.replace_tokens(index..=index, text);
+        }
+        for (start, end) in spans.split_off(1).into_iter().map(RangeInclusive::into_inner) {
+            match editor.get_identifier(end).map(str::to_owned) {
+                None => editor.replace_tokens(start..=end - 2, qualifier.clone()),
+                Some(name) if end > start => editor
+                    .replace_tokens(start..=end, format!("{qualifier}.{}", format_column(&name))),
+                // A whole row, whose new name could be that of a column.
+                Some(name) if name != table.name => {
+                    editor.replace_tokens(start..=end, format!("({qualifier}.*)"))
+                }
+                Some(_) => {}
+            }
+        }
+        editor.replace_tokens(spans.remove(0), full_name);
+        Ok(())
     }
 
     fn write_query(&mut self, names: &ViewNames) -> SqlResult<()> {
@@ -181,7 +239,9 @@ impl<'a> ViewPrinter<'a> {
             }
         }
         for (&position, range) in &self.text.bindings.ranges {
-            self.write_range(self.text.editor.find_token(position)?, range);
+            if self.own_range_position != Some(position) {
+                self.write_range(self.text.editor.find_token(position)?, range);
+            }
         }
         // A condition follows the alias that its right operand may have received.
         let editor = &mut self.text.editor;

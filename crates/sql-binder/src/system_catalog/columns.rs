@@ -164,6 +164,6 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         oid: Oid = get_row_oid(index),
         adrelid: Oid = table.id,
         adnum: Int2 = column.id,
-        adbin: Text = default.format_explicit(catalog)?,
+        adbin: Text = default.format_for_dump(catalog)?,
     }),
 ];

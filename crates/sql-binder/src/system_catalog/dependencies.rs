@@ -1,5 +1,7 @@
-//! `pg_depend` and `pg_rewrite`, with the dependencies that clients look up: those of sequences on
-//! their owners, and those that keep an object from being dropped without `CASCADE`.
+//! `pg_depend` and `pg_rewrite`. `pg_restore --jobs` takes the order of its work from these rows, so
+//! they include the automatic dependencies, such as that of a trigger on its table.
+
+use std::collections::BTreeSet;
 
 use celldb_sql_catalog::{Catalog, ColumnId, Item, Object, Oid, get_row_type_oid};
 
@@ -56,14 +58,47 @@ fn describe_use(
     };
     let referenced = match referenced {
         // A `GROUP BY` relies on the primary key, which `pg_dump` must therefore create first.
-        Item::Index(table_id, id) if dependent.0 == PG_REWRITE_OID => {
-            let indexes = &catalog.get_table(table_id).ok()?.indexes;
-            let index = indexes.iter().find(|index| index.id == id)?;
-            (PG_CONSTRAINT_OID, index.constraint.as_ref()?.id, 0)
-        }
+        Item::Index(..) if dependent.0 == PG_REWRITE_OID => find_key_address(referenced, catalog)?,
         _ => find_address(referenced, defaults, catalog)?,
     };
     Some(Dependency { dependent, referenced, kind: "n" })
+}
+
+/// Returns the constraint that the index `item` implements.
+fn find_key_address(item: Item, catalog: &Catalog) -> Option<Address> {
+    let Item::Index(table_id, id) = item else { return None };
+    let index = catalog.get_table(table_id).ok()?.indexes.iter().find(|index| index.id == id)?;
+    Some((PG_CONSTRAINT_OID, index.constraint.as_ref()?.id, 0))
+}
+
+/// PostgreSQL records a key's columns for its constraint, of which the index is an internal part. It
+/// marks the link of a partition's index or constraint to its parent's with `P`.
+fn describe_membership(
+    dependent: Item,
+    referenced: Item,
+    defaults: &[Item],
+    catalog: &Catalog,
+) -> Vec<Dependency> {
+    let find = |item| find_address(item, defaults, catalog);
+    let (key, parent_key) =
+        (find_key_address(dependent, catalog), find_key_address(referenced, catalog));
+    let edges = match (dependent, referenced) {
+        (Item::Column(..), _) | (Item::Check(..), Item::Check(..)) => Vec::new(),
+        (Item::Object(id), _) if matches!(catalog.get_object(id), Some(Object::Sequence(_))) => {
+            Vec::new()
+        }
+        (Item::Index(..), Item::Index(..)) | (Item::ForeignKey(..), Item::ForeignKey(..)) => {
+            vec![(find(dependent), find(referenced), "P"), (key, parent_key, "P")]
+        }
+        (Item::Index(..), Item::Object(_)) if key.is_some() => {
+            vec![(find(dependent), key, "i"), (key, find(referenced), "a")]
+        }
+        _ => vec![(key.or_else(|| find(dependent)), find(referenced), "a")],
+    };
+    let describe = |(dependent, referenced, kind): (Option<_>, Option<_>, _)| {
+        Some(Dependency { dependent: dependent?, referenced: referenced?, kind })
+    };
+    edges.into_iter().filter_map(describe).collect()
 }
 
 fn get_dependencies(catalog: &Catalog) -> impl Iterator<Item = Dependency> {
@@ -93,13 +128,33 @@ fn get_dependencies(catalog: &Catalog) -> impl Iterator<Item = Dependency> {
         referenced: (PG_EXTENSION_OID, extension_id, 0),
         kind: "e",
     });
-    let uses = catalog.get_dependencies().into_iter().filter(|edge| !edge.is_automatic);
+    let referenced_columns =
+        catalog.get_tables().flat_map(|table| &table.foreign_keys).flat_map(|key| {
+            key.referenced_column_ids.iter().map(|&column_id| Dependency {
+                dependent: (PG_CONSTRAINT_OID, key.id, 0),
+                referenced: (PG_CLASS_OID, key.referenced_table_id, column_id),
+                kind: "n",
+            })
+        });
     let defaults: Vec<_> = get_defaults(catalog)
         .map(|(table, column, _)| Item::Default(table.id, column.id))
         .collect();
-    let uses = uses
-        .filter_map(move |edge| describe_use(edge.dependent, edge.referenced, &defaults, catalog));
-    owners.chain(rules).chain(schemas).chain(members).chain(uses)
+    let edges = catalog.get_dependencies();
+    // A part of a table that depends on its columns has no row for the whole table.
+    let column_users = BTreeSet::from_iter(edges.iter().filter_map(|edge| match edge.referenced {
+        Item::Column(id, _) if edge.is_automatic => Some((edge.dependent, Item::Object(id))),
+        _ => None,
+    }));
+    let uses = edges.into_iter().flat_map(move |edge| {
+        let (dependent, referenced) = (edge.dependent, edge.referenced);
+        if !edge.is_automatic {
+            return Vec::from_iter(describe_use(dependent, referenced, &defaults, catalog));
+        }
+        let mut rows = describe_membership(dependent, referenced, &defaults, catalog);
+        rows.retain(|row| row.kind != "a" || !column_users.contains(&(dependent, referenced)));
+        rows
+    });
+    owners.chain(rules).chain(schemas).chain(members).chain(referenced_columns).chain(uses)
 }
 
 pub(super) const RELATIONS: &[SystemRelation] = &[

@@ -14,9 +14,9 @@ use super::object_name::{format_type, parse_object_name};
 use super::relations::{Class, Description, get_descriptions};
 use crate::SessionHost;
 use crate::deparse::{
-    Style, format_constraint, format_domain_check, format_expression, format_function,
-    format_function_arguments, format_function_result, format_index, format_index_key,
-    format_return_clause, format_trigger, format_view,
+    Style, apply_output_settings, format_constraint, format_domain_check, format_expression,
+    format_function, format_function_arguments, format_function_result, format_index,
+    format_index_key, format_return_clause, format_trigger, format_view,
 };
 
 type Implementation = fn(&Catalog, &dyn SessionHost, &[Value]) -> SqlResult<Value>;
@@ -175,20 +175,19 @@ fn get_type_name(catalog: &Catalog, _: &dyn SessionHost, arguments: &[Value]) ->
 }
 
 /// Columns such as `adbin` hold the text in [`Style::Full`]. `indexprs` holds a list.
-fn get_expression(_: &Catalog, _: &dyn SessionHost, arguments: &[Value]) -> SqlResult<Value> {
+fn get_expression(_: &Catalog, host: &dyn SessionHost, arguments: &[Value]) -> SqlResult<Value> {
     let text = get_text(arguments, 0)?;
-    match (get_style(arguments), parse_expression(text)) {
+    let text = match (get_style(arguments), parse_expression(text)) {
         // The bound of a default partition is no expression.
-        (Style::Pretty, Ok(expr)) if text != "DEFAULT" => {
-            format_expression(&expr, Style::Pretty).map(Value::Text)
-        }
-        _ => Ok(text.into_value()),
-    }
+        (Style::Pretty, Ok(expr)) if text != "DEFAULT" => format_expression(&expr, Style::Pretty)?,
+        _ => text.to_owned(),
+    };
+    apply_output_settings(&text, host).map(Value::Text)
 }
 
 fn get_constraint_definition(
     catalog: &Catalog,
-    _: &dyn SessionHost,
+    host: &dyn SessionHost,
     arguments: &[Value],
 ) -> SqlResult<Value> {
     let oid = get_oid(arguments);
@@ -196,11 +195,15 @@ fn get_constraint_definition(
     if let Some(check) =
         owner.get_domains().flat_map(|domain| &domain.checks).find(|check| check.id == oid)
     {
-        return format_domain_check(check, catalog, get_style(arguments)).map(Value::Text);
+        let text = format_domain_check(check, catalog, get_style(arguments))?;
+        return apply_output_settings(&text, host).map(Value::Text);
     }
     let found = owner.get_constraints().find(|(_, constraint)| constraint.get_id() == oid);
     let text = found.map(|(table, constraint)| {
-        format_constraint(constraint, table, catalog, get_style(arguments))
+        apply_output_settings(
+            &format_constraint(constraint, table, catalog, get_style(arguments))?,
+            host,
+        )
     });
     Ok(text.transpose()?.into_value())
 }
@@ -208,7 +211,7 @@ fn get_constraint_definition(
 /// The optional second argument selects one column, numbered from 1.
 fn get_index_definition(
     catalog: &Catalog,
-    _: &dyn SessionHost,
+    host: &dyn SessionHost,
     arguments: &[Value],
 ) -> SqlResult<Value> {
     let Some(Relation::Index(table, index)) = catalog.find_relation_by_id(get_oid(arguments))
@@ -217,7 +220,10 @@ fn get_index_definition(
     };
     let style = get_style(arguments);
     let position = match get_integer(arguments, 1).unwrap_or(0) {
-        0 => return format_index(table, index, catalog, style).map(Value::Text),
+        0 => {
+            return apply_output_settings(&format_index(table, index, catalog, style)?, host)
+                .map(Value::Text);
+        }
         number => usize::try_from(number - 1).unwrap_or(usize::MAX),
     };
     Ok(Value::Text(match index.keys.get(position) {

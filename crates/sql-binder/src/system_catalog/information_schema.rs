@@ -237,8 +237,8 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         table_name: Name = class.get_name(),
         column_name: Name = &column.name,
         ordinal_position: Int4 = column.id,
-        column_default: Varchar =
-            column.get_expression().filter(|_| !column.is_generated()).map(|value| &value.text),
+        column_default: Varchar = column.get_expression().filter(|_| !column.is_generated())
+            .map(|value| crate::deparse::apply_output_settings(&value.text, host)).transpose()?,
         is_nullable: Varchar = format_flag(!column.is_not_null),
         data_type: Varchar = match column.data_type {
             Type::Array(_) => "ARRAY".to_owned(),

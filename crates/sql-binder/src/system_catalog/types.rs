@@ -230,7 +230,7 @@ pub(super) const RELATIONS: &[SystemRelation] = &[
         typndims: Int4 = 0,
         typcollation: Oid = get_collation_oid(data_type),
         typdefaultbin: Text =
-            domain.and_then(|domain| Some(domain.default.as_ref()?.format_explicit(catalog))).transpose()?,
+            domain.and_then(|domain| Some(domain.default.as_ref()?.format_for_dump(catalog))).transpose()?,
         typdefault: Text = domain.and_then(Domain::get_default_text),
         typacl: [Text] = super::roles::format_type_acl(oid, catalog, host),
     }),

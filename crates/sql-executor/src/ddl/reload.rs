@@ -3,11 +3,12 @@
 
 use celldb_sql_binder::deparse::PrintStoredExpr;
 use celldb_sql_binder::deparse::{
-    format_equivalent_view, format_return_clause, format_trigger_condition,
+    format_equivalent_view, format_policy_query, format_return_clause, format_trigger_condition,
 };
 use celldb_sql_binder::schema_support::record_query;
 use celldb_sql_catalog::{
-    Bindings, ColumnDefault, Domain, Function, Object, StoredBody, StoredExpr, Table, Trigger, View,
+    Bindings, ColumnDefault, Domain, Function, Item, Object, StoredBody, StoredExpr, StoredQuery,
+    Table, Trigger, View,
 };
 use celldb_sql_parser::ast::Language;
 use celldb_sql_parser::{parse_expression, parse_query, quote_identifier};
@@ -58,6 +59,15 @@ impl SchemaEditor<'_> {
                 (
                     format!("table {}", format_name(table.id, &table.name)),
                     vec![(description, self.check_trigger_reload(trigger))],
+                )
+            }
+            Object::Policy(policy) => {
+                let table = self.catalog.get_table(policy.table_id)?;
+                let mut queries = policy.filter.iter().chain(&policy.check);
+                let result = queries.try_for_each(|query| self.check_policy_reload(query));
+                (
+                    format!("table {}", format_name(table.id, &table.name)),
+                    vec![(format!("policy {}", quote_identifier(&policy.name)), result)],
                 )
             }
             Object::View(view) => {
@@ -137,6 +147,19 @@ impl SchemaEditor<'_> {
         let mut bindings = trigger.condition.iter().flat_map(|condition| &condition.bindings);
         bindings.try_for_each(|bindings| check_time_literals(bindings))?;
         self.store_trigger_condition(trigger, &text).map(drop)
+    }
+
+    fn check_policy_reload(&self, stored: &StoredQuery) -> SqlResult<()> {
+        let query = parse_query(&format_policy_query(stored, &self.catalog)?)?;
+        let bindings = record_query(&query, &self.catalog)?.finish(&self.create_environment())?;
+        let mut columns =
+            stored.bindings.dependencies.iter().filter(|item| matches!(item, Item::Column(..)));
+        match columns.all(|column| bindings.dependencies.contains(column)) {
+            true => Ok(()),
+            false => {
+                Err(SqlError::unsupported("printing a column whose name another FROM item has"))
+            }
+        }
     }
 
     fn check_view_reload(&self, view: &View) -> SqlResult<()> {

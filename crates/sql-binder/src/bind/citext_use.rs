@@ -1,0 +1,69 @@
+//! Finds the comparisons in a query that use the operators of `citext`.
+
+use std::collections::BTreeMap;
+use std::ptr;
+
+use celldb_sql_parser::ast::{Expr, ExprKind, Query};
+use celldb_sql_types::Type;
+
+const PATTERN_OPERATORS: [&str; 8] = ["~~", "!~~", "~~*", "!~~*", "~", "!~", "~*", "!~*"];
+
+#[derive(Debug, Default)]
+pub struct CitextUses {
+    /// By character position.
+    pub comparisons: BTreeMap<u32, Expr>,
+    /// The type of each bound expression and one-column subquery, by the address of its syntax.
+    expression_types: BTreeMap<usize, Type>,
+    query_types: BTreeMap<usize, Type>,
+}
+
+impl CitextUses {
+    pub(super) fn record_query(&mut self, query: &Query, data_type: Type) {
+        self.query_types.insert(ptr::from_ref(query).addr(), data_type);
+    }
+
+    /// The operands of `expr` must have been recorded.
+    #[inline(never)]
+    pub(super) fn record_expression(&mut self, expr: &Expr, data_type: Type) {
+        self.expression_types.insert(ptr::from_ref(expr).addr(), data_type);
+        let get_type = |operand: &Expr| {
+            let data_type = self.expression_types.get(&ptr::from_ref(operand).addr());
+            data_type.map_or(Type::Record, |found| found.get_element_type().unwrap_or(*found))
+        };
+        let is_scalar = |operand: &Expr| {
+            self.expression_types.get(&ptr::from_ref(operand).addr()) == Some(&get_type(operand))
+        };
+        let (left, mut types) = match &expr.kind {
+            ExprKind::Binary { operator, left, .. }
+            | ExprKind::QuantifiedArray { operator, left, .. }
+                if PATTERN_OPERATORS.contains(&operator.as_str()) =>
+            {
+                (left, Vec::new())
+            }
+            _ if data_type != Type::Bool && !matches!(expr.kind, ExprKind::Case { .. }) => return,
+            ExprKind::Binary { left, right, .. }
+            | ExprKind::IsDistinct { left, right, .. }
+            | ExprKind::QuantifiedArray { left, array: right, .. } => (left, vec![get_type(right)]),
+            ExprKind::QuantifiedQuery { left, query, .. } => (
+                left,
+                Vec::from_iter(self.query_types.get(&ptr::from_ref(&**query).addr()).copied()),
+            ),
+            ExprKind::InList { operand, list, .. } => {
+                (operand, list.iter().map(get_type).collect())
+            }
+            ExprKind::Between { operand, low, high, .. } => {
+                (operand, vec![get_type(low), get_type(high)])
+            }
+            ExprKind::Case { operand: Some(operand), branches, .. } => {
+                (operand, branches.iter().map(|branch| get_type(&branch.condition)).collect())
+            }
+            _ => return,
+        };
+        types.push(get_type(left));
+        // Beside another string type, `citext` is compared as `text`.
+        types.retain(|&data_type| data_type != Type::Unknown);
+        if is_scalar(left) && !types.is_empty() && types.into_iter().all(Type::is_citext) {
+            self.comparisons.insert(expr.position.0, expr.clone());
+        }
+    }
+}
