@@ -79,8 +79,8 @@ DIFFERENCES = [
     ),
     ('ALTER DATABASE :"DBNAME" SET row_security = off', "omitted_settings"),
     (
-        "CREATE MATERIALIZED VIEW a AS SELECT 1; CREATE MATERIALIZED VIEW b AS TABLE a;"
-        " REFRESH MATERIALIZED VIEW a WITH NO DATA",
+        """CREATE MATERIALIZED VIEW a AS SELECT 1; CREATE MATERIALIZED VIEW b AS TABLE a;
+        REFRESH MATERIALIZED VIEW a WITH NO DATA""",
         "unpopulated_views",
     ),
     ("DROP SCHEMA public; CREATE SCHEMA app; CREATE TABLE app.t (id int)", "public_schema"),
