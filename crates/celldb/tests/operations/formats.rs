@@ -115,6 +115,11 @@ async fn serves_and_restores_region_of_e20f9aff() {
     check_region_fixture("region-e20f9aff.tar.gz").await;
 }
 
+#[tokio::test]
+async fn serves_and_restores_region_of_84ff84c6() {
+    check_region_fixture("region-84ff84c6.tar.gz").await;
+}
+
 /// The fixture has all data directories and archives of two cells, as `generator` describes.
 async fn check_region_fixture(fixture_name: &str) {
     let region = TestRegion::start_with(2, |config, directory| {
