@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
 use super::writer::GroupWriter;
 use crate::format::state::{GroupState, SegmentEntry, SegmentName};
-use crate::store::StoreResult;
+use crate::store::{StoreError, StoreResult};
 
 /// Segments are compacted once they reach either limit, which bounds what a restore reads of them.
 const COMPACTION_BYTES: usize = 16 << 20;
@@ -20,8 +20,11 @@ const COMPACTION_SEGMENT_COUNT: usize = 64;
 /// Rounds wait while there is more. That bounds the size of a head and the memory of a check.
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
 const MAX_BACKLOG_SEGMENT_COUNT: usize = 1024;
-/// The head keeps this many segments that could not be read, because the store may yet return them.
+/// This many segments that could not be read do not count as backlog. The head keeps every segment
+/// that the store lists, because that may yet return it.
 const MAX_FAILED_SEGMENT_COUNT: usize = 256;
+/// The longest delay before the next read of a failed segment, while rounds wait.
+const BACKLOG_RETRY_INTERVAL: Duration = Duration::from_mins(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 const CONCURRENT_UPLOAD_COUNT: usize = 8;
 
@@ -32,7 +35,11 @@ impl GroupWriter {
     pub(super) async fn run_compaction(&self) -> Infallible {
         let max_age = self.archiver.cell.settings.get_archive_check_interval();
         let list_due = |state: &GroupState| {
-            let mut segments = self.list_backlog(state, max_age);
+            let retry_interval = match self.is_backlog_full(state) {
+                true => max_age.min(BACKLOG_RETRY_INTERVAL),
+                false => max_age,
+            };
+            let mut segments = self.list_backlog(state, retry_interval);
             segments.truncate(count_due_segments(&segments, state.time - max_age));
             segments
         };
@@ -48,11 +55,24 @@ impl GroupWriter {
 
     /// Must be called by the round, between two scans, because it stores heads in its place.
     pub(super) async fn wait_for_compaction(&self) -> anyhow::Result<()> {
-        while is_backlog_full(&self.list_backlog(&self.state.borrow(), Duration::MAX)) {
+        while self.is_backlog_full(&self.state.borrow()) {
             self.store_head().await?;
-            self.head_request.notified().await;
+            timeout(BACKLOG_RETRY_INTERVAL, self.head_request.notified()).await.ok();
         }
         Ok(())
+    }
+
+    fn is_backlog_full(&self, state: &GroupState) -> bool {
+        let failed_segments = self.failed_segments.borrow();
+        let mut exempt_count = 0;
+        let backlog = state.segments.iter().filter(|entry| {
+            let is_exempt = exempt_count < MAX_FAILED_SEGMENT_COUNT
+                && failed_segments.contains_key(&entry.name);
+            exempt_count += usize::from(is_exempt);
+            !is_exempt
+        });
+        let sizes = Vec::from_iter(backlog.map(|entry| entry.byte_count));
+        sizes.iter().sum::<usize>() > MAX_BACKLOG_BYTES || sizes.len() > MAX_BACKLOG_SEGMENT_COUNT
     }
 
     /// Returns the segments of `state`, without those that have failed within `retry_interval`.
@@ -67,6 +87,10 @@ impl GroupWriter {
     /// Expiry deletes the objects later, when no restore is about to read them.
     async fn compact_segments(&self, entries: &[SegmentEntry]) -> StoreResult {
         let content = self.history.read_segments(self.group, entries).await?;
+        // A store that returns no object at all has lost none.
+        if !content.damage.is_empty() {
+            self.verify_store().await?;
+        }
         let uploads = stream::iter(&content.batches)
             .map(|(&database, batches)| self.history.write_changes(database, batches));
         uploads.buffer_unordered(CONCURRENT_UPLOAD_COUNT).try_collect::<()>().await?;
@@ -83,18 +107,15 @@ impl GroupWriter {
             }
         }
         failed_segments.retain(|name, _| state.segments.iter().any(|entry| entry.name == *name));
-        while failed_segments.len() > MAX_FAILED_SEGMENT_COUNT
-            && let Some((name, _)) = failed_segments.pop_first()
-        {
-            state.segments.retain(|entry| entry.name != name);
+        let missing_segments =
+            content.damage.iter().filter(|(_, error)| matches!(error, StoreError::Missing(_)));
+        let excess_count = failed_segments.len().saturating_sub(MAX_FAILED_SEGMENT_COUNT);
+        for (name, _) in missing_segments.take(excess_count) {
+            failed_segments.remove(name);
+            state.segments.retain(|entry| entry.name != *name);
         }
         Ok(())
     }
-}
-
-fn is_backlog_full(segments: &[SegmentEntry]) -> bool {
-    let byte_count: usize = segments.iter().map(|segment| segment.byte_count).sum();
-    byte_count > MAX_BACKLOG_BYTES || segments.len() > MAX_BACKLOG_SEGMENT_COUNT
 }
 
 /// Returns how many of the oldest `segments` to compact now.

@@ -125,7 +125,7 @@ pub fn start_archiver(cell: &CellConfig, node: NodeId, network: &Network) -> io:
     spawn_event_loop("archiver", run_archiver).map(|_| clock)
 }
 
-/// Returns how much earlier than a requested time a restored state may be.
+/// Returns how much earlier than a requested time a state may be that `--allow-stale` accepts.
 pub fn get_time_tolerance(settings: &CellSettings) -> Duration {
     settings.get_archive_interval() + MAX_ROUND_DELAY
 }

@@ -1,6 +1,6 @@
-//! Makes a restore of the newest state include every commit that was acknowledged before it began.
+//! Makes a restore include every commit that was acknowledged before it began, or before its time.
 //!
-//! The proof compares LSNs, so it holds whatever any clock shows.
+//! The proof for the newest state compares LSNs, so it holds whatever any clock shows.
 
 use std::fmt;
 use std::time::Duration;
@@ -22,7 +22,7 @@ const CELL_TIMEOUT: Duration = Duration::from_secs(10);
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Why the newest archived state may lack acknowledged commits.
+/// Why a restored state may lack acknowledged commits.
 pub struct ArchiveLag {
     /// The state has every commit before this time.
     time: Timestamp,
@@ -85,6 +85,16 @@ pub(super) fn check_lag(
             time: replay.get_time().unwrap_or_default(),
             reason: format!("the database then moved to {cell}, which has not archived it"),
         }),
+        (destination, RestoreTarget::Time(_)) if !replay.is_exact() => {
+            let reason = match destination {
+                Some(cell) => format!(
+                    "the database then moved to {cell}, which has not archived the requested time"
+                ),
+                None => "it has a gap there, or commits that are not dated exactly".to_owned(),
+            };
+            let lag = ArchiveLag { time: replay.get_time().unwrap_or_default(), reason };
+            return lag.require_acceptance(request.allows_stale_state).map(|()| Some(lag));
+        }
         _ => lag.filter(|_| !replay.has_reached_deletion),
     };
     // Whoever names a lost cell as the source asks for what is left of it.

@@ -37,7 +37,7 @@ pub struct RestoreRequest {
     /// The name that the database had at `target`.
     pub name: String,
     pub target: RestoreTarget,
-    /// Whether [`RestoreTarget::Latest`] may lack acknowledged commits.
+    /// Whether the state may lack commits that were acknowledged before `target`.
     pub allows_stale_state: bool,
     /// Limits the search to the archive of one cell.
     pub source_cell: Option<String>,
@@ -143,9 +143,10 @@ fn require_requested_database(
             replay.get_last_lsn().next()
         );
     }
+    let needs_exact_proof = source.has_known_successor || !request.allows_stale_state;
     let has_ended = has_reached_end(database, request, replay)
         || !replay.proves_existence(state.last_seen_time)
-        || (source.has_known_successor && !replay.proves_exact_existence(state.last_seen_time));
+        || (needs_exact_proof && !replay.proves_exact_existence(state.last_seen_time));
     if let Some(reason) = source.possible_successor.as_ref().filter(|_| has_ended) {
         bail!(
             "a later database named {name:?} may exist, because {reason}; --time {} selects the \

@@ -109,10 +109,7 @@ async fn advance_origin_time(
     ReplayedDatabase { database, replay }: ReplayedDatabase<'_>,
     report_progress: ProgressCallback<'_>,
 ) -> anyhow::Result<()> {
-    if origin.is_within_tolerance()
-        || !replay.is_within_tolerance()
-        || !origin.may_have_moved_after(&replay)
-    {
+    if origin.is_exact() || !replay.is_within_tolerance() || !origin.may_have_moved_after(&replay) {
         return Ok(());
     }
     let mut rebuild = Rebuild::start(&database, request).await?;

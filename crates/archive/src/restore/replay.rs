@@ -126,6 +126,11 @@ impl Replay {
         Ok(())
     }
 
+    /// Returns whether the state has every commit up to a requested time.
+    pub fn is_exact(&self) -> bool {
+        self.limit.time.is_some_and(|time| self.max_time <= time)
+    }
+
     /// Returns whether the replay has ended shortly enough before a requested time.
     pub fn is_within_tolerance(&self) -> bool {
         self.limit.time.is_some_and(|time| self.max_time <= time + self.tolerance)

@@ -35,8 +35,9 @@ pub struct RestoreArgs {
     /// Restore the state at this LSN of the database's group
     #[arg(long, conflicts_with = "time")]
     pub lsn: Option<u64>,
-    /// Restore the newest archived state at once, even if it lacks acknowledged commits
-    #[arg(long, conflicts_with_all = ["time", "lsn"])]
+    /// Restore the newest archived state at once, or one a few seconds before --time, even if it
+    /// lacks acknowledged commits
+    #[arg(long, conflicts_with = "lsn")]
     pub allow_stale: bool,
     /// The cell of the new database [default: the one with the most room]
     #[arg(long)]

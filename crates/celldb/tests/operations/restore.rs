@@ -178,7 +178,7 @@ async fn wait_until_archived(region: &TestRegion, count: i32) {
 
 /// Waits until no replica of group 1, which holds `shop`, needs any record for the cell that has
 /// been committed so far.
-async fn wait_until_truncated(region: &TestRegion) {
+pub async fn wait_until_truncated(region: &TestRegion) {
     wait_until_truncated_on(region, &Vec::from_iter(list_log_nodes(region))).await;
 }
 
@@ -378,6 +378,28 @@ async fn keeps_committing_through_archive_outage_and_never_restores_into_gap() {
     assert!(sum_metric(&region, "gaps_total").await > 0.0);
     let error = restore(&region, &time_option).await.unwrap_err();
     assert!(error.starts_with("error: the archive has no state between "), "{error}");
+}
+
+#[tokio::test]
+async fn time_at_start_of_gap_needs_flag() {
+    let (region, store) = MockS3::start_region(|settings| settings.archive_retention_ms = 0).await;
+    let client = create_source(&region).await;
+    add_entries(&client, 1).await;
+    wait_until_archived(&region, 1).await;
+    wait_until_current(&region).await;
+    store.set_rule(|_| Verdict::Deny);
+    add_entries(&client, 1).await;
+    let time_option = format!("--time {}", Timestamp::now());
+    wait_until_truncated(&region).await;
+    add_entries(&client, 1).await;
+    store.set_rule(|_| Verdict::Serve);
+    wait_until_archived(&region, 3).await;
+    let error = restore(&region, &time_option).await.unwrap_err();
+    // On a slow machine, the gap begins more than the tolerance before that time.
+    if !error.contains("the archive has no state between") {
+        assert!(error.contains("--allow-stale restores that state"), "{error}");
+        assert_eq!(restore(&region, &format!("{time_option} --allow-stale")).await, Ok(1));
+    }
 }
 
 #[tokio::test]

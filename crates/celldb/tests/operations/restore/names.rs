@@ -241,9 +241,12 @@ async fn recovers_database_that_lost_cell_had_not_archived_since_its_move() {
     write_value(&region.create_database("--cell cell2 other").await, 2).await;
     wait_until_current(&region).await;
     store.set_rule(deny_writes_of_cell2);
-    region.run("db move --cell cell2 shop").await.unwrap();
+    move_and_update(&region, "cell2", 3).await;
+    let time_option = format!("--time {}", celldb_archive::Timestamp::now());
     replace_cell2(&region, &store).await;
 
+    let error = restore_value(&region, &time_option).await.unwrap_err();
+    assert!(error.contains("moved to cell2"), "{error}");
     assert_eq!(region.run("db list --archived --cell cell2").await.unwrap(), "other\nshop\n");
     let error = restore_value(&region, "").await.unwrap_err();
     assert!(error.contains("moved to cell2, which has not archived it"), "{error}");

@@ -21,9 +21,9 @@ const NAMES: [&str; 2] = ["shop", "store"];
 const CELLS: [&str; 2] = ["cell1", "cell2"];
 const STEP_COUNT: usize = 15;
 const RESTORE_COUNT: usize = 40;
-/// `archive_interval_ms` plus 3 s.
-const TOLERANCE: Duration = Duration::from_millis(3100);
-/// Longer than `TOLERANCE`.
+/// The error with which a compute node reads the clocks of the log nodes.
+const TOLERANCE: Duration = Duration::from_millis(100);
+/// Longer than `archive_interval_ms` plus 3 s.
 const OUTAGE_DURATION: Duration = Duration::from_secs(5);
 
 /// The times of a request and of its reply. Its effect lies between them.

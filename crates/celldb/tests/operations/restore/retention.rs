@@ -1,5 +1,6 @@
 //! No zone outage, mount or reply makes the archive lose a record.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::process::Stdio;
 use std::time::Duration;
@@ -128,6 +129,31 @@ async fn keeps_segments_that_store_denies_for_a_while() {
     // Each new base follows this time, so the restore needs the segment.
     let time_option = format!("--time {}", celldb_archive::Timestamp::now());
     sleep(Duration::from_secs(4)).await;
+    store.set_rule(|_| Verdict::Serve);
+    wait_until("the segments are compacted", async || !store.has_objects("segments/1")).await;
+    assert_eq!(restore(&region, &time_option).await, Ok(1));
+}
+
+#[tokio::test]
+async fn keeps_hundreds_of_segments_that_store_lists_but_denies() {
+    let (region, store) =
+        MockS3::start_region(|settings| settings.archive_check_interval_ms = 2000).await;
+    let client = create_source(&region).await;
+    wait_until_archived(&region, 0).await;
+    store.set_rule(|operation| {
+        match operation.is_match(Method::GET, "segments/1") && !operation.key.ends_with('/') {
+            true => Verdict::Deny,
+            false => Verdict::Serve,
+        }
+    });
+    add_entries(&client, 1).await;
+    let (time_option, mut keys) =
+        (format!("--time {}", celldb_archive::Timestamp::now()), BTreeSet::new());
+    while keys.len() < 340 {
+        add_entries(&client, 1).await;
+        sleep(Duration::from_millis(50)).await;
+        keys.extend(store.list_keys("segments/1"));
+    }
     store.set_rule(|_| Verdict::Serve);
     wait_until("the segments are compacted", async || !store.has_objects("segments/1")).await;
     assert_eq!(restore(&region, &time_option).await, Ok(1));
