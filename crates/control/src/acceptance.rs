@@ -8,21 +8,24 @@ use anyhow::{Context, bail, ensure};
 use celldb_config::{CellConfig, RegionConfig};
 use celldb_protocol::admin::AdminMessage;
 use celldb_protocol::identity::{DirectoryOrigin, IncarnationChange};
-use celldb_protocol::log::{MIN_ACCEPTED_COPY_COUNT, ReplicaState};
+use celldb_protocol::log::ReplicaState;
 use celldb_protocol::map::Role;
 use celldb_protocol::map_service::{LogNodeStatus, MapChange, MapMessage};
-use celldb_protocol::{CellIncarnation, Lsn, NodeId};
+use celldb_protocol::{CellIncarnation, NodeId};
 use celldb_transport::{Channel, Message, Network};
 use futures_util::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::drain::POLL_INTERVAL;
+use crate::recoverability::check_groups;
 use crate::status::RegionStatus;
 use crate::{Membership, get_status};
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a connection stays open for a message that has no reply.
 const SEND_TIMEOUT: Duration = Duration::from_secs(1);
+/// A log node that has just started reports its pages only once it has loaded them.
+const PAGE_LOAD_TIMEOUT: Duration = Duration::from_secs(3);
 const STEP_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What stays unusable after an acceptance.
@@ -49,7 +52,7 @@ pub async fn accept_state(
     let all_nodes = cell.list_nodes(Role::Log).map(|node| node.id).collect();
     let origins = nodes.query_origins(&all_nodes, &AdminMessage::GetDirectoryOrigin).await;
     let change = match find_interrupted_change(&origins) {
-        None if is_stopped => Some(nodes.plan_change(&origins).await?),
+        None if is_stopped => Some(nodes.plan_change_with_retries(&origins).await?),
         change => change,
     };
     if let Some(change) = &change {
@@ -127,6 +130,19 @@ struct LogNodes<'a> {
 }
 
 impl LogNodes<'_> {
+    async fn plan_change_with_retries(
+        &self,
+        origins: &BTreeMap<NodeId, DirectoryOrigin>,
+    ) -> anyhow::Result<IncarnationChange> {
+        let deadline = Instant::now() + PAGE_LOAD_TIMEOUT;
+        loop {
+            match self.plan_change(origins).await {
+                Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+                result => return result,
+            }
+        }
+    }
+
     /// Fails unless the nodes of `origins` can recover every group, since the others cannot help later.
     async fn plan_change(
         &self,
@@ -148,18 +164,10 @@ impl LogNodes<'_> {
                 .any(|zone| absent_nodes().filter(|node| node.zone != *zone).count() <= 1),
             "more log nodes of {name} are down than one zone plus one; start some of them first"
         );
-        let mut copy_counts = BTreeMap::<_, usize>::new();
-        let replicas = statuses.values().flat_map(|status| &status.replicas);
-        for replica in replicas.filter(|replica| replica.last_lsn > Lsn::ZERO) {
-            *copy_counts.entry(replica.group).or_default() += 1;
-        }
-        for (group, copy_count) in copy_counts {
-            ensure!(
-                copy_count >= MIN_ACCEPTED_COPY_COUNT,
-                "only {copy_count} running log nodes of {name} have group {group}, and \
-                 {MIN_ACCEPTED_COPY_COUNT} are needed; start others with their disks, or rebuild the cell"
-            );
-        }
+        let (group_count, has_absent_nodes) =
+            (self.cell.settings.group_count, absent_nodes().next().is_some());
+        check_groups(statuses.values(), group_count, has_absent_nodes)
+            .with_context(|| format!("{name} cannot continue from its present state"))?;
         let nodes = statuses.into_keys().collect();
         Ok(IncarnationChange { previous, next: CellIncarnation(rand::random()), nodes })
     }

@@ -20,6 +20,7 @@ mod monitor;
 mod move_cleanup;
 mod move_client;
 mod quarantine;
+mod recoverability;
 mod server;
 mod staging;
 pub mod status;

@@ -18,6 +18,7 @@ use celldb_transport::{Channel, Event, Network, Receiver, Sender, set_problem};
 use tokio::sync::mpsc;
 
 use crate::free_space::FreeSpaceMonitor;
+use crate::identity::PendingAcceptance;
 use crate::pacing::FlushPacer;
 use crate::page_thread::PageThread;
 use crate::proof_file::ProofFile;
@@ -103,7 +104,7 @@ impl Driver {
         })
     }
 
-    pub async fn run(mut self) -> anyhow::Result<()> {
+    pub async fn run(mut self, mut acceptance: Option<PendingAcceptance>) -> anyhow::Result<()> {
         let mut schedule = Schedule::new(TICK_INTERVAL, Phase::LOG)?;
         loop {
             let mut due_tick = None;
@@ -135,6 +136,8 @@ impl Driver {
             self.server.set_page_backlog(self.page_thread.has_backlog());
             if let Some(tick_count) = due_tick {
                 self.tick(tick_count)?;
+                let finished = acceptance.take_if(|_| !self.server.is_acceptance_pending());
+                finished.into_iter().for_each(PendingAcceptance::remove_file);
             }
             self.process_output(due_tick.is_some());
             if self.server.needs_flush() && self.pacer.try_start_flush(&mut schedule) {

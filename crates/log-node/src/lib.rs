@@ -44,7 +44,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         celldb_placement::create_map(config.build_node_entries(cell), settings.group_count);
     initial_map.capacity_plan = Some(settings.build_capacity_plan());
     initial_map.format_version = celldb_transport::get_newest_format_version();
-    let network = identity::join_cell(&config, node_name, &initial_map).await?;
+    let (network, acceptance) = identity::join_cell(&config, node_name, &initial_map).await?;
     // A directory of another owner must not keep the node down.
     if let Err(error) = make_directory_private(&node.data_dir) {
         tracing::warn!("{error}");
@@ -80,9 +80,10 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
     let incarnation = network.get_cell_incarnation().context("the cell has no incarnation")?;
     let (proof_file, proof) = ProofFile::open(incarnation, node.id, &node.data_dir);
     proof.inspect(|proof| server.accept_flush_proof(proof));
+    acceptance.iter().for_each(|acceptance| server.begin_acceptance(acceptance.nodes.clone()));
     let clock = celldb_archive::start_archiver(cell, node.id, &network)?;
     let free_space = FreeSpaceMonitor::open(&config, node, emergency_space)?;
     free_space.check_disk_size(required_disk_bytes)?;
     free_space.report_space(&mut server, &mut pages)?;
-    Driver::new(&network, server, proof_file, pages, free_space, clock)?.run().await
+    Driver::new(&network, server, proof_file, pages, free_space, clock)?.run(acceptance).await
 }

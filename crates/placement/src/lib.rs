@@ -25,6 +25,7 @@ pub use rebalance::{count_unbalanced_groups, plan_automatic_rebalance, plan_reba
 pub use regroup::{is_group_oversized, select_database_to_regroup};
 pub use removal::{plan_evacuation, validate_removal};
 pub use repair::plan_repair;
+pub use rollback::allocates_database_ids;
 
 /// Log replicas of a data group in each of the three zones.
 const MEMBERS_PER_ZONE: usize = 2;

@@ -8,15 +8,20 @@ use celldb_protocol::moves::MoveChange;
 
 use crate::change::{ChangeResult, require};
 
-/// Rejects a `change` that would add a database to a cell that refuses clients, or move one out.
-pub(crate) fn check_rollback(map: &CellMap, change: &MapChange) -> ChangeResult {
-    let needs_accepted_state = matches!(
+pub fn allocates_database_ids(change: &MapChange) -> bool {
+    matches!(
         change,
         MapChange::CreateDatabases(_)
             | MapChange::CreateDatabasesInTerm { .. }
             | MapChange::StageDatabases { .. }
-            | MapChange::Move(MoveChange::Begin { .. } | MoveChange::Prepare(_))
-    );
+            | MapChange::Move(MoveChange::Prepare(_))
+    )
+}
+
+/// Rejects a `change` that would add a database to a cell that refuses clients, or move one out.
+pub(crate) fn check_rollback(map: &CellMap, change: &MapChange) -> ChangeResult {
+    let needs_accepted_state = allocates_database_ids(change)
+        || matches!(change, MapChange::Move(MoveChange::Begin { .. }));
     require(!(needs_accepted_state && map.refuses_clients()), || {
         "the cell was rolled back or cloned, and waits for `celldb accept-state`".to_owned()
     })

@@ -44,6 +44,11 @@ impl EpochHistory {
         Some(EpochSpan { epoch, marker_lsn, last_lsn })
     }
 
+    /// Returns whether both histories include `lsn`, and have different epochs there.
+    pub fn differs_at(&self, other: &Self, lsn: Lsn) -> bool {
+        self.get_epoch_at(lsn).zip(other.get_epoch_at(lsn)).is_some_and(|(own, other)| own != other)
+    }
+
     pub fn get_last_epoch(&self) -> Option<Epoch> {
         self.0.last().map(|(epoch, _)| *epoch)
     }

@@ -14,6 +14,7 @@ pub mod history;
 pub mod identity;
 mod ids;
 pub mod import;
+pub mod inventory;
 pub mod legacy_map;
 pub mod load;
 pub mod log;

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::clock::ClockReport;
 use crate::disk_clock::DiskClocks;
 use crate::history::EpochHistory;
-use crate::{BootId, Epoch, GroupId, Lsn, NodeId, Record, Round};
+use crate::inventory::ReplicaInventory;
+use crate::{BootId, Epoch, GroupId, Lsn, NodeId, Record, Round, Since};
 
 /// How long a replica withholds promises after a [`LogBody::LeaseGrant`]. It is part of the
 /// protocol and no setting, because a restarted replica must know it without its disk.
@@ -199,6 +200,8 @@ pub struct RecoverReply {
     pub disk_clocks: DiskClocks,
     pub disk_proof: DiskProof,
     pub log: LogSummary,
+    #[serde(with = "Since::<8>")]
+    pub inventory: Option<ReplicaInventory>,
 }
 
 /// An operator can make a recovery continue from this many copies of a log: a data group's read quorum.

@@ -9,11 +9,12 @@ use crate::credentials::Credentials;
 use crate::disk_clock::DiskClocks;
 use crate::heartbeat::Progress;
 use crate::history::EpochSpan;
+use crate::inventory::ReplicaInventory;
 use crate::log::ReplicaState;
 use crate::map::{CapacityPlan, GroupUsage, Member, NodeEntry, Rollback, ScramVerifier};
 use crate::moves::MoveChange;
 use crate::quarantine::Crash;
-use crate::{CellMap, DatabaseId, Epoch, FormatVersion, GroupId, Lsn, NodeId};
+use crate::{CellMap, DatabaseId, Epoch, FormatVersion, GroupId, Lsn, NodeId, Since};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum MapMessage {
@@ -244,4 +245,6 @@ pub struct ReplicaStatus {
     pub damaged_page_count: u64,
     /// True from a restart until the replica has read all of its pages once.
     pub has_unverified_pages: bool,
+    #[serde(with = "Since::<8>")]
+    pub inventory: Option<ReplicaInventory>,
 }

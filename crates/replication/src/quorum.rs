@@ -53,9 +53,22 @@ pub(crate) fn find_quorum_value<T: Copy + Default + Ord>(
 
 /// Returns the log that a takeover or a recovery continues: the one with the highest rank,
 /// committed and truncated as far as any of `logs` knows.
+///
+/// That log has the committed records of all others, unless a rollback has forked them (LOG-7). If
+/// it excludes most of them, the highest of those is continued instead.
 pub(crate) fn select_log<'a>(logs: impl Iterator<Item = &'a LogSummary> + Clone) -> LogSummary {
-    let mut selected = logs.clone().max_by_key(|log| log.get_rank()).cloned().unwrap_or_default();
-    for log in logs {
+    let is_excluded = |log: &LogSummary, selected: &LogSummary| {
+        selected.history.differs_at(&log.history, log.commit_lsn)
+    };
+    let Some(mut best) = logs.clone().max_by_key(|log| log.get_rank()) else {
+        return LogSummary::default();
+    };
+    let excluded_logs = Vec::from_iter(logs.clone().filter(|log| is_excluded(log, best)));
+    if 2 * excluded_logs.len() > logs.clone().count() {
+        best = excluded_logs.into_iter().max_by_key(|log| log.get_rank()).unwrap_or(best);
+    }
+    let mut selected = best.clone();
+    for log in logs.filter(|log| !is_excluded(log, best)) {
         selected.commit_lsn = selected.commit_lsn.max(log.commit_lsn);
         selected.truncate_lsn = selected.truncate_lsn.max(log.truncate_lsn);
         selected.max_unix_micros = selected.max_unix_micros.max(log.max_unix_micros);

@@ -258,8 +258,11 @@ impl Cell {
     /// Lets every running log node finish its recoveries from disks that may be old.
     pub fn accept_disks(&mut self) {
         let operator = NodeId(self.nodes.len() as u32);
+        let nodes = self.list_nodes().into_iter().filter(|node| self.get_status(*node).is_some());
+        let running_nodes = Vec::from_iter(nodes);
         for node in &mut self.nodes {
             if let Process::Log(process) = &mut node.process {
+                process.server.begin_acceptance(running_nodes.iter().copied().collect());
                 process.server.handle_message(operator, Message::Map(MapMessage::AcceptDisks));
             }
         }

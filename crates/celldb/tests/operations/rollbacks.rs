@@ -7,12 +7,13 @@ use celldb_archive::Timestamp;
 use celldb_config::{ArchiveLocation, NodeConfig};
 use celldb_control::get_status;
 use celldb_protocol::map::Role;
+use celldb_protocol::{DatabaseId, NodeId};
 
 use crate::harness::{
     TestRegion, connect, list_files, read_value, replace_hosts, wait_until, write_value,
 };
 use crate::maintenance::fetch_page;
-use crate::restore::wait_until_current;
+use crate::restore::{wait_until_current, wait_until_truncated};
 use crate::snapshots::*;
 
 const ACCEPT_COMMAND: &str = "accept-state --cell cell1";
@@ -290,4 +291,79 @@ async fn override_starts_cell_from_snapshots_of_different_times() {
     region.run(ACCEPT_COMMAND).await.unwrap();
     wait_for_value(&url, 2).await;
     region.wait_until_healthy().await;
+}
+
+/// The latest snapshot is that of a tail replica, which has truncated the records that the others lack.
+#[tokio::test]
+async fn override_continues_from_longest_log_that_pages_connect_to() {
+    let region = TestRegion::start(1).await;
+    let (url, nodes) = (region.create_database("shop").await, select_nodes(&region, |_| true));
+    write_value(&url, 1).await;
+    let late_id = find_last_member(&region, false).await;
+    let early_nodes = select_nodes(&region, |node| node.id != late_id);
+    restart_with_snapshots(&region, &early_nodes).await;
+    set_value(&url, 2).await;
+    wait_until_truncated(&region).await;
+    kill_nodes(&region, &nodes);
+    restore_snapshots(&early_nodes);
+    start_nodes(&region, &nodes);
+    wait_for_failed_status(&region, ACCEPT_COMMAND).await;
+    region.run(ACCEPT_COMMAND).await.unwrap();
+    wait_for_value(&url, 1).await;
+    set_value(&url, 3).await;
+    region.wait_until_healthy().await;
+}
+
+/// Returns a member in zone c of the first database's group.
+async fn find_last_member(region: &TestRegion, keeps_pages: bool) -> NodeId {
+    let map = region.read_map("cell1").await;
+    let members = &map.groups[&map.databases[&DatabaseId(1)].group].members;
+    members.iter().rfind(|member| member.keeps_pages == keeps_pages).unwrap().node
+}
+
+/// Nothing that starts has evidence of the rollback, until the page replica of zone c returns.
+#[tokio::test]
+async fn late_replica_discards_its_fork_and_lost_database_ids_are_not_reused() {
+    let region = TestRegion::start(1).await;
+    let (url, nodes) = (region.create_database("shop").await, select_nodes(&region, |_| true));
+    write_value(&url, 1).await;
+    // The compute nodes store their first counters, with which the cell starts without one node.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    restart_with_snapshots(&region, &nodes).await;
+    region.create_database("lost").await;
+    let lost_id = region.read_map("cell1").await.last_database_id;
+    let late_id = find_last_member(&region, true).await;
+    let (late_nodes, early_nodes): (Vec<_>, Vec<_>) =
+        nodes.iter().partition(|node| node.id == late_id);
+    for value in 2..60 {
+        set_value(&url, value).await;
+    }
+    kill_nodes(&region, &nodes);
+    restore_snapshots(&early_nodes);
+    remove_flush_proofs(&nodes);
+    region.restart_node("control");
+    start_nodes(&region, &early_nodes);
+    wait_for_value(&url, 1).await;
+    // The late replica would skip this update, and apply those of the other table.
+    set_value(&url, 100).await;
+    let client = connect(&url).await.unwrap();
+    client.batch_execute("CREATE TABLE events (id int)").await.unwrap();
+    for _ in 0..100 {
+        client.batch_execute("INSERT INTO events VALUES (1)").await.unwrap();
+    }
+
+    start_nodes(&region, &late_nodes);
+    wait_for_failed_status(&region, ACCEPT_COMMAND).await;
+    region.run(ACCEPT_COMMAND).await.unwrap();
+    region.wait_until_healthy().await;
+    let zone = &late_nodes[0].zone;
+    kill_nodes(&region, &select_nodes(&region, |node| node.role == Role::Compute));
+    start_nodes(
+        &region,
+        &select_nodes(&region, |node| node.role == Role::Compute && node.zone == *zone),
+    );
+    wait_for_value(&url, 100).await;
+
+    region.create_database("new").await;
+    assert!(region.read_map("cell1").await.last_database_id > lost_id);
 }

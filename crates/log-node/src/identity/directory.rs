@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::admission::Survey;
 use super::legacy;
+use super::pending_acceptance::PendingAcceptance;
 use super::unverified_pages::remove_unverified_pages;
 use crate::{LOG_DIRECTORY, PAGE_DIRECTORY, emergency_space};
 
@@ -78,6 +79,10 @@ impl DataDirectory {
         &self.identity.origin
     }
 
+    pub fn find_pending_acceptance(&self) -> Option<PendingAcceptance> {
+        PendingAcceptance::load(&self.subdirectories[0], self.get_origin())
+    }
+
     /// Labels both subdirectories before it assigns either, so that a crash in between does not
     /// leave one that looks foreign.
     pub fn assign_incarnation(
@@ -109,6 +114,7 @@ impl DataDirectory {
             return Ok(());
         }
         tracing::warn!(%change.previous, %change.next, "an operator changes the incarnation");
+        PendingAcceptance::create_file(&self.subdirectories[0])?;
         self.identity.origin.last_change = Some(change.clone());
         self.write_files(|_| Ok(()))?;
         self.identity.origin.incarnation = Some(change.next);

@@ -7,6 +7,7 @@ mod admission;
 mod directory;
 mod legacy;
 mod page_sample;
+mod pending_acceptance;
 mod unverified_pages;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +28,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use self::admission::{Decision, Survey};
 use self::directory::DataDirectory;
+pub(crate) use self::pending_acceptance::PendingAcceptance;
 use self::unverified_pages::UnconfirmedPages;
 
 const PROBLEM_KIND: &str = "identity";
@@ -43,7 +45,7 @@ pub(crate) async fn join_cell(
     config: &RegionConfig,
     node_name: &str,
     initial_map: &CellMap,
-) -> anyhow::Result<Network> {
+) -> anyhow::Result<(Network, Option<PendingAcceptance>)> {
     let (cell, node) = config.get_node(node_name)?;
     let describe = || format!("cannot use data_dir {}", node.data_dir.display());
     let mut directory = DataDirectory::open(&cell.name, node).with_context(describe)?;
@@ -53,8 +55,9 @@ pub(crate) async fn join_cell(
         wait_for_admission(config, node_name, &network, founders.collect(), &mut directory);
     network.set_cell_incarnation(admission.await.with_context(describe)?);
     set_problem(PROBLEM_KIND, None);
+    let acceptance = directory.find_pending_acceptance();
     spawn_local(follow_incarnation_changes(network.clone(), directory));
-    Ok(network)
+    Ok((network, acceptance))
 }
 
 async fn follow_incarnation_changes(network: Network, mut directory: DataDirectory) {

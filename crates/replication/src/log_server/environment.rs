@@ -1,5 +1,7 @@
 //! What all parts of one log node share.
 
+use std::collections::BTreeSet;
+
 use celldb_protocol::{BootId, NodeId};
 
 use super::disk_space::DiskSpace;
@@ -28,11 +30,13 @@ pub struct Environment {
     pub outbox: Outbox,
     pub space: DiskSpace,
     pub now: Tick,
+    /// The log nodes of a new cell incarnation, until this node has recovered in it.
+    pub included_nodes: Option<BTreeSet<NodeId>>,
 }
 
 impl Environment {
     pub fn new(options: LogServerOptions, log_bytes: u64) -> Self {
         let space = DiskSpace::new(log_bytes, options.log_limit_bytes);
-        Self { options, outbox: Outbox::default(), space, now: 0 }
+        Self { options, outbox: Outbox::default(), space, now: 0, included_nodes: None }
     }
 }

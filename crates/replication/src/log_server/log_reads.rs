@@ -53,8 +53,10 @@ impl LogServer {
         let ReadRequest { group, first_lsn, peer: Some((peer, ref history)), .. } = request else {
             return;
         };
-        let committed_lsn =
-            self.replicas.get_replica(group).map(|hosted| hosted.find_committed_lsn(history));
+        let committed_lsn = self
+            .replicas
+            .get_replica(group)
+            .map(|hosted| hosted.find_committed_lsn(history, request.last_lsn));
         request.last_lsn = request.last_lsn.min(committed_lsn.unwrap_or_default());
         if let Some(records) = self.replicas.disk.start_read(request, REPLY_BYTES) {
             self.send_records(peer, group, first_lsn, records);

@@ -24,6 +24,7 @@ mod problems;
 mod replica_host;
 mod reports;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use celldb_protocol::encoding::DecodeError;
@@ -50,7 +51,10 @@ use self::peer_health::PeerHealth;
 pub use self::replica_host::FlushProof;
 use self::replica_host::ReplicaHost;
 use crate::Message;
-use crate::time::{HEARTBEAT_TICKS, TICK_INTERVAL};
+use crate::time::{HEARTBEAT_TICKS, TICK_INTERVAL, TICKS_PER_SECOND, Tick};
+
+/// A node that has no cell map by then loads its pages, so that its status describes them.
+const PAGE_LOAD_TICKS: Tick = TICKS_PER_SECOND;
 
 /// A failure after which the node must stop.
 #[derive(Debug, thiserror::Error)]
@@ -84,6 +88,8 @@ pub struct LogServer {
     peers: PeerHealth,
     is_heartbeat_due: bool,
     are_pages_stalled: bool,
+    /// Whether the cell map has had a rollback since a replica has found its fork.
+    is_fork_reported: bool,
 }
 
 impl LogServer {
@@ -107,6 +113,7 @@ impl LogServer {
             environment,
             is_heartbeat_due: true,
             are_pages_stalled: false,
+            is_fork_reported: false,
         };
         server.set_map_placement(&map_placement);
         Ok(server)
@@ -208,7 +215,12 @@ impl LogServer {
             replicas.advance_disk_clock();
             map_service.request_version(environment);
             self.remove_unneeded_data();
+            self.remove_forks();
+            self.environment.included_nodes.take_if(|_| self.replicas.has_recovered());
             self.is_heartbeat_due = true;
+        }
+        if now == PAGE_LOAD_TICKS && map.is_none() {
+            self.load_pages();
         }
     }
 
@@ -256,6 +268,19 @@ impl LogServer {
     pub fn accept_flush_proof(&mut self, proof: &FlushProof) {
         self.replicas.witness_flush_proof(self.environment.options.node, proof);
         self.replicas.accept_flush_proof(proof);
+    }
+
+    /// Makes the recoveries wait for all members among `nodes`, which an operator has given a new
+    /// cell incarnation. Only then does [`MapMessage::AcceptDisks`] apply to them.
+    pub fn begin_acceptance(&mut self, nodes: BTreeSet<NodeId>) {
+        self.environment.included_nodes = Some(nodes);
+        self.map_service.map_owner.start_check.has_new_incarnation = true;
+        self.load_pages();
+    }
+
+    /// Returns whether a replica has yet to recover after [`Self::begin_acceptance`].
+    pub fn is_acceptance_pending(&self) -> bool {
+        self.environment.included_nodes.is_some()
     }
 
     /// In a cold start, gateways wait a few seconds for `version` of the map, which reflects the
@@ -426,6 +451,36 @@ impl LogServer {
             }
             self.catch_up.set_sources(group, sources);
         }
+    }
+
+    /// Loads the pages of the groups whose placement is not known yet.
+    fn load_pages(&mut self) {
+        let (map, node) =
+            (self.map_service.map_owner.owner.get_map(), self.environment.options.node);
+        for hosted in self.replicas.list_replicas() {
+            let group = hosted.group;
+            if hosted.replica.get_metadata().has_pages && self.pages.get_feed(group).is_none() {
+                self.pages.add_group(group, list_sources(group, map, &Default::default(), node));
+            }
+        }
+    }
+
+    /// A fork may be the only copy of acknowledged commits, so it stays until an operator has accepted
+    /// their loss.
+    fn remove_forks(&mut self) {
+        let Self { environment, replicas, pages, map_service, catch_up, .. } = self;
+        let has_fork = replicas.list_replicas().any(|hosted| hosted.replica.get_fork().is_some());
+        let has_rollback = map_service.get_map().is_some_and(|map| map.rollback.is_some());
+        self.is_fork_reported = has_fork && (self.is_fork_reported || has_rollback);
+        if environment.included_nodes.is_none() {
+            if !has_fork || has_rollback {
+                return;
+            } else if !self.is_fork_reported {
+                return map_service.report_rollback(&mut environment.outbox);
+            }
+        }
+        let list_peers = |group| catch_up.list_peers(group);
+        replicas.remove_forks(pages, map_service.get_health(), list_peers, environment);
     }
 
     fn remove_unneeded_data(&mut self) {

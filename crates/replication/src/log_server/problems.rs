@@ -9,7 +9,7 @@ use crate::quorum::has_write_quorum;
 
 impl LogServer {
     /// Returns each kind of problem, with a description if the node has it at the moment.
-    pub fn list_problems(&self) -> [(&'static str, Option<String>); 7] {
+    pub fn list_problems(&self) -> [(&'static str, Option<String>); 8] {
         let (map_owner, witness) = (&self.map_service.map_owner, &self.peers.witness);
         let (owner, node) = (&map_owner.owner, self.environment.options.node);
         let is_isolated = !has_write_quorum(&map_owner.get_placement().members, |peer| {
@@ -40,7 +40,15 @@ impl LogServer {
             self.replicas.list_replicas().any(|hosted| hosted.replica.needs_acceptance());
         let acceptance_problem = "cannot verify that the disks are current; start the other nodes \
                                   with their own disks, or run `celldb accept-state`";
+        let fork_count =
+            self.replicas.list_replicas().filter_map(|hosted| hosted.replica.get_fork()).count();
+        let describe_forks = || {
+            format!(
+                "has commits that {fork_count} of its groups have lost; it discards them after `celldb accept-state`, once its peers can replace them"
+            )
+        };
         [
+            ("forked", (fork_count > 0).then(describe_forks)),
             (UNVERIFIED_DISKS, needs_acceptance.then(|| acceptance_problem.to_owned())),
             ("no_space_for_pages", space_problem),
             ("disk_stalled", is_disk_stalled.then(|| "its disk is stalled".to_owned())),

@@ -2,6 +2,7 @@
 
 use celldb_protocol::Lsn;
 use celldb_protocol::heartbeat::{Heartbeat, LogHeartbeat, ReplicaReport};
+use celldb_protocol::inventory::{PageInventory, ReplicaInventory};
 use celldb_protocol::map::Role;
 use celldb_protocol::map_service::{LogNodeStatus, ReplicaStatus};
 
@@ -9,7 +10,7 @@ use super::LogServer;
 use super::catch_up::list_missing_records;
 use super::page_feed::GroupFeed;
 use super::replica_host::HostedReplica;
-use crate::ReplicaMetadata;
+use crate::{ReplicaLog, ReplicaMetadata};
 
 impl LogServer {
     pub fn build_status(&self) -> LogNodeStatus {
@@ -125,6 +126,10 @@ impl LogServer {
             page_bytes: usage.page_bytes,
             damaged_page_count: progress.damaged_page_count as u64,
             has_unverified_pages: feed.is_some() && !progress.is_scrubbed,
+            inventory: Some(ReplicaInventory {
+                record_ranges: self.replicas.disk.store.list_record_ranges(group),
+                pages: feed.map_or(PageInventory::Absent, GroupFeed::describe_pages),
+            }),
             copy_progress: progress
                 .copy
                 .map(|copy| (copy.copied_page_count, copy.total_page_count)),

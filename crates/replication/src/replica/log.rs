@@ -50,6 +50,7 @@ pub trait ReplicaLog {
     fn append_records(&mut self, group: GroupId, records: &[Record], commit_lsn: Lsn);
     fn remove_suffix(&mut self, group: GroupId, after: Lsn);
     fn get_write_position(&self) -> LogPosition;
+    fn list_record_ranges(&self, group: GroupId) -> Vec<(Lsn, Lsn)>;
 }
 
 impl ReplicaLog for LogStore {
@@ -67,5 +68,9 @@ impl ReplicaLog for LogStore {
 
     fn get_write_position(&self) -> LogPosition {
         LogStore::get_write_position(self)
+    }
+
+    fn list_record_ranges(&self, group: GroupId) -> Vec<(Lsn, Lsn)> {
+        self.get_ranges(group).into_iter().map(|range| range.into_inner()).collect()
     }
 }

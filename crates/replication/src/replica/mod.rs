@@ -9,16 +9,20 @@
 //!   it may be stale. A replica of the map votes only in a generation whose placement it has,
 //!   recovers only from a majority that knows no later one, and also recovers when it is enlisted.
 //! - **LOG-6** The first hole after a recovery needs a peer that has its last record.
+//! - **LOG-7** A replica neither votes nor serves while it has committed records or pages that the
+//!   history of its group excludes.
 
+mod fork;
 mod hole_check;
 mod lease;
 mod log;
 mod recovery;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use celldb_protocol::disk_clock::{DiskClock, DiskClocks};
 use celldb_protocol::history::EpochHistory;
+use celldb_protocol::inventory::PageInventory;
 use celldb_protocol::log::{
     Append, AppendReply, Incarnation, Incarnations, LogBody, LogSummary, PageLag,
     RecoveryRequestId, ReplicaState,
@@ -27,6 +31,7 @@ use celldb_protocol::map::{GroupPlacement, Member};
 use celldb_protocol::{BootId, Epoch, GroupId, Lsn, NodeId, Record};
 use celldb_storage::LogPosition;
 
+pub use self::fork::Fork;
 use self::hole_check::HoleCheck;
 use self::lease::Lease;
 pub use self::log::{ReplicaLog, ReplicaMetadata};
@@ -44,6 +49,11 @@ pub struct ReplicaContext<'a> {
     pub witnessed_clocks: &'a BTreeMap<NodeId, DiskClocks>,
     /// The node's own clock according to the flush proofs of its earlier processes.
     pub proven_clock: &'a DiskClock,
+    /// The log nodes of a new cell incarnation, until this node has recovered in it.
+    pub included_nodes: Option<&'a BTreeSet<NodeId>>,
+    /// The highest LSN in the pages that this process has found on its disk, or 0 until it has.
+    pub loaded_page_lsn: Lsn,
+    pub pages: PageInventory,
     pub is_disk_full: bool,
     pub max_commit_mib: u32,
     pub max_freeing_commit_mib: u32,
@@ -91,6 +101,7 @@ pub struct Replica {
     last_request: RecoveryRequestId,
     lease: Lease,
     hole_check: HoleCheck,
+    fork: Option<Fork>,
 }
 
 impl Replica {
@@ -121,6 +132,7 @@ impl Replica {
             last_request: RecoveryRequestId { boot, sequence: 0 },
             lease: Lease::default(),
             hole_check: HoleCheck::Passed,
+            fork: None,
         }
     }
 
@@ -135,8 +147,9 @@ impl Replica {
 
     pub fn get_state(&self) -> ReplicaState {
         match self.mode {
-            Mode::Voting(_) => ReplicaState::Voting,
             Mode::Retired => ReplicaState::Retired,
+            _ if self.fork.is_some() => ReplicaState::Incomplete,
+            Mode::Voting(_) => ReplicaState::Voting,
             _ if self.metadata.is_complete => ReplicaState::Recovering,
             _ => ReplicaState::Incomplete,
         }
@@ -217,7 +230,7 @@ impl Replica {
 
     /// Takes note that the writer of `epoch` has committed `lsn`.
     pub fn observe_commit(&mut self, epoch: Epoch, lsn: Lsn, log: &mut dyn ReplicaLog) {
-        if self.metadata.history.get_last_epoch() == Some(epoch) {
+        if self.metadata.history.get_last_epoch() == Some(epoch) && self.fork.is_none() {
             self.extend_log(Lsn::ZERO, &[], lsn, log);
         }
     }
@@ -227,6 +240,10 @@ impl Replica {
             return;
         }
         match body {
+            LogBody::Recover { request, incarnations } => {
+                self.handle_recover(sender, request, &incarnations, context)
+            }
+            _ if self.fork.is_some() => {}
             LogBody::Prepare { epoch, incarnations } => {
                 self.handle_prepare(sender, epoch, &incarnations, context)
             }
@@ -238,9 +255,6 @@ impl Replica {
                 self.grant_lease(sender, epoch, expires_at, context)
             }
             LogBody::LeaseRelease { epoch } => self.release_lease(epoch, context),
-            LogBody::Recover { request, incarnations } => {
-                self.handle_recover(sender, request, &incarnations, context)
-            }
             LogBody::RecoverReply(reply) => self.handle_recover_reply(sender, *reply, context),
             _ => {}
         }
@@ -322,6 +336,9 @@ impl Replica {
         if let Some((history, _)) = writer_context.as_deref()
             && self.metadata.history.get_last_epoch() != Some(epoch)
         {
+            if self.is_excluded_by(history, self.commit_lsn) {
+                return self.record_fork(Fork::LogAndPages);
+            }
             self.adopt_history(history, context.log);
         }
         let is_connected = self.metadata.history.get_last_epoch() == Some(epoch)
@@ -364,7 +381,7 @@ impl Replica {
         // No later writer could outrank a generation that a rollback has removed from the map.
         let has_placement = epoch.generation <= self.generation
             || (self.group != GroupId::MAP && self.hole_check == HoleCheck::Passed);
-        epoch >= promised && matches!(self.mode, Mode::Voting(_)) && has_placement
+        epoch >= promised && self.get_state() == ReplicaState::Voting && has_placement
     }
 
     fn promise_epoch(&mut self, epoch: Epoch, log: &mut dyn ReplicaLog) {

@@ -11,14 +11,15 @@
 use std::collections::BTreeMap;
 
 use celldb_protocol::disk_clock::DiskClocks;
+use celldb_protocol::inventory::{PageInventory, ReplicaInventory, find_reachable_lsn};
 use celldb_protocol::log::{
-    DiskProof, Incarnation, Incarnations, LogBody, MIN_ACCEPTED_COPY_COUNT, RecoverReply,
-    RecoveryRequestId, ReplicaState,
+    DiskProof, Incarnation, Incarnations, LogBody, LogSummary, MIN_ACCEPTED_COPY_COUNT,
+    RecoverReply, RecoveryRequestId, ReplicaState,
 };
 use celldb_protocol::map::Member;
 use celldb_protocol::{GroupId, Lsn, NodeId};
 
-use super::{HoleCheck, Mode, Replica, ReplicaContext, are_records_valid};
+use super::{Fork, HoleCheck, Mode, Replica, ReplicaContext, are_records_valid};
 use crate::quorum::{get_read_quorum, get_write_quorum, is_within_fault_budget, select_log};
 use crate::time::{RETRY_TICKS, TICKS_PER_SECOND, Tick};
 
@@ -56,7 +57,7 @@ impl Replica {
         self.start_phase(None, 0, context);
     }
 
-    /// Lets the recovery in progress finish with the members that answer, whose disks may be old.
+    /// Lets the recovery in progress finish with the included members, whose disks may be old.
     pub fn accept_disks(&mut self) {
         if let Mode::Recovering(recovery) = &mut self.mode {
             recovery.is_accepted = true;
@@ -70,12 +71,13 @@ impl Replica {
         let copies = (states.chain([(self.get_state(), self.get_last_lsn())]))
             .filter(|&(state, last_lsn)| state == ReplicaState::Recovering || last_lsn > Lsn::ZERO);
         *elapsed >= GRACE_TICKS
+            && self.fork.is_none()
             && replies.len() + 1 >= self.get_recovery_quorum()
             && copies.count() >= MIN_ACCEPTED_COPY_COUNT
     }
 
     pub(super) fn tick_recovery(&mut self, context: &mut ReplicaContext) {
-        let Mode::Recovering(recovery) = &mut self.mode else { return };
+        let (Mode::Recovering(recovery), None) = (&mut self.mode, self.fork) else { return };
         recovery.elapsed += 1;
         if recovery.elapsed % (2 * GRACE_TICKS) == 0 {
             let states: Vec<_> =
@@ -106,6 +108,7 @@ impl Replica {
     /// Returns the incarnation in which the replica votes, or could resume voting.
     pub fn find_intact_incarnation(&self) -> Option<Incarnation> {
         match self.mode {
+            _ if self.fork.is_some() => None,
             Mode::Voting(incarnation) => Some(incarnation),
             _ => self.proven_incarnation.filter(|incarnation| {
                 self.metadata.is_complete
@@ -134,7 +137,11 @@ impl Replica {
             incarnations: self.metadata.incarnations.clone(),
             disk_clocks: context.disk_clocks.clone(),
             disk_proof: self.get_disk_proof(context),
-            log: self.summarize_log(),
+            log: match self.fork {
+                Some(Fork::LogAndPages) => LogSummary::default(),
+                Some(Fork::Pages) | None => self.summarize_log(),
+            },
+            inventory: Some(self.build_inventory(context)),
         };
         self.reply_when_durable(peer, LogBody::RecoverReply(Box::new(reply)), context);
     }
@@ -202,14 +209,26 @@ impl Replica {
         let Mode::Recovering(Recovery { replies, elapsed, is_accepted, .. }) = &self.mode else {
             return false;
         };
-        if *is_accepted && self.needs_acceptance() {
-            return true;
-        }
         let read_quorum = self.get_recovery_quorum();
         let voting_count =
             replies.values().filter(|reply| reply.status == ReplicaState::Voting).count();
         if voting_count >= read_quorum {
             return true;
+        }
+        // The new incarnation excludes all other disks, so any included one may have the longest log.
+        if let Some(nodes) = context.included_nodes {
+            let is_described = |&Member { node, .. }: &Member| match replies.get(&node) {
+                Some(RecoverReply { inventory, .. }) => {
+                    inventory.as_ref().is_none_or(|other| other.pages != PageInventory::Loading)
+                }
+                None if node == self.node => context.pages != PageInventory::Loading,
+                None => !nodes.contains(&node),
+            };
+            if !self.members.iter().all(is_described) {
+                return false;
+            } else if *is_accepted && self.needs_acceptance() {
+                return true;
+            }
         }
 
         // A cold start: too few peers are voting, so disks that show no sign of loss count too.
@@ -296,6 +315,12 @@ impl Replica {
         }
     }
 
+    /// Returns whether enough members are `is_voting` for a recovery from an empty disk.
+    pub fn has_recovery_peers(&self, is_voting: impl Fn(NodeId) -> bool) -> bool {
+        let voters = self.members.iter().filter(|member| is_voting(member.node));
+        voters.count() >= self.get_recovery_quorum()
+    }
+
     /// Half of an even number of members overlaps the write quorums of their own generation only.
     /// The map group has no repair that seals the previous one, so it needs a majority (LOG-5).
     fn get_recovery_quorum(&self) -> usize {
@@ -325,17 +350,57 @@ impl Replica {
         let promised = replies.values().map(|reply| reply.promised).max().unwrap_or_default();
         self.promise_epoch(promised, context.log);
         let local_log = self.summarize_log();
-        let log = select_log(replies.values().map(|reply| &reply.log).chain([&local_log]));
+        let max_lsn = context.included_nodes.and_then(|_| self.find_accepted_lsn(replies, context));
+        let is_usable = |log: &&LogSummary| max_lsn.is_none_or(|lsn| log.commit_lsn <= lsn);
+        let logs = replies.values().map(|reply| &reply.log).chain([&local_log]);
+        let log = select_log(logs.filter(is_usable));
+        if !is_usable(&&local_log) || self.is_excluded_by(&log.history, self.commit_lsn) {
+            return self.record_fork(Fork::LogAndPages);
+        }
         self.observe_time(log.max_unix_micros);
         self.adopt_history(&log.history, context.log);
         self.extend_log(log.commit_lsn, &log.tail, log.commit_lsn, context.log);
         self.advance_truncation(log.truncate_lsn, context.log);
+        // The recovered log has every record that was committed before this process started.
+        if context.loaded_page_lsn > self.get_last_lsn() {
+            return self.record_fork(Fork::Pages);
+        }
         // No epoch has committed a marker in a new group, so none has asked for a lease.
         if self.get_last_lsn() == Lsn::ZERO {
             self.end_lease(context);
         }
         self.start_voting(incarnation, context);
         tracing::debug!(group = %self.group, last_lsn = %self.get_last_lsn(), "recovered");
+    }
+
+    /// Returns how far the group can continue in a new cell incarnation, if that is known. The latest
+    /// snapshot may have only records that no pages connect to.
+    fn find_accepted_lsn(
+        &self,
+        replies: &BTreeMap<NodeId, RecoverReply>,
+        context: &ReplicaContext,
+    ) -> Option<Lsn> {
+        let get_last_lsn = |reply: &RecoverReply| reply.log.get_last_lsn();
+        let voters = replies.values().filter(|reply| reply.status == ReplicaState::Voting);
+        // They have decided, with the inventory of this replica.
+        if voters.clone().count() >= self.get_recovery_quorum() {
+            return voters.map(get_last_lsn).max();
+        }
+        let local_inventory = self.build_inventory(context);
+        let inventories = replies.values().map(|reply| reply.inventory.as_ref());
+        let inventories: Vec<_> = Option::from_iter(inventories.chain([Some(&local_inventory)]))?;
+        let last_lsn = replies.values().map(get_last_lsn).fold(self.get_last_lsn(), Lsn::max);
+        find_reachable_lsn(&inventories, last_lsn)
+    }
+
+    fn build_inventory(&self, context: &ReplicaContext) -> ReplicaInventory {
+        match self.fork {
+            Some(Fork::LogAndPages) => ReplicaInventory::default(),
+            fork => ReplicaInventory {
+                record_ranges: context.log.list_record_ranges(self.group),
+                pages: fork.map_or(context.pages, |_| PageInventory::Absent),
+            },
+        }
     }
 
     fn start_phase(

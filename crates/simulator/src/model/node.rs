@@ -51,6 +51,11 @@ impl ReplicaLog for MemoryLog {
     fn get_write_position(&self) -> LogPosition {
         LogPosition(0)
     }
+
+    /// The model has no pages that the records could continue.
+    fn list_record_ranges(&self, _: GroupId) -> Vec<(Lsn, Lsn)> {
+        Vec::new()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -119,6 +124,9 @@ impl Node {
             disk_clocks: &DiskClocks::default(),
             proven_clock: &Default::default(),
             witnessed_clocks: &WITNESSED_CLOCKS,
+            included_nodes: None,
+            loaded_page_lsn: Lsn::ZERO,
+            pages: Default::default(),
             is_disk_full: false,
             max_commit_mib: u32::MAX,
             max_freeing_commit_mib: u32::MAX,

@@ -371,3 +371,28 @@ fn group_starts_after_the_loss_of_a_zone_and_a_disk_during_a_cold_start() -> Tes
     assert_eq!(read_write_count(&mut cell)?, 1);
     Ok(())
 }
+
+/// Only node 6 has the second write, and it answers last.
+#[test]
+fn accepted_recovery_waits_for_the_longest_log() -> TestResult {
+    let mut cell = start_cell()?;
+    cell.run_for(SECOND)?;
+    take_backups(&mut cell, &LOG_NODES);
+    assert_eq!(write_page(&mut cell)?, 2);
+    cell.run_for(SECOND)?;
+    let stops = [
+        stop_nodes(&mut cell, &[0, 1, 2, 3, 4, 5, 7, 8], Crash::Rollback),
+        stop_nodes(&mut cell, &[6, 9, 10, 11], Crash::PowerLoss),
+    ];
+    cell.run_for(SECOND / 10)?;
+    cell.start_fault(&Fault::Delay { nodes: vec![NodeId(6)], delay: SECOND / 50 });
+    stops.iter().for_each(|stop| cell.end_fault(stop));
+    cell.run_for(7 * SECOND)?;
+    assert_eq!(cell.list_owners(GROUP), []);
+    for _ in 0..8 {
+        cell.accept_disks();
+        cell.run_for(2 * SECOND)?;
+    }
+    assert_eq!(read_write_count(&mut cell)?, 2);
+    Ok(())
+}

@@ -138,6 +138,8 @@ pub enum PageEvent {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct PageProgress {
     pub applied_lsn: Lsn,
+    /// An upper bound of the LSNs of the pages. A copy raises it above `applied_lsn`.
+    pub max_lsn: Lsn,
     /// The records after `applied_lsn` that wait for the rest of their commit.
     pub partial_record_count: u64,
     /// The position at which the pages are durable and complete, or 0. A restart needs the

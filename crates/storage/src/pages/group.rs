@@ -147,6 +147,7 @@ impl GroupPages {
         let copy_progress = self.state.copy_plan.as_ref().map(|plan| plan.progress);
         let progress = PageProgress {
             applied_lsn: self.state.applied_lsn,
+            max_lsn: self.state.get_max_lsn(),
             partial_record_count: self.unapplied.count_partial_records(),
             checkpoint_lsn: self.get_checkpoint_lsn(),
             is_readable: self.is_readable(),

@@ -31,6 +31,7 @@ fn build_replica(group: GroupId, member: &Member) -> ReplicaStatus {
         copy_progress: None,
         damaged_page_count: 0,
         has_unverified_pages: false,
+        inventory: None,
     }
 }
 

@@ -46,6 +46,10 @@ impl CatchUp {
         self.groups.entry(group).or_default().peers = peers;
     }
 
+    pub fn list_peers(&self, group: GroupId) -> Vec<NodeId> {
+        self.groups.get(&group).map_or_else(Vec::new, |state| state.peers.clone())
+    }
+
     /// Sends one tick's requests: first for the cell map, then for the groups with the fewest current
     /// copies, and among those for page replicas, on which truncation waits. Equal groups take turns.
     pub fn tick(

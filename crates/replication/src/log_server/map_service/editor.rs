@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use celldb_placement::apply_change;
 use celldb_protocol::map_service::{ChangeOutcome, MapChange, MapChangeError, MapMessage};
-use celldb_protocol::{CellMap, GroupId, Lsn, NodeId, Round};
+use celldb_protocol::{CellMap, DatabaseId, GroupId, Lsn, NodeId, Round};
 
 use super::pages::{MapPages, reduce_to_active_format};
 use crate::log_server::LogServerError;
@@ -86,6 +86,14 @@ impl MapEditor {
             }
         }
         ChangeOutcome::Applied { version: self.map.version }
+    }
+
+    /// Makes all later databases get ids above `last_id`.
+    pub fn skip_database_ids(&mut self, last_id: DatabaseId) {
+        if last_id > self.map.last_database_id {
+            let map = Arc::make_mut(&mut self.map);
+            (map.last_database_id, map.version) = (last_id, map.version + 1);
+        }
     }
 
     /// Applies a step of a repair that this node has decided on.

@@ -100,6 +100,14 @@ impl MapService {
         }
     }
 
+    /// The caller repeats it until the map has the rollback, so nothing waits for the reply.
+    pub fn report_rollback(&self, outbox: &mut Outbox) {
+        if let Some(owner) = self.map_owner.find_owner() {
+            let change = MapChange::ReportRollback;
+            outbox.send_map(owner, MapMessage::Change { request_id: u64::MAX, change });
+        }
+    }
+
     fn is_map_verified(&self) -> bool {
         let start_check = &self.map_owner.start_check;
         self.map.as_ref().is_some_and(|map| start_check.is_verified(map, self.get_health()))

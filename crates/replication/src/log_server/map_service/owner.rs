@@ -118,9 +118,11 @@ impl MapOwner {
             }
             (Some(editor), _) => {
                 let (map, health) = (editor.get_uncommitted_map(), self.owner.get_health());
+                let max_lost_id = self.start_check.find_max_lost_id(change, map);
                 if let Some(record) = self.start_check.check_change(change, map, health) {
                     editor.apply_change(&record);
                 }
+                max_lost_id.into_iter().for_each(|id| editor.skip_database_ids(id));
                 return editor.handle_request(client, request_id, change);
             }
             (None, _) => ChangeOutcome::NotOwner { owner: self.find_owner() },

@@ -3,10 +3,11 @@
 //! The evidence comes from the archive, from control, or from log nodes whose counters have gone back.
 //! During a cold start it makes the cell refuse clients. Later it only raises an alert.
 
+use celldb_placement::allocates_database_ids;
 use celldb_protocol::heartbeat::LogHeartbeat;
 use celldb_protocol::map::{Role, Rollback};
 use celldb_protocol::map_service::MapChange;
-use celldb_protocol::{CellMap, GroupId};
+use celldb_protocol::{CellMap, DatabaseId, GroupId};
 
 use crate::owner::HealthView;
 use crate::quorum::has_write_quorum;
@@ -16,6 +17,8 @@ use crate::time::{TICKS_PER_SECOND, Tick};
 const COLD_START_TICKS: Tick = 10 * TICKS_PER_SECOND;
 /// Gateways wait for the evidence until this long after that takeover at most.
 const MAX_HOLD_TICKS: Tick = 3 * TICKS_PER_SECOND;
+/// `min_unused_version` is a time in milliseconds, and no cell creates a database per microsecond.
+const MAX_IDS_PER_VERSION: u64 = 1000;
 
 #[derive(Debug, Default)]
 pub struct StartCheck {
@@ -25,6 +28,8 @@ pub struct StartCheck {
     pub min_unused_version: u64,
     /// Whether an operator has accepted the state with which this process has started.
     pub is_accepted: bool,
+    /// Whether this process is the first in an incarnation that an operator has begun.
+    pub has_new_incarnation: bool,
     /// The time since this process has first seen a data group with an owner.
     serving_ticks: Tick,
 }
@@ -76,6 +81,16 @@ impl StartCheck {
             _ => *change == MapChange::ReportRollback,
         };
         is_evidence.then(|| self.plan_record(map, health))?
+    }
+
+    /// Returns a bound of the database ids that a rollback may have lost, if `change` must not
+    /// leave them to be allocated again. Their groups may still have their pages.
+    pub(super) fn find_max_lost_id(&self, change: &MapChange, map: &CellMap) -> Option<DatabaseId> {
+        let may_have_lost_ids = self.has_new_incarnation || map.rollback.is_some();
+        // A skipped id counts as deleted, so the pages are kept until an operator has decided.
+        let is_due = matches!(change, MapChange::AcceptState { .. })
+            || (may_have_lost_ids && allocates_database_ids(change) && !map.refuses_clients());
+        is_due.then(|| DatabaseId(self.min_unused_version * MAX_IDS_PER_VERSION))
     }
 
     fn plan_record(&self, map: &CellMap, health: &HealthView) -> Option<MapChange> {

@@ -1,5 +1,6 @@
 //! How far the pages of one group have followed its log.
 
+use celldb_protocol::inventory::PageInventory;
 use celldb_protocol::map::GroupUsage;
 use celldb_protocol::{GroupId, Lsn, PAGE_SIZE, Record, RecordKind};
 use celldb_storage::PageProgress;
@@ -26,6 +27,8 @@ const MAX_COUNTED_COMMIT_BYTES: usize = 16 << 10;
 pub struct GroupFeed {
     /// `None` until the page service has loaded the group.
     progress: Option<PageProgress>,
+    /// The `max_lsn` of the first progress.
+    loaded_lsn: Lsn,
     /// The last record passed to the page service.
     fed_lsn: Lsn,
     /// Whether the record after `fed_lsn` is committed but missing from the log.
@@ -49,6 +52,20 @@ pub struct GroupFeed {
 impl GroupFeed {
     pub fn get_progress(&self) -> PageProgress {
         self.progress.unwrap_or_default()
+    }
+
+    pub fn get_loaded_lsn(&self) -> Lsn {
+        self.loaded_lsn
+    }
+
+    pub fn describe_pages(&self) -> PageInventory {
+        self.progress.map_or(
+            PageInventory::Loading,
+            |PageProgress { applied_lsn, max_lsn, .. }| PageInventory::Loaded {
+                applied_lsn,
+                max_lsn,
+            },
+        )
     }
 
     /// Returns the first record that the pages need from the log, unless they are being copied.
@@ -113,7 +130,11 @@ impl GroupFeed {
         } else {
             progress.applied_lsn
         };
-        self.progress = Some(progress);
+        if self.progress.replace(progress).is_none() {
+            self.loaded_lsn = progress.max_lsn;
+        }
+        // A progress of removed pages can precede that of their replacement.
+        self.loaded_lsn = self.loaded_lsn.min(progress.max_lsn);
     }
 
     pub fn get_page_bytes(&self) -> u64 {

@@ -1,6 +1,7 @@
 //! The log replica of one group, and the removal of its old records.
 
 use celldb_protocol::history::EpochHistory;
+use celldb_protocol::inventory::PageInventory;
 use celldb_protocol::log::ReplicaState;
 use celldb_protocol::{Epoch, GroupId, Lsn, Record};
 
@@ -8,6 +9,7 @@ use super::archive_backlog::ArchiveBacklog;
 use super::log_disk::LogDisk;
 use crate::log_server::environment::Environment;
 use crate::log_server::page_feed::{GroupFeed, PageFeed};
+use crate::replica::Fork;
 use crate::time::Tick;
 use crate::{Replica, ReplicaContext, ReplicaMetadata};
 
@@ -91,6 +93,9 @@ impl HostedReplica {
             disk_clocks: disk.clock.get_clocks(),
             proven_clock: &disk.clock.proven_clock,
             witnessed_clocks: &disk.clock.witnessed_clocks,
+            included_nodes: environment.included_nodes.as_ref(),
+            pages: feed.map_or(PageInventory::Absent, GroupFeed::describe_pages),
+            loaded_page_lsn: feed.map_or(Lsn::ZERO, GroupFeed::get_loaded_lsn),
         };
         action(&mut self.replica, &mut context);
         if self.replica.has_pending_replies() {
@@ -117,9 +122,14 @@ impl HostedReplica {
 
     /// Returns the last record that this replica knows to be committed, or that is in its tail and
     /// in `history`. A former member never learns that its last records committed, yet it may hold
-    /// their only copy.
-    pub fn find_committed_lsn(&self, history: &EpochHistory) -> Lsn {
+    /// their only copy. The result is 0 if `history` has another record at `needed_lsn` (LOG-7).
+    pub fn find_committed_lsn(&self, history: &EpochHistory, needed_lsn: Lsn) -> Lsn {
         let replica = &self.replica;
+        if replica.get_fork() == Some(Fork::LogAndPages)
+            || replica.is_excluded_by(history, needed_lsn)
+        {
+            return Lsn::ZERO;
+        }
         replica.get_metadata().history.find_common_lsn(
             history,
             replica.get_commit_lsn(),

@@ -4,6 +4,7 @@ mod archive_backlog;
 mod disk_clock;
 mod flush_proof;
 mod flush_timer;
+mod forks;
 mod hosted_replica;
 mod inventory;
 mod log_disk;
@@ -89,8 +90,10 @@ impl ReplicaHost {
         self.replicas.values()
     }
 
+    /// Returns the last record that the pages of `group` may apply.
     pub fn get_commit_lsn(&self, group: GroupId) -> Lsn {
-        self.get_replica(group).map_or(Lsn::ZERO, |hosted| hosted.replica.get_commit_lsn())
+        let hosted = self.get_replica(group).filter(|hosted| hosted.replica.get_fork().is_none());
+        hosted.map_or(Lsn::ZERO, |hosted| hosted.replica.get_commit_lsn())
     }
 
     pub fn needs_flush(&self) -> bool {
