@@ -25,6 +25,8 @@ pub(crate) struct Compiler<'a> {
     pub profile: Option<&'a mut Profile>,
     /// The table and the row id of each lock so far that has `SKIP LOCKED`.
     pub skipping_locks: Vec<(Oid, Slot)>,
+    /// An update has the form of an increment, but its rules read tables or settings.
+    pub has_ordinary_increment: bool,
     pub schemas: Vec<Arc<TableSchema>>,
     /// Those of the statement. A partition is locked in the mode of its table.
     pub table_locks: &'a [celldb_transaction::TableLock],
@@ -39,6 +41,7 @@ impl<'a> Compiler<'a> {
             hoisted_volatility: Some(Volatility::Immutable),
             profile: None,
             skipping_locks: Vec::new(),
+            has_ordinary_increment: false,
             schemas: Vec::new(),
             table_locks: &[],
         }

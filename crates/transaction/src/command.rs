@@ -12,6 +12,7 @@ pub(crate) type CommandId = u64;
 #[derive(Clone)]
 pub struct Command(pub(crate) Rc<CommandState>);
 
+#[derive(Clone)]
 pub(crate) struct CommandState {
     pub id: CommandId,
     pub kind: CommandKind,
@@ -23,6 +24,18 @@ pub(crate) struct CommandState {
     pub end_number: WriteNumber,
     /// Lets the transaction count its open commands.
     pub _counter: Rc<()>,
+}
+
+impl Command {
+    /// Returns this command with the snapshot of `later`. It still sees none of the writes since its start.
+    pub fn with_snapshot_of(&self, later: &Self) -> Self {
+        let CommandState { committed, snapshot_version, .. } = &*later.0;
+        Self(Rc::new(CommandState {
+            committed: committed.clone(),
+            snapshot_version: *snapshot_version,
+            ..CommandState::clone(&self.0)
+        }))
+    }
 }
 
 impl CommandState {

@@ -1,6 +1,7 @@
 //! Updates that have changed a row's id, which is its primary key if that is one integer column.
 //!
 //! A `READ COMMITTED` statement that cannot restart follows them, as PostgreSQL follows a row's versions.
+//! With the latest deletions, they also tell a pending increment that its id now belongs to another row.
 
 use std::collections::VecDeque;
 
@@ -23,6 +24,8 @@ pub(crate) struct RowMoves {
     moves: VecDeque<(u64, RowMove)>,
     /// For each table with a discarded move, the position of the last one.
     discarded: Vec<(TableId, u64)>,
+    /// The latest deletions of rows whose id is their primary key, ordered like `moves`.
+    deletions: VecDeque<(u64, TableId, RowId)>,
 }
 
 impl RowMoves {
@@ -35,6 +38,22 @@ impl RowMoves {
         }
     }
 
+    pub fn add_deletion(&mut self, position: u64, table_id: TableId, row_id: RowId) {
+        if self.deletions.len() == MAX_MOVE_COUNT {
+            self.deletions.pop_front();
+        }
+        self.deletions.push_back((position, table_id, row_id));
+    }
+
+    /// Returns whether a known deletion or move after `position` has freed the id `row_id`.
+    pub fn has_removed_row(&self, table_id: TableId, row_id: RowId, position: u64) -> bool {
+        let deletions = self.deletions.iter().rev().copied().take_while(|entry| entry.0 > position);
+        let moves = self.moves.iter().rev().take_while(|entry| entry.0 > position);
+        (deletions.map(|(_, table_id, row_id)| (table_id, row_id)))
+            .chain(moves.map(|(_, row_move)| (row_move.table_id, row_move.old_row_id)))
+            .any(|row| row == (table_id, row_id))
+    }
+
     fn mark_discarded(&mut self, table_id: TableId, position: u64) {
         self.discarded.retain(|(id, _)| *id != table_id);
         self.discarded.push((table_id, position));
@@ -43,11 +62,15 @@ impl RowMoves {
     /// Removes the moves from `first_position` on.
     pub fn undo_moves(&mut self, first_position: u64) {
         while self.moves.pop_back_if(|(position, _)| *position >= first_position).is_some() {}
+        while self.deletions.pop_back_if(|entry| entry.0 >= first_position).is_some() {}
     }
 
     /// Adds the moves of a transaction that has committed as `version`.
     pub fn append_commit(&mut self, version: u64, commit: Self) {
         commit.moves.into_iter().for_each(|(_, row_move)| self.add_move(version, row_move));
+        for (_, table_id, row_id) in commit.deletions {
+            self.add_deletion(version, table_id, row_id);
+        }
         commit.discarded.into_iter().for_each(|(id, _)| self.mark_discarded(id, version));
     }
 

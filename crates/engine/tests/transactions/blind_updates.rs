@@ -184,3 +184,31 @@ fn scan_does_not_return_half_of_a_later_commit_through_an_upsert() {
         assert_eq!(client.run("SELECT tier FROM accounts ORDER BY id"), "40001");
     });
 }
+
+#[test]
+fn function_of_a_check_sees_the_pending_increments() {
+    run_test(|fixture| {
+        fixture.connect().run_all(
+            "CREATE FUNCTION is_small(int) RETURNS bool STABLE LANGUAGE sql
+                AS 'SELECT balance < 105 FROM accounts WHERE id = $1';
+            CREATE TABLE cards (id int PRIMARY KEY, use_count int, CHECK (is_small(id)));
+            INSERT INTO cards VALUES (1, 0)",
+        );
+        let [client] = fixture.begin(&format!("BEGIN; {CREDIT_FIRST}"));
+        assert_eq!(client.run("UPDATE cards SET use_count = use_count + 1 WHERE id = 1"), "23514");
+    });
+}
+
+#[test]
+fn pending_credit_fails_if_another_row_has_taken_its_key() {
+    for removal in ["DELETE FROM accounts WHERE id = 1", "UPDATE accounts SET id = 9 WHERE id = 1"]
+    {
+        run_test(move |fixture| {
+            let [payer, operator] =
+                fixture.begin(&format!("{BEGIN_READ_COMMITTED}; {CREDIT_FIRST}"));
+            operator.run_all(&format!("{removal}; INSERT INTO accounts VALUES (1, 0); COMMIT"));
+            assert_eq!(payer.run("COMMIT"), "40001");
+            assert_eq!(fixture.run(READ_FIRST), "0");
+        });
+    }
+}

@@ -378,3 +378,20 @@ fn second_copy_sees_the_rows_of_the_first() {
         }
     });
 }
+
+#[test]
+fn function_of_a_copy_uses_an_index_that_is_built_meanwhile() {
+    run_scenario(async |cell| {
+        let (mut client, mut other) =
+            (connect_with_table(&cell).await, Client::connect(&cell, 1).await);
+        let setup = "CREATE TABLE blocked (name text); INSERT INTO blocked SELECT generate_series(1, 500);
+            CREATE FUNCTION is_known(text) RETURNS bool STABLE LANGUAGE sql
+                AS 'SELECT $1 IN (SELECT name FROM blocked WHERE name = $1 UNION SELECT name FROM items)'";
+        client.query(setup).await;
+        client.query("BEGIN; COPY items FROM STDIN WHERE NOT is_known(name)").await;
+        client.send(Messages::new().copy_data(b"1\ta\n")).await;
+        assert_eq!(other.query("CREATE INDEX ON blocked (name)").await, "CREATE INDEX; idle");
+        let rest = Messages::new().copy_data(b"2\ta\n3\t7\n").copy_done();
+        assert_eq!(client.send(rest).await, "COPY 2; open");
+    });
+}

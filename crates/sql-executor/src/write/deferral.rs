@@ -24,7 +24,8 @@ pub(crate) struct ConstraintState {
     pending_constraints: BTreeMap<(Oid, Oid), Deferral>,
     /// Those of the rows that the running `COPY` has inserted so far.
     pub(super) copy_events: EventQueue,
-    pub(super) copy_command: Option<Command>,
+    /// With the hash of the catalog that belongs to its snapshot.
+    pub(super) copy_command: Option<(Command, u128)>,
     pub(super) row_moves: RowMoves,
 }
 

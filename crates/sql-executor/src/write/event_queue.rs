@@ -51,7 +51,8 @@ pub(crate) enum StatementRole {
 
 impl StatementRole {
     /// Returns the result of `begin_command`, which only the first execution of a `COPY` calls. So a
-    /// stable function sees none of the copied rows.
+    /// stable function sees none of the copied rows. After DDL, the command moves to the snapshot that
+    /// has the trees of the new catalog.
     pub fn share_command(
         self,
         environment: &Environment,
@@ -61,9 +62,14 @@ impl StatementRole {
             return begin_command();
         }
         let earlier_command = borrow_constraints(environment).copy_command.take();
-        let command = earlier_command.map_or_else(begin_command, Ok)?;
+        let catalog_hash = environment.catalog.get_hash();
+        let command = match earlier_command {
+            Some((command, hash)) if hash == catalog_hash => command,
+            Some((command, _)) => command.with_snapshot_of(&begin_command()?),
+            None => begin_command()?,
+        };
         borrow_constraints(environment).copy_command =
-            (self == Self::CopiedRow).then(|| command.clone());
+            (self == Self::CopiedRow).then(|| (command.clone(), catalog_hash));
         Ok(command)
     }
 }

@@ -66,6 +66,7 @@ impl TargetCompiler<'_, '_> {
         let ordinary_update = self.compile_searched_change(search, Some(&whole_set))?;
         let formula = self.compile_formula(set, increment)?;
         if !formula.rules.is_self_contained {
+            self.compiler.has_ordinary_increment = true;
             return Ok(Box::new(ordinary_update));
         }
         Ok(Box::new(IncrementUpdate {
@@ -97,8 +98,11 @@ impl TargetCompiler<'_, '_> {
 }
 
 impl Compiler<'_> {
-    /// Returns `None` unless `root` is an increment whose lock may be shared.
+    /// Returns `None` unless `root` is an increment whose lock may be shared. It must have been compiled.
     pub fn compile_sharing_test(&mut self, root: &PlanNode) -> Option<SharingTest> {
+        if self.has_ordinary_increment {
+            return None;
+        }
         let NodeKind::Modify(modification) = &root.kind else { return None };
         let WriteAction::Update { increment: Some(increment), .. } = &modification.target.action
         else {

@@ -14,7 +14,7 @@ use crate::locks::{Acquisition, Lock};
 use crate::read_set::{NewerRow, Read, ReadSet, ReadVersions};
 use crate::{
     ColumnSet, Command, CommandKind, Increment, LockMode, Row, RowChange, RowFilter, RowId,
-    RowStore, TableId, TableSchema,
+    RowStore, TableId, TableSchema, Version,
 };
 
 /// Bounds the work that each attempt to commit repeats.
@@ -46,6 +46,7 @@ struct SharedIncrement {
     row_id: RowId,
     /// The version in which the command has found the key.
     found_row: Row,
+    found_version: Version,
     increment: Rc<dyn Increment>,
 }
 
@@ -170,7 +171,14 @@ impl Transaction {
         let command_id = command.0.id;
         if is_shared {
             let table = table.clone();
-            let shared = SharedIncrement { command_id, table, row_id, found_row: row, increment };
+            let shared = SharedIncrement {
+                command_id,
+                table,
+                row_id,
+                found_row: row,
+                found_version: newest.version,
+                increment,
+            };
             self.increments.list.borrow_mut().push(shared);
             return Ok(true);
         }
@@ -284,7 +292,14 @@ impl Transaction {
             let has_key = |row: &Row| {
                 !ColumnSet::from_difference(&shared.found_row, row).intersects(key_columns)
             };
-            let row = row.filter(has_key).ok_or_else(|| self.create_conflict_error())?;
+            let is_replaced = (self.manager.history.borrow().row_moves).has_removed_row(
+                table.id,
+                row_id,
+                shared.found_version,
+            );
+            let row = row
+                .filter(|row| has_key(row) && !is_replaced)
+                .ok_or_else(|| self.create_conflict_error())?;
             let new_row = compute_row(&*shared.increment, &row, context).or_else(|error| {
                 if self.records_reads() {
                     let validated = self.get_committed_state()?.snapshot.get_version();

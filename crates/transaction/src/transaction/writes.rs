@@ -127,6 +127,9 @@ impl Transaction {
         self.strengthen_lock(table, old_row, LockMode::Delete)?;
         if table.row_id_column.is_none() {
             self.manager.reserve_row_id(table.id, old_row.row_id);
+        } else {
+            let position = self.next_write_number.get();
+            self.row_moves.borrow_mut().add_deletion(position, table.id, old_row.row_id);
         }
         self.add_write(command.0.id, table, create_deletion(old_row), context)?;
         self.capture_row(Some(command), table, [Some(&old_row.values), None]);
