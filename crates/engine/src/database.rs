@@ -1,6 +1,7 @@
 //! One tenant's database during one ownership epoch.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -168,7 +169,18 @@ impl Database {
     /// Blocks to look up whether [`record_termination`](Self::record_termination) has had `key`.
     pub fn is_session_terminated(&self, key: u128) -> SqlResult<bool> {
         Interrupt::new(self.0.tenant.clone()).wait_for_pages(self.0.load())??;
-        Ok(self.0.header.borrow().terminated_sessions.contains(key))
+        Ok(self.has_termination(key))
+    }
+
+    /// Returns the indexes, among all terminations, of those that the database remembers, or `None`
+    /// if it is not loaded.
+    pub fn get_known_terminations(&self) -> Option<Range<u64>> {
+        self.0.loaded.get().map(|_| self.0.header.borrow().terminated_sessions.get_known_range())
+    }
+
+    /// Like [`is_session_terminated`](Self::is_session_terminated), for a loaded database.
+    pub fn has_termination(&self, key: u128) -> bool {
+        self.0.header.borrow().terminated_sessions.contains(key)
     }
 
     /// Returns the last position at which an attempt of the request of `point` may have called

@@ -45,9 +45,12 @@ const SEQUENCES_PER_EXTENSION: usize = 250;
 // A sequence takes at most 16 bytes, a page number 5, and the other fields fewer than 64 without
 // `setval` marks.
 const _: () = assert!(
-    MAX_INLINE_SEQUENCE_COUNT * 16 + 64 <= MAX_HEADER_SIZE
+    MAX_INLINE_SEQUENCE_COUNT * 16 + 64 + terminated_sessions::FIXED_BYTES <= MAX_HEADER_SIZE
         && SEQUENCES_PER_EXTENSION * 16 + 2 <= PAGE_CONTENT_SIZE
-        && (MAX_SEQUENCE_COUNT / SEQUENCES_PER_EXTENSION + 2) * 5 + 64 <= MAX_HEADER_SIZE
+        && (MAX_SEQUENCE_COUNT / SEQUENCES_PER_EXTENSION + 2) * 5
+            + 64
+            + terminated_sessions::FIXED_BYTES
+            <= MAX_HEADER_SIZE
 );
 /// A takeover skips the rest of a reservation. The first is as large as PostgreSQL's, and later
 /// ones double so that a busy sequence seldom costs a record.
@@ -154,10 +157,10 @@ impl Header {
     fn decode_without_roots(bytes: &[u8]) -> SqlResult<Self> {
         match bytes.split_first() {
             Some((&TERMINATIONS_FORMAT_VERSION, fields)) => {
-                let (keys, rest) =
+                let (entries, rest): (Vec<_>, _) =
                     postcard::take_from_bytes(fields).map_err(create_decoding_error)?;
                 Ok(Self {
-                    terminated_sessions: TerminatedSessions(keys),
+                    terminated_sessions: TerminatedSessions::from_entries(&entries),
                     ..Self::decode_without_roots(rest)?
                 })
             }
@@ -199,9 +202,10 @@ impl Header {
             )),
         };
         let marker = self.migration.as_ref().map(encode_fields).unwrap_or_default();
-        let marks = self.setval_marks.fit_into(MAX_HEADER_SIZE - bytes.len() - marker.len());
+        let used_bytes = bytes.len() + marker.len() + terminated_sessions::FIXED_BYTES;
+        let marks = self.setval_marks.fit_into(MAX_HEADER_SIZE - used_bytes);
         bytes.extend(encode_fields(&marks).into_iter().chain(marker));
-        let keys = self.terminated_sessions.list_newest(MAX_HEADER_SIZE - bytes.len());
+        let keys = self.terminated_sessions.list_entries(MAX_HEADER_SIZE - bytes.len());
         if !keys.is_empty() {
             bytes = [encode_fields(&(TERMINATIONS_FORMAT_VERSION, keys)), bytes].concat();
         }
@@ -523,6 +527,11 @@ mod tests {
             [false, true, true, false]
         );
         assert!(header.terminated_sessions.contains(0));
+        assert_eq!(sessions.get_known_range(), 744..1000);
+        (1000..20_000).for_each(|key| header.terminated_sessions.add_session(key));
+        assert_eq!(header.terminated_sessions.get_known_range(), 3616..20_000);
+        let sessions = Header::decode(&header.encode().bytes).unwrap().terminated_sessions;
+        assert_eq!(sessions.get_known_range(), 19_744..20_000);
     }
 
     #[test]

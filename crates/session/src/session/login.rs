@@ -6,6 +6,7 @@ use celldb_protocol::session::{OPERATOR_APPLICATION_NAME, StateChange};
 use celldb_sql_types::{CaseMapping, SqlResult, SqlState, sql_error};
 
 use super::Session;
+use super::termination::TERMINATION_COUNT_SETTING;
 
 impl Session {
     /// Operators' commands are exempt, so that they can end other sessions.
@@ -50,6 +51,7 @@ impl Session {
             let mut values = catalog.get_settings().values.clone();
             let role = catalog.find_role(session.context.get_login_role_id());
             values.extend(role.into_iter().flat_map(|role| role.settings.clone()));
+            values.remove(TERMINATION_COUNT_SETTING);
             session.bind_initial_role(&mut values)?;
             Ok((catalog, values))
         })?;

@@ -24,6 +24,7 @@ mod simple;
 mod statements;
 mod statistics;
 mod temporary;
+mod termination;
 mod transaction;
 mod utility;
 
@@ -181,6 +182,8 @@ pub struct Session {
     /// The value that the gateway has.
     has_session_locks: bool,
     simple_query_backoff: Backoff,
+    /// Present if the session has a proxy.
+    termination_proof: Option<Box<termination::TerminationProof>>,
 }
 
 impl Session {
@@ -223,6 +226,7 @@ impl Session {
             has_dropped_temporary_objects: false,
             has_session_locks: false,
             simple_query_backoff: Backoff::default(),
+            termination_proof: None,
         }
     }
 
@@ -364,6 +368,7 @@ impl Session {
         self.context.detached_sessions.clear_answers();
         self.block.release_unused_snapshot();
         self.record_progress();
+        self.renew_termination_proof();
         self.output.has_only_reads = self.block.has_only_reads()
             && Rc::ptr_eq(self.context.settings.borrow().get_values(), &self.output.settings);
     }
@@ -597,7 +602,7 @@ impl Session {
         }
         self.attachment.wait_for_proxy()?;
         if state.resumption_count.is_some_and(|count| count > 0) {
-            self.attachment.check_termination(self.key.session)?;
+            self.check_resumption(&state)?;
         }
         if let Some(retry) = retry {
             let reply =
@@ -622,6 +627,7 @@ impl Session {
         if state.database_settings.is_none() {
             state.database_settings = Some(self.load_database_settings()?);
         }
+        self.restore_termination_proof(&mut state);
         self.restore_session_objects(&mut state).map_err(|error| match retry {
             Some(_) => create_unknown_outcome_error(&format!(
                 "The session cannot continue: {}.",

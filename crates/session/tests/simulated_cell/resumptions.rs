@@ -204,6 +204,38 @@ fn a_terminated_session_does_not_resume_on_the_next_owner() {
 }
 
 #[test]
+fn a_session_does_not_resume_if_its_termination_may_be_forgotten() {
+    run_scenario(async |cell| {
+        let (mut terminated, mut active) =
+            (connect_with_table(&cell).await, Client::connect_through_proxy(&cell, 0).await);
+        let mut operator = Client::connect(&cell, 1).await;
+        active.query("SET application_name = 'active'").await;
+        let text = "SELECT count(pg_terminate_backend(pid)) AS a FROM pg_stat_activity \
+            WHERE pid <> pg_backend_pid() AND application_name <> 'active'";
+        send_input(&terminated, ProxyInput::DropOutput);
+        assert_eq!(operator.query(text).await, "<a>; (1); SELECT 1; idle");
+        for _ in 0..3 {
+            let mut clients = Vec::new();
+            for _ in 0..100 {
+                clients.push(Client::connect_through_proxy(&cell, 0).await);
+            }
+            assert_eq!(operator.query(text).await, "<a>; (100); SELECT 1; idle");
+            active.query("SELECT 1").await;
+        }
+        let mut late = Client::connect_through_proxy(&cell, 0).await;
+        cell.fail_over_to_new_process(false);
+        let insert = "INSERT INTO items VALUES (DEFAULT)";
+        switch_gateway(&terminated);
+        assert_eq!(terminated.query(insert).await, "FATAL 08006");
+        for client in [&mut active, &mut late] {
+            switch_gateway(client);
+            assert_eq!(client.query(insert).await, "INSERT 0 1; idle");
+            assert_eq!(client.query("SHOW celldb.termination_count").await, "ERROR 42704; idle");
+        }
+    });
+}
+
+#[test]
 fn a_holder_of_advisory_locks_ends() {
     run_scenario(async |cell| {
         let mut client = connect_with_table(&cell).await;
