@@ -3,10 +3,12 @@
 //! A label is stored as its rank, an integer that never changes, so enum columns are sorted and
 //! indexed as integers. Ranks leave gaps, so `ADD VALUE ... BEFORE` rewrites no row.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::text::MAX_NAME_BYTES;
-use crate::{SqlError, SqlResult};
+use crate::{SqlError, SqlResult, Type, Value};
 
 /// The distance between the ranks of appended labels. It allows 24 nested insertions into one gap,
 /// and the first 127 ranks take four bytes in a row.
@@ -40,6 +42,50 @@ pub enum LabelPosition<'a> {
     Last,
     Before(&'a str),
     After(&'a str),
+}
+
+/// The labels that have changed between two versions of a schema. A value in memory is its label, so
+/// one that outlives a rename must follow it.
+#[derive(Default)]
+pub struct LabelRenames(BTreeMap<u32, BTreeMap<String, String>>);
+
+impl LabelRenames {
+    /// Adds the differences between two versions of the enum `oid`.
+    pub fn add_enum(&mut self, oid: u32, old: &EnumType, new: &EnumType) {
+        for label in &old.labels {
+            if let Ok(new_text) = new.get_text(label.rank)
+                && new_text != label.text
+            {
+                self.0.entry(oid).or_default().insert(label.text.clone(), new_text.to_owned());
+            }
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn has_enum(&self, oid: u32) -> bool {
+        self.0.contains_key(&oid)
+    }
+
+    pub fn update_value(&self, value: &mut Value, data_type: Type) {
+        match (value, data_type) {
+            _ if self.is_empty() => {}
+            (Value::Text(label), Type::Enum(oid)) => {
+                if let Some(new_label) = self.0.get(&oid).and_then(|labels| labels.get(label)) {
+                    label.clone_from(new_label);
+                }
+            }
+            (Value::Array(elements), Type::Array(element)) => {
+                elements.iter_mut().for_each(|value| self.update_value(value, element.get_type()));
+            }
+            (Value::Record(record), _) => record
+                .list_fields_mut()
+                .for_each(|(field_type, field)| self.update_value(field, field_type)),
+            _ => {}
+        }
+    }
 }
 
 impl EnumType {

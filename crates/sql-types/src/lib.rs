@@ -58,7 +58,7 @@ pub use compare::{are_equal, compare_for_sort, compare_values, hash_value, test_
 pub use context::{Context, FixedTimeContext, TimeContext};
 pub use data_type::{Category, ElementOid, FIRST_USER_OID, Type};
 pub use datetime::{Date, Interval, IntervalStyle, TimeZone, Timestamp, list_time_zones};
-pub use enumeration::{EnumLabel, EnumType, LabelPosition};
+pub use enumeration::{EnumLabel, EnumType, LabelPosition, LabelRenames};
 pub use error::{ErrorFields, SqlError, SqlResult};
 pub use function::registry::{find_overloads, list_functions, select_char_variant};
 pub use function::resolve::{ResolvedCall, resolve_function, resolve_operator, select_overload};

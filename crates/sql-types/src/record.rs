@@ -27,6 +27,10 @@ impl Record {
         Self(fields)
     }
 
+    pub(crate) fn list_fields_mut(&mut self) -> impl Iterator<Item = (Type, &mut Value)> {
+        self.0.iter_mut().map(|(header, value)| (header.data_type, value))
+    }
+
     pub fn into_values(self) -> Vec<Value> {
         self.0.into_iter().map(|(_, value)| value).collect()
     }

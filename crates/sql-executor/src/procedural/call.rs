@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use celldb_quota::WorkingMemory;
-use celldb_sql_catalog::{Function, Oid};
+use celldb_sql_catalog::{Catalog, Function, Oid};
 use celldb_sql_parser::ast::procedural::{Body, Embedded, Target, TransactionEnd};
 use celldb_sql_parser::ast::{Definition, ExprKind, FunctionCall, Statement};
 use celldb_sql_types::{SqlError, SqlResult, Value, sql_error};
@@ -14,6 +14,7 @@ use celldb_sql_types::{SqlError, SqlResult, Value, sql_error};
 use super::Interpreter;
 use super::activation::{CallKey, run_call};
 use super::control::Flow;
+use super::enum_labels::list_label_renames;
 use super::frame::Frame;
 use super::loops::LoopPosition;
 use super::statement::{Outcome, RowLimit};
@@ -26,6 +27,8 @@ pub struct Continuation {
     pub end: TransactionEnd,
     /// The definition with which the call began. Absent for `DO`.
     procedure: Option<Arc<Function>>,
+    /// Has the labels of the enum values in `frame`.
+    catalog: Arc<Catalog>,
     frame: Frame,
     row_count: u64,
     /// Innermost first.
@@ -40,7 +43,8 @@ pub(super) enum ResumePoint {
     /// The index of a branch. `ELSE` follows the others.
     Branch(usize),
     Handler(usize, Box<SqlError>),
-    Loop(LoopPosition),
+    /// With the catalog that has the labels of the enum values in the position.
+    Loop(LoopPosition, Arc<Catalog>),
     Call(Box<Continuation>),
     TransactionEnd,
 }
@@ -121,7 +125,9 @@ impl Interpreter<'_> {
     fn enter_mode(&mut self, mode: CallMode) -> SqlResult<()> {
         self.is_atomic = matches!(mode, CallMode::Atomic);
         let CallMode::Resumed(continuation) = mode else { return Ok(()) };
-        let Continuation { frame, row_count, resume_points, .. } = continuation.clone();
+        let Continuation { catalog, mut frame, row_count, resume_points, .. } =
+            continuation.clone();
+        frame.update_labels(&list_label_renames(&catalog, self.get_catalog()));
         (self.frame, self.row_count, self.resume_points) = (frame, row_count, resume_points);
         self.check_row_shapes()
     }
@@ -138,6 +144,7 @@ impl Interpreter<'_> {
         CallOutcome::Suspended(Box::new(Continuation {
             end,
             procedure: get_procedure(),
+            catalog: Arc::clone(self.get_catalog()),
             frame: self.frame.clone(),
             row_count: self.row_count,
             resume_points: std::mem::take(&mut self.resume_points),

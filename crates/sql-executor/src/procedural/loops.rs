@@ -1,15 +1,19 @@
 //! Loops. The rows of `FOR ... IN query` are computed in the same batches as in PostgreSQL.
 
 use std::rc::Rc;
+use std::sync::Arc;
 
+use celldb_sql_catalog::Catalog;
 use celldb_sql_parser::ast::procedural::{Embedded, Instruction, LoopKind, Target};
 use celldb_sql_types::{RowIterator, SqlResult, Type, Value, sql_error};
 
-use super::Interpreter;
 use super::call::ResumePoint;
 use super::control::Flow;
+use super::enum_labels::{list_label_renames, update_row_labels};
 use super::frame::Columns;
 use super::statement::{LimitedSink, Outcome, RowLimit};
+use super::{CatalogVersion, Interpreter};
+use crate::environment::Environment;
 use crate::rows::RowBuffer;
 use crate::statement::SuspendedQuery;
 
@@ -52,6 +56,7 @@ struct LoopQuery {
     batch: RowIterator,
     /// Absent for a modification, whose rows are all in `batch`.
     query: Option<SuspendedQuery>,
+    catalog_version: CatalogVersion,
     has_started: bool,
 }
 
@@ -62,12 +67,15 @@ impl Interpreter<'_> {
         kind: &LoopKind,
         instructions: &'b [Instruction],
     ) -> SqlResult<Flow<'b>> {
-        let (mut state, mut has_iterated) = match self.resume_points.pop() {
-            Some(ResumePoint::Loop(position)) => (LoopState::Position(position), true),
-            _ => (self.start_loop(label, kind)?, false),
+        // The rows and the elements of the loop keep the enum labels of `catalog`.
+        let (mut state, catalog, mut has_iterated) = match self.resume_points.pop() {
+            Some(ResumePoint::Loop(position, catalog)) => {
+                (LoopState::Position(position), catalog, true)
+            }
+            _ => (self.start_loop(label, kind)?, Arc::clone(self.get_catalog()), false),
         };
         let flow = loop {
-            if !self.is_resuming() && !self.advance_loop(kind, &mut state)? {
+            if !self.is_resuming() && !self.advance_loop(kind, &mut state, &catalog)? {
                 break Flow::Next;
             }
             has_iterated = true;
@@ -81,8 +89,10 @@ impl Interpreter<'_> {
                     }
                 }
                 Flow::Suspend => {
-                    let position = self.save_position(state)?;
-                    return Ok(self.pass_flow(Flow::Suspend, || ResumePoint::Loop(position)));
+                    let position = self.save_position(state, &catalog)?;
+                    return Ok(
+                        self.pass_flow(Flow::Suspend, || ResumePoint::Loop(position, catalog))
+                    );
                 }
                 flow => break flow,
             }
@@ -122,6 +132,7 @@ impl Interpreter<'_> {
                     columns,
                     batch,
                     query,
+                    catalog_version: self.catalog_version,
                     has_started: false,
                 }));
             }
@@ -130,7 +141,12 @@ impl Interpreter<'_> {
 
     /// Assigns the variables of the next iteration, and returns whether there is one.
     #[inline]
-    fn advance_loop(&mut self, kind: &LoopKind, state: &mut LoopState) -> SqlResult<bool> {
+    fn advance_loop(
+        &mut self,
+        kind: &LoopKind,
+        state: &mut LoopState,
+        catalog: &Arc<Catalog>,
+    ) -> SqlResult<bool> {
         use LoopState::{Position, Query};
         match (kind, state) {
             (LoopKind::While(condition), _) => return self.test(condition),
@@ -147,7 +163,10 @@ impl Interpreter<'_> {
             ) => {
                 let Some(element) = elements.get(*next_index) else { return Ok(false) };
                 *next_index += 1;
-                self.assign_target(target, element.copy(), (*element_type).into())?;
+                let mut element = element.copy();
+                list_label_renames(catalog, self.get_catalog())
+                    .update_value(&mut element, *element_type);
+                self.assign_target(target, element, (*element_type).into())?;
             }
             (
                 LoopKind::Rows { targets, .. },
@@ -155,10 +174,10 @@ impl Interpreter<'_> {
             ) => {
                 let Some(row) = rows.get_rows().get(*next_index) else { return Ok(false) };
                 *next_index += 1;
-                self.assign_row(targets, columns, row.clone())?;
+                self.assign_loop_row(targets, columns, row.clone(), catalog)?;
             }
             (LoopKind::Rows { targets, .. }, Query(query)) => {
-                return self.assign_next_row(query, targets);
+                return self.assign_next_row(query, targets, catalog);
             }
             _ => {}
         }
@@ -166,8 +185,8 @@ impl Interpreter<'_> {
     }
 
     /// As in PostgreSQL, a query computes all its remaining rows before its transaction ends.
-    fn save_position(&self, state: LoopState) -> SqlResult<LoopPosition> {
-        let LoopQuery { columns, query, .. } = match state {
+    fn save_position(&self, state: LoopState, catalog: &Arc<Catalog>) -> SqlResult<LoopPosition> {
+        let LoopQuery { columns, query, catalog_version, .. } = match state {
             LoopState::Position(position) => return Ok(position),
             LoopState::Query(query) => query,
         };
@@ -178,7 +197,7 @@ impl Interpreter<'_> {
             )
         })?;
         let mut rows = RowBuffer::default();
-        query.fetch_rows(&self.create_environment(), &mut rows)?;
+        query.fetch_rows(&self.create_loop_environment(catalog, catalog_version), &mut rows)?;
         Ok(LoopPosition::Rows { columns, rows: Rc::new(rows), next_index: 0 })
     }
 
@@ -203,7 +222,12 @@ impl Interpreter<'_> {
     }
 
     /// Returns whether there is another row. If there is none at all, the `targets` become null.
-    fn assign_next_row(&mut self, rows: &mut LoopQuery, targets: &[Target]) -> SqlResult<bool> {
+    fn assign_next_row(
+        &mut self,
+        rows: &mut LoopQuery,
+        targets: &[Target],
+        catalog: &Arc<Catalog>,
+    ) -> SqlResult<bool> {
         let is_first = !std::mem::replace(&mut rows.has_started, true);
         let mut row = rows.batch.next();
         if let (None, Some(query)) = (&row, &mut rows.query) {
@@ -214,14 +238,45 @@ impl Interpreter<'_> {
             };
             let mut sink =
                 LimitedSink { rows: RowBuffer::default(), limit: RowLimit::Fetch(batch_size) };
-            query.fetch_rows(&self.create_environment(), &mut sink)?;
+            query.fetch_rows(
+                &self.create_loop_environment(catalog, rows.catalog_version),
+                &mut sink,
+            )?;
             rows.batch = sink.rows.into_row_iterator();
             row = rows.batch.next();
         }
         let has_row = row.is_some();
         if has_row || is_first {
-            self.assign_row(targets, &rows.columns, row.transpose()?.unwrap_or_default())?;
+            self.assign_loop_row(
+                targets,
+                &rows.columns,
+                row.transpose()?.unwrap_or_default(),
+                catalog,
+            )?;
         }
         Ok(has_row)
+    }
+
+    fn assign_loop_row(
+        &mut self,
+        targets: &[Target],
+        columns: &Columns,
+        mut row: Vec<Value>,
+        catalog: &Arc<Catalog>,
+    ) -> SqlResult<()> {
+        update_row_labels(&mut row, columns, &list_label_renames(catalog, self.get_catalog()));
+        self.assign_row(targets, columns, row)
+    }
+
+    /// A query that began with `catalog` must decode rows with the enum labels that its plan has.
+    fn create_loop_environment<'e>(
+        &'e self,
+        catalog: &'e Arc<Catalog>,
+        catalog_version: CatalogVersion,
+    ) -> Environment<'e> {
+        match list_label_renames(catalog, self.get_catalog()).is_empty() {
+            true => self.create_environment(),
+            false => Environment { catalog, catalog_version, ..self.create_environment() },
+        }
     }
 }

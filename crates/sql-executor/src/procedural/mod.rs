@@ -12,6 +12,7 @@ mod compilation;
 mod control;
 mod definer;
 mod diagnostics;
+mod enum_labels;
 mod frame;
 mod loops;
 mod schema_change;

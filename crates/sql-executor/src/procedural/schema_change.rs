@@ -176,6 +176,7 @@ impl Interpreter<'_> {
             if !new_labels.is_empty() {
                 catalog = Arc::new(catalog.restrict_enum_labels(new_labels));
             }
+            self.follow_label_renames(&catalog)?;
             // The cached statements of the new catalog belong to the body that it has.
             let is_replaced = |id| catalog.get_object(id) != self.get_catalog().get_object(id);
             self.cache_key = self.cache_key.filter(|&(id, _)| !is_replaced(id));
