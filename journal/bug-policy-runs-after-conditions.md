@@ -10,4 +10,4 @@
 
 **Cost.** One walk over each new plan.
 
-**Test.** The section `access_paths` of `tests/conformance/definition/row_security.sql`.
+**Test.** The section `access_paths` of `tests/conformance/definition/row_security.sql`, and `queries_under_policies_return_equal_rows`, which runs the check on generated queries and plans.

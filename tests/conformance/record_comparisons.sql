@@ -91,3 +91,8 @@ CREATE INDEX ON login ((ROW(email, 'x')::contact));
 CREATE INDEX ON login ((ROW(level, id)::risk));
 SELECT id FROM login WHERE ROW(email, 'x')::contact = ROW('User7', 'x')::contact ORDER BY id;
 SELECT id FROM login ORDER BY ROW(level, id)::risk LIMIT 2;
+
+-- kind: printed_object_names
+CREATE TABLE audit (subject regclass) PARTITION BY LIST (subject);
+CREATE TABLE member_audit PARTITION OF audit FOR VALUES IN ('member', NULL);
+SELECT pg_get_expr(relpartbound, oid) FROM pg_class WHERE relname = 'member_audit';

@@ -5,6 +5,7 @@ use std::ops::Bound;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use celldb_sql_types::StoredValue;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::command::CommandId;
@@ -18,6 +19,8 @@ use crate::{
 /// transaction. More count as a read of all its rows.
 const SUMMARY_READ_COUNT: usize = 16;
 const SUMMARY_READS_PER_WRITE: usize = 2;
+/// Reads of one table whose keys are larger in total count as a read of all its rows.
+const MAX_KEY_BYTES: usize = 32 << 20;
 
 /// The commits against which a read must still be validated.
 #[derive(Clone, Copy)]
@@ -131,6 +134,8 @@ pub(crate) struct TableReads {
     pub reads: Vec<(ReadNumber, Read)>,
     /// Rows whose unique keys count as read. Validation computes the keys.
     pub probed_rows: Vec<(ReadNumber, Row, ReadVersions)>,
+    /// At least the bytes of the strings with which `reads` began.
+    key_byte_count: usize,
     /// These cover all of `reads` and `probed_rows`.
     pub columns: ColumnSet,
     pub versions: ReadVersions,
@@ -176,7 +181,7 @@ impl ReadSet {
     }
 
     pub fn get_byte_count(&self) -> usize {
-        self.tables.iter().map(|table| size_of_val(&table.reads[..])).sum()
+        self.tables.iter().map(|table| size_of_val(&table.reads[..]) + table.key_byte_count).sum()
     }
 
     pub fn list_used_columns(&self) -> Vec<(TableId, Vec<ColumnSchema>)> {
@@ -193,6 +198,7 @@ impl ReadSet {
         read.columns = read.columns.union(table.get_key_columns(read.path));
         read.versions.is_late = read.versions.validated < self.snapshot_version;
         let (number, table_reads) = self.prepare_read(table, read.columns, read.versions);
+        table_reads.key_byte_count += measure_key_bytes(&read.range);
         table_reads.reads.push((number, read));
         number
     }
@@ -221,13 +227,16 @@ impl ReadSet {
                 first_version: versions.validated,
                 reads,
                 probed_rows,
+                key_byte_count: 0,
                 columns,
                 versions,
             });
             self.tables.len() - 1
         });
         let table_reads = &mut self.tables[index];
-        if table_reads.reads.len() + table_reads.probed_rows.len() >= self.max_read_count {
+        if table_reads.reads.len() + table_reads.probed_rows.len() >= self.max_read_count
+            || table_reads.key_byte_count > MAX_KEY_BYTES
+        {
             table_reads.merge_reads();
         }
         table_reads.first_version = table_reads.first_version.min(versions.validated);
@@ -320,10 +329,62 @@ impl ReadSet {
 impl TableReads {
     /// Replaces all reads with one of the whole table, which has the lowest of their numbers.
     fn merge_reads(&mut self) {
+        self.key_byte_count = 0;
         let is_search = self.reads.iter().any(|(_, read)| read.is_search);
         let numbers = self.reads.drain(..).map(|(number, _)| number);
         let number = numbers.chain(self.probed_rows.drain(..).map(|(number, ..)| number)).min();
         let read = Read::new(AccessPath::Table, KeyRange::ALL, self.columns, self.versions);
         self.reads = Vec::from_iter(number.map(|number| (number, Read { is_search, ..read })));
+    }
+}
+
+fn measure_key_bytes(range: &KeyRange<Key>) -> usize {
+    let fields = [&range.start, &range.end].into_iter().flat_map(|bound| match bound {
+        Bound::Included(key) | Bound::Excluded(key) => &key[..],
+        Bound::Unbounded => &[],
+    });
+    let measure_field = |field: &StoredValue| match field {
+        StoredValue::Text(text) => text.len(),
+        StoredValue::Blob(bytes) => bytes.len(),
+        StoredValue::Null | StoredValue::Integer(_) | StoredValue::Real(_) => 0,
+    };
+    fields.map(measure_field).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counts_and_limits_the_bytes_of_keys() {
+        const KEY_BYTES: usize = 1 << 20;
+        let table = Arc::new(TableSchema {
+            id: 1,
+            columns: Vec::new(),
+            composite_columns: Vec::new(),
+            row_id_column: None,
+            indexes: Vec::new(),
+            is_temporary: false,
+            published: None,
+        });
+        let mut reads = ReadSet::new(usize::MAX);
+        for _ in 0..100 {
+            let key = Key::from_iter([StoredValue::Text("x".repeat(KEY_BYTES).into())]);
+            let versions = ReadVersions {
+                validated: Version::default(),
+                observed: Version::default(),
+                is_late: false,
+            };
+            reads.add_read(
+                &table,
+                Read::new(
+                    AccessPath::Table,
+                    KeyRange::from_prefix(key),
+                    ColumnSet::EMPTY,
+                    versions,
+                ),
+            );
+            assert!((KEY_BYTES..2 * MAX_KEY_BYTES).contains(&reads.get_byte_count()));
+        }
     }
 }

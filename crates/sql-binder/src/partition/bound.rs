@@ -6,6 +6,8 @@ use celldb_sql_types::{SqlResult, TimeZone, Type, Value, format_text};
 use super::list_key_types;
 use crate::CompileContext;
 use crate::deparse::{Style, format_index_key};
+use crate::routine::internal::is_object_name;
+use crate::system_catalog::format_object_name;
 
 /// Returns `None` unless `table` is partitioned.
 pub fn format_key(table: &Table, catalog: &Catalog) -> SqlResult<Option<String>> {
@@ -33,7 +35,15 @@ pub fn format_bound(
         let texts = pairs.map(|(value, &(data_type, _))| match value {
             BoundValue::Minimum => Ok("MINVALUE".to_owned()),
             BoundValue::Maximum => Ok("MAXVALUE".to_owned()),
-            _ => Ok(format_constant(&value.decode(data_type, &context)?, data_type, time_zone)),
+            _ => {
+                let value = match value.decode(data_type, &context)? {
+                    Value::Int(oid) if is_object_name(data_type) => {
+                        Value::Text(format_object_name(oid as u32, data_type, catalog))
+                    }
+                    value => value,
+                };
+                Ok(format_constant(&value, data_type, time_zone))
+            }
         });
         texts.collect::<SqlResult<Vec<_>>>().map(|texts| texts.join(", "))
     };

@@ -57,8 +57,13 @@ fn run_query(
 /// Compares random plans with one that has no rewrite, index or hash table. Each plan also runs with
 /// further parameter values, which tests the guards of cached plans.
 fn compare_plans(seed: u64, row_counts: [usize; 4], depth: usize) {
+    compare_plans_after(seed, row_counts, depth, "");
+}
+
+fn compare_plans_after(seed: u64, row_counts: [usize; 4], depth: usize, extra_setup: &str) {
     let mut generator = Generator::from_seed(seed);
     let mut session = TestSession::new(&generator.generate_setup(row_counts));
+    session.query_rows(extra_setup);
     let plain_options = PlanOptions {
         enable_sequential_scan: true,
         enable_nested_loop: true,
@@ -119,4 +124,23 @@ fn nested_queries_return_equal_rows() {
 #[test]
 fn deeply_nested_queries_return_equal_rows() {
     list_seeds().for_each(|seed| compare_plans(seed, [5, 4, 4, 3], 3));
+}
+
+/// The planner fails a statement whose scan does not test its policy first.
+#[test]
+fn queries_under_policies_return_equal_rows() {
+    let setup = "CREATE ROLE clerk;
+        DO $$ DECLARE name text; BEGIN
+            FOR name IN SELECT tablename FROM pg_tables WHERE schemaname = 'public' LOOP
+                EXECUTE format('ALTER TABLE %I ENABLE ROW LEVEL SECURITY', name);
+                EXECUTE format('CREATE POLICY visible ON %I USING (id %% 7 <> 3) WITH CHECK (true)', name);
+            END LOOP;
+        END $$;
+        GRANT ALL ON ALL TABLES IN SCHEMA public TO clerk;
+        SET ROLE clerk";
+    for seed in list_seeds() {
+        let (row_counts, depth) =
+            [([300, 250, 40, 9], 0), ([60, 12, 9, 7], 1), ([9, 8, 7, 6], 2)][seed as usize % 3];
+        compare_plans_after(seed, row_counts, depth, setup);
+    }
 }

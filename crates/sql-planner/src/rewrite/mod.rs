@@ -70,6 +70,9 @@ fn rewrite_operators(tree: &mut Logical, planner: &mut Planner) -> SqlResult<()>
             push_down_filters::distribute_join_conditions(node);
         })?;
         apply_top_down(tree, &postpone_outputs::postpone_outputs)?;
+    } else if !planner.protected_row_ids.is_empty() {
+        // This rule is what takes each policy to its scan.
+        push_down_all_filters(tree)?;
     }
     let mut used_slots = std::mem::take(&mut planner.used_slots);
     prune_columns::prune_columns(tree, &mut used_slots, planner);
