@@ -196,7 +196,17 @@ const CLIENT_PARAMETERS: [&str; 5] = [
 
 fn find_in_maps<'a>(maps: [&'a ValueMap; 3], name: &str) -> Option<&'a str> {
     let value = maps.into_iter().find_map(|map| map.get(name)).map(|value| &**value);
-    value.or_else(|| find_definition(name).map(|definition| definition.default))
+    value
+        .or_else(|| find_client_default(maps, name))
+        .or_else(|| find_definition(name).map(|definition| definition.default))
+}
+
+/// Debezium relies on PostgreSQL's default isolation level, has no option for another one, and takes
+/// 40001 during an incremental snapshot for the end of the table. Any explicit value overrides this.
+fn find_client_default(maps: [&ValueMap; 3], name: &str) -> Option<&'static str> {
+    let is_debezium =
+        || find_in_maps(maps, "application_name").is_some_and(|name| name.starts_with("Debezium "));
+    (name == "default_transaction_isolation" && is_debezium()).then_some("read committed")
 }
 
 /// Fails unless statements could have produced the settings that a proxy has supplied in `state`.

@@ -251,6 +251,18 @@ fn the_feed_position_of_a_transaction_is_that_of_its_snapshot() {
 }
 
 #[test]
+fn only_the_sessions_of_debezium_default_to_read_committed() {
+    const DEBEZIUM: &str = "SET application_name = 'Debezium General'";
+    let explicit = format!("SET default_transaction_isolation = serializable; {DEBEZIUM}");
+    for (settings, expected) in
+        [(DEBEZIUM, "COMMIT"), (&explicit, "40001"), ("SET application_name = 'shop'", "40001")]
+    {
+        let begin = format!("{settings}; COMMIT; BEGIN; TABLE accounts");
+        check_steps("", &[&begin, TRANSFER, WRITE_AND_COMMIT], expected);
+    }
+}
+
+#[test]
 fn a_rolled_back_increment_counts_as_a_read_of_what_permitted_it() {
     let setup = "CREATE TABLE counters (id int PRIMARY KEY, count smallint);
         INSERT INTO counters VALUES (1, 0)";
