@@ -101,7 +101,6 @@ DO $$ DECLARE funds int; BEGIN FOR funds IN SELECT get_balance(payer) FROM reque
     END LOOP; END $$;
 SELECT coalesce(string_agg(event, ' ' ORDER BY id), 'none') FROM audit;
 -- => 100 100
--- => celldb: 100 40
 
 -- Locked join
 WITH locked AS (SELECT payer FROM requests JOIN accounts ON accounts.id = payer

@@ -162,7 +162,18 @@ SELECT FROM claim LEFT JOIN (SELECT DISTINCT pay(id) FROM claim) AS paid ON pay 
 
 SELECT FROM claim WHERE pay(id) NOT IN (SELECT id FROM archive);
 -- => 0
--- => celldb: 5
+
+SELECT FROM claim WHERE (id, pay(id)) IN (SELECT id, id FROM archive);
+-- => 0
+
+SELECT FROM claim WHERE pay(id) NOT IN (SELECT id FROM claim WHERE id > 3);
+-- => 5
+
+SELECT FROM claim WHERE pay(id) NOT IN (SELECT id FROM archive WHERE archive.code = claim.code);
+-- => 0
+
+SELECT FROM claim WHERE pay(id) NOT IN (SELECT -id FROM claim AS other WHERE other.id > claim.id);
+-- => 10
 
 SELECT max(id) FROM claim WHERE pay(id) > 0;
 -- => 1
@@ -231,9 +242,11 @@ SELECT FROM pay(1) WHERE NOT EXISTS (SELECT FROM claim);
 SELECT pay(id) FROM claim ORDER BY random() LIMIT 2;
 -- => ?
 
-SELECT (SELECT pay(id)) FROM claim ORDER BY note LIMIT 2;
--- => 2 1
--- => celldb: 1 2
+-- The keys are equal, so the order of the rows is unspecified. The calls must be those rows, in that order.
+DO $$ DECLARE ids int[] := ARRAY(SELECT (SELECT pay(id)) FROM claim ORDER BY note LIMIT 2); BEGIN
+    ASSERT cardinality(ids) = 2 AND ids = ARRAY(TABLE payout);
+    DELETE FROM payout; INSERT INTO payout SELECT unnest(ids) ORDER BY 1; END $$;
+-- => 1 2
 
 SELECT (SELECT pay(id)) FROM claim ORDER BY note, -id LIMIT 2;
 -- => 5 4
@@ -581,14 +594,10 @@ WITH due AS (SELECT amount FROM request ORDER BY amount) SELECT FROM due, debit(
 -- => 50
 
 -- check
-SELECT result FROM request;
+SELECT result FROM request ORDER BY id;
 
 UPDATE request SET result = debit(amount) WHERE get_balance() >= amount;
--- => NULL 40
--- => celldb: 40 NULL
-
--- check
-SELECT result FROM request ORDER BY id;
+-- => 40 NULL
 
 INSERT INTO entry SELECT amount FROM request WHERE get_balance() >= amount;
 -- => NULL NULL

@@ -109,9 +109,11 @@ pub trait SessionContext {
     fn stop_statement_timer(&self) {}
     /// Adds what deferred triggers have changed in the session to the `receipt` of their commit, and
     /// the notices that they have not sent yet, each with its level if it comes from `RAISE`.
+    /// `has_listen_command` tells whether the transaction, with those triggers, has run `LISTEN`.
     fn complete_receipt(
         &self,
         receipt: Receipt,
+        _has_listen_command: bool,
         _notices: &[(Option<RaiseLevel>, SqlError)],
     ) -> Receipt {
         receipt

@@ -236,9 +236,10 @@ pub fn write_error(output: &mut Vec<u8>, severity: Severity, error: &SqlError) {
         (b'D', error.detail.as_deref()),
         (b'H', error.hint.as_deref()),
         (b'P', position.as_deref()),
-        (b's', error.table.as_ref().map(|_| "public")),
+        (b's', error.schema.as_deref()),
         (b't', error.table.as_deref()),
         (b'c', error.column.as_deref()),
+        (b'd', error.data_type.as_deref()),
         (b'n', error.constraint.as_deref()),
         (b'R', error.routine.as_deref()),
     ];

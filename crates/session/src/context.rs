@@ -327,6 +327,7 @@ impl SessionContext for Context {
     fn complete_receipt(
         &self,
         mut receipt: Receipt,
+        has_listen_command: bool,
         notices: &[(Option<RaiseLevel>, SqlError)],
     ) -> Receipt {
         let reported = self.receipt_settings.take();
@@ -335,7 +336,8 @@ impl SessionContext for Context {
         let changes = [
             reported.as_ref().and_then(|old| settings.get_values().find_change(old)),
             engine.get_sequence_values(true).find_change(&self.receipt_sequence_values.borrow()),
-            engine.has_session_locks().then_some(StateChange::SessionLocks(true)),
+            (has_listen_command || engine.has_session_locks())
+                .then_some(StateChange::SessionLocks(true)),
         ];
         for change in changes.into_iter().flatten() {
             receipt.result = receipt::append_change(&receipt.result, change).unwrap_or_default();

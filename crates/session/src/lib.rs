@@ -10,6 +10,7 @@ mod attachment;
 mod context;
 mod copy;
 mod detached;
+mod enum_values;
 #[cfg(debug_assertions)]
 pub mod fault_injection;
 mod gate;

@@ -29,7 +29,7 @@ fn check_public_setting(name: &str) -> SqlResult<()> {
 }
 
 /// The role that a setting names.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 enum SelectedRole {
     Id(Oid),
     /// An earlier release has assigned the setting.
@@ -45,7 +45,7 @@ impl SelectedRole {
 }
 
 /// The role whose code is running, such as the owner of a `SECURITY DEFINER` function.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Definer {
     pub id: Oid,
     /// The value of `row_security` comes from this role's code, and not from its caller.
@@ -55,7 +55,7 @@ pub struct Definer {
 /// What decides the current role of a session.
 ///
 /// A proxy can supply the settings, and memberships change, so they are checked at each use.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SessionRoles {
     /// The name of the database's owner.
     pub owner_name: String,

@@ -3,26 +3,27 @@
 use std::fmt;
 use std::ops::{Deref, DerefMut};
 
-use serde::{Deserialize, Serialize};
-
 use crate::{Category, SqlState, Type};
 
 pub type SqlResult<T> = Result<T, SqlError>;
 
 /// A PostgreSQL error. It dereferences to its [`ErrorFields`], which are boxed so that a
 /// [`SqlResult`] is no larger than its value.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SqlError(Box<ErrorFields>);
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ErrorFields {
     pub state: SqlState,
     pub message: String,
     pub detail: Option<String>,
     pub hint: Option<String>,
     pub constraint: Option<String>,
+    /// The schema of `table` or of `data_type`.
+    pub schema: Option<String>,
     pub table: Option<String>,
     pub column: Option<String>,
+    pub data_type: Option<String>,
     /// The function of PostgreSQL that reports this error, if drivers depend on it.
     pub routine: Option<String>,
     /// One-based character index into the statement text.
@@ -47,8 +48,10 @@ impl SqlError {
             detail: None,
             hint: None,
             constraint: None,
+            schema: None,
             table: None,
             column: None,
+            data_type: None,
             routine: None,
             position: None,
         }))
@@ -101,8 +104,13 @@ impl SqlError {
         self
     }
 
-    pub fn with_table(mut self, table: impl Into<String>) -> Self {
-        self.table = Some(table.into());
+    pub fn with_table(mut self, schema: &str, table: &str) -> Self {
+        (self.schema, self.table) = (Some(schema.to_owned()), Some(table.to_owned()));
+        self
+    }
+
+    pub fn with_data_type(mut self, schema: &str, data_type: &str) -> Self {
+        (self.schema, self.data_type) = (Some(schema.to_owned()), Some(data_type.to_owned()));
         self
     }
 

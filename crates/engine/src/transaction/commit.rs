@@ -1,6 +1,7 @@
 //! Runs the deferred checks and triggers of a transaction, and commits it with its receipt.
 
 use celldb_sql_executor::{TransactionState, create_context, run_deferred_constraints};
+use celldb_sql_parser::ast::ChannelCommand;
 use celldb_sql_types::SqlResult;
 
 use super::{Transaction, TransactionContext};
@@ -25,8 +26,12 @@ impl Transaction {
             result.inspect_err(|_| context.effects.take().keep(session))?;
         }
         let effects = context.effects.take();
-        let receipt = receipt
-            .map(|receipt| session.context.complete_receipt(receipt.clone(), &effects.notices));
+        let state = self.get_sql_state();
+        let receipt = receipt.map(|receipt| {
+            let has_listen_command = (state.list_channel_commands().iter())
+                .any(|command| matches!(**command, ChannelCommand::Listen(_)));
+            session.context.complete_receipt(receipt.clone(), has_listen_command, &effects.notices)
+        });
         effects.keep(session);
         if self.has_run_statement || receipt.is_some() {
             context.append_writes(receipt.as_ref())?;
@@ -34,7 +39,7 @@ impl Transaction {
         if std::mem::take(&mut self.has_run_statement) {
             session.database.usage.commit_count.update(|count| count + 1);
         }
-        Ok(self.get_sql_state())
+        Ok(state)
     }
 }
 

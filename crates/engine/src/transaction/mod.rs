@@ -17,6 +17,7 @@ mod plan_updater;
 mod portal;
 mod role_passwords;
 mod savepoints;
+mod scram;
 mod stall_limit;
 mod statement;
 

@@ -10,6 +10,7 @@ use celldb_sql_catalog::{CatalogWriter, Oid, get_password_row_id};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use serde::{Deserialize, Serialize};
 
+use super::scram::compute_verifier;
 use super::{Transaction, TransactionContext};
 use crate::preemption::run_in_host;
 
@@ -42,11 +43,11 @@ fn create_verifier(password: &str) -> SqlResult<ScramVerifier> {
     if password.strip_prefix("md5").is_some_and(is_md5) {
         return Err(SqlError::unsupported("a password that is hashed with MD5"));
     }
-    let verifier = match password.starts_with(SCRAM_PREFIX) {
-        true => parse_verifier(password),
-        false => parse_verifier(&postgres_protocol::password::scram_sha_256(password.as_bytes())),
-    };
-    verifier.ok_or_else(|| SqlError::unsupported("a SCRAM verifier without a salt of 16 bytes"))
+    if !password.starts_with(SCRAM_PREFIX) {
+        return Ok(compute_verifier(password, rand::random()));
+    }
+    parse_verifier(password)
+        .ok_or_else(|| SqlError::unsupported("a SCRAM verifier without a salt of 16 bytes"))
 }
 
 impl TransactionContext {

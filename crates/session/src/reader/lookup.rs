@@ -7,6 +7,7 @@ use celldb_engine::follower::{FollowerQuery, QuerySettings, create_declined_erro
 use celldb_postgres_wire::backend::{self, EmptyMessage};
 use celldb_postgres_wire::frontend::{Bind, FrontendMessage, SYNC_MESSAGE};
 use celldb_postgres_wire::{Format, split_frame};
+use celldb_sql_catalog::Bindings;
 use celldb_sql_executor::{PlanCache, ResultColumn, RowSink, is_data_statement};
 use celldb_sql_types::{SqlResult, TimeZone, Type, Value};
 
@@ -54,6 +55,8 @@ pub struct StatementSource {
     pub text: Arc<str>,
     pub parameter_types: Vec<Type>,
     pub description_hash: u64,
+    /// The values that the enum literals of `text` must have.
+    pub enum_bindings: Option<Arc<Bindings>>,
 }
 
 pub struct Lookup {
@@ -80,6 +83,8 @@ impl Lookup {
                 let (types, columns) = (plan.get_parameter_types(), plan.get_columns());
                 if bind.parameter_count != types.len()
                     || hash_description(columns) != statement.description_hash
+                    || (statement.enum_bindings.is_some()
+                        && plan.find_enum_bindings()? != statement.enum_bindings)
                 {
                     return Err(create_declined_error());
                 }

@@ -32,6 +32,10 @@ impl Session {
         Ok(())
     }
 
+    pub(super) fn remove_empty_listener(&mut self) {
+        self.listener.take_if(|listener| listener.channels.borrow().is_empty());
+    }
+
     /// As in PostgreSQL, subscriptions change first.
     pub(super) fn run_channel_commands(&mut self, commands: &[Rc<ChannelCommand>]) {
         if let Some(listener) = &self.listener {
@@ -46,7 +50,7 @@ impl Session {
                 self.attachment.record_channel_change();
             }
         }
-        self.listener.take_if(|listener| listener.channels.borrow().is_empty());
+        self.remove_empty_listener();
 
         let mut batch = Batch::default();
         for command in commands {

@@ -90,7 +90,7 @@ impl Session {
                     self.block.check_failed_commit()?;
                 }
                 self.check_block_end("ROLLBACK", is_chained)?;
-                let modes = self.block.get_modes();
+                let modes = self.block.get_outermost_modes();
                 self.roll_back_transaction();
                 if is_chained {
                     self.block.begin_explicit(modes, &mut self.output.gate);
@@ -327,6 +327,7 @@ impl Session {
     pub(super) fn roll_back_transaction(&mut self) {
         self.context.settings.borrow_mut().roll_back();
         self.portals.roll_back();
+        self.remove_empty_listener();
         self.attachment.engine.finish_sequence_creations(false);
         self.output.finish_transaction(false);
         self.finish_temporary_changes(false);

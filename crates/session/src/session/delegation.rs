@@ -65,6 +65,7 @@ impl Session {
                 text: statement.text.clone(),
                 parameter_types: statement.parameter_types.clone(),
                 description_hash: statement.description_hash,
+                enum_bindings: statement.enum_values.as_ref().map(|values| values.bindings.clone()),
             }),
             settings: QuerySettings {
                 time_zone: self.context.get_time_zone(),

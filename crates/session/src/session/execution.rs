@@ -20,6 +20,7 @@ use super::statements::{Command, PreparedStatement};
 use super::transaction::Status;
 use super::utility::get_show_columns;
 use crate::attachment::StatementTimer;
+use crate::enum_values::EnumValues;
 use crate::reader::Backoff;
 use crate::rows::{ClientSink, Columns, Destination, Formats, Overflow, hash_description};
 use crate::spool::SpoolWriter;
@@ -96,6 +97,7 @@ impl Session {
     /// Fixes the parameter types, the result columns and the values of the literals of `command`.
     pub(super) fn prepare_statement(
         &mut self,
+        name: &str,
         text: &str,
         command: Command,
         mut parameter_types: Vec<Type>,
@@ -127,12 +129,17 @@ impl Session {
         }
         let description_hash = plan.as_ref().map_or(0, |plan| hash_description(plan.get_columns()));
         let plan_bytes = PlanCache::estimate_plan_bytes(&text, plan.as_deref());
+        let enum_values = match (&plan, &command) {
+            (Some(plan), Command::Data) if !name.is_empty() => self.find_enum_values(plan)?,
+            _ => None,
+        };
         let plan = RefCell::new(plan);
         Ok(Rc::new(PreparedStatement {
             text: text.into(),
             command,
             parameter_types,
             description_hash,
+            enum_values,
             plan,
             plan_bytes,
             backoff: Backoff::default(),
@@ -166,7 +173,7 @@ impl Session {
             Some(plan) => {
                 self.attachment.engine.run_preemptible(|| plan.keep_enum_values(&catalog))?
             }
-            None => None,
+            None => self.restore_enum_values(statement, &catalog)?,
         };
         let plan = match kept_plan {
             Some(plan) => plan,
@@ -176,7 +183,42 @@ impl Session {
             return Err(SqlError::changed_result_type());
         }
         statement.plan.replace(Some(Arc::clone(&plan)));
+        self.update_enum_values(statement, &plan)?;
         Ok(Some(plan))
+    }
+
+    fn find_enum_values(&self, plan: &Plan) -> SqlResult<Option<EnumValues>> {
+        let bindings = self.attachment.engine.run_preemptible(|| plan.find_enum_bindings())?;
+        Ok(bindings.map(EnumValues::new))
+    }
+
+    /// Returns a plan with the saved values of `statement`, or `None` if it has none, or if they are
+    /// no longer valid in `catalog`.
+    fn restore_enum_values(
+        &self,
+        statement: &PreparedStatement,
+        catalog: &Arc<Catalog>,
+    ) -> SqlResult<Option<Arc<Plan>>> {
+        let Some(EnumValues { bindings, .. }) = &statement.enum_values else { return Ok(None) };
+        let (text, types) = (&statement.text, &statement.parameter_types);
+        if let Some(plan) = ignore_invalid_text(self.prepare_plan(text, types, catalog))?
+            && self.find_enum_values(&plan)?.is_some_and(|values| values.bindings == *bindings)
+        {
+            return Ok(Some(plan));
+        }
+        let restore = || Plan::restore_enum_values(text, types, catalog, bindings);
+        Ok(ignore_invalid_text(self.attachment.engine.run_preemptible(restore))?.flatten())
+    }
+
+    /// Saves the values in the new `plan` of `statement`, which differ if its text was bound again.
+    fn update_enum_values(&mut self, statement: &PreparedStatement, plan: &Plan) -> SqlResult<()> {
+        let Some(old_values) = &statement.enum_values else { return Ok(()) };
+        let new_values = self.find_enum_values(plan)?;
+        if new_values.as_ref().is_none_or(|values| values.bindings != old_values.bindings) {
+            let changes = &mut self.output.progress.changes;
+            self.statements.update_enum_values(statement, new_values, changes);
+        }
+        Ok(())
     }
 
     /// Returns the result columns, or `None` if the statement returns no rows.
@@ -356,6 +398,14 @@ impl Session {
         }
         portal.state = PortalState::Open { command, rows };
         Ok((command, row_count))
+    }
+}
+
+/// Returns `None` for an error about a literal, a name or a type. A cancellation remains an error.
+fn ignore_invalid_text<T>(result: SqlResult<T>) -> SqlResult<Option<T>> {
+    match result {
+        Err(error) if matches!(&error.state.as_str()[..2], "22" | "42") => Ok(None),
+        result => result.map(Some),
     }
 }
 

@@ -40,7 +40,7 @@ impl Session {
             parse.list_parameter_oids().map(find_parameter_type).collect::<SqlResult<_>>()?;
         // It may wait for DDL.
         let _timer = self.start_statement_timer();
-        let statement = self.prepare_statement(parse.text, command, declared_types)?;
+        let statement = self.prepare_statement(parse.name, parse.text, command, declared_types)?;
 
         let name = ByteRange {
             offset: self.output.progress.message_offset + HEADER_BYTES,
@@ -48,7 +48,7 @@ impl Session {
         };
         let text =
             ByteRange { offset: name.offset + name.length + 1, length: parse.text.len() as u32 };
-        let change = if *statement.text == *parse.text {
+        let change = if *statement.text == *parse.text && statement.enum_values.is_none() {
             let (parameter_oids, description_hash) =
                 (statement.list_parameter_oids().collect(), statement.description_hash);
             StateChange::Parse { name, text, parameter_oids, description_hash }
@@ -86,7 +86,8 @@ impl Session {
         };
         let plan =
             statement.plan.borrow().clone().filter(|_| matches!(statement.command, Command::Data));
-        let state = PortalState::Bound(Binding { statement, plan, parameters });
+        let roles = self.context.get_search_path().1;
+        let state = PortalState::Bound(Binding { statement, plan, roles, parameters });
         self.portals.insert(bind.portal, columns, formats, state, Lifetime::Transaction)?;
         backend::write_empty(&mut self.output.buffer, EmptyMessage::BindComplete);
         Ok(())
@@ -257,9 +258,11 @@ impl Session {
     pub(super) fn start_portal(
         &mut self,
         name: &str,
-        Binding { statement, plan, parameters }: &Binding,
+        Binding { statement, plan, roles, parameters }: &Binding,
         mut destination: Destination,
     ) -> SqlResult<Completion> {
+        // The privileges of a modification are those of the role at its Execute.
+        let plan = plan.as_ref().filter(|_| *roles == self.context.get_search_path().1);
         let completion = self.run_recorded(&statement.text, |session| match plan {
             Some(plan) => {
                 session.run_command(&Command::Data, Some((plan, parameters)), &mut destination)

@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use celldb_quota::{Account, WorkingMemory};
+use celldb_sql_catalog::SessionRoles;
 use celldb_sql_executor::Plan;
 use celldb_sql_types::{SqlResult, Value, sql_error};
 
@@ -29,6 +30,8 @@ pub struct Binding {
     pub statement: Rc<PreparedStatement>,
     /// The statement's names mean what they meant at the Bind.
     pub plan: Option<Arc<Plan>>,
+    /// The roles for which `plan` is compiled.
+    pub roles: Option<Arc<SessionRoles>>,
     pub parameters: Vec<Value>,
 }
 

@@ -17,6 +17,7 @@ use celldb_sql_parser::parse_statements;
 use celldb_sql_types::{SqlError, SqlResult, Type, decode_utf8, sql_error};
 use rustc_hash::FxHashMap;
 
+use crate::enum_values::EnumValues;
 use crate::quotas::Quotas;
 use crate::reader::Backoff;
 
@@ -173,6 +174,7 @@ pub struct PreparedStatement {
     /// See [`Plan::get_described_types`].
     pub parameter_types: Vec<Type>,
     pub description_hash: u64,
+    pub enum_values: Option<EnumValues>,
     /// The last plan. It is current while the catalog does not change.
     pub plan: RefCell<Option<Arc<Plan>>>,
     /// The estimated size of a plan.
@@ -205,9 +207,14 @@ impl PreparedStatement {
             && self.text.len() <= MAX_EXEMPT_BYTES
     }
 
+    /// Returns what the saved text has after `text`.
+    pub fn get_text_suffix(&self) -> &str {
+        self.enum_values.as_ref().map_or("", EnumValues::get_comment)
+    }
+
     pub fn save(&self) -> SavedStatement {
         SavedStatement {
-            text: Bytes::copy_from_slice(self.text.as_bytes()),
+            text: [&*self.text, self.get_text_suffix()].concat().into(),
             parameter_oids: self.list_parameter_oids().collect(),
             description_hash: self.description_hash,
         }
@@ -257,7 +264,7 @@ impl StatementTable {
         for (name, saved) in statements {
             // This yields. A cancellation is for the next statement to report.
             let _ = engine.check_interrupt();
-            let text = decode_utf8(&saved.text)?;
+            let (text, enum_values) = EnumValues::split_saved_text(decode_utf8(&saved.text)?);
             let statement = PreparedStatement {
                 text: text.into(),
                 command: Command::parse(text)?,
@@ -267,6 +274,7 @@ impl StatementTable {
                     .map(find_parameter_type)
                     .collect::<SqlResult<_>>()?,
                 description_hash: saved.description_hash,
+                enum_values,
                 plan: RefCell::default(),
                 plan_bytes: PlanCache::estimate_plan_bytes(text, None),
                 backoff: Backoff::default(),
@@ -318,6 +326,31 @@ impl StatementTable {
             self.history.push((name.into(), Some(previous)));
             changes.push(StateChange::Deallocate { name: Bytes::copy_from_slice(name.as_bytes()) });
         }
+    }
+
+    /// Gives the entry that holds `statement` other `enum_values`, and adds that to `changes`.
+    pub fn update_enum_values(
+        &mut self,
+        statement: &PreparedStatement,
+        enum_values: Option<EnumValues>,
+        changes: &mut Vec<StateChange>,
+    ) {
+        let mut entries = self.statements.iter();
+        let entry = entries.find(|(_, other)| std::ptr::eq(&***other, statement));
+        let Some(name) = entry.map(|(name, _)| name.clone()) else { return };
+        let updated = PreparedStatement {
+            text: Arc::clone(&statement.text),
+            command: Command::Data,
+            parameter_types: statement.parameter_types.clone(),
+            enum_values,
+            plan: statement.plan.clone(),
+            backoff: Backoff::default(),
+            ..*statement
+        };
+        let saved_name = Bytes::copy_from_slice(name.as_bytes());
+        changes.push(StateChange::Prepare { name: saved_name, statement: updated.save() });
+        let previous = self.replace_entry(&name, Some(Rc::new(updated)));
+        self.history.push((name, previous));
     }
 
     pub fn remove_all_named(&mut self, changes: &mut Vec<StateChange>) {
@@ -386,5 +419,6 @@ fn get_entry_bytes(name: &str, statement: &PreparedStatement) -> usize {
     STATEMENT_OVERHEAD_BYTES
         + name.len()
         + statement.text.len()
+        + statement.get_text_suffix().len()
         + size_of_val(&*statement.parameter_types)
 }

@@ -132,6 +132,11 @@ impl TransactionBlock {
         self.context.settings.borrow().get_transaction_modes()
     }
 
+    /// Returns the modes without the changes since the first savepoint, which a rollback undoes.
+    pub fn get_outermost_modes(&self) -> TransactionModes {
+        self.savepoints.first().map_or_else(|| self.get_modes(), |savepoint| savepoint.modes)
+    }
+
     pub fn get_wire_status(&self) -> TransactionStatus {
         match self.status {
             Status::Idle | Status::Implicit => TransactionStatus::Idle,

@@ -236,7 +236,7 @@ impl Session {
             .map(|type_name| Ok(catalog.resolve_type(type_name)?.0))
             .collect::<SqlResult<_>>()?;
         let statement =
-            self.prepare_statement(text, Command::Data, types).map_err(|mut error| {
+            self.prepare_statement(name, text, Command::Data, types).map_err(|mut error| {
                 // The position counts from the start of `text`, which the client cannot tell.
                 error.position = None;
                 error

@@ -181,3 +181,16 @@ fn a_stored_role_that_cannot_be_selected_is_ignored() {
         check_value(&mut client, "current_user", "tenant").await;
     });
 }
+
+#[test]
+fn a_bound_modification_needs_the_privileges_of_the_role_at_its_execute() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        client.query("CREATE TABLE payments (id int); CREATE ROLE guest").await;
+        let insert = Messages::new().parse("insert", "INSERT INTO payments VALUES (1)");
+        let bind = insert.bind("insert", "insert", 0, &[]);
+        client.submit(bind.run("SET ROLE guest").execute("insert", 0).sync());
+        let answer = client.receive().await;
+        assert!(answer.ends_with("SET; ERROR 42501; idle"), "{answer}");
+    });
+}

@@ -316,3 +316,89 @@ fn the_receipt_of_a_commit_records_the_first_temporary_table() {
         });
     }
 }
+
+#[test]
+fn a_takeover_ends_a_session_that_listens_through_a_deferred_trigger() {
+    run_scenario(async |cell| {
+        let mut client = connect_with_table(&cell).await;
+        client
+            .query(
+                "CREATE FUNCTION subscribe() RETURNS trigger LANGUAGE plpgsql
+                    AS 'BEGIN LISTEN jobs; RETURN NULL; END';
+                CREATE CONSTRAINT TRIGGER subscribe AFTER INSERT ON items INITIALLY DEFERRED
+                    FOR EACH ROW EXECUTE FUNCTION subscribe()",
+            )
+            .await;
+        let request = "BEGIN; INSERT INTO items VALUES (1); COMMIT; SELECT pg_sleep(1)";
+        client.submit(Messages::new().query(request));
+        sleep_millis(100).await;
+        cell.fail_over(true);
+        let answer = client.receive().await;
+        assert!(answer.contains("FATAL 0800"), "{answer}");
+    });
+}
+
+#[test]
+fn a_takeover_keeps_a_session_whose_listen_has_not_committed() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        client.query("CREATE TABLE keys (id int PRIMARY KEY INITIALLY DEFERRED)").await;
+        let answer = client.query("LISTEN jobs; INSERT INTO keys VALUES (1), (1)").await;
+        assert_eq!(answer, "LISTEN; ERROR 23505; idle");
+        cell.fail_over(false);
+        assert_eq!(client.query("").await, "empty; idle");
+    });
+}
+
+#[test]
+fn a_prepared_enum_literal_keeps_its_value_after_a_takeover() {
+    const SWAP_LABELS: &str = "ALTER TYPE state RENAME VALUE 'paid' TO 'legacy';
+        ALTER TYPE state RENAME VALUE 'open' TO 'paid'";
+    let cases: [(&[&str], &str); 5] = [
+        (&[], "paid"),
+        (&[SWAP_LABELS], "legacy"),
+        (&[SWAP_LABELS, "EXECUTE get_state"], "legacy"),
+        (&["ALTER TYPE state RENAME TO old_state", "EXECUTE get_state"], "paid"),
+        // A change of its table binds the statement again.
+        (&[SWAP_LABELS, "ALTER TABLE items ADD note text", "EXECUTE get_state"], "paid"),
+    ];
+    for (steps, expected_label) in cases {
+        run_scenario(async |cell| {
+            cell.start_readers();
+            let mut client = connect_with_table(&cell).await;
+            client
+                .query(
+                    "INSERT INTO items VALUES (1); CREATE TYPE state AS ENUM ('paid', 'open');
+                    CREATE FUNCTION to_label(state) RETURNS text RETURN $1::text",
+                )
+                .await;
+            let text = "SELECT to_label('paid') AS label FROM items WHERE id = 1";
+            client.submit(Messages::new().parse("get_state", text).sync());
+            client.receive().await;
+            for step in steps {
+                assert!(!client.query(step).await.contains("ERROR"), "{step}");
+            }
+            cell.fail_over(true);
+            let expected = format!("<label>; ({expected_label}); SELECT 1; idle");
+            assert_eq!(client.query("EXECUTE get_state").await, expected, "{steps:?}");
+        });
+    }
+}
+
+#[test]
+fn a_reader_thread_does_not_change_a_prepared_enum_literal() {
+    run_scenario(async |cell| {
+        cell.start_readers();
+        let mut client = connect_with_table(&cell).await;
+        client.query("INSERT INTO items VALUES (1); CREATE TYPE state AS ENUM ('paid')").await;
+        client.query("PREPARE get_state AS SELECT 'paid'::state FROM items WHERE id = 1").await;
+        client.query("ALTER TYPE state RENAME VALUE 'paid' TO 'legacy'").await;
+        client.query("ALTER TYPE state ADD VALUE 'paid'").await;
+        for _ in 0..5 {
+            sleep_millis(100).await;
+            client.submit(Messages::new().bind("", "get_state", 0, &[]).execute("", 0).sync());
+            let answer = client.receive().await;
+            assert!(answer.contains("(legacy)"), "{answer}");
+        }
+    });
+}

@@ -374,3 +374,17 @@ fn a_definition_adds_earlier_writes_to_an_index_that_was_built_meanwhile() {
             .await;
     });
 }
+
+#[test]
+fn rollback_and_chain_discards_the_modes_of_a_savepoint() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        for (command, expected) in [("ROLLBACK", "off"), ("COMMIT", "on")] {
+            client.query("BEGIN; SAVEPOINT a; SET TRANSACTION READ ONLY; SAVEPOINT b").await;
+            client.query(&format!("{command} AND CHAIN")).await;
+            let answer = client.query("SHOW transaction_read_only").await;
+            assert_eq!(answer, format!("<transaction_read_only>; ({expected}); SHOW; open"));
+            client.query("ROLLBACK").await;
+        }
+    });
+}

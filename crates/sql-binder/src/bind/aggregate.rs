@@ -5,7 +5,8 @@ use std::sync::Arc;
 use celldb_sql_catalog::Oid;
 use celldb_sql_parser::ast::{self, FrameUnit};
 use celldb_sql_types::{
-    Implementation, ResolvedCall, SqlError, SqlResult, Type, Value, resolve_function, sql_error,
+    CastContext, Implementation, ResolvedCall, SqlError, SqlResult, Type, Value, resolve_function,
+    sql_error,
 };
 
 use super::coercion::check_comparable;
@@ -46,9 +47,20 @@ impl Binder<'_> {
         &mut self,
         call: &ast::FunctionCall,
         resolved: ResolvedCall,
-        arguments: Vec<Expr>,
+        mut arguments: Vec<Expr>,
     ) -> SqlResult<Expr> {
         check_call_clauses(call, &resolved)?;
+        if let ("lag" | "lead", [value, _, default]) = (resolved.function.name, &mut arguments[..])
+        {
+            // An untyped argument takes the domain of the other one.
+            let [typed, untyped] =
+                if value.data_type == Type::Unknown { [default, value] } else { [value, default] };
+            if let Some(domain) = self.catalog.find_type_domain(typed.get_type())
+                && untyped.data_type == Type::Unknown
+            {
+                *untyped = self.cast_to_domain(untyped.take(), domain, CastContext::Implicit)?;
+            }
+        }
         let original_types: Vec<_> = arguments.iter().map(|argument| argument.data_type).collect();
         let nominal_oid = self.find_nominal_result(resolved.function.name, &arguments);
         let arguments = self.coerce_arguments(arguments, &resolved)?;

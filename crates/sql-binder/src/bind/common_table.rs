@@ -1,6 +1,6 @@
 //! Binding of `WITH` clauses and of references to their tables.
 
-use celldb_sql_catalog::ResultColumn;
+use celldb_sql_catalog::{Oid, ResultColumn};
 use celldb_sql_parser::ast::{self, QualifiedName, SetOperator};
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
@@ -15,6 +15,8 @@ pub(super) struct VisibleTable {
     /// The names from the `WITH` clause, which replace the first names of the columns.
     aliases: Vec<String>,
     columns: Vec<ResultColumn>,
+    /// See [`Binder::list_element_relations`]. Empty unless the table is a complete query.
+    element_relation_ids: Vec<Option<Oid>>,
     size: SubtreeSize,
 
     state: State,
@@ -58,6 +60,7 @@ impl VisibleTable {
             name,
             aliases,
             columns: Vec::new(),
+            element_relation_ids: Vec::new(),
             size: SubtreeSize::default(),
 
             state: State::Declared,
@@ -112,6 +115,8 @@ impl Binder<'_> {
             let name = table.name.clone();
             self.visible_tables[index].state = match step {
                 Step::Query(query) => {
+                    self.visible_tables[index].element_relation_ids =
+                        self.list_element_relations(&query);
                     let is_materialized = table.is_materialized;
                     common_tables.push(CommonTable {
                         id,
@@ -262,7 +267,10 @@ impl Binder<'_> {
                 FromItem::CommonTable { id, common_table_id: modifying_table.id }
             }
         };
-        Ok(Some((item, create_range(&name.name, id, RangeKind::Derived, &table.columns))))
+        let range = create_range(&name.name, id, RangeKind::Derived, &table.columns);
+        let relation_ids = table.element_relation_ids.clone();
+        self.record_row_arrays(&range, &relation_ids);
+        Ok(Some((item, range)))
     }
 }
 

@@ -449,10 +449,22 @@ impl Binder<'_> {
             let amount = if query.columns.len() > operands.len() { "many" } else { "few" };
             return Err(sql_error!(SYNTAX_ERROR, "subquery has too {amount} columns"));
         }
-        match find_membership_negation(symbol, quantifier) {
+        // As in PostgreSQL, each row of a correlated query evaluates the operands again.
+        let is_repeated = operands.iter().any(Expr::is_volatile) && self.is_correlated(&query);
+        match find_membership_negation(symbol, quantifier).filter(|_| !is_repeated) {
             Some(is_negated) => Ok(self.create_in_query(operands, query)?.negate_if(is_negated)),
             None => self.create_row_test(symbol, quantifier, operands, query),
         }
+    }
+
+    fn is_correlated(&self, query: &Query) -> bool {
+        let mut has_outer_reference = false;
+        query.visit(&mut |node| {
+            has_outer_reference |= node
+                .as_column()
+                .is_some_and(|column| self.get_scope().source_ids.contains(&column.source));
+        });
+        has_outer_reference
     }
 
     /// Applies `symbol` to `operands` and each row of `query`.

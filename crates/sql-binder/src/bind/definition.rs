@@ -230,12 +230,13 @@ impl<'a> Binder<'a> {
         position: Position,
     ) -> SqlResult<()> {
         let (catalog, usage) = (self.catalog, &mut self.findings.usage);
+        let element_type = data_type.get_element_type().unwrap_or(data_type);
+        usage.has_enum_literals |= matches!(element_type, Type::Enum(_));
         let Some(recording) = &mut usage.recording else { return Ok(()) };
         let types = recording.literal_types.entry(position.0).or_default();
         types.extend((!types.contains(&data_type)).then_some(data_type));
 
         let context = CompileContext::new(catalog);
-        let element_type = data_type.get_element_type().unwrap_or(data_type);
         if !is_object_name(element_type) && !matches!(element_type, Type::Enum(_)) {
             if parse_text(text, data_type, &context).is_ok() && context.is_session_dependent() {
                 recording.time_literals.insert(position.0, text.to_owned());

@@ -229,6 +229,7 @@ impl Binder<'_> {
         for (column, reference) in range.columns.iter_mut().zip(query.get_column_references(id)) {
             column.expr = reference;
         }
+        self.record_row_arrays(&range, &self.list_element_relations(&query));
         if let QueryBody::Select(select) = &query.body {
             for (column, output) in range
                 .columns
@@ -268,22 +269,23 @@ impl Binder<'_> {
             self.bind_call(call)?
         };
         check_no_set_call(expr.get_operands().into_iter(), "the arguments of a function in FROM")?;
-        let composite = match &expr.kind {
+        let element_relation_id = match &expr.kind {
             ExprKind::Call { callee, arguments } if callee.get_name() == "unnest" => {
-                self.catalog.find_element_composite(arguments[0].get_type())
+                self.find_element_relation(&arguments[0])
             }
             _ => None,
         };
         // Its fields would be the columns.
-        let may_have_composite = function_name == "unnest"
+        let may_have_fields = function_name == "unnest"
             && expr.get_operands().iter().any(|array| array.data_type == Type::RECORD_ARRAY)
-            && self.catalog.get_composites().next().is_some();
-        if may_have_composite && composite.is_none() {
+            && (self.catalog.get_composites().next().is_some()
+                || self.has_nominal_array && !self.is_binding_stored_text());
+        if may_have_fields && element_relation_id.is_none() {
             return Err(SqlError::unsupported("this unnest of an array of rows")
                 .with_hint("Pass one array, and cast it to an array of its composite type."));
         }
-        let result_type = composite
-            .map_or(expr.get_type(), |composite| TypeDescriptor::from_relation(composite.id));
+        let result_type =
+            element_relation_id.map_or(expr.get_type(), TypeDescriptor::from_relation);
         let scalar_name = alias.map_or(function_name, |alias| &alias.name);
         let user_function =
             expr.get_callee().and_then(|callee| callee.find_user_function(self.catalog));
@@ -298,8 +300,9 @@ impl Binder<'_> {
                 );
                 (table_callee, arguments)
             }
-            ExprKind::Call { arguments, .. } if let Some(composite) = composite => {
-                let types = composite.fields.iter().map(|field| field.data_type).collect();
+            ExprKind::Call { arguments, .. } if let Some(id) = element_relation_id => {
+                let fields = self.catalog.get_row_columns(id);
+                let types = fields.iter().map(|field| field.data_type).collect();
                 (
                     Callee::from_builtin(&internal::UNNEST_RECORDS, get_types(&arguments), types),
                     arguments,
@@ -321,7 +324,7 @@ impl Binder<'_> {
         };
         let mut columns: Vec<_> =
             match (&callee.get_result_fields(self.catalog)[..], &callee.result_types[..]) {
-                _ if let Some(composite) = composite => self.catalog.get_row_columns(composite.id),
+                _ if let Some(id) = element_relation_id => self.catalog.get_row_columns(id),
                 ([], [_]) => vec![ResultColumn::from_type(scalar_name, result_type)],
                 ([], types) => types
                     .iter()

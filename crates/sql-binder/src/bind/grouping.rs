@@ -117,13 +117,53 @@ impl Binder<'_> {
         let normalize = |set: &Vec<usize>| {
             Vec::from_iter(BTreeSet::from_iter(set.iter().map(|&index| key_indexes[index])))
         };
-        let sets: Vec<_> =
+        let mut sets: Vec<_> =
             if sets.is_empty() { vec![Vec::new()] } else { sets.iter().map(normalize).collect() };
         let is_common = |index: &usize| sets.iter().all(|set| set.contains(index));
         let common = (0..keys.len()).filter(is_common).filter_map(|index| keys[index].as_column());
         let grouped = Keys { all: &keys, common: common.collect() };
         list_grouped().try_for_each(|expr| self.check_grouped(expr, &grouped))?;
+        if sets.len() > 1 {
+            for row in self.list_grouped_rows(&Vec::from_iter(list_grouped()), &grouped)? {
+                sets.iter_mut().for_each(|set| set.push(keys.len()));
+                keys.push(row);
+            }
+        }
         Ok(Some(Grouping { keys, sets, having }))
+    }
+
+    /// Returns the whole-row references in `outputs` that depend on a grouped primary key. Each must
+    /// become a key of every set, or it would have nulls for the columns that a set omits.
+    fn list_grouped_rows(&self, outputs: &[&Expr], keys: &Keys) -> SqlResult<Vec<Expr>> {
+        let (scope, mut rows) = (self.get_scope(), Vec::new());
+        for (source, row) in &scope.whole_rows {
+            let is_optional = |key: ColumnRef| key.source == *source && !keys.common.contains(&key);
+            let mut ranges = scope.get_ranges().filter(|range| range.source == *source);
+            if keys.all.contains(row)
+                || !keys.all.iter().filter_map(Expr::as_column).any(is_optional)
+                || !ranges.any(|range| self.find_grouped_primary_key(range, keys).is_some())
+            {
+                continue;
+            }
+            let mut nodes = outputs.to_vec();
+            let (mut is_output, mut is_in_subquery) = (false, false);
+            while let Some(node) = nodes.pop() {
+                is_output |= node == row;
+                if !node.is_aggregate() && !keys.all.contains(node) {
+                    if let Some(query) = node.get_query() {
+                        query.visit(&mut |nested| is_in_subquery |= nested == row);
+                    }
+                    nodes.extend(node.get_operands());
+                }
+            }
+            if is_in_subquery {
+                return Err(SqlError::unsupported(
+                    "a subquery with a whole row of which a grouping set omits a column",
+                ));
+            }
+            rows.extend(is_output.then(|| row.clone()));
+        }
+        Ok(rows)
     }
 
     fn check_grouped(&mut self, expr: &Expr, keys: &Keys) -> SqlResult<()> {

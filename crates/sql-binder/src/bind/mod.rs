@@ -109,6 +109,8 @@ pub struct Binder<'a> {
 
     /// The outputs of subqueries that are records with known fields.
     record_outputs: Vec<(ColumnRef, Vec<(String, TypeDescriptor)>)>,
+    /// The outputs of subqueries that are arrays of rows, each with the relation of those rows.
+    row_arrays: Vec<(ColumnRef, Oid)>,
     /// The statement refers to `ctid`.
     has_row_identifier: bool,
     /// The number of records that have a field such as a `regclass`, which they would print as an OID.
@@ -187,6 +189,7 @@ pub struct Usage {
     pub has_time_literals: bool,
     /// An argument does not have the type of its parameter, so a new overload could match better.
     pub has_converted_arguments: bool,
+    pub has_enum_literals: bool,
     /// By character position. Recorded only if it is not `None`.
     pub names: Option<BTreeMap<u32, NameUse>>,
     /// Recorded only if `names` is.
@@ -221,6 +224,7 @@ impl<'a> Binder<'a> {
             row_parameters: Vec::new(),
 
             record_outputs: Vec::new(),
+            row_arrays: Vec::new(),
             has_row_identifier: false,
             object_record_count: 0,
             has_nominal_array: false,

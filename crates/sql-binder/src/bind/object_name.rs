@@ -48,11 +48,14 @@ impl Binder<'_> {
     ) -> SqlResult<bool> {
         let is_json = matches!(resolved.result_type, Type::Json | Type::Jsonb);
         let is_oid = |argument: &Expr| {
-            is_json
-                && argument.data_type.get_element_type().unwrap_or(argument.data_type) == Type::Oid
+            let element_type = argument.data_type.get_element_type().unwrap_or(argument.data_type);
+            is_json && matches!(element_type, Type::Oid | Type::Xid8)
         };
+        let is_vector =
+            |argument: &Expr| is_json && argument.data_type.get_vector_element_type().is_some();
         let is_printable = |argument: &Expr| {
             is_oid(argument)
+                || is_vector(argument)
                 || has_records(argument.data_type)
                 || is_object_name(argument.data_type)
         };
@@ -65,7 +68,10 @@ impl Binder<'_> {
         for (index, argument) in arguments.iter_mut().enumerate() {
             let declared_type = declared_types.get(index).or(declared_types.last());
             if declared_type.is_some_and(|declared| declared.get_category() == Category::Pseudo) {
-                // In JSON an OID is a string.
+                if is_vector(argument) {
+                    *argument = self.convert_vector(argument.take())?;
+                }
+                // In JSON an OID or a transaction id is a string.
                 *argument = match is_oid(argument) {
                     true => self.print_identifiers(argument.take())?,
                     false => self.name_objects(argument.take())?,

@@ -11,7 +11,7 @@ use super::from::create_range;
 use super::object_name::has_records;
 use super::scope::RangeKind;
 use super::{Binder, Clause, Locate};
-use crate::tree::{Expr, Query, QueryBody, Select};
+use crate::tree::{Expr, ExprKind, Query, QueryBody, Select};
 
 impl Binder<'_> {
     /// Binds a query whose untyped columns become `text`.
@@ -193,7 +193,10 @@ impl Binder<'_> {
         // The cast of a key must follow the sort and the removal of duplicates.
         let changes_key = |select: &Select| {
             (0..types.len()).any(|index| {
-                select.outputs[index].data_type != types[index] && is_key_output(select, index)
+                let source = select.outputs[index].data_type;
+                source != types[index]
+                    && (is_key_output(select, index)
+                        || source != Type::Unknown && has_optional_cast_key(select, types[index]))
             })
         };
         match &mut query.body {
@@ -275,6 +278,13 @@ fn apply_set_operator(operator: SetOperator, is_all: bool, [left, right]: [Query
 fn is_key_output(select: &Select, index: usize) -> bool {
     select.order_by.iter().any(|key| key.output_index == index)
         || select.distinct.as_ref().is_some_and(|keys| keys.contains(&index))
+}
+
+/// Returns whether a cast of an output to `target` could equal a key that a grouping set omits.
+fn has_optional_cast_key(select: &Select, target: Type) -> bool {
+    let is_cast = |key: &Expr| key.data_type == target && matches!(key.kind, ExprKind::Cast { .. });
+    (select.grouping.as_ref())
+        .is_some_and(|grouping| grouping.sets.len() > 1 && grouping.keys.iter().any(is_cast))
 }
 
 fn check_ties(query: &ast::Query) -> SqlResult<()> {

@@ -1,14 +1,27 @@
 //! Binding of row constructors, and of the fields of records.
 
-use celldb_sql_catalog::{TypeDescriptor, get_row_type_owner};
+use celldb_sql_catalog::{Oid, ResultColumn, TypeDescriptor, get_row_type_owner};
 use celldb_sql_parser::ast::{self, ExprKind as Syntax};
 use celldb_sql_types::{SqlError, SqlResult, Type, Value};
 
 use super::Binder;
 use super::call::create_internal_call;
-use super::scope::{NamedColumn, RangeKind};
+use super::object_name::has_records;
+use super::scope::{NamedColumn, Range, RangeKind};
 use crate::routine::{Callee, internal};
-use crate::tree::{Expr, ExprKind};
+use crate::tree::{ColumnRef, Expr, ExprKind, Query};
+
+/// The routines whose resulting array has only the rows of their arguments.
+const ARRAY_BUILDERS: [&str; 8] = [
+    "array",
+    "slice",
+    "||",
+    "array_append",
+    "array_prepend",
+    "array_cat",
+    "array_remove",
+    "array_replace",
+];
 
 impl Binder<'_> {
     pub(super) fn bind_row(
@@ -134,6 +147,71 @@ impl Binder<'_> {
             }
         }
         Ok(values)
+    }
+
+    /// Returns the relation or the composite type that defines the elements of `array`. An array of
+    /// a table's rows has no type of its own, so the expression that builds it determines this.
+    pub(super) fn find_element_relation(&self, array: &Expr) -> Option<Oid> {
+        if array.data_type != Type::RECORD_ARRAY {
+            return None;
+        }
+        if let Some(composite) = self.catalog.find_element_composite(array.get_type()) {
+            return Some(composite.id);
+        }
+        let name = array.get_callee().map(Callee::get_name);
+        let parts = match &array.kind {
+            ExprKind::Column(column) => {
+                let mut arrays = self.row_arrays.iter();
+                let is_same = |other: &ColumnRef| {
+                    (other.source, other.field) == (column.source, column.field)
+                };
+                return arrays.find(|(other, _)| is_same(other)).map(|&(_, id)| id);
+            }
+            ExprKind::ArrayQuery(query) => {
+                return query.columns[0].nominal_oid.map(get_row_type_owner);
+            }
+            ExprKind::Subquery(query) => query.list_outputs(0),
+            ExprKind::Aggregate(call) if call.callee.get_name() == "array_agg" => {
+                call.arguments.iter().collect()
+            }
+            ExprKind::Case { branches, otherwise, .. } => {
+                branches.iter().map(|(_, result)| result).chain([&**otherwise]).collect()
+            }
+            ExprKind::Coalesce(operands) => operands.iter().collect(),
+            _ if name.is_some_and(|name| ARRAY_BUILDERS.contains(&name)) => array.get_operands(),
+            _ => return None,
+        };
+        self.find_common_relation(parts)
+    }
+
+    /// Returns the relation that defines all rows, and the elements of all arrays, among `values`.
+    pub(super) fn find_common_relation(&self, values: Vec<&Expr>) -> Option<Oid> {
+        let has_rows = |value: &&Expr| {
+            has_records(value.data_type) && value.as_constant() != Some(&Value::Null)
+        };
+        let mut ids = values.into_iter().filter(has_rows).map(|value| match value.data_type {
+            Type::Record => value.nominal_oid.map(get_row_type_owner),
+            _ => self.find_element_relation(value),
+        });
+        let first_id = ids.next()??;
+        ids.all(|id| id == Some(first_id)).then_some(first_id)
+    }
+
+    /// Returns the result of [`Self::find_element_relation`] for each column of `query`.
+    pub(super) fn list_element_relations(&self, query: &Query) -> Vec<Option<Oid>> {
+        let find_relation = |(index, column): (usize, &ResultColumn)| {
+            let outputs =
+                (column.data_type == Type::RECORD_ARRAY).then(|| query.list_outputs(index));
+            self.find_common_relation(outputs?)
+        };
+        query.columns.iter().enumerate().map(find_relation).collect()
+    }
+
+    /// `relation_ids` has an entry of [`Self::list_element_relations`] for each column of `range`.
+    pub(super) fn record_row_arrays(&mut self, range: &Range, relation_ids: &[Option<Oid>]) {
+        let columns = range.columns.iter().zip(relation_ids);
+        let arrays = columns.filter_map(|(column, id)| column.expr.as_column().zip(*id));
+        self.row_arrays.extend(arrays);
     }
 
     /// Returns the names and types of the fields of `record`, or none if they are unknown.

@@ -230,6 +230,10 @@ pub fn convert_value(
             };
             elements.into_iter().map(convert).collect::<SqlResult<_>>().map(Value::Array)
         }
+        (array @ Value::Array(_), _, None) if is_object_name(source) && is_string(target) => {
+            let names = convert_value(array, source, Type::TEXT_ARRAY, environment)?;
+            cast_value(names, Type::TEXT_ARRAY, target, environment)
+        }
         (Value::Text(text), _, Some(_)) if is_object_name(target) => {
             let names = cast_value(Value::Text(text), source, Type::TEXT_ARRAY, environment)?;
             convert_value(names, Type::TEXT_ARRAY, target, environment)
@@ -262,13 +266,14 @@ fn check_domain(
     _: &dyn Context,
 ) -> SqlResult<Value> {
     let domain = catalog.get_object(callee.options[0] as u32).and_then(Object::as_domain);
-    let (Some(Domain { name, is_not_null, checks, .. }), [value, results @ ..]) =
+    let (Some(Domain { id, name, is_not_null, checks, .. }), [value, results @ ..]) =
         (domain, arguments)
     else {
         return Err(callee.create_misuse_error());
     };
     if *is_not_null && is_null(value) {
-        return Err(sql_error!(NOT_NULL_VIOLATION, "domain {name} does not allow null values"));
+        let error = sql_error!(NOT_NULL_VIOLATION, "domain {name} does not allow null values");
+        return Err(error.with_data_type(catalog.get_schema_name(*id), name));
     }
     match checks.iter().zip(results).find(|(_, result)| **result == Value::Bool(false)) {
         Some((check, _)) => Err(sql_error!(
@@ -276,6 +281,7 @@ fn check_domain(
             "value for domain {name} violates check constraint \"{}\"",
             check.name
         )
+        .with_data_type(catalog.get_schema_name(*id), name)
         .with_constraint(&check.name)),
         None => Ok(value.copy()),
     }

@@ -83,7 +83,11 @@ impl Accessors {
                     return Err(SqlError::unsupported("a multidimensional array"));
                 }
                 let convert = |row: SqlResult<Vec<_>>| {
-                    convert_value(row?.swap_remove(0), source, element.get_type(), environment)
+                    let value = row?.swap_remove(0);
+                    if source != Type::Text && self.has_kind(&value, "null", environment)? {
+                        return Ok(Value::Null);
+                    }
+                    convert_value(value, source, element.get_type(), environment)
                 };
                 accessor
                     .open_rows(vec![field], environment)?

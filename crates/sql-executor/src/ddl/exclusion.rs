@@ -6,8 +6,8 @@ use celldb_sql_types::SqlResult;
 
 use super::SchemaEditor;
 use super::index::list_key_names;
+use crate::write::complete_violation;
 use crate::write::exclusion::ExclusionRule;
-use crate::write::restrict_detail;
 
 impl SchemaEditor<'_> {
     pub(super) fn add_exclusion(
@@ -80,7 +80,7 @@ impl SchemaEditor<'_> {
         while let Some((row_id, row)) = scan.fetch_row(environment)? {
             if let Some(conflict) = rule.find_stored_conflict(row_id, row, environment)? {
                 let error = rule.create_violation(table, &conflict, true, environment);
-                return Err(restrict_detail(error, &self.catalog, table.id, Some(index)));
+                return Err(complete_violation(error, &self.catalog, table.id, Some(index)));
             }
         }
         Ok(())

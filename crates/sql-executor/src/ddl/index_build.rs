@@ -41,7 +41,9 @@ impl SchemaEditor<'_> {
         if !is_built {
             let error =
                 sql_error!(UNIQUE_VIOLATION, "could not create unique index \"{}\"", index.name);
-            return Err(error.with_table(&table.name).with_constraint(&index.name));
+            return Err(error
+                .with_table(self.catalog.get_schema_name(table.id), &table.name)
+                .with_constraint(&index.name));
         }
         self.validate_exclusion(table, index)
     }

@@ -55,7 +55,7 @@ impl SchemaEditor<'_> {
             NOT_NULL_VIOLATION,
             "column \"{name}\" of relation \"{table_name}\" contains null values"
         );
-        Err(error.with_table(table_name).with_column(name))
+        Err(error.with_table(self.catalog.get_schema_name(table.id), table_name).with_column(name))
     }
 
     /// Returns whether a validated check requires `column IS NOT NULL`.
@@ -100,7 +100,9 @@ impl SchemaEditor<'_> {
                         CHECK_VIOLATION,
                         "column \"{name}\" of table \"{table_name}\" violates the new constraint"
                     );
-                    return Err(error.with_table(table_name).with_column(name));
+                    return Err(error
+                        .with_table(self.catalog.get_schema_name(table.id), table_name)
+                        .with_column(name));
                 }
             }
         }
@@ -118,7 +120,9 @@ impl SchemaEditor<'_> {
             CHECK_VIOLATION,
             "check constraint \"{name}\" of relation \"{table_name}\" is violated by some row"
         );
-        Err(error.with_table(table_name).with_constraint(name))
+        Err(error
+            .with_table(self.catalog.get_schema_name(table.id), table_name)
+            .with_constraint(name))
     }
 
     pub(super) fn validate_foreign_key(&self, table: &Table, key: &ForeignKey) -> SqlResult<()> {
@@ -134,7 +138,10 @@ impl SchemaEditor<'_> {
             key.name
         );
         let detail = format!("{subject} is not present in table \"{}\".", parent.name);
-        Err(error.with_detail(detail).with_table(&table.name).with_constraint(&key.name))
+        Err(error
+            .with_detail(detail)
+            .with_table(self.catalog.get_schema_name(table.id), &table.name)
+            .with_constraint(&key.name))
     }
 
     /// Fails if `key` of `table` refers to a row of `partition`, which has left the referenced table.
@@ -154,7 +161,10 @@ impl SchemaEditor<'_> {
             key.name
         );
         let detail = format!("{subject} is still referenced from table \"{}\".", table.name);
-        Err(error.with_detail(detail).with_table(&table.name).with_constraint(&key.name))
+        Err(error
+            .with_detail(detail)
+            .with_table(self.catalog.get_schema_name(table.id), &table.name)
+            .with_constraint(&key.name))
     }
 
     /// Describes a value of `key` in `table` that is present in `searched`, or absent unless

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use celldb_sql_binder::routine::{Routine, internal};
-use celldb_sql_planner::plan::{Callee, Comparison, Scalar, ScalarKind, Subplan};
+use celldb_sql_planner::plan::{Callee, Comparison, Scalar, ScalarKind, Subplan, SubplanKind};
 use celldb_sql_types::{NO_TYPMOD, Type, Value, Volatility, count_steps};
 
 use super::program::{Arithmetic, ArithmeticOperator, REJECT, Step, Test};
@@ -186,16 +186,39 @@ impl<'a> ProgramBuilder<'a> {
                 return self.define_label(jump);
             }
             ScalarKind::Subplan { index, arguments, .. } => {
-                // An argument may call the same subplan, so none is stored before all are known.
-                let sources: Vec<_> = arguments.iter().map(|value| self.add_value(value)).collect();
-                let parameters = self.subplans[*index].iter().flat_map(|plan| &plan.parameters);
-                for (source, parameter) in sources.into_iter().zip(parameters) {
-                    self.steps.push(Step::Copy { source, target: parameter.get_index() });
+                let jump = self.create_label();
+                if let Some(null_arguments) = self.create_emptiness_probe(*index, arguments) {
+                    self.add_subplan_call(*index, &null_arguments, target);
+                    self.steps.push(Step::JumpIfNull { source: target, is_null: false, jump });
                 }
-                Step::CallSubplan { index: *index, target }
+                self.add_subplan_call(*index, arguments, target);
+                return self.define_label(jump);
             }
         };
         self.steps.push(step);
+    }
+
+    /// As in PostgreSQL, `IN` does not evaluate volatile operands if its query has no rows. Returns
+    /// `arguments` with null operands, for which the result is false in that case and else null.
+    fn create_emptiness_probe(&self, index: usize, arguments: &[Scalar]) -> Option<Vec<Scalar>> {
+        let SubplanKind::HashedIn { operands, .. } = &self.subplans[index].as_ref()?.kind else {
+            return None;
+        };
+        let (operands, outer_values) = arguments.split_at_checked(operands.len())?;
+        let nulls =
+            operands.iter().map(|value| Scalar::from_constant(Value::Null, value.data_type));
+        (operands.iter().any(Scalar::is_volatile))
+            .then(|| nulls.chain(outer_values.iter().cloned()).collect())
+    }
+
+    fn add_subplan_call(&mut self, index: usize, arguments: &[Scalar], target: Register) {
+        // An argument may call the same subplan, so none is stored before all are known.
+        let sources: Vec<_> = arguments.iter().map(|value| self.add_value(value)).collect();
+        let parameters = self.subplans[index].iter().flat_map(|plan| &plan.parameters);
+        for (source, parameter) in sources.into_iter().zip(parameters) {
+            self.steps.push(Step::Copy { source, target: parameter.get_index() });
+        }
+        self.steps.push(Step::CallSubplan { index, target });
     }
 
     fn add_call(&mut self, callee: &Arc<Callee>, arguments: &[Scalar], target: Register) {

@@ -62,6 +62,7 @@ pub struct Plan {
     has_foldable_parameters: OnceLock<bool>,
     has_time_literals: bool,
     has_converted_arguments: bool,
+    has_enum_literals: bool,
     /// Computed by the first [`Plan::write_conversions`].
     recording: OnceLock<Box<Recording>>,
     /// See [`Plan::keep_enum_values`].
@@ -143,6 +144,7 @@ impl Plan {
             has_foldable_parameters: OnceLock::new(),
             has_time_literals: false,
             has_converted_arguments: false,
+            has_enum_literals: false,
             recording: OnceLock::new(),
             enum_literals: enum_literals.clone(),
         };
@@ -221,6 +223,7 @@ impl Plan {
             locks_rows: findings.locks_rows,
             has_time_literals: findings.usage.has_time_literals,
             has_converted_arguments: findings.usage.has_converted_arguments,
+            has_enum_literals: findings.usage.has_enum_literals,
             needs_literals: findings.needs_literals,
             ..create(kind, command, writes_rows)
         })

@@ -3,12 +3,21 @@
 use std::sync::Arc;
 
 use celldb_sql_parser::ast::Statement;
+use celldb_sql_parser::parse_statements;
 use celldb_sql_types::{SqlResult, TimeContext, Type};
 
 use super::{Plan, PlanSource};
 use celldb_sql_binder::bind::{Parameters, Recording};
 use celldb_sql_binder::deparse::make_explicit;
-use celldb_sql_catalog::{Bindings, BoundLiteral, Catalog, Object};
+use celldb_sql_catalog::{Bindings, BoundLiteral, Catalog, Object, Oid};
+
+fn find_enum_id(literal: &BoundLiteral) -> Option<Oid> {
+    let BoundLiteral::Names { data_type, .. } = literal else { return None };
+    match data_type.get_element_type().unwrap_or(*data_type) {
+        Type::Enum(id) => Some(id),
+        _ => None,
+    }
+}
 
 impl Plan {
     /// Returns whether a literal gets its value from the time or the time zone of each execution.
@@ -36,7 +45,7 @@ impl Plan {
 
     /// Returns a plan for the newer `catalog` whose enum literals have the values that they have in
     /// this one, or `None` if the statement's text gives its meaning. As in PostgreSQL, renaming a
-    /// label does not change a prepared statement until one of its relations changes.
+    /// label or its type does not change a prepared statement until one of its relations changes.
     pub fn keep_enum_values(&self, catalog: &Arc<Catalog>) -> SqlResult<Option<Arc<Plan>>> {
         let is_changed = |id| self.catalog.get_object(id) != catalog.get_object(id);
         let has_changed_enum = || {
@@ -63,21 +72,54 @@ impl Plan {
             }
             None => self.catalog.get_object(id).is_some(),
         };
-        let is_renamed = |literal: &BoundLiteral| {
+        let is_label_renamed = |literal: &BoundLiteral| {
             let format = |catalog| literal.format(catalog, |oid, _| oid.to_string());
-            self.enum_literals.is_some() || format(&self.catalog) != format(catalog)
+            format(&self.catalog) != format(catalog)
         };
-        let mut literals = recorded.literals.clone();
-        literals.retain(|_, literal| {
-            matches!(literal, BoundLiteral::Names { data_type, .. }
-                if matches!(data_type.get_element_type().unwrap_or(*data_type), Type::Enum(_)))
-        });
-        if !literals.values().any(is_renamed) || recorded.list_object_ids().any(is_replaced) {
+        let is_type_renamed = |&id| self.catalog.find_type_name(id) != catalog.find_type_name(id);
+        let Some(bindings) = self.find_enum_bindings()? else { return Ok(None) };
+        let is_renamed = self.enum_literals.is_some()
+            || bindings.literals.values().any(is_label_renamed)
+            || bindings.types.values().any(is_type_renamed);
+        if !is_renamed || recorded.list_object_ids().any(is_replaced) {
             return Ok(None);
         }
-        let bindings = Arc::new(Bindings { literals, ..Bindings::default() });
         Self::with_bindings(Arc::clone(statement), &self.described_types, catalog, Some(bindings))
             .map(|plan| Some(Arc::new(plan)))
+    }
+
+    /// Returns the values of the statement's enum literals and the ids of the enums that it names, or
+    /// `None` if it has no such literal.
+    pub fn find_enum_bindings(&self) -> SqlResult<Option<Arc<Bindings>>> {
+        let (PlanSource::Statement(statement), true, None) =
+            (&self.source, self.has_enum_literals, &self.enum_literals)
+        else {
+            return Ok(self.enum_literals.clone());
+        };
+        let recorded = &self.get_recording(statement)?.bindings;
+        let (mut literals, mut types) = (recorded.literals.clone(), recorded.types.clone());
+        literals.retain(|_, literal| find_enum_id(literal).is_some());
+        types.retain(|_, id| self.catalog.find_enum(*id).is_some());
+        Ok((!literals.is_empty())
+            .then(|| Arc::new(Bindings { literals, types, ..Bindings::default() })))
+    }
+
+    /// Compiles `text` with the result of an earlier plan's [`Plan::find_enum_bindings`]. Returns
+    /// `None` if `catalog` lacks one of those enums.
+    pub fn restore_enum_values(
+        text: &str,
+        declared_types: &[Type],
+        catalog: &Arc<Catalog>,
+        bindings: &Arc<Bindings>,
+    ) -> SqlResult<Option<Arc<Plan>>> {
+        let has_enum = |id: Option<Oid>| id.and_then(|id| catalog.find_enum(id)).is_some();
+        let literal_ids = bindings.literals.values().map(find_enum_id);
+        if !literal_ids.chain(bindings.types.values().copied().map(Some)).all(has_enum) {
+            return Ok(None);
+        }
+        let Some(parsed) = parse_statements(text)?.pop() else { return Ok(None) };
+        let (statement, bindings) = (Arc::new(parsed.statement), Some(Arc::clone(bindings)));
+        Ok(Some(Arc::new(Self::with_bindings(statement, declared_types, catalog, bindings)?)))
     }
 
     fn get_recording(&self, statement: &Statement) -> SqlResult<&Recording> {

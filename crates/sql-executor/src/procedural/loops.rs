@@ -17,7 +17,7 @@ use crate::environment::Environment;
 use crate::rows::RowBuffer;
 use crate::statement::SuspendedQuery;
 
-/// The sizes of the batches. `DO`, and a procedure that may commit, compute one row at a time.
+/// The sizes of the batches. A call that may commit computes one row at a time.
 const FIRST_BATCH_SIZE: usize = 10;
 const BATCH_SIZE: usize = 50;
 
@@ -231,7 +231,7 @@ impl Interpreter<'_> {
         let is_first = !std::mem::replace(&mut rows.has_started, true);
         let mut row = rows.batch.next();
         if let (None, Some(query)) = (&row, &mut rows.query) {
-            let batch_size = match (self.is_atomic && self.cache_key.is_some(), is_first) {
+            let batch_size = match (self.is_atomic, is_first) {
                 (false, _) => 1,
                 (true, true) => FIRST_BATCH_SIZE,
                 (true, false) => BATCH_SIZE,

@@ -17,7 +17,7 @@ use celldb_transaction::{
 };
 
 use super::event_log::{Event, EventHeader, EventKind};
-use super::violation::{format_values, restrict_detail};
+use super::violation::{complete_violation, format_values};
 use crate::environment::Environment;
 use crate::execution::Execution;
 use crate::table_schema::create_table_schema;
@@ -335,7 +335,7 @@ impl ExclusionRule {
         let Some(conflict) = conflict else { return Ok(()) };
         let table = environment.catalog.get_table(self.scan.table.id)?;
         let error = self.create_violation(table, &conflict, false, environment);
-        Err(restrict_detail(error, environment.catalog, table.id, Some(&self.index)))
+        Err(complete_violation(error, environment.catalog, table.id, Some(&self.index)))
     }
 
     /// Tests a stored row of a table that DDL has locked.
@@ -391,6 +391,6 @@ impl ExclusionRule {
             )
             .with_detail(format!("Key {own_key} conflicts with existing key {other_key}.")),
         };
-        error.with_constraint(name).with_table(&table.name)
+        error.with_constraint(name)
     }
 }

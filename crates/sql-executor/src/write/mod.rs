@@ -42,7 +42,7 @@ use self::target::{TargetCompiler, TargetProgram};
 pub(crate) use self::transition::TransitionRows;
 use self::trigger::TriggerSet;
 pub(crate) use self::trigger::fire_truncate_triggers;
-pub(crate) use self::violation::restrict_detail;
+pub(crate) use self::violation::complete_violation;
 
 use crate::compiler::Compiler;
 use crate::execution::Execution;

@@ -19,7 +19,7 @@ use super::insert::Insert;
 use super::table_writer::{RowVersions, TableWriter};
 use super::target::{ColumnIndexes, TargetCompiler};
 use super::trigger::TriggerSet;
-use super::violation::{add_failing_row, format_values, restrict_detail};
+use super::violation::{add_failing_row, complete_violation, format_values};
 use super::{RowAction, WriteResult};
 use crate::execution::Execution;
 use crate::partition_router::{PartitionRouter, Route};
@@ -381,8 +381,8 @@ fn create_bound_violation(
         CHECK_VIOLATION,
         "new row for relation \"{name}\" violates partition constraint"
     );
-    let error = add_failing_row(error, table, row, &execution.environment);
-    Ok(restrict_detail(error, execution.catalog, table_id, None))
+    let error = add_failing_row(error, row, &execution.environment);
+    Ok(complete_violation(error, execution.catalog, table_id, None))
 }
 
 #[cold]
@@ -401,5 +401,5 @@ fn create_routing_error(
     );
     let name = &table.name;
     let error = sql_error!(CHECK_VIOLATION, "no partition of relation \"{name}\" found for row");
-    Ok(restrict_detail(error.with_detail(detail).with_table(name), catalog, table_id, None))
+    Ok(complete_violation(error.with_detail(detail), catalog, table_id, None))
 }

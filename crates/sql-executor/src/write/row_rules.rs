@@ -9,7 +9,7 @@ use celldb_sql_types::{SqlResult, Type, Value, Volatility};
 
 use super::target::{ColumnIndexes, RowInput, TargetCompiler, TargetProgram};
 use super::violation::{
-    create_check_violation, create_null_violation, create_type_error, restrict_detail,
+    complete_violation, create_check_violation, create_null_violation, create_type_error,
 };
 use crate::expression::{Evaluation, ProgramHost};
 
@@ -164,10 +164,11 @@ impl RowRules {
             check.test_row(row, registers, host)?;
         }
         let get_table = || self.catalog.get_table(self.table_id);
-        let restrict_detail = |error| restrict_detail(error, &self.catalog, self.table_id, None);
+        let complete_violation =
+            |error| complete_violation(error, &self.catalog, self.table_id, None);
         for &WrittenColumn { index, data_type, is_not_null } in &self.written_columns {
             if is_not_null && row[index].is_null() {
-                return Err(restrict_detail(create_null_violation(
+                return Err(complete_violation(create_null_violation(
                     get_table()?,
                     index,
                     row,
@@ -181,7 +182,7 @@ impl RowRules {
         self.check_input.load_row(row, registers);
         for (index, check) in &self.checks {
             if matches!(check.evaluate(registers, host)?, Value::Bool(false)) {
-                return Err(restrict_detail(create_check_violation(
+                return Err(complete_violation(create_check_violation(
                     get_table()?,
                     *index,
                     row,

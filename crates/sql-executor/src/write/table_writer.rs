@@ -16,7 +16,7 @@ use super::replica_identity::check_replica_identity;
 use super::row_rules::RowRules;
 use super::target::{ColumnIndexes, TargetCompiler};
 use super::trigger::{TriggerSet, has_before_update_trigger};
-use super::violation::{create_unique_violation, restrict_detail};
+use super::violation::{complete_violation, create_unique_violation};
 use crate::execution::Execution;
 
 /// Carries out one operation on one table.
@@ -214,7 +214,7 @@ impl TableWriter {
                     .indexes
                     .iter()
                     .find(|index| Some(&index.name) == error.constraint.as_ref());
-                return Err(restrict_detail(error, environment.catalog, table.id, index));
+                return Err(complete_violation(error, environment.catalog, table.id, index));
             }
         };
         violation?;

@@ -21,7 +21,7 @@ pub(super) fn create_null_violation(
         NOT_NULL_VIOLATION,
         "null value in column \"{name}\" of relation \"{table_name}\" violates not-null constraint"
     );
-    add_failing_row(error.with_column(name), table, row, context)
+    add_failing_row(error.with_column(name), row, context)
 }
 
 #[cold]
@@ -36,7 +36,7 @@ pub(super) fn create_check_violation(
         CHECK_VIOLATION,
         "new row for relation \"{table_name}\" violates check constraint \"{name}\""
     );
-    add_failing_row(error.with_constraint(name), table, row, context)
+    add_failing_row(error.with_constraint(name), row, context)
 }
 
 #[cold]
@@ -48,10 +48,10 @@ pub(super) fn create_type_error(table: &Table, column_index: usize) -> SqlError 
     ))
 }
 
-/// Removes the detail of `error`, unless the current role may read the stored values in it: those of
-/// `index`, or else of the whole row.
+/// Names the table `table_id` and its schema in `error`. Removes the detail, unless the current role
+/// may read the stored values in it: those of `index`, or else of the whole row.
 #[cold]
-pub(crate) fn restrict_detail(
+pub(crate) fn complete_violation(
     mut error: SqlError,
     catalog: &Catalog,
     table_id: Oid,
@@ -67,17 +67,15 @@ pub(crate) fn restrict_detail(
     if !tables.all(|table| catalog.can_show_values(table.id, &list_column_ids(table))) {
         error.detail = None;
     }
-    error
+    match catalog.get_table(table_id) {
+        Ok(table) => error.with_table(catalog.get_schema_name(table_id), &table.name),
+        Err(_) => error,
+    }
 }
 
-pub(super) fn add_failing_row(
-    error: SqlError,
-    table: &Table,
-    row: &[Value],
-    context: &dyn Context,
-) -> SqlError {
+pub(super) fn add_failing_row(error: SqlError, row: &[Value], context: &dyn Context) -> SqlError {
     let values = format_truncated_values(row, MAX_ROW_VALUE_BYTES, context);
-    error.with_table(&table.name).with_detail(format!("Failing row contains ({values})."))
+    error.with_detail(format!("Failing row contains ({values})."))
 }
 
 /// Returns the tree of `schema` that implements `index`.
@@ -124,7 +122,7 @@ pub(super) fn create_unique_violation(
         "duplicate key value violates unique constraint \"{}\"",
         index.name
     );
-    Ok(error.with_detail(detail).with_constraint(&index.name).with_table(&table.name))
+    Ok(error.with_detail(detail).with_constraint(&index.name))
 }
 
 /// A function or a trigger has changed a row that the statement was about to change as `verb` says.

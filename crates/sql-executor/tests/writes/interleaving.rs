@@ -118,8 +118,11 @@ fn read_committed_repeats_the_conditions_and_outputs_above_a_changed_row() {
                     RAISE NOTICE 'paused'; INSERT INTO seen VALUES (found_row::text);
                 END LOOP; END $$"
         );
-        let script =
-            format!("BEGIN ISOLATION LEVEL READ COMMITTED; {text}; COMMIT; TABLE seen ORDER BY 1");
+        // With nine earlier rows, the first item ends the loop's first batch.
+        let script = format!(
+            "BEGIN; INSERT INTO item SELECT generate_series(-9, -1), 10, 1; COMMIT;
+            BEGIN ISOLATION LEVEL READ COMMITTED; {text}; COMMIT; TABLE seen ORDER BY 1"
+        );
         let expected = TestSession::new(SCHEMA).query_rows(&format!("{GROWTH}; COMMIT; {script}"));
         let mut session = create_interleaved_session(GROWTH, false);
         assert_eq!(get_outcome(&mut session, &script), expected.join(" "), "{query}");

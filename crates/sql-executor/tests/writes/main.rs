@@ -2,6 +2,7 @@
 
 mod concurrency;
 mod copy;
+mod error_fields;
 mod interleaving;
 mod large_statements;
 mod parameters;

@@ -158,6 +158,13 @@ fn expand_template(
                     Number(value, width) => format!("{value:00$}", width + usize::from(value < 0)),
                     Name(text, _) if is_fill_mode || is_translated => case.apply(text),
                     Name(text, width) => format!("{:width$}", case.apply(text)),
+                    Verbatim(ref text) if is_fill_mode && name == "OF" => {
+                        format!(
+                            "{}{}",
+                            &text[..1],
+                            text[1..].strip_prefix('0').unwrap_or(&text[1..])
+                        )
+                    }
                     Verbatim(ref text) => text.clone(),
                 };
                 if let (Number(value, _), Some(Token::Pattern { case, .. })) = (item, suffix) {

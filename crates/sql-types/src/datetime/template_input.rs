@@ -115,6 +115,12 @@ impl Fields {
                 Token::Literal(_) => rest = &rest[rest.ceil_char_boundary(1)..],
             }
         }
+        if fields.day_of_year != 0 && fields.year == 0 && fields.month.min(fields.day) <= 1 {
+            return Err(sql_error!(
+                INVALID_DATETIME_FORMAT,
+                "cannot calculate day of year without year information"
+            ));
+        }
         if fields.has_twelve_hour_clock && !(1..=12).contains(&fields.hour) {
             let hour = fields.hour;
             return Err(sql_error!(
@@ -203,11 +209,18 @@ impl Fields {
     }
 
     fn get_days(&self) -> Option<i64> {
-        if self.day_of_year != 0 && self.month <= 1 && self.day <= 1 {
+        let (mut month, mut day) = (self.month.max(1), self.day.max(1));
+        // As in PostgreSQL, `day_of_year` replaces each of the two fields that is absent or 1.
+        if self.day_of_year != 0 && (month == 1 || day == 1) {
             let days = get_year_start(self.year) + self.day_of_year - 1;
-            return (days < get_year_start(self.year + 1)).then_some(days);
+            if days >= get_year_start(self.year + 1) {
+                return None;
+            }
+            let date = CivilDate::from_days(days);
+            month = if month == 1 { date.month } else { month };
+            day = if day == 1 { date.day } else { day };
         }
-        CivilDate::new(self.year, self.month.max(1), self.day.max(1)).map(CivilDate::to_days)
+        CivilDate::new(self.year, month, day).map(CivilDate::to_days)
     }
 
     fn get_time(&self) -> Option<i64> {

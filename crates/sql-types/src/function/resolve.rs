@@ -56,6 +56,14 @@ pub fn resolve_operator(symbol: &str, operand_types: &[Type]) -> SqlResult<Resol
             return bind_call(function, operand_types);
         }
     }
+    // PostgreSQL also has each pattern operator of `citext` with a pattern of that type.
+    if let [Type::Unknown, pattern_type] = *operand_types
+        && pattern_type.is_citext()
+        && let Some(function) = (find_overloads(symbol).iter())
+            .find(|function| function.parameter_types == [pattern_type, Type::Text])
+    {
+        return bind_call(function, operand_types);
+    }
     let describe_call = || match operand_types {
         [left, right] => format!("{left} {symbol} {right}"),
         _ => operand_types.iter().map(|operand| format!("{symbol} {operand}")).collect(),

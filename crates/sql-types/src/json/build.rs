@@ -5,7 +5,8 @@ use super::output::Quoted;
 use crate::datetime::LocalTime;
 use crate::function::registry::Registry;
 use crate::text::join_strings;
-use crate::{FieldHeader, SqlResult, TimeZone, Value, format_text};
+use crate::vector::parse_elements;
+use crate::{FieldHeader, SqlResult, TimeZone, Type, Value, format_text};
 
 pub(crate) fn format_json(value: &Value, time_zone: &TimeZone) -> SqlResult<String> {
     let quote = |text: String| Quoted(&text).to_string();
@@ -23,11 +24,35 @@ pub(crate) fn format_json(value: &Value, time_zone: &TimeZone) -> SqlResult<Stri
         Value::Array(elements) => format_array(elements, ",", time_zone)?,
         Value::Record(fields) => {
             let format_field = |(header, value): &(FieldHeader, Value)| {
-                Ok(format!("{}:{}", Quoted(&header.name), format_json(value, time_zone)?))
+                let converted = convert_catalog_value(value, header.data_type)?;
+                let text = format_json(converted.as_ref().unwrap_or(value), time_zone)?;
+                Ok(format!("{}:{text}", Quoted(&header.name)))
             };
             format!("{{{}}}", join_results(fields.iter().map(format_field), ",")?)
         }
         _ => quote(format_text(value, time_zone)),
+    })
+}
+
+/// In JSON, `oid` and `xid8` are strings, and `oidvector` and `int2vector` are arrays. Returns `None`
+/// if `value` needs no such conversion.
+fn convert_catalog_value(value: &Value, data_type: Type) -> SqlResult<Option<Value>> {
+    let element_type = data_type.get_element_type().or(data_type.get_vector_element_type());
+    let is_identifier = matches!(element_type.unwrap_or(data_type), Type::Oid | Type::Xid8);
+    let convert_element = |element: &Value| match element {
+        Value::Int(id) if is_identifier => Value::Text(id.to_string()),
+        _ => element.clone(),
+    };
+    Ok(match (value, data_type.get_vector_element_type()) {
+        (Value::Text(text), Some(element_type)) => {
+            let elements = parse_elements(text, element_type)?.into_iter().map(Value::Int);
+            Some(Value::Array(elements.map(|element| convert_element(&element)).collect()))
+        }
+        _ if !is_identifier => None,
+        (Value::Array(elements), _) => {
+            Some(Value::Array(elements.iter().map(convert_element).collect()))
+        }
+        _ => Some(convert_element(value)),
     })
 }
 

@@ -42,6 +42,7 @@ struct Pattern {
     longest_match: Searcher,
     /// See [`create_inverse_pattern`].
     inverse_match: Option<Searcher>,
+    group_count: usize,
     has_greedy_part: bool,
     has_lazy_part: bool,
 }
@@ -105,7 +106,7 @@ impl Pattern {
     }
 
     fn compile(source: &str, ignores_case: bool, alphabet: Alphabet) -> SqlResult<Self> {
-        let Translation { pattern, has_greedy_part, has_lazy_part } =
+        let Translation { pattern, group_count, has_greedy_part, has_lazy_part } =
             translate(source, ignores_case, &alphabet)?;
         // The nesting limit bounds the stack that compilation uses.
         let syntax = regex_automata::util::syntax::Config::new().nest_limit(50);
@@ -137,6 +138,7 @@ impl Pattern {
             first_match,
             longest_match,
             inverse_match,
+            group_count,
             has_greedy_part,
             has_lazy_part,
         })
@@ -253,14 +255,16 @@ fn extract_groups(
     pattern: &str,
     flags: Flags,
 ) -> SqlResult<Vec<Vec<Value>>> {
+    let pattern = Pattern::get_cached(pattern, flags.ignores_case, text, context)?;
+    let (group_count, flags) = (pattern.group_count, Flags { uses_groups: true, ..flags });
     let to_values = |(_, captures): (Span, Captures)| {
-        let groups = captures.iter().skip(usize::from(captures.group_len() > 1));
+        let groups = (group_count.min(1)..=group_count).map(|index| captures.get_group(index));
         groups.map(|span| span.map_or(Value::Null, |span| text[span].into())).collect()
     };
-    Ok(find_matches(context, text, pattern, Flags { uses_groups: true, ..flags })?
-        .into_iter()
-        .map(to_values)
-        .collect())
+    let matches =
+        pattern.run_search(text, move |pattern, text| collect_matches(text, pattern, flags))?;
+    check_value_size(matches.len() * group_count * size_of::<Value>())?;
+    Ok(matches.into_iter().map(to_values).collect())
 }
 
 fn extract_first_group(

@@ -13,6 +13,8 @@ const MAX_TRANSLATION_BYTES: usize = 64 * MAX_PATTERN_BYTES;
 
 pub(super) struct Translation {
     pub pattern: String,
+    /// Includes the capturing groups that the engine removes, such as `(a){0}`.
+    pub group_count: usize,
     pub has_greedy_part: bool,
     pub has_lazy_part: bool,
 }
@@ -47,8 +49,12 @@ pub(super) fn translate(
     if pattern.len() > MAX_PATTERN_BYTES {
         return Err(SqlError::unsupported("a regular expression of this size"));
     }
-    let output =
-        Translation { pattern: "(?s)".to_owned(), has_greedy_part: false, has_lazy_part: false };
+    let output = Translation {
+        pattern: "(?s)".to_owned(),
+        group_count: 0,
+        has_greedy_part: false,
+        has_lazy_part: false,
+    };
     let mut translator = Translator { input: pattern, ignores_case, alphabet, output };
     translator.ignores_case |= translator.consume("(?i)");
     if translator.consume("***") {
@@ -91,6 +97,7 @@ impl Translator<'_> {
                 return Err(create_refusal("look-around or an option"));
             }
             '(' | '^' | '$' | '|' => {
+                self.output.group_count += usize::from(character == '(');
                 self.output.has_greedy_part |= character == '|';
                 self.output.pattern.push(character);
             }

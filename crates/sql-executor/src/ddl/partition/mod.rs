@@ -211,7 +211,7 @@ impl SchemaEditor<'_> {
                 "partition constraint of relation \"{}\" is violated by some row",
                 name.name
             );
-            return Err(error.with_table(&name.name));
+            return Err(error.with_table(self.catalog.get_schema_name(table_id), &name.name));
         }
         Ok(())
     }
@@ -321,7 +321,9 @@ impl SchemaEditor<'_> {
                     "updated partition constraint for default partition \"{}\" would be violated by some row",
                     default.name
                 );
-                return Err(error.with_table(&default.name));
+                return Err(
+                    error.with_table(self.catalog.get_schema_name(default.id), &default.name)
+                );
             }
         }
         Ok(())

@@ -219,6 +219,7 @@ impl<'a> Reference<'a> {
             Side::Referencing => format!("{subject} is not present in table \"{referenced}\"."),
             Side::Referenced => format!("{subject} is still referenced from table \"{table}\"."),
         };
-        Ok(error.with_detail(detail).with_constraint(name).with_table(table))
+        let schema = self.environment.catalog.get_schema_name(self.table.id);
+        Ok(error.with_detail(detail).with_constraint(name).with_table(schema, table))
     }
 }

@@ -52,11 +52,15 @@ pub(super) fn evaluate_path(
     let (is_strict, current) = (path.is_strict, query.target);
     let scope = Scope { query, is_strict, ignores_structure: !is_strict, current, last_index: 0 };
     let (mut items, mut size) = (Vec::new(), JsonbSize::default());
-    let outcome = scope.visit_items(&path.root, &mut |item| {
+    let mut collect_item = |item: Item| {
         size.add_tree(&item)?;
         items.push(item.copy()?);
         if stops_at_first && !is_strict { Err(Interruption::Stop) } else { Ok(()) }
-    });
+    };
+    let outcome = match stops_at_first {
+        true => scope.visit_existing_items(&path.root, &mut collect_item),
+        false => scope.visit_items(&path.root, &mut collect_item),
+    };
     match outcome {
         Ok(()) | Err(Interruption::Stop) => Ok((items, true)),
         Err(Interruption::Suppressible(_)) if query.is_silent => Ok((items, false)),
@@ -131,6 +135,17 @@ impl<'a> Scope<'a> {
         consume(Cow::Owned(computed))
     }
 
+    /// Like `visit_items`, for a test of existence, in which the lax mode skips the operands of a
+    /// final sign that are not numbers.
+    fn visit_existing_items(self, node: &'a Node, consume: Consumer<'a, '_>) -> Outcome {
+        match node {
+            Node::Sign(_, operand) if !self.is_strict => (self.list_operands(operand)?.into_iter())
+                .filter(|item| matches!(**item, Jsonb::Number(_)))
+                .try_for_each(consume),
+            _ => self.visit_items(node, consume),
+        }
+    }
+
     /// The operators `@?` and `@@` have no variables, and read each as null.
     fn get_variable(self, name: &str) -> SqlResult<&'a Jsonb> {
         let Some(Jsonb::Object(members)) = self.query.variables else { return Ok(&Jsonb::Null) };
@@ -188,7 +203,7 @@ impl<'a> Scope<'a> {
             }
             Node::Exists(operand) => {
                 let mut has_item = false;
-                let outcome = self.visit_items(operand, &mut |_| {
+                let outcome = self.visit_existing_items(operand, &mut |_| {
                     has_item = true;
                     if self.is_strict { Ok(()) } else { Err(Interruption::Stop) }
                 });
