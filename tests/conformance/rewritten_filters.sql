@@ -23,6 +23,11 @@ SELECT array_agg(id) FROM newest_payment WHERE account_id IN (SELECT id FROM acc
 SELECT array_agg(id) FROM (SELECT id, account_id + 0 AS owner FROM newest_payment WHERE id > 2000) q WHERE owner IN (SELECT id FROM account WHERE is_flagged);
 SELECT array_agg(id) FROM (TABLE newest_payment LIMIT 2000) q WHERE account_id IN (SELECT id FROM account WHERE is_flagged);
 WITH newest AS MATERIALIZED (TABLE newest_payment) SELECT array_agg(id) FROM newest WHERE account_id IN (SELECT id FROM account WHERE is_flagged);
+SELECT account_id, count(*) FROM newest_payment GROUP BY account_id HAVING account_id IN (SELECT id FROM account WHERE is_flagged);
+SELECT * FROM (SELECT account_id, (array_agg(id))[1] FROM newest_payment GROUP BY account_id) q WHERE EXISTS (SELECT FROM account a WHERE a.id = account_id AND is_flagged);
+CREATE FUNCTION list_newest_payments() RETURNS SETOF payment LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY TABLE newest_payment; END $$;
+SELECT array_agg(id) FROM list_newest_payments() WHERE account_id IN (SELECT id FROM account WHERE is_flagged);
+SELECT array_agg(id) FROM (TABLE newest_payment UNION ALL SELECT * FROM payment WHERE id < 0) q WHERE account_id IN (SELECT id FROM account WHERE is_flagged);
 
 -- kind: equal_values
 SELECT DISTINCT total FROM (SELECT email, count(*) AS total FROM payment GROUP BY email) q JOIN request r ON q.email = r.email;

@@ -6,14 +6,14 @@ use std::sync::Arc;
 
 use celldb_sql_binder::CompileContext;
 use celldb_sql_types::{SqlResult, Type, Value, Volatility, sql_error};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::PlanRequest;
 use crate::access::IndexShape;
 use crate::assumptions::Assumptions;
 use crate::estimate::{Measure, Observation, Probe};
 use crate::evaluate::{EvaluationError, Evaluator};
-use crate::logical::{Logical, Operator, Scan, StoredQuery, Subquery};
+use crate::logical::{CombineKind, Logical, Operator, Scan, StoredQuery, Subquery};
 use crate::plan::{Definitions, Scalar, Slot};
 use crate::scalar_analysis::SlotSet;
 
@@ -132,22 +132,29 @@ impl<'a> Planner<'a> {
         (scan.row.first <= slot).then_some((scan, slot))
     }
 
-    /// Returns whether the rows of `tree` have the order of an `ORDER BY` in it.
-    pub fn is_ordered<'t>(&'t self, mut tree: &'t Logical) -> bool {
-        loop {
-            tree = match (&tree.operator, &tree.inputs[..]) {
-                (Operator::Sort(_), _) => return true,
-                (Operator::CommonTableScan { index, .. }, _) => {
-                    match &self.stored_queries[*index] {
-                        Some(query) => &query.root,
-                        None => return self.ordered_table_indexes.contains(index),
-                    }
+    /// Returns whether some rows of `tree` may have the order of an `ORDER BY`.
+    pub fn is_ordered(&self, tree: &Logical) -> bool {
+        let (mut pending_trees, mut visited_indexes) = (vec![tree], FxHashSet::default());
+        while let Some(tree) = pending_trees.pop() {
+            match &tree.operator {
+                Operator::Sort(_) => return true,
+                Operator::FunctionScan { calls, .. }
+                    if calls.iter().any(|call| call.callee.get_user_function_id().is_some()) =>
+                {
+                    return true;
                 }
-                (Operator::Aggregate(_), _) => return false,
-                (_, [input]) => input,
-                _ => return false,
+                Operator::CommonTableScan { index, .. } => match &self.stored_queries[*index] {
+                    Some(query) if visited_indexes.insert(index) => pending_trees.push(&query.root),
+                    None if self.ordered_table_indexes.contains(index) => return true,
+                    _ => {}
+                },
+                Operator::Combine { kind: CombineKind::Append, .. } => {
+                    pending_trees.extend(&tree.inputs)
+                }
+                _ => pending_trees.extend(tree.find_ordering_input()),
             }
         }
+        false
     }
 
     /// Returns whether the statement can afford `amount` more optional work.

@@ -65,9 +65,6 @@ pub(crate) fn verify_order_is_kept(
 }
 
 fn count_sorts_above_joins(tree: &Logical) -> usize {
-    let nodes = std::iter::successors(Some(tree), |node| match &node.inputs[..] {
-        [input] => Some(input),
-        _ => None,
-    });
+    let nodes = std::iter::successors(Some(tree), |node| node.find_ordering_input());
     nodes.filter(|node| matches!(node.operator, Operator::Sort(_))).count()
 }

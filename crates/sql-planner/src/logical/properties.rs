@@ -41,6 +41,15 @@ impl Logical {
         self.contains(Operator::is_volatile)
     }
 
+    /// Returns the only input, unless the root does not pass on the order of its rows.
+    pub fn find_ordering_input(&self) -> Option<&Self> {
+        match (&self.operator, &self.inputs[..]) {
+            (Operator::Aggregate(_), _) => None,
+            (_, [input]) => Some(input),
+            _ => None,
+        }
+    }
+
     /// Returns the slots that any operator of the tree defines.
     pub fn list_defined_slots(&self) -> SlotSet {
         let mut slots = SlotSet::default();
