@@ -148,6 +148,16 @@ CASES: dict[str, tuple[str, list[str]]] = {
         CREATE OR REPLACE FUNCTION is_allowed(amount int) RETURNS bool RETURN amount < 100""",
         ["TABLE ledger", "INSERT INTO ledger VALUES (1, 500)"],
     ),
+    "violated_foreign_key": (
+        """CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE c (id int REFERENCES p DEFERRABLE);
+        SET session_replication_role = replica; INSERT INTO c VALUES (1);
+        ALTER DATABASE :"DBNAME" CONNECTION LIMIT 50""",
+        [
+            "TABLE c",
+            "INSERT INTO c VALUES (2)",
+            "SELECT datconnlimit FROM pg_database WHERE datname = current_database()",
+        ],
+    ),
     "invalid_indexes": (
         f"""{LEDGER} CREATE UNIQUE INDEX everywhere ON ONLY ledger (month, amount);
         ALTER TABLE ONLY ledger ADD UNIQUE (amount, month);
@@ -187,6 +197,24 @@ def check_transaction_ids_continue(servers: Servers) -> None:
         assert list_outcomes(copy_url, ["SELECT txid_current() > max(id) FROM t"]) == ["[(True,)]"]
 
 
+def check_export_runs_no_function(servers: Servers) -> None:
+    """Its session has every privilege. A call would end the session of the test."""
+    script = """CREATE FUNCTION is_valid(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'witness';
+            RETURN true; END $$;
+        CREATE DOMAIN code AS int CHECK (is_valid(VALUE));
+        CREATE TABLE t (a int CHECK (is_valid(a)), b int CHECK (b::code > 0), c code DEFAULT 1::code,
+            d bool DEFAULT is_valid(1));
+        INSERT INTO t VALUES (1, 1, 1);
+        CREATE VIEW v AS SELECT 1::code WHERE is_valid(1);
+        CREATE POLICY p ON t USING (is_valid(1))"""
+    with servers.create_celldb_database() as url:
+        servers.run_psql(url, script)
+        with psycopg.connect(url, autocommit=True, application_name="witness") as witness:
+            servers.export_database(url)
+            assert get_outcome(witness, "SELECT 1") == "[(1,)]"
+
+
 def check_dump_disables_psql_commands(servers: Servers) -> None:
     with servers.create_celldb_database() as url, servers.create_postgres_database() as copy_url:
         dump = servers.export_database(url)
@@ -205,6 +233,7 @@ def main() -> int:
     checks = {name: partial(check_copies, servers, *case) for name, case in CASES.items()}
     for function in (
         check_transaction_ids_continue,
+        check_export_runs_no_function,
         check_dump_disables_psql_commands,
     ):
         checks[function.__name__] = partial(function, servers)

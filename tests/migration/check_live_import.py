@@ -17,6 +17,7 @@ from threading import Event
 import psycopg
 from check_import import PAYMENTS, Migration, create_migration, wrap_pg_dump
 from compare_migration import Servers, create_argument_parser, run_checks
+from generated_schemas import get_outcome
 
 WRITER_COUNT = 4
 SCHEMA = """
@@ -218,6 +219,10 @@ def check_cutover_blocks_every_write(servers: Servers) -> None:
                     connection.execute(write.encode())
                     raise AssertionError(f"the source has accepted {write} in the role {role}")
             connection.execute("CREATE TEMPORARY TABLE report AS TABLE payments")
+            assert get_outcome(connection, "ALTER TABLE payments DISABLE TRIGGER ALL") == "SQLSTATE 25006"
+        migration.run_db_command("delete", migration.name)
+        migration.run_db_command("create", migration.name)
+        assert "already exists" in migration.start_import("--follow", "--cutover").communicate()[1]
         migration.run_on_source(
             "SELECT format('DROP SCHEMA %I CASCADE', nspname) FROM pg_namespace"
             f" WHERE nspname ~ '^celldb_import_' \\gexec\n{';'.join(writes[:2] + writes[4:])}"
@@ -316,6 +321,17 @@ def check_valid_writes_do_not_stop_import(servers: Servers) -> None:
             assert fetch_rows(url, query) == fetch_rows(migration.source_url, query), table
 
 
+def check_delete_finds_exact_row_without_key(servers: Servers) -> None:
+    script = """CREATE TABLE codes (code bpchar); ALTER TABLE codes REPLICA IDENTITY FULL;
+        INSERT INTO codes VALUES ('a'), ('a  '), ('b  '), ('b'), (NULL), ('NULL')"""
+    with create_migration(servers, script) as migration:
+        with delay_pause(migration) as process:
+            migration.run_on_source("DELETE FROM codes WHERE octet_length(code) = 3 OR code IS NULL")
+        url, errors = process.communicate()
+        assert process.returncode == 0, errors
+        assert sorted(fetch_rows(url.strip(), "TABLE codes")) == [("NULL",), ("a",), ("b",)]
+
+
 def check_member_of_owning_role_cuts_over(servers: Servers) -> None:
     role = f"role_{uuid.uuid4().hex}"
     script = f"""CREATE ROLE {role}_owners; CREATE USER {role} REPLICATION IN ROLE {role}_owners;
@@ -376,6 +392,7 @@ def main() -> int:
         check_change_after_verification_prevents_cutover,
         check_access_or_setting_change_prevents_cutover,
         check_valid_writes_do_not_stop_import,
+        check_delete_finds_exact_row_without_key,
         check_member_of_owning_role_cuts_over,
         check_other_commands_keep_the_copy,
         check_dry_run_lists_every_obstacle,

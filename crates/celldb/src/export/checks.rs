@@ -11,7 +11,7 @@ use tokio_postgres::types::Oid;
 use super::definitions::Definition;
 use super::{queries, query_catalog};
 use crate::access_statements::quote_with_dollars;
-use crate::definition_text::{DATABASE_WORDS, ROLE_WORDS, has_any_word};
+use crate::definition_text::{DATABASE_WORDS, ROLE_WORDS, has_any_word, list_words};
 
 #[rustfmt::skip]
 const CLOCK_WORDS: &[&str] = &[
@@ -43,11 +43,17 @@ pub async fn adapt_checks(
     for row in query_catalog(client, queries::CHECK_CONDITIONS).await? {
         let (oid, source, condition): (Oid, String, String) =
             (row.try_get(0)?, row.try_get(2)?, row.try_get(3)?);
-        let is_unstable = row.try_get(4)?
+        // The export's session has every privilege, so it runs no code that a role may have written,
+        // and no function that acts on sessions or settings.
+        let is_untrusted =
+            row.try_get(4)? || list_words(&condition).iter().any(|word| is_session_function(word));
+        let is_unstable = is_untrusted
             || has_any_word(&condition, &[CLOCK_WORDS, ROLE_WORDS, DATABASE_WORDS].concat());
         let check = Check { name: row.try_get(1)?, searches: Vec::new(), is_unstable };
         checks.entry(oid).or_insert(check).searches.push(format_search(&source, &condition));
-        conditions_by_table.entry(source).or_default().push((oid, condition));
+        if !is_untrusted {
+            conditions_by_table.entry(source).or_default().push((oid, condition));
+        }
     }
 
     client.batch_execute("SAVEPOINT search").await?;
@@ -81,12 +87,35 @@ pub async fn adapt_checks(
     Ok(())
 }
 
+/// Rows that were written under `session_replication_role = replica` can violate a validated key. The
+/// load then adds it as `NOT VALID`.
+pub async fn list_foreign_keys(client: &Client) -> anyhow::Result<Vec<String>> {
+    let mut statements = Vec::new();
+    for row in query_catalog(client, queries::FOREIGN_KEYS).await? {
+        let (statement, name): (String, _) = (row.try_get(0)?, quote_literal(row.try_get(1)?));
+        let body = format!(
+            " BEGIN
+    {statement};
+EXCEPTION WHEN foreign_key_violation THEN
+    {statement} NOT VALID;
+    RAISE WARNING 'the foreign key % fails on existing rows', {name};
+END "
+        );
+        let block = format!("DO {}", quote_with_dollars(&body, "key"));
+        statements.push(if row.try_get(2)? { block } else { statement });
+    }
+    Ok(statements)
+}
+
+fn is_session_function(name: &str) -> bool {
+    name.starts_with("pg_") && name != "pg_catalog" || name == "set_config"
+}
+
 fn format_search(source: &str, condition: &str) -> String {
     format!("SELECT FROM {source} WHERE NOT ({condition}) LIMIT 1")
 }
 
-/// Returns `None` if `condition` locks or writes, which the export's transaction cannot. The rollback
-/// also undoes any setting that the tenant's functions have changed.
+/// Returns `None` if `condition` locks or writes, which the export's transaction cannot.
 async fn find_violation(
     client: &Client,
     load_settings: &str,

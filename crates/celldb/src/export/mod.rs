@@ -55,6 +55,7 @@ async fn write_dump(client: &Client, name: &str, output: &mut impl Write) -> any
     let schema = definitions::read_schema(client, &settings).await?;
     let position_queries = generate_statements(client, &[queries::SEQUENCE_POSITIONS]).await?;
     let mut last_statements = generate_statements(client, queries::AFTER_DATA).await?;
+    last_statements.extend(checks::list_foreign_keys(client).await?);
     last_statements.extend(schema.refreshes);
     insert_before_refreshes(&mut last_statements, list_access_statements(client, name).await?);
     let after_data = [

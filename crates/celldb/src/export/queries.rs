@@ -33,9 +33,9 @@ pub const AFTER_DATA: &[&str] = &[
     PARTITIONS,
     INVALID_INDEXES,
     INVALID_INDEX_MEMBERS,
-    FOREIGN_KEYS,
     TRIGGERS,
     INHERITED_TRIGGERS,
+    CONNECTION_LIMIT,
 ];
 
 pub const COMMENTS: &[&str] =
@@ -276,7 +276,7 @@ const DOMAIN_CHECKS: &str = "
     ORDER BY type_name, conname";
 
 /// Returns the OID and the name of each validated check, a `FROM` item whose rows must satisfy it, its
-/// condition, and whether that calls a user's function. The check of a partitioned table has the rows
+/// condition, and whether that calls a user's function or casts to a type with checks. The check of a partitioned table has the rows
 /// of its partitions' checks.
 pub const CHECK_CONDITIONS: &str = "
     SELECT unnest(k.oid || ARRAY(
@@ -288,7 +288,8 @@ pub const CHECK_CONDITIONS: &str = "
             ELSE format('(SELECT %I AS value FROM %s) AS checked', column_name, relation_name) END,
         pg_get_expr(conbin, conrelid),
         k.oid IN (SELECT objid FROM pg_catalog.pg_depend
-            WHERE refclassid = 'pg_catalog.pg_proc'::regclass)
+            WHERE refclassid = 'pg_catalog.pg_proc'::regclass OR refobjid IN (
+                SELECT oid FROM types WHERE typtype <> 'e' AND refclassid = 'pg_catalog.pg_type'::regclass))
     FROM pg_catalog.pg_constraint k JOIN (
         SELECT oid, oid, NULL::name FROM relations
         UNION ALL
@@ -319,13 +320,19 @@ const INVALID_INDEX_MEMBERS: &str = "
     JOIN relations c ON c.oid = inhrelid JOIN relations p ON p.oid = inhparent ORDER BY c.oid";
 
 /// The actions of foreign keys run in the order of their creation. A partitioned table adopts the
-/// keys of its partitions, which therefore come first.
-const FOREIGN_KEYS: &str = "
+/// keys of its partitions, which therefore come first. Each row also has the key's name, and whether
+/// it is validated.
+pub const FOREIGN_KEYS: &str = "
     SELECT format('ALTER TABLE %s ADD CONSTRAINT %I %s',
-        relation_name, conname, pg_get_constraintdef(k.oid))
+        relation_name, conname, pg_get_constraintdef(k.oid)), conname::text, convalidated
     FROM pg_catalog.pg_constraint k JOIN relations c ON c.oid = conrelid
     WHERE contype = 'f'
     ORDER BY (SELECT count(*) FROM pg_partition_ancestors(conrelid) WHERE conparentid <> 0) DESC, k.oid";
+
+const CONNECTION_LIMIT: &str = "
+    SELECT format('DO %L', format('BEGIN EXECUTE pg_catalog.format(%L, pg_catalog.current_database()); END',
+        'ALTER DATABASE %I CONNECTION LIMIT ' || datconnlimit))
+    FROM pg_catalog.pg_database WHERE datname = current_database() AND datconnlimit >= 0";
 
 const VIEWS: &str = r"
     SELECT format(E'CREATE OR REPLACE VIEW %s%s AS\n%s', relation_name, (

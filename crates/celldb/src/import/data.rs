@@ -203,14 +203,16 @@ impl Snapshot {
 }
 
 /// Makes `txid_current` of `target` return higher ids than any that is stored in the copied rows.
-pub async fn continue_transaction_ids(source: &mut Source, target: &Client) -> anyhow::Result<()> {
+/// Returns the stored offset.
+pub async fn continue_transaction_ids(source: &mut Source, target: &Client) -> anyhow::Result<u64> {
     let query = "SELECT txid_snapshot_xmax(txid_current_snapshot())";
     let offset: u64 = source.run_statements(query).await?.parse()?;
     let database: String = target.query_one("SELECT current_database()", &[]).await?.try_get(0)?;
     let database = quote_identifier(&database);
     let command =
         format!("ALTER DATABASE {database} SET celldb.transaction_id_offset = '{offset}'");
-    Ok(target.batch_execute(&command).await?)
+    target.batch_execute(&command).await?;
+    Ok(offset)
 }
 
 impl Table {

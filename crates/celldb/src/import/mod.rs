@@ -191,5 +191,5 @@ async fn copy_database(
     snapshot.copy_sequences(source, target).await?;
     after_data.run_statements(target, obstacles).await?;
     snapshot.verify_tables(target, &digests).await?;
-    data::continue_transaction_ids(source, target).await
+    data::continue_transaction_ids(source, target).await.map(drop)
 }

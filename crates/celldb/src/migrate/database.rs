@@ -18,7 +18,7 @@ const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// Overrides the database's settings. Under contention, `SERIALIZABLE` would abort a backfill.
 const BEGIN: &str = "BEGIN ISOLATION LEVEL READ COMMITTED, READ WRITE";
-/// Ends with the session, or at the `DISCARD ALL` before the next file. The key is "celldbmg" in ASCII.
+/// The key is "celldbmg" in ASCII.
 const TRY_LOCK: &str = "SELECT pg_catalog.pg_try_advisory_lock(7162249995199081831)";
 const HAS_HISTORY: &str = "SELECT pg_catalog.to_regclass('celldb.migrations') IS NOT NULL";
 const CREATE_HISTORY: &str = "CREATE SCHEMA IF NOT EXISTS celldb;
@@ -30,7 +30,7 @@ pub struct Migrator<'a> {
     pub config: &'a RegionConfig,
     pub migrations: &'a [Migration],
     pub lock_timeout: Duration,
-    /// For how long after its first transient error a database is tried again.
+    /// For how long after its first transient error a file is tried again.
     pub retry_period: Duration,
     pub is_dry_run: bool,
 }
@@ -46,7 +46,11 @@ impl Migrator<'_> {
         let (mut deadline, mut delay, mut had_pending) = (None, FIRST_RETRY_DELAY, false);
         loop {
             match self.run_attempt(name, &mut had_pending).await {
-                Ok(()) => return Ok(had_pending),
+                Ok(0) => return Ok(had_pending),
+                Ok(_) => {
+                    (deadline, delay) = (None, FIRST_RETRY_DELAY);
+                    continue;
+                }
                 Err(Failure::Permanent(error)) => return Err(error),
                 Err(Failure::Transient(error)) => {
                     if Instant::now() >= *deadline.get_or_insert(Instant::now() + self.retry_period)
@@ -60,8 +64,10 @@ impl Migrator<'_> {
         }
     }
 
-    /// Starts from the stored history, so an earlier attempt's unknown outcome does not matter.
-    async fn run_attempt(&self, name: &str, had_pending: &mut bool) -> Result<(), Failure> {
+    /// Applies the first pending file, and returns the number of the others. It starts from the stored
+    /// history, so an earlier attempt's unknown outcome does not matter, and with a login, so the file
+    /// gets the defaults that earlier ones have stored.
+    async fn run_attempt(&self, name: &str, had_pending: &mut bool) -> Result<usize, Failure> {
         let url = find_url(self.config, name).await.map_err(Failure::Transient)?;
         let url = url.context("it has been deleted").map_err(Failure::Permanent)?;
         let client =
@@ -69,13 +75,13 @@ impl Migrator<'_> {
         let history = read_history(&client).await.map_err(classify_error("celldb.migrations"))?;
         let pending = select_pending(self.migrations, &history).map_err(Failure::Permanent)?;
         *had_pending |= !pending.is_empty();
-        for (index, migration) in pending.iter().enumerate().filter(|_| !self.is_dry_run) {
-            if index > 0 {
-                client.batch_execute("DISCARD ALL").await.map_err(classify_error("DISCARD ALL"))?;
-            }
-            self.apply_migration(&client, migration, history.is_empty() && index == 0).await?;
+        let Some(migration) = pending.first().filter(|_| !self.is_dry_run) else { return Ok(0) };
+        self.apply_migration(&client, migration, history.is_empty()).await?;
+        if pending.len() > 1 {
+            // The session may outlive its connection for a moment, and its locks must not.
+            client.batch_execute("DISCARD ALL").await.map_err(classify_error("DISCARD ALL"))?;
         }
-        Ok(())
+        Ok(pending.len() - 1)
     }
 
     async fn apply_migration(

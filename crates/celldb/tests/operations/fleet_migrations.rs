@@ -176,3 +176,13 @@ async fn ignores_role_and_limits_of_tenant() {
     assert!(region.run("db export shop").await.unwrap().contains("FROM stdin;\n1\n"));
     assert!(!region.run("db disconnect shop").await.unwrap().is_empty());
 }
+
+#[tokio::test]
+async fn file_gets_defaults_that_earlier_file_has_stored() {
+    let region = TestRegion::start(1).await;
+    let url = region.create_database("shop").await;
+    let default = "CREATE SCHEMA app; ALTER DATABASE shop SET search_path = app";
+    write_migrations(&region, &[("1.sql", default), ("2.sql", CREATE_ITEM)]);
+    assert!(migrate(&region, "shop").await.starts_with("1 migrated"));
+    execute(&url, "TABLE app.item").await;
+}

@@ -35,6 +35,8 @@ const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// Overrides the settings that the import has copied.
 const PREPARE_TARGET: &str = "SET idle_in_transaction_session_timeout = 0;
     SET default_transaction_isolation = 'read committed'";
+const READ_ID_OFFSET: &str =
+    "SELECT pg_catalog.current_setting('celldb.transaction_id_offset', true)";
 const LIST_MATERIALIZED_VIEWS: &str = "SELECT oid::regclass::text FROM pg_catalog.pg_class c
     WHERE relkind = 'm' AND relispopulated ORDER BY c.oid";
 /// The cutover relies on its own commits for flushing those of others.
@@ -62,7 +64,7 @@ impl<'a> LiveImport<'a> {
     pub async fn run(mut self, settings: &SourceSettings) -> anyhow::Result<String> {
         let name = &self.arguments.name;
         if let Some(url) = find_url(self.config, name).await? {
-            let has_cut_over = self.publisher.is_refusing_writes(&mut self.source).await?;
+            let has_cut_over = self.is_published_copy(&url).await?;
             ensure!(has_cut_over, "database {name:?} already exists");
             self.publisher.drop_slot_and_publication(&mut self.source).await?;
             return Ok(url);
@@ -96,6 +98,13 @@ impl<'a> LiveImport<'a> {
 
     pub async fn cancel(mut self) -> anyhow::Result<()> {
         self.discard_copy().await
+    }
+
+    /// Returns whether the source has been cut over to the database at `url`.
+    async fn is_published_copy(&mut self, url: &str) -> anyhow::Result<bool> {
+        let client = connect_to_database(self.config, url).await?;
+        let offset: Option<String> = client.query_one(READ_ID_OFFSET, &[]).await?.try_get(0)?;
+        self.publisher.has_cut_over_to(&mut self.source, &offset.unwrap_or_default()).await
     }
 
     /// Returns the copy of an earlier run, if it can continue.
@@ -210,12 +219,11 @@ impl<'a> LiveImport<'a> {
             // A dump of the schema omits these, so it does not show new ones.
             Obstacles::new(arguments).check_differences(&list_omitted_objects(source).await?)?;
             snapshot.copy_sequences(source, target).await?;
-            continue_transaction_ids(source, target).await?;
+            let offset = continue_transaction_ids(source, target).await?;
             target.batch_execute(DROP_STATE).await?;
             // This run has had the lock until now. A later one finds no state, and discards the copy
             // before it permits writes.
-            ensure!(publisher.is_refusing_writes(source).await?, "the cutover's triggers are gone");
-            Ok(())
+            publisher.confirm_cutover(source, offset).await
         };
         let Err(error) = cutover.await else { return Ok(pause_start_time) };
         let undo = async {

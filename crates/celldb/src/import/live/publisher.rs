@@ -152,6 +152,32 @@ impl Publisher {
         Ok(!source.run_statements(&query).await?.is_empty())
     }
 
+    /// Fails unless each table still refuses writes. Then records the `transaction_id_offset` of the
+    /// copy, which tells it from any other database of its name.
+    pub async fn confirm_cutover(&self, source: &mut Source, offset: u64) -> anyhow::Result<()> {
+        let name = &self.name;
+        let query = format!(
+            "SELECT string_agg(oid::regclass::text, ', ') FROM pg_class WHERE relkind IN ('r', 'p')
+                AND relnamespace IN (SELECT oid FROM pg_namespace WHERE nspname !~ '^(pg_|information_schema$)')
+                AND oid NOT IN (SELECT tgrelid FROM pg_trigger WHERE tgname = '{name}' AND tgenabled = 'A')"
+        );
+        let tables = source.run_statements(&query).await?;
+        anyhow::ensure!(
+            tables.is_empty(),
+            "the cutover's triggers are gone or disabled on {tables}"
+        );
+        source.run_statements(&format!("COMMENT ON SCHEMA {name} IS '{offset}'")).await.map(drop)
+    }
+
+    /// Returns whether a cutover has been confirmed for a copy with `transaction_id_offset`.
+    pub async fn has_cut_over_to(&self, source: &mut Source, offset: &str) -> anyhow::Result<bool> {
+        let query = format!(
+            "SELECT obj_description(oid, 'pg_namespace') FROM pg_namespace WHERE nspname = '{}'",
+            self.name
+        );
+        Ok(!offset.is_empty() && source.run_statements(&query).await? == offset)
+    }
+
     /// Replacing the function needs no lock, so a long query cannot prolong the refusal.
     pub async fn permit_writes(&self, source: &mut Source) -> anyhow::Result<()> {
         if !self.is_refusing_writes(source).await? {

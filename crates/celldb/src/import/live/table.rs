@@ -51,9 +51,12 @@ impl Table {
         }
         // Equal rows cannot be told apart, so all but one are inserted again.
         let (insert, names) = (self.format_insert_clause(), self.format_column_names());
+        let insert = format!("{insert} SELECT {names} FROM old OFFSET 1");
         (
-            format!("WITH old AS ({delete} RETURNING *) {insert} SELECT {names} FROM old OFFSET 1"),
-            false,
+            format!(
+                "WITH old AS ({delete} RETURNING *), kept AS ({insert}) SELECT FROM old LIMIT 1"
+            ),
+            true,
         )
     }
 
@@ -100,6 +103,10 @@ impl Table {
             let (name, value) = (quote_identifier(name), format_value(field));
             match has_key {
                 true => is_key.then(|| format!("{name} = {value}::{type_name}")),
+                // A cast to `text` trims a `bpchar`, also inside a domain. The output function is exact, but slower.
+                false if type_name == "bpchar" || type_name.contains('.') => Some(format!(
+                    "pg_catalog.format('%L', {name}) = pg_catalog.format('%L', {value}::{type_name})"
+                )),
                 false => {
                     Some(format!("{name}::text IS NOT DISTINCT FROM {value}::{type_name}::text"))
                 }

@@ -10,6 +10,8 @@ CREATE FUNCTION {name}.refuse_definition() RETURNS event_trigger LANGUAGE plpgsq
 SET search_path = pg_catalog AS $$ BEGIN
     IF tg_event = 'table_rewrite' THEN
         PERFORM FROM pg_class WHERE oid = pg_event_trigger_table_rewrite_oid() AND relpersistence <> 't';
+    ELSIF tg_tag = 'ALTER TABLE' THEN
+        PERFORM FROM pg_trigger WHERE tgname = '{name}' AND tgenabled <> 'A';
     ELSE
         PERFORM FROM pg_event_trigger_ddl_commands() WHERE schema_name <> 'pg_temp';
     END IF;
@@ -17,10 +19,10 @@ SET search_path = pg_catalog AS $$ BEGIN
         RAISE read_only_sql_transaction USING MESSAGE = 'this database has moved to celldb';
     END IF;
 END $$;
--- A new table would have no trigger, and a rewrite fires none.
+-- A new table would have no trigger, a rewrite fires none, and `DISABLE TRIGGER ALL` switches it off.
 DO $$ BEGIN
     CREATE EVENT TRIGGER {name}_create ON ddl_command_end
-        WHEN TAG IN ('CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO')
+        WHEN TAG IN ('ALTER TABLE', 'CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO')
         EXECUTE FUNCTION {name}.refuse_definition();
     ALTER EVENT TRIGGER {name}_create ENABLE ALWAYS;
     CREATE EVENT TRIGGER {name}_rewrite ON table_rewrite EXECUTE FUNCTION {name}.refuse_definition();
