@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use celldb_sql_parser::ast::{ObjectClass, Privileges, SecurityOption};
+use celldb_sql_parser::ast::{ObjectClass, Privileges, QualifiedName, SecurityOption};
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use serde::{Deserialize, Serialize};
 
@@ -264,6 +264,16 @@ impl Catalog {
         match self.can_use_schema(self.get_schema_name(object_id)) {
             true => Ok(()),
             false => Err(self.create_privilege_error(self.get_schema_id(object_id))),
+        }
+    }
+
+    /// Fails with 42501 if `name` has a schema that the current role may not use. The search path of
+    /// a name without one has no such schema.
+    pub fn check_qualifier(&self, name: &QualifiedName) -> SqlResult<()> {
+        let schema = name.schema.as_deref().filter(|schema| !self.can_use_schema(schema));
+        match schema.and_then(|schema| self.find_schema_id(schema)) {
+            Some(id) => Err(self.create_privilege_error(id).with_position(name.position.0)),
+            None => Ok(()),
         }
     }
 

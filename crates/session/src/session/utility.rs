@@ -231,6 +231,7 @@ impl Session {
 
     fn prepare_named(&mut self, name: &str, type_names: &[TypeName], text: &str) -> SqlResult<()> {
         let catalog = self.get_catalog()?;
+        type_names.iter().try_for_each(|type_name| catalog.check_qualifier(&type_name.name))?;
         let types = type_names
             .iter()
             .map(|type_name| Ok(catalog.resolve_type(type_name)?.0))

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use celldb_sql_catalog::{Catalog, ColumnId, Object, Oid, Table, View};
-use celldb_sql_parser::ast::{Privileges, SecurityOption};
+use celldb_sql_parser::ast::{Privileges, QualifiedName, SecurityOption};
 use celldb_sql_types::{SqlError, SqlResult};
 
 use super::Binder;
@@ -23,6 +23,8 @@ pub(super) struct AccessState {
     /// The role whose privileges and policies apply to the relations of the text that is being bound.
     /// `None` if they are exempt.
     pub role_id: Option<Oid>,
+    /// DDL binds such an expression again with casts of its own, so it checks the user's names itself.
+    pub is_table_expression: bool,
     /// The role that reads each `FROM` item that is a relation, and that relation.
     readers: BTreeMap<SourceId, (Oid, Oid)>,
     /// The tables whose policies are being bound, each with its source in the policy.
@@ -35,7 +37,14 @@ impl AccessState {
     pub fn new(catalog: &Catalog) -> Self {
         let role_id = (!catalog.has_table_exemption()).then_some(catalog.get_role_id());
         let (readers, policy_tables, inserted_columns) = Default::default();
-        Self { is_enabled: false, role_id, readers, policy_tables, inserted_columns }
+        Self {
+            is_enabled: false,
+            role_id,
+            is_table_expression: false,
+            readers,
+            policy_tables,
+            inserted_columns,
+        }
     }
 }
 
@@ -120,6 +129,21 @@ impl Binder<'_> {
             return Ok(());
         }
         self.catalog.check_schema_usage(object_id)
+    }
+
+    /// Returns whether the current role has written the text, so that it needs `USAGE` on the
+    /// schemas of the types and the `regclass` literals in it.
+    pub(super) fn checks_qualifiers(&self) -> bool {
+        self.access.role_id.is_some()
+            && !(self.is_printing
+                || self.access.is_table_expression
+                || self.is_binding_stored_text())
+    }
+
+    /// Fails unless the current role may name the type `name`. The server's own casts have no position.
+    pub(super) fn check_type_name(&self, name: &QualifiedName) -> SqlResult<()> {
+        let is_new = name.position.0 > 0 && !self.bindings.types.contains_key(&name.position.0);
+        if is_new && self.checks_qualifiers() { self.catalog.check_qualifier(name) } else { Ok(()) }
     }
 
     /// Even in a view, the current role must have `EXECUTE`.

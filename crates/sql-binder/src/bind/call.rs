@@ -140,6 +140,7 @@ impl Binder<'_> {
         }
         self.catalog.check_schema_exists(&call.name)?;
         if let Some(target) = self.find_cast_target(call, &arguments) {
+            self.check_type_name(&call.name)?;
             if self.get_recording().is_some() {
                 return Err(SqlError::unsupported(
                     "a cast that is written as a call in a stored definition",

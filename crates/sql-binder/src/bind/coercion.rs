@@ -263,7 +263,10 @@ impl Binder<'_> {
             ExprKind::Constant(Value::Text(name))
                 if target.is_object_id() && target != Type::Oid =>
             {
-                let oid = system_catalog::parse_object_name(name, target, self.catalog)?;
+                let oid = match self.checks_qualifiers() {
+                    true => system_catalog::parse_object_name(name, target, self.catalog)?,
+                    false => system_catalog::parse_stored_name(name, target, self.catalog)?,
+                };
                 self.findings.usage.object_ids.insert(oid);
                 Value::Int(oid.into())
             }

@@ -18,7 +18,7 @@ use super::from::rename_columns;
 use super::scope::{NamedColumn, Range, RangeKind};
 use crate::environment::CompileContext;
 use crate::routine::internal::is_object_name;
-use crate::system_catalog::parse_object_name;
+use crate::system_catalog::parse_stored_name;
 use crate::tree::{ColumnRef, Expr, Field};
 
 impl<'a> Binder<'a> {
@@ -259,7 +259,7 @@ impl<'a> Binder<'a> {
                 Ok(labels.find(|label| label.text == name).map(|label| label.rank))
             }
             (Some(name), _) => {
-                let oid = parse_object_name(name, element_type, catalog)?;
+                let oid = parse_stored_name(name, element_type, catalog)?;
                 usage.object_ids.insert(oid);
                 Ok(Some(oid.into()))
             }

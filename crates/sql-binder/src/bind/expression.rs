@@ -395,6 +395,7 @@ impl Binder<'_> {
         if let Some(integer) = self.bind_cast_through_bits(operand, type_name)? {
             return Ok(integer);
         }
+        self.check_type_name(&type_name.name)?;
         let type_name = &*self.bind_type_name(type_name);
         let (value_type, type_modifier) = self.catalog.resolve_value_type(type_name)?;
         let target = value_type.get_type();

@@ -360,7 +360,8 @@ impl Binder<'_> {
         names: &[String],
         type_names: &[ast::TypeName],
     ) -> SqlResult<Vec<ResultColumn>> {
-        let bind_definition = |(name, type_name): (&String, _)| {
+        let bind_definition = |(name, type_name): (&String, &ast::TypeName)| {
+            self.check_type_name(&type_name.name)?;
             let type_name = self.bind_type_name(type_name);
             let (data_type, type_modifier) = self.catalog.resolve_type(&type_name)?;
             Ok(ResultColumn { type_modifier, ..ResultColumn::from_type(name, data_type) })
@@ -412,6 +413,7 @@ impl Binder<'_> {
             [ast::Expr { kind: ast::ExprKind::Cast { operand, type_name }, .. }, _]
                 if operand.kind == ast::ExprKind::Literal(ast::Literal::Null) =>
             {
+                self.check_type_name(&type_name.name)?;
                 Some(self.catalog.resolve_value_type(&self.bind_type_name(type_name))?.0)
             }
             _ => None,

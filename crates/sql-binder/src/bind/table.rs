@@ -19,7 +19,8 @@ impl Binder<'_> {
         table: Option<&Table>,
         clause: Clause,
     ) -> SqlResult<Expr> {
-        self.enter_scope(clause, |binder| {
+        let was_table_expression = std::mem::replace(&mut self.access.is_table_expression, true);
+        let result = self.enter_scope(clause, |binder| {
             if let Some(table) = table {
                 binder.add_namespace(Range::from_table(table, None, SourceId::TARGET).into())?;
             }
@@ -31,7 +32,9 @@ impl Binder<'_> {
                 }
                 _ => binder.bind_expr(expr),
             }
-        })
+        });
+        self.access.is_table_expression = was_table_expression;
+        result
     }
 
     /// Checks the `WHEN` condition of a trigger. `rows` says whether `old` and `new` exist.

@@ -170,7 +170,10 @@ impl<'a> BoundText<'a> {
             let is_constant =
                 (start..tokens.end).all(|index| editor.get_identifier(index).is_none());
             let may_round = matches!(target.get_type(), Type::Float4 | Type::Float8);
-            if scope == CastScope::Stable && (may_round || !is_constant) {
+            // The text is compiled again as the role's own, which cannot name every type.
+            let is_usable = (ValueType::Scalar(target.get_type()).get_object_id())
+                .is_none_or(|id| catalog.check_schema_usage(id).is_ok());
+            if scope == CastScope::Stable && (may_round || !is_constant || !is_usable) {
                 continue;
             }
             editor.insert_before(start, "(");

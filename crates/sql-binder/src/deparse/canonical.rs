@@ -17,7 +17,7 @@ use super::{Style, format_expression};
 use crate::bind::{check_plain_call, find_built_in_signature};
 use crate::environment::Environment;
 use crate::schema_support::{bind_table_expression, create_stored_expression, record_expression};
-use crate::system_catalog::{format_object_name, parse_object_name};
+use crate::system_catalog::{format_object_name, parse_stored_name};
 
 /// Expanding nested `BETWEEN` doubles the size of an expression at each level.
 const MAX_NODE_COUNT: usize = 20_000;
@@ -178,7 +178,7 @@ impl Canonicalizer<'_> {
     /// Returns a plain literal if it would be read back as `data_type`, and otherwise a cast.
     fn create_constant(&self, input: &str, data_type: Type) -> SqlResult<Expr> {
         let text = if data_type.is_object_id() && data_type != Type::Oid {
-            let oid = parse_object_name(input, data_type, self.environment.get_catalog())?;
+            let oid = parse_stored_name(input, data_type, self.environment.get_catalog())?;
             format_object_name(oid, data_type, self.environment.get_catalog())
         } else {
             format_text(&parse_text(input, data_type, self.environment)?, &TimeZone::default())

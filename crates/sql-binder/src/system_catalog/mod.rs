@@ -31,7 +31,7 @@ pub use database::DATABASE_OID;
 pub use definition::SystemRelation;
 pub use function::{CatalogFunction, find_functions};
 pub use object_name::parse_object_name;
-pub use object_name::{format_object_name, resolve_object_name};
+pub use object_name::{format_object_name, parse_stored_name, resolve_object_name};
 pub use recorded_query::{CatalogQuery, RecordedQuery};
 pub use roles::explode_acl;
 

@@ -11,15 +11,34 @@ use super::{Namespace, find_relation};
 use crate::SessionHost;
 use crate::deparse::format_value_type;
 
-/// Returns the OID of the object of the kind `data_type` that is called `text`.
+/// Returns the OID of the object of the kind `data_type` that is called `text`. The current role
+/// needs `USAGE` on the schemas in `text`.
 pub fn parse_object_name(text: &str, data_type: Type, catalog: &Catalog) -> SqlResult<Oid> {
+    look_up_name(text, data_type, catalog, &|name| catalog.check_qualifier(name))
+}
+
+/// Like [`parse_object_name`], for the text of a stored definition, which needs no privilege.
+pub fn parse_stored_name(text: &str, data_type: Type, catalog: &Catalog) -> SqlResult<Oid> {
+    look_up_name(text, data_type, catalog, &|_| Ok(()))
+}
+
+type NameCheck<'a> = &'a dyn Fn(&QualifiedName) -> SqlResult<()>;
+
+fn look_up_name(
+    text: &str,
+    data_type: Type,
+    catalog: &Catalog,
+    check: NameCheck,
+) -> SqlResult<Oid> {
     let oid = match (text, data_type) {
         ("-", _) => Ok(0),
         _ if let Ok(oid) = text.parse() => Ok(oid),
-        (_, Type::Regtype) => parse_type_oid(text, catalog),
-        (_, Type::Regprocedure) => parse_signature(text, catalog),
+        (_, Type::Regtype) => {
+            parse_type(text, catalog, check).map(|found| found.describe(catalog).get_oid())
+        }
+        (_, Type::Regprocedure) => parse_signature(text, catalog, check),
         _ => match parse_relation_name(text) {
-            Ok(name) => resolve_name(&name, data_type, catalog),
+            Ok(name) => check(&name).and_then(|()| resolve_name(&name, data_type, catalog)),
             Err(error) if error.state == SqlState::FEATURE_NOT_SUPPORTED => Err(error),
             Err(_) => Err(sql_error!(INVALID_NAME, "invalid name syntax")),
         },
@@ -49,9 +68,10 @@ pub fn resolve_object_name(
     })
 }
 
-fn parse_type_oid(text: &str, catalog: &Catalog) -> SqlResult<Oid> {
-    let (value_type, _) = catalog.resolve_value_type(&parse_type_name(text)?)?;
-    Ok(value_type.describe(catalog).get_oid())
+fn parse_type(text: &str, catalog: &Catalog, check: NameCheck) -> SqlResult<ValueType> {
+    let type_name = parse_type_name(text)?;
+    check(&type_name.name)?;
+    Ok(catalog.resolve_value_type(&type_name)?.0)
 }
 
 /// The built-in functions whose parameters are known. Drivers recognize array types by them.
@@ -59,12 +79,13 @@ const BUILT_IN_PARAMETERS: [(&str, &str); 2] =
     [("array_in", "cstring,oid,integer"), ("array_recv", "internal,oid,integer")];
 
 /// Parses `name(type, ...)`.
-fn parse_signature(text: &str, catalog: &Catalog) -> SqlResult<Oid> {
+fn parse_signature(text: &str, catalog: &Catalog, check: NameCheck) -> SqlResult<Oid> {
     let (name, parameters) =
         text.trim_end().strip_suffix(')').and_then(|rest| rest.split_once('(')).ok_or_else(
             || sql_error!(INVALID_TEXT_REPRESENTATION, "\"{text}\" has no list of parameters"),
         )?;
     let name = parse_relation_name(name)?;
+    check(&name)?;
     if BUILT_IN_PARAMETERS.contains(&(&name.name, &parameters.replace(' ', ""))) {
         return resolve_name(&name, Type::Regproc, catalog);
     }
@@ -72,7 +93,7 @@ fn parse_signature(text: &str, catalog: &Catalog) -> SqlResult<Oid> {
     if functions.is_empty() {
         return Err(SqlError::unsupported(format!("looking up the function \"{name}\"")));
     }
-    let resolve_type = |text| Ok(catalog.resolve_value_type(&parse_type_name(text)?)?.0);
+    let resolve_type = |text| parse_type(text, catalog, check);
     let types: Vec<_> =
         parameters.trim().split_terminator(',').map(resolve_type).collect::<SqlResult<_>>()?;
     let function = functions.into_iter().find(|function| function.get_input_types() == types);

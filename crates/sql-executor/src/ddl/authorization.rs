@@ -102,6 +102,7 @@ impl SchemaEditor<'_> {
         if catalog.is_unrestricted() {
             return Ok(());
         }
+        self.check_qualifiers(definition)?;
         let names = definition.get_object_names();
         match definition {
             Definition::Access(command)
@@ -282,6 +283,7 @@ impl SchemaEditor<'_> {
         let may_cascade = may_reach_other_owners(definition);
         for id in self.catalog.list_changed_ids(previous) {
             let (old, new) = (previous.get_object(id), self.catalog.get_object(id));
+            self.check_type_usage(old, new)?;
             let (old_table, new_table) =
                 (old.and_then(Object::as_table), new.and_then(Object::as_table));
             if let Some(table) = new_table {

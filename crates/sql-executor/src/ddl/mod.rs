@@ -46,6 +46,7 @@ mod sequence;
 mod table;
 mod trigger;
 mod truncate;
+mod type_usage;
 mod validation;
 mod view;
 mod whole_row;

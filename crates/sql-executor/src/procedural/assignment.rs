@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use celldb_sql_parser::ast::QualifiedName;
 use celldb_sql_parser::ast::procedural::{Declaration, DeclaredType, Target};
+use celldb_sql_parser::ast::{QualifiedName, TypeName};
 use celldb_sql_types::{
     CastContext, Category, SqlError, SqlResult, Type, Value, apply_typmod, find_cast, format_text,
     sql_error,
@@ -65,6 +65,12 @@ impl Interpreter<'_> {
         default_type: TypeDescriptor,
     ) -> SqlResult<Shape> {
         let catalog = self.get_catalog();
+        if let DeclaredType::Named(TypeName { name, .. })
+        | DeclaredType::Row(name)
+        | DeclaredType::Copied { table: Some(name), .. } = declared_type
+        {
+            catalog.check_qualifier(name)?;
+        }
         Ok(match declared_type {
             DeclaredType::Inferred => Shape::Scalar(default_type.data_type.into()),
             DeclaredType::Named(type_name) => match catalog.resolve_value_type(type_name)? {
