@@ -72,8 +72,8 @@ impl Cursor {
             Box::new(WrittenRows { writes, remaining, position: Position::AfterLast })
         });
         let columns = ColumnSet::from_iter(scan.columns.iter().map(|column| column.column_index));
-        let columns = columns.union(scan.table.get_key_columns(scan.path));
-        let has_pending_change = dependencies.has_pending_change(&scan.table, columns);
+        let columns = columns.union(&scan.table.get_key_columns(scan.path));
+        let has_pending_change = dependencies.has_pending_change(&scan.table, &columns);
         Ok(Self {
             dependencies: has_pending_change.then(|| (dependencies.clone(), columns)),
             command: command.clone(),
@@ -265,7 +265,7 @@ impl Cursor {
         let ScanSpec { table, path, .. } = &*self.scan;
         if let Some((dependencies, columns)) = &self.dependencies {
             let version = self.command.0.select_snapshot(table.id).get_version();
-            dependencies.record_range(table, *path, &self.range, *columns, version);
+            dependencies.record_range(table, *path, &self.range, columns, version);
         }
         let Some(recorder) = &mut self.recorder else { return };
         let is_open = !is_unique_lookup(&self.scan, &self.range);
@@ -277,7 +277,7 @@ impl Cursor {
             ..Read::new(
                 *path,
                 self.range.remove_row_ids(table, *path),
-                recorder.columns,
+                recorder.columns.clone(),
                 recorder.versions,
             )
         };
@@ -286,7 +286,7 @@ impl Cursor {
         if self.written.is_some() && *path != AccessPath::Table {
             // A later commit may have moved such a row out of the range.
             let row_ids =
-                recorder.reads.borrow().list_newer_rows(table.id, table.get_key_columns(*path));
+                recorder.reads.borrow().list_newer_rows(table.id, &table.get_key_columns(*path));
             row_ids.into_iter().for_each(|row_id| recorder.record_newer_row(&self.scan, row_id));
         }
     }
@@ -337,7 +337,7 @@ impl ReadRecorder {
     fn record_newer_row(&self, scan: &ScanSpec, row_id: RowId) {
         let reads = &mut *self.reads.borrow_mut();
         if let Some(newer_row) = reads.find_newer_row(scan.table.id, row_id) {
-            let columns = self.columns.union(scan.table.get_key_columns(scan.path));
+            let columns = scan.table.get_key_columns(scan.path).union(&self.columns);
             let versions = ReadVersions { observed: newer_row.version, ..self.versions };
             reads.add_read(&scan.table, Read::from_row(row_id, columns, versions));
         }

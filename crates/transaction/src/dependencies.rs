@@ -25,7 +25,6 @@ const MAX_ROW_COUNT: usize = 256;
 const MAX_MARK_COUNT: usize = 3000;
 
 /// The changes under one prefix since it was last without a pending commit.
-#[derive(Clone, Copy)]
 struct Mark {
     version: Version,
     columns: ColumnSet,
@@ -135,10 +134,13 @@ impl RecentKeys {
             let columns =
                 images.map_or(ColumnSet::ALL, |(old, new)| ColumnSet::from_difference(old, new));
             let mut add_mark = |prefix: &Prefix| {
-                let mark = self.marks.entry(prefix.0.finish()).or_insert(Mark { version, columns });
-                let is_pending = mark.version > durable_version;
-                let columns = if is_pending { mark.columns.union(columns) } else { columns };
-                *mark = Mark { version, columns };
+                let empty_mark = Mark { version, columns: ColumnSet::EMPTY };
+                let mark = self.marks.entry(prefix.0.finish()).or_insert(empty_mark);
+                if mark.version <= durable_version {
+                    mark.columns = ColumnSet::EMPTY;
+                }
+                mark.columns.insert_all(&columns);
+                mark.version = version;
             };
             add_mark(&Prefix::from_table(table));
             add_mark(&Prefix::from_row(table, *row_id));
@@ -152,7 +154,8 @@ impl RecentKeys {
                 })
             };
             table.indexes.iter().all(|index| {
-                let moved_row = old_row.as_ref().filter(|_| columns.intersects(index.used_columns));
+                let moved_row =
+                    old_row.as_ref().filter(|_| columns.intersects(&index.used_columns));
                 new_row.iter().chain(moved_row).all(|row| add_key(index, row))
             })
         };
@@ -165,7 +168,7 @@ impl RecentKeys {
         }
     }
 
-    fn find_last_change(&self, prefix: &Prefix, columns: ColumnSet) -> Version {
+    fn find_last_change(&self, prefix: &Prefix, columns: &ColumnSet) -> Version {
         let affects_read =
             |mark: &&Mark| mark.columns == ColumnSet::ALL || mark.columns.intersects(columns);
         let mark = self.marks.get(&prefix.0.finish()).filter(affects_read);
@@ -187,7 +190,7 @@ impl DependencyTracker {
     }
 
     /// Returns `false` if no read of `columns` can depend on a commit that is not durable.
-    pub fn has_pending_change(&self, table: &TableSchema, columns: ColumnSet) -> bool {
+    pub fn has_pending_change(&self, table: &TableSchema, columns: &ColumnSet) -> bool {
         let version =
             self.get_keys().borrow().find_last_change(&Prefix::from_table(table), columns);
         version > 0 && version > self.storage.get_durable_version()
@@ -197,7 +200,7 @@ impl DependencyTracker {
         &self,
         table: &TableSchema,
         row_id: RowId,
-        columns: ColumnSet,
+        columns: &ColumnSet,
         version: Version,
     ) {
         self.record_prefix(&Prefix::from_row(table, row_id), columns, version);
@@ -205,7 +208,7 @@ impl DependencyTracker {
 
     pub fn record_key(&self, table: &TableSchema, path: AccessPath, key: &Key, version: Version) {
         let prefix = Prefix::from_bounds(table, path, key, key);
-        self.record_prefix(&prefix, table.get_key_columns(path), version);
+        self.record_prefix(&prefix, &table.get_key_columns(path), version);
     }
 
     /// `columns` must include those of the key.
@@ -214,7 +217,7 @@ impl DependencyTracker {
         table: &TableSchema,
         path: AccessPath,
         range: &KeyRange<Key>,
-        columns: ColumnSet,
+        columns: &ColumnSet,
         version: Version,
     ) {
         let prefix = match (&range.start, &range.end) {
@@ -228,7 +231,7 @@ impl DependencyTracker {
     }
 
     /// A mark of a commit after `version` may have replaced that of an earlier one.
-    fn record_prefix(&self, prefix: &Prefix, columns: ColumnSet, version: Version) {
+    fn record_prefix(&self, prefix: &Prefix, columns: &ColumnSet, version: Version) {
         let last_change = self.get_keys().borrow().find_last_change(prefix, columns);
         if last_change > 0 {
             self.storage.record_dependency(last_change.min(version));

@@ -38,8 +38,8 @@ pub(crate) struct CommittedChange {
 
 impl CommittedChange {
     /// Returns whether a reader of `columns` can notice the change.
-    pub fn affects_columns(&self, columns: ColumnSet) -> bool {
-        self.updated_columns.is_none_or(|updated| updated.intersects(columns))
+    pub fn affects_columns(&self, columns: &ColumnSet) -> bool {
+        self.updated_columns.as_ref().is_none_or(|updated| updated.intersects(columns))
     }
 }
 
@@ -141,8 +141,8 @@ impl History {
             || {
                 let changes = changes.filter(|change| change.row.row_id == row_id);
                 changes
-                    .map(|change| change.updated_columns.unwrap_or(ColumnSet::ALL))
-                    .fold(ColumnSet::EMPTY, ColumnSet::union)
+                    .map(|change| change.updated_columns.clone().unwrap_or(ColumnSet::ALL))
+                    .collect()
             },
         )
     }
@@ -151,7 +151,7 @@ impl History {
         let CommittedChange { version, table, row, .. } = &change;
         let history = self.tables.entry(table.id).or_default();
         history.versions.any_row = *version;
-        let changes_key = |path| change.affects_columns(table.get_key_columns(path));
+        let changes_key = |path| change.affects_columns(&table.get_key_columns(path));
         if row.old_row.is_some() && table.list_unique_paths().any(changes_key) {
             history.versions.key_removal = *version;
         }

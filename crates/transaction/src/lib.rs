@@ -14,6 +14,7 @@
 //! - TXN-7: the catalog moves only over DDL that changes nothing the transaction has used. Without a
 //!   read set, the first observation fixes both the snapshot and the catalog.
 
+mod column_set;
 mod command;
 mod cursor;
 mod dependencies;
@@ -39,6 +40,7 @@ mod write_set;
 
 pub use celldb_btree::Direction;
 pub use celldb_sql_parser::ast::{LockMode as TableLockMode, WaitPolicy};
+pub use column_set::ColumnSet;
 pub use command::Command;
 pub use cursor::Cursor;
 pub use key::{Key, KeyOrder, KeyRange};
@@ -54,7 +56,7 @@ pub use row_store::{
     create_restart_error, is_restart,
 };
 pub use schema::{
-    ColumnSchema, ColumnSet, IndexSchema, KeySchema, KeySource, Row, RowExpression, RowId, TableId,
+    ColumnSchema, IndexSchema, KeySchema, KeySource, Row, RowExpression, RowId, TableId,
     TableSchema, TermSource, Uniqueness,
 };
 pub use shared_access::SharedAccess;

@@ -114,7 +114,7 @@ pub(crate) struct Claim {
 
 /// A locked row whose newest version differs from the snapshot's. A write to it carries values of a
 /// later commit, although no committed image need match the range and the filter of a read of it.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct NewerRow {
     /// A commit that has the newest version.
     pub version: Version,
@@ -186,18 +186,17 @@ impl ReadSet {
 
     pub fn list_used_columns(&self) -> Vec<(TableId, Vec<ColumnSchema>)> {
         let list_columns = |TableReads { table, columns, .. }: &TableReads| {
-            let is_used = |index: usize| columns.intersects(ColumnSet::from_iter([index]));
             let used_columns =
-                table.columns.iter().enumerate().filter(|(index, _)| is_used(*index));
+                table.columns.iter().enumerate().filter(|(index, _)| columns.contains(*index));
             (table.id, used_columns.map(|(_, column)| *column).collect())
         };
         self.tables.iter().map(list_columns).collect()
     }
 
     pub fn add_read(&mut self, table: &Arc<TableSchema>, mut read: Read) -> ReadNumber {
-        read.columns = read.columns.union(table.get_key_columns(read.path));
+        read.columns.insert_all(&table.get_key_columns(read.path));
         read.versions.is_late = read.versions.validated < self.snapshot_version;
-        let (number, table_reads) = self.prepare_read(table, read.columns, read.versions);
+        let (number, table_reads) = self.prepare_read(table, &read.columns, read.versions);
         table_reads.key_byte_count += measure_key_bytes(&read.range);
         table_reads.reads.push((number, read));
         number
@@ -205,11 +204,11 @@ impl ReadSet {
 
     /// Records that the transaction knows which unique keys of `row` are taken.
     pub fn add_probed_row(&mut self, table: &Arc<TableSchema>, row: &Row, versions: ReadVersions) {
-        let key_columns = table.list_unique_paths().map(|path| table.get_key_columns(path));
-        if let Some(columns) = key_columns.reduce(ColumnSet::union) {
+        if table.list_unique_paths().next().is_some() {
             let is_late = versions.validated < self.snapshot_version;
             let versions = ReadVersions { is_late, ..versions };
-            let (number, table_reads) = self.prepare_read(table, columns, versions);
+            let (number, table_reads) =
+                self.prepare_read(table, &table.get_unique_columns(), versions);
             table_reads.probed_rows.push((number, row.clone(), versions));
         }
     }
@@ -217,7 +216,7 @@ impl ReadSet {
     fn prepare_read(
         &mut self,
         table: &Arc<TableSchema>,
-        columns: ColumnSet,
+        columns: &ColumnSet,
         versions: ReadVersions,
     ) -> (ReadNumber, &mut TableReads) {
         let index = self.find_table(table).unwrap_or_else(|| {
@@ -228,7 +227,7 @@ impl ReadSet {
                 reads,
                 probed_rows,
                 key_byte_count: 0,
-                columns,
+                columns: ColumnSet::EMPTY,
                 versions,
             });
             self.tables.len() - 1
@@ -240,7 +239,7 @@ impl ReadSet {
             table_reads.merge_reads();
         }
         table_reads.first_version = table_reads.first_version.min(versions.validated);
-        table_reads.columns = table_reads.columns.union(columns);
+        table_reads.columns.insert_all(columns);
         table_reads.versions = table_reads.versions.merge(versions);
         self.next_number += 1;
         (self.next_number - 1, table_reads)
@@ -284,19 +283,20 @@ impl ReadSet {
         });
     }
 
-    pub fn add_newer_row(&mut self, table_id: TableId, row_id: RowId, change: NewerRow) {
+    pub fn add_newer_row(&mut self, table_id: TableId, row_id: RowId, change: &NewerRow) {
         let NewerRows { rows, columns } = self.newer_rows.entry(table_id).or_default();
-        let row = rows.entry(row_id).or_insert(change);
-        *row = NewerRow { columns: row.columns.union(change.columns), ..change };
-        *columns = columns.union(change.columns);
+        let row = rows.entry(row_id).or_insert_with(|| change.clone());
+        row.version = change.version;
+        row.columns.insert_all(&change.columns);
+        columns.insert_all(&change.columns);
     }
 
     pub fn find_newer_row(&self, table_id: TableId, row_id: RowId) -> Option<NewerRow> {
-        self.newer_rows.get(&table_id)?.rows.get(&row_id).copied()
+        self.newer_rows.get(&table_id)?.rows.get(&row_id).cloned()
     }
 
     /// Returns the rows of `table_id` that differ in one of `columns`.
-    pub fn list_newer_rows(&self, table_id: TableId, columns: ColumnSet) -> Vec<RowId> {
+    pub fn list_newer_rows(&self, table_id: TableId, columns: &ColumnSet) -> Vec<RowId> {
         let table =
             self.newer_rows.get(&table_id).filter(|table| table.columns.intersects(columns));
         let rows = table.into_iter().flat_map(|table| &table.rows);
@@ -333,7 +333,7 @@ impl TableReads {
         let is_search = self.reads.iter().any(|(_, read)| read.is_search);
         let numbers = self.reads.drain(..).map(|(number, _)| number);
         let number = numbers.chain(self.probed_rows.drain(..).map(|(number, ..)| number)).min();
-        let read = Read::new(AccessPath::Table, KeyRange::ALL, self.columns, self.versions);
+        let read = Read::new(AccessPath::Table, KeyRange::ALL, self.columns.clone(), self.versions);
         self.reads = Vec::from_iter(number.map(|number| (number, Read { is_search, ..read })));
     }
 }

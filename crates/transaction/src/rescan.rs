@@ -67,7 +67,7 @@ pub(crate) fn has_equal_results(
         if row_id.is_none() {
             return Ok(true);
         }
-        if ColumnSet::from_difference(&old.row, &new.row).intersects(read.columns) {
+        if ColumnSet::from_difference(&old.row, &new.row).intersects(&read.columns) {
             return Ok(false);
         }
     }

@@ -322,7 +322,7 @@ pub trait Increment {
     fn apply_to_row(&self, row: &mut [Value], context: &dyn Context) -> SqlResult<()>;
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct RowLockRequest {
     /// `NoKeyUpdate` for an `UPDATE`, `Delete` for a `DELETE`, and otherwise that of the `FOR` clause.
     pub mode: LockMode,

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use celldb_sql_types::{Context, SqlResult, StoredValue, Term, Type, Value};
 
-use crate::AccessPath;
 use crate::key::{Key, create_row_key, encode_field};
+use crate::{AccessPath, ColumnSet};
 
 /// The catalog's id of a table. For a table lock, also that of a view or a sequence.
 pub type TableId = u32;
@@ -99,14 +99,13 @@ impl TableSchema {
     pub(crate) fn get_key_columns(&self, path: AccessPath) -> ColumnSet {
         match path {
             AccessPath::Table => self.row_id_column.into_iter().collect(),
-            AccessPath::Index(number) => self.indexes[number].used_columns,
+            AccessPath::Index(number) => self.indexes[number].used_columns.clone(),
         }
     }
 
     /// Returns the columns of all unique keys.
     pub(crate) fn get_unique_columns(&self) -> ColumnSet {
-        let key_columns = self.list_unique_paths().map(|path| self.get_key_columns(path));
-        key_columns.fold(ColumnSet::EMPTY, ColumnSet::union)
+        self.list_unique_paths().map(|path| self.get_key_columns(path)).collect()
     }
 
     pub(crate) fn get_index_id(&self, path: AccessPath) -> Option<u32> {
@@ -212,44 +211,5 @@ impl IndexSchema {
     pub(crate) fn has_expression(&self) -> bool {
         self.predicate.is_some()
             || self.keys.iter().any(|key| !matches!(key.source, KeySource::Column(_)))
-    }
-}
-
-/// A set of column indexes. All indexes from 127 on are one member, which can only add conflicts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ColumnSet(u128);
-
-impl ColumnSet {
-    pub const EMPTY: Self = Self(0);
-    pub const ALL: Self = Self(u128::MAX);
-
-    /// Returns the columns in which two versions of a row differ.
-    pub fn from_difference(old_row: &[Value], new_row: &[Value]) -> Self {
-        let pairs = old_row.iter().zip(new_row).enumerate();
-        pairs.filter(|(_, (old, new))| old != new).map(|(index, _)| index).collect()
-    }
-
-    pub fn insert(&mut self, column_index: usize) {
-        self.0 |= 1 << column_index.min(u128::BITS as usize - 1);
-    }
-
-    pub fn union(self, other: Self) -> Self {
-        Self(self.0 | other.0)
-    }
-
-    pub fn intersects(self, other: Self) -> bool {
-        self.0 & other.0 != 0
-    }
-
-    pub fn is_empty(self) -> bool {
-        self.0 == 0
-    }
-}
-
-impl FromIterator<usize> for ColumnSet {
-    fn from_iter<I: IntoIterator<Item = usize>>(column_indexes: I) -> Self {
-        let mut columns = Self::EMPTY;
-        column_indexes.into_iter().for_each(|index| columns.insert(index));
-        columns
     }
 }

@@ -17,8 +17,8 @@ use crate::key_filter::KeyFilter;
 use crate::read_set::{Claim, Read, ReadSet, ReadVersions, TableReads};
 use crate::rescan::{StatePair, has_equal_results};
 use crate::{
-    AccessPath, ColumnSet, Direction, Key, KeyOrder, KeyRange, Row, RowFilter, Snapshot, TableId,
-    TableSchema, Version,
+    AccessPath, Direction, Key, KeyOrder, KeyRange, Row, RowFilter, Snapshot, TableId, TableSchema,
+    Version,
 };
 
 /// With more reads of a table, the changes are sorted and searched instead of scanned.
@@ -117,7 +117,7 @@ impl TableReads {
         let key_filter = (!should_sort).then(|| KeyFilter::new(table, ranges)).flatten();
         let is_relevant = |change: &&Rc<CommittedChange>| {
             change.version <= last_version
-                && (change.affects_columns(self.columns) || !has_columns_of(change, table))
+                && (change.affects_columns(&self.columns) || !has_columns_of(change, table))
                 && key_filter.as_ref().is_none_or(|filter| filter.may_match(change, context))
         };
         let unknown_rows_version = history.borrow().get_versions(table.id).unknown_rows;
@@ -293,7 +293,7 @@ impl<'a> TreeImages<'a> {
                         true => filter.matches_late_row(row, context).unwrap_or(true),
                         false => filter.matches_row(row, context).unwrap_or(true),
                     };
-                image.change.affects_columns(read.columns)
+                image.change.affects_columns(&read.columns)
                     && read.filter.as_ref().is_none_or(passes_filter)
             };
             versions.contains(&image.change.version)
@@ -355,9 +355,9 @@ fn is_rescan_sufficient(
     version: Version,
 ) -> bool {
     let ReadVersions { validated, observed, .. } = read.versions;
-    let key_columns = table.list_unique_paths().map(|path| table.get_key_columns(path));
+    let key_columns = table.get_unique_columns();
     let uses_only_keys =
-        key_columns.reduce(ColumnSet::union).is_some_and(|keys| keys.union(read.columns) == keys);
+        !key_columns.is_empty() && key_columns.clone().union(&read.columns) == key_columns;
     // Without a removal, such a result only grows.
     let is_monotonic = uses_only_keys && table_versions.key_removal <= validated;
     observed <= validated

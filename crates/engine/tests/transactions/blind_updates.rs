@@ -12,6 +12,27 @@ const DEBIT_SECOND: &str = "UPDATE accounts SET balance = balance - 10 WHERE id 
 const READ_FIRST: &str = "SELECT balance FROM accounts WHERE id = 1";
 
 #[test]
+fn columns_of_a_wide_table_are_independent() {
+    run_test(|fixture| {
+        let padding = String::from_iter((0..130).map(|index| format!("padding_{index} int, ")));
+        fixture.connect().run_all(&format!(
+            "CREATE TABLE wide ({padding} code text PRIMARY KEY, balance int, note text);
+             INSERT INTO wide (code, balance) VALUES ('a', 100);
+             CREATE TABLE cards (code text REFERENCES wide)"
+        ));
+        let debit = "UPDATE wide SET balance = balance - 10 WHERE code = 'a'";
+        for (begin, note) in [("BEGIN", 1), (BEGIN_READ_COMMITTED, 2)] {
+            let [client] = fixture.begin(&format!("{begin}; SELECT now(), balance FROM wide"));
+            assert_eq!(fixture.run(&format!("UPDATE wide SET note = {note}")), "UPDATE 1");
+            assert_eq!(client.commit_after(&format!("{debit}; {debit}")), "COMMIT", "{begin}");
+        }
+        assert_eq!(fixture.run("SELECT balance FROM wide"), "60");
+        let [_card_holder] = fixture.begin("BEGIN; INSERT INTO cards VALUES ('a')");
+        assert_eq!(fixture.run("UPDATE wide SET note = NULL"), "UPDATE 1");
+    });
+}
+
+#[test]
 fn update_that_observes_another_column_excludes_other_updates() {
     for clause in ["AND status = 'open'", "RETURNING status"] {
         run_test(move |fixture| {

@@ -11,8 +11,7 @@ pub(super) fn list_changed_terms(
 ) -> SqlResult<[Vec<Term>; 2]> {
     if let [Some(old), Some(new)] = rows
         && (0..old.len()).all(|column_index| {
-            !index.used_columns.intersects([column_index].into_iter().collect())
-                || old[column_index] == new[column_index]
+            !index.used_columns.contains(column_index) || old[column_index] == new[column_index]
         })
     {
         return Ok(Default::default());

@@ -123,7 +123,7 @@ impl LockRows<'_> {
                 }
                 None => (table, row_id),
             };
-            match execution.lock_row(table, row_id, *request)? {
+            match execution.lock_row(table, row_id, request.clone())? {
                 LockOutcome::Locked(_) => {}
                 LockOutcome::Changed(row) => {
                     for &(index, register) in columns {

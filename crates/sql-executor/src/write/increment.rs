@@ -167,11 +167,11 @@ impl RowAction for IncrementUpdate {
 
 impl Increment for BoundIncrement {
     fn get_key_columns(&self) -> ColumnSet {
-        self.formula.key_columns
+        self.formula.key_columns.clone()
     }
 
     fn get_used_columns(&self) -> ColumnSet {
-        self.formula.used_columns
+        self.formula.used_columns.clone()
     }
 
     fn apply_to_row(&self, row: &mut [Value], context: &dyn Context) -> SqlResult<()> {

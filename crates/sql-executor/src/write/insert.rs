@@ -181,7 +181,7 @@ impl Insert {
         execution: &Execution,
     ) -> SqlResult<Option<KeyConflict>> {
         let (command, context) = (execution.get_command()?, &execution.environment);
-        let request = clause.update.as_ref().map(|update| update.change.lock_request);
+        let request = clause.update.as_ref().map(|update| update.change.lock_request.clone());
         for (path, condition) in &clause.arbiters {
             if let Some(rule) =
                 self.writer.exclusion_rules.iter().find(|rule| rule.get_path() == *path)
@@ -195,7 +195,7 @@ impl Insert {
                     &self.writer.schema,
                     *path,
                     row,
-                    request,
+                    request.clone(),
                     context,
                 )?
             {

@@ -76,7 +76,7 @@ impl RowReader {
 
 impl RowChange {
     pub fn lock_row(&self, row_id: RowId, execution: &Execution) -> SqlResult<LockOutcome> {
-        execution.lock_row(&self.writer.schema, row_id, self.lock_request)
+        execution.lock_row(&self.writer.schema, row_id, self.lock_request.clone())
     }
 }
 

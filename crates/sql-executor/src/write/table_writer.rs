@@ -104,12 +104,13 @@ impl TargetCompiler<'_, '_> {
         let rule_columns = ColumnSet::from_iter(writer.rules.list_used_columns());
         let unique_indexes =
             self.schema.indexes.iter().filter(|index| index.uniqueness != Uniqueness::NotUnique);
-        let used_columns = (unique_indexes.map(|index| index.used_columns))
+        let used_columns = (unique_indexes.map(|index| index.used_columns.clone()))
             .chain(writer.exclusion_rules.iter().map(|rule| rule.list_used_columns().collect()))
-            .filter(|key_columns| key_columns.intersects(rule_columns))
-            .fold(rule_columns, ColumnSet::union)
+            .filter(|key_columns| key_columns.intersects(&rule_columns))
+            .collect::<ColumnSet>()
+            .union(&rule_columns)
             .union(
-                read_columns.chain(returned_columns).chain(writer.keys.list_columns()).collect(),
+                &read_columns.chain(returned_columns).chain(writer.keys.list_columns()).collect(),
             );
         // An insert of the row's key does not wait for a lock that has changed nothing.
         let may_skip = is_conditional || writer.triggers.has_before_row_triggers();

@@ -49,8 +49,8 @@ impl Transaction {
             && self.is_serializable()
             && self.find_later_writer(command, table.id, row_id).is_none()
             && self
-                .read_newest_row(command, table, row_id, ColumnSet::ALL, context)?
-                .has_changed(index.used_columns)
+                .read_newest_row(command, table, row_id, &ColumnSet::ALL, context)?
+                .has_changed(&index.used_columns)
         {
             return Err(self.create_restart_or_conflict_error());
         }

@@ -89,7 +89,7 @@ impl SharedIncrements {
     fn add_used_columns(&self, table_id: TableId, increment: &dyn Increment) {
         let tables = &mut *self.used_columns.borrow_mut();
         match tables.iter_mut().find(|(id, _)| *id == table_id) {
-            Some((_, columns)) => *columns = columns.union(increment.get_used_columns()),
+            Some((_, columns)) => columns.insert_all(&increment.get_used_columns()),
             None => tables.push((table_id, increment.get_used_columns())),
         }
     }
@@ -97,7 +97,10 @@ impl SharedIncrements {
     /// Returns the columns of `table_id` that the applied increments have used without a read.
     pub fn get_used_columns(&self, table_id: TableId) -> ColumnSet {
         let tables = self.used_columns.borrow();
-        tables.iter().find(|(id, _)| *id == table_id).map_or(ColumnSet::EMPTY, |entry| entry.1)
+        tables
+            .iter()
+            .find(|(id, _)| *id == table_id)
+            .map_or(ColumnSet::EMPTY, |entry| entry.1.clone())
     }
 
     /// Precedes a rollback of the pending increments from `first_index` on, and records that each has
@@ -153,10 +156,10 @@ impl Transaction {
         let mode = if is_shared { LockMode::Increment } else { LockMode::NoKeyUpdate };
         self.hold_row_lock(table.id, create_row_lock(table.id, row_id, mode), true)?;
         // Even the tag of a shared increment reveals that its arithmetic has not failed.
-        let used_columns = increment.get_key_columns().union(increment.get_used_columns());
+        let used_columns = increment.get_key_columns().union(&increment.get_used_columns());
         let visible_columns = if is_shared { used_columns } else { ColumnSet::ALL };
-        let newest = self.read_newest_row(command, table, row_id, visible_columns, context)?;
-        let has_lost_key = newest.has_changed(increment.get_key_columns());
+        let newest = self.read_newest_row(command, table, row_id, &visible_columns, context)?;
+        let has_lost_key = newest.has_changed(&increment.get_key_columns());
         let Some(row) = newest.values.filter(|_| !has_lost_key) else {
             return self.admit_newer_version().map(|()| false);
         };
@@ -164,7 +167,7 @@ impl Transaction {
             if newest.change.is_some() && self.is_serializable() {
                 self.restart_on_newer_snapshot()?;
             }
-            self.dependencies.record_row(table, row_id, ColumnSet::ALL, newest.version);
+            self.dependencies.record_row(table, row_id, &ColumnSet::ALL, newest.version);
             self.record_row_read(command, table, row_id, ColumnSet::ALL, newest.version);
             Err(error)
         })?;
@@ -223,11 +226,11 @@ impl Transaction {
             if self.get_table_versions(table.id).any_row > version {
                 let history = self.manager.history.borrow();
                 let known_columns = history.find_changed_columns(table.id, *row_id, version);
-                columns = columns.union(known_columns.unwrap_or(ColumnSet::EMPTY));
+                columns.insert_all(&known_columns.unwrap_or_default());
             }
             if !columns.is_empty() {
                 let change = NewerRow { version: self.storage.get_head_version(), columns };
-                self.reads.borrow_mut().add_newer_row(table.id, *row_id, change);
+                self.reads.borrow_mut().add_newer_row(table.id, *row_id, &change);
             }
             if self.reads.borrow().find_newer_row(table.id, *row_id).is_some() {
                 self.record_outdated_lock(table.id);
@@ -281,7 +284,7 @@ impl Transaction {
                     self.dependencies.record_row(
                         table,
                         row_id,
-                        ColumnSet::ALL,
+                        &ColumnSet::ALL,
                         state.get_version(),
                     );
                     state.read_row(table, row_id, context)?
@@ -290,7 +293,7 @@ impl Transaction {
             // A transaction that has revoked the lock may have deleted the row or changed its key.
             let key_columns = shared.increment.get_key_columns();
             let has_key = |row: &Row| {
-                !ColumnSet::from_difference(&shared.found_row, row).intersects(key_columns)
+                !ColumnSet::from_difference(&shared.found_row, row).intersects(&key_columns)
             };
             let is_replaced = (self.manager.history.borrow().row_moves).has_removed_row(
                 table.id,

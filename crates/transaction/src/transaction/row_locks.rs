@@ -93,7 +93,7 @@ impl Transaction {
         self.apply_shared_increments(context)?;
         let mut row_id = self.follow_row(command, table.id, found_id)?;
         loop {
-            let outcome = self.lock_row_id(command, table, row_id, request, context)?;
+            let outcome = self.lock_row_id(command, table, row_id, request.clone(), context)?;
             let locked_id = row_id;
             row_id = self.follow_row(command, table.id, found_id)?;
             match outcome {
@@ -129,18 +129,18 @@ impl Transaction {
         }
         let mut used_columns = request.used_columns;
         let visible_columns = match request.mode {
-            LockMode::KeyShare => used_columns.union(table.get_unique_columns()),
+            LockMode::KeyShare => table.get_unique_columns().union(&used_columns),
             _ => ColumnSet::ALL,
         };
-        let newest = self.read_newest_row(command, table, row_id, visible_columns, context)?;
-        if request.mode == LockMode::KeyShare && newest.has_changed(used_columns) {
+        let newest = self.read_newest_row(command, table, row_id, &visible_columns, context)?;
+        if request.mode == LockMode::KeyShare && newest.has_changed(&used_columns) {
             if self.is_serializable() {
                 self.restart_on_newer_snapshot()?;
             }
             // As in PostgreSQL, the statement returns the version that it has seen, if the keys remain.
             used_columns = table.get_unique_columns();
         }
-        let has_conflict = newest.has_changed(used_columns);
+        let has_conflict = newest.has_changed(&used_columns);
         // `FOR KEY SHARE` does not keep the other columns from changing again.
         if newest.change.is_some() && request.mode != LockMode::KeyShare {
             self.restart_on_newer_snapshot()?;
@@ -170,7 +170,7 @@ impl Transaction {
         command: &Command,
         table: &TableSchema,
         row_id: RowId,
-        visible_columns: ColumnSet,
+        visible_columns: &ColumnSet,
         context: &dyn Context,
     ) -> SqlResult<NewestRow> {
         let snapshot = command.0.select_snapshot(table.id);
@@ -179,8 +179,10 @@ impl Transaction {
             known_change.filter(|change| change.version > command.0.snapshot_version);
         let own_row = self.visit_last_write(table.id, row_id, |write| write.new_row.clone());
         if let Some(values) = own_row {
-            let version =
-                known_change.map_or(0, |change| change.version).max(snapshot.get_version());
+            let version = known_change
+                .as_ref()
+                .map_or(0, |change| change.version)
+                .max(snapshot.get_version());
             return Ok(NewestRow { values, change: known_change, version });
         }
         let newest_state = self.open_newest_state(table.id)?;
@@ -210,7 +212,7 @@ impl Transaction {
             },
         };
         let change = (!columns.is_empty()).then_some(NewerRow { version, columns });
-        if let Some(change) = change.filter(|_| self.records_reads()) {
+        if let Some(change) = change.as_ref().filter(|_| self.records_reads()) {
             self.reads.borrow_mut().add_newer_row(table.id, row_id, change);
         }
         Ok(NewestRow { values, change, version })
@@ -233,8 +235,8 @@ impl Transaction {
 
 impl NewestRow {
     /// Returns whether another transaction has deleted the row, or changed one of `columns`.
-    pub fn has_changed(&self, columns: ColumnSet) -> bool {
-        self.change.is_some_and(|change| {
+    pub fn has_changed(&self, columns: &ColumnSet) -> bool {
+        self.change.as_ref().is_some_and(|change| {
             change.columns == ColumnSet::ALL || change.columns.intersects(columns)
         })
     }

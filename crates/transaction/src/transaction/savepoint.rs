@@ -83,7 +83,7 @@ impl Transaction {
                 reads.add_probed_row(&writes.table, new_row, versions);
                 if let Some(stored_row) = &write.stored_row {
                     let columns = ColumnSet::from_difference(stored_row, new_row)
-                        .union(self.increments.get_used_columns(writes.table.id));
+                        .union(&self.increments.get_used_columns(writes.table.id));
                     reads.add_read(&writes.table, Read::from_row(write.row_id, columns, versions));
                 }
             }

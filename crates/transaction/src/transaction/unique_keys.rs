@@ -57,7 +57,7 @@ impl Transaction {
         let Some(key) = table.compute_unique_key(path, row, context)? else { return Ok(None) };
         let key = UniqueKey { command, table, path, key, context };
         let mut owner_id = self.lock_or_find_key(&key)?;
-        while let (Some(row_id), Some(request)) = (owner_id, request) {
+        while let (Some(row_id), Some(request)) = (owner_id, &request) {
             let lock = create_row_lock(table.id, row_id, request.mode);
             if self.hold_row_lock(table.id, lock, false)? {
                 break;
@@ -73,8 +73,8 @@ impl Transaction {
         let writer_id = self.find_later_writer(command, table.id, row_id);
         let mut conflict = KeyConflict { locked_row: None };
         if let Some(RowLockRequest { used_columns, .. }) = request {
-            let newest = self.read_newest_row(command, table, row_id, ColumnSet::ALL, context)?;
-            if self.is_serializable() && writer_id.is_none() && newest.has_changed(used_columns) {
+            let newest = self.read_newest_row(command, table, row_id, &ColumnSet::ALL, context)?;
+            if self.is_serializable() && writer_id.is_none() && newest.has_changed(&used_columns) {
                 return Err(self.create_restart_or_conflict_error());
             }
             if newest.change.is_some() && self.records_reads() {

@@ -87,7 +87,7 @@ impl Transaction {
             changed_columns = ColumnSet::from_difference(&old_row.values, new_row);
         }
         for path in table.list_unique_paths() {
-            if old_row.is_some() && !changed_columns.intersects(table.get_key_columns(path)) {
+            if old_row.is_some() && !changed_columns.intersects(&table.get_key_columns(path)) {
                 continue;
             }
             let key = table.compute_unique_key(path, new_row, context)?;

@@ -261,7 +261,7 @@ pub fn modify_rows(
     }
     while rows.len() < search.limit {
         let Some((row_id, _)) = search.fetch_match(&mut cursor)? else { return Ok(rows) };
-        let locked = match store.lock_row(&command, table, row_id, request, &*CONTEXT)? {
+        let locked = match store.lock_row(&command, table, row_id, request.clone(), &*CONTEXT)? {
             LockOutcome::Locked(locked) => locked,
             LockOutcome::Skipped => continue,
             outcome => panic!("a statement that can restart has got {outcome:?}"),
