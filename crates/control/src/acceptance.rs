@@ -26,6 +26,8 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(4);
 const SEND_TIMEOUT: Duration = Duration::from_secs(1);
 /// A log node that has just started reports its pages only once it has loaded them.
 const PAGE_LOAD_TIMEOUT: Duration = Duration::from_secs(3);
+/// A cell asks for a decision about 8 s after its start.
+const COLD_START_TIMEOUT: Duration = Duration::from_secs(12);
 const STEP_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What stays unusable after an acceptance.
@@ -45,7 +47,7 @@ pub async fn accept_state(
     ignored_cells: &[String],
 ) -> anyhow::Result<Acceptance> {
     let (nodes, mut acceptance) = (LogNodes { config, cell }, Acceptance::default());
-    let status = get_status(config).await?;
+    let status = wait_for_cold_start(config, cell).await?;
     check_other_cells(&status, cell, ignored_cells)?;
     let is_stopped =
         status.cells.iter().any(|other| other.name == cell.name && other.needs_acceptance());
@@ -92,6 +94,24 @@ pub async fn accept_state(
     let map = editor.change_map(MapChange::AcceptState { duplicate_names }).await?;
     Network::connect(config, &cell.name)?.deliver_map(map.version).await;
     Ok(acceptance)
+}
+
+/// Returns a status in which `cell` has its map or asks for a decision, or else the last one.
+async fn wait_for_cold_start(
+    config: &RegionConfig,
+    cell: &CellConfig,
+) -> anyhow::Result<RegionStatus> {
+    let deadline = Instant::now() + COLD_START_TIMEOUT;
+    loop {
+        let status = get_status(config).await?;
+        let is_starting = status.cells.iter().any(|other| {
+            other.name == cell.name && other.map_version.is_none() && !other.needs_acceptance()
+        });
+        if !is_starting || Instant::now() >= deadline {
+            return Ok(status);
+        }
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// A cell that does not answer may hold the current copy of a database of `cell`.

@@ -15,6 +15,13 @@ pub struct CellIncarnation(pub u64);
 impl CellIncarnation {
     /// A majority of the nine log nodes that found a cell.
     pub const QUORUM: usize = 5;
+
+    /// Returns whether log nodes in `zones`, one for each node, are more than one zone plus one node.
+    /// Fewer have no write quorum, and may be those that an [`IncarnationChange`] has excluded.
+    pub fn exceeds_fault_budget<Zone: PartialEq>(zones: &[Zone]) -> bool {
+        let count_others = |zone| zones.iter().filter(|other| *other != zone).count();
+        zones.iter().map(count_others).min().is_some_and(|count| count > 1)
+    }
 }
 
 impl fmt::Display for CellIncarnation {

@@ -255,6 +255,15 @@ impl Cell {
         }
     }
 
+    /// Tells the running log node `node` that the file system of its log is full.
+    pub fn fill_log_disk(&mut self, node: NodeId) {
+        if let Process::Log(process) = &mut self.nodes[node.0 as usize].process {
+            process
+                .server
+                .set_free_space(FreeSpace { usable_log_bytes: 0, ..FreeSpace::UNLIMITED });
+        }
+    }
+
     /// Lets every running log node finish its recoveries from disks that may be old.
     pub fn accept_disks(&mut self) {
         let operator = NodeId(self.nodes.len() as u32);

@@ -30,6 +30,7 @@ pub(crate) struct Realm {
 pub(crate) struct Peer {
     pub name: String,
     pub role: Role,
+    pub zone: String,
     pub address: Address,
 }
 
@@ -38,7 +39,12 @@ impl Realm {
         let peers = cell.nodes.iter().map(|node| {
             (
                 node.id,
-                Peer { name: node.name.clone(), role: node.role, address: node.address.clone() },
+                Peer {
+                    name: node.name.clone(),
+                    role: node.role,
+                    zone: node.zone.clone(),
+                    address: node.address.clone(),
+                },
             )
         });
         Self::new(format!("cell {}", cell.name), &cell.secret, peers.collect())
@@ -46,8 +52,12 @@ impl Realm {
 
     pub fn from_process(config: &RegionConfig, process: &Process) -> Self {
         let name = process.name.to_owned();
-        let peer =
-            Peer { name: name.clone(), role: process.role, address: process.address.clone() };
+        let peer = Peer {
+            name: name.clone(),
+            role: process.role,
+            zone: process.zone.to_owned(),
+            address: process.address.clone(),
+        };
         let router_secret =
             config.find_router(&name).map(|router| config.get_router_secret(router));
         Self::new(

@@ -174,7 +174,7 @@ pub(crate) async fn dial(
     if let (Role::Log, Some(incarnation)) = (peer.role, incarnation)
         && channel != Channel::Admin
     {
-        endpoint.incarnation.record_log_node(to, incarnation);
+        endpoint.incarnation.record_log_node(to, &peer.zone, incarnation);
     }
     check_incarnation(endpoint, incarnation)?;
     write_step(&mut stream, &compute_proof(endpoint, (Side::Dialer, &hello, incarnation, nonce)))

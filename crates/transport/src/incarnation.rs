@@ -3,7 +3,7 @@
 //! A log node takes its incarnation from its data directory. Every other [`Network`] takes that of
 //! the first log node that it connects to, and keeps it for life.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use celldb_protocol::identity::{DirectoryOrigin, IncarnationChange};
 use celldb_protocol::{CellIncarnation, NodeId};
@@ -17,8 +17,8 @@ static RESTART_REQUEST: Notify = Notify::const_new();
 #[derive(Default)]
 pub(crate) struct IncarnationState {
     incarnation: watch::Sender<Option<CellIncarnation>>,
-    /// The log nodes whose last handshake showed another incarnation.
-    foreign_log_nodes: watch::Sender<BTreeSet<NodeId>>,
+    /// The log nodes whose last handshake showed another incarnation, with their zones.
+    foreign_log_nodes: watch::Sender<BTreeMap<NodeId, String>>,
     /// Only log nodes have one.
     pub directory_origin: watch::Sender<Option<DirectoryOrigin>>,
     pub map_members: watch::Sender<BTreeSet<NodeId>>,
@@ -35,17 +35,22 @@ impl IncarnationState {
     }
 
     /// Records the `incarnation` that the authenticated `log_node` has presented.
-    pub fn record_log_node(&self, log_node: NodeId, incarnation: CellIncarnation) {
+    pub fn record_log_node(&self, log_node: NodeId, zone: &str, incarnation: CellIncarnation) {
         self.set_if_unknown(incarnation);
         let is_foreign = self.get_incarnation() != Some(incarnation);
-        self.foreign_log_nodes.send_if_modified(|nodes| {
-            if is_foreign { nodes.insert(log_node) } else { nodes.remove(&log_node) }
+        self.foreign_log_nodes.send_if_modified(|nodes| match is_foreign {
+            true => nodes.insert(log_node, zone.to_owned()).is_none(),
+            false => nodes.remove(&log_node).is_some(),
         });
     }
 
     pub async fn wait_for_rebuild(&self) {
         let mut nodes = self.foreign_log_nodes.subscribe();
-        drop(nodes.wait_for(|nodes| nodes.len() >= CellIncarnation::QUORUM).await);
+        let is_cell = |nodes: &BTreeMap<_, _>| {
+            nodes.len() >= CellIncarnation::QUORUM
+                && CellIncarnation::exceeds_fault_budget(&Vec::from_iter(nodes.values()))
+        };
+        drop(nodes.wait_for(is_cell).await);
     }
 
     /// Restarts the process if its directory has been given another incarnation.
@@ -113,4 +118,22 @@ pub(crate) async fn request_restart_after_rebuild(endpoint: &Endpoint) {
 /// Returns once this process holds maps, pages or sessions of a cell that no longer exists.
 pub async fn wait_for_restart_request() {
     RESTART_REQUEST.notified().await;
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn one_zone_and_one_node_of_another_incarnation_are_no_rebuild() {
+        let state = IncarnationState::default();
+        state.record_log_node(NodeId(0), "c", CellIncarnation(1));
+        for (index, zone) in (1..).zip(["a", "a", "a", "a", "a", "b", "b"]) {
+            assert_eq!(state.wait_for_rebuild().now_or_never(), None, "index={index}");
+            state.record_log_node(NodeId(index), zone, CellIncarnation(2));
+        }
+        assert_eq!(state.wait_for_rebuild().now_or_never(), Some(()));
+    }
 }

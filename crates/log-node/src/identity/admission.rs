@@ -18,6 +18,7 @@ const MIN_HOLDER_COUNT: usize = 4;
 /// What a starting log node knows about the cell's log nodes.
 pub(super) struct Survey {
     pub names: BTreeMap<NodeId, String>,
+    pub zones: BTreeMap<NodeId, String>,
     pub founders: BTreeSet<NodeId>,
     /// Of this node, and of each log node that answers.
     pub origins: BTreeMap<NodeId, DirectoryOrigin>,
@@ -69,15 +70,27 @@ impl Survey {
     }
 
     fn confirm_incarnation(&self, actual: CellIncarnation) -> Result<Decision, Refusal> {
-        let (own, others): (Vec<_>, Vec<_>) = (self.origins.values())
-            .filter_map(|origin| origin.incarnation)
-            .partition(|incarnation| *incarnation == actual);
+        let incarnations =
+            Vec::from_iter(self.origins.values().filter_map(|origin| origin.incarnation));
+        let spans_zones = |incarnation: &CellIncarnation| {
+            let holders =
+                self.origins.iter().filter(|(_, origin)| origin.incarnation == Some(*incarnation));
+            CellIncarnation::exceeds_fault_budget(&Vec::from_iter(
+                holders.map(|(node, _)| &self.zones[node]),
+            ))
+        };
+        let (own, mut others): (Vec<_>, Vec<_>) =
+            incarnations.into_iter().partition(|incarnation| *incarnation == actual);
+        // However many nodes an excluded zone has, it neither outvotes the cell nor is admitted.
+        others.retain(spans_zones);
         match find_most_common(others) {
             Some((count, expected)) if count >= CellIncarnation::QUORUM && count > own.len() => {
                 Err(Refusal::Incarnation { expected, actual })
             }
             Some((count, _)) if count >= own.len() => Ok(Decision::Wait),
-            _ if own.len() >= MIN_HOLDER_COUNT => Ok(Decision::Admit(actual)),
+            _ if own.len() >= MIN_HOLDER_COUNT && spans_zones(&actual) => {
+                Ok(Decision::Admit(actual))
+            }
             _ => Ok(Decision::Wait),
         }
     }
@@ -295,6 +308,10 @@ mod tests {
                 .clone()
                 .map(|(index, _)| (NodeId(index), format!("log{index}")))
                 .collect(),
+            zones: states
+                .clone()
+                .map(|(index, _)| (NodeId(index), (index % 3).to_string()))
+                .collect(),
             founders: (0..9).map(NodeId).collect(),
             origins: states
                 .filter(|(_, state)| *state != '-')
@@ -372,6 +389,19 @@ mod tests {
         assert_eq!(decide_for_last_node("oooo-nnnn"), Ok(Decision::Wait));
         let expected = Err(Refusal::Incarnation { expected: NEW, actual: OLD });
         assert_eq!(decide_for_last_node("nnnnnoooo"), expected);
+    }
+
+    /// Every third node is in the same zone.
+    #[test]
+    fn excluded_zone_neither_outvotes_cell_nor_is_admitted() {
+        for (layout, expected) in [
+            ("o--o--o--o--o--o-n", Ok(Decision::Wait)),
+            ("oo-o--o--o--onnonn", Ok(Decision::Admit(NEW))),
+            ("-o-o--o--o--o--o", Ok(Decision::Wait)),
+            ("onnonnonno--o", Err(Refusal::Incarnation { expected: NEW, actual: OLD })),
+        ] {
+            assert_eq!(decide_for_last_node(layout), expected, "{layout}");
+        }
     }
 
     #[test]

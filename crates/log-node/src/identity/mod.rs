@@ -92,6 +92,7 @@ async fn wait_for_admission(
     let (cell, node) = config.get_node(node_name)?;
     let mut survey = Survey {
         names: cell.list_nodes(Role::Log).map(|node| (node.id, node.name.clone())).collect(),
+        zones: cell.list_nodes(Role::Log).map(|node| (node.id, node.zone.clone())).collect(),
         founders,
         origins: BTreeMap::from([(node.id, directory.get_origin().clone())]),
         map_members: BTreeMap::new(),

@@ -106,3 +106,21 @@ fn group_stops_instead_of_serving_shorter_history_past_fault_budget() -> TestRes
     assert_eq!(get_state(&cell, 0), Some(ReplicaState::Incomplete));
     Ok(())
 }
+
+#[test]
+fn spare_replaces_full_member_only_if_that_blocks_the_quorum() -> TestResult {
+    for full_node in [3, 4].map(NodeId) {
+        let mut cell = start_cell()?;
+        cell.fill_log_disk(full_node);
+        cell.run_for(5 * SECOND)?;
+        assert_eq!(cell.get_placement(GROUP).generation, 0);
+        cell.start_fault(&Fault::Stop {
+            nodes: cell.list_zone(ZoneId(0)),
+            crash: Crash::PowerLoss,
+        });
+        cell.run_for(10 * SECOND)?;
+        assert!(cell.get_placement(GROUP).members.iter().all(|member| member.node != full_node));
+        assert_eq!(write_page(&mut cell)?, 2);
+    }
+    Ok(())
+}

@@ -6,10 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use celldb_placement::plan_repair;
+use celldb_placement::retention::{find_write_rate_limit, is_out_of_space};
 use celldb_protocol::heartbeat::{OwnerHeartbeat, Progress};
 use celldb_protocol::map::{Member, Role};
 use celldb_protocol::{CellMap, GroupId, NodeId};
 
+use super::page_copies::has_space_for_pages;
 use super::page_sources::PageSources;
 use crate::Owner;
 use crate::log_server::peer_health::OwnerWitness;
@@ -85,6 +87,40 @@ impl<'a> Connectivity<'a> {
         (self.find_demanded_target(group, map))
             .or_else(|| self.find_target_with_pages(group, map))
             .or_else(|| self.find_recoverable_target(group, map))
+            .or_else(|| self.find_target_with_space(group, map))
+    }
+
+    /// Returns a replica set that accepts commits, if full disks keep `group` from having a write quorum.
+    /// A spare whose own log is past the plan would soon be full too, so it is not enlisted.
+    fn find_target_with_space(&self, group: GroupId, map: &CellMap) -> Option<Vec<Member>> {
+        let placement = &map.groups[&group];
+        let members = &placement.members;
+        let is_full = |node| self.health.get_log_space(node).is_some_and(is_out_of_space);
+        if placement.target.is_some() || !members.iter().any(|member| is_full(member.node)) {
+            return None;
+        }
+        let views = self.build_views(group, LinkQuality::Working);
+        let is_usable = |node| !is_full(node) && !views.own_view.contains(&node);
+        if has_write_quorum(members, is_usable) {
+            return None;
+        }
+        let is_scarce_spare = |node| {
+            members.iter().all(|member| member.node != node)
+                && self.health.get_log_space(node).and_then(find_write_rate_limit).is_some()
+        };
+        let nodes = map.list_nodes(Role::Log);
+        let avoided_nodes =
+            nodes.filter(|&node| !is_usable(node) || is_scarce_spare(node)).collect();
+        let is_source = |member: &Member| {
+            member.keeps_pages && self.health.has_current_pages(member.node, group)
+        };
+        self.plan_target(group, map, &avoided_nodes).filter(|target| {
+            has_write_quorum(target, is_usable)
+                && target.iter().any(is_source)
+                && views.can_repair(members, target)
+                && views.count_capable_owners(target) >= views.count_capable_owners(members)
+                && has_space_for_pages(group, target, map, self.health)
+        })
     }
 
     /// Returns a replica set of which log nodes hear a write quorum, if they hear none of `group`. No
