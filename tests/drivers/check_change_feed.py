@@ -86,6 +86,13 @@ COMPARED_STATEMENTS = [
     PAYMENT.format(number=1, n=1)
     .replace("details)", "details, created_at)")
     .replace("}');", "}', '2030-01-01');"),
+    """BEGIN; UPDATE accounts SET balance = 5 WHERE id = 2;
+        UPDATE accounts SET balance = balance + 1 WHERE id = 1; INSERT INTO events VALUES (7, 7);
+        SAVEPOINT s; UPDATE events SET kind = 8; ROLLBACK TO s;
+        UPDATE accounts SET balance = balance + 1 WHERE id = 2; COMMIT""",
+    """BEGIN; UPDATE accounts SET balance = balance + 1 WHERE id = 1;
+        INSERT INTO notes SELECT 'bulk' || n, repeat('y', 1000) FROM generate_series(1, 9000) n; COMMIT""",
+    "TRUNCATE notes, events",
     "BEGIN; UPDATE accounts SET id = 3 WHERE id = 2; DELETE FROM accounts WHERE id = 3; COMMIT",
     "INSERT INTO notes VALUES ('a', 'b', '\\x00'); UPDATE notes SET body = 'c'; UPDATE notes SET code = 'd'",
     "INSERT INTO events VALUES (1, 0.1); UPDATE events SET kind = 2; DELETE FROM events",
@@ -478,6 +485,61 @@ def check_stream_of_lost_slot(cell: Cell) -> None:
     check_equal(status, "lost", "the slot has exceeded its limit")
 
 
+def check_object_names(cell: Cell) -> None:
+    connection = connect(cell.run_celldb("db", "create", "object_names"))
+    connection.execute("CREATE TABLE audit (relation regclass, types regtype[], padding text)")
+    connection.execute("CREATE PUBLICATION feed FOR TABLE audit")
+    connection.execute("SELECT pg_create_logical_replication_slot('names', 'pgoutput')")
+    # The larger transaction spills its changes before its commit.
+    for row_count in (1, 9000):
+        name = f"refunds{row_count}"
+        connection.execute(
+            f"""CREATE TABLE {name} (id int); INSERT INTO audit
+            SELECT '{name}', '{{int4,{name}}}', repeat('x', 1000) FROM generate_series(1, {row_count})
+            """.encode()
+        )
+        connection.execute(f"DROP TABLE {name}".encode())
+        rows = connection.execute(format_get_changes("names").encode()).fetchall()
+        counts = [
+            sum(text.encode() in data for (data,) in rows)
+            for text in (f"public.{name}t", f"{{integer,public.{name}}}")
+        ]
+        check_equal(counts, [row_count] * 2, f"{row_count} rows have names instead of OIDs")
+
+
+def check_open_stream(cell: Cell) -> None:
+    url = cell.run_celldb("db", "create", "open_stream", "--cell", "cell1")
+    connection = connect(url)
+    connection.execute("CREATE TABLE fees (fee int NOT NULL, note text)")
+    connection.execute("CREATE PUBLICATION feed FOR TABLE fees")
+    connection.execute("SELECT pg_create_logical_replication_slot('fees', 'pgoutput')")
+    command = create_receiver_command(cell, url, "fees", *list_start_options("feed"))
+    output_path = cell.directory / "open_stream.bin"
+    with start_process(command, output_path) as process:
+        connection.execute("INSERT INTO fees VALUES (5, 'first')")
+        wait_until(lambda: b"first" in output_path.read_bytes(), "the first row")
+        connection.execute("ALTER TABLE fees ALTER fee DROP NOT NULL")
+        connection.execute("INSERT INTO fees VALUES (NULL, 'second')")
+        wait_until(lambda: b"second" in output_path.read_bytes(), "the second row")
+        count = output_path.read_bytes().count(b"public\0fees\0")
+        check_equal(count, 2, "DDL repeats the description of its table")
+
+        # The gateway cannot write the backlog, so it sends the next owner no poll.
+        process.send_signal(signal.SIGSTOP)
+        try:
+            connection.execute(
+                "INSERT INTO fees SELECT n, repeat('x', 1000) FROM generate_series(1, 30000) n"
+            )
+            time.sleep(2)
+            with cell.freeze_owner("open_stream"):
+                is_active = fetch_value(connection, "SELECT active FROM pg_replication_slots")
+                state = find_error_state(connection, "SELECT pg_drop_replication_slot('fees')")
+            check_equal((is_active, state), (True, "55006"), "a takeover keeps a slot active")
+        finally:
+            process.send_signal(signal.SIGCONT)
+    cell.run_celldb("status", "--wait=120")
+
+
 def check_privileges(cell: Cell) -> None:
     url = cell.run_celldb("db", "create", "private")
     owner = connect(url)
@@ -527,6 +589,8 @@ def main() -> None:
         compare_messages(cell, postgres_url)
         check_slots(cell)
         check_first_slot(cell)
+        check_object_names(cell)
+        check_open_stream(cell)
         check_stream_of_lost_slot(cell)
         check_dumps(cell, postgres_url)
         check_id_snapshots(cell)

@@ -189,7 +189,13 @@ pub struct DetachedSession {
     pub application_name: String,
     #[serde(with = "crate::version::Since::<8>")]
     pub access: Option<crate::credentials::Access>,
+    /// The `START_REPLICATION` of a session that is streaming.
+    #[serde(with = "crate::version::Since::<8>")]
+    pub stream_command: Option<String>,
 }
+
+/// The setting that has the text of a session's last `START_REPLICATION`.
+pub const STREAM_COMMAND_SETTING: &str = "celldb.replication_command";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToGateway {

@@ -24,6 +24,7 @@ impl Activity {
             query_start_time: None,
             state_change_time: start_time,
             state: ActivityState::Idle,
+            slot_name: None,
             query: String::new(),
             awaited_lock: None,
         })

@@ -16,6 +16,7 @@ use crate::activity::Activity;
 use crate::attachment::Attachment;
 use crate::context::get_role_id;
 use crate::link::{Link, LinkTable};
+use crate::replication_command::ReplicationCommand;
 
 /// By process id.
 type Answers = BTreeMap<i32, (Rc<Link>, DetachedSession)>;
@@ -54,8 +55,13 @@ impl DetachedSessions {
             }
         }
         let describe = |(_, session): &(_, DetachedSession)| {
-            Activity::new(session.process_id)
-                .describe(get_user(session), session.application_name.clone())
+            let activity = Activity::new(session.process_id)
+                .describe(get_user(session), session.application_name.clone());
+            let slot_name = match session.stream_command.as_deref().map(ReplicationCommand::parse) {
+                Some(Ok(ReplicationCommand::Start { slot_name, .. })) => Some(slot_name),
+                _ => None,
+            };
+            SessionActivity { slot_name, ..activity }
         };
         let rows = answers.values().map(describe).collect();
         self.answers.replace(Some(answers));

@@ -1,4 +1,5 @@
-//! Keeps a retry from repeating `pg_cancel_backend` and `pg_terminate_backend`.
+//! Keeps a retry from repeating `pg_cancel_backend`, `pg_terminate_backend`, or the creation or removal
+//! of a replication slot, which commits by itself.
 //!
 //! A repetition could hit a later statement or another session. A receipt would wait for the very
 //! session that is to be stopped, so the gateway records the request's first signal instead.
@@ -50,7 +51,7 @@ impl SignalGuard {
 
 pub fn create_repeated_signal_error() -> SqlError {
     create_takeover_error().with_detail(
-        "Its call of pg_cancel_backend or pg_terminate_backend may have taken effect, and is not \
-         repeated.",
+        "Its signal to a session or its change of a replication slot may have taken effect, and is \
+         not repeated.",
     )
 }

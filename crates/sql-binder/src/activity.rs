@@ -19,6 +19,8 @@ pub struct SessionActivity {
     /// The start of the running statement, or of the last one.
     pub query: String,
     pub awaited_lock: Option<LockedObject>,
+    /// The replication slot of a stream that has not reached the present owner yet.
+    pub slot_name: Option<String>,
 }
 
 /// The role with which a session has logged in.

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use celldb_btree::{PageId, PageSink, TreeKind, create_tree};
 use celldb_postgres_wire::backend::{write_null, write_value};
-use celldb_sql_catalog::DatabaseSettings;
+use celldb_sql_binder::routine::internal::is_object_name;
+use celldb_sql_catalog::Catalog;
 use celldb_sql_catalog::physical::{SystemTree, TreeWriter};
 use celldb_sql_types::{SqlResult, TimeZone, count_steps, write_binary, write_text};
 use celldb_transaction::{CapturedChange, FeedChanges, PublishedTable, Row, SpilledChanges};
@@ -15,6 +16,7 @@ use super::FeedState;
 use super::format::{
     Chunk, Entry, EntryBody, Head, StoredChange, TransactionHeader, find_binary_type, write_row,
 };
+use super::object_names::{ObjectNames, mark_name_columns};
 use super::slots::confirm_slot;
 use crate::database::DatabaseState;
 use crate::pages::{CommitPages, DraftPages};
@@ -80,7 +82,7 @@ pub(crate) fn append_changes(
     writer: &mut TreeWriter<CommitPages>,
     changes: &FeedChanges,
     feed: &FeedState,
-    settings: &DatabaseSettings,
+    catalog: &Arc<Catalog>,
 ) -> SqlResult<Option<AppendOutcome>> {
     let Some(root) = writer.get_directory().find_system_root(SystemTree::ChangeFeed) else {
         return Ok(None);
@@ -95,7 +97,7 @@ pub(crate) fn append_changes(
         confirm_slot(pages, root, &mut head, &advance.slot_name, advance.lsn)?;
     }
     if !changes.changes.is_empty() || changes.spilled.is_some() {
-        let max_bytes = settings
+        let max_bytes = (catalog.get_settings())
             .get_max_slot_lag_bytes()
             .unwrap_or(u64::MAX)
             .min(pages.count_available_bytes()?.max(MIN_RETAINED_BYTES));
@@ -107,7 +109,7 @@ pub(crate) fn append_changes(
             if !feed.has_appended.get() {
                 skip_to_clock(&mut head);
             }
-            append_transaction(pages, root, &mut head, changes)?;
+            append_transaction(pages, root, &mut head, changes, catalog)?;
             outcome.has_appended = true;
         }
     }
@@ -138,8 +140,9 @@ pub(super) fn append_transaction(
     root: PageId,
     head: &mut Head,
     FeedChanges { spilled, changes, .. }: &FeedChanges,
+    catalog: &Arc<Catalog>,
 ) -> SqlResult<()> {
-    let (chunks, byte_count) = encode_chunks(changes)?;
+    let (chunks, byte_count) = encode_chunks(changes, catalog)?;
     let byte_count = byte_count + spilled.map_or(0, |spilled| spilled.byte_count);
     // PostgreSQL reserves the first three ids.
     head.last_transaction_id = head.last_transaction_id.wrapping_add(1).max(3);
@@ -177,6 +180,7 @@ pub(crate) fn spill_changes(
     writer: &mut TreeWriter<DraftPages>,
     spilled: Option<SpilledChanges>,
     changes: &[CapturedChange],
+    catalog: &Arc<Catalog>,
 ) -> SqlResult<Option<SpilledChanges>> {
     let Some(root) = writer.get_directory().find_system_root(SystemTree::ChangeFeed) else {
         return Ok(None);
@@ -187,7 +191,7 @@ pub(crate) fn spill_changes(
         None if Head::read(pages, root)?.list_valid_slots().next().is_none() => return Ok(None),
         None => SpilledChanges { root: create_tree(pages, TreeKind::Table)?, ..Default::default() },
     };
-    let (chunks, byte_count) = encode_chunks(changes)?;
+    let (chunks, byte_count) = encode_chunks(changes, catalog)?;
     spilled.byte_count += byte_count;
     for chunk in chunks {
         spilled.change_count += chunk.changes.len() as u64;
@@ -197,18 +201,23 @@ pub(crate) fn spill_changes(
 }
 
 /// Returns at least one chunk, and their size, which exceeds the number of changes by more than one.
-fn encode_chunks(changes: &[CapturedChange]) -> SqlResult<(Vec<Chunk>, u64)> {
+fn encode_chunks(
+    changes: &[CapturedChange],
+    catalog: &Arc<Catalog>,
+) -> SqlResult<(Vec<Chunk>, u64)> {
+    let names = ObjectNames::new(catalog);
     let (mut chunks, mut total_bytes, mut builder) = (Vec::new(), 0, ChunkBuilder::default());
     for change in changes {
         if builder.byte_count >= CHUNK_BYTES {
             total_bytes += builder.byte_count;
-            chunks.push(std::mem::take(&mut builder).chunk);
+            chunks.push(std::mem::take(&mut builder).into_chunk());
         }
         count_steps(STEPS_PER_CHANGE)?;
-        builder.add_change(change)?;
+        builder.add_change(change, &names)?;
     }
-    chunks.push(builder.chunk);
-    let byte_count = total_bytes + builder.byte_count + chunks.len() * CHUNK_OVERHEAD_BYTES;
+    total_bytes += builder.byte_count;
+    chunks.push(builder.into_chunk());
+    let byte_count = total_bytes + chunks.len() * CHUNK_OVERHEAD_BYTES;
     Ok((chunks, byte_count as u64))
 }
 
@@ -219,7 +228,12 @@ struct ChunkBuilder {
 }
 
 impl ChunkBuilder {
-    fn add_change(&mut self, change: &CapturedChange) -> SqlResult<()> {
+    fn into_chunk(mut self) -> Chunk {
+        self.chunk.tables.iter_mut().for_each(mark_name_columns);
+        self.chunk
+    }
+
+    fn add_change(&mut self, change: &CapturedChange, names: &ObjectNames) -> SqlResult<()> {
         let change = match change {
             CapturedChange::Row { table, old_row, new_row } => {
                 let list_keys = || table.columns.iter().filter(|column| column.is_key);
@@ -234,10 +248,12 @@ impl ChunkBuilder {
                 StoredChange::Row {
                     table_index: self.add_table(table),
                     is_update,
-                    old_row: old_row.map(|row| self.encode_row(table, row, true)).transpose()?,
+                    old_row: old_row
+                        .map(|row| self.encode_row(table, row, true, names))
+                        .transpose()?,
                     new_row: new_row
                         .as_ref()
-                        .map(|row| self.encode_row(table, row, false))
+                        .map(|row| self.encode_row(table, row, false, names))
                         .transpose()?,
                 }
             }
@@ -267,6 +283,7 @@ impl ChunkBuilder {
         table: &PublishedTable,
         row: &Row,
         is_identity: bool,
+        names: &ObjectNames,
     ) -> SqlResult<Bytes> {
         let mut output = Vec::new();
         for column in &table.columns {
@@ -275,6 +292,14 @@ impl ChunkBuilder {
                 write_null(&mut output);
             } else {
                 write_value(&mut output, |output| match find_binary_type(column) {
+                    Some(data_type) if is_object_name(data_type) => {
+                        write_text(
+                            &names.convert_value(value, data_type)?,
+                            &TimeZone::default(),
+                            output,
+                        );
+                        Ok(())
+                    }
                     Some(data_type) => write_binary(value, data_type, output),
                     None => {
                         write_text(value, &TimeZone::default(), output);

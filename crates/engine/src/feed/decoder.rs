@@ -1,9 +1,11 @@
 //! Converts the stored changes to the messages of `pgoutput`.
 
+use std::sync::Arc;
+
 use celldb_postgres_wire::Reader;
 use celldb_postgres_wire::pgoutput::{Change, Column, Field, Message, Relation, Row};
 use celldb_protocol::session::StreamPosition;
-use celldb_sql_catalog::SYSTEM_SCHEMA;
+use celldb_sql_catalog::{Catalog, SYSTEM_SCHEMA};
 use celldb_sql_types::{SqlError, SqlResult, TimeZone, decode_utf8, format_text, parse_binary};
 use celldb_transaction::{PublishedOperations, PublishedTable, TablePublication};
 use rustc_hash::FxHashMap;
@@ -30,6 +32,8 @@ pub(super) struct Decoder {
     time_zone: TimeZone,
     /// The last description of each table that the consumer has.
     relations: FxHashMap<u32, Vec<Message>>,
+    /// The newest catalog at the time of the last chunk.
+    catalog: Arc<Catalog>,
 }
 
 /// A table of a chunk, as the consumer's publications have it.
@@ -56,8 +60,22 @@ impl Output<'_> {
 }
 
 impl Decoder {
-    pub fn new(position: StreamPosition, options: OutputOptions, time_zone: TimeZone) -> Self {
-        Self { position, options, time_zone, relations: FxHashMap::default() }
+    pub fn new(
+        position: StreamPosition,
+        options: OutputOptions,
+        time_zone: TimeZone,
+        catalog: Arc<Catalog>,
+    ) -> Self {
+        Self { position, options, time_zone, relations: FxHashMap::default(), catalog }
+    }
+
+    /// Makes the next change of each redefined table repeat its description, even if that is equal.
+    /// Consumers read the rest of a definition from the catalog only when they get one.
+    fn follow_catalog(&mut self, catalog: &Arc<Catalog>) {
+        if !Arc::ptr_eq(&self.catalog, catalog) {
+            self.relations.retain(|&id, _| self.catalog.get_object(id) == catalog.get_object(id));
+            self.catalog = catalog.clone();
+        }
     }
 
     /// Returns the position of the first transaction that ends after `lsn`.
@@ -90,6 +108,7 @@ impl Decoder {
                 (transaction.start_lsn + sent_count + 1, transaction.start_lsn + number, chunk)
             }
         };
+        self.follow_catalog(&view.catalog);
         let output = &mut Output { transaction, messages };
         let selections = chunk.tables.iter().map(|table| self.select_table(table));
         let selections = selections.collect::<SqlResult<Vec<_>>>()?;

@@ -13,6 +13,7 @@
 mod append;
 mod decoder;
 mod format;
+mod object_names;
 mod options;
 mod slots;
 mod snapshots;
@@ -24,6 +25,7 @@ use std::rc::{Rc, Weak};
 
 pub(crate) use append::{AppendOutcome, append_changes, register_metrics, spill_changes};
 pub use decoder::FeedMessage;
+pub(crate) use object_names::has_object_names;
 pub use options::OutputOptions;
 use slots::SlotHold;
 pub use snapshots::ExportedSnapshot;

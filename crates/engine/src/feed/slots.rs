@@ -2,13 +2,14 @@
 
 use std::cell::Cell;
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use celldb_btree::{PageId, PageSource};
 use celldb_sql_binder::SlotStatus;
 use celldb_sql_catalog::Catalog;
 use celldb_sql_catalog::physical::SystemTree;
-use celldb_sql_types::{PgLsn, SqlError, SqlResult, sql_error};
+use celldb_sql_types::{PgLsn, SqlError, SqlResult, SqlState, sql_error};
 use celldb_transaction::FeedChanges;
 use celldb_transaction::locks::{Acquisition, Lock};
 
@@ -56,6 +57,7 @@ pub(super) struct FeedView {
     /// It is not used if `head` has no slot.
     pub root: PageId,
     pub head: Head,
+    pub catalog: Arc<Catalog>,
 }
 
 impl Head {
@@ -121,6 +123,10 @@ pub(super) fn confirm_slot(
     Ok(())
 }
 
+fn create_active_slot_error(name: &str, process_id: i32) -> SqlError {
+    sql_error!(OBJECT_IN_USE, "replication slot \"{name}\" is active for PID {process_id}")
+}
+
 fn check_slot_name(name: &str) -> SqlResult<()> {
     let is_allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_');
     if name.len() > MAX_NAME_BYTES {
@@ -146,23 +152,26 @@ impl SessionState {
     }
 
     pub(super) fn open_feed(&self) -> SqlResult<FeedView> {
-        let (snapshot, _) = self.open_feed_storage()?.open_head()?;
+        let (snapshot, schema) = self.open_feed_storage()?.open_head()?;
         let root = snapshot.directory.find_system_root(SystemTree::ChangeFeed);
         let mut head =
             root.map(|root| Head::read(&snapshot.pages, root)).transpose()?.unwrap_or_default();
         let feed = &self.database.feed;
         feed.end_lsn.update(|end_lsn| end_lsn.max(Some(head.end_lsn)));
         feed.remove_ended_slots(&mut head);
-        Ok(FeedView { pages: snapshot.pages, root: root.unwrap_or_default(), head })
+        let (root, catalog) = (root.unwrap_or_default(), schema.catalog.clone());
+        Ok(FeedView { pages: snapshot.pages, root, head, catalog })
     }
 
-    /// Commits `change`, and does not yield after that.
+    /// Commits `change`, and does not yield after that. Nearly full disks accept one that `releases_space`.
     fn change_slots(
         &self,
+        releases_space: bool,
         mut change: impl FnMut(&mut CommitPages, PageId, &mut Head) -> SqlResult<()>,
     ) -> SqlResult<()> {
         let (storage, mut outcome) = (self.open_feed_storage()?, AppendOutcome::default());
-        StorageCommitter::new(&storage, None, &|| Ok(())).commit_system_change(|writer| {
+        let committer = StorageCommitter::new(&storage, None, &|| Ok(()));
+        committer.with_space_release(releases_space).commit_system_change(|writer| {
             let root = writer.open_system_tree(SystemTree::ChangeFeed)?;
             let pages = writer.get_pages_mut();
             let mut head = Head::read(pages, root)?;
@@ -189,15 +198,35 @@ impl SessionState {
         Ok(())
     }
 
+    /// Replaces an error that an earlier attempt of the request may have caused.
+    fn check_unrepeated(&self, result: SqlResult<()>) -> SqlResult<()> {
+        result.or_else(|error| self.context.prepare_signal().and(Err(error)))
+    }
+
+    /// Returns the slot and the process id of each stream that an earlier owner has begun, and that
+    /// has sent this one no request yet. It blocks to ask the gateways.
+    fn list_detached_streams(&self) -> SqlResult<Vec<(String, i32)>> {
+        let sessions = self.context.list_detached_sessions()?.into_iter();
+        Ok(sessions.filter_map(|other| Some((other.slot_name?, other.process_id))).collect())
+    }
+
+    /// It may block.
     pub fn acquire_slot(&self, name: &str) -> SqlResult<Rc<SlotHold>> {
+        if self.database.feed.find_hold(name).is_none() {
+            let streams = self.list_detached_streams()?;
+            if let Some(&(_, process_id)) = streams.iter().find(|(other, _)| other == name) {
+                return Err(create_active_slot_error(name, process_id));
+            }
+        }
+        self.acquire_local_slot(name)
+    }
+
+    /// Like [`acquire_slot`](Self::acquire_slot), if no detached stream can have the slot.
+    pub(super) fn acquire_local_slot(&self, name: &str) -> SqlResult<Rc<SlotHold>> {
         let (feed, session_key) = (&self.database.feed, self.context.get_session_key());
         match feed.find_hold(name) {
             Some(hold) if hold.session_key == session_key => Ok(hold),
-            Some(hold) => Err(sql_error!(
-                OBJECT_IN_USE,
-                "replication slot \"{name}\" is active for PID {}",
-                hold.process_id
-            )),
+            Some(hold) => Err(create_active_slot_error(name, hold.process_id)),
             None => {
                 let (name, process_id) = (name.to_owned(), self.context.get_backend_pid());
                 let hold = Rc::new(SlotHold {
@@ -215,17 +244,19 @@ impl SessionState {
     }
 
     pub fn list_slots(&self) -> SqlResult<Vec<SlotStatus>> {
-        let head = self.open_feed()?.head;
-        let max_bytes = self
-            .open_feed_storage()?
-            .open_head()?
-            .1
-            .catalog
-            .get_settings()
-            .get_max_slot_lag_bytes();
+        let (FeedView { head, catalog, .. }, feed) = (self.open_feed()?, &self.database.feed);
+        let max_bytes = catalog.get_settings().get_max_slot_lag_bytes();
+        let streams = match head.slots.iter().all(|slot| feed.find_hold(&slot.name).is_some()) {
+            true => Vec::new(),
+            false => self.list_detached_streams()?,
+        };
+        let find_process_id = |name: &str| {
+            let stream = streams.iter().find(|(other, _)| other == name);
+            feed.find_hold(name).map(|hold| hold.process_id).or(stream.map(|&(_, id)| id))
+        };
         let describe_slot = |slot: Slot| SlotStatus {
             is_temporary: slot.is_temporary,
-            process_id: self.database.feed.find_hold(&slot.name).map(|hold| hold.process_id),
+            process_id: find_process_id(&slot.name),
             confirmed_lsn: PgLsn(slot.confirmed_lsn),
             remaining_bytes: (!slot.is_lost).then(|| {
                 max_bytes.unwrap_or_default() as i64
@@ -262,8 +293,8 @@ impl SessionState {
                 "all {MAX_SLOT_COUNT} replication slots are in use"
             )),
         };
-        check_absence(&self.open_feed()?.head)?;
-        let (hold, mut lsn) = (self.acquire_slot(name)?, 0);
+        self.check_unrepeated(check_absence(&self.open_feed()?.head))?;
+        let (hold, mut lsn) = (self.acquire_local_slot(name)?, 0);
         // The session's own draft, even one that was rolled back to a savepoint, would miss the slot.
         if self.acquire_lock(Lock::MAINTENANCE, true)? == Acquisition::AlreadyHeld {
             return Err(sql_error!(
@@ -271,11 +302,13 @@ impl SessionState {
                 "cannot create logical replication slot in transaction that has performed writes"
             ));
         }
-        let result = self.change_slots(|pages, root, head| {
+        // A temporary slot ends with its owner, so a retry can create it again.
+        let admission = if is_temporary { Ok(()) } else { self.context.prepare_signal() };
+        let add_slot = |pages: &mut CommitPages, root, head: &mut Head| {
             check_absence(head)?;
             // The empty transaction makes the LSN valid for the consumers of the other slots.
             skip_to_clock(head);
-            append_transaction(pages, root, head, &FeedChanges::default())?;
+            append_transaction(pages, root, head, &FeedChanges::default(), &Arc::default())?;
             lsn = head.end_lsn;
             hold.temporary_lsn.set(is_temporary.then_some(lsn));
             head.slots.push(Slot {
@@ -287,7 +320,8 @@ impl SessionState {
                 is_lost: false,
             });
             Ok(())
-        });
+        };
+        let result = admission.and_then(|()| self.change_slots(false, add_slot));
         // Nothing has yielded since the commit.
         let snapshot = result.and_then(|()| self.database.export_head(&self.interrupt));
         self.release_lock(Lock::MAINTENANCE);
@@ -300,15 +334,16 @@ impl SessionState {
     pub fn drop_slot(&self, name: &str, should_wait: bool) -> SqlResult<()> {
         let hold = loop {
             match self.acquire_slot(name) {
-                Err(_) if should_wait => {
+                Err(error) if should_wait && error.state == SqlState::OBJECT_IN_USE => {
                     let sleep = || self.interrupt.wait(tokio::time::sleep(DROP_POLL_INTERVAL));
                     self.interrupt.wait_deliberately(sleep)?
                 }
                 result => break result?,
             }
         };
+        self.context.prepare_signal()?;
         self.open_feed()?.head.get_slot(name)?;
-        self.change_slots(|_, _, head| {
+        self.change_slots(true, |_, _, head| {
             head.slots.retain(|slot| slot.name != name);
             Ok(())
         })?;
@@ -334,7 +369,9 @@ impl SessionState {
     }
 
     pub(super) fn commit_confirmation(&self, hold: &SlotHold, lsn: u64) -> SqlResult<()> {
-        self.change_slots(|pages, root, head| confirm_slot(pages, root, head, &hold.name, lsn))
+        self.change_slots(true, |pages, root, head| {
+            confirm_slot(pages, root, head, &hold.name, lsn)
+        })
     }
 }
 

@@ -40,14 +40,13 @@ impl SessionState {
     ) -> SqlResult<Decoder> {
         let slot = view.head.get_valid_slot(slot_name)?;
         view.check_position(slot, lsn)?;
-        let (_, schema) = self.open_feed_storage()?.open_head()?;
         let ids = options
             .publication_names
             .iter()
-            .map(|name| Ok(schema.catalog.resolve_publication(name)?.id));
+            .map(|name| Ok(view.catalog.resolve_publication(name)?.id));
         let options = OutputOptions { publication_ids: ids.collect::<SqlResult<_>>()?, ..options };
         let position = Decoder::find_start(view, lsn.max(slot.confirmed_lsn))?;
-        Ok(Decoder::new(position, options, self.context.get_time_zone()))
+        Ok(Decoder::new(position, options, self.context.get_time_zone(), view.catalog.clone()))
     }
 
     /// Returns the rows of `pg_logical_slot_peek_binary_changes` after `lsn`, and the LSN of their end
@@ -101,7 +100,11 @@ impl Session {
     ) -> SqlResult<ChangeStream> {
         self.run_feed_operation(|| {
             let lost_slot_count = self.0.database.feed.lost_slot_count.get();
-            let (hold, view) = (self.0.acquire_slot(slot_name)?, self.0.open_feed()?);
+            let hold = match resumed_position {
+                Some(_) => self.0.acquire_local_slot(slot_name)?,
+                None => self.0.acquire_slot(slot_name)?,
+            };
+            let view = self.0.open_feed()?;
             let lsn = resumed_position.map_or(start_lsn.0, |position| position.lsn);
             let mut decoder = self.0.open_decoder(&view, slot_name, lsn, options)?;
             if let Some(position) = resumed_position {

@@ -41,8 +41,13 @@ impl DatabaseState {
         let database = self.clone();
         tokio::task::spawn_local(run_coroutine(move || {
             let interrupt = Rc::new(Interrupt::new(database.tenant.clone()));
-            // After an error, the next confirmation starts another pass.
-            while database.feed.needs_trim.get() && database.run_trim_pass(&interrupt).is_ok() {}
+            while database.feed.needs_trim.get() {
+                if database.run_trim_pass(&interrupt).is_err() {
+                    // The next commit starts another pass, also if no slot is left to confirm anything.
+                    database.feed.has_resumed_trim.set(false);
+                    break;
+                }
+            }
             database.feed.is_trimming.set(false);
         }));
     }
@@ -65,6 +70,7 @@ impl DatabaseState {
                 return Ok(());
             }
             StorageCommitter::new(&storage, None, &|| Ok(()))
+                .with_space_release(true)
                 .commit_system_change(|writer| delete_rows(writer.get_pages_mut(), &deletions))?;
             interrupt.check()?;
         }

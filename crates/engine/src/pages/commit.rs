@@ -26,6 +26,8 @@ pub(crate) struct EncodedOverlay {
     page_count: u32,
     /// Each with the offset of its trailer in `encoder`.
     pages: Vec<(PageNumber, Arc<Page>, usize)>,
+    /// Whether it lets a later commit free pages.
+    pub(super) releases_space: bool,
 }
 
 impl Snapshot {
@@ -66,7 +68,7 @@ impl Snapshot {
                 );
             }
         }
-        Ok(EncodedOverlay { encoder, page_count, pages })
+        Ok(EncodedOverlay { encoder, page_count, pages, releases_space: false })
     }
 
     /// Returns this snapshot's version of every page that `overlay` replaces. This blocks when such a
@@ -116,7 +118,8 @@ impl PageStore {
         let freed_page_count: usize = (overlay.pages.iter())
             .map(|(page_number, page, _)| self.reclaimer.count_freed_pages(*page_number, page))
             .sum();
-        freed_page_count > MIN_FREED_TO_WRITTEN_RATIO * overlay.pages.len()
+        overlay.releases_space
+            || freed_page_count > MIN_FREED_TO_WRITTEN_RATIO * overlay.pages.len()
     }
 
     /// Appends `overlay`, which must be based on the head, and makes it the head. `replaced` is the
@@ -141,7 +144,7 @@ impl PageStore {
         end_lsn: Lsn,
     ) -> SqlResult<Lsn> {
         let is_freeing = self.is_freeing(&overlay);
-        let EncodedOverlay { mut encoder, page_count, mut pages } = overlay;
+        let EncodedOverlay { mut encoder, page_count, mut pages, .. } = overlay;
         let first_lsn = self.log.get_next_lsn();
         for (page_number, page, trailer_offset) in &mut pages {
             stamp_page(Arc::make_mut(page), self.database, *page_number, first_lsn);

@@ -32,6 +32,8 @@ pub(crate) struct StorageCommitter<'a> {
     has_prefetched_rows: bool,
     /// An error does not apply to a commit that frees pages.
     capacity: Result<(), LogError>,
+    /// Whether the commit counts as one that frees pages, because it lets a later one do so.
+    releases_space: bool,
     ends_transaction: bool,
     feed_changes: Option<Rc<RefCell<FeedChanges>>>,
 }
@@ -49,9 +51,16 @@ impl<'a> StorageCommitter<'a> {
             attempt_count: 0,
             has_prefetched_rows: false,
             capacity: Ok(()),
+            releases_space: false,
             ends_transaction: true,
             feed_changes: None,
         }
+    }
+
+    /// Lets the commit use the budget that nearly full disks have for freeing pages.
+    pub fn with_space_release(mut self, releases_space: bool) -> Self {
+        self.releases_space = releases_space;
+        self
     }
 
     /// Commits only the receipt, for a transaction that has written nothing.
@@ -149,8 +158,8 @@ impl<'a> StorageCommitter<'a> {
             new_catalog.get_or_insert_with(|| schema.catalog.clone());
         }
         let append_changes = |changes: &Rc<RefCell<FeedChanges>>| {
-            let settings = schema.catalog.get_settings();
-            crate::feed::append_changes(&mut writer, &changes.borrow(), &database.feed, settings)
+            let catalog = new_catalog.as_ref().unwrap_or(&schema.catalog);
+            crate::feed::append_changes(&mut writer, &changes.borrow(), &database.feed, catalog)
         };
         let feed_outcome = self.feed_changes.as_ref().map_or(Ok(None), append_changes)?;
         self.write_receipt(&mut writer)?;
@@ -159,7 +168,7 @@ impl<'a> StorageCommitter<'a> {
         if !is_valid() {
             return Ok(None);
         }
-        let commit = writer.into_pages().prepare_commit()?;
+        let commit = writer.into_pages().prepare_commit(self.releases_space)?;
 
         // Nothing below yields.
         reader.interrupt.check_cancellation()?;

@@ -4,8 +4,8 @@ use std::any::Any;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use celldb_sql_catalog::Oid;
 use celldb_sql_catalog::physical::{Directory, TreeWriter};
+use celldb_sql_catalog::{Catalog, Oid};
 use celldb_sql_types::{Context, SqlError, SqlResult, Value, sql_error};
 use celldb_transaction::{
     CapturedChange, Draft, RowChange, RowId, RowWriter, SchemaChange, Snapshot, SpilledChanges,
@@ -24,6 +24,7 @@ pub(super) struct StoredDraft {
     pub writer: TreeWriter<DraftPages>,
     /// The writer has this allocation for as long as it has changed neither a layout nor the catalog.
     committed_directory: Arc<Directory>,
+    committed_catalog: Arc<Catalog>,
     memory: MemoryCharge,
 }
 
@@ -60,7 +61,7 @@ pub(super) fn check_page_bytes(database: &DatabaseState, byte_count: usize) -> S
 
 impl StoredDraft {
     pub fn open(storage: &DatabaseStorage) -> SqlResult<Self> {
-        let (database, (head, _)) = (storage.database.clone(), storage.open_head()?);
+        let (database, (head, schema)) = (storage.database.clone(), storage.open_head()?);
         let pages = DraftPages::open(head.pages, &database.engine.options)?;
         storage.observe_database();
         Ok(Self {
@@ -69,6 +70,7 @@ impl StoredDraft {
             seen_lsns: storage.seen_lsns.clone(),
             writer: TreeWriter::new(pages, head.directory.clone()),
             committed_directory: head.directory,
+            committed_catalog: schema.catalog.clone(),
         })
     }
 
@@ -141,7 +143,14 @@ impl Draft for StoredDraft {
         spilled: Option<SpilledChanges>,
         changes: &[CapturedChange],
     ) -> SqlResult<Option<SpilledChanges>> {
-        let spilled = crate::feed::spill_changes(&mut self.writer, spilled, changes)?;
+        let catalog = match self.has_changed_schema() && crate::feed::has_object_names(changes) {
+            true => {
+                let snapshot = self.create_stored_snapshot();
+                self.database.engine.schemas.catalogs.load(&snapshot)?
+            }
+            false => self.committed_catalog.clone(),
+        };
+        let spilled = crate::feed::spill_changes(&mut self.writer, spilled, changes, &catalog)?;
         self.limit_memory().map(|()| spilled)
     }
 

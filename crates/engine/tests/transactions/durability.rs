@@ -50,6 +50,23 @@ fn full_disk_refuses_writes_but_not_reads() {
 }
 
 #[test]
+fn full_disk_lets_a_slot_advance_and_be_dropped() {
+    run_test(|fixture| {
+        let create = |name| {
+            format!("SELECT 1 FROM pg_create_logical_replication_slot('{name}', 'pgoutput')")
+        };
+        fixture
+            .connect()
+            .run_all(&format!("CREATE PUBLICATION feed FOR ALL TABLES; {}", create("a")));
+        fixture.connect().run_all("UPDATE accounts SET balance = 0");
+        fixture.log.set_disk_full(true);
+        let advance = "SELECT 1 FROM pg_replication_slot_advance('a', pg_current_wal_lsn())";
+        let outcomes = [advance, "SELECT 1 FROM pg_drop_replication_slot('a')", &create("b")];
+        assert_eq!(outcomes.map(|sql| fixture.run(sql)), ["1", "1", "53100"]);
+    });
+}
+
+#[test]
 fn sequence_ignores_rollback_and_never_repeats_after_takeover() {
     run_test(|fixture| {
         fixture.connect().run_all("CREATE SEQUENCE counter");

@@ -6,8 +6,9 @@ use bytes::Bytes;
 use celldb_postgres_wire::{UnansweredRequest, binds_paged_query, starts_with_bare_sync};
 use celldb_protocol::session::{
     Attachment, AttachmentId, DetachedSession, ElapsedWait, FRAGMENT_BYTES, HOLD_TIMEOUT, LinkId,
-    MIGRATION_TIMEOUT, Phase, Reply, Request, Retry, SavedStatement, ServedGroup, SessionId,
-    SessionMigration, SessionState, StateChange, ToCompute, TransactionState, join_fragments,
+    MIGRATION_TIMEOUT, Phase, Reply, Request, Retry, STREAM_COMMAND_SETTING, SavedStatement,
+    ServedGroup, SessionId, SessionMigration, SessionState, StateChange, ToCompute,
+    TransactionState, join_fragments,
 };
 use celldb_protocol::{BootId, DatabaseId, Epoch, GroupId, Lsn};
 use celldb_sql_types::{SqlError, sql_error};
@@ -316,7 +317,10 @@ impl Session {
         let name = (settings.chain(&state.startup_settings).chain(&state.settings))
             .rfind(|(name, _)| name == "application_name")
             .map_or("", |(_, value)| value);
+        let command = state.settings.iter().rfind(|(name, _)| name == STREAM_COMMAND_SETTING);
+        let command = command.filter(|_| matches!(state.phase, Phase::Streaming(_)));
         Some(DetachedSession {
+            stream_command: command.map(|(_, text)| text.clone()),
             id: self.id.session,
             resumption_key: state.find_resumption_key(),
             process_id: state.process_id,

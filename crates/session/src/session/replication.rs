@@ -11,7 +11,7 @@ use celldb_postgres_wire::Format;
 use celldb_postgres_wire::backend::{self, EmptyMessage};
 use celldb_postgres_wire::frontend::FrontendMessage;
 use celldb_postgres_wire::replication::{self, REPLICATION_SETTING, StreamRequest};
-use celldb_protocol::session::{Phase, StreamPosition};
+use celldb_protocol::session::{Phase, STREAM_COMMAND_SETTING, StreamPosition};
 use celldb_sql_executor::RowSink;
 use celldb_sql_types::{SqlError, SqlResult, SqlState, Value, sql_error};
 use tokio::time::Instant;
@@ -21,8 +21,6 @@ use super::transaction::Status;
 use crate::replication_command::{ReplicationCommand, SnapshotAction};
 use crate::rows::{Columns, Destination, Formats};
 
-/// The setting that has the text of the last `START_REPLICATION`.
-const COMMAND_SETTING: &str = "celldb.replication_command";
 /// Well below the timeouts of consumers, which default to a minute.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -153,7 +151,7 @@ impl Session {
         }
         let stream = self.open_stream(text, None)?;
         let mut settings = self.context.settings.borrow_mut();
-        settings.set_value(COMMAND_SETTING, Some(text), false)?;
+        settings.set_value(STREAM_COMMAND_SETTING, Some(text), false)?;
         settings.commit();
         replication::write_copy_both_response(&mut self.output.buffer);
         self.output.progress.phase = Phase::Streaming(stream.changes.get_position());
@@ -213,7 +211,7 @@ impl Session {
         request: StreamRequest,
         position: StreamPosition,
     ) -> SqlResult<Box<OpenStream>> {
-        let get_command = || self.context.get_setting(COMMAND_SETTING).unwrap_or_default();
+        let get_command = || self.context.get_setting(STREAM_COMMAND_SETTING).unwrap_or_default();
         let mut stream =
             stream.map_or_else(|| self.open_stream(&get_command(), Some(position)), Ok)?;
         let (time, mut needs_keepalive) = (read_clock().0, Instant::now() >= stream.keepalive_time);

@@ -131,6 +131,26 @@ fn a_retry_does_not_repeat_a_cancellation() {
 }
 
 #[test]
+fn a_retry_does_not_repeat_a_change_of_a_slot() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        for (call, slot_count) in [
+            ("pg_create_logical_replication_slot('ledger', 'pgoutput')", 1),
+            ("pg_drop_replication_slot('ledger')", 0),
+        ] {
+            client
+                .submit(Messages::new().query(&format!("SELECT FROM {call}; SELECT pg_sleep(1)")));
+            sleep_millis(200).await;
+            cell.network.reset_connection(GATEWAYS[0], COMPUTE_NODES[0], true);
+            let reply = client.receive().await;
+            assert!(reply.ends_with("ERROR 40001; idle"), "{call}: {reply}");
+            let reply = client.query("SELECT count(*) FROM pg_replication_slots").await;
+            assert_eq!(reply, format!("<count>; ({slot_count}); SELECT 1; idle"));
+        }
+    });
+}
+
+#[test]
 fn a_handoff_waits_until_the_gateway_knows_that_a_lock_or_transaction_has_ended() {
     let cases = [
         (

@@ -2,13 +2,15 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use celldb_sql_types::SqlResult;
 
 use super::Transaction;
 use crate::write_set::get_row_size;
 use crate::{
-    CapturedChange, Command, CommandKind, Draft, FeedChanges, Row, SlotAdvance, TableSchema,
+    CapturedChange, Command, CommandKind, Draft, FeedChanges, PublishedTable, Row, SlotAdvance,
+    TableSchema,
 };
 
 /// `None` until the first change. A list only grows, apart from rollbacks. A spill replaces it, and
@@ -20,7 +22,34 @@ pub(super) struct CaptureState(RefCell<Option<Rc<RefCell<FeedChanges>>>>);
 #[derive(Clone)]
 pub(super) struct CaptureMark(Option<(Rc<RefCell<FeedChanges>>, usize, usize)>);
 
+/// The position in a list of a pending increment, whose rows are known only once it is applied.
+pub(super) struct ReservedChange {
+    list: Rc<RefCell<FeedChanges>>,
+    index: usize,
+    table: Arc<PublishedTable>,
+}
+
+impl ReservedChange {
+    /// A rollback or another attempt to commit applies the increment again, and replaces these rows.
+    pub fn set_rows(&self, old_row: &Row, new_row: &Row) {
+        let (table, old_row, new_row) =
+            (self.table.clone(), Some(old_row.clone()), Some(new_row.clone()));
+        self.list.borrow_mut().changes[self.index] =
+            CapturedChange::Row { table, old_row, new_row };
+    }
+}
+
 impl CaptureState {
+    /// Returns `None` unless `table` is published. The list must not be spilled while the result is pending.
+    #[inline]
+    pub fn reserve_change(&self, table: &TableSchema) -> Option<ReservedChange> {
+        let table = table.published.clone()?;
+        let list = self.0.borrow_mut().get_or_insert_default().clone();
+        let index = list.borrow().changes.len();
+        self.add_change(CapturedChange::Row { table: table.clone(), old_row: None, new_row: None });
+        Some(ReservedChange { list, index, table })
+    }
+
     pub fn create_mark(&self) -> CaptureMark {
         CaptureMark(self.find_list().map(|shared| {
             let counts = (shared.borrow().changes.len(), shared.borrow().advances.len());

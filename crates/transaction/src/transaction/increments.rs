@@ -8,6 +8,7 @@ use celldb_sql_types::{Context, SqlResult, Value};
 use smallvec::SmallVec;
 
 use super::Transaction;
+use super::capture::ReservedChange;
 use super::row_locks::create_row_lock;
 use crate::command::CommandId;
 use crate::locks::{Acquisition, Lock};
@@ -48,6 +49,7 @@ struct SharedIncrement {
     found_row: Row,
     found_version: Version,
     increment: Rc<dyn Increment>,
+    change: Option<ReservedChange>,
 }
 
 impl SharedIncrement {
@@ -80,6 +82,11 @@ impl SharedIncrements {
             .filter(|shared| (shared.table.id, shared.row_id) == (table_id, row_id))
             .map(|shared| shared.command_id)
             .find(|&id| id > command_id)
+    }
+
+    /// Returns whether a pending increment belongs to a published table.
+    pub fn has_reserved_change(&self) -> bool {
+        self.list.borrow()[self.applied_count.get()..].iter().any(|shared| shared.change.is_some())
     }
 
     pub fn has_pending(&self) -> bool {
@@ -173,7 +180,7 @@ impl Transaction {
         })?;
         let command_id = command.0.id;
         if is_shared {
-            let table = table.clone();
+            let (table, change) = (table.clone(), self.capture.reserve_change(table));
             let shared = SharedIncrement {
                 command_id,
                 table,
@@ -181,6 +188,7 @@ impl Transaction {
                 found_row: row,
                 found_version: newest.version,
                 increment,
+                change,
             };
             self.increments.list.borrow_mut().push(shared);
             return Ok(true);
@@ -316,7 +324,7 @@ impl Transaction {
                 }
                 Err(error)
             })?;
-            self.capture_row(None, table, [Some(&row), Some(&new_row)]);
+            shared.change.iter().for_each(|change| change.set_rows(&row, &new_row));
             let change = RowChange { row_id, old_row: Some(row), new_row: Some(new_row) };
             self.add_write(command_id, table, change, context)?;
             self.increments.applied_count.update(|count| count + 1);

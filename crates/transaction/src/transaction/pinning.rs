@@ -101,6 +101,9 @@ impl Transaction {
             // Row locks cost only memory, whereas a pin would make writers wait for page fetches.
             let should_pin = should_wait || is_flush_due || !self.host.is_cache_warming_up();
             if should_pin && self.pin_table(table, should_wait, context)? && is_flush_due {
+                if self.increments.has_reserved_change() {
+                    self.apply_shared_increments(context)?;
+                }
                 self.change_table(table.id, context, |_| Ok(()))?;
             }
         }
@@ -193,7 +196,9 @@ impl Transaction {
                 draft.advance_to_head()?;
             }
             self.flush_writes(table_id, draft, context)?;
-            self.capture.spill_changes(draft)?;
+            if !self.increments.has_reserved_change() {
+                self.capture.spill_changes(draft)?;
+            }
             change(draft)
         })?;
         self.publish_draft(Some(table_id)).map(|()| output)
