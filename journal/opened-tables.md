@@ -9,7 +9,8 @@
 | Any use | The role owns the table or an ancestor, and the statement has its lock. A cascade must opt out with `open_dependent_table` |
 | A scan | From then on, the statement's functions cannot write the table's hierarchy |
 | A change of indexes | No running statement uses the table |
-| A change of row ids or columns | Also no pending event. Open locking queries fail at their next fetch |
+| A change of columns | Also no pending trigger. Open locking queries fail at their next fetch |
+| A change of row ids | Also no pending check |
 | Filling a tree | Functions cannot use the hierarchy at all |
 
 A refusal inside a function also fails the DDL, because `WHEN OTHERS` would otherwise turn it into a stored null. The difference of the catalogs remains as a second check.

@@ -11,12 +11,18 @@ use celldb_engine::{
 };
 use celldb_protocol::DatabaseId;
 use celldb_sql_executor::PlanCache;
+use celldb_sql_executor::testing::{LayoutRewriter, TableLayout};
 use celldb_sql_types::{SqlResult, SqlState, TimeZone, Value, format_text};
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
 
 use crate::postgres::Schedule;
 
 pub const BEGIN_READ_COMMITTED: &str = "BEGIN READ COMMITTED";
+thread_local! {
+    static REWRITER: RefCell<LayoutRewriter> =
+        RefCell::new(LayoutRewriter::new(TableLayout::from_environment(), Default::default()));
+}
+
 const ACCOUNTS: &str = "
     CREATE TABLE accounts (id int PRIMARY KEY, balance int NOT NULL CHECK (balance >= 0));
     INSERT INTO accounts VALUES (1, 100), (2, 100), (3, 100)";
@@ -165,7 +171,14 @@ impl Client {
     }
 
     pub fn try_run(&self, sql: &str) -> SqlResult<String> {
-        let result = self.run_command(sql);
+        let script = REWRITER.with_borrow_mut(|rewriter| rewriter.rewrite_script(sql));
+        let result = match script != sql && sql.starts_with("CREATE TABLE") {
+            true => script
+                .split(';')
+                .try_for_each(|sql| self.run_command(sql).map(drop))
+                .map(|()| "CREATE TABLE".to_owned()),
+            false => self.run_command(&script),
+        };
         let has_conflict =
             result.as_ref().is_err_and(|error| error.state == SqlState::SERIALIZATION_FAILURE);
         self.schedule.add_statement(self.id, sql, has_conflict);

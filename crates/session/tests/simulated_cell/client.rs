@@ -1,15 +1,34 @@
 //! A client that writes raw protocol messages and summarizes the answers as text.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use celldb_gateway::multiplexer::Delivery;
 use celldb_postgres_wire::backend::write_message;
 use celldb_postgres_wire::{Frame, Reader, split_frame};
 use celldb_protocol::session::SessionId;
+use celldb_sql_executor::testing::{LayoutRewriter, TableLayout};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::cell::{Gateway, SimulatedCell};
 use crate::proxy::{ProxyHandle, ProxyInput};
+
+thread_local! {
+    static REWRITER: RefCell<LayoutRewriter> =
+        RefCell::new(LayoutRewriter::new(TableLayout::from_environment(), Default::default()));
+}
+
+/// Gives `layout` to the tables that the test creates from now on, except those in `skipped_names`.
+pub fn set_table_layout(layout: TableLayout, skipped_names: &[&str]) {
+    REWRITER.set(LayoutRewriter::new(
+        layout,
+        skipped_names.iter().map(|&name| name.to_owned()).collect(),
+    ));
+}
+
+fn rewrite_script(text: &str) -> String {
+    REWRITER.with_borrow_mut(|rewriter| rewriter.rewrite_script(text))
+}
 
 /// Frontend messages that form one request.
 #[derive(Clone, Default)]
@@ -26,10 +45,11 @@ impl Messages {
     }
 
     pub fn query(self, text: &str) -> Self {
-        self.add_message(b'Q', &[text.as_bytes(), b"\0"])
+        self.add_message(b'Q', &[rewrite_script(text).as_bytes(), b"\0"])
     }
 
     pub fn parse(self, name: &str, text: &str) -> Self {
+        let text = rewrite_script(text);
         self.add_message(b'P', &[name.as_bytes(), b"\0", text.as_bytes(), b"\0\0\0"])
     }
 

@@ -84,13 +84,20 @@ impl SchemaEditor<'_> {
         self.running_statement.map_or(Ok(()), |outer| outer.check_not_in_use(table_id))
     }
 
-    /// Precedes a change of the row ids or the columns of a table. Deferred events and locking queries
-    /// depend on both.
-    pub(super) fn open_for_row_change(&self, table_id: Oid) -> SqlResult<()> {
+    /// Precedes a change of the columns of a table. Deferred triggers and locking queries address them
+    /// by index.
+    pub(super) fn open_for_column_change(&self, table_id: Oid) -> SqlResult<()> {
         self.open_for_index_change(table_id)?;
-        self.check_no_deferred_checks(table_id)?;
+        (self.previous.list_table_triggers(table_id))
+            .try_for_each(|trigger| self.check_not_pending(trigger.id, table_id))?;
         self.state.record_row_layout_change(table_id);
         Ok(())
+    }
+
+    /// Precedes a change of the row ids of a table, on which deferred checks depend too.
+    pub(super) fn open_for_row_change(&self, table_id: Oid) -> SqlResult<()> {
+        self.open_for_column_change(table_id)?;
+        self.check_no_deferred_checks(table_id)
     }
 
     /// Calls `fill`, during which the trees of the table `table_id` lack rows or entries.

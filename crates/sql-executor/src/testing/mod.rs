@@ -3,6 +3,7 @@
 //! Sessions of one database interleave on one thread, so a wait for a lock fails at once with 55P03.
 
 mod host;
+mod layout;
 mod timeout;
 mod transaction_block;
 mod trees;
@@ -21,6 +22,7 @@ use celldb_sql_parser::{ParsedStatement, parse_statements};
 use celldb_sql_planner::PlanOptions;
 use celldb_sql_types::{SqlError, SqlResult, Type, Value, format_text};
 
+pub use self::layout::{LayoutRewriter, TableLayout};
 use self::transaction_block::Block;
 pub use self::transaction_block::TransactionStatus;
 use self::trees::TreeDatabase;

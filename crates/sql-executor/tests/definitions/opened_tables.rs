@@ -140,9 +140,22 @@ fn pending_events_prevent_detach_and_cascading_drop_of_column() {
         INSERT INTO amounts VALUES (10), (20), (30);
         ALTER TABLE ledger ADD FOREIGN KEY (amount) REFERENCES amounts INITIALLY DEFERRED",
     );
-    for text in ["ALTER TABLE other DETACH PARTITION second", "DROP TYPE status CASCADE"] {
+    let run_with_pending_check = |session: &mut TestSession, text| {
         session.query_rows("BEGIN; DELETE FROM amounts WHERE amount = 20");
-        assert_fails(&mut session, text, SqlState::OBJECT_IN_USE);
+        let result = session.run_sql(&format!("{text}; SET CONSTRAINTS ALL IMMEDIATE"));
         session.query_rows("ROLLBACK");
-    }
+        result.unwrap_err().state
+    };
+    let state = run_with_pending_check(&mut session, "ALTER TABLE other DETACH PARTITION second");
+    assert_eq!(state, SqlState::OBJECT_IN_USE);
+    // Only a trigger's event has the whole row.
+    let state = run_with_pending_check(&mut session, "DROP TYPE status CASCADE");
+    assert_eq!(state, SqlState::FOREIGN_KEY_VIOLATION);
+    session.query_rows(
+        "CREATE FUNCTION ignore_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER ignored AFTER DELETE ON amounts INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION ignore_row()",
+    );
+    let state = run_with_pending_check(&mut session, "DROP TYPE status CASCADE");
+    assert_eq!(state, SqlState::OBJECT_IN_USE);
 }

@@ -2,6 +2,7 @@
 
 mod binding;
 mod conformance;
+mod layouts;
 mod memory;
 mod operators;
 mod plan_cache;

@@ -21,6 +21,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use celldb_engine::{EngineOptions, EscalationThresholds};
+use celldb_sql_executor::testing::TableLayout;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -28,6 +29,7 @@ use rand::seq::IndexedRandom;
 use self::history::{History, Statement, Workload, record_history};
 use self::operation::Operation;
 use crate::cell::{SimulatedCell, get_seeds, simulate_with_options};
+use crate::client::set_table_layout;
 use crate::counters::{ANSWERED_LOOKUPS, Counters, DECLINED_LOOKUPS};
 
 /// Each counts a path that is rare with the default thresholds.
@@ -166,6 +168,16 @@ fn passes_seeds_with_writes_during_index_builds() {
 #[test]
 fn passes_seeds_with_increments_of_few_rows() {
     check_seeds(260..320, Workload::Increments, &[]);
+}
+
+#[test]
+fn passes_seeds_with_partitioned_tables() {
+    // The unique indexes of `cards` have no common column, and a partition cannot change its columns.
+    set_table_layout(TableLayout::SeveralLeaves, &["cards"]);
+    check_seeds(320..340, Workload::Basic, &[]);
+    check_seeds(340..350, Workload::HiddenWrites, &[]);
+    set_table_layout(TableLayout::Partition, &["accounts", "items", "jobs"]);
+    check_seeds(350..360, Workload::Basic, &[]);
 }
 
 #[test]

@@ -12,8 +12,10 @@
 
 use std::collections::HashMap;
 
+use celldb_sql_executor::testing::TableLayout;
+
 use crate::cell::{run_scenario, sleep_millis};
-use crate::client::{Client, Messages};
+use crate::client::{Client, Messages, set_table_layout};
 
 /// The virtual time after which a statement counts as waiting.
 const WAIT_MILLIS: u64 = 300;
@@ -58,7 +60,7 @@ fn run_script(name: &str, steps: &str, isolation_level: &str) -> Result<(), Stri
     result
 }
 
-fn run_scripts(text: &str) {
+fn list_failures(text: &str) -> Vec<String> {
     let mut failures = Vec::new();
     for script in text.split("== ").skip(1) {
         let (name, steps) = script.split_once('\n').unwrap();
@@ -66,6 +68,26 @@ fn run_scripts(text: &str) {
         if !name.ends_with("(read committed)") {
             failures.extend(run_script(name, steps, "serializable").err());
         }
+    }
+    failures
+}
+
+/// Also runs the scripts with other table layouts, up to a statement that such a table refuses.
+fn run_scripts(text: &str) {
+    const REFUSALS: [&str; 3] =
+        ["actual: ERROR 0A000", "actual: ERROR 42809", "actual: ERROR 42P16"];
+    let mut failures = list_failures(text);
+    for layout in [TableLayout::SeveralLeaves, TableLayout::Partition] {
+        set_table_layout(layout, &[]);
+        let depends_on_layout = |failure: &String| {
+            REFUSALS.iter().any(|refusal| failure.ends_with(refusal))
+                || ["pg_relation_size", "A concurrent index build"]
+                    .iter()
+                    .any(|part| failure.contains(part))
+        };
+        let other_failures =
+            list_failures(text).into_iter().filter(|failure| !depends_on_layout(failure));
+        failures.extend(other_failures.map(|failure| format!("{layout:?}: {failure}")));
     }
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
