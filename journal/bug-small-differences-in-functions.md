@@ -4,13 +4,14 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| `FROM unnest(array of a table's rows)` had one column, so a field's name referred to the outer query | Only an array of a composite type has an OID | The binder follows the array to the expression that builds it, also through subqueries and `WITH`. It gives 0A000 if it cannot |
+| `FROM unnest(array of a table's rows)` had one column, so a field's name referred to the outer query | Only an array of a composite type has an OID | The binder follows the array to the expression that builds it, also through subqueries and `WITH`, and for a polymorphic function too. It gives 0A000 if it cannot |
 | `'a' ~ citext_column` and `LIKE` compared with case | No overload has a `citext` pattern, so the literal became `text` | An untyped left operand takes the pattern's type |
 | A JSON null in a `jsonb[]` column of `jsonb_to_record` was `'null'` | Only the field was tested | Each element is tested |
 | The default of `lag` ignored the column's domain | It was cast to the base type | An untyped argument takes the domain, with its checks |
 | `to_date` ignored `DDD` beside `MM` or `DD` | It was used only without both | It supplies each field that is absent |
 | `FMOF` kept the leading zero | The offset was copied verbatim | Fill mode removes it |
 | A whole row had nulls under `ROLLUP` | It was built from the grouped columns | It is a key of every set. In a subquery it gets 0A000 |
+| A `varchar` column was null under `GROUP BY id, ROLLUP (code::text)` | The cast has the column's slot, so both used one key | The column gets its own key |
 | A `UNION` column was null under `ROLLUP (a, a::numeric)` | Its implicit cast equalled the second key | The cast follows the grouping |
 | `SET document['new'][-1]` failed | The new array was empty | A negative index selects its first element |
 | `xid8`, and `oid` in a row, were JSON numbers, and `oidvector` a string | They are integers and text in memory | The argument's or the field's type selects the JSON type |

@@ -15,6 +15,12 @@ SELECT to_jsonb(u) FROM (SELECT array_agg(i) AS elements FROM items i) s, unnest
 WITH batch AS (SELECT array_agg(i ORDER BY id) AS elements FROM items i)
     SELECT id, quantity FROM batch, unnest(elements[1:2] || elements[3:3]) ORDER BY id;
 SELECT id FROM unnest(coalesce((SELECT array_agg(i) FROM items i WHERE id > 2), NULL)) u;
+CREATE FUNCTION list_elements(anyarray) RETURNS SETOF anyelement LANGUAGE sql AS 'SELECT unnest($1)';
+CREATE FUNCTION get_first(anyarray) RETURNS anyelement LANGUAGE plpgsql AS 'BEGIN RETURN $1[1]; END';
+CREATE FUNCTION add_element(anyarray, anyelement) RETURNS anyarray LANGUAGE sql AS 'SELECT $1 || $2';
+SELECT (SELECT count(*) FROM list_elements(ARRAY(SELECT i FROM items i)) WHERE id = 1) FROM items;
+SELECT list_elements(ARRAY[o])::text, get_first(ARRAY[o])::text, add_element(ARRAY[o], o)::text FROM outbox o;
+SELECT amount FROM get_first(ARRAY(SELECT o FROM outbox o));
 
 -- kind: citext patterns
 SELECT id, 'a' ~ name, 'a' !~ name, 'a' LIKE name, 'a' NOT LIKE name, 'a'::text ~ name, 'a'::varchar LIKE name FROM items ORDER BY id;
@@ -47,6 +53,11 @@ SELECT to_char(timestamptz '2030-01-01', 'FMOF OF');
 SELECT i::text, quantity FROM items i GROUP BY id, ROLLUP (quantity) ORDER BY id, quantity;
 SELECT to_jsonb(i), count(i), grouping(rate, quantity) FROM items i WHERE id = 1 GROUP BY id, CUBE (rate, quantity) ORDER BY 3;
 SELECT i::text FROM generate_series(3, 4) n LEFT JOIN items i ON id = n GROUP BY id, ROLLUP (quantity) ORDER BY 1;
+SELECT i IS NOT NULL FROM items i WHERE id = 1 GROUP BY id, ROLLUP (quantity);
+CREATE TABLE audits (id int PRIMARY KEY, table_id regclass, code varchar(9));
+INSERT INTO audits VALUES (1, 'items', 'a');
+SELECT to_json(a) FROM audits a GROUP BY id, ROLLUP (code);
+SELECT code, code::text, (SELECT code) FROM audits GROUP BY id, ROLLUP (code::text);
 SELECT count(i) FROM items i GROUP BY ROLLUP (rate) ORDER BY 1;
 SELECT quantity FROM items WHERE id = 1 GROUP BY ROLLUP (quantity, quantity::numeric) UNION ALL SELECT 1.5 ORDER BY 1;
 SELECT quantity, '1' FROM items WHERE id = 1 GROUP BY ROLLUP (quantity, quantity::numeric) UNION ALL SELECT 1.5, 2 ORDER BY 1;

@@ -163,6 +163,9 @@ SELECT FROM claim LEFT JOIN (SELECT DISTINCT pay(id) FROM claim) AS paid ON pay 
 SELECT FROM claim WHERE pay(id) NOT IN (SELECT id FROM archive);
 -- => 0
 
+SELECT FROM claim WHERE (SELECT pay(1)) NOT IN (SELECT id FROM archive);
+-- => 0
+
 SELECT FROM claim WHERE (id, pay(id)) IN (SELECT id, id FROM archive);
 -- => 0
 

@@ -7,10 +7,10 @@ use celldb_sql_catalog::Oid;
 use celldb_sql_parser::ast;
 use celldb_sql_types::{SqlError, SqlResult, Type, sql_error};
 
-use super::scope::{Range, RangeKind};
+use super::scope::{Range, RangeKind, Scope};
 use super::sort_keys::find_or_add_expr;
 use super::{Binder, Clause};
-use crate::tree::{ColumnRef, Expr, ExprKind, Field, Grouping, Select};
+use crate::tree::{ColumnRef, Expr, ExprKind, Field, Grouping, Select, SourceId};
 
 struct Keys<'a> {
     all: &'a [Expr],
@@ -130,6 +130,30 @@ impl Binder<'_> {
             }
         }
         Ok(Some(Grouping { keys, sets, having }))
+    }
+
+    /// Records `row` if the level of the table `source` has grouping sets.
+    pub(super) fn record_whole_row(&mut self, source: SourceId, row: &Expr) {
+        if let Some(scope) =
+            self.scopes.iter_mut().rfind(|scope| scope.source_ids.contains(&source))
+            && scope.has_grouping_sets
+            && scope.whole_rows.iter().all(|(_, other)| other != row)
+        {
+            scope.whole_rows.push((source, row.clone()));
+        }
+    }
+
+    /// Returns the table of `row`, if that is a recorded whole-row reference.
+    pub(super) fn find_whole_row_source(&self, row: &Expr) -> Option<SourceId> {
+        let mut rows = self.scopes.iter().flat_map(|scope| &scope.whole_rows);
+        rows.find(|(_, other)| other == row).map(|&(source, _)| source)
+    }
+
+    /// Returns whether grouping sets can replace columns of the table `range` with nulls.
+    pub(super) fn is_under_grouping_sets(&self, range: &Range) -> bool {
+        let is_owner =
+            |scope: &Scope| scope.has_grouping_sets && scope.source_ids.contains(&range.source);
+        matches!(range.kind, RangeKind::Table(_)) && self.scopes.iter().any(is_owner)
     }
 
     /// Returns the whole-row references in `outputs` that depend on a grouped primary key. Each must

@@ -101,6 +101,7 @@ impl Binder<'_> {
         if !self.has_object_field(&value) {
             return self.check_printable(value.data_type).map(|()| value);
         }
+        let whole_row_source = self.find_whole_row_source(&value);
         let builtin = [&internal::RECORD, &internal::ROW].into_iter().find(|builtin| {
             value.get_callee().is_some_and(|callee| callee.get_name() == builtin.name)
         });
@@ -112,9 +113,13 @@ impl Binder<'_> {
             .into_iter()
             .map(|field| self.name_objects(field))
             .collect::<SqlResult<_>>()?;
-        Ok(Expr {
+        let record = Expr {
             nominal_oid: value.nominal_oid,
             ..create_internal_call(builtin, fields, Type::Record)
-        })
+        };
+        if let Some(source) = whole_row_source {
+            self.record_whole_row(source, &record);
+        }
+        Ok(record)
     }
 }

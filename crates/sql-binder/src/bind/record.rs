@@ -52,7 +52,9 @@ impl Binder<'_> {
             }
             _ => return Ok(None),
         };
-        if self.find_range(&name).is_none_or(|range| range.kind == RangeKind::ScalarFunction) {
+        if self.find_range(&name).is_none_or(|range| {
+            range.kind == RangeKind::ScalarFunction || self.is_under_grouping_sets(range)
+        }) {
             return Ok(None);
         }
         let range = self.use_whole_range(&name)?;

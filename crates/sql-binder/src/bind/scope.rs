@@ -75,8 +75,9 @@ pub(super) struct Scope {
     pub windows: Vec<(String, ast::Window)>,
     /// Present if the names of this level are the variables of a function.
     pub variable_priority: Option<NamePriority>,
-    /// The whole-row references to the tables of this level.
+    /// The distinct whole-row references to the tables of this level, if it `has_grouping_sets`.
     pub whole_rows: Vec<(SourceId, Expr)>,
+    pub has_grouping_sets: bool,
 }
 
 /// The names that one `FROM` item, which may be a join, provides.
@@ -269,6 +270,7 @@ impl Binder<'_> {
             windows,
             variable_priority: None,
             whole_rows: Vec::new(),
+            has_grouping_sets: false,
         });
         let result = bind(self);
         self.scopes.pop();
@@ -492,12 +494,8 @@ impl Binder<'_> {
         let fields = range.columns.iter().map(|column| (column.name.as_str(), column.expr.clone()));
         let record =
             self.track_record(Expr { nominal_oid: range.row_type_oid, ..create_record(fields) });
-        if let RangeKind::Table(_) = range.kind
-            && let Some(scope) =
-                self.scopes.iter_mut().rfind(|scope| scope.source_ids.contains(&range.source))
-            && scope.whole_rows.iter().all(|(source, _)| *source != range.source)
-        {
-            scope.whole_rows.push((range.source, record.clone()));
+        if let RangeKind::Table(_) = range.kind {
+            self.record_whole_row(range.source, &record);
         }
         match range.kind {
             RangeKind::ScalarFunction => Ok(range.columns[0].expr.clone()),

@@ -22,6 +22,7 @@ impl Binder<'_> {
     ) -> SqlResult<Query> {
         let mut select = Select { from: self.bind_from(&syntax.from)?, ..Select::default() };
         self.define_windows(&syntax.windows)?;
+        self.get_scope_mut().has_grouping_sets = syntax.grouping_sets.len() > 1;
         let mut columns;
         (select.outputs, columns) = self.bind_outputs(&syntax.items, Clause::Projection)?;
         if syntax.is_table_copy {

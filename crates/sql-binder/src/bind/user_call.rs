@@ -68,12 +68,23 @@ impl<'a> Candidate<'a> {
     }
 
     /// Replaces the polymorphic types with those that `arguments` determine.
-    fn instantiate(&mut self, arguments: &[Expr], catalog: &Catalog) -> SqlResult<()> {
+    fn instantiate(&mut self, arguments: &[Expr], binder: &Binder) -> SqlResult<()> {
         if !self.function.is_polymorphic() {
             return Ok(());
         }
+        let catalog = binder.catalog;
         let pairs = self.types.iter().zip(arguments).map(|(&declared, argument)| {
-            (ValueType::Scalar(declared), ValueType::from_descriptor(argument.get_type()))
+            let is_array = matches!(declared, Type::AnyArray | Type::AnyCompatibleArray);
+            match binder.find_element_relation(argument).filter(|_| is_array) {
+                // An array of a table's rows has no type, so its elements determine the family.
+                Some(id) if declared == Type::AnyArray => {
+                    (ValueType::Scalar(Type::AnyElement), ValueType::Row(id))
+                }
+                Some(id) => (ValueType::Scalar(Type::AnyCompatible), ValueType::Row(id)),
+                None => {
+                    (ValueType::Scalar(declared), ValueType::from_descriptor(argument.get_type()))
+                }
+            }
         });
         self.type_arguments = TypeArguments::infer(pairs, catalog)?;
         self.function =
@@ -265,7 +276,7 @@ impl<'a> Binder<'a> {
                         .with_hint("To call a procedure, use CALL."));
                 }
                 let mut candidate = candidates.swap_remove(index);
-                candidate.instantiate(&arguments, self.catalog)?;
+                candidate.instantiate(&arguments, self)?;
                 self.findings.usage.has_converted_arguments |= candidate.types != types;
                 self.record_call(call.name.position, candidate.describe_call(&types));
                 self.create_user_call(call, candidate, arguments).map(Some)

@@ -198,8 +198,8 @@ impl<'a> ProgramBuilder<'a> {
         self.steps.push(step);
     }
 
-    /// As in PostgreSQL, `IN` does not evaluate volatile operands if its query has no rows. Returns
-    /// `arguments` with null operands, for which the result is false in that case and else null.
+    /// As in PostgreSQL, `IN` does not evaluate its operands if its query has no rows. If they may
+    /// have side effects, returns `arguments` with null operands, for which the result is false in that case and else null.
     fn create_emptiness_probe(&self, index: usize, arguments: &[Scalar]) -> Option<Vec<Scalar>> {
         let SubplanKind::HashedIn { operands, .. } = &self.subplans[index].as_ref()?.kind else {
             return None;
@@ -207,7 +207,7 @@ impl<'a> ProgramBuilder<'a> {
         let (operands, outer_values) = arguments.split_at_checked(operands.len())?;
         let nulls =
             operands.iter().map(|value| Scalar::from_constant(Value::Null, value.data_type));
-        (operands.iter().any(Scalar::is_volatile))
+        (operands.iter().any(|value| value.is_volatile() || value.has_subplan()))
             .then(|| nulls.chain(outer_values.iter().cloned()).collect())
     }
 

@@ -70,10 +70,20 @@ impl<'a> Translator<'a, '_> {
             block.first_slot,
             uses.columns.iter().copied(),
         )?;
-        for slot in &column_inputs {
-            if !inputs.contains(slot) {
-                inputs.push(*slot);
-            }
+        let mut column_key_indexes = Vec::new();
+        for (column, &slot) in uses.columns.iter().zip(&column_inputs) {
+            // A cast that changes no value has the slot of its column, but a set can omit it alone.
+            let is_same = |&index: &usize| {
+                inputs[index] == slot
+                    && (grouping.sets.len() == 1
+                        || grouping
+                            .keys
+                            .get(index)
+                            .is_none_or(|key| key.as_column() == column.as_column()))
+            };
+            let index = (0..inputs.len()).find(is_same).unwrap_or(inputs.len());
+            inputs.extend((index == inputs.len()).then_some(slot));
+            column_key_indexes.push(index);
         }
         // Without aggregates, a group is complete at its first row.
         let is_distinct =
@@ -102,12 +112,10 @@ impl<'a> Translator<'a, '_> {
         }
 
         uses.keys.into_iter().for_each(|(node, index)| self.record_value(node, keys[index].output));
-        for (column, input) in
-            uses.columns.iter().filter_map(|node| node.as_column()).zip(column_inputs)
+        for (column, index) in
+            uses.columns.iter().filter_map(|node| node.as_column()).zip(column_key_indexes)
         {
-            if let Some(key) = keys.iter().find(|key| key.input == input) {
-                *self.get_column_slot(column)? = key.output;
-            }
+            *self.get_column_slot(column)? = keys[index].output;
         }
         let grouping_sets = (grouping.sets.len() > 1).then(|| GroupingSets {
             sets: grouping
