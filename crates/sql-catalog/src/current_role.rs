@@ -17,15 +17,9 @@ pub fn find_role_id_setting(name: &str) -> Option<&'static str> {
     ROLE_ID_SETTINGS.iter().find(|(other, _)| *other == name).map(|(_, id_name)| *id_name)
 }
 
-/// Fails if the lowercase setting `name` is an internal one of [`ROLE_ID_SETTINGS`].
-fn check_public_setting(name: &str) -> SqlResult<()> {
-    if ROLE_ID_SETTINGS.iter().any(|&(_, id_name)| id_name == name) {
-        return Err(sql_error!(
-            CANT_CHANGE_RUNTIME_PARAM,
-            "parameter \"{name}\" cannot be changed"
-        ));
-    }
-    Ok(())
+fn is_internal_setting(name: &str) -> bool {
+    name == SessionRoles::FOREIGN_ROW_SECURITY_SETTING
+        || ROLE_ID_SETTINGS.iter().any(|&(_, id_name)| id_name == name)
 }
 
 /// The role that a setting names.
@@ -68,19 +62,32 @@ pub struct SessionRoles {
     /// The innermost one.
     definer: Option<Definer>,
     is_row_security_off: bool,
+    is_row_security_foreign: bool,
 }
 
 impl SessionRoles {
+    /// An internal setting. It is `on` if the code of a role other than the database's owner has
+    /// assigned the present value of `row_security`.
+    pub const FOREIGN_ROW_SECURITY_SETTING: &str = "celldb.foreign_row_security";
+
     /// The settings that [`SessionRoles::new`] reads.
-    pub const SETTINGS: [&str; 5] = {
+    pub const SETTINGS: [&str; 6] = {
         let [(session_user, session_user_id), (role, role_id)] = ROLE_ID_SETTINGS;
-        [session_user, session_user_id, role, role_id, "row_security"]
+        [
+            session_user,
+            session_user_id,
+            role,
+            role_id,
+            "row_security",
+            Self::FOREIGN_ROW_SECURITY_SETTING,
+        ]
     };
 
     /// Returns whether [`Catalog::check_role_setting`] can refuse the lowercase setting `name`.
     pub fn is_checked_setting(name: &str) -> bool {
         name == REPLICATION_ROLE_SETTING
-            || ROLE_ID_SETTINGS.iter().any(|&(other, id_name)| name == other || name == id_name)
+            || find_role_id_setting(name).is_some()
+            || is_internal_setting(name)
     }
 
     /// Returns `None` for the database's owner with default settings. `values` are those of
@@ -88,10 +95,11 @@ impl SessionRoles {
     pub fn new(
         (login_id, login_name): (Oid, &str),
         owner_name: &str,
-        values: [Option<&str>; 5],
+        values: [Option<&str>; 6],
         definer: Option<Definer>,
     ) -> Option<Self> {
-        let [session_user, session_user_id, role, role_id, row_security] = values;
+        let [session_user, session_user_id, role, role_id, row_security, foreign_row_security] =
+            values;
         let session_user = (session_user.filter(|name| !["", login_name].contains(name)))
             .map(|name| SelectedRole::new(name, session_user_id));
         let role = role.filter(|&name| name != "none").map(|name| SelectedRole::new(name, role_id));
@@ -108,6 +116,7 @@ impl SessionRoles {
             role,
             definer,
             is_row_security_off,
+            is_row_security_foreign: foreign_row_security == Some("on"),
         })
     }
 }
@@ -195,7 +204,14 @@ impl Catalog {
     }
 
     pub(crate) fn resolve_current_role(&self, roles: Option<&SessionRoles>) -> CurrentRole {
-        let Some(SessionRoles { owner_name, role, definer, is_row_security_off, .. }) = roles
+        let Some(SessionRoles {
+            owner_name,
+            role,
+            definer,
+            is_row_security_off,
+            is_row_security_foreign,
+            ..
+        }) = roles
         else {
             return CurrentRole::default();
         };
@@ -210,7 +226,9 @@ impl Catalog {
             id == selected_id || definer.is_some_and(|definer| definer.has_set_row_security);
         let policy_mode = match *is_row_security_off && self.has_security_objects() {
             false => PolicyMode::Apply,
-            true if id == OWNER_ROLE_ID && is_own_setting => PolicyMode::Bypass,
+            true if id == OWNER_ROLE_ID && is_own_setting && !is_row_security_foreign => {
+                PolicyMode::Bypass
+            }
             true => PolicyMode::Refuse,
         };
         CurrentRole { id, policy_mode, is_exempt: false }
@@ -238,7 +256,12 @@ impl Catalog {
         roles: Option<&SessionRoles>,
         owner_name: &str,
     ) -> SqlResult<Option<(&'static str, String)>> {
-        check_public_setting(name)?;
+        if is_internal_setting(name) {
+            return Err(sql_error!(
+                CANT_CHANGE_RUNTIME_PARAM,
+                "parameter \"{name}\" cannot be changed"
+            ));
+        }
         let Some(id_name) = find_role_id_setting(name) else {
             return value.map_or(Ok(()), |_| self.check_setting_privilege(name)).map(|()| None);
         };

@@ -315,6 +315,10 @@ impl Settings {
         if let (Some(id_name), None) = (find_role_id_setting(name), value) {
             self.set_value(id_name, None, is_local)?;
         }
+        let foreign_name = SessionRoles::FOREIGN_ROW_SECURITY_SETTING;
+        if name == "row_security" && self.current.find_value(foreign_name).is_some() {
+            self.set_value(foreign_name, Some("off"), is_local)?;
+        }
         let Values { startup, session, .. } = &*self.current;
         let reset_value = find_in_maps([startup; 3], name).unwrap_or_default();
         let value = normalize_value(name, value.unwrap_or(reset_value))?;
@@ -341,11 +345,16 @@ impl Settings {
         if let Some(id_name) = find_role_id_setting(name) {
             self.end_clause(id_name, saved)?;
         }
+        if name == "row_security" {
+            self.end_clause(SessionRoles::FOREIGN_ROW_SECURITY_SETTING, saved)?;
+        }
         // An assignment without `LOCAL` removes the local entry, and replaces the session's.
         let session_entry = self.current.session.get(name).cloned();
         let is_unchanged = match (&session_entry, saved.session.get(name)) {
             (Some(entry), None) => entry.is_empty(),
-            (entry, saved_entry) => entry.as_ref() == saved_entry,
+            (entry, saved_entry) => {
+                entry.as_ref().zip(saved_entry).is_none_or(|(new, old)| Rc::ptr_eq(new, old))
+            }
         };
         if !is_unchanged || !self.current.local.contains_key(name) {
             return Ok(());

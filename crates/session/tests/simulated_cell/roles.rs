@@ -114,6 +114,19 @@ fn only_the_owner_switches_its_forced_row_security_off() {
             SET row_security = off";
         run_statements(&mut owner, text).await;
         check_value(&mut owner, "count_rows()", "2").await;
+        let text = "CREATE FUNCTION count_as_south() RETURNS bigint LANGUAGE sql SECURITY DEFINER
+                SET row_security = off AS 'SELECT count_rows()';
+            CREATE FUNCTION switch_off() RETURNS text LANGUAGE sql SECURITY DEFINER
+                AS $$ SELECT set_config('row_security', 'off', false) $$;
+            ALTER FUNCTION count_as_south OWNER TO south; ALTER FUNCTION switch_off OWNER TO south;
+            RESET row_security";
+        run_statements(&mut owner, text).await;
+        assert_eq!(owner.query("SELECT count_as_south()").await, "ERROR 42501; idle");
+        run_statements(&mut owner, "SELECT switch_off()").await;
+        check_value(&mut owner, "count_all()", "2").await;
+        assert_eq!(owner.query("SELECT count_rows()").await, "ERROR 42501; idle");
+        run_statements(&mut owner, "SET row_security = off").await;
+        check_value(&mut owner, "count_rows()", "2").await;
         let mut client = connect_as_north(&cell).await;
         check_value(&mut client, "count_rows() || ' ' || count_all()", "1 2").await;
         run_statements(&mut client, "SET row_security = off").await;
@@ -192,5 +205,18 @@ fn a_bound_modification_needs_the_privileges_of_the_role_at_its_execute() {
         client.submit(bind.run("SET ROLE guest").execute("insert", 0).sync());
         let answer = client.receive().await;
         assert!(answer.ends_with("SET; ERROR 42501; idle"), "{answer}");
+    });
+}
+
+#[test]
+fn an_assignment_of_the_present_value_outlasts_a_clause() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        let text = "SET app.tenant = 'session';
+            CREATE FUNCTION assign() RETURNS void LANGUAGE plpgsql SET app.tenant = 'clause' AS $$
+            BEGIN SET app.tenant = 'session'; SET LOCAL app.tenant = 'local'; END $$";
+        run_statements(&mut client, text).await;
+        let answer = client.query("SELECT assign(); SHOW app.tenant").await;
+        assert!(answer.contains("(local)"), "{answer}");
     });
 }

@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use celldb_sql_catalog::{Definer, SearchPath, SessionRoles};
+use celldb_sql_catalog::{Definer, OWNER_ROLE_ID, SearchPath, SessionRoles};
 use celldb_sql_types::SqlResult;
 
 use super::ProceduralState;
@@ -99,6 +99,9 @@ impl SettingState {
             host.set_setting(id_name, Some(&id), is_local)?;
         }
         if name == "row_security" {
+            if self.definer.get().is_some_and(|definer| definer.id != OWNER_ROLE_ID) {
+                host.set_setting(SessionRoles::FOREIGN_ROW_SECURITY_SETTING, Some("on"), is_local)?;
+            }
             // A reset returns to the value with which the caller has logged in.
             let has_set_row_security = value.is_some();
             self.definer.update(|definer| Some(Definer { has_set_row_security, ..definer? }));
