@@ -11,3 +11,5 @@
 **Cost.** One more pass over each `jsonb` result, and a search for brackets in each `json` result.
 
 **Test.** `limits_the_depth_of_json_results` and `limits_the_size_of_built_values`.
+
+**Another form.** The fix's independent tester (a model) ended two nodes with `SELECT x, x, ..., x` of a 40 MB string, because each row was copied whole before anything measured it. The places that gather a row now add up its size before each copy, and fail at 256 MiB. The large variables of a call are charged to its database. `limits_the_copies_of_a_large_value_in_a_row` shows both.

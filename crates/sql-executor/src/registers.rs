@@ -3,7 +3,9 @@
 use std::cell::RefCell;
 
 use celldb_sql_planner::plan::Slot;
-use celldb_sql_types::{SqlResult, Value, count_steps};
+use celldb_sql_types::{
+    MAX_VALUE_BYTES, SqlError, SqlResult, Value, count_steps, fail_statement, sql_error,
+};
 use rustc_hash::FxHashMap;
 
 use crate::rows::MemoryBudget;
@@ -137,13 +139,51 @@ pub(crate) fn write_registers(registers: &mut [Value], targets: &[Register], row
     }
 }
 
-/// Makes `row` a copy of the `sources`.
+/// The size of a row that is being copied. One large value may be the source of every column, so the
+/// limit is checked before each copy.
+#[derive(Default)]
+pub(crate) struct RowSize(pub usize);
+
+impl RowSize {
+    const MAX_BYTES: usize = 4 * MAX_VALUE_BYTES;
+
+    #[inline]
+    pub fn add_value(&mut self, value: &Value) -> SqlResult<()> {
+        self.0 += if let Value::Int(_) = value { size_of::<Value>() } else { value.get_size() };
+        if self.0 > Self::MAX_BYTES { Err(Self::create_error()) } else { Ok(()) }
+    }
+
+    #[cold]
+    fn create_error() -> SqlError {
+        sql_error!(PROGRAM_LIMIT_EXCEEDED, "a row exceeds the limit of {} bytes", Self::MAX_BYTES)
+    }
+}
+
+/// Makes `row` a copy of the `sources`. If that is too large, the statement fails at its next check.
 #[inline]
 pub(crate) fn save_registers(registers: &[Value], sources: &[Register], row: &mut Vec<Value>) {
     row.resize_with(sources.len(), || Value::Null);
+    let mut size = RowSize::default();
     for (value, &source) in row.iter_mut().zip(sources) {
-        value.assign(&registers[source]);
+        match size.add_value(&registers[source]).inspect_err(fail_statement) {
+            Ok(()) => value.assign(&registers[source]),
+            Err(_) => *value = Value::Null,
+        }
     }
+}
+
+/// Copies the first register of each pair to the second.
+#[inline]
+pub(crate) fn copy_registers(
+    registers: &mut [Value],
+    pairs: impl IntoIterator<Item = (Register, Register)>,
+) -> SqlResult<()> {
+    let mut size = RowSize::default();
+    for (source, target) in pairs {
+        size.add_value(&registers[source])?;
+        copy_register(registers, source, target);
+    }
+    Ok(())
 }
 
 pub(crate) fn clear_registers(registers: &mut [Value], targets: &[Register]) {

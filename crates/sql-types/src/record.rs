@@ -79,6 +79,23 @@ impl Value {
         self.set_nested_types(types, 0);
     }
 
+    /// Gives the fields of a record, or of each record of an array, the `types`. All other fields,
+    /// those of nested records included, lose theirs.
+    pub fn replace_field_types(&mut self, types: &[Type]) {
+        match self {
+            Value::Array(elements) => {
+                elements.iter_mut().for_each(|element| element.replace_field_types(types));
+            }
+            Value::Record(record) => {
+                for (index, (header, value)) in record.0.iter_mut().enumerate() {
+                    header.data_type = types.get(index).copied().unwrap_or(Type::Unknown);
+                    value.replace_field_types(&[]);
+                }
+            }
+            _ => {}
+        }
+    }
+
     fn set_nested_types(&mut self, types: &FieldTypes, index: usize) {
         match self {
             Value::Array(elements) => {

@@ -16,6 +16,11 @@ DO $$ DECLARE entry orders; saved state := ROW('paid', '{void,paid}'); BEGIN SEL
 DO $$ DECLARE current status := 'new'; BEGIN BEGIN ALTER TYPE status RENAME VALUE 'new' TO 'open'; current := 'open'; RAISE EXCEPTION 'undo'; EXCEPTION WHEN raise_exception THEN INSERT INTO results (value) SELECT id FROM orders WHERE status = current; END; END $$;
 SELECT value FROM results ORDER BY id;
 ROLLBACK;
+BEGIN;
+CREATE FUNCTION rename_paid() RETURNS int LANGUAGE plpgsql AS $$ BEGIN ALTER TYPE status RENAME VALUE 'paid' TO 'settled'; RETURN 0; END $$;
+DO $$ BEGIN EXECUTE 'DELETE FROM orders WHERE status <> $1 AND id > $2' USING 'paid'::status, rename_paid(); END $$;
+SELECT id FROM orders ORDER BY id;
+ROLLBACK;
 
 -- kind: loops
 BEGIN;

@@ -144,16 +144,31 @@ impl Binder<'_> {
                 Ok(Expr::from_table_column(SourceId::TARGET, table, table.get_column_index(*id)?))
             }
             IndexKeyValue::Expression(key) => {
-                self.bind_stored(key, Some(table), Clause::IndexExpression)
+                self.bind_index_expression(key, table, Clause::IndexExpression)
             }
         };
         let keys = index.keys.iter().map(bind_key).collect::<SqlResult<_>>()?;
-        let bind_predicate = |predicate| self.bind_stored(predicate, Some(table), Clause::Check);
+        let bind_predicate =
+            |predicate| self.bind_index_expression(predicate, table, Clause::Check);
         Ok(BoundIndex {
             index_id: index.id,
             are_nulls_equal: index.options.are_nulls_equal,
             keys,
             predicate: index.predicate.as_ref().map(bind_predicate).transpose()?,
+        })
+    }
+
+    fn bind_index_expression(
+        &mut self,
+        stored: &StoredExpr,
+        table: &Table,
+        clause: Clause,
+    ) -> SqlResult<Expr> {
+        let expr = self.bind_stored(stored, Some(table), clause)?;
+        Ok(if stored.bindings.has_legacy_comparisons {
+            expr
+        } else {
+            self.keep_index_comparisons(expr)
         })
     }
 }

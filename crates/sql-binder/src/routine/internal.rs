@@ -129,6 +129,14 @@ pub static PAD: Builtin = define_strict("pad", Immutable, |callee, arguments, _|
     let padded = apply_typmod(arguments[0].clone(), Type::Bpchar, callee.options[0] as i32, false);
     Ok(padded.unwrap_or_else(|_| arguments[0].clone()))
 });
+/// Argument: a record or an array of records. Options: the OIDs of the types that its fields keep.
+pub static REPLACE_FIELD_TYPES: Builtin =
+    define_strict("replace_field_types", Immutable, |callee, arguments, _| {
+        let types = callee.options.iter().filter_map(|&oid| Type::from_oid(oid as u32));
+        let mut value = arguments[0].clone();
+        value.replace_field_types(&Vec::from_iter(types));
+        Ok(value)
+    });
 /// Options: the index of the field.
 pub static FIELD: Builtin = define_strict("field", Immutable, get_field);
 /// The lowest string that a `LIKE` pattern can match.

@@ -2,6 +2,7 @@
 
 use celldb_sql_binder::deparse::get_key_name;
 use celldb_sql_binder::schema_support::bind_table_expression;
+use celldb_sql_binder::{Binder, Parameters};
 use celldb_sql_catalog::{Index, IndexKey, IndexKeyValue, Object, Oid, Relation, Table};
 use celldb_sql_parser::ast::{
     Collation, CreateIndex, Expr, ExprKind, IndexKeyDefinition, IndexMethod, IndexOptions,
@@ -131,18 +132,21 @@ impl SchemaEditor<'_> {
         for expression in index.get_expressions() {
             self.check_immutable(expression, table, "an index")?;
         }
+        if index.restricts_rows() && index.get_expressions().next().is_some() {
+            let bound =
+                Binder::new(&self.catalog, Parameters::default()).bind_index(table, index)?;
+            if bound.has_untyped_comparison()
+                || !bound.keys.iter().all(|key| self.catalog.has_stored_order(key.get_type()))
+            {
+                return Err(SqlError::unsupported("a constraint on records with these fields")
+                    .with_hint("Use the fields instead."));
+            }
+        }
         index.keys.iter().enumerate().try_for_each(|(key_index, key)| {
             let data_type = match &key.value {
                 IndexKeyValue::Column(id) => table.get_column(*id)?.data_type,
                 IndexKeyValue::Expression(stored) => {
-                    let key = bind_table_expression(stored, table, &self.catalog)?;
-                    if index.restricts_rows() && !self.catalog.has_stored_order(key.get_type()) {
-                        return Err(SqlError::unsupported(
-                            "a constraint on records with these fields",
-                        )
-                        .with_hint("Index the fields."));
-                    }
-                    key.data_type
+                    bind_table_expression(stored, table, &self.catalog)?.data_type
                 }
             };
             check_operator_class(index, key_index, data_type, &self.catalog)

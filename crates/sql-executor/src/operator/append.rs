@@ -6,7 +6,7 @@ use celldb_sql_types::{SqlResult, Value};
 use super::{BoxedNode, BoxedOperator, Node, Operator};
 use crate::compiler::Compiler;
 use crate::execution::Execution;
-use crate::registers::{Register, copy_register, to_registers};
+use crate::registers::{Register, copy_registers, to_registers};
 
 struct AppendNode {
     /// Each input, and the registers of its columns.
@@ -48,9 +48,10 @@ impl Operator for Append<'_> {
         while let Some(input) = self.inputs.get_mut(self.input_index) {
             if input.fetch_row(registers, execution)? {
                 let (_, sources) = &self.node.inputs[self.input_index];
-                for (&source, &target) in sources.iter().zip(&self.node.columns) {
-                    copy_register(registers, source, target);
-                }
+                copy_registers(
+                    registers,
+                    sources.iter().copied().zip(self.node.columns.iter().copied()),
+                )?;
                 if let Some(register) = self.node.input_index {
                     registers[register] = Value::Int(self.input_index as i64);
                 }

@@ -6,7 +6,7 @@ use celldb_sql_types::{SqlResult, Value};
 use super::{BoxedNode, BoxedOperator, Node, Operator};
 use crate::compiler::Compiler;
 use crate::execution::Execution;
-use crate::registers::{Register, copy_register, to_registers};
+use crate::registers::{Register, copy_registers, to_registers};
 use crate::rows::{OrderKey, compare_keys};
 
 struct MergeAppendNode {
@@ -75,9 +75,7 @@ impl Operator for MergeAppend<'_> {
         let waiting = (0..inputs.len()).filter(|&index| self.inputs[index].1 == InputState::HasRow);
         let Some(index) = waiting.min_by(compare_inputs) else { return Ok(false) };
         self.inputs[index].1 = InputState::NeedsRow;
-        for (&source, &target) in inputs[index].1.iter().zip(columns) {
-            copy_register(registers, source, target);
-        }
+        copy_registers(registers, inputs[index].1.iter().copied().zip(columns.iter().copied()))?;
         Ok(true)
     }
 

@@ -17,6 +17,7 @@ use super::compilation::Prepared;
 use super::frame::Frame;
 use super::{BodyKey, CatalogVersion, Interpreter, ResultKind};
 use crate::environment::Environment;
+use crate::registers::RegisterMemory;
 use crate::rows::RowBuffer;
 
 const MAX_IDLE_COUNT: usize = 16;
@@ -49,6 +50,7 @@ pub(super) struct Activation {
     pub bindings: Option<Arc<Bindings>>,
     pub is_volatile: bool,
     pub frame: Frame,
+    pub variable_memory: RegisterMemory,
     pub result_kind: ResultKind,
     pub result_columns: Arc<[ResultColumn]>,
     /// The indexes in `frame` of the input parameters.
@@ -124,6 +126,7 @@ pub(super) fn run_call<'a, T>(
         return Ok(result);
     }
     interpreter.frame.clear_values();
+    interpreter.variable_memory = RegisterMemory::default();
     interpreter.row_count = 0;
     let mut idle = idle.borrow_mut();
     if idle.len() == MAX_IDLE_COUNT {

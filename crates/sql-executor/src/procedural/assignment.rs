@@ -215,6 +215,7 @@ impl Interpreter<'_> {
             }
             (&Shape::Scalar(target), value) => {
                 let value = self.convert(value, source, target)?;
+                self.charge_values(std::slice::from_ref(&value))?;
                 self.frame.set_value(index, value);
             }
             (Shape::Row { relation_id: None, .. }, Value::Null) => {
@@ -229,6 +230,7 @@ impl Interpreter<'_> {
                 let sources =
                     if source.nominal_oid == Some(get_row_type_oid(id)) { &*columns } else { &[] };
                 let fields = self.convert_row(into_field_values(record), sources, &columns)?;
+                self.charge_values(&fields)?;
                 self.frame.set_row(index, &columns, Some(fields));
             }
             (Shape::Row { .. }, _) => {
@@ -238,6 +240,16 @@ impl Interpreter<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Precedes the assignment of `values` to a variable. The charge follows one assignment behind.
+    #[inline]
+    fn charge_values(&self, values: &[Value]) -> SqlResult<()> {
+        if !celldb_sql_types::Cost::of_row(values).is_high() {
+            return Ok(());
+        }
+        let byte_count = values.iter().map(Value::get_size).sum();
+        self.variable_memory.record_large_value(byte_count, &self.frame.values)
     }
 
     pub(super) fn assign_target(
@@ -260,6 +272,7 @@ impl Interpreter<'_> {
                 },
             )?;
         let value = self.convert(value, source, column.get_type())?;
+        self.charge_values(std::slice::from_ref(&value))?;
         self.frame.set_value(index, Value::Bool(false));
         self.frame.get_fields_mut(index)[field_index] = value;
         Ok(())
@@ -311,6 +324,7 @@ impl Interpreter<'_> {
         {
             let new_columns = if relation_id.is_none() { columns } else { &declared_columns };
             let fields = self.convert_row(row, columns, new_columns)?;
+            self.charge_values(&fields)?;
             self.frame.set_row(index, new_columns, Some(fields));
             return Ok(());
         }

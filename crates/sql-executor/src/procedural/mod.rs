@@ -154,6 +154,7 @@ impl<'a> Interpreter<'a> {
             bindings: None,
             is_volatile: true,
             frame: Frame::default(),
+            variable_memory: Default::default(),
             result_kind: ResultKind::Nothing,
             result_columns: Arc::default(),
             input_indexes: Vec::new(),

@@ -13,9 +13,11 @@ use super::activation::Activation;
 use super::compilation::{
     Compiled, MAX_PREPARED_COUNT, Prepared, is_data_statement, remove_position,
 };
+use super::enum_labels::list_label_renames;
 use super::frame::Frame;
 use crate::RowSink;
 use crate::environment::Environment;
+use crate::registers::RowSize;
 use crate::rows::RowBuffer;
 use crate::statement::SuspendedQuery;
 
@@ -186,14 +188,24 @@ impl Interpreter<'_> {
             ));
         };
         let mut frame = Frame::default();
+        // An argument or a statement may rename a label of an earlier argument.
+        let mut label_catalog = Arc::clone(self.get_catalog());
+        let mut update_labels = |frame: &mut Frame, catalog: &Arc<celldb_sql_catalog::Catalog>| {
+            frame.update_labels(&list_label_renames(&label_catalog, catalog));
+            label_catalog = Arc::clone(catalog);
+        };
+        let mut size = RowSize::default();
         for argument in arguments {
             let (value, descriptor) = self.evaluate(argument)?;
+            size.add_value(&value)?;
+            update_labels(&mut frame, self.get_catalog());
             frame.declare_value("", descriptor, value);
         }
         frame.numbered_count = arguments.len();
         let mut outcome = Outcome::default();
         for ParsedStatement { statement, .. } in parse_statements(&text).map_err(remove_position)? {
             self.refresh_catalog()?;
+            update_labels(&mut frame, self.get_catalog());
             outcome = if is_data_statement(&statement) {
                 self.run_with_procedure(
                     &self.compile_in_frame(&statement, &frame)?,

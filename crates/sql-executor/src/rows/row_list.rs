@@ -3,7 +3,7 @@
 use celldb_quota::WorkingMemory;
 use celldb_sql_types::{SqlResult, Value, drop_in_background, sql_error};
 
-use crate::registers::count_list_steps;
+use crate::registers::{RowSize, count_list_steps};
 
 /// About five million rows of a typical table.
 const MAX_BUFFERED_BYTES: usize = 1 << 30;
@@ -45,17 +45,17 @@ impl RowList {
             let row_capacity = if chunk_index == 0 { 4 } else { ROWS_PER_CHUNK };
             self.chunks.push(Vec::with_capacity(row_capacity * self.column_count));
         }
-        let mut byte_count = 0;
-        self.chunks[chunk_index].extend(row.into_iter().map(|value| match value {
-            &Value::Int(integer) => {
-                byte_count += size_of::<Value>();
+        let (chunk, mut size) = (&mut self.chunks[chunk_index], RowSize::default());
+        let old_length = chunk.len();
+        for value in row {
+            size.add_value(value).inspect_err(|_| chunk.truncate(old_length))?;
+            chunk.push(if let &Value::Int(integer) = value {
                 Value::Int(integer)
-            }
-            _ => {
-                byte_count += value.get_size();
+            } else {
                 value.copy()
-            }
-        }));
+            });
+        }
+        let RowSize(byte_count) = size;
         self.row_count += 1;
         count_list_steps(byte_count / size_of::<Value>())?;
         self.budget.charge_bytes(byte_count)

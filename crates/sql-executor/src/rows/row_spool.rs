@@ -6,6 +6,7 @@ use celldb_sql_types::{Cost, SqlResult, Value, read_spilled, run_with_cost, writ
 
 use super::spill_file::SpillFile;
 use super::{RowList, WorkSpace};
+use crate::registers::RowSize;
 
 /// The unit of reads and writes. Each partition and each run of a merge buffers one.
 pub(super) const MAX_BLOCK_BYTES: usize = 16 << 10;
@@ -84,8 +85,9 @@ impl RowSpool {
         self.row_count += 1;
         let Some(overflow) = &mut self.overflow else { return self.resident_rows.push(row) };
         overflow.tail_row_count += 1;
-        let tail = &mut overflow.tail;
+        let (tail, mut size) = (&mut overflow.tail, RowSize::default());
         for value in row {
+            size.add_value(value)?;
             run_with_cost(Cost::of_value(value), || write_spilled(value, tail));
         }
         if tail.len() >= MAX_BLOCK_BYTES.min(self.space.get_memory_limit()) {

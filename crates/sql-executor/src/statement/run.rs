@@ -14,7 +14,7 @@ use crate::compiler::Compiler;
 use crate::environment::Environment;
 use crate::execution::{Execution, SharedNodes, SharedState};
 use crate::operator::{BoxedNode, BoxedOperator, Profile};
-use crate::registers::{Register, RegisterFile, copy_register};
+use crate::registers::{Register, RegisterFile, copy_registers};
 use crate::write::{EventQueue, SharingTest, StatementRole};
 
 /// A smaller plan is shared through a cache, which bounds its memory.
@@ -131,7 +131,7 @@ fn is_set_config(scalar: &Scalar) -> bool {
 
 impl ResultRow {
     fn write_row(&self, registers: &mut [Value], sink: &mut dyn RowSink) -> SqlResult<()> {
-        self.copies.iter().for_each(|&(source, target)| copy_register(registers, source, target));
+        copy_registers(registers, self.copies.iter().copied())?;
         self.swaps.iter().for_each(|&(source, target)| registers.swap(source, target));
         sink.write_row(&registers[self.first_register..][..self.copies.len() + self.swaps.len()])?;
         self.swaps.iter().for_each(|&(source, target)| registers.swap(source, target));

@@ -293,3 +293,31 @@ fn an_old_view_keeps_calling_a_polymorphic_built_in_function() {
     set_format_version(&session, 2);
     assert_eq!(session.run_sql("TABLE due_invoices").unwrap(), ["1"]);
 }
+
+/// Earlier releases compared nested fields by their bytes, and their indexes have entries accordingly.
+#[test]
+fn keeps_the_record_comparisons_of_indexes() {
+    let mut session = TestSession::new(
+        "CREATE EXTENSION citext;
+         CREATE TYPE mailbox AS (email citext); CREATE TYPE contact AS (mailbox mailbox);
+         CREATE TABLE customer (id int PRIMARY KEY, first contact, last contact);
+         INSERT INTO customer VALUES (1, '(\"(Ann)\")', '(\"(ann)\")');
+         CREATE INDEX ON customer (id) WHERE first <> last",
+    );
+    session.plan_options.enable_sequential_scan = false;
+    assert!(session.query_rows("SELECT id FROM customer WHERE first <> last").is_empty());
+    let has_entry = session.run_with_host(|host, catalog| {
+        let table = catalog.get_tables().next().unwrap();
+        let schema = celldb_sql_executor::create_table_schema(table, catalog)?;
+        let mut rows = Vec::new();
+        let plan = host.get_plan_cache().prepare("TABLE customer", &[], catalog)?;
+        celldb_sql_executor::execute(&plan, &[], host, &mut rows)?;
+        let predicate = schema.indexes[0].predicate.as_ref().unwrap();
+        predicate.evaluate(&rows[0], &celldb_sql_executor::create_context(catalog, host))
+    });
+    assert_eq!(has_entry, Ok(celldb_sql_types::Value::Bool(true)));
+    let create_unique =
+        |predicate| format!("CREATE UNIQUE INDEX ON customer (id) WHERE {predicate}");
+    assert_failure(&mut session, &create_unique("first <> last"), SqlState::FEATURE_NOT_SUPPORTED);
+    session.query_rows(&create_unique("(first).mailbox <> (last).mailbox"));
+}

@@ -126,3 +126,26 @@ fn limits_the_size_of_built_values() {
         assert_eq!(repeat_assignment(declaration, assignment), "54000", "{assignment}");
     }
 }
+
+#[test]
+fn limits_the_copies_of_a_large_value_in_a_row() {
+    let mut session = TestSession::new("");
+    let (columns, source) = (["t"; 30].join(", "), "FROM repeat('x', 10000000) t");
+    let variables = String::from_iter((0..150).map(|index| format!("copy_{index} text := t; ")));
+    for statement in [
+        format!("SELECT {columns} {source}"),
+        format!(
+            "SELECT count(*) FROM (SELECT {columns} {source} UNION SELECT {columns} {source}) u"
+        ),
+        format!(
+            "SELECT count(*) FROM (SELECT {columns} {source} EXCEPT SELECT {columns} {source}) u"
+        ),
+        format!(
+            "WITH copies AS MATERIALIZED (SELECT {columns} {source}) SELECT count(*) FROM copies"
+        ),
+        format!("DO $$ DECLARE t text := repeat('x', 10000000); {variables} BEGIN END $$"),
+    ] {
+        let error = session.run_sql(&statement).map(drop).expect_err(&statement);
+        assert_eq!(error.state, SqlState::PROGRAM_LIMIT_EXCEEDED, "{statement}");
+    }
+}
