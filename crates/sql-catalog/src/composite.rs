@@ -63,10 +63,14 @@ impl Catalog {
     /// Returns whether the stored values of `descriptor` are known to have its order. A stored record
     /// has its strings and enum labels in byte order.
     pub fn has_stored_order(&self, descriptor: TypeDescriptor) -> bool {
+        self.has_stored_equality(descriptor) && !self.has_enum_field(descriptor, &|_| true)
+    }
+
+    /// Returns whether the stored values of `descriptor` are known to be equal if its values are.
+    pub fn has_stored_equality(&self, descriptor: TypeDescriptor) -> bool {
         let get_element_type = |data_type: Type| data_type.get_element_type().unwrap_or(data_type);
-        let has_byte_order = |&(data_type, nested_index): &(Type, Option<usize>)| {
+        let has_byte_equality = |&(data_type, nested_index): &(Type, Option<usize>)| {
             match get_element_type(data_type) {
-                Type::Enum(_) => false,
                 Type::Record => nested_index.is_some(),
                 element_type => !element_type.has_comparison_key(),
             }
@@ -74,7 +78,7 @@ impl Catalog {
         get_element_type(descriptor.data_type) != Type::Record
             || self
                 .find_field_types(descriptor)
-                .is_some_and(|types| types.0.iter().flatten().all(has_byte_order))
+                .is_some_and(|types| types.0.iter().flatten().all(has_byte_equality))
     }
 
     /// Returns whether a value of `descriptor` has a field, at any depth, of an enum or of an array of

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use celldb_sql_catalog::{Bindings, BoundCall, ColumnId, Enum, Object, Oid};
+use celldb_sql_binder::schema_support::bind_table_expression;
+use celldb_sql_catalog::{Bindings, BoundCall, ColumnId, Enum, IndexKeyValue, Object, Oid};
 use celldb_sql_parser::ast::{AlterAction, EnumNeighbor, QualifiedName};
 use celldb_sql_parser::lexer::{Lexer, TokenKind};
 use celldb_sql_types::{EnumType, LabelPosition, SqlError, SqlResult, SqlState, Type, count_steps};
@@ -84,6 +85,19 @@ impl SchemaEditor<'_> {
             return Err(SqlError::unsupported(
                 "renaming a label of an enum that a column of a composite type stores",
             ));
+        }
+        for table in self.catalog.get_tables() {
+            for key in table.indexes.iter().flat_map(|index| &index.keys) {
+                if let IndexKeyValue::Expression(stored) = &key.value
+                    && has_enum_field(
+                        bind_table_expression(stored, table, &self.catalog)?.get_type(),
+                    )
+                {
+                    return Err(SqlError::unsupported(
+                        "renaming a label of an enum that an index on a composite type stores",
+                    ));
+                }
+            }
         }
         let has_enum_column = |id| {
             self.catalog.get_row_columns(id).iter().any(|column| {

@@ -136,7 +136,7 @@ impl SchemaEditor<'_> {
             let bound =
                 Binder::new(&self.catalog, Parameters::default()).bind_index(table, index)?;
             if bound.has_untyped_comparison()
-                || !bound.keys.iter().all(|key| self.catalog.has_stored_order(key.get_type()))
+                || !bound.keys.iter().all(|key| self.catalog.has_stored_equality(key.get_type()))
             {
                 return Err(SqlError::unsupported("a constraint on records with these fields")
                     .with_hint("Use the fields instead."));

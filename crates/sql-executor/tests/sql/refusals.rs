@@ -147,7 +147,7 @@ fn refuses_to_rename_a_label_that_a_record_or_a_running_statement_holds() {
     ));
     for (statement, expected) in [
         ("CREATE VIEW initial AS SELECT '(open)'::state", "0A000"),
-        ("CREATE UNIQUE INDEX ON item ((ROW(status)::state))", "0A000"),
+        ("CREATE INDEX ON item ((ROW(status)::state))", "0A000"),
         ("INSERT INTO item VALUES ('open'), ('open')", "55006"),
         ("INSERT INTO item SELECT 'open' WHERE rename_label() = 1", "55006"),
     ] {
