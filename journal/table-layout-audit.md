@@ -11,7 +11,7 @@
 | `Partition` | The table itself is the leaf of two added parents. This admits any unique key |
 | `Wide` | 130 null columns come first, and each `INSERT` gets a column list |
 
-The conformance files and the recorded constraints and triggers run in all four, with 240 to 290 tables each, in about 10 s together. The scripted interleavings and the random concurrent transactions run partitioned too.
+The conformance files and the recorded constraints and triggers run in all four, with 240 to 290 tables each, in about 10 s together. The scripted interleavings and the random concurrent transactions run partitioned too, and the latter also wide.
 
 **Tables that cannot have a layout.** A list of them by hand would have had hundreds of entries, and would have gone stale. Instead, a statement that meets a restriction, such as a unique key without the partition key, excludes its tables, and the file runs again. Other differences need a line with a reason in `layout_exceptions.txt`. A minimum number of tables keeps the test from becoming empty.
 

@@ -241,8 +241,9 @@ ALTER TABLE other_guesses ADD FOREIGN KEY (number) REFERENCES orders NOT VALID;
 CREATE VIEW own_secrets AS SELECT * FROM secrets;
 CREATE VIEW nested_secrets AS SELECT * FROM owner_secrets;
 CREATE VIEW typed_secrets AS SELECT (NULL::secrets).number, 'secrets'::regclass AS name;
+CREATE VIEW own_amounts AS SELECT * FROM due_amounts;
 BEGIN;
-LOCK TABLE owner_secrets, nested_secrets, typed_secrets;
+LOCK TABLE owner_secrets, nested_secrets, typed_secrets, own_amounts;
 -- error: 42501
 LOCK TABLE own_secrets;
 ROLLBACK;

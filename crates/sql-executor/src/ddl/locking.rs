@@ -130,7 +130,11 @@ pub(crate) fn list_explicit_locks(
         };
         // A function in `FROM` has a range too, but no dependency on the relation of its row type.
         let Bindings { ranges, dependencies, .. } = &*view.query.bindings;
-        let used_ids = ranges.values().map(|range| range.relation_id);
+        // As in PostgreSQL, the lock does not extend to a materialized view.
+        let is_materialized =
+            |id| catalog.get_table(id).is_ok_and(|table| table.materialization.is_some());
+        let used_ids =
+            ranges.values().map(|range| range.relation_id).filter(|&id| !is_materialized(id));
         for id in used_ids.filter(|&id| is_lockable(id) && dependencies.contains(&Item::Object(id)))
         {
             if !catalog.has_privilege(role_id, id, select_lock_privileges(lock.mode)) {

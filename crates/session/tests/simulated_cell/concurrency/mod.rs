@@ -181,6 +181,13 @@ fn passes_seeds_with_partitioned_tables() {
 }
 
 #[test]
+fn passes_seeds_with_wide_tables() {
+    set_table_layout(TableLayout::Wide, &[]);
+    check_seeds(360..375, Workload::Basic, &[]);
+    check_seeds(375..390, Workload::Increments, &[]);
+}
+
+#[test]
 fn reports_a_reversed_commit_order() {
     let mut history = run_seed(0, Workload::Basic);
     assert_eq!(checker::check_history(&history), Ok(()));
