@@ -29,6 +29,19 @@ None was built, so there are no timings.
 | A catalog read conflicts with all DDL | A migration tool that looks for its own table, takes an advisory lock and then reads that table would fail whenever it had waited for another run. Such tools do not retry |
 | Restart a statement at any DDL | Temporary tables of other sessions would restart long blocks without end |
 
+## What the random test found
+
+`passes_seeds_with_catalog_reads_cursors_and_policy_changes` failed 5 of its 60 seeds on the first version, which had passed the targeted tests for cursors and read-only transactions.
+
+| Seeds | Cause |
+|---|---|
+| 2 | A restart forgot the catalog of an open cursor, so an exchange of two names was no conflict |
+| 1 | A read-only transaction whose temporary table had moved to the draft took its catalog from that draft, which lies on the newest commit |
+| 1 | A reader got 40001 at its commit. Validation had left the versions of an unchanged table's reads behind the snapshot, and later examined those commits again without the history |
+| 1 | The checker demanded one state of a writer that had failed |
+
+Seeds 60 to 779 then passed. Reading the binder gave three more ways to change a query's meaning without changing what it has used: a new column under `*`, a table in an earlier schema of the search path, and a new overload. All three now conflict. The path is the session's at the time of validation, so a function's own `search_path` is not covered, and neither is a new function that hides a built-in one.
+
 ## Consequences
 
 - After `BEGIN; SELECT 1`, a table that another session creates would have been missing, where it used to be found. A statement that fails to bind therefore tries to advance, with validation, and is compiled again.

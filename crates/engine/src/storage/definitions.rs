@@ -3,11 +3,14 @@
 #![deny(clippy::wildcard_enum_match_arm)]
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use celldb_sql_binder::SessionHost;
 use celldb_sql_binder::system_catalog::RecordedQuery;
-use celldb_sql_catalog::{Catalog, Column, Object, Oid, Role, parse_temporary_schema};
-use celldb_sql_parser::ast::SecurityOption;
+use celldb_sql_catalog::{
+    Catalog, Column, Object, Oid, Role, get_row_type_oid, parse_temporary_schema,
+};
+use celldb_sql_parser::ast::{QualifiedName, SecurityOption};
 use celldb_transaction::{CatalogRead, ColumnSchema, UsedCode, UsedDefinitions};
 
 /// Returns whether the same statements would read the same columns under the same policies, run the
@@ -30,6 +33,7 @@ pub(crate) fn has_equal_definitions(
             && !used.probed_table_ids.iter().any(|&id| has_new_constraint(catalogs, id))
             && used.tables.iter().all(|(id, columns)| has_equal_names(catalogs, *id, columns))
             && used.object_ids.iter().all(|&id| has_equal_names(catalogs, id, &[]))
+            && !has_shadowed_relation(catalogs, used, host)
             && has_equal_partitions(catalogs, used)
             && used.catalog_reads.as_ref().is_some_and(|reads| reads.iter().all(has_equal_results)))
 }
@@ -84,9 +88,13 @@ impl Comparison<'_> {
         let is_altered = old.is_some() && (new.is_some() || is_used);
         match object {
             Object::View(_) => old.is_some() && self.used.code >= UsedCode::Views,
-            Object::Function(_) => {
-                old.is_some() && (is_used || self.used.code >= UsedCode::ViewsAndFunctions)
+            Object::Function(_) if old.is_some() => {
+                is_used || self.used.code >= UsedCode::ViewsAndFunctions
             }
+            // A call may resolve to a new function with the same name.
+            Object::Function(new) => (self.used_ids.iter())
+                .filter_map(|&id| self.catalogs[0].get_object(id)?.as_function())
+                .any(|function| function.name == new.name),
             // A new label changes no value.
             Object::Enum(old) if let Some(Object::Enum(new)) = new => {
                 let labels = new.definition.get_labels();
@@ -122,6 +130,11 @@ impl Comparison<'_> {
                 probed_tables
                     .flat_map(|table| self.catalogs[0].list_ancestors(table))
                     .any(|table| table.id == trigger.table_id)
+            }
+            // `*` and a whole row stand for all columns, including a new one.
+            Object::Table(old) if self.used_ids.contains(&get_row_type_oid(old.id)) => {
+                let new = new.and_then(Object::as_table);
+                new.is_none_or(|new| !has_equal_columns(&old.columns, &new.columns))
             }
             // The names, columns and partitions of the used relations are compared separately.
             Object::Table(_) | Object::Sequence(_) | Object::Schema(_) => false,
@@ -163,6 +176,31 @@ fn has_equal_names(catalogs: [&Catalog; 2], relation_id: Oid, columns: &[ColumnS
     });
     // The transaction itself has created a table that the old catalog lacks.
     old.is_none() || old == new
+}
+
+fn has_equal_columns(old: &[Column], new: &[Column]) -> bool {
+    let [old, new] = [old, new]
+        .map(|columns| columns.iter().map(|column| (column.id, &column.name, column.data_type)));
+    old.eq(new)
+}
+
+/// Returns whether the name of a used relation now finds another one, in an earlier schema of the
+/// session's search path.
+fn has_shadowed_relation(
+    catalogs: [&Catalog; 2],
+    used: &UsedDefinitions,
+    host: &dyn SessionHost,
+) -> bool {
+    let path = host.get_search_path();
+    let [old, new] = catalogs.map(|catalog| Arc::new(catalog.clone()).with_search_path(&path));
+    let relations = used.object_ids.iter().filter_map(|&id| old.find_relation_by_id(id));
+    relations.map(|relation| (relation.get_id(), QualifiedName::new(relation.get_name()))).any(
+        |(id, name)| {
+            let [old_id, new_id] =
+                [&old, &new].map(|catalog| Some(catalog.find_relation(&name)?.get_id()));
+            old_id == Some(id) && new_id.is_some_and(|new_id| new_id != id)
+        },
+    )
 }
 
 fn has_new_constraint(catalogs: [&Catalog; 2], table_id: Oid) -> bool {

@@ -128,6 +128,8 @@ pub struct Binder<'a> {
 pub struct Findings {
     pub usage: Usage,
     pub tables: TableUse,
+    /// The row types of the relations whose columns it uses through `*` or as a whole row.
+    pub row_type_oids: BTreeSet<Oid>,
     pub locks_rows: bool,
     /// The error of the first privilege that the statement lacks. Each execution must raise it.
     pub denial: Option<SqlError>,

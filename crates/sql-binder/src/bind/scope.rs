@@ -488,6 +488,7 @@ impl Binder<'_> {
 
     pub(super) fn create_whole_row(&mut self, range: Range) -> SqlResult<Expr> {
         let range = self.expose_row_fields(range)?;
+        self.findings.row_type_oids.extend(range.row_type_oid);
         range.columns.iter().try_for_each(|column| {
             row_identifier::check_not_row_identifier(column.expr.data_type)
         })?;
@@ -558,6 +559,8 @@ impl Binder<'_> {
             None => scope.get_columns().cloned().collect(),
         };
         columns.iter().try_for_each(|column| self.record_column_use(column))?;
+        let relation_ids = columns.iter().filter_map(|column| Some(column.origin?.0));
+        self.findings.row_type_oids.extend(relation_ids.map(get_row_type_oid));
         self.count_nodes(columns.len())?;
         self.record_name_use(position, |binder| {
             NameUse::Star(columns.iter().map(|column| binder.qualify_column(column)).collect())

@@ -55,7 +55,7 @@ pub(crate) struct DataStatement {
     hides_rows: bool,
     /// The catalog objects that the statement names.
     named_ids: Vec<u32>,
-    /// Those and the tables of `table_locks`.
+    /// Those, the tables of `table_locks`, and the row types that it uses as a whole.
     used_ids: Vec<u32>,
     /// The hash of the last newer catalog that has revoked nothing from this statement.
     approved_hash: Mutex<Option<u128>>,
@@ -97,6 +97,7 @@ impl DataStatement {
         let partitioned_tables = tables.clone().filter(|table| table.is_partitioned());
         let calls = &findings.eager_calls;
         let mut used_ids = findings.usage.object_ids.clone();
+        used_ids.extend(&findings.row_type_oids);
         used_ids.extend(tree.table_locks.iter().map(|lock| lock.table_id));
         Ok(Self {
             partition_samples: partitioned_tables

@@ -106,6 +106,27 @@ fn a_writer_conflicts_only_with_ddl_that_changes_its_catalog_query() {
 }
 
 #[test]
+fn a_writer_conflicts_with_ddl_that_binds_its_query_differently() {
+    let setup = "CREATE SCHEMA early; CREATE SCHEMA other;
+        CREATE FUNCTION get_fee(amount numeric) RETURNS int LANGUAGE sql AS 'SELECT 1'";
+    const ADD_COLUMN: &str = "ALTER TABLE savings ADD note text DEFAULT 'new'";
+    const OVERLOAD: &str = "CREATE FUNCTION get_fee(amount int) RETURNS int RETURN 2";
+    for (query, definition, expected) in [
+        ("SELECT * FROM savings", ADD_COLUMN, "40001"),
+        ("SELECT to_jsonb(savings) FROM savings", ADD_COLUMN, "40001"),
+        ("SELECT balance FROM savings", ADD_COLUMN, "COMMIT"),
+        ("SELECT * FROM savings", "CREATE INDEX ON savings (balance)", "COMMIT"),
+        ("SELECT balance FROM savings", "CREATE TABLE early.savings (balance int)", "40001"),
+        ("SELECT balance FROM savings", "CREATE TABLE other.savings (balance int)", "COMMIT"),
+        ("SELECT get_fee(1)", OVERLOAD, "40001"),
+        ("SELECT get_fee(1)", "CREATE FUNCTION get_rate() RETURNS int RETURN 2", "COMMIT"),
+    ] {
+        let begin = format!("SET search_path = early, public; BEGIN; {query}");
+        check_steps(setup, &[&begin, definition, WRITE_AND_COMMIT], expected);
+    }
+}
+
+#[test]
 fn a_missing_table_moves_the_snapshot_or_counts_as_read() {
     const CREATE: &str = "CREATE TABLE reserves AS SELECT 5 AS balance";
     check_steps("", &["BEGIN; TABLE savings", CREATE, "TABLE reserves"], "(5)");
