@@ -168,10 +168,16 @@ impl Transaction {
         {
             return true;
         }
-        // An open command may still read the old snapshot, and a reader must not fail for that.
-        let keeps_cursor_snapshot = self.statement.has_earlier_command.get()
-            && !(self.is_writer.get() || self.statement.has_taken_lock.get());
-        self.records_reads() && may_advance.get() && !keeps_cursor_snapshot
+        self.records_reads() && may_advance.get()
+    }
+
+    /// Returns whether a reader's open cursor may yet read a row that has changed since `committed`.
+    /// A reader must not fail for that, so it then keeps its snapshot.
+    fn may_outdate_cursor(&self, committed: &CommittedState) -> SqlResult<bool> {
+        Ok(self.records_reads()
+            && self.statement.has_earlier_command.get()
+            && !(self.is_writer.get() || self.statement.has_taken_lock.get())
+            && self.has_changed_used_table(&*committed.snapshot)?)
     }
 
     /// Moves the snapshot to the newest commit, if the isolation level permits it.
@@ -186,6 +192,9 @@ impl Transaction {
         let head = self.open_head()?;
         if self.has_unrecorded_snapshot() && self.has_outdated_catalog() {
             return self.restart_on_newer_snapshot();
+        }
+        if self.may_outdate_cursor(&old)? {
+            return Ok(());
         }
         if !self.validate_reads(head.get_version(), Some(&head), context)? {
             // An open cursor may yet stop before the changed row.

@@ -103,6 +103,25 @@ impl Transaction {
         }
     }
 
+    /// Returns whether a commit after `state` has DDL, or may have changed a table that a statement
+    /// so far can read.
+    pub(super) fn has_changed_used_table(&self, state: &dyn Snapshot) -> SqlResult<bool> {
+        if self.definition_use.code.get() == UsedCode::ViewsAndFunctions
+            || self.has_definition_after(state)
+        {
+            return Ok(true);
+        }
+        let object_ids = self.definition_use.object_ids.borrow().clone();
+        for id in object_ids {
+            let is_changed =
+                |&table_id: &u32| self.get_table_versions(table_id).any_row > state.get_version();
+            if self.storage.list_partition_tree(state, id)?.iter().any(is_changed) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     pub(super) fn has_definition_after(&self, state: &dyn Snapshot) -> bool {
         self.manager.history.borrow().definition_version > state.get_version()
     }

@@ -149,6 +149,13 @@ fn a_cursor_keeps_its_tables_and_the_snapshot_of_a_reader() {
 }
 
 #[test]
+fn a_cursor_over_an_unchanged_table_lets_a_lock_advance_the_snapshot() {
+    let begin = "BEGIN; DECLARE rows CURSOR FOR TABLE audit; SELECT pg_advisory_xact_lock(1)";
+    let finish = "TABLE savings; UPDATE savings SET balance = 29; FETCH rows; COMMIT";
+    check_steps("", &[begin, TRANSFER, finish], "(30)");
+}
+
+#[test]
 fn an_open_cursor_does_not_postpone_the_validation_of_other_reads() {
     let begin = format!(
         "BEGIN; DECLARE rows CURSOR FOR TABLE audit; SELECT balance FROM accounts; {WRITE}"
