@@ -99,9 +99,35 @@ def check_import_refuses_hidden_rows(servers: Servers) -> None:
     servers.run_psql(servers.postgres_url, f"DROP ROLE {role}")
 
 
+def check_settings_select_the_same_roles(servers: Servers) -> None:
+    role = f"role_{uuid.uuid4().hex}"
+    script = f"""CREATE USER {role}; CREATE TABLE orders (id int); GRANT SELECT ON orders TO {role};
+        ALTER ROLE {role} SET role = :"USER";
+        CREATE FUNCTION "get%user"(int) RETURNS name SET role = :"USER" RETURN current_user;
+        ALTER ROLE :"USER" IN DATABASE :"DBNAME" SET role = :"USER";"""
+    inspection = """SELECT "get%user"(1) = session_user,
+        count(*) FILTER (WHERE setconfig = ARRAY['role=' || session_user]) >= 2, count(*) > 0
+        FROM pg_db_role_setting
+        WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))"""
+    with create_migration(servers, script, "LOCALE 'C'") as migration:
+        expected = migration.run_on_source(inspection)
+        url, _ = migration.capture_import("--accept", "privileges,role_name,role_settings")
+        assert servers.run_psql(url, inspection) == expected
+        export = migration.run_db_command("export", migration.name)
+        for create_database in (servers.create_postgres_database, servers.create_celldb_database):
+            with create_database() as copy_url:
+                servers.run_psql(copy_url, export)
+                assert servers.run_psql(copy_url, inspection) == expected
+    servers.run_psql(servers.postgres_url, f"DROP ROLE {role}")
+
+
 def main() -> int:
     servers = Servers(**vars(create_argument_parser(__doc__).parse_args()))
-    checks = (check_copies_keep_privileges, check_import_refuses_hidden_rows)
+    checks = (
+        check_copies_keep_privileges,
+        check_import_refuses_hidden_rows,
+        check_settings_select_the_same_roles,
+    )
     return run_checks({check.__name__: partial(check, servers) for check in checks})
 
 

@@ -33,12 +33,20 @@ impl AccessStatement {
             "database" => {
                 format!("EXECUTE pg_catalog.format({statement}, pg_catalog.current_database());")
             }
+            "role_selection" => format!(
+                "EXECUTE pg_catalog.format({statement}, session_user, pg_catalog.current_database());"
+            ),
             // In PostgreSQL, the user who loads a dump may have privileges beyond its database.
             "owner_membership" => format!(
                 "IF {IS_CELLDB} THEN EXECUTE pg_catalog.format({statement}, session_user); \
                  ELSE RAISE WARNING 'the role % was a member of the database''s owner', {subject}; END IF;"
             ),
-            "role" if may_reuse_role || has_reader => format!(
+            // In celldb, the owner and the read-only user must not take the place of another role.
+            "role" if may_reuse_role && !has_reader => format!(
+                "IF NOT EXISTS (SELECT FROM pg_catalog.pg_roles WHERE rolname = {subject} \
+                 AND (oid >= 16384 OR NOT {IS_CELLDB})) THEN EXECUTE {statement}; END IF;"
+            ),
+            "role" if has_reader => format!(
                 "IF NOT EXISTS (SELECT FROM pg_catalog.pg_roles WHERE rolname = {subject}) \
                  THEN EXECUTE {statement}; END IF;"
             ),

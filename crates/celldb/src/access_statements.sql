@@ -84,6 +84,23 @@ memberships AS (
         AND (granted.rolname !~ '^pg_' OR granted.rolname IN ('pg_monitor', 'pg_read_all_data',
             'pg_read_all_settings', 'pg_read_all_stats', 'pg_signal_backend', 'pg_write_all_data'))
 ),
+-- The stored settings that name a role: those of a role or the database (`setrole`), or of a routine.
+role_selections AS (
+    SELECT setrole, routine_id, key, value, roles.oid AS role_id, name,
+        name <> quote_ident(rolname) AS is_renamed
+    FROM (
+        SELECT DISTINCT ON (1, 2, 3) setrole, routine_id, split_part(assignment, '=', 1) AS key,
+            substr(assignment, strpos(assignment, '=') + 1) AS value
+        FROM (
+            SELECT setrole, NULL::oid AS routine_id, setdatabase, unnest(setconfig) AS assignment
+            FROM pg_db_role_setting WHERE setdatabase = 0 OR setdatabase IN (SELECT oid FROM database)
+            UNION ALL SELECT NULL, oid, 0::oid, unnest(proconfig) FROM pg_proc
+            WHERE oid IN (SELECT oid FROM objects WHERE kind = 'ROUTINE')
+        ) AS assignments
+        ORDER BY 1, 2, 3, setdatabase DESC
+    ) AS settings LEFT JOIN roles ON rolname::text = value
+    WHERE key IN ('role', 'session_authorization')
+),
 -- The roles of a PostgreSQL server are copied if this database names them or a related role.
 copied_roles AS (
     WITH RECURSIVE related (oid) AS (
@@ -92,6 +109,8 @@ copied_roles AS (
             UNION SELECT grantee FROM grant_changes
             UNION SELECT unnest(polroles) FROM pg_policy
             UNION SELECT defaclrole FROM pg_default_acl
+            UNION SELECT role_id FROM role_selections WHERE routine_id IS NOT NULL OR setrole = 0
+                OR setrole IN (SELECT oid FROM roles WHERE rolname = session_user)
             UNION SELECT oid FROM roles WHERE version() ~ 'celldb'
                 AND (oid >= 16384 OR rolbypassrls OR oid IN (SELECT setrole FROM pg_db_role_setting))
         ) AS named
@@ -117,6 +136,17 @@ statements (position, kind, subject, statement) AS (
         WHERE setdatabase = 0 OR setdatabase IN (SELECT oid FROM database)
         ORDER BY 1, 2, setdatabase DESC
     ) AS settings
+    WHERE key NOT IN ('role', 'session_authorization')
+    -- These have `%1$I` in place of the session's user, and `%2$I` in place of the database.
+    UNION ALL SELECT 3, 'role_selection', '', format('ALTER %s SET %s = %s',
+        CASE WHEN routine_id IS NOT NULL THEN 'ROUTINE ' || replace(routine_id::regprocedure::text, '%', '%%')
+            WHEN setrole = 0 THEN 'DATABASE %2$I'
+            ELSE format('ROLE %s IN DATABASE %%2$I', coalesce(replace(r.name, '%', '%%'), '%1$I')) END,
+        key, CASE WHEN s.name = 'CURRENT_USER' THEN '%1$I'
+            ELSE replace(coalesce(s.name, quote_literal(value)), '%', '%%') END)
+    FROM role_selections s LEFT JOIN copied_roles r ON r.oid = setrole
+    WHERE routine_id IS NOT NULL AND is_renamed OR setrole = 0 OR r.oid IS NOT NULL
+        OR setrole IN (SELECT oid FROM roles WHERE rolname = session_user)
     UNION ALL SELECT 3, 'membership', '', format('GRANT %s TO %s%s', granted.name, receiver.name,
         CASE WHEN bool_or(admin_option) THEN ' WITH ADMIN OPTION' END)
     FROM memberships JOIN roles granted ON granted.oid = roleid

@@ -55,6 +55,8 @@ async fn read_values(client: &Client, role_name: &str) -> anyhow::Result<Values>
     }
     // Earlier releases stored these, but they have never had an effect.
     values.retain(|name, _| !name.starts_with("plpgsql."));
+    // The access statements have these, with the role's name in the copy.
+    values.retain(|name, _| !["role", "session_authorization"].contains(&name.as_str()));
     Ok(values)
 }
 

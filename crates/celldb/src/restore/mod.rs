@@ -1,6 +1,7 @@
 //! `celldb db restore`: a new database from an archive.
 
 mod api_tokens;
+mod role_settings;
 mod user_schema;
 
 use std::fmt;
@@ -19,6 +20,7 @@ use celldb_protocol::Lsn;
 use celldb_protocol::map_service::MapChangeError;
 
 use self::api_tokens::delete_revoked_tokens;
+use self::role_settings::rename_selected_roles;
 use self::user_schema::replace_user_alias;
 use crate::api::API_DATABASE;
 use crate::progress::ProgressReporter;
@@ -116,6 +118,8 @@ pub async fn restore_database(
             import_image(config, &convert_location(&staged.location), &image, progress).await?;
             let replacement = replace_user_alias(config, &staged.url, &source, &name);
             replacement.await.context("cannot adapt the search paths to the new name")?;
+            let renaming = rename_selected_roles(config, &staged.url, &source, &name);
+            renaming.await.context("cannot adapt the settings that name roles to the new name")?;
             if name == API_DATABASE {
                 delete_revoked_tokens(config, request, &staged.url).await?;
             }

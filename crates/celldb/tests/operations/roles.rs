@@ -120,6 +120,34 @@ async fn copy_of_database_has_no_passwords() {
 }
 
 #[tokio::test]
+async fn settings_of_copy_select_the_same_roles() {
+    let region = TestRegion::start_with(1, enable_archive).await;
+    let (owner, _) = create_shop(&region).await;
+    let definitions = "CREATE ROLE reports; GRANT shop, reports TO clerk;
+        ALTER ROLE clerk SET role = shop; ALTER DATABASE shop SET role = shop_readonly;
+        CREATE FUNCTION report(int) RETURNS name SET role = reports RETURN current_user;
+        CREATE FUNCTION run() RETURNS name SET role = shop RETURN current_user";
+    run_sql(&owner, definitions).await.unwrap();
+    let query = "SELECT oid FROM pg_roles, unnest(ARRAY[current_user, report(1), run()])
+        WITH ORDINALITY AS users (name, position) WHERE rolname = name ORDER BY position";
+    let read_role_ids = async |url: &str| {
+        let (owner, mut ids) = (connect(url).await.unwrap(), Vec::<u32>::new());
+        run_sql(&owner, "SET ROLE NONE; ALTER ROLE clerk PASSWORD 'secret'").await.unwrap();
+        for url in [url, &replace_credentials(url, "clerk:secret")] {
+            let rows = connect(url).await.unwrap().query(query, &[]).await.unwrap();
+            ids.extend(rows.iter().map(|row| row.get::<_, u32>(0)));
+        }
+        ids
+    };
+    let expected = read_role_ids(region.run("db url shop").await.unwrap().trim_end()).await;
+    assert_eq!(expected.len(), 6);
+    for names in ["shop reports", "reports copy"] {
+        let url = region.run(&format!("db restore {names}")).await.unwrap();
+        assert_eq!(read_role_ids(url.trim_end()).await, expected, "{names}");
+    }
+}
+
+#[tokio::test]
 async fn password_works_after_rotation_and_move() {
     let region = TestRegion::start(2).await;
     let (_, url) = create_shop(&region).await;
