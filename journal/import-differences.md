@@ -20,3 +20,5 @@
 **Tests.** `check_versions.py` and `check_import.py` in `tests/migration`.
 
 **Constants that are refused at run time.** A function with a look-ahead in a regular expression compiled, so the import exited with 0. A list of the refusing arguments would repeat what each function checks. The binder instead tries each call with its constants and two samples for the other arguments. One sample alone would blame `to_number(s, '999D99')` for its input, and without a control call `encode('a', s)` would be blamed for the sample. A refusal that depends on a row is still not found.
+
+**Rows and dynamic text.** An import still exited with 0 for a view over stored patterns, and for `EXECUTE` of an unsupported statement. It now prepares each constant statement, probes the function names in other strings, and reads each view of the copy for up to 2 s. Comparing each view's rows with the source's was rejected: the clock and an unordered `LIMIT` would give false differences, and the source would run other roles' functions as the URL's role. A function that fails only for some rows is still not found, because its arguments are unknown.

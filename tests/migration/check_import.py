@@ -34,6 +34,8 @@ TRIGGER = """CREATE TABLE notes (body text);
         RETURN NEW;
     END $$;
     CREATE TRIGGER fill BEFORE INSERT ON notes FOR EACH ROW EXECUTE FUNCTION fill()"""
+DYNAMIC = """CREATE PROCEDURE p() LANGUAGE plpgsql AS $$ BEGIN
+    RAISE NOTICE 'no to_tsvector(text)'; EXECUTE {}; END $$"""
 
 # Like `CASES`, for a source in PostgreSQL.
 SAME_ANSWERS = {
@@ -46,6 +48,11 @@ SAME_ANSWERS = {
         ["SELECT target::text FROM t"],
     ),
     "supported_body": (TRIGGER.format("lower"), ["INSERT INTO notes VALUES ('A') RETURNING body"]),
+    "dynamic_statements": (
+        "CREATE TABLE area (a int);"
+        + DYNAMIC.format("'INSERT INTO area(a) VALUES($1)' USING 1; EXECUTE 'SELECT count(*), ' || 'now()'"),
+        ["CALL p()", "TABLE area"],
+    ),
     "closer_overload": (
         "CREATE FUNCTION concat(text, text) RETURNS text RETURN 'own'",
         ["SELECT concat('a'::text, 'b'::text), concat('a', 'b'), concat(1, 2), concat('a')"],
@@ -65,6 +72,12 @@ DIFFERENCES = [
     (TRIGGER.format("missing_function"), "function_bodies"),
     ("CREATE FUNCTION f(code text) RETURNS bool RETURN code ~ 'a(?=b)'", "function_bodies"),
     ("CREATE TABLE t (code text CHECK (code ~ 'a(?=b)'))", "refused_calls"),
+    (
+        "CREATE TABLE rules AS SELECT 'a(?=b)' AS pattern; CREATE VIEW v AS SELECT 'ab' ~ pattern FROM rules",
+        "refused_calls",
+    ),
+    (DYNAMIC.format("'SELECT 1; CREATE RULE r AS ON DELETE TO t DO NOTHING'"), "function_bodies"),
+    (DYNAMIC.format("format('SELECT to_tsvector(%L)', 'a')"), "function_bodies"),
     ("CREATE TABLE information_schema.rates AS SELECT 1 AS rate", "system_schema_objects"),
     ("CREATE FUNCTION pg_catalog.get_rate() RETURNS int RETURN 1", "system_schema_objects"),
     ('ALTER DATABASE :"DBNAME" SET client_encoding = latin1', "omitted_settings"),

@@ -20,6 +20,7 @@ OWN_VERSION = 15
 
 # Scripts, the first version in which each causes a difference, and its name.
 DIFFERENCES = [
+    ("CREATE TABLE t AS SELECT '1_000' AS a; CREATE VIEW v AS SELECT a::int FROM t", 16, "stored_values"),
     ("CREATE VIEW v AS SELECT id::numeric ^ -18 AS unit FROM payments", 16, "numeric_power"),
     ("SELECT lo_from_bytea(0, 'a')", 17, "large_objects"),
     ("CREATE TABLE t (id int REFERENCES payments ON DELETE RESTRICT)", 18, "restrict_state"),

@@ -4,6 +4,7 @@
 
 mod data;
 mod differences;
+mod dynamic_sql;
 mod live;
 mod objects;
 mod schema;
@@ -190,6 +191,7 @@ async fn copy_database(
     let digests = snapshot.copy_tables(source, target).await?;
     snapshot.copy_sequences(source, target).await?;
     after_data.run_statements(target, obstacles).await?;
+    obstacles.check_differences(&objects::check_views(source, target, &load_settings).await?)?;
     snapshot.verify_tables(target, &digests).await?;
     data::continue_transaction_ids(source, target).await.map(drop)
 }

@@ -4,8 +4,10 @@ use serde::Deserialize;
 use tokio_postgres::Client;
 
 use super::differences::{Difference, Obstacles, describe_list};
+use super::dynamic_sql::find_refusal;
 use super::schema::Script;
 use super::source::Source;
+use super::versions::{OWN_VERSION, read_major_version};
 use crate::definition_text::has_any_word;
 
 const OMITTED_OBJECTS: &str = include_str!("omitted_objects.sql");
@@ -30,8 +32,15 @@ const NOTES: [(&str, &str); 4] = [
     ("included_columns", "these unique indexes will not store their INCLUDE columns"),
 ];
 
-const FUNCTIONS: &str = "SELECT oid, oid::regprocedure::text FROM pg_proc WHERE pronamespace IN
+const FUNCTIONS: &str =
+    "SELECT oid, oid::regprocedure::text, prosrc FROM pg_proc WHERE pronamespace IN
     (SELECT oid FROM pg_namespace WHERE nspname !~ '^(pg_|information_schema$)') ORDER BY 2";
+
+const VIEWS: &str =
+    "SELECT pg_catalog.format('%I.%I', schemaname, viewname) FROM pg_catalog.pg_views
+    WHERE schemaname !~ '^(pg_|information_schema$)' ORDER BY 1";
+/// A view may take any time, so only its first rows may be read.
+const BEGIN_VIEW_SCAN: &str = "BEGIN READ ONLY; SET LOCAL statement_timeout = '2s'";
 
 #[derive(Deserialize)]
 struct OmittedObject {
@@ -56,7 +65,8 @@ pub fn list_dynamic_functions(before_data: &Script) -> Option<Difference> {
         ["CREATE FUNCTION", "CREATE PROCEDURE"].iter().any(|start| statement.starts_with(start))
             && has_any_word(statement, &["execute"])
     });
-    let summary = "the statements that these build for EXECUTE are not checked";
+    let summary =
+        "of the statements that these build for EXECUTE, only the constant parts are checked";
     describe_list("dynamic_sql", summary, functions).map(Difference::into_note)
 }
 
@@ -78,7 +88,11 @@ pub async fn check_definitions(
     for function in functions {
         let (oid, name): (u32, &str) = (function.try_get(0)?, function.try_get(1)?);
         let row = target.query_one("SELECT pg_catalog.celldb_check_function($1)", &[&oid]).await?;
-        problems.extend(row.try_get::<_, Option<&str>>(0)?.map(|text| format!("{name}: {text}")));
+        let problem = match (row.try_get(0)?, function.try_get::<_, Option<&str>>(2)?) {
+            (None, Some(body)) => find_refusal(target, body, !obstacles.is_dry_run).await?,
+            (problem, _) => problem,
+        };
+        problems.extend(problem.map(|text: String| format!("{name}: {text}")));
     }
     let calls =
         target.query_one("SELECT pg_catalog.celldb_check_calls()", &[]).await?.try_get(0)?;
@@ -90,6 +104,40 @@ pub async fn check_definitions(
             problems,
         ),
         describe_list("refused_calls", "these have a call that celldb refuses when it runs", calls),
+    ];
+    Ok(differences.into_iter().flatten().collect())
+}
+
+/// Reads each view of `target`, whose rows are loaded, to find the refusals that depend on a row. If
+/// the source has another version, a value that it accepts may also be invalid in celldb.
+pub async fn check_views(
+    source: &mut Source,
+    target: &Client,
+    load_settings: &str,
+) -> anyhow::Result<Vec<Difference>> {
+    let has_other_version = read_major_version(source).await? != OWN_VERSION;
+    let (mut refusals, mut invalid_values) = (Vec::new(), Vec::new());
+    target.batch_execute(load_settings).await?;
+    for row in target.query(VIEWS, &[]).await? {
+        let name: &str = row.try_get(0)?;
+        let scan = format!("{BEGIN_VIEW_SCAN}; SELECT pg_catalog.count((v.*)::text) FROM {name} v");
+        let error = target.batch_execute(&scan).await.err();
+        target.batch_execute("ROLLBACK").await?;
+        let Some(error) = error.as_ref().and_then(|error| error.as_db_error()) else { continue };
+        let description = format!("view {name}: {}", error.message());
+        match error.code().code() {
+            "0A000" => refusals.push(description),
+            code if code.starts_with("22") && has_other_version => invalid_values.push(description),
+            _ => {}
+        }
+    }
+    let differences = [
+        describe_list("refused_calls", "these have a call that celldb refuses for a row", refusals),
+        describe_list(
+            "stored_values",
+            "these fail on a value that the source's version may accept",
+            invalid_values,
+        ),
     ];
     Ok(differences.into_iter().flatten().collect())
 }

@@ -12,7 +12,7 @@ use super::source::Source;
 
 const CHANGES: &str = include_str!("version_changes.toml");
 const COMPARED_VERSIONS: RangeInclusive<u32> = 13..=18;
-const OWN_VERSION: u32 = 15;
+pub const OWN_VERSION: u32 = 15;
 
 #[derive(Deserialize)]
 struct Change {
@@ -21,14 +21,17 @@ struct Change {
     pattern: Option<String>,
 }
 
+pub async fn read_major_version(source: &mut Source) -> anyhow::Result<u32> {
+    Ok(source.run_statements("SHOW server_version_num").await?.parse::<u32>()? / 10_000)
+}
+
 /// A change needs acceptance if a definition in `scripts` may depend on it. Any other is a note,
 /// because the application's own statements may.
 pub async fn compare_versions(
     source: &mut Source,
     scripts: &[&Script],
 ) -> anyhow::Result<Vec<Difference>> {
-    let source_version =
-        source.run_statements("SHOW server_version_num").await?.parse::<u32>()? / 10_000;
+    let source_version = read_major_version(source).await?;
     let mut differences = Vec::new();
     if !COMPARED_VERSIONS.contains(&source_version) {
         let description = format!(
