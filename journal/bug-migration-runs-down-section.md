@@ -11,3 +11,5 @@
 **Rejected.** Refusing every comment that starts with "down" or "revert" would refuse files about down payments. Running only the first section would guess at each tool's other directives.
 
 **Test.** The unit tests of `crates/celldb/src/migrate/undo_section.rs`.
+
+**A bug of the fix,** found by an independent tester of upgrades (a model). The wider rule refused the whole directory for a file that an earlier release had applied, and its checksum forbade any edit. A file now fails only the databases in which it is pending, and `--ignore-comments` runs it unchanged. `undo_section_fails_only_databases_that_lack_its_file` shows it.

@@ -9,3 +9,5 @@
 **Fix.** `pg_depend` lists every edge of the catalog's graph, in PostgreSQL's form.
 
 **Test.** `list_archive_dependencies` in `tests/migration/compare_migration.py` compares what each entry waits for in the archives of both servers.
+
+**A bug of the fix,** found by an independent tester of upgrades (a model). During an upgrade, the previous release's `db export` took each index for a sequence, and its dump did not load. Sessions of operators' commands therefore do not get the new rows. `check_previous_export_finds_only_sequences` shows it.

@@ -11,3 +11,5 @@
 **Rejected.** Skipping deferrable checks in the replica role, as PostgreSQL does, would let any replication tool store duplicates.
 
 **Test.** `check_valid_writes_do_not_stop_import` and `check_member_of_owning_role_cuts_over` in `tests/migration/check_live_import.py`.
+
+**A bug of the fix,** found by an independent tester of upgrades (a model). `TRUNCATE` refused a table whose checks the follower had deferred, and the cast of a key ran its domain's `NOT VALID` check. The truncated tables' keys are now checked first, and keys are cast to the base type.

@@ -215,6 +215,14 @@ def check_export_runs_no_function(servers: Servers) -> None:
             assert get_outcome(witness, "SELECT 1") == "[(1,)]"
 
 
+def check_previous_export_finds_only_sequences(servers: Servers) -> None:
+    """The command of format version 7 takes each such row for the owner of a sequence."""
+    with servers.create_celldb_database() as url:
+        servers.run_psql(url, "CREATE TABLE t (id serial); CREATE INDEX ON t (id)")
+        query = "SELECT objid::regclass::text FROM pg_depend WHERE deptype = 'a'"
+        assert list_outcomes(f"{url}&application_name=celldb_operator", [query]) == ["[('t_id_seq',)]"]
+
+
 def check_dump_disables_psql_commands(servers: Servers) -> None:
     with servers.create_celldb_database() as url, servers.create_postgres_database() as copy_url:
         dump = servers.export_database(url)
@@ -234,6 +242,7 @@ def main() -> int:
     for function in (
         check_transaction_ids_continue,
         check_export_runs_no_function,
+        check_previous_export_finds_only_sequences,
         check_dump_disables_psql_commands,
     ):
         checks[function.__name__] = partial(function, servers)

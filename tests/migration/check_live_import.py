@@ -304,9 +304,13 @@ def check_valid_writes_do_not_stop_import(servers: Servers) -> None:
         CREATE TABLE lines (id int PRIMARY KEY REFERENCES items) PARTITION BY RANGE (id);
         CREATE TABLE other_lines PARTITION OF lines DEFAULT; INSERT INTO lines VALUES (1);
         CREATE TABLE versions (id regclass PRIMARY KEY, version int); INSERT INTO versions VALUES ('items', 1);
+        CREATE DOMAIN code AS text; CREATE TABLE codes (code code PRIMARY KEY); INSERT INTO codes VALUES ('');
+        ALTER DOMAIN code ADD CHECK (VALUE <> '') NOT VALID;
         CREATE TABLE staging (id int PRIMARY KEY); INSERT INTO staging VALUES (1)"""
     writes = """UPDATE ranks SET rank = rank + 1; UPDATE periods SET period = int4range(3 - id, 4 - id);
-        TRUNCATE periods; INSERT INTO periods VALUES (3, '[1,2)');
+        BEGIN; SET CONSTRAINTS ranks_rank_key DEFERRED; UPDATE ranks SET rank = 2 WHERE id = 2;
+        INSERT INTO periods VALUES (4, '[7,8)'); TRUNCATE periods; INSERT INTO periods VALUES (3, '[1,2)');
+        UPDATE ranks SET rank = 0 WHERE id = 1; COMMIT; DELETE FROM codes;
         TRUNCATE items CASCADE; UPDATE versions SET version = 2"""
     with create_migration(servers, script) as migration:
         truncation = "UPDATE staging SET id = 2; TRUNCATE staging; INSERT INTO staging VALUES (3)"
@@ -316,7 +320,7 @@ def check_valid_writes_do_not_stop_import(servers: Servers) -> None:
             pass
         migration.run_on_source(writes)
         url = migration.run_import("--follow", "--cutover")
-        for table in ("ranks", "periods", "items", "lines", "versions", "staging"):
+        for table in ("ranks", "periods", "items", "lines", "versions", "codes", "staging"):
             query = f"SELECT t::text FROM {table} t ORDER BY 1"
             assert fetch_rows(url, query) == fetch_rows(migration.source_url, query), table
 

@@ -74,6 +74,11 @@ impl Migrator<'_> {
             connect_with_heartbeats(self.config, &url).await.map_err(Failure::Transient)?;
         let history = read_history(&client).await.map_err(classify_error("celldb.migrations"))?;
         let pending = select_pending(self.migrations, &history).map_err(Failure::Permanent)?;
+        for Migration { file_name, refusal, .. } in pending {
+            if let Some(refusal) = refusal {
+                return Err(Failure::Permanent(anyhow!("{file_name}: {refusal}")));
+            }
+        }
         *had_pending |= !pending.is_empty();
         let Some(migration) = pending.first().filter(|_| !self.is_dry_run) else { return Ok(0) };
         self.apply_migration(&client, migration, history.is_empty()).await?;
@@ -90,7 +95,8 @@ impl Migrator<'_> {
         migration: &Migration,
         is_first: bool,
     ) -> Result<(), Failure> {
-        let Migration { version, file_name, checksum, statements, is_transactional } = migration;
+        let Migration { version, file_name, checksum, statements, is_transactional, .. } =
+            migration;
         let prepare_session = format!("SET lock_timeout = {}", self.lock_timeout.as_millis());
         client.batch_execute(&prepare_session).await.map_err(classify_error(file_name))?;
         let mut body = statements.join("\n;");

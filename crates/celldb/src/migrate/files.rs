@@ -24,6 +24,8 @@ pub struct Migration {
     pub statements: Vec<String>,
     /// If false, there is one statement, and it can be repeated.
     pub is_transactional: bool,
+    /// Why it must not run. A database that has applied it needs it unchanged, so it is still read.
+    pub refusal: Option<String>,
 }
 
 /// Returns the migrations of `directory` in the order of their versions.
@@ -58,7 +60,6 @@ fn read_migration(path: &Path, file_name: String) -> anyhow::Result<Migration> {
         let prefix = text.chars().take(error.position.unwrap_or(0) as usize);
         anyhow!("line {}: {}", prefix.filter(|&c| c == '\n').count() + 1, error.message)
     })?;
-    check_sections(&text)?;
     let statements = remove_transaction_block(&statements);
     statements
         .iter()
@@ -68,6 +69,7 @@ fn read_migration(path: &Path, file_name: String) -> anyhow::Result<Migration> {
         file_name,
         checksum: Sha256::digest(&text).to_vec(),
         statements: statements.iter().map(|parsed| parsed.text.to_owned()).collect(),
+        refusal: check_sections(&text).err().map(|error| error.to_string()),
         is_transactional: statements.iter().all(|parsed| is_transactional(&parsed.statement)),
     })
 }
@@ -167,7 +169,8 @@ mod tests {
     #[test]
     fn refuses_a_section_that_undoes_the_file() {
         let read_with_comment = |comment| {
-            read_files(&[("1.sql", format!("SELECT 1;\r\n{comment}\r\nDROP TABLE t").as_bytes())])
+            let text = format!("SELECT 1;\r\n{comment}\r\nDROP TABLE t");
+            read_files(&[("1.sql", text.as_bytes())]).unwrap().remove(0).refusal
         };
         for marker in [
             "-- +goose Down",
@@ -179,11 +182,11 @@ mod tests {
             "---- create above / drop below ----",
         ] {
             assert!(
-                read_with_comment(marker).is_err_and(|error| error.contains(marker)),
+                read_with_comment(marker).is_some_and(|error| error.contains(marker)),
                 "{marker}"
             );
         }
-        assert!(read_with_comment("-- Round down").is_ok());
+        assert!(read_with_comment("-- Round down").is_none());
     }
 
     #[test]

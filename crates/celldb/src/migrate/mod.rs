@@ -21,6 +21,7 @@ use tokio::sync::Mutex;
 use tokio::time::{MissedTickBehavior, interval};
 
 use self::database::Migrator;
+use self::files::Migration;
 use crate::api::API_DATABASE;
 
 #[derive(clap::Args)]
@@ -55,6 +56,9 @@ pub struct MigrateArgs {
     /// How long a database is tried again after lock timeouts, conflicts and failovers
     #[arg(long, value_name = "SECONDS", default_value = "60")]
     retry_seconds: u32,
+    /// Run all statements of this file, although a comment seems to start a section that undoes it
+    #[arg(long, value_name = "FILE")]
+    ignore_comments: Vec<String>,
     /// Print the databases that have pending files, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -76,7 +80,13 @@ struct Rollout<'a> {
 }
 
 pub async fn run(config: &RegionConfig, arguments: MigrateArgs) -> anyhow::Result<()> {
-    let migrations = files::read_migrations(&arguments.directory)?;
+    let mut migrations = files::read_migrations(&arguments.directory)?;
+    for Migration { file_name, refusal, .. } in &mut migrations {
+        refusal.take_if(|_| arguments.ignore_comments.contains(file_name));
+        if let Some(refusal) = refusal {
+            eprintln!("warning: {file_name}: {refusal}");
+        }
+    }
     let targets = select_targets(config, &arguments).await?;
     let is_canary = |target: &&DatabaseLocation| match &arguments.canaries[..] {
         [] => target.name == targets[0].name,

@@ -57,11 +57,11 @@ pub fn check_sections(text: &str) -> anyhow::Result<()> {
             anyhow::ensure!(
                 !(directive.is_match(&words) || is_between_statements && is_heading),
                 "the line {line:?} starts the statements that undo it; remove that section, or \
-                 reword the comment if they are meant to run"
+                 name the file with --ignore-comments if they are meant to run"
             );
             anyhow::ensure!(
                 !condition.is_match(&words),
-                "the line {line:?} makes statements conditional, and all of them would run"
+                "the line {line:?} makes statements conditional, and all of them would run; --ignore-comments accepts that"
             );
             has_up_heading |= up_heading.is_match(&words);
         }

@@ -186,3 +186,16 @@ async fn file_gets_defaults_that_earlier_file_has_stored() {
     assert!(migrate(&region, "shop").await.starts_with("1 migrated"));
     execute(&url, "TABLE app.item").await;
 }
+
+#[tokio::test]
+async fn undo_section_fails_only_databases_that_lack_its_file() {
+    let region = TestRegion::start(1).await;
+    let urls = create_databases(&region, "a b").await;
+    let revert = "CREATE TABLE old ();\n-- Revert: it is obsolete\nDROP TABLE old";
+    write_migrations(&region, &[("1.sql", CREATE_ITEM), ("2.sql", revert)]);
+    assert!(migrate(&region, "a --ignore-comments 2.sql").await.starts_with("1 migrated"));
+    write_migrations(&region, &[("3.sql", INCREMENT)]);
+    assert!(migrate(&region, "a b").await.starts_with("b\t2.sql: the line"));
+    assert_eq!(read_value(&urls[0]).await, Ok(1));
+    assert_eq!(read_value(&urls[1]).await, Err("42P01".to_owned()));
+}

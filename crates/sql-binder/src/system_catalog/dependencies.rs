@@ -9,7 +9,9 @@ use super::columns::get_defaults;
 use super::definition::{define_relation, get_row_oid};
 use super::relations::{PG_CLASS_OID, PG_CONSTRAINT_OID, PG_TYPE_OID, get_class_oid};
 use super::{Namespace, SystemRelation};
+use crate::SessionHost;
 
+const OPERATOR_APPLICATION_NAME: &str = "celldb_operator";
 const PG_ATTRDEF_OID: Oid = 2604;
 const PG_EXTENSION_OID: Oid = 3079;
 const PG_NAMESPACE_OID: Oid = 2615;
@@ -101,7 +103,14 @@ fn describe_membership(
     edges.into_iter().filter_map(describe).collect()
 }
 
-fn get_dependencies(catalog: &Catalog) -> impl Iterator<Item = Dependency> {
+fn get_dependencies<'a>(
+    catalog: &'a Catalog,
+    host: &dyn SessionHost,
+) -> impl Iterator<Item = Dependency> + use<'a> {
+    // The `db export` of format version 7 takes each automatic dependency for a sequence's, and no
+    // operator's command needs the others.
+    let has_memberships =
+        host.get_setting("application_name").as_deref() != Some(OPERATOR_APPLICATION_NAME);
     let owners = catalog.get_sequences().filter_map(|sequence| {
         let owner = sequence.owner?;
         Some(Dependency {
@@ -139,7 +148,8 @@ fn get_dependencies(catalog: &Catalog) -> impl Iterator<Item = Dependency> {
     let defaults: Vec<_> = get_defaults(catalog)
         .map(|(table, column, _)| Item::Default(table.id, column.id))
         .collect();
-    let edges = catalog.get_dependencies();
+    let mut edges = catalog.get_dependencies();
+    edges.retain(|edge| has_memberships || !edge.is_automatic);
     // A part of a table that depends on its columns has no row for the whole table.
     let column_users = BTreeSet::from_iter(edges.iter().filter_map(|edge| match edge.referenced {
         Item::Column(id, _) if edge.is_automatic => Some((edge.dependent, Item::Object(id))),
@@ -159,7 +169,7 @@ fn get_dependencies(catalog: &Catalog) -> impl Iterator<Item = Dependency> {
 
 pub(super) const RELATIONS: &[SystemRelation] = &[
     define_relation!(System "pg_depend" 2608
-        |catalog, _| for Dependency { dependent, referenced, kind } in get_dependencies(catalog) => {
+        |catalog, host| for Dependency { dependent, referenced, kind } in get_dependencies(catalog, host) => {
         classid: Oid = dependent.0,
         objid: Oid = dependent.1,
         objsubid: Int4 = dependent.2,

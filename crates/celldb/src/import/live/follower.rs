@@ -14,7 +14,7 @@ use tokio_postgres::{Client, SimpleQueryMessage};
 
 use super::publisher::{ExportedSnapshot, Publisher, format_lsn, parse_lsn};
 use super::source_state::{DefinitionDigest, SCHEMA_CHANGE, TableVersions};
-use super::table::{Statement, Table, list_tables};
+use super::table::{Statement, Table, format_truncation, list_tables};
 use crate::import::settings::SourceSettings;
 use crate::import::source::Source;
 use crate::progress::ProgressReporter;
@@ -202,7 +202,7 @@ impl<'a> Follower<'a> {
             return Ok(());
         }
         if let Change::Insert { table_id, .. } | Change::Update { table_id, .. } = change
-            && self.get_table(*table_id)?.has_deferrable_key
+            && !self.get_table(*table_id)?.deferrable_keys.is_empty()
             && !mem::replace(&mut self.has_deferred_checks, true)
         {
             self.batch.push(("SET CONSTRAINTS ALL DEFERRED".to_owned(), false));
@@ -218,10 +218,11 @@ impl<'a> Follower<'a> {
                 vec![self.get_table(*table_id)?.format_delete(old_row)]
             }
             Change::Truncate { table_ids, .. } => {
-                let names = table_ids.iter().map(|&id| Ok(self.get_table(id)?.name.as_str()));
-                let names: Vec<_> = names.collect::<anyhow::Result<_>>()?;
-                // The source has truncated all referring tables, but names no partitioned one.
-                vec![(format!("TRUNCATE {} CASCADE", names.join(", ")), false)]
+                let tables = table_ids.iter().map(|&id| self.get_table(id));
+                format_truncation(
+                    &tables.collect::<anyhow::Result<Vec<_>>>()?,
+                    self.has_deferred_checks,
+                )
             }
         };
         if position.0 < self.copy_end_lsn {

@@ -13,8 +13,8 @@ pub struct Table {
     pub name: String,
     /// Without generated columns, as in a replicated row.
     columns: Vec<Column>,
-    /// Whether it has a deferrable unique or exclusion constraint.
-    pub has_deferrable_key: bool,
+    /// The qualified names of its deferrable unique and exclusion constraints.
+    pub deferrable_keys: Vec<String>,
     /// Why it cannot be replicated. In a publication, the source would refuse to update most such tables.
     pub obstacle: Option<String>,
 }
@@ -32,6 +32,20 @@ pub type Statement = (String, bool);
 
 pub async fn list_tables(source: &mut Source) -> anyhow::Result<Vec<Table>> {
     source.query_rows(include_str!("tables.sql")).await
+}
+
+/// `TRUNCATE` refuses a table with deferred checks. The source had none left on `tables`, but it may
+/// have had some on others.
+pub fn format_truncation(tables: &[&Table], has_deferred_checks: bool) -> Vec<Statement> {
+    let names = Vec::from_iter(tables.iter().map(|table| table.name.as_str())).join(", ");
+    // The source has truncated all referring tables, but names no partitioned one.
+    let mut statements = vec![format!("TRUNCATE {names} CASCADE")];
+    let keys = Vec::from_iter(tables.iter().flat_map(|table| table.deferrable_keys.clone()));
+    if has_deferred_checks && !keys.is_empty() {
+        statements.insert(0, format!("SET CONSTRAINTS {} IMMEDIATE", keys.join(", ")));
+        statements.push("SET CONSTRAINTS ALL DEFERRED".to_owned());
+    }
+    statements.into_iter().map(|text| (text, false)).collect()
 }
 
 impl Table {
@@ -103,8 +117,8 @@ impl Table {
             let (name, value) = (quote_identifier(name), format_value(field));
             match has_key {
                 true => is_key.then(|| format!("{name} = {value}::{type_name}")),
-                // A cast to `text` trims a `bpchar`, also inside a domain. The output function is exact, but slower.
-                false if type_name == "bpchar" || type_name.contains('.') => Some(format!(
+                // A cast to `text` trims a `bpchar`. The output function is exact, but slower.
+                false if type_name == "bpchar" => Some(format!(
                     "pg_catalog.format('%L', {name}) = pg_catalog.format('%L', {value}::{type_name})"
                 )),
                 false => {

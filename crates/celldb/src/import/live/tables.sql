@@ -1,13 +1,19 @@
 SELECT c.oid::bigint AS id, c.oid::regclass::text AS name,
     ARRAY(
         SELECT jsonb_build_object(
-            'name', attname, 'type_name', format_type(atttypid, atttypmod),
+            'name', attname,
+            -- A cast to a domain would check the value again.
+            'type_name', (SELECT CASE typtype WHEN 'd' THEN format_type(typbasetype, typtypmod)
+                ELSE format_type(atttypid, atttypmod) END FROM pg_type WHERE oid = atttypid),
             'is_key', coalesce(attnum = ANY (key.numbers), false),
             'is_always_identity', attidentity = 'a')
         FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
         ORDER BY attnum
     ) AS columns,
-    EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND NOT indimmediate) AS has_deferrable_key,
+    ARRAY(
+        SELECT format('%s.%I', connamespace::regnamespace, conname) FROM pg_constraint
+        WHERE conrelid = c.oid AND contype IN ('p', 'u', 'x') AND condeferrable
+    ) AS deferrable_keys,
     CASE
         WHEN NOT pg_has_role(relowner, 'USAGE') THEN 'is not owned by the role of the URL'
         WHEN relpersistence = 'u' THEN 'is unlogged'
