@@ -10,4 +10,4 @@
 
 **Rejected.** Describing every such parameter with its row type. Drivers such as asyncpg would then send the binary format, which is not supported. It stays `text` if it is undeclared and each reference has a cast.
 
-**Test.** The section `parameters` of `tests/conformance/record_comparisons.sql`.
+**Test.** The section `parameters` of `tests/conformance/definition/record_comparisons.sql`.

@@ -14,6 +14,6 @@ A filter moves below a grouping, a window or a set operation only if each key th
 
 **Cost.** A function of a `numeric`, `citext` or `jsonb` key is now tested after the grouping. PostgreSQL 15 does move it below a plain `GROUP BY`, and then splits the groups.
 
-**Test.** `tests/conformance/rewritten_filters.sql`.
+**Test.** `tests/conformance/definition/rewritten_filters.sql`.
 
 **A bug of the fix.** Its independent tester (a model) got XX000 for `HAVING k IN (SELECT ...)` over an ordered view. The check counted a sort below a grouping, which the rewrite rightly ignores. Both now share one walk. The same tester showed that the order of a user's function and of `UNION ALL` was still lost, so those count as ordered too.

@@ -14,7 +14,7 @@ A sort or a hash table cannot return an error, so there the comparator fails the
 
 **Cost.** A field takes 8 more bytes in memory.
 
-**Test.** `tests/conformance/record_comparisons.sql`.
+**Test.** `tests/conformance/definition/record_comparisons.sql`.
 
 **A bug of the fix.** The sort keys had also kept the planner from matching an index on an expression such as `ROW(email, 1)::contact`, whose stored keys are in byte order. Without them, such an index returned too few rows. The planner now ignores it, and a new unique one is refused. The section `indexed_records` shows it.
 

@@ -22,4 +22,4 @@
 
 **Rejected.** An OID for the array of each table: a table reserves two ids, and stored catalogs use the third.
 
-**Test.** tests/conformance/function_edge_cases.sql and `rollback_and_chain_discards_the_modes_of_a_savepoint`.
+**Test.** tests/conformance/definition/function_edge_cases.sql and `rollback_and_chain_discards_the_modes_of_a_savepoint`.
