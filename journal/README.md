@@ -27,6 +27,7 @@ holds, and that some of the entry's mechanisms or figures do not.
 | [map-membership](map-membership.md) | The cell map's own members | |
 | [directory-identity](directory-identity.md) | Whose data a directory holds | |
 | [rollback-evidence](rollback-evidence.md) | Stopping on missing or contradictory evidence | |
+| [forked-replicas](forked-replicas.md) | Continuing a rolled-back cell only on proof | |
 | [read-leases](read-leases.md) | A read barrier or leases | |
 | [takeover](takeover.md) | The phases of a failover, beside a naive one | |
 | [failure-timeout](failure-timeout.md) | How short detection can be | |
@@ -59,6 +60,7 @@ holds, and that some of the entry's mechanisms or figures do not.
 | Entry | Subject | Gone |
 |---|---|---|
 | [row-transactions](row-transactions.md) | Write sets and validated reads | |
+| [one-state-per-statement](one-state-per-statement.md) | Which rows, catalog and privileges a statement sees | |
 | [drafts-and-commits](drafts-and-commits.md) | Private pages, commits and sequences | |
 | [single-ordering-rule](single-ordering-rule.md) | One rule for sequence values and times | Partly replay |
 | [page-splits](page-splits.md) | How a B-tree page splits | |
@@ -66,6 +68,7 @@ holds, and that some of the entry's mechanisms or figures do not.
 | [large-transactions](large-transactions.md) | Staging new pages in the log | Partly SQLite |
 | [table-locks](table-locks.md) | Table locks, reserved pages and concurrent index builds | Partly SQLite and replay |
 | [interactive-transactions](interactive-transactions.md) | What a reply waits for; shared increments | |
+| [opened-tables](opened-tables.md) | DDL opens a table before it uses it | |
 | [concurrent-transactions](concurrent-transactions.md) | Row locks above one writer | Replay |
 | [discarded-runs](discarded-runs.md) | Undoing the effects of a repeated statement | Replay |
 
@@ -172,6 +175,7 @@ holds, and that some of the entry's mechanisms or figures do not.
 
 | Entry | Subject | Gone |
 |---|---|---|
+| [table-layout-audit](table-layout-audit.md) | The suites on partitioned and wide tables | |
 | [simulator](simulator.md) | The simulator, the model check and mutations | |
 | [history-checker](history-checker.md) | Checking histories for strict serializability | |
 | [concurrency-test](concurrency-test.md) | A model for concurrent transactions | Partly replay |
@@ -184,6 +188,15 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 
 ### Bugs: replication and failover
 
+- **Rollbacks and appends**:
+  [accept-state-excludes-last-pages](bug-accept-state-excludes-last-pages.md),
+  [accept-state-forks-log](bug-accept-state-forks-log.md),
+  [append-follows-moved-to](bug-append-follows-moved-to.md),
+  [excluded-zone-locks-out-cell](bug-excluded-zone-locks-out-cell.md),
+  [full-disk-blocks-quorum](bug-full-disk-blocks-quorum.md),
+  [imports-have-no-log-budget](bug-imports-have-no-log-budget.md),
+  [rollback-reuses-database-ids](bug-rollback-reuses-database-ids.md),
+  [termination-ignores-failed-append](bug-termination-ignores-failed-append.md)
 - **Cold starts and restarts**:
   [cold-start-counts-removed-member](bug-cold-start-counts-removed-member.md),
   [disk-counter-stands-still](bug-disk-counter-stands-still.md),
@@ -243,6 +256,11 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 
 ### Bugs: backup and restore
 
+- **Lost log and inexact restores**:
+  [read-outage-discards-archived-log](bug-read-outage-discards-archived-log.md),
+  [restore-by-time-lacks-commits](bug-restore-by-time-lacks-commits.md),
+  [restore-revives-api-tokens](bug-restore-revives-api-tokens.md),
+  [role-login-fails-restore](bug-role-login-fails-restore.md)
 - **The archive**:
   [archive-damage-raises-no-alert](bug-archive-damage-raises-no-alert.md),
   [archive-loses-records](bug-archive-loses-records.md),
@@ -285,6 +303,26 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 
 ### Bugs: sessions and clients
 
+- **The change feed**:
+  [feed-omits-relation-after-ddl](bug-feed-omits-relation-after-ddl.md),
+  [feed-position-is-ahead-of-snapshot](bug-feed-position-is-ahead-of-snapshot.md),
+  [feed-reorders-increments](bug-feed-reorders-increments.md),
+  [feed-sends-object-ids](bug-feed-sends-object-ids.md),
+  [first-slot-misses-commit](bug-first-slot-misses-commit.md),
+  [full-disk-refuses-slot-removal](bug-full-disk-refuses-slot-removal.md),
+  [handoff-frees-active-slot](bug-handoff-frees-active-slot.md),
+  [incremental-snapshot-skips-table](bug-incremental-snapshot-skips-table.md),
+  [lost-slot-keeps-stream-open](bug-lost-slot-keeps-stream-open.md),
+  [retry-repeats-slot-change](bug-retry-repeats-slot-change.md)
+- **Retries and resumptions**:
+  [committed-call-gets-53300](bug-committed-call-gets-53300.md),
+  [copy-retry-drops-earlier-statements](bug-copy-retry-drops-earlier-statements.md),
+  [crashed-request-runs-on-second-node](bug-crashed-request-runs-on-second-node.md),
+  [forgotten-termination](bug-forgotten-termination.md),
+  [keepalive-breaks-copy](bug-keepalive-breaks-copy.md),
+  [prepared-enum-literal-changes](bug-prepared-enum-literal-changes.md),
+  [retry-hides-parameter-status](bug-retry-hides-parameter-status.md),
+  [takeover-misjudges-listener](bug-takeover-misjudges-listener.md)
 - **The outcome of a commit**:
   [commit-of-lost-block-reports-no-error](bug-commit-of-lost-block-reports-no-error.md),
   [deallocate-hides-lost-transaction](bug-deallocate-hides-lost-transaction.md),
@@ -337,6 +375,26 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 
 ### Bugs: transactions
 
+- **Snapshots, increments and sequences**:
+  [check-function-misses-own-increment](bug-check-function-misses-own-increment.md),
+  [copy-mixes-snapshot-and-catalog](bug-copy-mixes-snapshot-and-catalog.md),
+  [cursor-function-mixes-catalogs](bug-cursor-function-mixes-catalogs.md),
+  [cursor-loses-lock-of-partition](bug-cursor-loses-lock-of-partition.md),
+  [dump-mixes-two-snapshots](bug-dump-mixes-two-snapshots.md),
+  [first-transaction-id-shifts-sequences](bug-first-transaction-id-shifts-sequences.md),
+  [increment-credits-replaced-row](bug-increment-credits-replaced-row.md),
+  [increment-stores-outdated-value](bug-increment-stores-outdated-value.md),
+  [late-cursor-read-loses-update](bug-late-cursor-read-loses-update.md),
+  [owner-clock-step-reorders-times](bug-owner-clock-step-reorders-times.md),
+  [partitioned-ledger-loses-posting](bug-partitioned-ledger-loses-posting.md),
+  [pending-increment-misses-late-index](bug-pending-increment-misses-late-index.md),
+  [policy-change-escapes-validation](bug-policy-change-escapes-validation.md),
+  [read-only-report-loses-snapshot](bug-read-only-report-loses-snapshot.md),
+  [retry-undoes-observed-setval](bug-retry-undoes-observed-setval.md),
+  [rolled-back-debit-permits-write-skew](bug-rolled-back-debit-permits-write-skew.md),
+  [tags-bypass-output-gate](bug-tags-bypass-output-gate.md),
+  [takeover-skips-altered-sequence](bug-takeover-skips-altered-sequence.md),
+  [wide-table-skips-debit](bug-wide-table-skips-debit.md)
 - **Sequences and temporary objects**:
   [currval-of-other-sequence](bug-currval-of-other-sequence.md),
   [live-temporary-table-dropped](bug-live-temporary-table-dropped.md),
@@ -387,6 +445,44 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 
 ### Bugs: SQL
 
+- **DDL and partitions**:
+  [case-mapping-hides-partition-rows](bug-case-mapping-hides-partition-rows.md),
+  [ddl-changes-table-of-running-statement](bug-ddl-changes-table-of-running-statement.md),
+  [deferred-exclusion-misses-overlap](bug-deferred-exclusion-misses-overlap.md),
+  [detach-escapes-deferred-check](bug-detach-escapes-deferred-check.md),
+  [partition-rewrite-breaks-keys](bug-partition-rewrite-breaks-keys.md),
+  [partition-trigger-stays-disabled](bug-partition-trigger-stays-disabled.md),
+  [rewrite-shows-half-copied-table](bug-rewrite-shows-half-copied-table.md),
+  [row-move-deletes-referencing-rows](bug-row-move-deletes-referencing-rows.md),
+  [statement-trigger-misses-cascaded-rows](bug-statement-trigger-misses-cascaded-rows.md),
+  [whole-row-index-is-built-from-nulls](bug-whole-row-index-is-built-from-nulls.md)
+- **Values and plans**:
+  [calls-that-no-postgres-plan-makes](bug-calls-that-no-postgres-plan-makes.md),
+  [citext-update-skips-foreign-key](bug-citext-update-skips-foreign-key.md),
+  [composite-parameter-is-text](bug-composite-parameter-is-text.md),
+  [filters-change-order-and-groups](bug-filters-change-order-and-groups.md),
+  [record-fields-lose-their-types](bug-record-fields-lose-their-types.md),
+  [renamed-label-matches-no-row](bug-renamed-label-matches-no-row.md),
+  [small-differences-in-functions](bug-small-differences-in-functions.md),
+  [violation-names-wrong-schema](bug-violation-names-wrong-schema.md)
+- **Privileges and policies**:
+  [activity-ignores-definer](bug-activity-ignores-definer.md),
+  [attach-partition-reveals-rows](bug-attach-partition-reveals-rows.md),
+  [bound-statement-keeps-role](bug-bound-statement-keeps-role.md),
+  [caller-disables-forced-row-security](bug-caller-disables-forced-row-security.md),
+  [handler-makes-local-setting-permanent](bug-handler-makes-local-setting-permanent.md),
+  [locked-out-role-resumes](bug-locked-out-role-resumes.md),
+  [long-name-grants-owner](bug-long-name-grants-owner.md),
+  [partition-truncate-skips-privileges](bug-partition-truncate-skips-privileges.md),
+  [password-is-normalized-too-early](bug-password-is-normalized-too-early.md),
+  [policy-runs-after-conditions](bug-policy-runs-after-conditions.md),
+  [read-only-role-changes-sequences](bug-read-only-role-changes-sequences.md),
+  [renamed-role-changes-sessions](bug-renamed-role-changes-sessions.md),
+  [replace-skips-ownership](bug-replace-skips-ownership.md),
+  [revoked-role-still-writes](bug-revoked-role-still-writes.md),
+  [small-ddl-checks-are-missing](bug-small-ddl-checks-are-missing.md),
+  [usage-of-types-is-not-checked](bug-usage-of-types-is-not-checked.md),
+  [view-lock-skips-privileges](bug-view-lock-skips-privileges.md)
 - **Names, types and definitions**:
   [array-limit](bug-array-limit.md),
   [commuted-arbiter-predicate](bug-commuted-arbiter-predicate.md),
@@ -450,6 +546,9 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 
 ### Bugs: load and isolation
 
+- **Depth and size**:
+  [read-filters-copy-their-arguments](bug-read-filters-copy-their-arguments.md),
+  [values-exceed-depth-and-size](bug-values-exceed-depth-and-size.md)
 - **Stalls and crashes**:
   [closing-file-blocks-node](bug-closing-file-blocks-node.md),
   [library-panic-aborts-node](bug-library-panic-aborts-node.md),
@@ -468,6 +567,28 @@ Each entry has the symptom, the cause and the fix. What it calls open may have b
 
 ### Bugs: operations
 
+- **Cutovers, copies and migrations**:
+  [copies-spread-role-settings](bug-copies-spread-role-settings.md),
+  [copy-misresolves-stored-role](bug-copy-misresolves-stored-role.md),
+  [cutover-deletes-other-keyless-row](bug-cutover-deletes-other-keyless-row.md),
+  [cutover-loses-writes](bug-cutover-loses-writes.md),
+  [cutover-misses-changes](bug-cutover-misses-changes.md),
+  [delayed-migration-repeats-file](bug-delayed-migration-repeats-file.md),
+  [dump-changes-policy](bug-dump-changes-policy.md),
+  [dump-compares-citext-as-text](bug-dump-compares-citext-as-text.md),
+  [export-runs-checks-as-owner](bug-export-runs-checks-as-owner.md),
+  [export-with-partitions-does-not-load](bug-export-with-partitions-does-not-load.md),
+  [failed-cell-blocks-control](bug-failed-cell-blocks-control.md),
+  [migration-ignores-stored-defaults](bug-migration-ignores-stored-defaults.md),
+  [migration-runs-down-section](bug-migration-runs-down-section.md),
+  [move-back-reports-success](bug-move-back-reports-success.md),
+  [parallel-restore-fires-triggers](bug-parallel-restore-fires-triggers.md),
+  [printed-defaults-ignore-interval-style](bug-printed-defaults-ignore-interval-style.md),
+  [repeated-rotation-does-nothing](bug-repeated-rotation-does-nothing.md),
+  [second-copy-misses-own-writes](bug-second-copy-misses-own-writes.md),
+  [template-copy-replaces-live-import](bug-template-copy-replaces-live-import.md),
+  [tenant-settings-block-commands](bug-tenant-settings-block-commands.md),
+  [valid-writes-stop-live-import](bug-valid-writes-stop-live-import.md)
 - **Moves**:
   [aborted-group-move-repeats-unseen](bug-aborted-group-move-repeats-unseen.md),
   [delete-misses-moved-database](bug-delete-misses-moved-database.md),
