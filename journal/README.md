@@ -169,6 +169,7 @@ holds, and that some of the entry's mechanisms or figures do not.
 | [baseline](baseline.md) | The first figures with cached data | Of the first page store and SQLite |
 | [cold-baseline](cold-baseline.md) | The first figures with cold data | Of the first page store and SQLite |
 | [cold-peak](cold-peak.md) | The full cold cell on one machine: where the time goes, and the disk as its limit | |
+| [cost-of-safety-fixes](cost-of-safety-fixes.md) | The sale and interactive transactions, before and after the fixes of the fourth release's bugs | |
 | [cold-measurements](cold-measurements.md) | The second page store on one machine | Partly SQLite |
 
 ### Testing
