@@ -3,7 +3,8 @@
 
 A reproduction starts its own region, and exits with 1 if its bug shows, 0 if it does not, and 2
 if its harness has failed. Its last line states what it expected and what it got. Each runs in
-network and mount namespaces of its own, so this needs root.
+network and mount namespaces of its own, so this needs root. The scripts of the list `manual` run
+only if the pattern selects them.
 
 Exits with 1 if a harness has failed, a deterministic bug no longer shows, or a fixed one does.
 """
@@ -24,6 +25,7 @@ DIRECTORY = Path(__file__).resolve().parent
 CORES_PER_JOB = 4
 TIMEOUT_SECONDS = 420
 BUG_STATUS = 1
+DEFAULT_ENVIRONMENT = {"POSTGRES_BIN": "/usr/lib/postgresql/15/bin"}
 # The first process of a PID namespace ends all others when it exits.
 NAMESPACE_ARGV = ["unshare", "--net", "--mount-proc", "--pid", "--fork", "--kill-child"]
 SETUP_ARGV = ["sh", "-c", 'ip link set lo up && "$@"', "sh"]
@@ -59,10 +61,11 @@ def run_script(script: str, category: str, binary: Path, cores: list[int]) -> Ve
     with tempfile.TemporaryDirectory(prefix="celldb-known-issue-") as data_directory:
         # Some reproductions start PostgreSQL, which runs as another user.
         os.chmod(data_directory, 0o1777)
+        overrides = {"CELLDB": str(binary), "TMPDIR": data_directory}
         result = subprocess.run(
             argv,
             cwd=DIRECTORY,
-            env={**os.environ, "CELLDB": str(binary), "TMPDIR": data_directory},
+            env={**DEFAULT_ENVIRONMENT, **os.environ, **overrides},
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
@@ -86,6 +89,8 @@ def main() -> int:
     lists = tomllib.loads((DIRECTORY / "scripts.toml").read_text())
     categories = {script: category for category, scripts in lists.items() for script in scripts}
     scripts = [script for script in categories if options.pattern in script]
+    if not options.pattern:
+        scripts = [script for script in scripts if categories[script] != "manual"]
     if not scripts:
         parser.error(f"no script matches {options.pattern!r}")
     cores = sorted(os.sched_getaffinity(0))
