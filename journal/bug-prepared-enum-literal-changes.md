@@ -15,3 +15,5 @@
 **Limit.** The saved statement has no copy of its tables. If one changes, and the statement does not run before the next takeover, it keeps the old value.
 
 **Test.** `a_prepared_enum_literal_keeps_its_value_after_a_takeover` and `a_reader_thread_does_not_change_a_prepared_enum_literal`.
+
+**A bug of the fix,** found by an independent tester (a model). The values are recorded like those of a stored definition, which refuses a cast in the syntax of a call, so `PREPARE` of `status('paid')` got 0A000. Such a statement now saves no values, and a takeover parses its labels again. `a_prepared_statement_can_cast_to_an_enum_with_a_call` shows it.

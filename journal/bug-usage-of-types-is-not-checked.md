@@ -13,3 +13,5 @@
 **Cost.** A prepared statement does not fix the overload of a call whose parameter has a type that the role cannot name.
 
 **Test.** `tests/conformance/definition/type_usage.sql`, recorded from PostgreSQL 15.
+
+**A bug of the fix,** found by an independent tester (a model). PL/pgSQL checks a domain, and creates the table of `CREATE TABLE AS`, through generated casts. The binder took their names for the role's own text, so a trigger that assigned such a column got 42501. Generated queries now have no positions. `a_function_needs_no_usage_on_the_schema_of_a_type_that_it_does_not_name` shows it.

@@ -55,6 +55,15 @@ pub fn parse_query(text: &str) -> SqlResult<ast::Query> {
     Parser::parse_all(text, Parser::parse_query)
 }
 
+/// Parses a query that the server has generated. Its names have no position, so the binder does not
+/// take them for a role's own text.
+pub fn parse_generated_query(text: &str) -> SqlResult<ast::Query> {
+    Parser::parse_all(text, |parser| {
+        parser.clear_positions();
+        parser.parse_query()
+    })
+}
+
 pub fn parse_type_name(text: &str) -> SqlResult<ast::TypeName> {
     Parser::parse_all(text, Parser::parse_type_name)
 }

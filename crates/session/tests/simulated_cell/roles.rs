@@ -220,3 +220,24 @@ fn an_assignment_of_the_present_value_outlasts_a_clause() {
         assert!(answer.contains("(local)"), "{answer}");
     });
 }
+
+#[test]
+fn a_function_needs_no_usage_on_the_schema_of_a_type_that_it_does_not_name() {
+    run_scenario(async |cell| {
+        let text = "CREATE SCHEMA types; CREATE DOMAIN types.amount AS int CHECK (VALUE >= 0);
+            CREATE TYPE types.state AS ENUM ('paid');
+            CREATE TABLE payments (amount types.amount, state types.state);
+            CREATE FUNCTION add_fee() RETURNS trigger LANGUAGE plpgsql
+                AS 'BEGIN NEW.amount := NEW.amount - 1; RETURN NEW; END';
+            CREATE TRIGGER fee BEFORE INSERT ON payments FOR EACH ROW EXECUTE FUNCTION add_fee();
+            GRANT SELECT, INSERT ON payments TO north";
+        run_statements(&mut connect_with_roles(&cell).await, text).await;
+        let mut client = connect_as_north(&cell).await;
+        let text = "INSERT INTO payments VALUES (5, 'paid');
+            DO 'BEGIN CREATE TEMPORARY TABLE copied AS SELECT * FROM payments; END'";
+        run_statements(&mut client, text).await;
+        check_value(&mut client, "(SELECT amount FROM copied)", "4").await;
+        assert_eq!(client.query("INSERT INTO payments VALUES (0)").await, "ERROR 23514; idle");
+        assert_eq!(client.query("SELECT 1::types.amount").await, "ERROR 42501; idle");
+    });
+}

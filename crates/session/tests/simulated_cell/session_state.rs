@@ -402,3 +402,13 @@ fn a_reader_thread_does_not_change_a_prepared_enum_literal() {
         }
     });
 }
+
+#[test]
+fn a_prepared_statement_can_cast_to_an_enum_with_a_call() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        client.query("CREATE TYPE state AS ENUM ('paid')").await;
+        let text = "PREPARE compare AS SELECT state('paid') = 'paid' AS is_equal; EXECUTE compare";
+        assert_eq!(client.query(text).await, "PREPARE; <is_equal>; (t); SELECT 1; idle");
+    });
+}

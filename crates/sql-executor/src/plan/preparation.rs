@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use celldb_sql_parser::ast::Statement;
 use celldb_sql_parser::parse_statements;
-use celldb_sql_types::{SqlResult, TimeContext, Type};
+use celldb_sql_types::{SqlResult, SqlState, TimeContext, Type};
 
 use super::{Plan, PlanSource};
 use celldb_sql_binder::bind::{Parameters, Recording};
@@ -96,7 +96,11 @@ impl Plan {
         else {
             return Ok(self.enum_literals.clone());
         };
-        let recorded = &self.get_recording(statement)?.bindings;
+        let recorded = match self.get_recording(statement) {
+            // A statement can have forms that no stored definition can.
+            Err(error) if error.state == SqlState::FEATURE_NOT_SUPPORTED => return Ok(None),
+            result => &result?.bindings,
+        };
         let (mut literals, mut types) = (recorded.literals.clone(), recorded.types.clone());
         literals.retain(|_, literal| find_enum_id(literal).is_some());
         types.retain(|_, id| self.catalog.find_enum(*id).is_some());

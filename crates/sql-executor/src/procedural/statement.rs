@@ -5,7 +5,7 @@ use std::sync::Arc;
 use celldb_sql_catalog::{Domain, ResultColumn, TypeDescriptor};
 use celldb_sql_parser::ast::procedural::{Command, Embedded};
 use celldb_sql_parser::ast::{self, Statement};
-use celldb_sql_parser::{ParsedStatement, parse_query, parse_statements};
+use celldb_sql_parser::{ParsedStatement, parse_generated_query, parse_statements};
 use celldb_sql_types::{SqlResult, Type, Value, sql_error};
 
 use super::Interpreter;
@@ -82,7 +82,7 @@ impl Interpreter<'_> {
     /// Fails unless `value`, which has the base type, satisfies the constraints of `domain`.
     pub(super) fn check_domain(&self, value: &Value, domain: &Domain) -> SqlResult<()> {
         let compiled = self.find_or_insert((Some((domain.id, 0)), 0), &[], || {
-            let query = parse_query(&format!(
+            let query = parse_generated_query(&format!(
                 "SELECT $1::{}",
                 self.get_catalog().qualify_name(domain.id, &domain.name).quote()
             ))?;

@@ -8,7 +8,7 @@ use celldb_sql_catalog::{Catalog, Object, ResultColumn, Table};
 use celldb_sql_parser::ast::{
     CreateTableAs, Definition, Insert, SessionStatement, Statement, join_setting_values,
 };
-use celldb_sql_parser::{parse_query, quote_identifier};
+use celldb_sql_parser::{parse_generated_query, quote_identifier};
 use celldb_sql_types::{SqlError, SqlResult, Type, Value, sql_error};
 
 use super::Interpreter;
@@ -88,7 +88,7 @@ impl Interpreter<'_> {
             format!("NULL::{type_name} AS {}", quote_identifier(&column.name))
         };
         let outputs = Vec::from_iter(compiled.columns.iter().map(format_output)).join(", ");
-        let query = parse_query(&format!("SELECT {outputs}"))?;
+        let query = parse_generated_query(&format!("SELECT {outputs}"))?;
         let empty_table = CreateTableAs { query, has_data: false, ..definition.clone() };
         self.run_schema_change(&Definition::CreateTableAs(empty_table))?;
         let new_catalog = Arc::clone(self.get_catalog());

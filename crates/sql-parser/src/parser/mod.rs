@@ -74,6 +74,10 @@ impl<'a> Parser<'a> {
         })
     }
 
+    pub(crate) fn clear_positions(&mut self) {
+        self.tokens.iter_mut().for_each(|token| token.position = 0);
+    }
+
     fn parse_text<T>(text: &'a str, parse: impl FnOnce(&mut Self) -> SqlResult<T>) -> SqlResult<T> {
         let tokens: Vec<_> =
             Lexer::new(text).take(MAX_TOKEN_COUNT + 1).collect::<SqlResult<_>>()?;
