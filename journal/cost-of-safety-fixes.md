@@ -31,6 +31,13 @@ The same with `--databases 4000 --rate 40000 --duration 18` and a frozen zone, o
 
 The host decides these figures. The two runs without withheld time agree within 4% in CPU time. A cell that the host starves at its peak falls behind for tens of seconds with either commit.
 
+With cold data and a frozen zone (`--cold --reuse --databases 1000 --rate 10000 --duration 18`), the host withheld at most 6 s:
+
+| | `84ff84c6` | `7433962c` |
+|---|---|---|
+| CPU per request, µs | 754, 747, 758 | 760, 741, 751 |
+| Longest payment at the surviving gateways, s | 0.22, 0.24, 0.26 | 0.19, 0.25, 0.24 |
+
 ## Interactive transactions
 
 `scripts/compare_transactions.py --duration 3 --repeats 1`, in commits/s, in the same runs as the first table:
