@@ -183,11 +183,12 @@ async fn failed_cell_gets_no_new_database_and_leaves_permits_for_other_cells() {
         }
     };
     let mut attempt_count = 0;
-    // A creation that waits for its timeout has another error.
+    // A creation that gets a free permit waits 15 s for another error, so it is abandoned.
     let wait_for_refusal = wait_until("control refuses to wait for the cell", async || {
         attempt_count += 1;
-        let result = region.run(&format!("db create --cell cell2 refused{attempt_count}")).await;
-        result == build_failure("cell2 does not answer")
+        let command = format!("db create --cell cell2 refused{attempt_count}");
+        let result = tokio::time::timeout(Duration::from_secs(3), region.run(&command)).await;
+        result == Ok(build_failure("cell2 does not answer"))
     });
     tokio::select! {
         _ = join_all((0..48).map(repeat_deletion)) => unreachable!(),
