@@ -7,6 +7,8 @@ One 32-core machine does not hold a full cold cell at its peak, and its nodes sh
 1. Does one cold cell, with TLS and the archive on, meet the [targets](../docs/region.md) for the loss of a zone, and of one more log node, with 2 ms between zones and with lost unsynced writes? What limits it at the peak, and above it? The smallest pool is that of `celldb plan`, with one node per machine so that a machine's time belongs to one role.
 2. Do ten such cells hold 400,000 requests/s through a zone loss, at 90% of one cell's throughput per core?
 3. Does P5 hold with routers per cell? Two cells answer that.
+4. Where does a saturated owner's time go when its packets cross a real network, and do the changes to its thread, to admission and to placement keep the busiest tenant's payments under 30 s? Loopback charges receiving to the sender, and its nodes all have one speed. One cell answers that, with `84ff84c6` in turn on the same machines.
+5. Does the promise then hold in all of ten cells, where some machine is always slow, also with the loss of one more log node?
 
 ## Ten cells, at `e758810d`
 
