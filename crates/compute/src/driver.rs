@@ -16,6 +16,7 @@ use celldb_transport::{Channel, Event, MapSubscription, Network, Receiver, Sende
 
 use crate::directory::Directory;
 use crate::heartbeat::HeartbeatThread;
+use crate::link_offload::LinkOffload;
 use crate::log_client::LogClient;
 use crate::pacing::RoundKind;
 use crate::watchdog;
@@ -30,6 +31,7 @@ pub(crate) struct Driver {
     sessions: Rc<SessionServer>,
     heartbeats: HeartbeatThread,
     maps: MapSubscription,
+    link_offload: LinkOffload,
     log_channel: (Sender<LogMessage>, Receiver<LogMessage>),
     page_channel: (Sender<TransferMessage>, Receiver<TransferMessage>),
 }
@@ -45,7 +47,17 @@ impl Driver {
     ) -> Self {
         let (log_channel, page_channel) =
             (network.open_channel(Channel::Log), network.open_channel(Channel::Pages));
-        Self { client, directory, sessions, heartbeats, maps, log_channel, page_channel }
+        let link_offload = LinkOffload::new();
+        Self {
+            client,
+            directory,
+            sessions,
+            heartbeats,
+            maps,
+            link_offload,
+            log_channel,
+            page_channel,
+        }
     }
 
     pub async fn run(mut self) -> anyhow::Result<()> {
@@ -95,9 +107,10 @@ impl Driver {
         }
     }
 
-    fn update_batching(&self) {
+    fn update_batching(&mut self) {
         let load = adapt_to_load(Phase::COMPUTE);
         self.client.pacer.set_load(load);
+        self.link_offload.handle_load(load);
         // The owner's probes leave in the same tick, and so in the same packets.
         let report = LogMessage { group: GroupId::MAP, body: LogBody::ThinkTime(load.think_time) };
         for log_node in self.client.get_map().list_nodes(Role::Log) {

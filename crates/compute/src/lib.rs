@@ -14,6 +14,7 @@ mod group_log;
 mod handoff;
 mod heartbeat;
 mod import;
+mod link_offload;
 mod load;
 mod log_client;
 mod member_change;

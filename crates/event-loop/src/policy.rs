@@ -30,6 +30,10 @@ const MIN_REQUESTS_PER_POLL: u32 = 2;
 /// The think time up to which a loop spins, and for how long it does so after a request.
 pub(crate) const SPIN_TIME: Duration = Duration::from_micros(750);
 
+/// The polls of a link thread are this many times shorter than the think time.
+const LINK_POLLS_PER_THINK_TIME: u32 = 8;
+const MAX_LINK_POLL_PERIOD: Duration = Duration::from_micros(500);
+
 /// The delays that clients with at least `min_think_time` can absorb.
 struct BatchLevel {
     min_think_time: Duration,
@@ -62,6 +66,13 @@ impl Load {
     pub fn choose_batch_period(&self) -> Option<Duration> {
         let period = self.find_batch_level()?.batch_period;
         (period >= self.arrival_interval).then_some(period)
+    }
+
+    /// Returns the interval at which a second thread may serve the sockets, or `None` if the clients
+    /// cannot absorb that delay.
+    pub fn choose_link_poll_period(&self) -> Option<Duration> {
+        self.find_batch_level()?;
+        Some((self.think_time / LINK_POLLS_PER_THINK_TIME).min(MAX_LINK_POLL_PERIOD))
     }
 
     pub(crate) fn choose_wait_mode(&self) -> WaitMode {

@@ -11,8 +11,8 @@ use crate::Event;
 use crate::link::Links;
 
 /// A type that a channel can carry.
-pub trait Message: Serialize + DeserializeOwned + 'static {}
-impl<M: Serialize + DeserializeOwned + 'static> Message for M {}
+pub trait Message: Serialize + DeserializeOwned + Send + 'static {}
+impl<M: Serialize + DeserializeOwned + Send + 'static> Message for M {}
 
 /// Sends messages. It must be used on the `LocalSet` on which the channel was opened.
 pub struct Sender<M> {

@@ -5,6 +5,8 @@
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{io, mem};
 
 use bytes::{Buf, BytesMut};
@@ -23,7 +25,7 @@ const HEADER_BYTES: usize = size_of::<u32>();
 const READ_BUFFER_BYTES: usize = 64 << 10;
 const MIN_READ_BYTES: usize = 16 << 10;
 /// A buffer that a burst has grown beyond this capacity is released after use.
-const MAX_RETAINED_BYTES: usize = 1 << 20;
+pub(crate) const MAX_RETAINED_BYTES: usize = 1 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum SendError {
@@ -39,8 +41,8 @@ pub(crate) struct Outbox {
     frames: RefCell<Vec<u8>>,
     /// That of `frames`. It is the newest while there is no connection.
     version: Cell<FormatVersion>,
-    /// The remainder of the batch that the writer has taken from `frames`.
-    unwritten_bytes: Cell<usize>,
+    /// The bytes that the current connection has taken from `frames`, and has not written yet.
+    unwritten_bytes: RefCell<Arc<AtomicUsize>>,
     not_empty: Notify,
 }
 
@@ -73,13 +75,13 @@ impl Outbox {
     }
 
     pub fn get_queued_bytes(&self) -> usize {
-        self.frames.borrow().len() + self.unwritten_bytes.get()
+        self.frames.borrow().len() + self.unwritten_bytes.borrow().load(Relaxed)
     }
 
     pub fn clear(&self) {
         self.frames.take();
         self.version.take();
-        self.unwritten_bytes.set(0);
+        self.unwritten_bytes.take();
     }
 
     pub fn get_version(&self) -> FormatVersion {
@@ -102,69 +104,119 @@ impl Outbox {
     }
 }
 
-/// Moves frames in both directions until the connection fails, and returns the cause.
-pub(crate) async fn serve<M: Message>(
-    stream: Stream,
-    peer: NodeId,
-    outbox: &Outbox,
-    inbox: &Inbox<M>,
-) -> io::Error {
-    let version = stream.version;
-    if let Err(error) = outbox.set_version::<M>(version) {
-        return error;
-    }
-    let (reader, writer) = tokio::io::split(stream);
-    let Err(error) = tokio::select! {
-        biased;
-        result = write_frames(writer, outbox) => result,
-        result = read_frames(reader, version, peer, inbox) => result,
-    };
-    error
+/// The source of a connection's frames, and the destination of its messages.
+pub(crate) trait Queues<M> {
+    /// Waits for frames, and swaps them with the empty `batch`. It is cancel safe.
+    async fn take_frames(&self, batch: &mut Vec<u8>);
+    async fn wait_for_capacity(&self);
+    fn push_message(&self, message: M, encoded_length: usize);
 }
 
-async fn write_frames(
+/// The queues of a link on its event loop.
+pub(crate) struct LocalQueues<'a, M> {
+    pub peer: NodeId,
+    pub outbox: &'a Outbox,
+    pub inbox: &'a Inbox<M>,
+}
+
+impl<M> Queues<M> for LocalQueues<'_, M> {
+    async fn take_frames(&self, batch: &mut Vec<u8>) {
+        while self.outbox.frames.borrow().is_empty() {
+            self.outbox.not_empty.notified().await;
+        }
+        mem::swap(batch, &mut self.outbox.frames.borrow_mut());
+        self.outbox.unwritten_bytes.borrow().fetch_add(batch.len(), Relaxed);
+    }
+
+    async fn wait_for_capacity(&self) {
+        self.inbox.wait_for_capacity().await;
+    }
+
+    fn push_message(&self, message: M, encoded_length: usize) {
+        self.inbox.push(Event::Message(self.peer, message), encoded_length);
+    }
+}
+
+/// A stream with its partly transferred frames. It can move between threads.
+pub(crate) struct Connection {
+    pub stream: Stream,
+    read_buffer: BytesMut,
+    batch: Batch,
+}
+
+/// The frames that are being written.
+struct Batch {
+    frames: Vec<u8>,
+    written_bytes: usize,
+    /// Shared with the [`Outbox`].
+    unwritten_bytes: Arc<AtomicUsize>,
+}
+
+impl Connection {
+    pub fn new<M: Message>(stream: Stream, outbox: &Outbox) -> io::Result<Self> {
+        outbox.set_version::<M>(stream.version)?;
+        let unwritten_bytes = Arc::clone(&outbox.unwritten_bytes.borrow());
+        let batch = Batch { frames: Vec::new(), written_bytes: 0, unwritten_bytes };
+        Ok(Self { stream, read_buffer: BytesMut::with_capacity(READ_BUFFER_BYTES), batch })
+    }
+
+    /// Queues `frames` that have left the outbox, before those that are still in it.
+    pub fn append_frames(&mut self, frames: &[u8]) {
+        self.batch.frames.extend_from_slice(frames);
+    }
+
+    /// Moves frames in both directions until the connection fails, and returns the cause. It is
+    /// cancel safe.
+    pub async fn transfer_frames<M: Message>(&mut self, queues: &impl Queues<M>) -> io::Error {
+        let version = self.stream.version;
+        let (reader, writer) = tokio::io::split(&mut self.stream);
+        let Err(error) = tokio::select! {
+            biased;
+            result = write_frames(writer, &mut self.batch, queues) => result,
+            result = read_frames(reader, &mut self.read_buffer, version, queues) => result,
+        };
+        error
+    }
+}
+
+async fn write_frames<M>(
     mut writer: impl AsyncWrite + Unpin,
-    outbox: &Outbox,
+    batch: &mut Batch,
+    queues: &impl Queues<M>,
 ) -> io::Result<Infallible> {
     let sent_bytes = metrics::counter!("celldb_transport_sent_bytes_total");
-    let mut batch = Vec::new();
     loop {
-        while outbox.frames.borrow().is_empty() {
-            outbox.not_empty.notified().await;
-        }
-        mem::swap(&mut batch, &mut outbox.frames.borrow_mut());
-        let mut remainder = batch.as_slice();
-        while !remainder.is_empty() {
-            outbox.unwritten_bytes.set(remainder.len());
-            if writer.write_buf(&mut remainder).await? == 0 {
+        while batch.written_bytes < batch.frames.len() {
+            let byte_count = writer.write(&batch.frames[batch.written_bytes..]).await?;
+            if byte_count == 0 {
                 return Err(io::ErrorKind::WriteZero.into());
             }
+            batch.written_bytes += byte_count;
+            batch.unwritten_bytes.fetch_sub(byte_count, Relaxed);
         }
-        outbox.unwritten_bytes.set(0);
         writer.flush().await?;
-        sent_bytes.increment(batch.len() as u64);
-        batch.clear();
-        batch.shrink_to(MAX_RETAINED_BYTES);
+        sent_bytes.increment(mem::take(&mut batch.written_bytes) as u64);
+        batch.frames.clear();
+        batch.frames.shrink_to(MAX_RETAINED_BYTES);
+        queues.take_frames(&mut batch.frames).await;
     }
 }
 
 async fn read_frames<M: Message>(
     mut reader: impl AsyncRead + Unpin,
+    buffer: &mut BytesMut,
     version: FormatVersion,
-    peer: NodeId,
-    inbox: &Inbox<M>,
+    queues: &impl Queues<M>,
 ) -> io::Result<Infallible> {
-    let mut buffer = BytesMut::with_capacity(READ_BUFFER_BYTES);
     loop {
-        inbox.wait_for_capacity().await;
-        if reader.read_buf(&mut buffer).await? == 0 {
+        queues.wait_for_capacity().await;
+        if reader.read_buf(buffer).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        let missing_bytes = decode_frames(&mut buffer, version, |message, length| {
-            inbox.push(Event::Message(peer, message), length)
-        })?;
+        let missing_bytes =
+            decode_frames(buffer, version, |message, length| queues.push_message(message, length))?;
         if buffer.is_empty() && buffer.try_reclaim(MAX_RETAINED_BYTES) {
-            buffer = BytesMut::with_capacity(READ_BUFFER_BYTES);
+            *buffer = BytesMut::with_capacity(READ_BUFFER_BYTES);
         }
         buffer.reserve(missing_bytes.max(MIN_READ_BYTES));
     }

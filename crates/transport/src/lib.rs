@@ -12,6 +12,8 @@
 //!   start a new connection. The peer sees its own `Disconnected` between any two connections.
 //!
 //! The kernel detects a dead connection. A peer that is merely paused stays connected.
+//!
+//! All of this also holds while a [`LinkThread`] serves the sockets.
 
 mod activity;
 mod admin;
@@ -30,6 +32,7 @@ mod http;
 mod inbox;
 mod incarnation;
 mod link;
+mod link_thread;
 mod log_writer;
 mod login;
 mod map_client;
@@ -38,6 +41,7 @@ mod monitoring;
 mod network;
 mod page_importer;
 mod process;
+mod relay;
 mod request;
 mod resolver;
 mod round_trip;
@@ -61,6 +65,7 @@ pub use health::{is_healthy, set_problem};
 pub use http::{HttpResponse, answer_http_request};
 pub use inbox::Event;
 pub use incarnation::wait_for_restart_request;
+pub use link_thread::LinkThread;
 pub use log_writer::{LogWriter, close_log, flush_log};
 pub use login::{LoginSlot, LoginThread};
 pub use map_client::{MapClient, MapClientError};

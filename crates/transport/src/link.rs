@@ -16,10 +16,11 @@ use tokio::task::{AbortHandle, JoinSet, spawn_local};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{debug, warn};
 
-use crate::connection::{self, Outbox};
+use crate::connection::{LocalQueues, Outbox};
 use crate::endpoint::Endpoint;
 use crate::handshake::{self, HANDSHAKE_TIMEOUT, HandshakeError};
 use crate::inbox::Inbox;
+use crate::relay::serve_connection;
 use crate::round_trip::RoundTrip;
 use crate::socket::{CONNECT_TIMEOUT, measure_round_trip};
 use crate::{Channel, Event, Message, Stream};
@@ -295,7 +296,8 @@ impl<M: Message> Links<M> {
         link.state.set(LinkState::Connected);
         link.last_error.take();
         link.misconfigured_at.take();
-        let error = connection::serve(stream, peer, &link.outbox, &self.inbox).await;
+        let queues = LocalQueues { peer, outbox: &link.outbox, inbox: &self.inbox };
+        let Err(error) = serve_connection(stream, self.channel, &queues).await;
         self.disconnect(peer, link, &error, error.kind() == io::ErrorKind::InvalidData);
     }
 

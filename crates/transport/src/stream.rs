@@ -1,6 +1,7 @@
 //! Authenticated byte streams between nodes, for traffic that is relayed and not framed.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -18,8 +19,27 @@ use crate::handshake::{self, HANDSHAKE_TIMEOUT, HandshakeError};
 use crate::round_trip::RoundTrip;
 use crate::{Channel, MAX_MESSAGE_BYTES, Message, Network, socket};
 
-trait ByteStream: AsyncRead + AsyncWrite + Unpin + Send {}
-impl<T: AsyncRead + AsyncWrite + Unpin + Send> ByteStream for T {}
+pub(crate) trait ByteStream: AsyncRead + AsyncWrite + Unpin + Send + 'static {
+    fn get_tcp_stream(&mut self) -> &mut TcpStream;
+}
+
+impl ByteStream for TcpStream {
+    fn get_tcp_stream(&mut self) -> &mut TcpStream {
+        self
+    }
+}
+
+impl ByteStream for tokio_rustls::client::TlsStream<TcpStream> {
+    fn get_tcp_stream(&mut self) -> &mut TcpStream {
+        self.get_mut().0
+    }
+}
+
+impl ByteStream for tokio_rustls::server::TlsStream<TcpStream> {
+    fn get_tcp_stream(&mut self) -> &mut TcpStream {
+        self.get_mut().0
+    }
+}
 
 /// A connection to a peer, and the version of its messages.
 pub struct Stream {
@@ -28,11 +48,18 @@ pub struct Stream {
 }
 
 impl Stream {
-    pub(crate) fn new(
-        socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-        version: FormatVersion,
-    ) -> Self {
+    pub(crate) fn new(socket: impl ByteStream, version: FormatVersion) -> Self {
         Self { socket: Box::new(socket), version }
+    }
+
+    /// Makes the current thread's runtime collect the events of the socket. If the process is out of
+    /// descriptors, the previous runtime continues to do so, which only adds latency.
+    pub(crate) fn register_with_current_runtime(&mut self) {
+        let socket = self.socket.get_tcp_stream();
+        match socket.as_fd().try_clone_to_owned().and_then(|it| TcpStream::from_std(it.into())) {
+            Ok(duplicate) => *socket = duplicate,
+            Err(error) => tracing::debug!("cannot register a socket with this thread: {error}"),
+        }
     }
 }
 

@@ -4,14 +4,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use celldb_config::{LocalLayout, PortReservation, RegionConfig, Secret};
 use celldb_protocol::{CellIncarnation, FormatVersion, NodeId};
-use celldb_transport::{Channel, Event, Message, Network, Receiver, Sender};
+use celldb_transport::{
+    Channel, Event, LinkThread, Message, Network, Receiver, Sender, get_certificate_name,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::LocalSet;
+use tokio::task::{LocalSet, yield_now};
 use tokio::time::{Instant, sleep, timeout};
 
 const FIRST: NodeId = NodeId(1);
 const SECOND: NodeId = NodeId(2);
+const POLL_PERIOD: Duration = Duration::from_micros(250);
 
 struct Node<M: Message> {
     sender: Sender<M>,
@@ -41,9 +44,93 @@ fn run_test(test: impl AsyncFnOnce(RegionConfig)) {
     LocalSet::new().block_on(&runtime, test).expect("the test timed out");
 }
 
+/// Runs `test` with the sockets on the event loop, and again with them on a link thread.
+fn run_test_on_both_threads(test: impl AsyncFn(RegionConfig)) {
+    run_test(&test);
+    run_test(async |config| {
+        let thread = LinkThread::start().unwrap();
+        thread.set_poll_period(Some(POLL_PERIOD));
+        test(config).await;
+    });
+}
+
+/// Gives both nodes one self-signed certificate in `directory`.
+fn enable_tls(config: &mut RegionConfig, directory: &Path) {
+    let names = [FIRST, SECOND].map(|id| config.cells[0].find_node(id).unwrap().name.clone());
+    let subjects = names.each_ref().map(|name| get_certificate_name(name));
+    let identity = rcgen::generate_simple_self_signed(subjects).unwrap();
+    config.security.tls_dir = Some(directory.to_owned());
+    for name in names {
+        let files = config.security.get_tls_files(&name).unwrap();
+        std::fs::write(files.ca_certificate, identity.cert.pem()).unwrap();
+        std::fs::write(files.certificate, identity.cert.pem()).unwrap();
+        std::fs::write(files.key, identity.signing_key.serialize_pem()).unwrap();
+    }
+}
+
+#[test]
+fn link_thread_writes_while_the_event_loop_is_blocked() {
+    run_test(async |config| {
+        let thread = LinkThread::start().unwrap();
+        let first = Node::<Bytes>::start(&config, FIRST);
+        let mut second = Node::<Bytes>::start(&config, SECOND);
+        first.sender.send(SECOND, &Bytes::new());
+        second.receiver.recv().await;
+        thread.set_poll_period(Some(POLL_PERIOD));
+        yield_now().await;
+
+        // No socket buffer holds this message.
+        let message = Bytes::from(vec![7; 48 << 20]);
+        first.sender.send(SECOND, &message);
+        yield_now().await;
+        let deadline = Instant::now() + Duration::from_secs(50);
+        while first.sender.get_queued_bytes(SECOND) > 0 {
+            assert!(Instant::now() < deadline, "the message was not written");
+            std::thread::sleep(POLL_PERIOD);
+        }
+        assert!(second.receiver.recv().await == Event::Message(FIRST, message));
+    });
+}
+
+#[test]
+fn delivers_in_order_while_connections_change_threads() {
+    let create_message = |number: usize| {
+        let length = [0, 100, 9000, 70_000, 3, 1 << 20, 17][number % 7];
+        (number, Bytes::from(vec![number as u8; length]))
+    };
+    for has_tls in [false, true] {
+        run_test(async |mut config| {
+            let directory = tempfile::tempdir().unwrap();
+            if has_tls {
+                enable_tls(&mut config, directory.path());
+            }
+            let thread = LinkThread::start().unwrap();
+            let (mut first, mut second) =
+                (Node::start(&config, FIRST), Node::start(&config, SECOND));
+            // This many messages are in flight in each direction.
+            let (window, message_count) = (40, 400);
+            for number in 0..message_count + window {
+                if number < message_count {
+                    first.sender.send(SECOND, &create_message(number));
+                    second.sender.send(FIRST, &create_message(number));
+                }
+                thread.set_poll_period((number % 5 < 3).then_some(POLL_PERIOD));
+                yield_now().await;
+                if let Some(expected) = number.checked_sub(window).map(create_message) {
+                    assert!(
+                        second.receiver.recv().await == Event::Message(FIRST, expected.clone())
+                    );
+                    assert!(first.receiver.recv().await == Event::Message(SECOND, expected));
+                }
+            }
+            assert_eq!(first.sender.get_queued_bytes(SECOND), 0);
+        });
+    }
+}
+
 #[test]
 fn delivers_in_order_when_both_nodes_dial_at_once() {
-    run_test(async |config| {
+    run_test_on_both_threads(async |config| {
         let mut first = Node::<u32>::start(&config, FIRST);
         let mut second = Node::<u32>::start(&config, SECOND);
         for number in 0..50_000 {
@@ -60,7 +147,7 @@ fn delivers_in_order_when_both_nodes_dial_at_once() {
 
 #[test]
 fn delivers_messages_larger_than_every_buffer() {
-    run_test(async |config| {
+    run_test_on_both_threads(async |config| {
         let first = Node::<Bytes>::start(&config, FIRST);
         let mut second = Node::<Bytes>::start(&config, SECOND);
         let messages = [0, 20 << 20, 1, 70_000, 3 << 20]
@@ -74,7 +161,7 @@ fn delivers_messages_larger_than_every_buffer() {
 
 #[test]
 fn drops_messages_until_disconnect_is_received() {
-    run_test(async |config| {
+    run_test_on_both_threads(async |config| {
         let mut first = Node::<u32>::start(&config, FIRST);
         first.sender.send(SECOND, &1);
         assert_eq!(first.receiver.recv().await, Event::Disconnected(SECOND));
@@ -94,7 +181,7 @@ fn drops_messages_until_disconnect_is_received() {
 
 #[test]
 fn resets_connection_when_queue_overflows() {
-    run_test(async |config| {
+    run_test_on_both_threads(async |config| {
         let mut first = Node::<Bytes>::start(&config, FIRST);
         let _second = Node::<Bytes>::start(&config, SECOND);
         let message = Bytes::from(vec![0; 1 << 20]);
@@ -107,7 +194,7 @@ fn resets_connection_when_queue_overflows() {
 
 #[test]
 fn answers_client_under_temporary_identifier() {
-    run_test(async |config| {
+    run_test_on_both_threads(async |config| {
         let mut node = Node::<u32>::start(&config, FIRST);
         let (sender, mut receiver) =
             Network::connect(&config, "cell1").unwrap().open_client_channel::<u32>(Channel::Log);
@@ -201,7 +288,7 @@ fn answers_other_wire_version_with_its_own_and_closes() {
 
 #[test]
 fn disconnects_peer_that_sends_malformed_message() {
-    run_test(async |config| {
+    run_test_on_both_threads(async |config| {
         let first = Node::<u8>::start(&config, FIRST);
         let mut second = Node::<bool>::start(&config, SECOND);
         [1, 7, 0].iter().for_each(|byte| first.sender.send(SECOND, byte));
