@@ -5,6 +5,7 @@ use std::io::{Write, stdout};
 use anyhow::Context;
 use celldb_config::{CellConfig, RegionConfig};
 use celldb_control::{Membership, compute_database_limit};
+use celldb_placement::busiest_database::{check_busiest_rate, estimate_busiest_rate};
 
 use crate::config_option::ConfigOption;
 
@@ -59,6 +60,25 @@ pub async fn run(arguments: ConfigArgs) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Only warns if the rate is an estimate for the full cell, which may never be filled.
+fn check_busiest_database(config: &RegionConfig, cell: &CellConfig) -> anyhow::Result<()> {
+    let mean_rate = cell.settings.planned_requests_per_second;
+    let planned_rate = cell.settings.planned_busiest_requests_per_second;
+    check_busiest_rate(planned_rate.map_or(0.0, f64::from), mean_rate)?;
+    let database_count = compute_database_limit(config, cell).database_count;
+    if planned_rate.is_none()
+        && let Err(error) =
+            check_busiest_rate(estimate_busiest_rate(database_count, mean_rate), mean_rate)
+    {
+        eprintln!(
+            "warning: {} has no planned_busiest_requests_per_second. By Zipf's law, with \
+             {database_count} databases {error}",
+            cell.name
+        );
+    }
+    Ok(())
+}
+
 async fn process_cell(
     command: &ConfigCommand,
     config: &RegionConfig,
@@ -67,6 +87,7 @@ async fn process_cell(
     if let ConfigCommand::Check { .. } = command {
         config.validate_archive(cell)?;
     }
+    check_busiest_database(config, cell)?;
     match command {
         ConfigCommand::Check { live: false } | ConfigCommand::Extract { .. } => Ok(()),
         ConfigCommand::Check { live: true } => {

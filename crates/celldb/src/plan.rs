@@ -2,8 +2,12 @@
 
 use std::io::{Write, stdout};
 
+use anyhow::Context;
 use celldb_config::{CellSettings, DiskPlan};
 use celldb_control::get_node_resources;
+use celldb_placement::busiest_database::{
+    MAX_DATABASE_RATE, check_busiest_rate, estimate_busiest_rate,
+};
 use celldb_placement::capacity::{DatabaseDemand, list_database_limits, plan_cache_mib, plan_pool};
 use celldb_protocol::map::Role;
 use clap::value_parser;
@@ -21,6 +25,9 @@ pub struct PlanArgs {
     /// Requests per second at peak, one in five of them a write transaction
     #[arg(long, value_name = "RATE")]
     requests_per_second: u32,
+    /// Those of the busiest database [default: its share of a cell by Zipf's law]
+    #[arg(long, value_name = "RATE")]
+    busiest_requests_per_second: Option<u32>,
     /// Open client connections at peak [default: two per database]
     #[arg(long)]
     connections: Option<u32>,
@@ -46,6 +53,21 @@ pub struct PlanArgs {
     outage_hours: u16,
 }
 
+/// Returns the given or estimated rate of the busiest database, if one owner can serve it.
+fn find_busiest_rate(
+    arguments: &PlanArgs,
+    databases_per_cell: usize,
+    demand: &DatabaseDemand,
+) -> anyhow::Result<f64> {
+    let mean_rate = demand.requests_per_second;
+    let given_rate = arguments.busiest_requests_per_second.map(f64::from);
+    check_busiest_rate(given_rate.unwrap_or(0.0), mean_rate)?;
+    let rate = given_rate.unwrap_or_else(|| estimate_busiest_rate(databases_per_cell, mean_rate));
+    check_busiest_rate(rate, mean_rate)
+        .context("by Zipf's law; --busiest-requests-per-second replaces that estimate")?;
+    Ok(rate.max(mean_rate))
+}
+
 pub fn run(arguments: &PlanArgs) -> anyhow::Result<()> {
     let cell_count = arguments.databases.div_ceil(arguments.databases_per_cell) as usize;
     let databases_per_cell = (arguments.databases as usize).div_ceil(cell_count);
@@ -56,6 +78,7 @@ pub fn run(arguments: &PlanArgs) -> anyhow::Result<()> {
         size_mib: divide(arguments.data_gib) * 1024.0,
         table_count: arguments.tables.into(),
     };
+    let busiest_rate = find_busiest_rate(arguments, databases_per_cell, &demand)?;
     let mut settings = CellSettings {
         disk_iops: arguments.disk_iops,
         compute_cache_mib: arguments.compute_cache_mib,
@@ -106,11 +129,13 @@ pub fn run(arguments: &PlanArgs) -> anyhow::Result<()> {
         "Cells: {cell_count}, each with {databases_per_cell} databases. A log node needs two cores, any other node one.\n\n{table}\n\
          Each log node needs {disk_gib} GiB of disk, of which {log_gib} GiB hold the log of {outage_hours} hours without a zone.\n\
          It needs {log_cache_mib} MiB of memory for its cache, which holds the indexes of its pages.\n\
+         The busiest database may get {MAX_DATABASE_RATE:.0} requests per second, and is planned for {busiest_rate:.0}.\n\
          If clients use routers, give each cell its own: {routers_per_zone} per zone, {router_count} in total.\n\
          Put no two cells, or their routers, on one machine.\n\n\
          [cells.settings]\ncompute_cache_mib = {}\ndisk_iops = {}\npage_disk_mib = {}\n\
          planned_outage_hours = {outage_hours:?}\n\
          planned_tables = {table_count:?}\n\
+         planned_busiest_requests_per_second = {busiest_rate:.0}\n\
          planned_requests_per_second = {requests_per_second:?}\n\
          planned_connections = {connection_count:?}\nplanned_size_mib = {size_mib:?}",
         settings.compute_cache_mib,

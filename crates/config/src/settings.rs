@@ -69,6 +69,8 @@ pub struct CellSettings {
     pub disk_iops: u64,
     /// For the capacity check: the peak request rate of an average database.
     pub planned_requests_per_second: f64,
+    /// For the capacity check: the peak request rate of the busiest database.
+    pub planned_busiest_requests_per_second: Option<u32>,
     /// For the capacity check: the open connections of an average database.
     pub planned_connections: f64,
     /// For the capacity check: the size of an average database.
@@ -105,6 +107,7 @@ impl Default for CellSettings {
             page_disk_mib: 128 * 1024,
             disk_iops: 20_000,
             planned_requests_per_second: 1.0,
+            planned_busiest_requests_per_second: None,
             planned_connections: 2.0,
             planned_size_mib: 10.0,
             planned_tables: 10.0,

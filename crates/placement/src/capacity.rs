@@ -18,7 +18,7 @@ const LOG_CPU_MICROSECONDS: Usage = Usage { cached: 34.0, cold: 85.0 };
 const DEVICE_OPERATIONS: Usage = Usage { cached: 0.25, cold: 1.7 };
 /// Of a core, since a node has one event loop, and of a disk's operations. The rest absorbs bursts
 /// and the backlog of a takeover.
-const USABLE_SHARE: f64 = 0.7;
+pub(crate) const USABLE_SHARE: f64 = 0.7;
 /// The cold figures assume that interior pages are cached, which are this part of a database, and
 /// also the roots and last leaves of its B-trees.
 const HOT_SHARE: f64 = 0.01;

@@ -4,6 +4,7 @@
 
 mod archive;
 pub mod balance;
+pub mod busiest_database;
 pub mod capacity;
 mod change;
 mod layout;

@@ -129,6 +129,40 @@ async fn plans_pool_for_workload() {
 }
 
 #[tokio::test]
+async fn refuses_plan_whose_busiest_database_exceeds_one_owner() {
+    let plan = async |options: &str| {
+        let arguments = format!("plan --data-gib 100 --requests-per-second 40000 {options}");
+        run_command(&mut build_command(arguments.split(' '))).await
+    };
+    let output = plan("--databases 4000").await.unwrap();
+    assert!(output.contains("planned_busiest_requests_per_second = 4509\n"), "{output}");
+    plan("--databases 20 --busiest-requests-per-second 3000").await.unwrap();
+    for (options, expected_rate) in [
+        ("--databases 20", 11_118),
+        ("--databases 2 --busiest-requests-per-second 3000", 20_000),
+        ("--databases 4000 --busiest-requests-per-second 36000", 36_000),
+    ] {
+        let error = plan(options).await.unwrap_err();
+        assert!(error.contains(&format!("would get {expected_rate} requests")), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn refuses_configuration_whose_busiest_database_exceeds_one_owner() {
+    let template = include_str!("../../../../deploy/region.toml");
+    let template = template.replacen("CHANGE-ME", &"1".repeat(16), 1);
+    let template = template.replace("CHANGE-ME", &"2".repeat(16));
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for setting in
+        ["planned_requests_per_second = 20000.0", "planned_busiest_requests_per_second = 20000"]
+    {
+        fs::write(&file, template.replace("planned_requests_per_second = 2.5", setting)).unwrap();
+        let error = run_with_config(file.path(), "config check").await.unwrap_err();
+        assert!(error.contains("would get 20000 requests"), "{error}");
+    }
+}
+
+#[tokio::test]
 async fn explains_typing_mistakes_without_repeating_secrets() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("region.toml");
