@@ -133,6 +133,7 @@ pub(crate) async fn run_handoffs(
             hold.keep_until_group_drop();
             client.wake_driver();
         } else {
+            balancer.borrow_mut().record_failed_handoff(group);
             let attempt_count =
                 schedule.record_failure(group, previous, is_drained, Instant::now());
             tracing::info!(%group, %target, attempt_count, "postponed a handoff");
@@ -163,7 +164,7 @@ pub(crate) async fn hold_idle_group(
     };
     let is_idle = match should_migrate {
         true => hold.wait_until_migratable().await,
-        false => hold.wait_until_idle().await,
+        false => hold.wait_while_transactions_end().await,
     };
     (is_idle && !would_lose_state()).then_some(hold)
 }

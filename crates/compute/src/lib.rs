@@ -25,6 +25,7 @@ mod reader_thread;
 mod reclamation;
 mod record_clock;
 mod scratch_disk;
+mod steal_time;
 mod watchdog;
 mod write_admission;
 
@@ -35,7 +36,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use celldb_config::RegionConfig;
 use celldb_engine::{Engine, EngineOptions};
-use celldb_placement::balance::Balancer;
+use celldb_placement::balance::{Balancer, estimate_load};
 use celldb_protocol::BootId;
 use celldb_replication::{Owner, count_ticks};
 use celldb_session::SessionServer;
@@ -91,7 +92,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         heartbeats,
         maps,
     );
-    let busy_load = load::estimate_load(settings.busy_cpu_percent as f32 / 100.0);
+    let busy_load = estimate_load(settings.busy_cpu_percent as f32 / 100.0);
     let balancer = Rc::new(RefCell::new(Balancer::new(node.id, busy_load)));
     tokio::task::spawn_local(metering::report_usage(client.clone(), directory.clone()));
     tokio::task::spawn_local(load::exchange_loads(
@@ -100,6 +101,7 @@ pub async fn run(config: Arc<RegionConfig>, node_name: &str) -> anyhow::Result<(
         balancer.clone(),
         client.clone(),
         directory.clone(),
+        sessions.clone(),
         ReaderThread::new(sessions.clone(), engine_options),
     ));
     tokio::task::spawn_local(handoff::run_handoffs(

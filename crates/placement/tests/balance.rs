@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use celldb_placement::balance::{Balancer, GroupUsage};
+use celldb_placement::balance::{Balancer, GroupUsage, NodeUsage};
 use celldb_placement::create_map;
 use celldb_protocol::map::{NodeEntry, Role};
 use celldb_protocol::{CellMap, Epoch, GroupId, NodeId, ZoneId};
@@ -105,12 +105,14 @@ impl Cell {
             group,
             epoch: self.epochs[&group],
             load: self.demands[&group] / saturation,
+            is_concurrent: true,
         };
-        let usages: Vec<_> = self.list_groups(node).map(measure).collect();
+        let groups = self.list_groups(node).map(measure).collect();
+        let usage = NodeUsage { groups, speed: 1.0, has_queue: saturation > 1.0 };
         let peers = self.balancers.keys().copied().filter(|peer| *peer != node).collect();
-        let report = self.balancers.get_mut(&node).unwrap().handle_tick(&usages, peers, &self.map);
+        let report = self.balancers.get_mut(&node).unwrap().handle_tick(&usage, peers, &self.map);
         for (_, balancer) in self.balancers.iter_mut().filter(|(peer, _)| **peer != node) {
-            balancer.handle_report(report.clone());
+            balancer.handle_report(node, &report);
         }
     }
 

@@ -14,8 +14,8 @@ const IDLE_GROUP_LOAD: f32 = 0.002;
 
 /// Returns a successor in another zone for each group that the balancer's node owns.
 ///
-/// The groups of the whole zone go, heaviest first, to the least loaded survivor. For a group of
-/// another node that node's announced choice counts, so the zone's nodes converge on one plan.
+/// The groups of the whole zone go, heaviest first, to the survivor that is least loaded with them.
+/// For a group of another node that node's announced choice counts, so the zone's nodes converge on one plan.
 pub(super) fn plan_successors(balancer: &Balancer, map: &CellMap) -> Vec<(GroupId, NodeId)> {
     let get_zone = |node| map.nodes.get(&node).map(|entry| entry.zone);
     let is_lost = |node| get_zone(node) == get_zone(balancer.node);
@@ -29,12 +29,16 @@ pub(super) fn plan_successors(balancer: &Balancer, map: &CellMap) -> Vec<(GroupI
             continue;
         };
         if state.owner == balancer.node {
-            let least_loaded = loads.iter().min_by(|left, right| left.1.total_cmp(right.1));
-            let better = least_loaded.filter(|(_, load)| *load + TOLERANCE < loads[&successor]);
-            successor = better.map_or(successor, |(node, _)| *node);
+            let predict_total = |node| loads[&node] + balancer.predict_load(&state, node);
+            let totals = loads.keys().map(|node| (*node, predict_total(*node)));
+            let least_loaded = totals.min_by(|left, right| left.1.total_cmp(&right.1));
+            let better =
+                least_loaded.filter(|(_, load)| load + TOLERANCE < predict_total(successor));
+            successor = better.map_or(successor, |(node, _)| node);
             plan.push((group, successor));
         }
-        loads.entry(successor).and_modify(|load| *load += state.load + IDLE_GROUP_LOAD);
+        let added_load = balancer.predict_load(&state, successor) + IDLE_GROUP_LOAD;
+        loads.entry(successor).and_modify(|load| *load += added_load);
     }
     plan
 }

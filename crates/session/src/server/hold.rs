@@ -14,6 +14,8 @@ use super::{Admission, HoldScope, QueuedJob, SessionServer, Slot};
 
 /// The longest that new transactions are held while the open ones finish.
 const IDLE_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
+/// The same while they keep finishing, if the handoff is worth a longer pause.
+const MAX_EXTENDED_WAIT: Duration = Duration::from_secs(1);
 /// The longest that they are held after that, until the gateways have the last replies.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(100);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -117,6 +119,15 @@ impl SessionServer {
             .count()
     }
 
+    /// Counts the sessions that have an open transaction, or a request that runs or awaits admission.
+    pub fn count_active_sessions(&self) -> usize {
+        let queue = self.queue.borrow();
+        let databases = queue.list_first_jobs().map(|job| job.slot.attachment.database.get_id());
+        let queued_count: u32 = databases.map(|database| queue.count_requests(database)).sum();
+        let slots = self.active_slots.borrow();
+        queued_count as usize + slots.values().filter(|slot| slot.work.is_open()).count()
+    }
+
     fn predict_idle_time(&self, scope: HoldScope) -> Instant {
         let slots = self.active_slots.borrow();
         let end_times = slots
@@ -149,11 +160,30 @@ impl Slot {
 impl RequestHold<'_> {
     /// Returns whether the open transactions have finished in time, and their gateways know it.
     pub async fn wait_until_idle(&self) -> bool {
-        let deadline = Instant::now() + IDLE_WAIT_TIMEOUT;
-        while !self.is_idle() && Instant::now() < deadline {
+        self.wait_for_transactions(IDLE_WAIT_TIMEOUT).await
+    }
+
+    /// Like [`wait_until_idle`](Self::wait_until_idle), but each transaction that ends restarts the
+    /// timeout. A busy group is never idle within one timeout if its transactions take longer.
+    pub async fn wait_while_transactions_end(&self) -> bool {
+        self.wait_for_transactions(MAX_EXTENDED_WAIT).await
+    }
+
+    async fn wait_for_transactions(&self, max_duration: Duration) -> bool {
+        let max_deadline = Instant::now() + max_duration;
+        let (mut min_open_count, mut deadline) = (usize::MAX, max_deadline);
+        loop {
+            let (open_count, now) =
+                (self.server.count_open_transactions(self.scope), Instant::now());
+            if open_count < min_open_count {
+                (min_open_count, deadline) =
+                    (open_count, max_deadline.min(now + IDLE_WAIT_TIMEOUT));
+            }
+            if open_count == 0 || now >= deadline {
+                return self.confirm_idle().await;
+            }
             sleep(IDLE_POLL_INTERVAL).await;
         }
-        self.confirm_idle().await
     }
 
     fn is_idle(&self) -> bool {

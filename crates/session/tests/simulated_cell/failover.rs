@@ -527,6 +527,32 @@ fn a_drain_ends_overlapping_long_transactions_without_delaying_short_ones() {
 }
 
 #[test]
+fn a_hold_lasts_while_the_transactions_of_a_busy_group_keep_ending() {
+    run_scenario(async |cell| {
+        let run_transactions = async |index: u64| {
+            let mut client = Client::connect(&cell, 0).await;
+            sleep_millis(40 * index).await;
+            loop {
+                client.query("BEGIN; SELECT * FROM items").await;
+                sleep_millis(320).await;
+                client.check_queries(&[("COMMIT", "COMMIT; idle")]).await;
+            }
+        };
+        connect_with_table(&cell).await;
+        let hand_off = async {
+            let (server, scope) = (&cell.get_owner().server, HoldScope::Group(GROUP));
+            sleep_millis(2000).await;
+            assert!(server.count_active_sessions() >= 6);
+            assert!(server.hold_requests(scope).wait_while_transactions_end().await);
+        };
+        tokio::select! {
+            _ = futures_util::future::join_all((0..8).map(run_transactions)) => {}
+            () = hand_off => {}
+        }
+    });
+}
+
+#[test]
 fn a_replaced_owner_grants_no_lock_and_confirms_none() {
     let cases = [
         ("TABLE items", "SELECT id FROM items FOR UPDATE", "failed"),

@@ -1,0 +1,123 @@
+//! Derives a node's speed and its groups' demand from what its event loop measures.
+
+use celldb_protocol::{Epoch, GroupId};
+
+use super::{GroupUsage, NodeUsage};
+
+/// The weight of a saturated tick in the speed. A node that is mostly idle runs in bursts that are
+/// too short to be interrupted, so the weight falls with the load.
+const SPEED_WEIGHT: f32 = 0.1;
+/// An idle node forgets its speed in about a minute, so that it is tried again.
+const MIN_SPEED_WEIGHT: f32 = 1.0 / 600.0;
+/// Bounds the ratio of two speeds.
+pub(super) const MIN_SPEED: f32 = 0.01;
+
+/// Fewer active sessions are no queue, even if the event loop is never idle.
+const MIN_QUEUE_LENGTH: f32 = 4.0;
+/// Sessions also wait for pages, quorums and clients. Each 1% of idle time therefore takes 25 more
+/// of them to show a queue.
+const QUEUE_LENGTH_PER_IDLE_SHARE: f32 = 2500.0;
+/// A pool can run out of connections while its owner still has idle time. From this busy share on,
+/// this many active sessions are therefore a queue.
+const LATENCY_BOUND_BUSY_SHARE: f32 = 0.5;
+const LATENCY_BOUND_QUEUE_LENGTH: f32 = 192.0;
+/// Clients keep most of a backlog, so its size is unknown. A standing queue adds this fraction to
+/// the load.
+const MAX_BACKLOG_FRACTION: f32 = 0.5;
+/// The ticks with a queue, less those without, from which it is standing.
+const STANDING_QUEUE_TICKS: u32 = 10;
+
+/// The measurements of one tick.
+#[derive(Clone, Debug)]
+pub struct NodeSample {
+    /// The part of the tick in which the event loop had work.
+    pub busy_share: f32,
+    /// The part in which its thread ran. It excludes waits for a core, steal time and throttling.
+    pub cpu_share: f32,
+    /// The part of the machine's work that a hypervisor delays. That also delays packets and
+    /// wake-ups, which the event loop counts as idle time.
+    pub stolen_share: f32,
+    /// The sessions that have a request or an open transaction.
+    pub active_session_count: usize,
+    pub groups: Vec<GroupSample>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct GroupSample {
+    pub group: GroupId,
+    pub epoch: Epoch,
+    /// How long its statements have run, in any unit that all groups share.
+    pub running_time: f32,
+    pub open_transaction_count: usize,
+}
+
+#[derive(Debug)]
+pub struct LoadEstimator {
+    /// From the CPU time of the event loop, and from the steal time of its machine.
+    thread_speed: f32,
+    machine_speed: f32,
+    queue_tick_count: u32,
+}
+
+/// Returns the part of its capacity that an event loop uses. Batches grow with the request rate, so
+/// the busy time grows only like its square root.
+pub fn estimate_load(busy_share: f32) -> f32 {
+    busy_share.powi(2)
+}
+
+impl Default for LoadEstimator {
+    fn default() -> Self {
+        Self { thread_speed: 1.0, machine_speed: 1.0, queue_tick_count: 0 }
+    }
+}
+
+impl LoadEstimator {
+    /// Divides the load, which includes sockets and replication, by the groups' running times. A
+    /// backlog goes mostly to the heaviest groups, because the scheduler serves light ones first.
+    pub fn estimate_usage(&mut self, sample: &NodeSample) -> NodeUsage {
+        self.record_speed(sample);
+        let running_share = sample.cpu_share.min(sample.busy_share);
+        let load =
+            estimate_load(sample.busy_share.max(running_share / self.machine_speed).min(1.0));
+        self.record_queue(sample);
+        let queue_age = self.queue_tick_count as f32 / STANDING_QUEUE_TICKS as f32;
+        let backlog = load * MAX_BACKLOG_FRACTION * queue_age;
+
+        let times = sample.groups.iter().map(|group| group.running_time);
+        let total_time = times.clone().sum::<f32>().max(f32::MIN_POSITIVE);
+        let square_sum: f32 = times.map(|time| (time / total_time).powi(2)).sum();
+        let apportion = |&GroupSample { group, epoch, running_time, open_transaction_count }| {
+            let share = running_time / total_time;
+            let backlog_share = share.powi(2) / square_sum.max(f32::MIN_POSITIVE);
+            let load = load * share + backlog * backlog_share;
+            GroupUsage { group, epoch, load, is_concurrent: open_transaction_count > 1 }
+        };
+        NodeUsage {
+            groups: sample.groups.iter().map(apportion).collect(),
+            speed: self.thread_speed.min(self.machine_speed),
+            has_queue: 2 * self.queue_tick_count >= STANDING_QUEUE_TICKS,
+        }
+    }
+
+    fn record_speed(&mut self, sample: &NodeSample) {
+        if sample.busy_share > 0.0 {
+            let speed = (sample.cpu_share / sample.busy_share).clamp(MIN_SPEED, 1.0);
+            let weight = SPEED_WEIGHT * estimate_load(sample.busy_share.min(1.0));
+            self.thread_speed += weight.max(MIN_SPEED_WEIGHT) * (speed - self.thread_speed);
+        }
+        let speed = (1.0 - sample.stolen_share).max(MIN_SPEED);
+        self.machine_speed += SPEED_WEIGHT * (speed - self.machine_speed);
+    }
+
+    fn record_queue(&mut self, sample: &NodeSample) {
+        let length = sample.active_session_count as f32;
+        let mut min_length = QUEUE_LENGTH_PER_IDLE_SHARE * (1.0 - sample.busy_share);
+        if sample.busy_share >= LATENCY_BOUND_BUSY_SHARE {
+            min_length = min_length.min(LATENCY_BOUND_QUEUE_LENGTH);
+        }
+        self.queue_tick_count = match length >= min_length.max(MIN_QUEUE_LENGTH) {
+            true => (self.queue_tick_count + 1).min(STANDING_QUEUE_TICKS),
+            false => self.queue_tick_count.saturating_sub(1),
+        };
+    }
+}
