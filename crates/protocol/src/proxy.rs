@@ -24,6 +24,11 @@ pub const DATA_TAG: u8 = b'=';
 /// A frame from a proxy that holds the bytes of [`ToProxy::Ticket`].
 pub const TICKET_TAG: u8 = b'#';
 pub const FRAME_HEADER_BYTES: usize = 5;
+/// A gateway returns this frame when a proxy sends it on a heartbeat connection. Earlier gateways of
+/// this protocol version read nothing there, so a proxy sends the next one only after an answer.
+pub const ECHO_FRAME: [u8; FRAME_HEADER_BYTES] = [b'^', 0, 0, 0, 4];
+/// After an echo, a gateway reads nothing from that connection for this long.
+pub const MIN_ECHO_INTERVAL: Duration = Duration::from_millis(20);
 /// Bounds the memory for decoding a snapshot, which can be 24 times its size.
 pub const MAX_SNAPSHOT_BYTES: usize = 2 << 20;
 

@@ -1,6 +1,7 @@
 //! The gateways of the cell: their state, the choice between them, and connections to them.
 
 use std::io;
+use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
@@ -16,9 +17,15 @@ use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_rustls::{TlsConnector, TlsStream};
 
 use crate::peer::Peer;
+use crate::slowness::{LatencySamples, Speed};
 
 /// Ends a single connection whose path has failed, although the gateway's heartbeats arrive.
 const UNACKNOWLEDGED_DATA_TIMEOUT: Duration = Duration::from_secs(5);
+/// After each comparison, an eighth of a slow gateway's sessions may leave it, within these bounds.
+/// Each costs its destination a handshake.
+const MOVE_DIVISOR: usize = 8;
+const MIN_MOVE_COUNT: usize = 8;
+const MAX_MOVE_COUNT: usize = 32;
 
 pub struct GatewayPool {
     pub gateways: Vec<Gateway>,
@@ -35,6 +42,11 @@ pub struct Gateway {
     pub is_in_own_zone: AtomicBool,
     /// Whether it has sent anything since the monitor's last tick.
     pub has_traffic: AtomicBool,
+    pub latency_samples: Mutex<LatencySamples>,
+    /// Whether its [`Speed`] is not normal.
+    is_slow: AtomicBool,
+    /// The number of sessions that may still leave it before the next comparison.
+    move_permit_count: AtomicUsize,
     session_count: AtomicUsize,
 }
 
@@ -52,6 +64,9 @@ impl GatewayPool {
             is_healthy: AtomicBool::new(false),
             is_in_own_zone: AtomicBool::new(false),
             has_traffic: AtomicBool::new(false),
+            latency_samples: Mutex::default(),
+            is_slow: AtomicBool::new(false),
+            move_permit_count: AtomicUsize::new(0),
             session_count: AtomicUsize::new(0),
         };
         let mut gateways: Vec<_> = addresses.iter().map(create_gateway).collect();
@@ -105,8 +120,30 @@ impl GatewayPool {
 
 impl Gateway {
     /// Lower is better.
-    fn get_rank(&self) -> (bool, bool) {
-        (!self.is_healthy.load(Relaxed), !self.is_in_own_zone.load(Relaxed))
+    fn get_rank(&self) -> (bool, bool, bool) {
+        let is_slow = self.is_slow.load(Relaxed);
+        (!self.is_healthy.load(Relaxed), is_slow, !self.is_in_own_zone.load(Relaxed))
+    }
+
+    /// Applies the result of a comparison of the gateways' latencies.
+    pub fn set_speed(&self, speed: Speed) {
+        let is_slow = speed != Speed::Normal;
+        if self.is_slow.swap(is_slow, Relaxed) != is_slow {
+            let change = if is_slow { "is slow, so its sessions move" } else { "is fast again" };
+            tracing::warn!(gateway = %self.address, "the gateway {change}");
+        }
+        let move_count =
+            (self.session_count.load(Relaxed) / MOVE_DIVISOR).clamp(MIN_MOVE_COUNT, MAX_MOVE_COUNT);
+        self.move_permit_count.store(if speed == Speed::Slow { move_count } else { 0 }, Relaxed);
+    }
+
+    pub fn has_move_permit(&self) -> bool {
+        self.move_permit_count.load(Relaxed) > 0
+    }
+
+    /// Returns whether one more session may leave this gateway because it is slow.
+    pub fn try_take_move_permit(&self) -> bool {
+        self.move_permit_count.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1)).is_ok()
     }
 
     pub fn record_traffic(&self) {
@@ -166,6 +203,24 @@ mod tests {
         assert_eq!(assign_sessions(&pool), [0, 0, 6]);
         assert_eq!(pool.assign_gateway(&[2]).map(|assignment| assignment.index), Some(1));
         assert!(pool.assign_gateway(&[1, 2]).is_none());
+    }
+
+    #[test]
+    fn slow_gateway_gets_no_sessions_and_loses_a_bounded_number() {
+        let pool = create_pool();
+        let (gateway, count_permits) = (&pool.gateways[0], |gateway: &Gateway| {
+            (0..).take_while(|_| gateway.try_take_move_permit()).count()
+        });
+        gateway.is_in_own_zone.store(true, Relaxed);
+        let assignments = Vec::from_iter((0..1000).flat_map(|_| pool.assign_gateway(&[])));
+        for (speed, expected_count) in
+            [(Speed::Normal, 0), (Speed::Slow, 32), (Speed::Recovering, 0)]
+        {
+            gateway.set_speed(speed);
+            assert_eq!(count_permits(gateway), expected_count, "{speed:?}");
+        }
+        drop(assignments);
+        assert_eq!(assign_sessions(&pool), [0, 3, 3]);
     }
 
     #[test]

@@ -1,19 +1,25 @@
-//! Finds the gateways that have gone silent. See `journal/proxy.md`.
+//! Finds the gateways that have gone silent, and measures the latency of the others. See `journal/proxy.md`.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Bytes;
 use celldb_postgres_wire::startup::ProxyPurpose;
 use celldb_protocol::encoding::decode;
-use celldb_protocol::proxy::{CONTROL_TAG, FRAME_HEADER_BYTES, ToProxy};
+use celldb_protocol::proxy::{
+    CONTROL_TAG, ECHO_FRAME, FRAME_HEADER_BYTES, MIN_ECHO_INTERVAL, PROXY_HEARTBEAT_INTERVAL,
+    ToProxy,
+};
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
-use tokio::time::{MissedTickBehavior, sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, sleep, sleep_until, timeout};
 
 use crate::Proxy;
 use crate::gateways::{Gateway, GatewayPool};
+use crate::peer::Peer;
+use crate::slowness::{COMPARISON_INTERVAL, SlownessDetector};
 
 /// A lost retransmission stalls one TCP connection for over 200 ms, but rarely two at once.
 const CONNECTIONS_PER_GATEWAY: usize = 2;
@@ -40,7 +46,9 @@ pub async fn start_monitoring(proxy: &Arc<Proxy>) {
     drop(sender);
     timeout(FIRST_ANSWER_TIMEOUT, receiver.recv()).await.ok();
     let proxy = Arc::clone(proxy);
-    spawn_local(async move { detect_silence(&proxy.gateways).await });
+    spawn_local(async move {
+        tokio::join!(detect_silence(&proxy.gateways), detect_slowness(&proxy.gateways))
+    });
 }
 
 /// Drops `start_signal` after the first heartbeat or error.
@@ -70,6 +78,7 @@ async fn receive_heartbeats(
         io::Result::Ok((peer, frame))
     };
     let (mut peer, mut frame) = timeout(CONNECT_TIMEOUT, connection).await??;
+    let mut meter = LatencyMeter::new(gateway);
     loop {
         let body = &frame[FRAME_HEADER_BYTES..];
         let (CONTROL_TAG, Ok(ToProxy::Heartbeat { zone, is_healthy })) = (frame[0], decode(body))
@@ -81,7 +90,70 @@ async fn receive_heartbeats(
         gateway.is_in_own_zone.store(pool.zone == Some(zone), Relaxed);
         gateway.record_traffic();
         record_success();
-        frame = timeout(RECONNECT_TIMEOUT, peer.receive_frame()).await??;
+        frame = timeout(RECONNECT_TIMEOUT, meter.receive_heartbeat(&mut peer)).await??;
+    }
+}
+
+/// Times echoes on a heartbeat connection. They wait for the gateway's event loop and for the
+/// network, but unlike requests for no database.
+struct LatencyMeter<'a> {
+    gateway: &'a Gateway,
+    /// When the next echo is due, or the pending one was sent.
+    echo_time: Instant,
+    has_pending_echo: bool,
+    /// `None` once the gateway has answered an echo.
+    last_heartbeat_time: Option<Instant>,
+}
+
+impl<'a> LatencyMeter<'a> {
+    fn new(gateway: &'a Gateway) -> Self {
+        let now = Instant::now();
+        Self { gateway, echo_time: now, has_pending_echo: false, last_heartbeat_time: Some(now) }
+    }
+
+    /// Returns the next frame that is no echo.
+    async fn receive_heartbeat(&mut self, peer: &mut Peer) -> io::Result<Bytes> {
+        loop {
+            let frame = tokio::select! {
+                frame = peer.receive_frame() => frame?,
+                () = sleep_until(self.echo_time), if !self.has_pending_echo => {
+                    peer.output.extend_from_slice(&ECHO_FRAME);
+                    (self.echo_time, self.has_pending_echo) = (Instant::now(), true);
+                    continue;
+                }
+            };
+            let now = Instant::now();
+            if frame[..] != ECHO_FRAME {
+                // A gateway without echoes shows its delay by late heartbeats.
+                if let Some(time) = self.last_heartbeat_time.as_mut() {
+                    let interval = now - std::mem::replace(time, now);
+                    self.record_latency(interval.saturating_sub(PROXY_HEARTBEAT_INTERVAL));
+                }
+                return Ok(frame);
+            }
+            self.record_latency(now - self.echo_time);
+            // A fixed delay could keep the echoes in phase with a gateway's periodic pauses.
+            let delay = rand::random_range(MIN_ECHO_INTERVAL..PROXY_HEARTBEAT_INTERVAL);
+            (self.echo_time, self.has_pending_echo) = (now + delay, false);
+            self.last_heartbeat_time = None;
+        }
+    }
+
+    fn record_latency(&self, latency: Duration) {
+        self.gateway.latency_samples.lock().unwrap().record_latency(latency);
+    }
+}
+
+async fn detect_slowness(GatewayPool { gateways, .. }: &GatewayPool) {
+    let mut detector = SlownessDetector::new(gateways.len());
+    loop {
+        sleep(COMPARISON_INTERVAL).await;
+        let take_latency = |gateway: &Gateway| {
+            let latency = gateway.latency_samples.lock().unwrap().take_mean();
+            latency.filter(|_| gateway.is_healthy.load(Relaxed))
+        };
+        let speeds = detector.compare_latencies(&Vec::from_iter(gateways.iter().map(take_latency)));
+        gateways.iter().zip(speeds).for_each(|(gateway, speed)| gateway.set_speed(speed));
     }
 }
 

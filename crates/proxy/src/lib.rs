@@ -10,7 +10,10 @@ mod heartbeats;
 mod login;
 mod peer;
 mod relay;
+#[cfg(test)]
+mod relay_tests;
 mod session_copy;
+mod slowness;
 mod url;
 
 use std::net::TcpListener;

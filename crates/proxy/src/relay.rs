@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Proxy;
 use crate::cancellation::Cancellations;
-use crate::gateways::GatewayPool;
+use crate::gateways::{Gateway, GatewayPool};
 use crate::login::{Upstream, is_retryable_error, log_in};
 use crate::peer::Peer;
 use crate::session_copy::{GatewayEvent, SessionCopy, create_login_error};
@@ -38,6 +38,10 @@ const IDLE_RESUMPTION_DELAYS_MS: std::ops::Range<u64> = 1000..5000;
 const RETRY_DELAYS_MS: std::ops::Range<u64> = 50..250;
 /// A connection that lasts this long counts as a success, even without a request.
 const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(10);
+/// A session stays on its gateway if another one has not accepted it within this time.
+const MOVE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A session tries to leave a slow gateway at most once in this time.
+const MIN_MOVE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The last bytes for a client whose session has ended.
 type LastOutput = Bytes;
@@ -87,6 +91,7 @@ async fn run_session(proxy: &Proxy, client: &mut Peer, startup_packet: Vec<u8>) 
         cancellations: proxy.cancellations.register_session(key),
         think_timer: ThinkTimer::default(),
         outage: None,
+        last_move_time: None,
     };
     let Err(last_output) = session.run(upstream).await;
     last_output
@@ -101,6 +106,15 @@ struct Session<'a> {
     think_timer: ThinkTimer,
     /// Present from the loss of a gateway until another one has passed on a reply, or has lasted.
     outage: Option<Outage>,
+    /// The latest attempt to leave a working gateway.
+    last_move_time: Option<Instant>,
+}
+
+/// Why a session stops relaying through its gateway.
+enum RelayEnd {
+    GatewayLost,
+    /// The session is between two transactions, and another gateway is better.
+    MoveRequested,
 }
 
 struct Outage {
@@ -116,16 +130,22 @@ impl<'a> Session<'a> {
     ) -> Result<std::convert::Infallible, LastOutput> {
         loop {
             let (index, start_time) = (upstream.assignment.index, Instant::now());
-            self.relay_messages(upstream).await?;
+            if let RelayEnd::MoveRequested = self.relay_messages(&mut upstream).await? {
+                upstream = Box::pin(self.try_move_session(index)).await?.unwrap_or(upstream);
+                continue;
+            }
+            drop(upstream);
             self.copy.check_resumable().map_err(|error| self.copy.encode_error(&error))?;
             self.outage.take_if(|_| start_time.elapsed() > STABLE_CONNECTION_AGE);
             upstream = Box::pin(self.resume_session(index)).await?;
         }
     }
 
-    /// Returns, and closes `upstream`, when the session must leave its gateway.
-    async fn relay_messages(&mut self, upstream: Upstream<'a>) -> Result<(), LastOutput> {
-        let Upstream { assignment, peer: mut gateway } = upstream;
+    async fn relay_messages(
+        &mut self,
+        upstream: &mut Upstream<'a>,
+    ) -> Result<RelayEnd, LastOutput> {
+        let Upstream { assignment, peer: gateway } = upstream;
         let mut eviction = pin!(assignment.gateway.wait_until_dark());
         let mut next_report_time = Instant::now();
         loop {
@@ -139,14 +159,17 @@ impl<'a> Session<'a> {
                     }
                     Ok(GatewayEvent::Fatal(error)) => return Err(error),
                     Ok(GatewayEvent::Idle) if self.pool.should_leave(assignment.gateway) => {
-                        return Ok(());
+                        return Ok(RelayEnd::MoveRequested);
                     }
                     Ok(_) => {}
-                    Err(_) => return Ok(()),
+                    Err(_) => return Ok(RelayEnd::GatewayLost),
                 }
             }
             if self.client.output.is_empty() {
                 self.copy.acknowledge_replies(&mut gateway.output);
+            }
+            if self.should_leave_slow_gateway(assignment.gateway) {
+                return Ok(RelayEnd::MoveRequested);
             }
             self.take_request()?;
             self.copy.write_unsent(&mut gateway.output);
@@ -162,12 +185,21 @@ impl<'a> Session<'a> {
             tokio::select! {
                 biased;
                 result = gateway.transfer(should_read) => if result.is_err() {
-                    return Ok(());
+                    return Ok(RelayEnd::GatewayLost);
                 },
                 result = self.serve_client_once() => result?,
-                () = &mut eviction => return Ok(()),
+                () = &mut eviction => return Ok(RelayEnd::GatewayLost),
             }
         }
+    }
+
+    /// The busiest sessions ask most often, so they get the permits first.
+    fn should_leave_slow_gateway(&self, gateway: &Gateway) -> bool {
+        gateway.has_move_permit()
+            && self.copy.is_movable()
+            && self.last_move_time.is_none_or(|time| time.elapsed() >= MIN_MOVE_INTERVAL)
+            && self.pool.should_leave(gateway)
+            && gateway.try_take_move_permit()
     }
 
     /// Begins the next request of the client's input, unless the session has one.
@@ -241,28 +273,19 @@ impl<'a> Session<'a> {
                 self.serve_client_until(sleep_randomly(RETRY_DELAYS_MS), |_| false).await?;
                 continue;
             };
-            let (pool, gateway, mut frames) = (self.pool, assignment.gateway, Vec::new());
+            let mut frames = Vec::new();
             (self.copy.write_resumption(&mut frames))
                 .map_err(|error| self.copy.encode_error(&error))?;
-            let offer = gateway.run_unless_dark(async {
-                let mut peer = pool.connect(gateway, ProxyPurpose::Resumption).await?;
-                peer.output.append(&mut frames);
-                Ok((peer.receive_frame().await?, peer))
-            });
-            if let Some(Ok(Ok((frame, mut peer)))) =
-                self.serve_client_until(timeout_at(deadline, offer), |_| false).await?
-            {
-                match self.copy.handle_frame(frame, &mut peer.output) {
-                    Ok(GatewayEvent::Resumed) => {
-                        self.outage = Some(Outage { deadline, failed_indexes });
-                        return Ok(Upstream { assignment, peer });
-                    }
-                    Ok(GatewayEvent::Fatal(error)) if is_retryable_error(&error) => {
-                        refusal = Some(error);
-                    }
-                    Ok(GatewayEvent::Fatal(error)) => return Err(self.copy.adjust_error(error)),
-                    _ => {}
+            match self.offer_session(assignment.gateway, frames, deadline).await? {
+                Some((GatewayEvent::Resumed, peer)) => {
+                    self.outage = Some(Outage { deadline, failed_indexes });
+                    return Ok(Upstream { assignment, peer });
                 }
+                Some((GatewayEvent::Fatal(error), _)) if is_retryable_error(&error) => {
+                    refusal = Some(error);
+                }
+                Some((GatewayEvent::Fatal(error), _)) => return Err(self.copy.adjust_error(error)),
+                _ => {}
             }
             failed_indexes.push(assignment.index);
         }
@@ -270,6 +293,44 @@ impl<'a> Session<'a> {
             Some(error) => self.copy.adjust_error(error),
             None => self.copy.encode_error(&create_timeout_error()),
         })
+    }
+
+    /// Returns a connection to another gateway than `current_index`, if that accepts the session.
+    /// Otherwise the present connection is still usable: the offer has no request, so no owner
+    /// learns of it.
+    async fn try_move_session(
+        &mut self,
+        current_index: usize,
+    ) -> Result<Option<Upstream<'a>>, LastOutput> {
+        assert!(self.copy.is_movable(), "the session has state that a move would lose");
+        let (now, mut frames) = (Instant::now(), Vec::new());
+        self.last_move_time = Some(now);
+        let Some(assignment) = self.pool.assign_gateway(&[current_index]) else { return Ok(None) };
+        if self.copy.write_resumption(&mut frames).is_err() {
+            return Ok(None);
+        }
+        Ok(match self.offer_session(assignment.gateway, frames, now + MOVE_TIMEOUT).await? {
+            Some((GatewayEvent::Resumed, peer)) => Some(Upstream { assignment, peer }),
+            _ => None,
+        })
+    }
+
+    /// Sends the `frames` of a resumption to `gateway`. Returns its answer, if that precedes `deadline`.
+    async fn offer_session(
+        &mut self,
+        gateway: &Gateway,
+        mut frames: Vec<u8>,
+        deadline: Instant,
+    ) -> Result<Option<(GatewayEvent, Peer)>, LastOutput> {
+        let pool = self.pool;
+        let offer = gateway.run_unless_dark(async {
+            let mut peer = pool.connect(gateway, ProxyPurpose::Resumption).await?;
+            peer.output.append(&mut frames);
+            Ok((peer.receive_frame().await?, peer))
+        });
+        let answer = self.serve_client_until(timeout_at(deadline, offer), |_| false).await?;
+        let Some(Ok(Ok((frame, mut peer)))) = answer else { return Ok(None) };
+        Ok(self.copy.handle_frame(frame, &mut peer.output).ok().map(|event| (event, peer)))
     }
 }
 

@@ -161,7 +161,8 @@ impl SessionCopy {
         reply.data
     }
 
-    fn is_movable(&self) -> bool {
+    /// Returns whether the session has nothing that a change of gateway would lose.
+    pub fn is_movable(&self) -> bool {
         !(self.has_request() || self.has_transaction() || self.has_held_cursor)
             && self.state.phase == Phase::Ready
             && self.check_resumable().is_ok()

@@ -8,10 +8,12 @@ mod ticket;
 use bytes::Bytes;
 use celldb_protocol::encoding::decode;
 use celldb_protocol::proxy::{
-    CONTROL_TAG, DATA_TAG, FRAME_HEADER_BYTES, PROXY_HEARTBEAT_INTERVAL, ToProxy, read_frame_header,
+    CONTROL_TAG, DATA_TAG, ECHO_FRAME, FRAME_HEADER_BYTES, MIN_ECHO_INTERVAL,
+    PROXY_HEARTBEAT_INTERVAL, ToProxy, read_frame_header,
 };
 use celldb_sql_types::{SqlError, SqlResult, sql_error};
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout_at};
 
 pub use self::resumption::{receive_ticket, resume_session};
 pub use self::ticket::{Ticket, TicketAuthority};
@@ -37,7 +39,8 @@ impl ProxyService {
     }
 }
 
-/// Runs on the event loop that serves sessions, so that the heartbeats stop with it.
+/// Runs on the event loop that serves sessions, so that the heartbeats stop with it and an echo
+/// waits as long as a request.
 pub async fn send_heartbeats(
     gateway: &Gateway,
     stream: &mut ClientStream,
@@ -48,10 +51,23 @@ pub async fn send_heartbeats(
             "the gateway already sends heartbeats on {MAX_HEARTBEAT_CONNECTION_COUNT} connections"
         )
     })?;
+    let mut has_echo = false;
     loop {
         let (zone, is_healthy) = (gateway.proxies.zone.clone(), celldb_transport::is_healthy());
-        stream.write_output(&ToProxy::Heartbeat { zone, is_healthy }.encode_frame()).await?;
-        tokio::time::sleep(PROXY_HEARTBEAT_INTERVAL).await;
+        let heartbeat = ToProxy::Heartbeat { zone, is_healthy }.encode_frame();
+        let echo = if has_echo { &ECHO_FRAME[..] } else { &[] };
+        stream.write_output(&[echo, &heartbeat].concat()).await?;
+        let deadline = Instant::now() + PROXY_HEARTBEAT_INTERVAL;
+        if has_echo {
+            sleep(MIN_ECHO_INTERVAL).await;
+        }
+        has_echo = match timeout_at(deadline, stream.receive_bytes(ECHO_FRAME.len())).await {
+            Ok(frame) => match frame?[..] == ECHO_FRAME {
+                true => true,
+                false => return Err(create_frame_error().into()),
+            },
+            Err(_) => false,
+        };
     }
 }
 
