@@ -16,6 +16,7 @@ use celldb_protocol::DatabaseId;
 use celldb_quota::Account;
 use tokio::sync::Mutex;
 
+use crate::Engine;
 use crate::coroutine::get_resume_time;
 use crate::interrupt::Cancellation;
 use crate::workers::WorkerSet;
@@ -31,6 +32,18 @@ const SHARING_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// A database with this many coroutines waiting for the thread should begin no more transactions.
 const MAX_WAITER_COUNT: usize = 128;
+
+thread_local! {
+    /// Each database that waits for a time slice holds a clone.
+    static WAITING_DATABASE_TOKEN: Rc<()> = Rc::default();
+}
+
+impl Engine {
+    /// Returns the number of databases that wait for a time slice on this thread.
+    pub fn count_waiting_databases() -> usize {
+        WAITING_DATABASE_TOKEN.with(Rc::strong_count) - 1
+    }
+}
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum SliceKind {
@@ -169,6 +182,7 @@ impl Tenant {
         let _waiter_token = self.register_waiter();
         let _tenant_turn = self.run_queue.lock().await;
         if self.has_exceeded_share() {
+            let _database_token = WAITING_DATABASE_TOKEN.with(Rc::clone);
             let _node_turn = self.scheduler.run_queue.lock().await;
             let yielded_at = Instant::now();
             tokio::task::yield_now().await;

@@ -4,6 +4,10 @@
 //! request, so the gateways' connection limits bound the queue. A request stays here, without a
 //! coroutine, until its database can run it or it is refused. While a database must refuse requests
 //! anyway, its newest go first, so that those which are accepted have hardly waited.
+//!
+//! A refused client sends again, so a pool of N connections causes N refusals per timeout, however few
+//! requests the node can serve. Refusals therefore have a budget, beyond which they are delayed. See
+//! `journal/overload.md`.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
@@ -11,14 +15,22 @@ use std::collections::{BTreeMap, VecDeque};
 use celldb_protocol::{DatabaseId, GroupId};
 use rustc_hash::FxHashMap;
 
-/// A request that has waited for more than this many ticks is refused.
+use super::base_latency::MIN_DATABASE_ADMISSIONS;
+
+/// A request that has waited for more than this many ticks is refused, if the budget allows.
 const MAX_WAIT_TICK_COUNT: u64 = 5;
+/// After more than this many ticks it is refused in any case.
+const MAX_DELAYED_WAIT_TICK_COUNT: u64 = 20;
+/// The budget of a tick is one refusal for this many admissions of the previous tick. A refusal costs
+/// about an eighth of a short request.
+const ADMISSIONS_PER_REFUSAL: usize = 4;
+/// Its minimum, so that a few hundred clients of long statements are refused without delay.
+const MIN_REFUSALS_PER_TICK: usize = 50;
 /// At most this many transactions begin per turn of the event loop, so replies from log nodes and
 /// statements of open transactions go first.
 const ADMISSIONS_PER_TURN: usize = 48;
-/// One database's part of that while others are active. Each request of theirs needs several turns,
-/// so a backlog must not make turns long. See `journal/tenant-isolation.md`.
-const DATABASE_ADMISSIONS_PER_TURN: usize = 4;
+/// The minimum of that while databases wait for time slices.
+const MIN_ADMISSIONS_PER_TURN: usize = 4;
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Admission<Job> {
@@ -47,8 +59,16 @@ struct Waiting<Job> {
     arrival_tick: u64,
 }
 
+impl<Job> Waiting<Job> {
+    fn has_expired(&self, current_tick: u64) -> bool {
+        current_tick - self.arrival_tick > MAX_WAIT_TICK_COUNT
+    }
+}
+
 /// The requests of one database. It exists only while some wait.
 struct DatabaseQueue<Job> {
+    /// These precede `requests`, in arrival order, and leave as soon as they expire.
+    priority_requests: VecDeque<Waiting<Job>>,
     requests: VecDeque<Waiting<Job>>,
     has_refused: bool,
     /// The tick of each admission of the last [`MAX_WAIT_TICK_COUNT`] ticks.
@@ -56,37 +76,76 @@ struct DatabaseQueue<Job> {
 }
 
 impl<Job> DatabaseQueue<Job> {
-    /// Removes the next request that expires or is accepted by `can_start`, if `try_charge` succeeds.
+    fn count_requests(&self) -> usize {
+        self.priority_requests.len() + self.requests.len()
+    }
+
+    fn get_first_request(&self) -> Option<&Waiting<Job>> {
+        self.priority_requests.front().or(self.requests.front())
+    }
+
+    /// Removes the next request that is refused or accepted by `can_start`, if `try_charge` succeeds.
     fn pop(
         &mut self,
         current_tick: u64,
+        refusals: &mut RefusalBudget,
         can_start: impl Fn(&Job) -> bool,
         is_shedding: impl Fn(&Job) -> bool,
         try_charge: impl FnOnce() -> bool,
     ) -> Option<(Waiting<Job>, bool)> {
-        let is_expired = |tick: u64| current_tick - tick > MAX_WAIT_TICK_COUNT;
+        let is_refused = self.requests.front().is_some_and(|oldest| {
+            current_tick - oldest.arrival_tick > refusals.get_max_wait_tick_count()
+        });
+        if let Some(first) = self.priority_requests.front().filter(|_| !is_refused) {
+            let has_expired = first.has_expired(current_tick);
+            let is_ready = (has_expired || can_start(&first.job)) && try_charge();
+            return self.priority_requests.pop_front_if(|_| is_ready).zip(Some(has_expired));
+        }
         let first = self.requests.front()?;
-        let is_refused = is_expired(first.arrival_tick);
         if !((is_refused || can_start(&first.job)) && try_charge()) {
             return None;
         }
-        while self.admission_ticks.pop_front_if(|tick| is_expired(*tick)).is_some() {}
+        let is_expired = |tick: &mut u64| current_tick - *tick > MAX_WAIT_TICK_COUNT;
+        while self.admission_ticks.pop_front_if(is_expired).is_some() {}
+        self.has_refused |= is_refused;
+        if is_refused {
+            refusals.remaining_count = refusals.remaining_count.saturating_sub(1);
+            return self.requests.pop_front().zip(Some(true));
+        }
         // In arrival order, a shorter queue would end before any request expires.
         let is_overloaded = is_shedding(&first.job)
+            || first.has_expired(current_tick)
             || (self.has_refused && self.requests.len() > self.admission_ticks.len());
-        self.has_refused |= is_refused;
-        self.admission_ticks.extend((!is_refused).then_some(current_tick));
-        let request = match is_overloaded && !is_refused {
-            true => self.requests.pop_back(),
-            false => self.requests.pop_front(),
-        };
-        request.map(|request| (request, is_refused))
+        self.admission_ticks.push_back(current_tick);
+        let request =
+            if is_overloaded { self.requests.pop_back() } else { self.requests.pop_front() };
+        request.zip(Some(false))
+    }
+}
+
+/// The refusals of a node in one tick. Databases use it in turn.
+struct RefusalBudget {
+    remaining_count: usize,
+    admission_count: usize,
+}
+
+impl RefusalBudget {
+    fn from_admission_count(count: usize) -> Self {
+        let remaining_count = (count / ADMISSIONS_PER_REFUSAL).max(MIN_REFUSALS_PER_TICK);
+        Self { remaining_count, admission_count: 0 }
+    }
+
+    fn get_max_wait_tick_count(&self) -> u64 {
+        if self.remaining_count > 0 { MAX_WAIT_TICK_COUNT } else { MAX_DELAYED_WAIT_TICK_COUNT }
     }
 }
 
 /// Counts the transactions that begin in one turn of the event loop.
-#[derive(Default)]
 struct TurnBudget {
+    total_limit: usize,
+    /// One database's part of that while others are active. Each request of theirs needs several
+    /// turns, so a backlog must not make turns long.
+    database_limit: usize,
     total_count: usize,
     database_counts: FxHashMap<DatabaseId, usize>,
     last_database: Option<DatabaseId>,
@@ -96,7 +155,7 @@ struct TurnBudget {
 
 impl TurnBudget {
     fn is_exhausted(&self) -> bool {
-        self.total_count >= ADMISSIONS_PER_TURN
+        self.total_count >= self.total_limit
     }
 
     /// Counts a transaction of `database`, unless that would exceed a limit.
@@ -104,7 +163,7 @@ impl TurnBudget {
         let is_exhausted = self.is_exhausted();
         let count = self.database_counts.entry(database).or_default();
         let is_shared = current_tick < self.shared_until_tick;
-        if is_exhausted || (is_shared && *count >= DATABASE_ADMISSIONS_PER_TURN) {
+        if is_exhausted || (is_shared && *count >= self.database_limit) {
             return false;
         }
         *count += 1;
@@ -122,6 +181,7 @@ pub struct AdmissionQueue<Job> {
     turns: VecDeque<DatabaseId>,
     holds: BTreeMap<HoldScope, Vec<(GroupId, DatabaseId, Job)>>,
     budget: TurnBudget,
+    refusals: RefusalBudget,
     current_tick: u64,
 }
 
@@ -131,7 +191,15 @@ impl<Job> AdmissionQueue<Job> {
             queues: FxHashMap::default(),
             turns: VecDeque::new(),
             holds: BTreeMap::new(),
-            budget: TurnBudget::default(),
+            budget: TurnBudget {
+                total_limit: ADMISSIONS_PER_TURN,
+                database_limit: MIN_DATABASE_ADMISSIONS,
+                total_count: 0,
+                database_counts: FxHashMap::default(),
+                last_database: None,
+                shared_until_tick: 0,
+            },
+            refusals: RefusalBudget::from_admission_count(0),
             current_tick: 0,
         }
     }
@@ -142,12 +210,23 @@ impl<Job> AdmissionQueue<Job> {
 
     /// Does not count the held requests.
     pub fn count_requests(&self, database: DatabaseId) -> u32 {
-        self.queues.get(&database).map_or(0, |queue| queue.requests.len() as u32)
+        self.queues.get(&database).map_or(0, |queue| queue.count_requests() as u32)
     }
 
     /// Iterates over the first job of each database.
     pub fn list_first_jobs(&self) -> impl Iterator<Item = &Job> {
-        self.queues.values().filter_map(|queue| Some(&queue.requests.front()?.job))
+        self.queues.values().filter_map(|queue| Some(&queue.get_first_request()?.job))
+    }
+
+    pub fn set_database_limit(&mut self, limit: usize) {
+        self.budget.database_limit = limit;
+    }
+
+    /// Only one of the `database_count` databases that wait for a time slice resumes per turn. New
+    /// transactions must not make that many turns long.
+    pub fn set_waiting_database_count(&mut self, database_count: usize) {
+        let limit = ADMISSIONS_PER_TURN / database_count.max(1);
+        self.budget.total_limit = limit.max(MIN_ADMISSIONS_PER_TURN);
     }
 
     /// Begins a turn of the event loop.
@@ -168,12 +247,36 @@ impl<Job> AdmissionQueue<Job> {
     }
 
     pub fn push(&mut self, group: GroupId, database: DatabaseId, job: Job) {
-        let queue = self.queues.entry(database).or_insert_with(|| {
+        let request = Waiting { job, group, arrival_tick: self.current_tick };
+        self.open_queue(database).requests.push_back(request);
+    }
+
+    pub fn push_with_priority(&mut self, group: GroupId, database: DatabaseId, job: Job) {
+        let request = Waiting { job, group, arrival_tick: self.current_tick };
+        self.open_queue(database).priority_requests.push_back(request);
+    }
+
+    fn open_queue(&mut self, database: DatabaseId) -> &mut DatabaseQueue<Job> {
+        self.queues.entry(database).or_insert_with(|| {
             self.turns.push_back(database);
-            let (requests, admission_ticks) = Default::default();
-            DatabaseQueue { requests, has_refused: false, admission_ticks }
-        });
-        queue.requests.push_back(Waiting { job, group, arrival_tick: self.current_tick });
+            let (priority_requests, requests, admission_ticks) = Default::default();
+            DatabaseQueue { priority_requests, requests, has_refused: false, admission_ticks }
+        })
+    }
+
+    /// Exempts the expired requests that `is_selected` accepts from the budget of refusals.
+    pub fn prioritize_expired_requests(&mut self, is_selected: impl Fn(&Job) -> bool) {
+        for DatabaseQueue { priority_requests, requests, .. } in self.queues.values_mut() {
+            let count = requests.partition_point(|request| request.has_expired(self.current_tick));
+            for index in (0..count).rev() {
+                if is_selected(&requests[index].job) {
+                    requests
+                        .remove(index)
+                        .into_iter()
+                        .for_each(|it| priority_requests.push_front(it));
+                }
+            }
+        }
     }
 
     /// Skips the databases that have used their budget, and those whose first job is neither
@@ -189,8 +292,14 @@ impl<Job> AdmissionQueue<Job> {
             let database = self.turns.pop_front()?;
             let Entry::Occupied(mut queue) = self.queues.entry(database) else { continue };
             let try_charge = || self.budget.try_charge(database, current_tick);
-            let next = queue.get_mut().pop(current_tick, &can_start, &is_shedding, try_charge);
-            if queue.get().requests.is_empty() {
+            let next = queue.get_mut().pop(
+                current_tick,
+                &mut self.refusals,
+                &can_start,
+                &is_shedding,
+                try_charge,
+            );
+            if queue.get().count_requests() == 0 {
                 queue.remove();
             } else {
                 self.turns.push_back(database);
@@ -199,6 +308,7 @@ impl<Job> AdmissionQueue<Job> {
                 skipped_count += 1;
                 continue;
             };
+            self.refusals.admission_count += usize::from(!is_refused);
             match self.holds.iter_mut().find(|(scope, _)| scope.contains(group, database)) {
                 Some((_, held_jobs)) => held_jobs.push((group, database, job)),
                 None => return Some(Admission { job, is_refused }),
@@ -209,6 +319,7 @@ impl<Job> AdmissionQueue<Job> {
 
     pub fn handle_tick(&mut self) {
         self.current_tick += 1;
+        self.refusals = RefusalBudget::from_admission_count(self.refusals.admission_count);
     }
 
     pub fn hold_requests(&mut self, scope: HoldScope) {
@@ -312,11 +423,41 @@ mod tests {
         (0..200).for_each(|_| queue.push(GroupId(1), DatabaseId(1), "a"));
         assert_eq!(drain_queue(&mut queue).len(), ADMISSIONS_PER_TURN);
         queue.push(GroupId(1), DatabaseId(2), "b");
-        assert_eq!(drain_queue(&mut queue).len(), DATABASE_ADMISSIONS_PER_TURN + 1);
+        assert_eq!(drain_queue(&mut queue).len(), MIN_DATABASE_ADMISSIONS + 1);
         queue.handle_tick();
-        assert_eq!(drain_queue(&mut queue).len(), DATABASE_ADMISSIONS_PER_TURN);
+        assert_eq!(drain_queue(&mut queue).len(), MIN_DATABASE_ADMISSIONS);
         queue.handle_tick();
         assert_eq!(drain_queue(&mut queue).len(), ADMISSIONS_PER_TURN);
+    }
+
+    #[test]
+    fn databases_that_wait_for_time_slices_reduce_the_budget() {
+        let mut queue = AdmissionQueue::new();
+        (0..200).for_each(|id| queue.push(GroupId(1), DatabaseId(id), "a"));
+        for (database_count, expected_count) in [(1, 48), (4, 12), (100, 4), (0, 48)] {
+            queue.set_waiting_database_count(database_count);
+            assert_eq!(drain_queue(&mut queue).len(), expected_count);
+        }
+    }
+
+    #[test]
+    fn large_pool_gets_a_bounded_rate_of_refusals() {
+        assert_eq!(run_clients(900, 0), (0, 100 * MIN_REFUSALS_PER_TICK));
+        // No request waits for more than `MAX_DELAYED_WAIT_TICK_COUNT`.
+        assert!((9_000..11_000).contains(&run_clients(2100, 0).1));
+    }
+
+    #[test]
+    fn priority_and_urgent_requests_precede_a_backlog_whose_refusals_are_delayed() {
+        let mut queue = AdmissionQueue::new();
+        (0..200).for_each(|_| queue.push(GroupId(1), DatabaseId(1), "blocked"));
+        queue.push(GroupId(1), DatabaseId(1), "blocked urgent");
+        (0..=MAX_WAIT_TICK_COUNT).for_each(|_| queue.handle_tick());
+        while !drain_queue(&mut queue).is_empty() {}
+        assert_eq!(queue.count_requests(DatabaseId(1)), 151);
+        queue.push_with_priority(GroupId(1), DatabaseId(1), "begin");
+        queue.prioritize_expired_requests(|job| job.ends_with("urgent"));
+        assert_eq!(drain_queue(&mut queue), [("blocked urgent", true), ("begin", false)]);
     }
 
     #[test]

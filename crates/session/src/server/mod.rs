@@ -1,9 +1,11 @@
 //! The server of the `Session` channel: links, attachments and the start of requests.
 
 mod admission;
+mod base_latency;
 mod hold;
 mod migration;
 mod overload;
+mod priority;
 mod quorum_watch;
 mod reader;
 mod resumption;
@@ -16,9 +18,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use celldb_config::CellSettings;
-use celldb_engine::{Database, count_coroutines};
+use celldb_engine::{Database, Engine, count_coroutines};
 use celldb_postgres_wire::backend::encode_session_error;
-use celldb_protocol::credentials::Login;
+use celldb_protocol::credentials::{Access, Login};
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_protocol::session::{
     self as messages, AttachmentId, Envelope, Request, ServedGroup, SessionKey, SessionMessage,
@@ -113,6 +115,10 @@ struct Slot {
     quorum_watch: QuorumWatch,
     /// When the latest request arrived.
     arrival_time: Cell<Instant>,
+    /// The budget of refusals must not delay the queued request.
+    is_urgent: Cell<bool>,
+    /// The session is one of an operator's command.
+    is_operator: bool,
 }
 
 struct QueuedJob {
@@ -140,6 +146,8 @@ pub struct SessionServer {
     /// The slots that have an admitted request, a transaction block or advisory locks.
     active_slots: RefCell<FxHashMap<SessionKey, Rc<Slot>>>,
     proxied_slots: RefCell<ProxiedSlots>,
+    /// The slots of operators whose requests have skipped the queue, and may still run.
+    operator_slots: RefCell<FxHashMap<DatabaseId, Weak<Slot>>>,
     queue: RefCell<AdmissionQueue<QueuedJob>>,
     load: NodeLoad,
     drains: RefCell<Vec<Rc<Drain>>>,
@@ -160,6 +168,7 @@ impl SessionServer {
             slots: RefCell::default(),
             active_slots: RefCell::default(),
             proxied_slots: RefCell::default(),
+            operator_slots: RefCell::default(),
             queue: RefCell::new(AdmissionQueue::new()),
             load: NodeLoad::default(),
             drains: RefCell::default(),
@@ -223,6 +232,7 @@ impl SessionServer {
             } else {
                 tokio::task::yield_now().await;
             }
+            self.queue.borrow_mut().set_waiting_database_count(Engine::count_waiting_databases());
             while let Some(event) = events.try_receive() {
                 self.handle_event(&sender, event);
             }
@@ -296,7 +306,12 @@ impl SessionServer {
 
     fn handle_tick(&self) {
         self.queue.borrow_mut().handle_tick();
+        // A retry waits for the request of a closed attachment.
+        let is_urgent =
+            |job: &QueuedJob| job.slot.is_urgent.get() || job.slot.attachment.is_closed();
+        self.queue.borrow_mut().prioritize_expired_requests(is_urgent);
         self.load.handle_tick(|database| self.queue.borrow().count_requests(database));
+        self.queue.borrow_mut().set_database_limit(self.load.get_admission_limit());
         self.links.borrow_mut().handle_tick(self.silence_tick_count);
         self.detach_closed_links();
         let active_slots: Vec<_> = self.active_slots.borrow().values().cloned().collect();
@@ -352,6 +367,7 @@ impl SessionServer {
             ToCompute::Cancel(id) => {
                 if let Some(slot) = self.find_slot(&link, id) {
                     slot.attachment.cancel_on_request();
+                    slot.is_urgent.set(true);
                 }
             }
             ToCompute::RestartIdleTimer(id) => {
@@ -429,7 +445,9 @@ impl SessionServer {
         }
         let job = if is_restorable { self.defer_long_job(job) } else { Some(job) };
         let Some(job) = job else { return };
-        if self.can_start(&job) && self.queue.borrow_mut().try_bypass(group, database) {
+        if (self.can_start(&job) && self.queue.borrow_mut().try_bypass(group, database))
+            || self.try_admit_operator(&job.slot)
+        {
             self.start_job(Admission { job, is_refused: false });
         } else {
             self.queue_job(job);
@@ -438,7 +456,31 @@ impl SessionServer {
 
     fn queue_job(&self, job: QueuedJob) {
         let (group, database) = (job.slot.attachment.group, job.slot.attachment.database.get_id());
-        self.queue.borrow_mut().push(group, database, job);
+        let has_priority = job.has_priority();
+        job.slot.is_urgent.set(has_priority || job.has_session_locks());
+        match has_priority {
+            true => self.queue.borrow_mut().push_with_priority(group, database, job),
+            false => self.queue.borrow_mut().push(group, database, job),
+        }
+    }
+
+    /// Returns whether the request of `slot` may skip the queue, so that an operator can find and end
+    /// the cause of an overload. A tenant can claim to be one, so a database has one such request.
+    fn try_admit_operator(&self, slot: &Rc<Slot>) -> bool {
+        if !slot.is_operator {
+            return false;
+        }
+        let (group, database) = (slot.attachment.group, slot.attachment.database.get_id());
+        let mut operator_slots = self.operator_slots.borrow_mut();
+        operator_slots
+            .retain(|_, slot| slot.upgrade().is_some_and(|slot| slot.has_started_job.get()));
+        let is_admitted = !operator_slots.contains_key(&database)
+            && !self.queue.borrow().is_held(group, database)
+            && count_coroutines() < self.max_coroutine_count.get();
+        if is_admitted {
+            operator_slots.insert(database, Rc::downgrade(slot));
+        }
+        is_admitted
     }
 
     fn create_slot(
@@ -494,6 +536,8 @@ impl SessionServer {
             load: self.load.open_database(request.database),
             quorum_watch: QuorumWatch::default(),
             arrival_time: Cell::new(Instant::now()),
+            is_urgent: Cell::new(false),
+            is_operator: is_operator(&request.state),
         }))
     }
 
@@ -625,6 +669,13 @@ impl Drop for PanicGuard<'_> {
         server.load.end_request(&slot.load);
         server.remove_if_finished(slot);
     }
+}
+
+fn is_operator(state: &messages::SessionState) -> bool {
+    let is_operator_name = |(name, value): &(String, String)| {
+        name == "application_name" && value == messages::OPERATOR_APPLICATION_NAME
+    };
+    state.login.access == Access::ReadWrite && state.startup_settings.iter().any(is_operator_name)
 }
 
 fn get_session_key(link: &Link, id: AttachmentId) -> SessionKey {

@@ -17,6 +17,7 @@ use celldb_sql_parser::parse_statements;
 use celldb_sql_types::{SqlError, SqlResult, Type, decode_utf8, sql_error};
 use rustc_hash::FxHashMap;
 
+use super::Session;
 use crate::enum_values::EnumValues;
 use crate::quotas::Quotas;
 use crate::reader::Backoff;
@@ -240,6 +241,13 @@ pub struct StatementTable {
     plan_memory: WorkingMemory,
     /// The entries that the current request has replaced, so that a restart can put them back.
     history: Vec<(Box<str>, Option<Rc<PreparedStatement>>)>,
+}
+
+impl Session {
+    /// Returns whether the prepared statement `name` exists, and `predicate` accepts its text.
+    pub fn has_prepared_text(&self, name: &str, predicate: impl Fn(&str) -> bool) -> bool {
+        self.statements.get_statement(name).is_ok_and(|statement| predicate(&statement.text))
+    }
 }
 
 impl StatementTable {

@@ -14,6 +14,7 @@ use celldb_protocol::DatabaseId;
 use rustc_hash::FxHashMap;
 
 use self::controller::{FinishedRequest, OverloadController};
+use super::base_latency::BaseLatency;
 
 /// This many concurrent requests of a database are not limited, so an ordinary pool gets no refusal.
 const UNLIMITED_DATABASE_REQUEST_COUNT: u32 = 128;
@@ -28,6 +29,7 @@ pub struct NodeLoad {
     databases: RefCell<FxHashMap<DatabaseId, Rc<DatabaseLoad>>>,
     /// The databases that have a running request.
     running_database_count: Cell<u32>,
+    base_latency: RefCell<BaseLatency>,
 }
 
 #[derive(Default)]
@@ -64,6 +66,7 @@ impl NodeLoad {
     ) {
         let latency = latency.saturating_sub(wait_times.deliberate);
         let node_delay = latency.saturating_sub(wait_times.lock);
+        self.base_latency.borrow_mut().record_request(node_delay);
         let delay = node_delay + wait_times.lock / LOCK_WAIT_DIVISOR;
         database.0.borrow_mut().record_request(&FinishedRequest {
             latency,
@@ -91,14 +94,21 @@ impl NodeLoad {
         database.0.borrow().is_shedding() || self.controller.borrow().is_shedding()
     }
 
+    /// See [`BaseLatency::get_admission_limit`].
+    pub fn get_admission_limit(&self) -> usize {
+        self.base_latency.borrow().get_admission_limit()
+    }
+
     pub fn handle_tick(&self, count_queued_requests: impl Fn(DatabaseId) -> u32) {
-        let mut total_count = 0;
+        let (mut total_count, mut max_count) = (0, 0);
         self.databases.borrow_mut().retain(|id, database| {
             let queued_count = count_queued_requests(*id);
             total_count += queued_count;
+            max_count = max_count.max(queued_count + database.0.borrow().get_running_count());
             database.0.borrow_mut().handle_tick(queued_count, UNLIMITED_DATABASE_REQUEST_COUNT);
             Rc::strong_count(database) > 1
         });
         self.controller.borrow_mut().handle_tick(total_count, UNLIMITED_NODE_REQUEST_COUNT);
+        self.base_latency.borrow_mut().handle_tick(max_count);
     }
 }

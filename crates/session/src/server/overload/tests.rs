@@ -142,3 +142,38 @@ fn latency_without_a_queue_keeps_its_throughput() {
     assert_eq!(outcome.refusal_count, 0);
     assert!(outcome.finished_count > 240 * 50 * 85 / 100, "{outcome:?}");
 }
+
+#[test]
+fn accepted_requests_of_a_large_pool_are_fast_and_few_are_refused() {
+    let outcome = run_workload(Workload { client_count: 1600, capacity: 2000, ..WORKLOAD });
+    assert_eq!(outcome.finished_count, 20_000);
+    assert!(outcome.refusal_count < 8_000, "{outcome:?}");
+    assert!(outcome.total_latency_millis < 150 * outcome.finished_count, "{outcome:?}");
+}
+
+#[test]
+fn batches_of_a_backlog_grow_with_the_latency_without_one() {
+    let (load, mut queue) = (NodeLoad::default(), AdmissionQueue::new());
+    let database = load.open_database(DatabaseId(1));
+    let mut count_admissions = |latency_millis, queued_count| {
+        for _ in 0..50 {
+            let latency = Duration::from_millis(latency_millis);
+            (0..200)
+                .for_each(|_| load.record_request(&database, latency, WaitTimes::default(), true));
+            load.handle_tick(|_| queued_count);
+        }
+        queue.set_database_limit(load.get_admission_limit());
+        queue.push(GroupId(1), DatabaseId(2), ());
+        (0..40).for_each(|_| queue.push(GroupId(1), DatabaseId(1), ()));
+        queue.reset_budget();
+        std::iter::from_fn(|| queue.pop(|()| true, |()| false)).count() - 1
+    };
+    assert_eq!(count_admissions(1, 0), 4);
+    assert_eq!(
+        count_admissions(20, 100),
+        4,
+        "the latency of a backlog must not enlarge its batches"
+    );
+    assert_eq!(count_admissions(5, 0), 12);
+    assert_eq!(count_admissions(20, 0), 16);
+}

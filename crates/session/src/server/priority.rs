@@ -1,0 +1,57 @@
+//! Selects the requests that go first in their database's admission queue.
+//!
+//! Overload does not refuse them, so nothing is gained by making them wait behind newer requests. The
+//! selection affects only the order: the session decides what a refusal means for each message.
+
+use celldb_postgres_wire::frontend::FrontendMessage;
+use celldb_postgres_wire::{is_session_cleanup, list_frames};
+
+use super::QueuedJob;
+use crate::session::Session;
+
+/// A `BEGIN` with all of its modes is shorter.
+const MAX_BOUNDARY_REQUEST_BYTES: usize = 256;
+
+impl QueuedJob {
+    /// Returns whether the request is a login, a cleanup, a `BEGIN` or a `ROLLBACK`.
+    pub(super) fn has_priority(&self) -> bool {
+        let Self { session, job, .. } = self;
+        job.restoration.as_ref().is_some_and(|it| it.state.database_settings.is_none())
+            || is_session_cleanup(&job.data)
+            || is_boundary_request(session, &job.data)
+    }
+
+    /// Returns whether the request may release a lock, for which others wait.
+    pub(super) fn has_session_locks(&self) -> bool {
+        self.slot.attachment.retained_state.borrow().has_session_locks
+            || self.job.restoration.as_ref().is_some_and(|it| it.state.has_session_locks)
+    }
+}
+
+/// Returns whether `request` only begins or rolls back a block. A transaction thus competes for
+/// admission once, with its first statement.
+fn is_boundary_request(session: &Session, request: &[u8]) -> bool {
+    let mut parsed_name = None;
+    request.len() <= MAX_BOUNDARY_REQUEST_BYTES
+        && list_frames(request).all(|frame| match FrontendMessage::decode(frame) {
+            Ok(FrontendMessage::Query(text)) => is_boundary_text(text),
+            Ok(FrontendMessage::Parse(parse)) => {
+                parsed_name = Some(parse.name);
+                is_boundary_text(parse.text)
+            }
+            Ok(FrontendMessage::Bind(bind)) => {
+                bind.parameter_count == 0
+                    && (parsed_name == Some(bind.statement)
+                        || session.has_prepared_text(bind.statement, is_boundary_text))
+            }
+            Ok(FrontendMessage::Describe(_) | FrontendMessage::Execute { .. }) => true,
+            message => matches!(message, Ok(FrontendMessage::Sync)),
+        })
+}
+
+fn is_boundary_text(text: &str) -> bool {
+    let (statement, rest) = text.split_once(';').unwrap_or((text, ""));
+    let keyword = statement.split_ascii_whitespace().next().unwrap_or_default();
+    ["BEGIN", "START", "ROLLBACK"].iter().any(|candidate| keyword.eq_ignore_ascii_case(candidate))
+        && rest.trim_ascii().is_empty()
+}
