@@ -27,6 +27,8 @@ pub(crate) struct Compiler<'a> {
     pub skipping_locks: Vec<(Oid, Slot)>,
     /// An update has the form of an increment, but its rules read tables or settings.
     pub has_ordinary_increment: bool,
+    /// The statement runs no function or trigger, and changes no setting.
+    pub has_fixed_environment: bool,
     pub schemas: Vec<Arc<TableSchema>>,
     /// Those of the statement. A partition is locked in the mode of its table.
     pub table_locks: &'a [celldb_transaction::TableLock],
@@ -42,6 +44,7 @@ impl<'a> Compiler<'a> {
             profile: None,
             skipping_locks: Vec::new(),
             has_ordinary_increment: false,
+            has_fixed_environment: false,
             schemas: Vec::new(),
             table_locks: &[],
         }

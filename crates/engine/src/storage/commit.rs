@@ -22,6 +22,8 @@ use crate::{LogError, MAX_RECEIPT_RESULT_SIZE, Receipt, receipts};
 
 /// A commit yields after this many rows, so other commits would overtake it.
 const ROWS_PER_INTERRUPT_CHECK: usize = 128;
+/// A commit of this many rows searches for missing pages even if no write has announced one.
+const MIN_PREFETCHED_ROW_COUNT: usize = 16;
 
 pub(crate) struct StorageCommitter<'a> {
     storage: &'a DatabaseStorage,
@@ -258,9 +260,10 @@ impl Committer for StorageCommitter<'_> {
             draft.writer.get_pages_mut().stage_pages(StagingScope::All)?;
         }
         let row_count: usize = changes.iter().map(|changes| changes.rows.len()).sum();
-        // Each write has announced its first missing pages. A second attempt no longer relies on that.
+        // The first writes have announced their missing pages. A second attempt does not rely on that.
         let may_miss_rows = reader.has_announced_pages.get()
-            || row_count >= ROWS_PER_INTERRUPT_CHECK
+            || row_count >= MIN_PREFETCHED_ROW_COUNT
+            || draft.is_some()
             || self.attempt_count > 1;
         if !self.has_prefetched_rows && database.store.is_cold() {
             self.has_prefetched_rows = may_miss_rows;

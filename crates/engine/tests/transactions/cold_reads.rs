@@ -75,6 +75,48 @@ fn fetches_leaves_of_all_indexes_together() {
 }
 
 #[test]
+fn fetches_the_leaves_of_a_bulk_insert_in_batches() {
+    let values = Vec::from_iter((0..600).map(|n| format!("('{:03x}', {n})", n * 6)));
+    let select = "SELECT md5((-n)::text), n * 7 % 1000 FROM generate_series(1, 600) n";
+    for source in [format!("VALUES {}", values.join(", ")), select.to_owned()] {
+        let options = EngineOptions { page_cache_bytes: 6 << 20, ..EngineOptions::default() };
+        run_test_with_options(options, move |fixture| {
+            fixture.connect().run_all(
+                "CREATE TABLE codes (code text PRIMARY KEY, owner int, id bigserial);
+                 CREATE INDEX ON codes (owner, id);
+                 INSERT INTO codes SELECT repeat(md5(n::text), 6), n % 1000
+                 FROM generate_series(1, 30000) n",
+            );
+            let fixture = fixture.take_over();
+            let (fetch_count, page_count) =
+                count_fetches(&fixture, &format!("INSERT INTO codes {source}"));
+            assert!(
+                fetch_count < 200 && (600..1500).contains(&page_count),
+                "{source:.6}: {fetch_count} fetches of {page_count} pages"
+            );
+            assert_eq!(fixture.run("SELECT count(*) FROM codes"), "30600");
+        });
+    }
+}
+
+#[test]
+fn bulk_insert_reports_the_error_of_its_first_failing_row() {
+    run_test(|fixture| {
+        let mut fixture = create_items(&fixture, "", 2000, 100);
+        // Row 10 is a duplicate, and row 12 divides by zero in its key or in the input's filter.
+        for (key, filter) in [("0 / (12 - n)", "true"), ("0", "0 / (12 - n) = 0")] {
+            let insert = format!(
+                "INSERT INTO items SELECT CASE n WHEN 10 THEN 1 ELSE 2000 + n END + {key}
+                 FROM generate_series(1, 50) n WHERE {filter}"
+            );
+            fixture = fixture.take_over();
+            let error = fixture.connect().try_run(&insert).unwrap_err();
+            assert_eq!(error.state, celldb_sql_types::SqlState::UNIQUE_VIOLATION, "{insert}");
+        }
+    });
+}
+
+#[test]
 fn splits_a_full_leaf_without_fetching_its_siblings() {
     run_test(|fixture| {
         fixture.connect().run_all(

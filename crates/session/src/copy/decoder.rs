@@ -28,6 +28,28 @@ struct LineScan {
     is_escaped: bool,
 }
 
+/// The line of a row, for error messages.
+#[derive(Clone, Copy)]
+pub struct RowLocation {
+    line_number: u64,
+    has_byte_order_mark: bool,
+}
+
+impl RowLocation {
+    /// Adds the number of the line to `error`.
+    pub fn locate_error(self, mut error: SqlError) -> SqlError {
+        error.hint.get_or_insert_with(|| {
+            let cause = if self.has_byte_order_mark {
+                " Remove the byte order mark at its start."
+            } else {
+                ""
+            };
+            format!("The error is in line {} of the COPY data.{cause}", self.line_number)
+        });
+        error
+    }
+}
+
 pub struct CopyDecoder {
     options: CopyOptions,
     columns: Vec<ResultColumn>,
@@ -96,20 +118,12 @@ impl CopyDecoder {
             CopyFormat::Binary => self.read_binary_row(row),
             CopyFormat::Text | CopyFormat::Csv => self.read_line_row(row),
         };
-        result.map_err(|error| self.locate_error(error))
+        result.map_err(|error| self.get_location().locate_error(error))
     }
 
-    /// Adds the number of the current line to `error`.
-    pub fn locate_error(&self, mut error: SqlError) -> SqlError {
-        error.hint.get_or_insert_with(|| {
-            let cause = if self.has_byte_order_mark {
-                " Remove the byte order mark at its start."
-            } else {
-                ""
-            };
-            format!("The error is in line {} of the COPY data.{cause}", self.line_number)
-        });
-        error
+    /// Returns the location of the last row that was read.
+    pub fn get_location(&self) -> RowLocation {
+        RowLocation { line_number: self.line_number, has_byte_order_mark: self.has_byte_order_mark }
     }
 
     fn read_line_row(&mut self, row: &mut Vec<Value>) -> SqlResult<bool> {

@@ -10,7 +10,7 @@ use celldb_protocol::session::{Phase, Progress};
 use celldb_quota::WorkingMemory;
 use celldb_sql_executor::{CommandTag, Plan, compile_row_insert, compile_row_insert_completion};
 use celldb_sql_parser::ast::{CopyOption, CopyTarget, Statement};
-use celldb_sql_types::{SqlResult, sql_error};
+use celldb_sql_types::{SqlResult, Value, sql_error};
 
 use super::commit::{Completion, Position};
 use super::copy_restart::CopyRestart;
@@ -18,6 +18,10 @@ use super::{MessageSpan, Session};
 use crate::attachment::StatementTimer;
 use crate::copy::{CopyDecoder, CopyEncoder, CopyOptions};
 use crate::rows::DiscardSink;
+
+/// Rows of a database that is not cached are decoded in batches, whose pages are fetched together.
+const MAX_BATCH_ROW_COUNT: usize = 32;
+const MAX_BATCH_BYTES: usize = 64 << 10;
 
 /// A `COPY FROM` in progress. Its data may arrive in any number of requests.
 pub struct CopyIn {
@@ -138,14 +142,36 @@ impl Session {
 
     fn insert_copied_rows(&mut self, loader: &mut RowLoader) -> SqlResult<()> {
         let transaction = self.block.access_database(&mut self.output.gate)?;
-        let mut row = Vec::new();
-        while self.attachment.engine.run_preemptible(|| loader.decoder.read_row(&mut row))? {
-            let tag = transaction
-                .execute(&loader.plan, &row, &mut DiscardSink)
-                .map_err(|error| loader.decoder.locate_error(error))?;
-            loader.row_count += tag.row_count.unwrap_or_default();
+        let engine = &self.attachment.engine;
+        let (mut rows, mut locations) = (Vec::new(), Vec::new());
+        loop {
+            let batch_size = if engine.should_prefetch() { MAX_BATCH_ROW_COUNT } else { 1 };
+            // A decoding error follows the errors of the earlier rows.
+            let (mut has_row, mut byte_count) = (Ok(true), 0);
+            while locations.len() < batch_size && byte_count < MAX_BATCH_BYTES {
+                if rows.len() == locations.len() {
+                    rows.push((loader.plan.clone(), Vec::new()));
+                }
+                let (_, row) = &mut rows[locations.len()];
+                has_row = engine.run_preemptible(|| loader.decoder.read_row(row));
+                let Ok(true) = has_row else { break };
+                byte_count += row.iter().map(Value::get_size).sum::<usize>();
+                locations.push(loader.decoder.get_location());
+            }
+            if locations.len() > 1 {
+                engine.prefetch_pages(&rows[..locations.len()])?;
+            }
+            for ((plan, row), location) in rows.iter_mut().zip(locations.drain(..)) {
+                let tag = transaction
+                    .execute(plan, row, &mut DiscardSink)
+                    .map_err(|error| location.locate_error(error))?;
+                loader.row_count += tag.row_count.unwrap_or_default();
+                row.clear();
+            }
+            if !has_row? {
+                return Ok(());
+            }
         }
-        Ok(())
     }
 
     fn finish_copy_in(&mut self, mut copy: CopyIn, span: MessageSpan) -> SqlResult<()> {

@@ -30,3 +30,28 @@ fn fetches_the_pages_of_a_pipeline_together() {
         }
     });
 }
+
+#[test]
+fn fetches_the_pages_of_copied_rows_in_batches() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        client
+            .query(
+                "CREATE TABLE items (id int PRIMARY KEY, name text);
+                 INSERT INTO items SELECT 2 * n, repeat('x', 1000) FROM generate_series(1, 2000) n",
+            )
+            .await;
+        let odd_rows = String::from_iter((0..320).map(|n| format!("{}\tx\n", n * 12 + 1)));
+        // The duplicate key precedes the malformed line, although one batch has both.
+        for (last_rows, expected) in [("2\tx\ny\tx\n", "ERROR 23505"), ("", "COPY 320")] {
+            cell.fail_over(true);
+            client.query("COPY items FROM STDIN").await;
+            let (data, fetch_count) =
+                (odd_rows.clone() + last_rows, cell.get_log().get_fetch_count());
+            let answer = client.send(Messages::new().copy_data(data.as_bytes()).copy_done()).await;
+            assert_eq!(answer, format!("{expected}; idle"));
+            let fetch_count = cell.get_log().get_fetch_count() - fetch_count;
+            assert!(fetch_count < 20, "{fetch_count} fetches");
+        }
+    });
+}

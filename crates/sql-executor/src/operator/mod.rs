@@ -46,6 +46,7 @@ use celldb_sql_types::{SqlResult, Value, count_steps};
 
 pub(crate) use self::common_table::{CommonTableNode, CommonTableRows};
 pub(crate) use self::profile::Profile;
+pub(crate) use self::read_ahead::{ReadAhead, RowLoader, is_repeatable};
 pub(crate) use self::read_narrowing::NarrowingFilters;
 pub(crate) use self::recursion::WorkTables;
 pub(crate) use self::subplan::{SubplanCall, SubplanNode};

@@ -8,6 +8,8 @@ use super::read_ahead::ReadAhead;
 use super::stored_input::{ReadPosition, StoredInput};
 use crate::execution::Execution;
 
+const MAX_READ_AHEAD_ROW_COUNT: usize = 256;
+
 /// Starts the inner input again for each outer row.
 pub(super) struct NestedLoop<'p> {
     outer: BoxedOperator<'p>,
@@ -45,10 +47,15 @@ impl JoinAlgorithm for NestedLoop<'_> {
     ) -> SqlResult<bool> {
         self.inner.reset();
         if self.read_ahead.is_none() && self.node.can_read_ahead && self.inner.may_block() {
-            self.read_ahead = Some(Box::new(ReadAhead::new(&self.node.outer.columns)));
+            let read_ahead = ReadAhead::new(&self.node.outer.columns, MAX_READ_AHEAD_ROW_COUNT);
+            self.read_ahead = Some(Box::new(read_ahead));
         }
         match &mut self.read_ahead {
-            Some(rows) => rows.fetch_row(&mut *self.outer, &mut *self.inner, registers, execution),
+            Some(rows) => {
+                rows.fetch_row(&mut *self.outer, registers, execution, |starts, registers| {
+                    self.inner.prefetch_starts(starts, registers, execution)
+                })
+            }
             None => self.outer.fetch_row(registers, execution),
         }
     }

@@ -1,4 +1,4 @@
-//! Reads the outer rows of an index join in advance, so that their pages are fetched in batches.
+//! Reads the rows of an operator in advance, so that the pages for them are fetched in batches.
 
 use celldb_sql_planner::plan::{NodeKind, PlanNode};
 use celldb_sql_types::{SqlError, SqlResult, Value};
@@ -10,11 +10,14 @@ use crate::rows::RowList;
 
 /// Batches grow from this size, so that a small `LIMIT` wastes little.
 const MIN_BATCH_SIZE: usize = 16;
-const MAX_BATCH_SIZE: usize = 256;
 const MAX_BATCH_BYTES: usize = 256 << 10;
 
-pub(super) struct ReadAhead<'p> {
+/// Each call writes the next row of a batch to the registers, or returns `false`.
+pub(crate) type RowLoader<'a> = &'a mut dyn FnMut(&mut [Value]) -> bool;
+
+pub(crate) struct ReadAhead<'p> {
     columns: &'p [Register],
+    max_batch_size: usize,
     rows: RowList,
     next_index: usize,
     /// What the fetch after `rows` has returned, unless that is still to come.
@@ -22,7 +25,7 @@ pub(super) struct ReadAhead<'p> {
 }
 
 /// Returns whether it cannot be observed when and how often the rows of `plan` are computed.
-pub(super) fn is_repeatable(plan: &PlanNode) -> bool {
+pub(crate) fn is_repeatable(plan: &PlanNode) -> bool {
     let mut is_pure = true;
     let mut inspect = |node: &PlanNode| {
         is_pure &= !matches!(
@@ -41,16 +44,23 @@ pub(super) fn is_repeatable(plan: &PlanNode) -> bool {
 }
 
 impl<'p> ReadAhead<'p> {
-    pub fn new(columns: &'p [Register]) -> Self {
-        Self { columns, rows: RowList::new(columns.len()), next_index: 0, end: None }
+    pub fn new(columns: &'p [Register], max_batch_size: usize) -> Self {
+        Self {
+            columns,
+            max_batch_size,
+            rows: RowList::new(columns.len()),
+            next_index: 0,
+            end: None,
+        }
     }
 
+    /// Calls `prefetch_batch` before the first row of each batch.
     pub fn fetch_row(
         &mut self,
         outer: &mut dyn Operator,
-        inner: &mut dyn Operator,
         registers: &mut [Value],
         execution: &Execution,
+        prefetch_batch: impl FnOnce(RowLoader, &mut [Value]) -> SqlResult<()>,
     ) -> SqlResult<bool> {
         if self.next_index == self.rows.len() && self.end.is_none() {
             self.read_batch(outer, registers, execution)?;
@@ -58,7 +68,7 @@ impl<'p> ReadAhead<'p> {
             let mut load_row = |registers: &mut [Value]| {
                 rows.next().map(|row| write_registers(registers, self.columns, row)).is_some()
             };
-            inner.prefetch_starts(&mut load_row, registers, execution)?;
+            prefetch_batch(&mut load_row, registers)?;
         }
         if self.next_index == self.rows.len() {
             return self.end.take().unwrap_or(Ok(())).map(|()| false);
@@ -74,7 +84,7 @@ impl<'p> ReadAhead<'p> {
         registers: &mut [Value],
         execution: &Execution,
     ) -> SqlResult<()> {
-        let batch_size = (4 * self.rows.len()).clamp(MIN_BATCH_SIZE, MAX_BATCH_SIZE);
+        let batch_size = (4 * self.rows.len()).max(MIN_BATCH_SIZE).min(self.max_batch_size);
         self.rows.clear();
         self.next_index = 0;
         while self.end.is_none()

@@ -68,6 +68,7 @@ impl CompiledPlan {
         let mut compiler = Compiler::new(&plan.definitions, &statement.catalog);
         compiler.schemas.clone_from(&statement.schemas);
         compiler.table_locks = &statement.table_locks;
+        compiler.has_fixed_environment = !changes_settings;
         compiler.profile = profile;
         if !changes_settings {
             compiler.hoisted_volatility = Some(Volatility::Stable);

@@ -16,6 +16,7 @@ pub(crate) mod exclusion;
 mod foreign_key;
 mod increment;
 mod insert;
+mod key_prefetch;
 mod merge;
 mod partition;
 mod replica_identity;
@@ -38,6 +39,7 @@ pub(crate) use self::deferral::{ConstraintState, fire_deferred_events, set_const
 pub(crate) use self::event_queue::{EventQueue, StatementRole};
 pub(crate) use self::foreign_key::KeyStatementCache;
 pub(crate) use self::increment::SharingTest;
+use self::key_prefetch::{KeyPredictor, PrefetchingInput};
 use self::target::{TargetCompiler, TargetProgram};
 pub(crate) use self::transition::TransitionRows;
 use self::trigger::TriggerSet;
@@ -67,6 +69,7 @@ type WriteResult = SqlResult<Option<LockedRow>>;
 
 struct ModifyNode {
     input: BoxedNode,
+    key_predictor: Option<KeyPredictor>,
     constant_checks: Program,
     action: Box<dyn RowAction>,
     /// Those with statement triggers, in the order in which the `BEFORE` ones fire.
@@ -92,6 +95,7 @@ impl Compiler<'_> {
         let returning = compiler.compile_projection(&target.returning);
         Ok(Box::new(ModifyNode {
             input,
+            key_predictor: compiler.compile_key_predictor(&modification.input),
             constant_checks: compiler.compile_constant_checks(&modification.input),
             action,
             trigger_sets: compiler.into_trigger_sets(),
@@ -122,7 +126,11 @@ impl TargetCompiler<'_, '_> {
 
 impl Node for ModifyNode {
     fn create_operator(&self) -> BoxedOperator<'_> {
-        Box::new(Modify { node: self, input: self.input.create_operator(), has_started: false })
+        let mut input = self.input.create_operator();
+        if let Some(predictor) = &self.key_predictor {
+            input = Box::new(PrefetchingInput::new(predictor, input));
+        }
+        Box::new(Modify { node: self, input, has_started: false })
     }
 }
 

@@ -17,6 +17,10 @@ use crate::{
     RowStore, TableId, TableSchema, WriteOutcome,
 };
 
+/// Only this many writes of a transaction announce their pages. Its commit or flush fetches those of
+/// the others in batches, and a small cache would not keep them until then.
+const MAX_ANNOUNCING_WRITE_COUNT: WriteNumber = 128;
+
 impl Transaction {
     /// Inserts `new_row`, or replaces `old_row` with it.
     pub(super) fn write_row(
@@ -158,7 +162,10 @@ impl Transaction {
                 index.compute_key(row, context)?;
             }
         }
-        self.open_newest_state(table.id)?.prefetch_write(table, &change, context);
+        let state = self.open_newest_state(table.id)?;
+        if self.next_write_number.get() < MAX_ANNOUNCING_WRITE_COUNT {
+            state.prefetch_write(table, &change, context);
+        }
         let write = Write {
             number: self.next_write_number.replace(self.next_write_number.get() + 1),
             command_id,
