@@ -45,6 +45,7 @@ pub struct Attachment {
 struct Signals {
     is_closed: Cell<bool>,
     is_running: Cell<bool>,
+    is_cancelled: Cell<bool>,
     /// A `COPY FROM` runs between its requests too.
     is_copying: Cell<bool>,
     /// Whether any attempt of the running request may have committed a transaction.
@@ -101,6 +102,10 @@ impl Attachment {
         self.signals.is_running.get()
     }
 
+    pub fn is_cancelled(&self) -> bool {
+        self.signals.is_cancelled.get()
+    }
+
     /// Stops the running request at its next check, and discards all further output.
     pub fn close(&self) {
         self.signals.is_closed.set(true);
@@ -137,6 +142,7 @@ impl Attachment {
 
     pub fn cancel_statement(&self, error: SqlError) {
         self.engine.cancel(error);
+        self.signals.is_cancelled.set(true);
         self.signals.changed.notify_waiters();
     }
 
@@ -196,6 +202,7 @@ impl Attachment {
     pub fn clear_cancellation(&self) {
         if !self.is_closed() {
             self.engine.clear_cancellation();
+            self.signals.is_cancelled.set(false);
         }
     }
 

@@ -59,7 +59,7 @@ impl Session {
         if !self.get_backoff(statement.as_deref()).try_attempt() {
             return None;
         }
-        let receiver = reader.submit_lookup(Lookup {
+        let lookup = Lookup {
             request: job.data.clone(),
             statement: statement.as_ref().map(|statement| StatementSource {
                 text: statement.text.clone(),
@@ -71,8 +71,9 @@ impl Session {
                 time_zone: self.context.get_time_zone(),
                 search_path: self.context.get_search_path(),
             },
-        });
-        Some((statement, receiver))
+        };
+        let timeout = self.context.settings.borrow().get_values().statement_timeout;
+        Some((statement, reader.submit_lookup(lookup, self.attachment.clone(), timeout)))
     }
 
     fn get_backoff<'a>(&'a self, statement: Option<&'a PreparedStatement>) -> &'a Backoff {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use celldb_engine::EngineOptions;
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
 
-use crate::cell::{SimulatedCell, simulate, simulate_with_options};
+use crate::cell::{SimulatedCell, simulate, simulate_with_options, sleep_millis};
 use crate::client::{Client, Messages};
 use crate::counters::{ANSWERED_LOOKUPS, Counters, DECLINED_LOOKUPS};
 
@@ -242,6 +242,35 @@ fn reader_fetches_missing_pages() {
     assert!(miss_count >= 40, "{miss_count} misses");
     let counts = [ANSWERED_LOOKUPS, DECLINED_LOOKUPS].map(|name| counters.get_count(name));
     assert_eq!(counts, [40, 0]);
+}
+
+#[test]
+fn lookup_waits_for_a_slow_fetch_on_a_live_reader_unless_it_is_interrupted() {
+    for (timeout, is_cancelled, expected_answer, expected_decline_count) in [
+        (0, false, "<amount>; (7); SELECT 1; idle", 0),
+        (0, true, "ERROR 57014; idle", 1),
+        (100, false, "ERROR 57014; idle", 1),
+    ] {
+        let counters = Counters::default();
+        let scenario = async |cell: Rc<SimulatedCell>, mut client: Client| {
+            let mut other_client = Client::connect(&cell, 0).await;
+            client.query(&format!("SET statement_timeout = {timeout}")).await;
+            start_reader(&cell);
+            cell.get_log().set_fetches_paused(true);
+            client.submit(Messages::new().query("SELECT amount FROM pairs WHERE id = 7"));
+            let end_time = tokio::time::Instant::now() + Duration::from_millis(300);
+            while tokio::time::Instant::now() < end_time {
+                other_client.query("SELECT 1").await;
+                is_cancelled.then(|| client.cancel());
+                sleep_millis(1).await;
+            }
+            cell.get_log().set_fetches_paused(false);
+            client.receive().await
+        };
+        let answer = counters.record(|| simulate_cold_database(scenario));
+        assert!(answer.ends_with(expected_answer), "{answer}");
+        assert_eq!(counters.get_count(DECLINED_LOOKUPS), expected_decline_count, "{answer}");
+    }
 }
 
 #[test]
