@@ -27,13 +27,21 @@ pub struct VersionGuard {
     pub visible_lsn: Lsn,
 }
 
+/// It exists only while the event loop is short of time, so it also makes the page cache save CPU time.
 pub struct VersionSource {
     database: Database,
     fetch_requested: Arc<Notify>,
 }
 
+impl Drop for VersionSource {
+    fn drop(&mut self) {
+        self.database.0.store.set_busy(false);
+    }
+}
+
 impl VersionSource {
     pub fn new(database: &Database) -> Self {
+        database.0.store.set_busy(true);
         Self { database: database.clone(), fetch_requested: Arc::default() }
     }
 

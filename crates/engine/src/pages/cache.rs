@@ -21,6 +21,10 @@ use crate::page_pins::PinTable;
 const MAX_STEPS_PER_INSERTION: usize = 64;
 /// This part of a full cache stays unpacked.
 const UNPACKED_DIVISOR: usize = 32;
+/// While the event loop is busy, this further part keeps reused pages unpacked, up to a number that
+/// covers the interior pages of a few large trees. See `journal/owner-thread.md`.
+const REUSED_DIVISOR: usize = 6;
+const MAX_REUSED_PAGE_COUNT: usize = 2048;
 /// At least this part of the capacity is for pages on probation.
 const PROBATION_DIVISOR: usize = 8;
 /// A transaction reads a page several times. Uses count as one while less than this part of the
@@ -41,13 +45,15 @@ struct Queues {
     /// pages of a read-ahead before those are read.
     pinned: VecDeque<QueueEntry>,
     main: VecDeque<QueueEntry>,
-    /// Every unpacked page, and some that have been evicted since.
+    /// Every unpacked page is here or in `reused`. Both also have some that have been evicted since.
     unpacked: VecDeque<QueueEntry>,
+    /// Pages with earlier uses that were unpacked again while the event loop was busy.
+    reused: VecDeque<QueueEntry>,
 }
 
 impl Queues {
     fn get_size(&self) -> usize {
-        let queues = [&self.probation, &self.pinned, &self.main, &self.unpacked];
+        let queues = [&self.probation, &self.pinned, &self.main, &self.unpacked, &self.reused];
         queues.map(VecDeque::len).iter().sum::<usize>() * size_of::<QueueEntry>()
     }
 }
@@ -78,6 +84,8 @@ pub(crate) struct PageCache {
     /// The number of pages that have been added, which serves as a clock.
     admission_count: Cell<u32>,
     read_count: Cell<u32>,
+    /// See [`set_busy`](Self::set_busy).
+    busy_count: Cell<usize>,
     pub(super) store_count: Cell<usize>,
     pub(super) pins: Rc<RefCell<PinTable>>,
     /// The B-tree pages that the first fetch of the next database includes.
@@ -98,6 +106,7 @@ impl PageCache {
             ghosts: GhostTable::new(capacity_bytes / PAGE_SIZE),
             admission_count: Cell::new(0),
             read_count: Cell::new(0),
+            busy_count: Cell::new(0),
             store_count: Cell::new(0),
             pins: Rc::new(PinTable::new(capacity_bytes / PAGE_SIZE).into()),
             initial_page_count: Cell::new(MAX_INITIAL_PAGE_COUNT),
@@ -116,6 +125,19 @@ impl PageCache {
     /// A scan has two windows in flight. They may arrive in either order, before a third.
     pub(super) fn get_max_prefetch_count(&self) -> usize {
         self.get_probation_page_count() / 3
+    }
+
+    /// While the calls with `true` outnumber the others, the cache holds fewer pages to pack them less
+    /// often.
+    pub(super) fn set_busy(&self, is_busy: bool) {
+        self.busy_count.update(|count| if is_busy { count + 1 } else { count - 1 });
+    }
+
+    fn get_max_reused_count(&self) -> usize {
+        match self.busy_count.get() {
+            0 => 0,
+            _ => MAX_REUSED_PAGE_COUNT.min(self.capacity_bytes / PAGE_SIZE / REUSED_DIVISOR),
+        }
     }
 
     pub fn get_used_bytes(&self) -> usize {
@@ -147,19 +169,30 @@ impl PageCache {
     }
 
     /// Queues a page that `store` has added or unpacked, and makes room for it.
-    pub(super) fn add_unpacked_page(&self, store: &Rc<PageStore>, page_number: PageNumber) {
-        let queues = &mut *self.queues.borrow_mut();
-        queues.unpacked.push_back((Rc::downgrade(store), page_number));
+    pub(super) fn add_unpacked_page(
+        &self,
+        store: &Rc<PageStore>,
+        page_number: PageNumber,
+        is_reused: bool,
+    ) {
+        let (queues, max_reused_count) =
+            (&mut *self.queues.borrow_mut(), self.get_max_reused_count());
+        let queue = if is_reused && max_reused_count > 0 {
+            &mut queues.reused
+        } else {
+            &mut queues.unpacked
+        };
+        queue.push_back((Rc::downgrade(store), page_number));
         for _ in 0..MAX_STEPS_PER_INSERTION {
             if self.page_bytes.get() + queues.get_size() <= self.capacity_bytes {
                 break;
             }
-            if queues.unpacked.len() <= self.capacity_bytes / PAGE_SIZE / UNPACKED_DIVISOR {
+            if queues.reused.len() > max_reused_count {
+                pack_or_requeue_page(&mut queues.reused);
+            } else if queues.unpacked.len() > self.capacity_bytes / PAGE_SIZE / UNPACKED_DIVISOR {
+                pack_or_requeue_page(&mut queues.unpacked);
+            } else {
                 self.evict_or_requeue_page(queues);
-            } else if let Some((store, page_number)) = pop_entry(&mut queues.unpacked)
-                && !store.try_pack(page_number)
-            {
-                queues.unpacked.push_back((Rc::downgrade(&store), page_number));
             }
         }
     }
@@ -185,6 +218,14 @@ impl PageCache {
         } else if is_on_probation {
             self.ghosts.insert(store.database, page_number);
         }
+    }
+}
+
+fn pack_or_requeue_page(queue: &mut VecDeque<QueueEntry>) {
+    if let Some((store, page_number)) = pop_entry(queue)
+        && !store.try_pack(page_number)
+    {
+        queue.push_back((Rc::downgrade(&store), page_number));
     }
 }
 

@@ -100,6 +100,12 @@ impl CachedPage {
         !self.is_unpacked()
     }
 
+    pub fn recycle(self) {
+        if let Content::Unpacked(page, _) = self.content {
+            recycle_page(page);
+        }
+    }
+
     fn replace_content(&mut self, content: Content) {
         if let Content::Unpacked(page, _) = replace(&mut self.content, content) {
             recycle_page(page);
@@ -122,6 +128,10 @@ impl CachedPage {
             None => {}
         }
         self.last_use_time = Some(clock.time);
+    }
+
+    pub fn is_reused(&self) -> bool {
+        self.use_count > 0
     }
 
     /// Forgets one use, and returns whether there was one.

@@ -31,6 +31,8 @@ pub(super) struct OldVersions {
     /// Oldest first.
     versions: FxHashMap<PageNumber, SmallVec<[OldVersion; 1]>>,
     snapshots: BTreeMap<Lsn, OpenSnapshot>,
+    /// No version has a later owner, so most reads at the head need no search.
+    max_owner: Lsn,
 }
 
 impl OldVersions {
@@ -62,6 +64,9 @@ impl OldVersions {
 
     /// Returns the page as of the snapshot at `lsn`, if it has been replaced since.
     pub fn find_page(&self, page_number: PageNumber, lsn: Lsn) -> Option<&Arc<Page>> {
+        if lsn > self.max_owner {
+            return None;
+        }
         let versions = self.versions.get(&page_number)?;
         let index = versions.partition_point(|version| version.owner < lsn);
         versions.get(index).map(|version| &version.page)
@@ -85,6 +90,7 @@ impl OldVersions {
         let is_visible = versions.last().is_none_or(|previous| previous.owner < owner);
         if is_visible {
             versions.push(OldVersion { owner, page: page.clone() });
+            self.max_owner = self.max_owner.max(owner);
             snapshot.owned_pages.push(page_number);
         }
         is_visible

@@ -220,9 +220,9 @@ impl PageStore {
             return Some(cached.read_page());
         }
         self.resize_page(cached, CachedPage::unpack);
-        let page = cached.read_page();
+        let (page, is_reused) = (cached.read_page(), cached.is_reused());
         drop(table);
-        self.cache.add_unpacked_page(self, page_number);
+        self.cache.add_unpacked_page(self, page_number, is_reused);
         Some(page)
     }
 
@@ -252,7 +252,12 @@ impl PageStore {
             }
         }
         drop(table);
-        self.cache.add_unpacked_page(self, page_number);
+        self.cache.add_unpacked_page(self, page_number, false);
+    }
+
+    /// See [`PageCache::set_busy`].
+    pub fn set_busy(&self, is_busy: bool) {
+        self.cache.set_busy(is_busy);
     }
 
     /// See [`CachedPage::try_pack`].
@@ -298,7 +303,7 @@ impl PageStore {
         }
         self.newest_evicted_lsn.update(|lsn| lsn.max(cached.lsn));
         self.update_charge(cached.get_size(), 0);
-        pages.remove(&page_number);
+        pages.remove(&page_number).into_iter().for_each(CachedPage::recycle);
         if pages.len() * 4 < pages.capacity() {
             pages.shrink_to_fit();
         }

@@ -95,6 +95,36 @@ async fn run_test(test: fn(Fixture)) {
 }
 
 #[tokio::test]
+async fn busy_cache_keeps_reused_pages_unpacked_within_its_capacity() {
+    run_test(|fixture| {
+        let cache = Rc::new(PageCache::new(64 * PAGE_SIZE, 0));
+        let store = PageStore::new(DatabaseId(9), fixture.log.clone(), cache.clone());
+        block_on(store.load()).unwrap();
+        let (snapshot, reused_pages) = (store.open_snapshot(), PAGES.start..PAGES.start + 8);
+        let count_packed_reads = || {
+            let mut count = 0;
+            for page_number in reused_pages.end..PAGES.end {
+                let reused_page = reused_pages.start + page_number % 8;
+                let is_unpacked = store.table.lock().pages[&reused_page].is_unpacked();
+                count += usize::from(!is_unpacked);
+                for page_number in [reused_page, page_number] {
+                    assert_eq!(read_page(&snapshot, page_number), Ok(1));
+                }
+                assert!(cache.get_used_bytes() <= 64 * PAGE_SIZE);
+            }
+            count
+        };
+        count_packed_reads();
+        store.set_busy(true);
+        count_packed_reads();
+        assert!(count_packed_reads() < 16);
+        store.set_busy(false);
+        assert!(count_packed_reads() > 64);
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn pins_uncommitted_page() {
     run_test(|fixture| {
         fixture.log.set_commits_paused(true);

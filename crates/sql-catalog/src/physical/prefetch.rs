@@ -7,7 +7,7 @@ use celldb_btree::{
     find_missing_page, read_last_integer,
 };
 use celldb_sql_types::{Context, SqlResult, StoredValue, Type, Value, encode_storage};
-use celldb_transaction::{AccessPath, Key, RowChange, TableSchema};
+use celldb_transaction::{AccessPath, Key, RowChange, TableSchema, Uniqueness};
 
 use super::index_entry::{IndexCodec, RowImage, list_key_orders};
 use super::row_codec::{Fields, borrow_fields, encode_slots};
@@ -72,7 +72,25 @@ impl<P: PageSource> TreeSnapshot<P> {
         change: &RowChange,
         context: &dyn Context,
     ) -> SqlResult<Vec<PageId>> {
-        list_missing_pages(&self.pages, &self.directory, table, change, context)
+        list_missing_pages(&self.pages, &self.directory, table, change, |_| true, context)
+    }
+
+    /// Like [`list_missing_pages`](Self::list_missing_pages), without the trees that the statement has
+    /// just searched for the old row or for a duplicate key.
+    pub(super) fn list_unread_pages(
+        &self,
+        table: &TableSchema,
+        change: &RowChange,
+        context: &dyn Context,
+    ) -> SqlResult<Vec<PageId>> {
+        let has_old_row = change.old_row.is_some();
+        let is_unread = |path| match path {
+            AccessPath::Table => !has_old_row && table.row_id_column.is_none(),
+            AccessPath::Index(number) => {
+                has_old_row || table.indexes[number].uniqueness == Uniqueness::NotUnique
+            }
+        };
+        list_missing_pages(&self.pages, &self.directory, table, change, is_unread, context)
     }
 }
 
@@ -94,9 +112,15 @@ impl<P: celldb_btree::PageSink> TreeWriter<P> {
             let mut page_ids = Vec::new();
             changes.retain(|change| {
                 // The write itself reports an error.
-                let missing =
-                    list_missing_pages(&self.pages, &self.directory, table, change, context)
-                        .unwrap_or_default();
+                let missing = list_missing_pages(
+                    &self.pages,
+                    &self.directory,
+                    table,
+                    change,
+                    |_| true,
+                    context,
+                )
+                .unwrap_or_default();
                 page_ids.extend(&missing);
                 !missing.is_empty()
             });
@@ -114,6 +138,7 @@ fn list_missing_pages(
     directory: &Directory,
     table: &TableSchema,
     change: &RowChange,
+    is_selected: impl Fn(AccessPath) -> bool,
     context: &dyn Context,
 ) -> SqlResult<Vec<PageId>> {
     let (layout, row_id) = (directory.get_table(table.id)?, change.row_id);
@@ -126,13 +151,20 @@ fn list_missing_pages(
             )
         })
     };
-    let mut page_ids = Vec::from_iter(find_page(layout.tree, TreeKey::Rowid(row_id)));
+    let mut page_ids = Vec::new();
+    if is_selected(AccessPath::Table) {
+        page_ids.extend(find_page(layout.tree, TreeKey::Rowid(row_id)));
+    }
+    let index_numbers = (0..table.indexes.len()).filter(|&it| is_selected(AccessPath::Index(it)));
+    if index_numbers.clone().next().is_none() {
+        return Ok(page_ids);
+    }
     let rows = [change.old_row.as_deref(), change.new_row.as_deref()];
     let [old_values, new_values] =
         rows.map(|row| encode_slots(table, layout, row.unwrap_or_default(), context));
     let values = [old_values?, new_values?];
     let slots = values.each_ref().map(|values| borrow_fields(values));
-    for index_number in 0..table.indexes.len() {
+    for index_number in index_numbers {
         let codec = IndexCodec::new(table, layout, index_number)?;
         if codec.index.get_term_source().is_some() {
             for term in list_changed_terms(codec.index, rows, context)?.concat() {

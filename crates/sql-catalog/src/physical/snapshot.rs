@@ -159,7 +159,7 @@ impl<P: PageSource + 'static> Snapshot for TreeSnapshot<P> {
     fn prefetch_write(&self, table: &TableSchema, change: &RowChange, context: &dyn Context) {
         // The write itself reports an error.
         if self.pages.get_prefetch_limit() > 0
-            && let Ok(page_ids) = self.list_missing_pages(table, change, context)
+            && let Ok(page_ids) = self.list_unread_pages(table, change, context)
         {
             self.pages.announce_pages(&page_ids);
         }
