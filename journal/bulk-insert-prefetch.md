@@ -1,0 +1,20 @@
+# Bulk inserts into uncached indexes
+
+## Problem
+
+After a handoff, the loader of a cold cell fetched 300-750 pages/s on separate machines, and timed out. A statement prefetched only its first 64 searches, which is about 20 rows. Each later row waited for the leaf of its unique key, and requested the leaves of its other indexes in a fetch of their own.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Raise the limit of 64 searches | Not built. A cache of 6 MiB has 192 pages on probation, so the leaves would be evicted before their rows. It also does nothing for `INSERT ... SELECT` |
+| Defer the checks of unique keys to the end of a batch | Not built. It would also cover volatile keys, but it changes the order of errors, triggers and sequence values |
+| Read any input in advance, once the database is cold | Failed twice. The defaults of `VALUES`, such as `nextval`, are part of its rows, so it could not be read early. And a statement that only *reads* cold pages waited for them before it had taken its locks, which changed the outcome of a test of the stall limit |
+| **Compute only the keys in advance, once an insert has itself waited** | Chosen. `VALUES` gets a second program per row for its key columns. A query without side effects is read 64 rows ahead, and its error stays behind the earlier rows |
+
+Only the first 128 writes of a transaction now announce their leaves. A commit or a flush fetches the others in batches anyway.
+
+`COPY` runs a statement per row, so it decodes 32 rows and prefetches them as a pipeline does.
+
+The tests are `fetches_the_leaves_of_a_bulk_insert_in_batches`, `bulk_insert_reports_the_error_of_its_first_failing_row` and `fetches_the_pages_of_copied_rows_in_batches`.
