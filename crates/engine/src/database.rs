@@ -39,6 +39,7 @@ pub(crate) struct DatabaseState {
     pub sessions: SessionTable,
     pub setval_observers: crate::setval_observers::SetvalObservers,
     pub transactions: Rc<TransactionManager>,
+    pub contention: crate::transaction::Contention,
     /// Usually that of `header`.
     pub schema: RefCell<Option<Rc<Schema>>>,
     pub header: RefCell<Header>,
@@ -76,6 +77,7 @@ impl Database {
             log,
             sessions: SessionTable::default(),
             setval_observers: Default::default(),
+            contention: Default::default(),
             schema: RefCell::default(),
             header: RefCell::default(),
             last_lsn: Cell::default(),

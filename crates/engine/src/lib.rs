@@ -11,6 +11,7 @@
 
 mod advisory_locks;
 mod background_drop;
+mod conflict_predictor;
 mod coroutine;
 mod database;
 mod discarded_tables;

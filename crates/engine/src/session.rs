@@ -15,6 +15,7 @@ use celldb_sql_types::{SqlError, SqlResult, TimeZone, Value};
 use celldb_transaction::locks::{Acquisition, Lock, LockOwner, LockTable, LockTarget};
 
 use crate::advisory_locks::{AdvisoryLocks, LockScope};
+use crate::conflict_predictor::RetryHint;
 use crate::database::DatabaseState;
 use crate::interrupt::Interrupt;
 use crate::migration::save_lock_key;
@@ -147,6 +148,8 @@ pub(crate) struct SessionState {
     has_changed_row: Cell<bool>,
     /// The `awaited_locks` of the attempt before the last restart.
     retry_locks: RefCell<Vec<Lock>>,
+    /// From the last transaction block, if its client has had to retry it.
+    pub retry_hints: RefCell<Vec<RetryHint>>,
     /// See [`Session::take_lost_exclusion`].
     has_lost_exclusion: Cell<bool>,
     /// Whether a transaction has lost its tables to waiting writers. Its retry takes no database lock.
@@ -174,6 +177,7 @@ impl Session {
             awaited_locks: RefCell::default(),
             has_changed_row: Cell::default(),
             retry_locks: RefCell::default(),
+            retry_hints: RefCell::default(),
             has_lost_exclusion: Cell::default(),
             has_stalled_writers: Cell::default(),
             is_waiting_for_advisory_lock: Cell::default(),
@@ -289,6 +293,16 @@ impl Session {
     pub fn stop_excluding_writers(&self) -> bool {
         let transaction = self.0.transaction.borrow().upgrade();
         transaction.is_some_and(|transaction| transaction.stop_excluding_writers())
+    }
+
+    /// Follows each request. The open transaction stops excluding writers, and only its client can
+    /// retry it from now on.
+    pub fn begin_client_wait(&self) {
+        let transaction = self.0.transaction.borrow().upgrade();
+        if let Some(transaction) = transaction {
+            transaction.stop_excluding_writers();
+            transaction.record_client_wait();
+        }
     }
 
     /// Returns whether a transaction has stopped excluding writers since the last call, in order to

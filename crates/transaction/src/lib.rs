@@ -66,6 +66,6 @@ pub use storage::{
     Version,
 };
 pub use transaction::{
-    Isolation, Limits, Savepoint, Transaction, TransactionHost, TransactionManager,
+    Isolation, Limits, RowUse, Savepoint, Transaction, TransactionHost, TransactionManager,
     TransactionOptions, WriteMark,
 };

@@ -60,6 +60,14 @@ impl LockSet {
         Ok(acquisition != Acquisition::Blocked)
     }
 
+    /// Must directly precede [`hold_lock`](Self::hold_lock) with the same arguments, for a row lock that
+    /// is behind a reservation.
+    pub fn overtake_reservations(&self, lock: Lock, should_wait: bool) {
+        if self.manager.locks.request_before_reservations(&self.owner, lock, should_wait) {
+            self.add_lock(lock);
+        }
+    }
+
     pub fn add_lock(&self, lock: Lock) {
         self.scoped_locks.borrow_mut().push(lock);
     }

@@ -160,6 +160,8 @@ pub(crate) struct ReadSet {
     claims: FxHashMap<(CommandId, TableId), Rc<Claim>>,
     /// The reads of the transactions whose new rows a claim has ignored.
     pub ignored_writers: Vec<Rc<Vec<TableReads>>>,
+    /// The last row whose update has conflicted with a read or a lock.
+    pub conflicting_row: Option<(TableId, RowId)>,
 }
 
 impl ReadSet {
@@ -173,6 +175,7 @@ impl ReadSet {
             max_read_count,
             claims: FxHashMap::default(),
             ignored_writers: Vec::new(),
+            conflicting_row: None,
         }
     }
 

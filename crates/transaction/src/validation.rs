@@ -17,8 +17,8 @@ use crate::key_filter::KeyFilter;
 use crate::read_set::{Claim, Read, ReadSet, ReadVersions, TableReads};
 use crate::rescan::{StatePair, has_equal_results};
 use crate::{
-    AccessPath, Direction, Key, KeyOrder, KeyRange, Row, RowFilter, Snapshot, TableId, TableSchema,
-    Version,
+    AccessPath, Direction, Key, KeyOrder, KeyRange, Row, RowFilter, RowId, Snapshot, TableId,
+    TableSchema, Version,
 };
 
 /// With more reads of a table, the changes are sorted and searched instead of scanned.
@@ -76,8 +76,12 @@ impl ReadSet {
     pub fn validate_reads(&mut self, validation: &Validation) -> SqlResult<bool> {
         let is_selected = validation.selection.is_table_selected;
         for table_reads in self.tables.iter_mut().filter(|reads| is_selected(reads.table.id)) {
-            let ignored_writers = &mut self.ignored_writers;
-            if !table_reads.validate_reads(validation, self.snapshot_version, ignored_writers)? {
+            if !table_reads.validate_reads(
+                validation,
+                self.snapshot_version,
+                &mut self.ignored_writers,
+                &mut self.conflicting_row,
+            )? {
                 return Ok(false);
             }
         }
@@ -91,6 +95,7 @@ impl TableReads {
         validation: &Validation,
         snapshot_version: Version,
         ignored_writers: &mut Vec<Rc<Vec<TableReads>>>,
+        conflicting_row: &mut Option<(TableId, RowId)>,
     ) -> SqlResult<bool> {
         let &Validation { history, version, selection, context, .. } = validation;
         self.versions.follow_snapshot(snapshot_version);
@@ -147,7 +152,13 @@ impl TableReads {
                     self.rescan_read(read, validation)?
                 }
                 Some(claim) => claim.ignore_images(images.collect(), ignored_writers),
-                None => images.next().is_none(),
+                None => {
+                    let change = images.next().map(|image| image.change);
+                    if let Some(update) = change.filter(|change| change.updated_columns.is_some()) {
+                        *conflicting_row = Some((table.id, update.row.row_id));
+                    }
+                    change.is_none()
+                }
             };
             if !is_valid {
                 return Ok(false);

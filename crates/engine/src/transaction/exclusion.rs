@@ -37,7 +37,7 @@ impl Transaction {
 
 impl TransactionContext {
     /// A transaction for which this is false never delays the writers of its own accord.
-    fn may_write(&self) -> bool {
+    pub(super) fn may_write(&self) -> bool {
         !self.options.get().is_read_only && self.session.context.is_owner()
     }
 

@@ -15,6 +15,7 @@ mod lock_host;
 mod output;
 mod plan_updater;
 mod portal;
+mod reservations;
 mod role_passwords;
 mod savepoints;
 mod scram;
@@ -40,6 +41,8 @@ pub(crate) use id_tracker::IdTracker;
 use lock_host::LockHost;
 use plan_updater::PlanUpdater;
 pub use portal::Portal;
+pub(crate) use reservations::Contention;
+use reservations::ReservationState;
 pub use savepoints::Savepoint;
 use savepoints::SavepointMark;
 use stall_limit::StallLimit;
@@ -69,6 +72,7 @@ pub(crate) struct TransactionContext {
     /// Whether the running statement has functions, which may look up what another session has defined.
     may_run_functions: Cell<bool>,
     plan_updater: PlanUpdater,
+    reservations: ReservationState,
     stall_limit: StallLimit,
     feed: crate::feed::FeedResources,
 }
@@ -99,6 +103,7 @@ impl TransactionContext {
             effects: RefCell::default(),
             may_run_functions: Cell::new(false),
             plan_updater: PlanUpdater::default(),
+            reservations: ReservationState::default(),
             stall_limit: StallLimit::default(),
             feed: Default::default(),
         });
@@ -126,6 +131,7 @@ impl Drop for TransactionContext {
         }
         self.set_id(None);
         self.session.release_retry_locks();
+        self.finish_reservations();
         self.session.executor_state.reset_transaction_state();
         self.session.database.tenant.charge_running_time();
     }

@@ -308,7 +308,12 @@ impl Session {
         if plan.is_block() && !self.is_in_block() {
             return self.run_non_atomic_call(plan, parameters, destination);
         }
+        let is_explicit = self.block.status == Status::Explicit;
         let transaction = self.block.access_tracked_state(&mut self.output.gate)?;
+        if is_explicit {
+            let timeout = self.context.settings.borrow().get_values().statement_timeout;
+            transaction.reserve_rows(plan, parameters, timeout)?;
+        }
         self.output.gate.record_plan(plan);
         if self.attachment.engine.take_live_read() {
             self.output.gate.record_live_read();

@@ -362,7 +362,7 @@ impl Session {
             Status::Failed => ActivityState::IdleInFailedTransaction,
         });
         self.restart_point = None;
-        self.attachment.engine.stop_excluding_writers();
+        self.attachment.engine.begin_client_wait();
         (self.block.is_exclusive, self.block.database_lock_timeout) = (false, None);
         self.statements.finish_request();
         self.context.detached_sessions.clear_answers();

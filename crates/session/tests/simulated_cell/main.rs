@@ -33,6 +33,7 @@ mod reader;
 mod refusals;
 mod replays;
 mod replicated_log;
+mod reservations;
 mod resumptions;
 mod retries;
 mod roles;

@@ -7,6 +7,7 @@ mod deadlock;
 mod mode;
 mod optional;
 mod queue;
+mod reservation;
 mod revocation;
 mod status;
 #[cfg(test)]
@@ -23,6 +24,7 @@ use crate::{RowId, TableId, TableLock};
 pub use mode::{LockMode, Mode};
 use mode::{ModeSet, are_conflicting};
 use queue::{LockQueue, Request};
+pub use reservation::ReservationTimeouts;
 pub use status::{LockStatus, LockedObject};
 pub use wait::LockWaiter;
 
@@ -98,6 +100,8 @@ pub struct LockOwner {
     waker: Cell<Option<Waker>>,
     /// See [`optional`].
     optional_locks: RefCell<FxHashSet<Lock>>,
+    /// The rows whose [`reservation`] the session holds or awaits.
+    reserved_targets: RefCell<Vec<LockTarget>>,
 }
 
 impl LockOwner {
@@ -118,6 +122,8 @@ pub struct LockTable {
     graph_version: Cell<u64>,
     /// The targets for which a session waits.
     contended_targets: RefCell<FxHashSet<LockTarget>>,
+    /// The total length of the owners' `reserved_targets`.
+    reservation_count: Cell<usize>,
 }
 
 /// The result of a request that does not wait.
@@ -208,7 +214,8 @@ impl LockTable {
         let held_modes = queue.get_held_modes(owner);
         let request = Request { owner: owner.clone(), lock, held_modes: Cell::new(held_modes) };
         let optional_locks = &mut *owner.optional_locks.borrow_mut();
-        let was_optional = !optional_locks.is_empty() && optional_locks.remove(&lock);
+        let was_optional = (!optional_locks.is_empty() && optional_locks.remove(&lock))
+            || self.unmark_reservation(owner, lock);
         if held_modes.contains(lock.mode) {
             if was_optional { Acquisition::Granted } else { Acquisition::AlreadyHeld }
         } else if queue.is_grantable(&request) {

@@ -63,6 +63,8 @@ impl Mode {
     pub const SHARED: Self = Self::Row(LockMode::Share);
     pub const EXCLUSIVE: Self = Self::Row(LockMode::Update);
     pub const INCREMENT: Self = Self::Row(LockMode::Increment);
+    /// Excludes every writer of the row, and no check of a foreign or unique key.
+    pub(super) const RESERVATION: Self = Self::Row(LockMode::NoKeyLock);
     pub const KEY_PROBE: Self = Self::Row(LockMode::KeyProbe);
 
     /// Returns the index of the mode in [`list_family`](Self::list_family).

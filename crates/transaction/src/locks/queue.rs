@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use smallvec::SmallVec;
 
-use super::{Lock, LockOwner, Mode, ModeSet, are_conflicting};
+use super::{Lock, LockOwner, LockTarget, Mode, ModeSet, are_conflicting};
 
 /// A request that has not been granted.
 pub(super) struct Request {
@@ -37,6 +37,8 @@ pub(super) struct LockQueue {
     granted_modes: ModeSet,
     /// Oldest first. These are the only lasting strong references to the requests.
     waiters: Vec<Rc<Request>>,
+    /// The number of waiters that have become holders.
+    pub grant_count: u64,
 }
 
 impl LockQueue {
@@ -46,6 +48,10 @@ impl LockQueue {
 
     pub fn has_waiters(&self) -> bool {
         !self.waiters.is_empty()
+    }
+
+    pub fn count_waiters(&self) -> usize {
+        self.waiters.len()
     }
 
     pub fn list_holders(&self) -> impl Iterator<Item = (&Rc<LockOwner>, Mode)> {
@@ -63,7 +69,31 @@ impl LockQueue {
         own_locks.fold(ModeSet::default(), |modes, holder| modes.with(holder.mode))
     }
 
-    pub fn find_blocking_holders(&self, request: &Request) -> impl Iterator<Item = &Rc<LockOwner>> {
+    /// Returns whether a reservation of `target`, which is that of this queue, is held or awaited.
+    pub fn has_reservation(&self, target: LockTarget) -> bool {
+        self.list_holders().any(|(owner, mode)| owner.is_reservation(Lock { target, mode }))
+            || self.waiters.iter().any(|waiter| waiter.owner.is_reservation(waiter.lock))
+    }
+
+    /// Moves the reservations before the request of `owner` behind it, except the first `kept_count`.
+    pub fn overtake_reservations(&mut self, owner: &Rc<LockOwner>, mode: Mode, kept_count: usize) {
+        let Some(index) = self.find_waiter(owner, mode) else { return };
+        let mut reservation_count = 0;
+        let is_overtaken = |waiter: &mut Rc<Request>| {
+            let is_reservation = waiter.owner.is_reservation(waiter.lock);
+            reservation_count += usize::from(is_reservation);
+            is_reservation && reservation_count > kept_count
+        };
+        let overtaken = Vec::from_iter(self.waiters.extract_if(..index, is_overtaken));
+        let end_index = index + 1 - overtaken.len();
+        self.waiters.splice(end_index..end_index, overtaken);
+        self.grant_waiters();
+    }
+
+    pub fn find_blocking_holders<'a>(
+        &'a self,
+        request: &Request,
+    ) -> impl Iterator<Item = &'a Rc<LockOwner>> {
         let conflicting = self.holders.iter().filter(|holder| request.is_blocked_by(holder.mode));
         conflicting.map(|holder| &holder.owner).filter(|owner| !Rc::ptr_eq(owner, &request.owner))
     }
@@ -157,6 +187,7 @@ impl LockQueue {
     /// Returns whether the grant has revoked increment locks.
     fn grant_waiter(&mut self, index: usize) -> bool {
         let waiter = self.waiters.remove(index);
+        self.grant_count += 1;
         if let Some(waker) = waiter.owner.waker.take() {
             waker.wake();
         }

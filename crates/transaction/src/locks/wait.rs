@@ -13,6 +13,8 @@ use super::{Acquisition, Lock, LockOwner, LockTable};
 /// doubles up to the maximum, which bounds the cost of long queues.
 const FIRST_DEADLOCK_CHECK: Duration = Duration::from_millis(20);
 const MAX_DEADLOCK_CHECK_INTERVAL: Duration = Duration::from_millis(640);
+/// After this wait, a request moves ahead of the reservations in its queue.
+const MAX_RESERVATION_DELAY: Duration = Duration::from_secs(1);
 
 /// Suspends one session.
 pub trait LockWaiter {
@@ -48,15 +50,50 @@ impl LockTable {
         timeout: Option<Duration>,
         waiter: &dyn LockWaiter,
     ) -> SqlResult<()> {
-        let deadline = waiter.get_monotonic_time().saturating_add(timeout.unwrap_or(Duration::MAX));
+        let timeout = timeout.unwrap_or(Duration::MAX);
+        self.wait_behind_reservations(owner, lock, timeout, waiter)
+            .inspect_err(|_| self.release(owner, lock))?;
+        let deadline = waiter.get_monotonic_time().saturating_add(timeout);
         // An increment lock can be revoked between its grant and the owner's wake-up.
         while self.begin_wait(owner, lock) == Acquisition::Blocked {
             let result = self.wait_for_grant(owner, deadline, waiter);
             result.inspect_err(|_| self.release(owner, lock))?;
+            if owner.is_waiting() {
+                self.release(owner, lock);
+                return Err(sql_error!(
+                    LOCK_NOT_AVAILABLE,
+                    "canceling statement due to lock timeout"
+                ));
+            }
         }
         Ok(())
     }
 
+    /// Waits until `lock` is granted, or no reservation is ahead of it, for at most `timeout`. That
+    /// wait does not count towards the timeout of the request (LOCK-4).
+    fn wait_behind_reservations(
+        &self,
+        owner: &Rc<LockOwner>,
+        lock: Lock,
+        timeout: Duration,
+        waiter: &dyn LockWaiter,
+    ) -> SqlResult<()> {
+        if !self.is_behind_reservation(owner, lock) {
+            return Ok(());
+        }
+        self.begin_wait(owner, lock);
+        self.prioritize_key_share_upgrade(owner, lock);
+        let start_time = waiter.get_monotonic_time();
+        for (delay, is_urgent) in [(timeout.min(MAX_RESERVATION_DELAY), false), (timeout, true)] {
+            self.wait_for_grant(owner, start_time.saturating_add(delay), waiter)?;
+            if owner.is_waiting() {
+                self.overtake_reservations(owner, lock, is_urgent);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns at `deadline` at the latest, with the request still queued.
     fn wait_for_grant(
         &self,
         owner: &Rc<LockOwner>,
@@ -64,13 +101,11 @@ impl LockTable {
         waiter: &dyn LockWaiter,
     ) -> SqlResult<()> {
         let (mut check_interval, mut checked_version) = (FIRST_DEADLOCK_CHECK, None);
+        self.cancel_deadlocked_reservations(owner);
         while owner.is_waiting() {
             let remaining_time = deadline.saturating_sub(waiter.get_monotonic_time());
             if remaining_time.is_zero() {
-                return Err(sql_error!(
-                    LOCK_NOT_AVAILABLE,
-                    "canceling statement due to lock timeout"
-                ));
+                break;
             }
             waiter.suspend_session(owner, check_interval.min(remaining_time))?;
             let version = self.graph_version.get();
@@ -88,6 +123,7 @@ impl LockTable {
     /// Fails if `owner` is in a cycle of holders. A cycle that exists only because of the order of a
     /// queue is broken by granting one request out of order.
     pub(super) fn resolve_deadlock(&self, owner: &Rc<LockOwner>) -> SqlResult<()> {
+        self.cancel_deadlocked_reservations(owner);
         let cycle = CycleSearch::new(&self.queues.borrow()).find_cycle(owner);
         match cycle {
             None => {}

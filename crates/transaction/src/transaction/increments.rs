@@ -161,7 +161,9 @@ impl Transaction {
             self.apply_shared_increments(context)?;
         }
         let mode = if is_shared { LockMode::Increment } else { LockMode::NoKeyUpdate };
-        self.hold_row_lock(table.id, create_row_lock(table.id, row_id, mode), true)?;
+        let lock = create_row_lock(table.id, row_id, mode);
+        self.record_row_use(lock, true);
+        self.hold_row_lock(table.id, lock, true)?;
         // Even the tag of a shared increment reveals that its arithmetic has not failed.
         let used_columns = increment.get_key_columns().union(&increment.get_used_columns());
         let visible_columns = if is_shared { used_columns } else { ColumnSet::ALL };

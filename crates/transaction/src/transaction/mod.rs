@@ -3,6 +3,7 @@
 mod appends;
 mod capture;
 mod commit;
+mod contention;
 mod definition;
 mod exclusion;
 mod increments;
@@ -35,6 +36,8 @@ use crate::write_set::{WriteNumber, WriteSet};
 use crate::{Definitions, Draft, Storage, UsedDefinitions, Version};
 use appends::AppendState;
 use capture::CaptureState;
+use contention::ContentionState;
+pub use contention::RowUse;
 use definition::DefinitionState;
 use increments::SharedIncrements;
 pub(crate) use index_build::ChangedRows;
@@ -113,6 +116,7 @@ pub struct Transaction {
     increments: SharedIncrements,
     appends: AppendState,
     capture: CaptureState,
+    contention: ContentionState,
     pinning: PinningState,
     definition: DefinitionState,
     definition_use: DefinitionUse,
@@ -152,6 +156,7 @@ impl Transaction {
             increments: SharedIncrements::default(),
             appends: AppendState::default(),
             capture: CaptureState::default(),
+            contention: ContentionState::default(),
             pinning: PinningState::default(),
             definition: DefinitionState::default(),
             definition_use: DefinitionUse::default(),
@@ -177,6 +182,7 @@ impl Transaction {
 
     #[cold]
     pub fn create_conflict_error(&self) -> SqlError {
+        self.contention.has_failed.set(true);
         // A handler may catch it.
         self.storage.record_dependency(self.storage.get_head_version());
         let error = sql_error!(

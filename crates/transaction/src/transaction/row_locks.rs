@@ -118,7 +118,12 @@ impl Transaction {
             return Ok(LockOutcome::AlreadyModified { is_same_command: writer_id == command.0.id });
         }
         let lock = create_row_lock(table.id, row_id, request.mode);
-        if !self.hold_row_lock(table.id, lock, request.wait_policy == WaitPolicy::Wait)? {
+        let should_wait = request.wait_policy == WaitPolicy::Wait;
+        if !self.is_pinned(table.id) {
+            self.prepare_row_lock(lock, should_wait);
+        }
+        let result = self.hold_row_lock(table.id, lock, should_wait);
+        if !result.inspect_err(|error| self.record_failed_wait(table.id, row_id, error))? {
             if request.wait_policy == WaitPolicy::NoWait {
                 return Err(sql_error!(LOCK_NOT_AVAILABLE, "could not obtain lock on row"));
             }
@@ -150,8 +155,9 @@ impl Transaction {
         }
         // An earlier statement may have read the changed columns.
         if has_conflict || (newest.change.is_some() && self.snapshot.has_conflict.get()) {
-            if request.wait_policy == WaitPolicy::Wait && self.is_serializable() {
+            if should_wait && self.is_serializable() {
                 self.host.record_changed_row(lock);
+                self.record_conflicting_row(table.id, row_id);
             }
             self.admit_newer_version()?;
         }

@@ -171,6 +171,12 @@ impl Transaction {
         self.records_reads() && may_advance.get()
     }
 
+    /// Returns whether the next statement may see a commit that happens before its start.
+    pub fn can_advance_snapshot(&self, will_lock: bool) -> bool {
+        self.is_snapshot_movable()
+            || (will_lock && !self.is_snapshot_frozen() && !self.snapshot.has_conflict.get())
+    }
+
     /// Returns whether a reader's open cursor may yet read a row that has changed since `committed`.
     /// A reader must not fail for that, so it then keeps its snapshot.
     fn may_outdate_cursor(&self, committed: &CommittedState) -> SqlResult<bool> {

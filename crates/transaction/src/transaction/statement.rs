@@ -163,11 +163,14 @@ impl Transaction {
 
     /// Fails with a restart if the statement's next attempt can see a newer snapshot.
     pub(super) fn restart_on_newer_snapshot(&self) -> SqlResult<()> {
-        let StatementState { is_restartable, is_refreshable, .. } = &self.statement;
-        match is_restartable.get() && is_refreshable.get() {
+        match self.can_restart_on_newer_snapshot() {
             true => Err(self.request_restart()),
             false => Ok(()),
         }
+    }
+
+    pub(super) fn can_restart_on_newer_snapshot(&self) -> bool {
+        self.statement.is_restartable.get() && self.statement.is_refreshable.get()
     }
 
     /// Ends an attempt that depends on a commit after its snapshot, and cannot continue with that.

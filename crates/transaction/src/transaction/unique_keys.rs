@@ -59,6 +59,7 @@ impl Transaction {
         let mut owner_id = self.lock_or_find_key(&key)?;
         while let (Some(row_id), Some(request)) = (owner_id, &request) {
             let lock = create_row_lock(table.id, row_id, request.mode);
+            self.record_row_use(lock, false);
             if self.hold_row_lock(table.id, lock, false)? {
                 break;
             }
@@ -75,6 +76,9 @@ impl Transaction {
         if let Some(RowLockRequest { used_columns, .. }) = request {
             let newest = self.read_newest_row(command, table, row_id, &ColumnSet::ALL, context)?;
             if self.is_serializable() && writer_id.is_none() && newest.has_changed(&used_columns) {
+                if !self.can_restart_on_newer_snapshot() {
+                    self.record_conflicting_row(table.id, row_id);
+                }
                 return Err(self.create_restart_or_conflict_error());
             }
             if newest.change.is_some() && self.records_reads() {
