@@ -6,23 +6,39 @@
 //! whatever cannot be hashed, only add dependencies.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::hash::{Hash, Hasher};
 use std::ops::Bound;
 use std::rc::Rc;
 
 use celldb_sql_types::{Collation, Context, StoredValue, Type};
 use rustc_hash::{FxHashMap, FxHasher};
+use smallvec::SmallVec;
 
 use crate::key::encode_field;
+use crate::write_set::get_row_size;
 use crate::{
     AccessPath, ColumnSet, IndexSchema, Key, KeyRange, KeySchema, KeySource, Row, RowChange, RowId,
-    Storage, TableChanges, TableSchema, TransactionManager, Version,
+    Storage, TableChanges, TableId, TableSchema, TransactionManager, Version,
 };
 
 /// A commit with more rows is a dependency of all reads.
 const MAX_ROW_COUNT: usize = 256;
 /// At this size, the marks of durable commits are removed.
 const MAX_MARK_COUNT: usize = 3000;
+/// The bounds on the earlier versions of updated rows, in all and for one row.
+const MAX_UPDATE_COUNT: usize = 256;
+const MAX_ROW_UPDATE_COUNT: usize = 16;
+const MAX_OLD_ROW_BYTES: usize = 1024;
+
+/// An update of a row by a commit that may not be durable.
+struct RecentUpdate {
+    version: Version,
+    table_id: TableId,
+    row_id: RowId,
+    /// `None` if it is too large to keep.
+    old_row: Option<Row>,
+}
 
 /// The changes under one prefix since it was last without a pending commit.
 struct Mark {
@@ -37,6 +53,9 @@ pub(crate) struct RecentKeys {
     /// The last commit that `marks` may not describe.
     unknown_version: Version,
     last_version: Version,
+    /// In commit order. It has all updates after `unknown_version` and `dropped_version`.
+    updates: VecDeque<RecentUpdate>,
+    dropped_version: Version,
 }
 
 /// The hash of a tree and of the first fields of a key. Without a field, it stands for the whole table.
@@ -106,11 +125,13 @@ impl RecentKeys {
     pub fn add_unknown_commit(&mut self, version: Version) {
         (self.unknown_version, self.last_version) = (version, version);
         self.marks.clear();
+        self.updates.clear();
     }
 
     /// Frees the memory of an idle database.
     pub fn forget_keys(&mut self) {
         (self.unknown_version, self.marks) = (self.last_version, FxHashMap::default());
+        self.updates = VecDeque::new();
     }
 
     /// It evaluates no expression, and so does not yield.
@@ -164,7 +185,31 @@ impl RecentKeys {
             rows.iter().all(|change| add_row(table, change))
         };
         if row_count > MAX_ROW_COUNT || !changes.iter().all(add_rows) {
-            self.add_unknown_commit(version);
+            return self.add_unknown_commit(version);
+        }
+        self.add_updates(version, changes, durable_version);
+    }
+
+    fn add_updates(
+        &mut self,
+        version: Version,
+        changes: &[TableChanges],
+        durable_version: Version,
+    ) {
+        for TableChanges { table, rows } in changes {
+            let updates = rows.iter().filter(|row| row.old_row.is_some() && row.new_row.is_some());
+            self.updates.extend(updates.map(|RowChange { row_id, old_row, .. }| RecentUpdate {
+                version,
+                table_id: table.id,
+                row_id: *row_id,
+                old_row: old_row.clone().filter(|_| get_row_size(old_row) <= MAX_OLD_ROW_BYTES),
+            }));
+        }
+        while let Some(update) = self.updates.front()
+            && (update.version <= durable_version || self.updates.len() > MAX_UPDATE_COUNT)
+        {
+            self.dropped_version = update.version;
+            self.updates.pop_front();
         }
     }
 
@@ -194,6 +239,28 @@ impl DependencyTracker {
         let version =
             self.get_keys().borrow().find_last_change(&Prefix::from_table(table), columns);
         version > 0 && version > self.storage.get_durable_version()
+    }
+
+    /// Returns the versions of a row that the updates after the durable commit have replaced, or
+    /// `None` unless all are known. Inserts and deletes are not among them.
+    pub fn list_replaced_rows(
+        &self,
+        table_id: TableId,
+        row_id: RowId,
+    ) -> Option<SmallVec<[Row; 4]>> {
+        let (keys, durable_version) =
+            (self.get_keys().borrow(), self.storage.get_durable_version());
+        if keys.unknown_version.max(keys.dropped_version) > durable_version {
+            return None;
+        }
+        let updates = keys.updates.iter().filter(|update| {
+            (update.row_id, update.table_id) == (row_id, table_id)
+                && update.version > durable_version
+        });
+        if updates.clone().nth(MAX_ROW_UPDATE_COUNT).is_some() {
+            return None;
+        }
+        updates.map(|update| update.old_row.clone()).collect()
     }
 
     pub fn record_row(

@@ -39,7 +39,8 @@ fn statement_depends_only_on_the_commits_that_have_changed_its_rows_and_columns(
             ("SELECT sum(balance) FROM accounts", true),
             ("SELECT count(*) FROM accounts", false),
             ("SELECT id FROM accounts WHERE id = 1 FOR UPDATE", true),
-            ("UPDATE accounts SET balance = balance + 1 WHERE id = 1", true),
+            ("UPDATE accounts SET balance = balance + 1 WHERE id = 1", false),
+            ("UPDATE accounts SET balance = balance + 2147483600 WHERE id = 1", true),
             ("UPDATE accounts SET balance = balance + 1 WHERE id = 2", false),
             ("UPDATE accounts SET balance = balance - 1 WHERE id = 1 AND balance > 0", true),
             ("SELECT id FROM items WHERE name = '4'", true),
@@ -61,11 +62,39 @@ fn statement_depends_only_on_the_commits_that_have_changed_its_rows_and_columns(
     });
 }
 
+#[test]
+fn increment_depends_on_pending_commits_unless_it_succeeds_on_each_version() {
+    const SET_MAXIMUM: &str = "UPDATE accounts SET balance = 2147483647 WHERE id = 1";
+    const RESET: &str = "UPDATE accounts SET balance = 0 WHERE id = 1";
+    const INCREMENT: &str = "UPDATE accounts SET balance = balance + 1 WHERE id = 1";
+    let other_updates =
+        vec!["UPDATE accounts SET balance = balance + 1 WHERE id > 1"; 200].join(";");
+    for (pending_statements, is_dependent) in [
+        ([INCREMENT; 16].join(";"), false),
+        ([INCREMENT; 17].join(";"), true),
+        (format!("{SET_MAXIMUM}; {RESET}"), true),
+        (format!("{SET_MAXIMUM}; {RESET}; {other_updates}"), true),
+        ("DELETE FROM accounts WHERE id = 1; INSERT INTO accounts VALUES (1, 0)".to_owned(), true),
+    ] {
+        run_test(move |fixture| {
+            let [_open_transaction] = fixture.begin("BEGIN; SELECT count(*) FROM accounts");
+            fixture.log.set_commits_paused(true);
+            fixture.connect().run_all(&pending_statements);
+            for begin in ["BEGIN", BEGIN_READ_COMMITTED] {
+                let [client] = fixture.begin(&format!("{begin}; {INCREMENT}"));
+                let has_dependency = has_pending_dependency(&fixture, &client);
+                assert_eq!(has_dependency, is_dependent, "{begin}: {pending_statements:.200}");
+            }
+        });
+    }
+}
+
 fn generate_write(random: &mut StdRng) -> String {
     let [id, other_id] = [(); 2].map(|()| random.random_range(1..12));
     let (account_id, count) = (random.random_range(1..=3), random.random_range(0..5));
     let statements = [
         format!("UPDATE accounts SET balance = balance + 30 WHERE id = {account_id}"),
+        format!("UPDATE items SET count = count + 2147483645 WHERE id = {id}"),
         format!("UPDATE accounts SET balance = balance - 110 WHERE id = {account_id}"),
         format!("INSERT INTO items VALUES ({id}, {account_id}, {other_id}, {id}.0, {count})"),
         format!("INSERT INTO items (id, name) VALUES ({id}, {other_id}) ON CONFLICT DO NOTHING"),

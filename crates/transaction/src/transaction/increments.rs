@@ -164,9 +164,7 @@ impl Transaction {
         let lock = create_row_lock(table.id, row_id, mode);
         self.record_row_use(lock, true);
         self.hold_row_lock(table.id, lock, true)?;
-        // Even the tag of a shared increment reveals that its arithmetic has not failed.
-        let used_columns = increment.get_key_columns().union(&increment.get_used_columns());
-        let visible_columns = if is_shared { used_columns } else { ColumnSet::ALL };
+        let visible_columns = if is_shared { increment.get_key_columns() } else { ColumnSet::ALL };
         let newest = self.read_newest_row(command, table, row_id, &visible_columns, context)?;
         let has_lost_key = newest.has_changed(&increment.get_key_columns());
         let Some(row) = newest.values.filter(|_| !has_lost_key) else {
@@ -182,6 +180,15 @@ impl Transaction {
         })?;
         let command_id = command.0.id;
         if is_shared {
+            // Even the tag of a shared increment reveals that its arithmetic has not failed.
+            if !self.succeeds_without_pending_commits(table, row_id, &*increment, context) {
+                self.dependencies.record_row(
+                    table,
+                    row_id,
+                    &increment.get_used_columns(),
+                    newest.version,
+                );
+            }
             let (table, change) = (table.clone(), self.capture.reserve_change(table));
             let shared = SharedIncrement {
                 command_id,
@@ -204,6 +211,22 @@ impl Transaction {
         let change = RowChange { row_id, old_row: Some(row), new_row: Some(new_row) };
         self.add_write(command_id, table, change, context)?;
         self.limit_table_size(table, context).map(|()| true)
+    }
+
+    /// Returns whether `increment` succeeds on each earlier version of its row that a takeover could
+    /// leave as the newest.
+    fn succeeds_without_pending_commits(
+        &self,
+        table: &TableSchema,
+        row_id: RowId,
+        increment: &dyn Increment,
+        context: &dyn Context,
+    ) -> bool {
+        let succeeds = |row: &Row| {
+            row.len() == table.columns.len() && compute_row(increment, row, context).is_ok()
+        };
+        let rows = self.dependencies.list_replaced_rows(table.id, row_id);
+        rows.is_some_and(|rows| rows.iter().all(succeeds))
     }
 
     /// Locks the rows of the pending increments exclusively, and makes the increments ordinary writes.
