@@ -2,14 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::time::Instant;
 
 use anyhow::Context;
 use celldb_event_loop::{Phase, Schedule, adapt_to_load, read_uptime, record_fetch};
-use celldb_protocol::GroupId;
 use celldb_protocol::heartbeat::Heartbeat;
 use celldb_protocol::log::{LogBody, LogMessage};
 use celldb_protocol::map::Role;
 use celldb_protocol::transfer::TransferMessage;
+use celldb_protocol::{GroupId, Lsn};
 use celldb_replication::{HEARTBEAT_TICKS, Message, Outbox, OwnerEvent, TICK_INTERVAL};
 use celldb_session::SessionServer;
 use celldb_transport::{Channel, Event, MapSubscription, Network, Receiver, Sender, set_problem};
@@ -94,12 +95,16 @@ impl Driver {
     /// Sends a round if one is needed and due.
     fn send_round(&self, schedule: &mut Schedule) {
         let mut owner = self.client.borrow_owner();
-        let is_needed = owner.list_writers().any(|(_, writer)| writer.needs_flush());
+        let pacer = &self.client.pacer;
+        pacer.record_confirmation(|group, round| {
+            owner.get_writer(group).is_some_and(|writer| writer.has_confirmed(Lsn::ZERO, round))
+        });
+        let next_round = (owner.list_writers().find(|(_, writer)| writer.needs_flush()))
+            .map(|(group, writer)| (group, writer.get_next_round()));
         let is_saturated = || self.sessions.is_saturated();
-        let Some(kind) = self.client.pacer.try_start_round(is_needed, is_saturated, schedule)
-        else {
-            return;
-        };
+        let kind = pacer.try_start_round(next_round.is_some(), is_saturated, schedule);
+        let Some((kind, (group, round))) = kind.zip(next_round) else { return };
+        pacer.record_sent_round(group, round, Instant::now());
         let mut outbox = self.client.borrow_outbox();
         owner.flush(&mut outbox);
         if kind == RoundKind::Expedited {
