@@ -10,7 +10,7 @@ use celldb_protocol::NodeId;
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_protocol::load::LoadReport;
 use celldb_protocol::map::Role;
-use celldb_session::{HoldScope, SessionServer};
+use celldb_session::SessionServer;
 use celldb_transport::{Channel, Event, Network};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::MissedTickBehavior;
@@ -49,7 +49,7 @@ pub(crate) async fn exchange_loads(
         let usage = estimator.estimate_usage(&sample);
         tracing::debug!(
             sample.busy_share,
-            sample.active_session_count,
+            active_session_count = sample.count_active_sessions(),
             usage.speed,
             "measured load"
         );
@@ -85,17 +85,17 @@ impl ThreadMeter {
         let elapsed = self.start_time - previous.start_time;
         let busy_time = elapsed.saturating_sub(self.start_idle_time - previous.start_idle_time);
         let get_share = |time: Duration| time.div_duration_f32(elapsed.max(HEARTBEAT_INTERVAL / 2));
+        let session_counts = sessions.count_active_sessions();
         let describe = |(group, epoch, time)| GroupSample {
             group,
             epoch,
             running_time: get_share(time),
-            open_transaction_count: sessions.count_open_transactions(HoldScope::Group(group)),
+            active_session_count: session_counts.get(&group).copied().unwrap_or(0),
         };
         NodeSample {
             busy_share: get_share(busy_time),
             cpu_share: get_share(self.start_cpu_time.saturating_sub(previous.start_cpu_time)),
             stolen_share,
-            active_session_count: sessions.count_active_sessions(),
             groups: directory.take_running_times().into_iter().map(describe).collect(),
         }
     }

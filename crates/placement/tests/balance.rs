@@ -185,6 +185,22 @@ fn busy_node_keeps_its_hot_group_and_gets_the_others_back() {
 }
 
 #[test]
+fn shed_tenant_does_not_return_although_the_hold_lowered_its_load() {
+    let mut cell = start_cell(0.1, 1);
+    let group = GroupId(1);
+    let (owner, target) = (cell.epochs[&group].node, cell.map.groups[&group].succession[1]);
+    cell.demands.insert(group, 1.0);
+    cell.run(2);
+    cell.demands.insert(group, 0.0);
+    (0..5).for_each(|_| cell.report_load(owner));
+    cell.balancers.get_mut(&owner).unwrap().record_handoff(group, target);
+    cell.set_owner(group, target);
+    cell.demands.insert(group, 0.3);
+    cell.run(2);
+    assert!(!cell.is_at_home(group));
+}
+
+#[test]
 fn moves_nothing_during_or_after_overload() {
     let mut cell = start_cell(2.4, 1);
     cell.set_demand(18.0, 1);

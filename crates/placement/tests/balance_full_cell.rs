@@ -93,7 +93,7 @@ struct Cell {
     group_indexes: Vec<usize>,
     /// The exponent of the load in the busy time: 0.5 with batching, and 1 without.
     busy_exponent: f32,
-    /// The most transactions that a group has open.
+    /// The most sessions that a group has.
     client_count: usize,
     random: StdRng,
     outcome: Outcome,
@@ -256,26 +256,19 @@ impl Cell {
             let time = (group.backlog * cost).min(capacity / (indexes.len() - position) as f32);
             capacity -= time;
             group.backlog = (group.backlog - time / cost).max(0.0);
+            let session_count = 100.0 * time / speed + 600.0 * group.backlog;
             groups.push(GroupSample {
                 group: get_group_id(index),
                 epoch: group.epoch,
                 running_time: time,
-                open_transaction_count: self.client_count.min((100.0 * time / speed) as usize),
+                active_session_count: self.client_count.min(session_count as usize),
             });
         }
         let load = (1.0 - capacity / speed).clamp(0.001, 1.0);
         let busy_share = load.powf(self.busy_exponent);
         // A short burst is rarely interrupted, so a node with little load looks fast.
         let apparent_speed = speed + (1.0 - speed) * (1.0 - 2.0 * busy_share).max(0.0);
-        let queue_length = |index: &usize| (600.0 * self.groups[*index].backlog).min(300.0);
-        NodeSample {
-            busy_share,
-            cpu_share: busy_share * apparent_speed,
-            stolen_share: 0.0,
-            active_session_count: (100.0 * load + indexes.iter().map(queue_length).sum::<f32>())
-                as usize,
-            groups,
-        }
+        NodeSample { busy_share, cpu_share: busy_share * apparent_speed, stolen_share: 0.0, groups }
     }
 
     fn exchange_reports(&mut self, index: usize, sample: &NodeSample) {

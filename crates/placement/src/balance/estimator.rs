@@ -11,6 +11,9 @@ const SPEED_WEIGHT: f32 = 0.1;
 const MIN_SPEED_WEIGHT: f32 = 1.0 / 600.0;
 /// Bounds the ratio of two speeds.
 pub(super) const MIN_SPEED: f32 = 0.01;
+/// A node that is this slow is also stopped in most of what it measures as idle time. A small pool
+/// then falls behind without saturating it, so it counts as saturated while sessions are active.
+const MAX_STALLED_SPEED: f32 = 0.2;
 
 /// Fewer active sessions are no queue, even if the event loop is never idle.
 const MIN_QUEUE_LENGTH: f32 = 4.0;
@@ -37,9 +40,13 @@ pub struct NodeSample {
     /// The part of the machine's work that a hypervisor delays. That also delays packets and
     /// wake-ups, which the event loop counts as idle time.
     pub stolen_share: f32,
-    /// The sessions that have a request or an open transaction.
-    pub active_session_count: usize,
     pub groups: Vec<GroupSample>,
+}
+
+impl NodeSample {
+    pub fn count_active_sessions(&self) -> usize {
+        self.groups.iter().map(|group| group.active_session_count).sum()
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -48,7 +55,8 @@ pub struct GroupSample {
     pub epoch: Epoch,
     /// How long its statements have run, in any unit that all groups share.
     pub running_time: f32,
-    pub open_transaction_count: usize,
+    /// Its sessions that have a request or an open transaction.
+    pub active_session_count: usize,
 }
 
 #[derive(Debug)]
@@ -76,25 +84,28 @@ impl LoadEstimator {
     /// backlog goes mostly to the heaviest groups, because the scheduler serves light ones first.
     pub fn estimate_usage(&mut self, sample: &NodeSample) -> NodeUsage {
         self.record_speed(sample);
-        let running_share = sample.cpu_share.min(sample.busy_share);
-        let load =
-            estimate_load(sample.busy_share.max(running_share / self.machine_speed).min(1.0));
-        self.record_queue(sample);
+        let speed = self.thread_speed.min(self.machine_speed);
+        let session_count = sample.count_active_sessions() as f32;
+        let is_stalled = speed <= MAX_STALLED_SPEED && session_count >= MIN_QUEUE_LENGTH;
+        let busy_share = if is_stalled { 1.0 } else { sample.busy_share.min(1.0) };
+        self.record_queue(busy_share, session_count);
+        let running_share = sample.cpu_share.min(busy_share);
+        let load = estimate_load(busy_share.max(running_share / self.machine_speed).min(1.0));
         let queue_age = self.queue_tick_count as f32 / STANDING_QUEUE_TICKS as f32;
         let backlog = load * MAX_BACKLOG_FRACTION * queue_age;
 
         let times = sample.groups.iter().map(|group| group.running_time);
         let total_time = times.clone().sum::<f32>().max(f32::MIN_POSITIVE);
         let square_sum: f32 = times.map(|time| (time / total_time).powi(2)).sum();
-        let apportion = |&GroupSample { group, epoch, running_time, open_transaction_count }| {
+        let apportion = |&GroupSample { group, epoch, running_time, active_session_count }| {
             let share = running_time / total_time;
             let backlog_share = share.powi(2) / square_sum.max(f32::MIN_POSITIVE);
             let load = load * share + backlog * backlog_share;
-            GroupUsage { group, epoch, load, is_concurrent: open_transaction_count > 1 }
+            GroupUsage { group, epoch, load, is_concurrent: active_session_count > 1 }
         };
         NodeUsage {
             groups: sample.groups.iter().map(apportion).collect(),
-            speed: self.thread_speed.min(self.machine_speed),
+            speed,
             has_queue: 2 * self.queue_tick_count >= STANDING_QUEUE_TICKS,
         }
     }
@@ -109,15 +120,45 @@ impl LoadEstimator {
         self.machine_speed += SPEED_WEIGHT * (speed - self.machine_speed);
     }
 
-    fn record_queue(&mut self, sample: &NodeSample) {
-        let length = sample.active_session_count as f32;
-        let mut min_length = QUEUE_LENGTH_PER_IDLE_SHARE * (1.0 - sample.busy_share);
-        if sample.busy_share >= LATENCY_BOUND_BUSY_SHARE {
+    fn record_queue(&mut self, busy_share: f32, length: f32) {
+        let mut min_length = QUEUE_LENGTH_PER_IDLE_SHARE * (1.0 - busy_share);
+        if busy_share >= LATENCY_BOUND_BUSY_SHARE {
             min_length = min_length.min(LATENCY_BOUND_QUEUE_LENGTH);
         }
         self.queue_tick_count = match length >= min_length.max(MIN_QUEUE_LENGTH) {
             true => (self.queue_tick_count + 1).min(STANDING_QUEUE_TICKS),
             false => self.queue_tick_count.saturating_sub(1),
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finds_queue_and_speed_of_measured_nodes() {
+        for (description, busy_share, cpu_share, stolen_share, active_session_count, expected) in [
+            ("keeps up by batching", 0.9, 0.76, 0.0, 120, (0.81, 0.84, false)),
+            ("saturated", 1.0, 0.9, 0.0, 30, (1.5, 0.9, true)),
+            ("one long query", 1.0, 1.0, 0.0, 1, (1.0, 1.0, false)),
+            ("exhausted pool on a stolen machine", 0.8, 0.6, 0.48, 240, (1.5, 0.52, true)),
+            ("small pool on a throttled node", 0.6, 0.06, 0.0, 8, (1.5, 0.1, true)),
+            ("idle transactions", 0.1, 0.1, 0.0, 500, (0.01, 1.0, false)),
+        ] {
+            let (group, epoch) = (GroupId(1), Epoch::default());
+            let groups =
+                vec![GroupSample { group, epoch, running_time: 1.0, active_session_count }];
+            let sample = NodeSample { busy_share, cpu_share, stolen_share, groups };
+            let mut estimator = LoadEstimator::default();
+            let usages = Vec::from_iter((0..300).map(|_| estimator.estimate_usage(&sample)));
+            let NodeUsage { groups, speed, has_queue } = &usages[299];
+            let round = |value: f32| (value * 100.0).round() / 100.0;
+            assert_eq!(
+                (round(groups[0].load), round(*speed), *has_queue),
+                expected,
+                "{description}"
+            );
+        }
     }
 }

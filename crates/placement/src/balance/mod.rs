@@ -18,6 +18,8 @@ use self::successors::plan_successors;
 
 /// The weight of the latest tick in a group's load.
 const SMOOTHING_FACTOR: f32 = 0.25;
+/// A peak of a load halves in 3.5 s.
+const PEAK_DECAY_FACTOR: f32 = 0.98;
 /// A node sheds groups once it has been busy for this long without a break.
 const MIN_BUSY_TICKS: u64 = 10;
 /// A cell is overloaded while most of its nodes have a queue. Their backlogs end at different times,
@@ -67,7 +69,7 @@ pub struct GroupUsage {
     pub group: GroupId,
     pub epoch: Epoch,
     pub load: f32,
-    /// Whether several of its transactions are open.
+    /// Whether several of its sessions are active.
     pub is_concurrent: bool,
 }
 
@@ -78,6 +80,8 @@ struct GroupState {
     epoch: Epoch,
     /// Relative to the capacity of `owner`.
     load: f32,
+    /// The highest recent `load` on `owner`. The hold before a handoff lowers the load itself.
+    peak_load: f32,
     successor: Option<NodeId>,
     arrived_at: u64,
     /// The recent changes of `owner`. It decays.
@@ -100,6 +104,7 @@ impl GroupState {
             owner,
             epoch,
             load,
+            peak_load: 0.0,
             successor: None,
             arrived_at: 0,
             move_count: 0.0,
@@ -195,6 +200,7 @@ impl Balancer {
         self.update_overload_state();
         self.update_lost_ticks(usage);
         for state in self.groups.values_mut() {
+            state.peak_load = state.load.max(PEAK_DECAY_FACTOR * state.peak_load);
             state.move_count = (state.move_count - 1.0 / MOVE_MEMORY_TICKS).max(0.0);
         }
         if self.now.is_multiple_of(PLAN_INTERVAL_TICKS) {
@@ -235,17 +241,20 @@ impl Balancer {
             let is_heavy = |state: &GroupState| state.load >= HEAVY_LOAD.max(self.busy_load / 2.0);
             let remaining_load = self.get_load(self.node) - state.load;
             let limit = remaining_load.min(SATURATED_LOAD).max(RETURN_FRACTION * self.busy_load);
+            // Without batching, the load on a slower node would grow with the square of the ratio.
+            let slowdown = self.get_slowdown(self.node, target);
+            let added_load = state.load * slowdown * slowdown.max(1.0);
             self.now >= state.arrived_at + get_residence_ticks(state)
                 && !is_heavy(state)
                 && !self.groups.values().any(|other| other.owner == target && is_heavy(other))
-                && self.get_load(target) + self.predict_load(state, target) <= limit
+                && self.get_load(target) + added_load <= limit
         })
     }
 
     /// Counts the load of `group` for `target` from now on, before `target` reports it.
     pub fn record_handoff(&mut self, group: GroupId, target: NodeId) {
         if let Some(&state) = self.groups.get(&group) {
-            if state.load >= HEAVY_LOAD {
+            if state.peak_load >= HEAVY_LOAD {
                 self.lost_ticks = 0.0;
             }
             self.groups.insert(group, self.move_group(state, target));
@@ -262,9 +271,14 @@ impl Balancer {
         let known = *self.groups.entry(group).or_insert(GroupState::new(epoch, self.node, load));
         let mut state = self.move_group(known, self.node);
         if known.owner != self.node {
-            let was_shed = self.peers.contains(&known.owner)
-                && self.get_load(known.owner) >= RETURN_FRACTION * self.busy_load;
-            let shed_load = ShedLoad { on_previous_owner: known.load, on_this_node: state.load };
+            let neighbors = self.groups.values().filter(|other| other.owner == known.owner);
+            let peak_load: f32 = neighbors.map(|other| other.peak_load.max(other.load)).sum();
+            let was_shed =
+                self.peers.contains(&known.owner) && peak_load >= RETURN_FRACTION * self.busy_load;
+            let shed_load = ShedLoad {
+                on_previous_owner: known.peak_load,
+                on_this_node: known.peak_load * self.get_slowdown(known.owner, self.node),
+            };
             (state.shed_load, state.successor) = (was_shed.then_some(shed_load), None);
         }
         state.epoch = epoch;

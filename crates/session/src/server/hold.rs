@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use celldb_protocol::GroupId;
 use celldb_protocol::session::{CallAnswer, GatewayCall};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -119,13 +120,18 @@ impl SessionServer {
             .count()
     }
 
-    /// Counts the sessions that have an open transaction, or a request that runs or awaits admission.
-    pub fn count_active_sessions(&self) -> usize {
-        let queue = self.queue.borrow();
-        let databases = queue.list_first_jobs().map(|job| job.slot.attachment.database.get_id());
-        let queued_count: u32 = databases.map(|database| queue.count_requests(database)).sum();
-        let slots = self.active_slots.borrow();
-        queued_count as usize + slots.values().filter(|slot| slot.work.is_open()).count()
+    /// Counts, per group, the sessions that have an open transaction, or a request that runs or awaits
+    /// admission.
+    pub fn count_active_sessions(&self) -> FxHashMap<GroupId, usize> {
+        let (queue, mut counts) = (self.queue.borrow(), FxHashMap::default());
+        for Slot { attachment, .. } in queue.list_first_jobs().map(|job| job.slot.as_ref()) {
+            *counts.entry(attachment.group).or_default() +=
+                queue.count_requests(attachment.database.get_id()) as usize;
+        }
+        for slot in self.active_slots.borrow().values().filter(|slot| slot.work.is_open()) {
+            *counts.entry(slot.attachment.group).or_default() += 1;
+        }
+        counts
     }
 
     fn predict_idle_time(&self, scope: HoldScope) -> Instant {

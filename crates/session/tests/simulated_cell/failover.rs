@@ -542,7 +542,7 @@ fn a_hold_lasts_while_the_transactions_of_a_busy_group_keep_ending() {
         let hand_off = async {
             let (server, scope) = (&cell.get_owner().server, HoldScope::Group(GROUP));
             sleep_millis(2000).await;
-            assert!(server.count_active_sessions() >= 6);
+            assert!(server.count_active_sessions()[&GROUP] >= 6);
             assert!(server.hold_requests(scope).wait_while_transactions_end().await);
         };
         tokio::select! {
