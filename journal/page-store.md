@@ -57,7 +57,7 @@ Reads were then aligned to the device's sectors instead of 4 KiB. A fetch now re
 | **zstd 1** | 0.50 | 26 | 14 |
 | zstd 3 | 0.51 | 35 | 16 |
 
-Hexadecimal keys have no repetitions, so only entropy coding shrinks them, and negative levels have none. Other match lengths with a smaller hash table gained nothing. At 0.50, three replicas leave a third for garbage. Merging everything at 40% gives a mean of 20%; extents that wait for a checkpoint or for reuse take most of the rest. That percentage and the growth factor of 6 were calculated, not tuned.
+Hexadecimal keys have no repetitions, so only entropy coding shrinks them, and negative levels have none. Other match lengths with a smaller hash table gained nothing. At 0.50, three replicas leave a third for garbage. Merging everything at 40% gives a mean of 20%; extents that wait for a checkpoint or for reuse take most of the rest. That percentage and the growth factor of 6 were calculated; [disk-time.md](disk-time.md) tunes them.
 
 ## What the tests changed
 

@@ -106,8 +106,8 @@ impl GroupPages {
             let delta = delta?;
             let key = (database, delta.page_number);
             self.buffer.update_change(key, |change| {
-                if let Some(page) = cache.remove_page(self.id, key) {
-                    *change = Change::from_page(&page);
+                if let Some(image) = cache.remove_page(self.id, key) {
+                    *change = image;
                 }
                 change.add_delta(&delta)
             })?;

@@ -3,12 +3,16 @@
 use celldb_protocol::commit::{CommitError, PageDelta, apply_ranges, encode_range, visit_ranges};
 use celldb_protocol::{DatabaseId, PAGE_SIZE, Page, PageNumber};
 
+use super::compression::decompress_page;
+
 pub type PageKey = (DatabaseId, PageNumber);
 
 #[derive(Clone)]
 pub enum Change {
     /// The whole page, which need not be valid.
     Image(Box<Page>),
+    /// The whole page, as a zstd frame with a patch on top. It takes less than half of the memory.
+    CompressedImage(Box<[u8]>, Patch),
     Patch(Patch),
 }
 
@@ -37,34 +41,47 @@ impl Change {
     pub fn add_ranges(&mut self, ranges: &[u8]) -> Result<(), CommitError> {
         match self {
             Change::Image(page) => apply_ranges(ranges, page),
-            Change::Patch(patch) => patch.add_ranges(ranges),
+            Change::CompressedImage(frame, patch)
+                if frame.len() + patch.0.len() + ranges.len() >= PAGE_SIZE =>
+            {
+                *self = Change::Image(self.build_page());
+                self.add_ranges(ranges)
+            }
+            Change::CompressedImage(_, patch) | Change::Patch(patch) => patch.add_ranges(ranges),
         }
     }
 
     pub fn add_change(&mut self, newer: &Change) {
         match newer {
-            Change::Image(_) => self.clone_from(newer),
+            Change::Image(_) | Change::CompressedImage(..) => self.clone_from(newer),
             Change::Patch(patch) => self.add_ranges(&patch.0).expect("a patch has valid ranges"),
         }
     }
 
     pub fn is_image(&self) -> bool {
-        matches!(self, Change::Image(_))
+        !matches!(self, Change::Patch(_))
     }
 
-    /// A patch is applied to zeros, which yields a page that fails verification.
-    pub fn into_page(self) -> Box<Page> {
+    /// A patch is applied to zeros, and so is that of a malformed frame. The resulting page fails
+    /// verification.
+    pub fn build_page(&self) -> Box<Page> {
         match self {
-            Change::Image(page) => page,
+            Change::Image(page) => page.clone(),
+            Change::CompressedImage(frame, patch) => {
+                let mut page = decompress_page(frame).unwrap_or_else(|| Box::new([0; PAGE_SIZE]));
+                patch.apply_to_page(&mut page);
+                page
+            }
             Change::Patch(patch) => Box::new(patch.apply_to_zeros()),
         }
     }
 
     pub fn get_memory_bytes(&self) -> usize {
         /// The key and the value in a map, and the allocator's rounding.
-        const ENTRY_BYTES: usize = 80;
+        const ENTRY_BYTES: usize = 96;
         match self {
             Change::Image(_) => ENTRY_BYTES + PAGE_SIZE,
+            Change::CompressedImage(frame, patch) => ENTRY_BYTES + frame.len() + patch.0.capacity(),
             Change::Patch(patch) => ENTRY_BYTES + patch.0.capacity(),
         }
     }
@@ -109,7 +126,11 @@ impl Patch {
 
     fn apply_to_zeros(&self) -> Page {
         let mut page = [0; PAGE_SIZE];
-        apply_ranges(&self.0, &mut page).expect("a patch has valid ranges");
+        self.apply_to_page(&mut page);
         page
+    }
+
+    fn apply_to_page(&self, page: &mut Page) {
+        apply_ranges(&self.0, page).expect("a patch has valid ranges");
     }
 }

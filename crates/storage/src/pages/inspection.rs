@@ -85,7 +85,7 @@ impl PageInspection {
             if locator.is_complete() {
                 batch.read_records(&self.device, &self.store.files, requester).await?;
                 let changes = records.into_iter().map(|records| batch.decode_change(records));
-                return Ok(changes.map(|change| *change.into_page()).collect());
+                return Ok(changes.map(|change| *change.build_page()).collect());
             }
             locator.load_missing_indexes(&self.device, &self.store.files, requester).await?;
         }

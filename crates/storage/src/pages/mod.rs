@@ -17,6 +17,7 @@ mod change;
 mod checkpoint;
 mod command;
 mod compaction;
+mod compression;
 mod context;
 mod copy;
 mod deletion;

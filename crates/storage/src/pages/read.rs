@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use celldb_protocol::page::{get_page_lsn, verify_page};
-use celldb_protocol::{Lsn, PageNumber};
+use celldb_protocol::{Lsn, Page, PageNumber};
+use itertools::Itertools;
 
 use super::cache::Reservation;
 use super::change::{Change, PageKey};
@@ -12,7 +13,7 @@ use super::device::{Cause, ReadError, Requester};
 use super::group::{GroupPages, SharedGroup};
 use super::store::{Locator, RecordBatch};
 
-/// More records are decoded in a job, so that they do not delay other fetches.
+/// More records or pages are decoded in a job, so that they do not delay other fetches.
 const MAX_INLINE_RECORD_COUNT: usize = 32;
 /// A fetch that needs this many records for a page stores the result as a new image.
 const MIN_REWRITTEN_RECORD_COUNT: usize = 3;
@@ -27,7 +28,7 @@ pub struct PageSet {
 
 enum PageSource {
     Omitted,
-    Cached(Bytes),
+    Cached(Change),
     Assembled {
         /// Indexes in the batch.
         records: Range<usize>,
@@ -43,6 +44,8 @@ struct ReadPlan {
     page_count: u32,
     sources: Vec<(PageKey, PageSource)>,
     batch: RecordBatch,
+    /// The unverified page of each of `sources`, once they are decoded.
+    pages: Vec<Option<Box<Page>>>,
 }
 
 /// Returns the LSN of the version of the page that `bytes` is, if it is intact.
@@ -84,7 +87,8 @@ pub async fn read_changed_pages(
     };
     tolerate_damage(plan.batch.read_records(&context.device, &files, requester).await);
     drop(permit);
-    let is_long = plan.batch.get_record_count() > MAX_INLINE_RECORD_COUNT;
+    let page_count = plan.sources.iter().filter_map(|(_, source)| source.get_change()).count();
+    let is_long = plan.batch.get_record_count().max(page_count) > MAX_INLINE_RECORD_COUNT;
     let plan = context.device.run_computation(is_long, || plan.decode_records()).await.ok()?;
     group.borrow_mut().finish_read(plan, requester.cause)
 }
@@ -93,6 +97,15 @@ pub async fn read_changed_pages(
 fn tolerate_damage(result: Result<(), ReadError>) {
     if let Err(error) = result {
         tracing::warn!("{error}");
+    }
+}
+
+impl PageSource {
+    fn get_change(&self) -> Option<&Change> {
+        match self {
+            PageSource::Omitted => None,
+            PageSource::Cached(change) | PageSource::Assembled { change, .. } => Some(change),
+        }
     }
 }
 
@@ -106,6 +119,7 @@ impl ReadPlan {
                 let patch = std::mem::replace(change, batch.decode_change(records.clone()));
                 change.add_change(&patch);
             }
+            self.pages.push(source.get_change().map(Change::build_page));
         }
         self
     }
@@ -134,8 +148,8 @@ impl GroupPages {
             {
                 return PageSource::Omitted;
             }
-            if let Some(page) = cache.as_mut().and_then(|cache| cache.get_page(self.id, key)) {
-                return PageSource::Cached(page);
+            if let Some(image) = cache.as_mut().and_then(|cache| cache.get_page(self.id, key)) {
+                return PageSource::Cached(image);
             }
             let change = self.buffer.get_change(key);
             if change.is_image() {
@@ -146,26 +160,31 @@ impl GroupPages {
             PageSource::Assembled { records, change, reservation }
         };
         let sources = keys.map(|key| (key, find_source(key))).collect();
-        Some(ReadPlan { lsn: self.state.applied_lsn, page_count, sources, batch })
+        Some(ReadPlan {
+            lsn: self.state.applied_lsn,
+            page_count,
+            sources,
+            batch,
+            pages: Vec::new(),
+        })
     }
 
     fn finish_read(&mut self, plan: ReadPlan, cause: Cause) -> Option<PageSet> {
-        let ReadPlan { lsn, page_count, sources, .. } = plan;
+        let ReadPlan { lsn, page_count, sources, pages: decoded_pages, .. } = plan;
         let (mut pages, mut is_current, mut miss_count) = (Vec::new(), true, 0);
-        for (key, source) in sources {
-            pages.push(match source {
-                PageSource::Omitted => None,
-                PageSource::Cached(page) => Some(page),
-                PageSource::Assembled { records, change, reservation } => {
-                    let page = self.verify_page(key, change, lsn, cause);
-                    is_current &= page.is_some();
-                    miss_count += u64::from(!records.is_empty());
-                    if let Some((page, reservation)) = page.as_ref().zip(reservation) {
-                        self.keep_fetched_page(key, page, reservation, records.len());
-                    }
-                    page
+        for ((key, source), page) in sources.into_iter().zip_eq(decoded_pages) {
+            let mut page = page.map(|page| Bytes::from(page as Box<[u8]>));
+            if let PageSource::Assembled { records, change, reservation } = source {
+                page = page.filter(|page| self.verify_page(key, page, lsn, cause));
+                is_current &= page.is_some();
+                miss_count += u64::from(!records.is_empty());
+                if let Some((page, reservation)) = page.as_ref().zip(reservation) {
+                    // Patches alone can define a page, if they cover all of its bytes that are not 0.
+                    let image = if change.is_image() { change } else { Change::from_page(page) };
+                    self.keep_fetched_page(key, image, reservation, records.len());
                 }
-            });
+            }
+            pages.push(page);
         }
         if cause == Cause::Fetch {
             self.context.miss_counter.increment(miss_count);
@@ -174,35 +193,31 @@ impl GroupPages {
         is_current.then_some(PageSet { lsn, page_count, pages })
     }
 
-    /// Returns `image` if it is the page's version at `lsn`.
-    fn verify_page(
-        &mut self,
-        key: PageKey,
-        image: Change,
-        lsn: Lsn,
-        cause: Cause,
-    ) -> Option<Bytes> {
-        let page: Box<[u8]> = image.into_page();
-        let Some(version) = find_page_version(&page, key) else {
+    /// Returns whether `page` is the version at `lsn`.
+    fn verify_page(&mut self, key: PageKey, page: &[u8], lsn: Lsn, cause: Cause) -> bool {
+        let Some(version) = find_page_version(page, key) else {
             self.start_repair(key, cause);
-            return None;
+            return false;
         };
         // Replay mends a page that was ahead of it without help.
         self.repairs.remove(&key);
-        (version <= lsn).then(|| page.into())
+        version <= lsn
     }
 
     fn keep_fetched_page(
         &mut self,
         key: PageKey,
-        page: &Bytes,
+        image: Change,
         reservation: Reservation,
         record_count: usize,
     ) {
-        let is_current =
-            self.context.cache.borrow_mut().insert_page(self.id, key, reservation, page);
-        if is_current && record_count >= MIN_REWRITTEN_RECORD_COUNT && !self.context.has_backlog() {
-            self.replace_page(key, Change::from_page(page));
+        if !self.context.cache.borrow_mut().end_reservation(self.id, key, reservation) {
+            return;
+        }
+        if record_count >= MIN_REWRITTEN_RECORD_COUNT && !self.context.has_backlog() {
+            self.replace_page(key, image);
+        } else {
+            self.context.cache.borrow_mut().insert_page(self.id, key, image);
         }
     }
 }

@@ -110,7 +110,7 @@ impl Replica {
             && self.disk.get_allocated_bytes() + transfer.buffer.len() as u64 > self.max_disk_bytes)
     }
 
-    fn poll_service(&mut self) -> Result<(), StorageError> {
+    pub fn poll_service(&mut self) -> Result<(), StorageError> {
         let mut events = Vec::new();
         self.service.poll(&mut events, &mut self.jobs)?;
         for event in events {

@@ -82,6 +82,58 @@ fn page_that_changes_after_its_fetch_stays_one_read() {
     assert_eq!([10, 20].map(|number| count_fetch_reads(&mut replica, number)), [1, 2]);
 }
 
+/// Returns a replica with 600 pages and a cache of 128 KiB, which its indexes and buffers share.
+fn open_replica_without_scrubbing() -> (History, Replica) {
+    let history = History::with_hexadecimal_pages(DATABASE, 600);
+    let disk = Replica::from_history(0, &history).disk;
+    let options = PageOptions { scrub_pages_per_tick: 0, ..build_small_options() };
+    (history, Replica::open_with_options(0, &disk, options).unwrap())
+}
+
+/// Changes the page, and returns the reads of its next fetch.
+fn count_reads_after_change(replica: &mut Replica, history: &mut History, page_number: u32) -> u64 {
+    history.add_commit(DATABASE, 600, &[page_number]);
+    replica.apply(history, usize::MAX).unwrap();
+    replica.wait_for_checkpoint();
+    let read_count = count_fetch_reads(replica, page_number);
+    assert_eq!(replica.verify_pages(history), 0);
+    read_count
+}
+
+#[test]
+fn page_that_is_served_during_long_queue_stays_one_read() {
+    let (mut history, mut replica) = open_replica_without_scrubbing();
+    (0..600).step_by(3).for_each(|number| _ = count_fetch_reads(&mut replica, number));
+    replica.start_fetch(DATABASE, vec![1], Lsn::ZERO);
+    let first_read = replica.jobs.pop().unwrap();
+    (300..600).for_each(|number| replica.start_fetch(DATABASE, vec![number], Lsn::ZERO));
+    replica.run_jobs(usize::MAX).unwrap();
+    replica.jobs.push(first_read);
+    replica.run_jobs(usize::MAX).unwrap();
+    assert_eq!(replica.fetch_results.drain(..).flatten().count(), 301);
+    assert_eq!(count_reads_after_change(&mut replica, &mut history, 1), 1);
+}
+
+#[test]
+fn cache_keeps_more_pages_than_fit_uncompressed() {
+    let (mut history, mut replica) = open_replica_without_scrubbing();
+    (0..40).for_each(|number| _ = count_fetch_reads(&mut replica, number));
+    assert_eq!(count_reads_after_change(&mut replica, &mut history, 0), 1);
+}
+
+#[test]
+fn cached_page_survives_more_changes_than_its_size() {
+    let (mut history, mut replica) = open_replica_without_scrubbing();
+    count_fetch_reads(&mut replica, 7);
+    for _ in 0..60 {
+        history.add_commit(DATABASE, 600, &[7]);
+        replica.apply(&history, usize::MAX).unwrap();
+        let expected = history.get_last_state()[&DATABASE][7].clone();
+        assert!(replica.fetch_page(DATABASE, 7).unwrap().pages == [Some(expected)]);
+    }
+    assert_eq!(count_reads_after_change(&mut replica, &mut history, 7), 1);
+}
+
 #[test]
 fn serves_pages_with_less_memory_than_one_index() {
     let history = History::generate(7, 150);

@@ -1,7 +1,7 @@
 //! Tables, merges and the space that they take.
 
 use celldb_protocol::{DatabaseId, Lsn};
-use celldb_storage::{Disk, PageInspection, PageOptions, SimulatedDisk};
+use celldb_storage::{Direction, Disk, PageInspection, PageJob, PageOptions, SimulatedDisk};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -68,6 +68,34 @@ fn replica_that_served_no_fetches_needs_few_reads_per_page() {
         let read_count = copy.get_operation_count() - initial_count;
         assert!(read_count < 2 * 300, "round={round}, read_count={read_count}");
     }
+}
+
+#[test]
+fn patches_of_some_pages_are_merged_without_the_images() {
+    let mut history = History::with_hexadecimal_pages(DATABASE, 300);
+    let mut replica = Replica::from_history(0, &history);
+    let initial_bytes = replica.disk.get_allocated_bytes();
+    let options = PageOptions { scrub_pages_per_tick: 0, ..build_small_options() };
+    replica = Replica::open_with_options(0, &replica.disk, options).unwrap();
+    let mut written_bytes = 0;
+    for _ in 0..10 {
+        history.add_commit(DATABASE, 300, &Vec::from_iter((0..300).step_by(3)));
+        replica.apply(&history, usize::MAX).unwrap();
+        for _ in 0..7 {
+            while let Some(job) = replica.jobs.last() {
+                if let PageJob::Transfer(transfer) = job
+                    && transfer.direction == Direction::Write
+                {
+                    written_bytes += transfer.buffer.len() as u64;
+                }
+                replica.jobs.pop().unwrap().run();
+                replica.poll_service().unwrap();
+            }
+            replica.run_tick().unwrap();
+        }
+    }
+    assert!(written_bytes < 3 * initial_bytes / 2, "wrote {written_bytes} for {initial_bytes}");
+    assert_eq!(replica.verify_pages(&history), 0);
 }
 
 #[test]

@@ -127,7 +127,7 @@ impl RecordBatch {
             {
                 builder.add_payload(newest.key, payload, true);
             } else if is_oldest {
-                builder.add_change(newest.key, &Change::Image(decode_change(records).into_page()));
+                builder.add_change(newest.key, &Change::Image(decode_change(records).build_page()));
             } else {
                 builder.add_change(newest.key, &decode_change(records));
             }

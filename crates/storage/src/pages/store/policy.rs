@@ -1,4 +1,6 @@
-//! Which runs to merge. See `journal/page-store.md` for the ratios.
+//! Which runs to merge. See `journal/page-store.md` and `journal/disk-time.md` for the ratios.
+
+use itertools::Itertools;
 
 use super::Store;
 use super::run::Run;
@@ -12,8 +14,10 @@ const MAX_RUN_COUNT: usize = 20;
 /// All runs are merged once their garbage reaches this percentage of the remainder.
 const ACTIVE_GARBAGE_PERCENT: u64 = 40;
 const IDLE_GARBAGE_PERCENT: u64 = 5;
-/// A patch costs a read however small it is, so an active group counts it as this fraction of an image.
-const PATCH_COST_DIVISOR: u64 = 2;
+/// A patch costs a read however small it is, so an active group has at most this many per 100 pages.
+const MAX_PATCH_PERCENT: u64 = 75;
+/// If a merge of the newer runs would leave this percentage of that limit, all runs are merged.
+const MAX_REMAINING_PATCH_PERCENT: u64 = 80;
 /// A small, busy group would otherwise compress all its pages again after every flush.
 const MIN_ACTIVE_GARBAGE_TABLE_COUNT: u64 = 4;
 /// Garbage of this many times the size of the newer runs comes from dropped data, not from rewrites.
@@ -50,7 +54,6 @@ impl Store {
                 let newer_bytes = garbage_bytes + live_bytes - largest_bytes;
                 let max_dropped_bytes = max_idle_bytes.max(DROPPED_GARBAGE_FACTOR * newer_bytes);
                 garbage_bytes > max_active_bytes.min(max_dropped_bytes)
-                    || self.estimate_patch_cost() > max_active_bytes
             }
             MergeUrgency::Idle => garbage_bytes > max_idle_bytes,
             // The pages that a copy has yet to receive hide as many superseded ones from the estimate.
@@ -61,6 +64,11 @@ impl Store {
         };
         let input_count = if first_index == 0 && has_excess_garbage {
             Some(self.runs.len())
+        } else if first_index == 0
+            && urgency == MergeUrgency::Active
+            && let Some(input_count) = self.count_runs_for_patch_limit(live_bytes, table_bytes)
+        {
+            Some(input_count)
         } else {
             count_runs_to_merge(&self.runs[first_index..])
         };
@@ -90,9 +98,28 @@ impl Store {
         (total.patch_bytes + surplus_bytes, total.image_bytes - surplus_bytes)
     }
 
-    /// A replica that serves no fetches gets only patches, and a failover switches to it.
-    fn estimate_patch_cost(&self) -> u64 {
-        self.usage.patch_count * self.estimate_image_bytes() / PATCH_COST_DIVISOR
+    /// Returns how many of the newest runs to merge, if the group has too many patches. A replica that
+    /// serves no fetches gets only patches, and a failover switches to it.
+    ///
+    /// Usually a part of the pages gets all of them. Joining each page's patches then suffices, and
+    /// neither reads nor writes the images in the largest run.
+    fn count_runs_for_patch_limit(&self, live_bytes: u64, table_bytes: u64) -> Option<usize> {
+        let min_bytes = 2 * table_bytes * MIN_ACTIVE_GARBAGE_TABLE_COUNT;
+        let max_patch_count = (live_bytes * MAX_PATCH_PERCENT / 100)
+            .max(min_bytes)
+            .checked_div(self.estimate_image_bytes())?;
+        if self.usage.patch_count <= max_patch_count {
+            return None;
+        }
+        let largest_index =
+            self.runs.iter().position_max_by_key(|run| run.get_usage().image_bytes)?;
+        let newer_counts =
+            self.runs[largest_index + 1..].iter().map(|run| run.get_usage().patch_count);
+        // At best, the patches of all newer runs are for pages in the one that has the most.
+        let remaining_count = self.usage.patch_count - newer_counts.clone().sum::<u64>()
+            + newer_counts.clone().max().unwrap_or(0);
+        let is_sufficient = 100 * remaining_count < MAX_REMAINING_PATCH_PERCENT * max_patch_count;
+        Some(if is_sufficient { newer_counts.len() } else { self.runs.len() })
     }
 
     fn estimate_image_bytes(&self) -> u64 {

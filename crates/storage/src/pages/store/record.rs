@@ -7,22 +7,12 @@
 //! The payload of an image is a zstd frame, or the page itself if that is no larger. The payload of
 //! a patch is its ranges.
 
-use std::cell::RefCell;
-
 use bytes::BufMut;
-use celldb_protocol::{Lsn, PAGE_SIZE};
+use celldb_protocol::{Lsn, PAGE_SIZE, Page};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
-use zstd::zstd_safe::{CCtx, CompressionLevel, DCtx, compress_bound};
 
-use crate::pages::change::{Change, PageKey};
-
-/// The lowest level with entropy coding, which is what shrinks keys. See `journal/page-store.md`.
-const COMPRESSION_LEVEL: CompressionLevel = 1;
-
-thread_local! {
-    static COMPRESSOR: RefCell<CCtx<'static>> = RefCell::default();
-    static DECOMPRESSOR: RefCell<DCtx<'static>> = RefCell::default();
-}
+use crate::pages::change::{Change, PageKey, Patch};
+use crate::pages::compression::compress_page;
 
 /// Ties a record to its page and its table, so that one from an extent's previous use is invalid.
 #[derive(Clone, Copy)]
@@ -51,29 +41,22 @@ impl RecordSeed {
 }
 
 pub fn encode_payload(change: &Change) -> Vec<u8> {
+    let encode_page = |page: &Page| compress_page(page).unwrap_or_else(|| page.to_vec());
     match change {
         Change::Patch(patch) => patch.merge_ranges(),
-        Change::Image(page) => {
-            let mut frame = Vec::with_capacity(compress_bound(PAGE_SIZE));
-            let result = COMPRESSOR.with_borrow_mut(|context| {
-                context.compress(&mut frame, &**page, COMPRESSION_LEVEL)
-            });
-            if result.is_ok_and(|length| length < PAGE_SIZE) { frame } else { page.to_vec() }
-        }
+        Change::Image(page) => encode_page(page),
+        Change::CompressedImage(..) => encode_page(&change.build_page()),
     }
 }
 
-/// Adds the effect of `payload` to `change`. Returns `None` if it is malformed.
+/// Adds the effect of `payload` to `change`. Returns `None` if it is a malformed patch.
 pub fn apply_payload(payload: &[u8], is_image: bool, change: &mut Change) -> Option<()> {
     if !is_image {
         return change.add_ranges(payload).ok();
     }
-    if payload.len() == PAGE_SIZE {
-        *change = Change::from_page(payload);
-        return Some(());
-    }
-    let mut page = Vec::with_capacity(PAGE_SIZE);
-    DECOMPRESSOR.with_borrow_mut(|context| context.decompress(&mut page, payload)).ok()?;
-    *change = Change::Image(page.try_into().ok()?);
+    *change = match payload.len() {
+        PAGE_SIZE => Change::from_page(payload),
+        _ => Change::CompressedImage(payload.into(), Patch::default()),
+    };
     Some(())
 }
