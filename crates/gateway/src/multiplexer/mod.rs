@@ -308,6 +308,7 @@ impl Multiplexer {
         self.tick_links();
         self.reachability.handle_tick();
         self.expire_redirection();
+        self.reachability.set_gray_zone(self.is_in_gray_zone());
         self.end_idle_sessions_in_shutdown();
         self.end_cut_off_sessions();
         self.end_expired_migrations();

@@ -16,6 +16,10 @@ use celldb_protocol::{GroupId, NodeId, ZoneId};
 const ISOLATED_TIMEOUT_FACTOR: f64 = 1.5;
 /// Likewise if one zone is in contact. The other is then probably dark, and the owner merely busy.
 const CONNECTED_TIMEOUT_FACTOR: f64 = 8.0;
+/// Replaces both in a gray zone, where four losses of one packet hold up a link for 3 s.
+const GRAY_TIMEOUT_FACTOR: f64 = 16.0;
+/// Replaces that once no other zone has been in contact for as many failure timeouts.
+const GRAY_ISOLATED_TIMEOUT_FACTOR: f64 = 5.0;
 /// A peer is better connected once it has reached one compute node, and this gateway has not, for this
 /// many failure timeouts, in which each relay is tried.
 const BETTER_PEER_TIMEOUT_FACTOR: f64 = 4.0;
@@ -29,6 +33,7 @@ pub struct Reachability {
     coverage_ticks: BTreeMap<GroupId, u64>,
     /// Per compute node, the first and the last tick of the latest period in which only a peer reached it.
     better_peer_ticks: BTreeMap<NodeId, (u64, u64)>,
+    is_in_gray_zone: bool,
     now: u64,
 }
 
@@ -39,12 +44,17 @@ impl Reachability {
             contact_ticks: other_zones.into_iter().map(|zone| (zone, 0)).collect(),
             coverage_ticks: BTreeMap::new(),
             better_peer_ticks: BTreeMap::new(),
+            is_in_gray_zone: false,
             now: 0,
         }
     }
 
     pub fn handle_tick(&mut self) {
         self.now += 1;
+    }
+
+    pub fn set_gray_zone(&mut self, is_in_gray_zone: bool) {
+        self.is_in_gray_zone = is_in_gray_zone;
     }
 
     pub fn record_contact(&mut self, zone: ZoneId) {
@@ -84,6 +94,12 @@ impl Reachability {
             0 => return false,
             _ => CONNECTED_TIMEOUT_FACTOR,
         };
+        let is_lost = |tick: &u64| exceeds_timeout(self.now - tick, GRAY_ISOLATED_TIMEOUT_FACTOR);
+        let factor = match self.is_in_gray_zone {
+            true if self.contact_ticks.values().all(is_lost) => GRAY_ISOLATED_TIMEOUT_FACTOR,
+            true => GRAY_TIMEOUT_FACTOR,
+            false => factor,
+        };
         exceeds_timeout(self.now - self.coverage_ticks.get(&group).unwrap_or(&0), factor)
     }
 
@@ -119,6 +135,23 @@ mod tests {
         assert_eq!(find_cut_off_tick(&[1, 2], 2), None);
         assert_eq!(find_cut_off_tick(&[1], 2), Some(49));
         assert_eq!(find_cut_off_tick(&[0], 2), Some(10));
+    }
+
+    #[test]
+    fn gateway_in_gray_zone_waits_for_retransmissions() {
+        for (has_contact, expected_tick) in [(false, 31), (true, 97)] {
+            let mut reachability = Reachability::new([ZoneId(1), ZoneId(2)], 6);
+            reachability.set_gray_zone(true);
+            let cut_off_tick = (1..1000).find(|_| {
+                reachability.handle_tick();
+                if has_contact {
+                    reachability.record_contact(ZoneId(1));
+                    reachability.record_better_peer(NodeId(1));
+                }
+                reachability.is_cut_off(GroupId(1))
+            });
+            assert_eq!(cut_off_tick, Some(expected_tick));
+        }
     }
 
     #[test]
