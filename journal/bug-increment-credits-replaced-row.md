@@ -6,9 +6,11 @@
 
 **Cause.** The commit checked only that a row with the id and the key existed.
 
-**Fix.** Commits record their deletions of integer primary keys beside their moves, and the increment gets 40001 if its id has been freed. The list has the last 16,384. After more, the increment applies to the row that has the key, which equals the serial order with that transaction last.
+**Fix.** Commits record their deletions of integer primary keys beside their moves, and the increment gets 40001 if its id has been freed. The list has the last 16,384.
 
-**Rejected.** Failing whenever the list has overflowed would give 40001 to payments beside any large purge.
+**A bug of the fix.** After more deletions or moves, the increment applied to the row that had the key. The list now keeps, for each table, the lowest and the highest id that it has discarded, and the last commit among them. An increment that is older and inside that range gets 40001. `pending_credit_fails_only_if_a_discarded_deletion_may_have_freed_its_key` shows it.
+
+**Rejected.** Failing whenever the list has overflowed would give 40001 to payments beside any large purge. With the range, only a purge of the same table does, if it deletes over 16,384 rows while the payment is open and the table has lost ids on both sides of the account.
 
 **Cost.** 24 bytes per deleted row, until the database is idle.
 

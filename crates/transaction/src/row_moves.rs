@@ -4,6 +4,7 @@
 //! With the latest deletions, they also tell a pending increment that its id now belongs to another row.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use crate::{RowId, TableId};
 
@@ -26,6 +27,14 @@ pub(crate) struct RowMoves {
     discarded: Vec<(TableId, u64)>,
     /// The latest deletions of rows whose id is their primary key, ordered like `moves`.
     deletions: VecDeque<(u64, TableId, RowId)>,
+    /// Covers the ids that the discarded moves and deletions have freed. A table has one entry at most.
+    discarded_ids: Vec<DiscardedIds>,
+}
+
+struct DiscardedIds {
+    table_id: TableId,
+    last_position: u64,
+    row_ids: RangeInclusive<RowId>,
 }
 
 impl RowMoves {
@@ -35,23 +44,60 @@ impl RowMoves {
             && let Some((position, oldest)) = self.moves.pop_front()
         {
             self.mark_discarded(oldest.table_id, position);
+            self.add_discarded_ids(
+                position,
+                oldest.table_id,
+                oldest.old_row_id..=oldest.old_row_id,
+            );
         }
     }
 
     pub fn add_deletion(&mut self, position: u64, table_id: TableId, row_id: RowId) {
-        if self.deletions.len() == MAX_MOVE_COUNT {
-            self.deletions.pop_front();
+        if self.deletions.len() == MAX_MOVE_COUNT
+            && let Some((position, table_id, row_id)) = self.deletions.pop_front()
+        {
+            self.add_discarded_ids(position, table_id, row_id..=row_id);
         }
         self.deletions.push_back((position, table_id, row_id));
     }
 
-    /// Returns whether a known deletion or move after `position` has freed the id `row_id`.
+    /// Returns whether a deletion or move after `position` has freed the id `row_id`, or whether a
+    /// discarded one may have.
     pub fn has_removed_row(&self, table_id: TableId, row_id: RowId, position: u64) -> bool {
+        if self.discarded_ids.iter().any(|ids| {
+            ids.table_id == table_id
+                && ids.last_position > position
+                && ids.row_ids.contains(&row_id)
+        }) {
+            return true;
+        }
         let deletions = self.deletions.iter().rev().copied().take_while(|entry| entry.0 > position);
         let moves = self.moves.iter().rev().take_while(|entry| entry.0 > position);
         (deletions.map(|(_, table_id, row_id)| (table_id, row_id)))
             .chain(moves.map(|(_, row_move)| (row_move.table_id, row_move.old_row_id)))
             .any(|row| row == (table_id, row_id))
+    }
+
+    fn add_discarded_ids(
+        &mut self,
+        position: u64,
+        table_id: TableId,
+        row_ids: RangeInclusive<RowId>,
+    ) {
+        match self.discarded_ids.iter_mut().find(|ids| ids.table_id == table_id) {
+            Some(ids) => {
+                ids.last_position = ids.last_position.max(position);
+                ids.row_ids = *ids.row_ids.start().min(row_ids.start())
+                    ..=*ids.row_ids.end().max(row_ids.end());
+            }
+            None => {
+                self.discarded_ids.push(DiscardedIds {
+                    table_id,
+                    last_position: position,
+                    row_ids,
+                });
+            }
+        }
     }
 
     fn mark_discarded(&mut self, table_id: TableId, position: u64) {
@@ -72,6 +118,9 @@ impl RowMoves {
             self.add_deletion(version, table_id, row_id);
         }
         commit.discarded.into_iter().for_each(|(id, _)| self.mark_discarded(id, version));
+        for ids in commit.discarded_ids {
+            self.add_discarded_ids(version, ids.table_id, ids.row_ids);
+        }
     }
 
     /// Returns the id after the moves that follow `position`, or `None` if some of them are unknown

@@ -221,6 +221,30 @@ fn function_of_a_check_sees_the_pending_increments() {
 }
 
 #[test]
+fn pending_credit_fails_only_if_a_discarded_deletion_may_have_freed_its_key() {
+    const PURGE: &str = "DELETE FROM accounts";
+    for (removal, batch_change) in [
+        (Some("DELETE FROM accounts WHERE id = 1"), PURGE),
+        (Some("UPDATE accounts SET id = 9 WHERE id = 1"), "UPDATE accounts SET id = -id"),
+        (None, PURGE),
+    ] {
+        run_test(move |fixture| {
+            fixture.run("INSERT INTO accounts SELECT id, 0 FROM generate_series(1000, 17999) id");
+            let [payer, operator] =
+                fixture.begin(&format!("{BEGIN_READ_COMMITTED}; {CREDIT_FIRST}"));
+            operator.run_all(&removal.map_or("ROLLBACK".to_owned(), |removal| {
+                format!("{removal}; INSERT INTO accounts VALUES (1, 0); COMMIT")
+            }));
+            for id in (1000..18000).step_by(500) {
+                operator.run_all(&format!("{batch_change} WHERE id BETWEEN {id} AND {id} + 499"));
+            }
+            assert_eq!(payer.run("COMMIT") == "40001", removal.is_some(), "{removal:?}");
+            assert_eq!(fixture.run(READ_FIRST), if removal.is_some() { "0" } else { "110" });
+        });
+    }
+}
+
+#[test]
 fn pending_credit_fails_if_another_row_has_taken_its_key() {
     for removal in ["DELETE FROM accounts WHERE id = 1", "UPDATE accounts SET id = 9 WHERE id = 1"]
     {
