@@ -194,3 +194,18 @@ fn exclusive_transaction_admits_writers_while_it_waits_for_a_table_lock() {
         });
     }
 }
+
+#[test]
+fn ddl_that_waits_for_other_ddl_does_not_block_the_replacement_of_a_view() {
+    run_test(|fixture| {
+        fixture.run("CREATE VIEW totals AS SELECT 1 AS total");
+        let [writer, indexer, replacer] = fixture.begin(BEGIN_READ_COMMITTED);
+        writer.run_all("LOCK TABLE accounts IN EXCLUSIVE MODE");
+        let index_build = indexer.start_blocked("CREATE INDEX ON accounts (balance)");
+        replacer.run_all("CREATE TABLE notes ()");
+        writer.run_all("COMMIT");
+        replacer.run_all("CREATE OR REPLACE VIEW totals AS SELECT 2 AS total; COMMIT");
+        assert_eq!(index_build.finish(), "CREATE INDEX");
+        indexer.run_all("COMMIT");
+    });
+}

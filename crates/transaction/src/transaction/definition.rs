@@ -17,6 +17,7 @@ use crate::{
 /// several statements could pass both locks to each other for ever.
 const MAINTENANCE_HANDOVER_TIMEOUT: Duration = Duration::from_millis(10);
 
+const SHARED_DATABASE: Lock = Lock { target: LockTarget::Database, mode: Mode::SHARED };
 const EXCLUSIVE_DATABASE: Lock = Lock { target: LockTarget::Database, mode: Mode::EXCLUSIVE };
 
 /// A rollback to a savepoint clears none of this, which can only add conflicts.
@@ -105,7 +106,7 @@ impl Transaction {
         if self.locks.has_lasting_lock(Lock::MAINTENANCE) {
             return lock_tables();
         }
-        let lock_count = self.locks.get_lock_count();
+        let (lock_count, was_writer) = (self.locks.get_lock_count(), self.is_writer.get());
         self.locks.probe_lock(Lock::MAINTENANCE)?;
         loop {
             lock_tables().inspect_err(|_| self.locks.release_lock(Lock::MAINTENANCE))?;
@@ -113,6 +114,11 @@ impl Transaction {
                 return Ok(());
             }
             self.locks.release_later_locks(lock_count);
+            // The holder of the maintenance lock may need to exclude all writers.
+            if !was_writer {
+                self.locks.release_lasting_lock(SHARED_DATABASE);
+                self.is_writer.set(false);
+            }
             self.locks.request_lock(Lock::MAINTENANCE, true)?;
             self.locks.make_optional(Lock::MAINTENANCE);
         }
