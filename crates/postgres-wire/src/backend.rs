@@ -218,8 +218,9 @@ pub fn write_copy_response(
 
 /// Appends an ErrorResponse or a NoticeResponse, according to `severity`.
 pub fn write_error(output: &mut Vec<u8>, severity: Severity, error: &SqlError) {
-    /// A message may quote a value of any size, so each field is cut to this length.
-    const MAX_FIELD_BYTES: usize = 16 << 10;
+    /// An error may quote a value of any size, so each of its fields is cut to this length. The
+    /// session limits the size of notices.
+    const MAX_ERROR_FIELD_BYTES: usize = 16 << 10;
     let (tag, severity) = match severity {
         Severity::Fatal => (b'E', "FATAL"),
         Severity::Error => (b'E', "ERROR"),
@@ -227,6 +228,7 @@ pub fn write_error(output: &mut Vec<u8>, severity: Severity, error: &SqlError) {
         Severity::Notice => (b'N', "NOTICE"),
         Severity::Info => (b'N', "INFO"),
     };
+    let max_field_bytes = if tag == b'E' { MAX_ERROR_FIELD_BYTES } else { usize::MAX };
     let position = error.position.map(|position| position.to_string());
     let fields = [
         (b'S', Some(severity)),
@@ -247,7 +249,7 @@ pub fn write_error(output: &mut Vec<u8>, severity: Severity, error: &SqlError) {
         for (code, text) in fields {
             if let Some(text) = text {
                 output.push(code);
-                write_string(output, &text[..text.floor_char_boundary(MAX_FIELD_BYTES)]);
+                write_string(output, &text[..text.floor_char_boundary(max_field_bytes)]);
             }
         }
         output.push(0);

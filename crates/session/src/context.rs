@@ -18,7 +18,7 @@ use celldb_sql_catalog::{
     INVALID_ROLE_ID, OWNER_ROLE_ID, Oid, READER_ROLE_ID, SearchPath, SessionRoles,
 };
 use celldb_sql_executor::{RaiseLevel, SavedSettings};
-use celldb_sql_types::{SqlError, SqlResult, SqlState, TimeZone};
+use celldb_sql_types::{NoticeBudget, SqlError, SqlResult, SqlState, TimeZone};
 
 use crate::activity::Activity;
 use crate::attachment::Attachment;
@@ -29,8 +29,8 @@ use crate::settings::{ScopeSettings, Settings, Values};
 use crate::setval::SetvalGuard;
 use crate::signal_guard::SignalGuard;
 
-/// Further notices of the same statement are dropped.
-const MAX_NOTICE_COUNT: usize = 1000;
+/// Exceeds the engine's limit for a statement, which its commit can reach again.
+const MAX_NOTICE_BYTES: usize = 10 << 20;
 
 pub struct Context {
     pub settings: RefCell<Settings>,
@@ -56,6 +56,9 @@ pub struct Context {
     /// The last values of the settings, and their meaning.
     search_path: RefCell<Option<(ScopeSettings, SearchPath)>>,
     notices: RefCell<Vec<(Severity, SqlError)>>,
+    notice_budget: RefCell<NoticeBudget>,
+    /// The running commit is that of a procedure, whose statement continues afterwards.
+    pub is_committing_inside_call: Cell<bool>,
 }
 
 impl Context {
@@ -95,6 +98,8 @@ impl Context {
             resumption_key: state.find_resumption_key(),
             search_path: RefCell::default(),
             notices: RefCell::default(),
+            notice_budget: RefCell::default(),
+            is_committing_inside_call: Cell::new(false),
         })
     }
 
@@ -129,9 +134,11 @@ impl Context {
     }
 
     pub fn add_notice(&self, severity: Severity, notice: SqlError) {
-        let mut notices = self.notices.borrow_mut();
-        if notices.len() < MAX_NOTICE_COUNT && self.settings.borrow().is_reported(severity) {
-            notices.push((severity, notice));
+        let has_space = |byte_count| byte_count <= MAX_NOTICE_BYTES;
+        if self.settings.borrow().is_reported(severity)
+            && self.notice_budget.borrow_mut().admit_notice(&notice, has_space)
+        {
+            self.notices.borrow_mut().push((severity, notice));
         }
     }
 
@@ -139,6 +146,9 @@ impl Context {
     pub fn write_notices(&self, output: &mut Vec<u8>) {
         for (severity, notice) in self.notices.take() {
             backend::write_error(output, severity, &notice);
+        }
+        if let Some(warning) = self.notice_budget.take().into_warning() {
+            backend::write_error(output, Severity::Warning, &warning);
         }
     }
 
@@ -160,6 +170,7 @@ impl Context {
 
     pub fn discard_notices(&self) {
         self.notices.take();
+        self.notice_budget.take();
     }
 }
 
@@ -355,7 +366,9 @@ impl SessionContext for Context {
     }
 
     fn stop_statement_timer(&self) {
-        self.get_attachment().stop_statement_timer();
+        if !self.is_committing_inside_call.get() {
+            self.get_attachment().stop_statement_timer();
+        }
     }
 
     fn begin_advisory_wait(&self, key: SavedLockKey) -> Duration {

@@ -34,6 +34,7 @@ mod integer;
 mod interrupt;
 mod json;
 mod lsn;
+mod notice;
 mod numeric;
 mod offload;
 mod range;
@@ -73,6 +74,7 @@ pub use interrupt::{
 };
 pub use json::{Jsonb, JsonbDocument, assign_json_subscripts};
 pub use lsn::PgLsn;
+pub use notice::NoticeBudget;
 pub use numeric::Numeric;
 pub use offload::{
     ContextSnapshot, Cost, Workers, drop_in_background, offload, offload_call, run_with_context,

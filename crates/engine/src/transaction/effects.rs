@@ -6,29 +6,31 @@ use std::rc::Rc;
 
 use celldb_quota::WorkingMemory;
 use celldb_sql_executor::{RaiseLevel, SavedSettings};
-use celldb_sql_types::{SqlError, SqlResult};
+use celldb_sql_types::{NoticeBudget, SqlError, SqlResult};
 
 use crate::session::SessionState;
 use crate::session_changes::SessionChanges;
 
-/// The session drops any further notices of one statement too.
-const MAX_NOTICE_COUNT: usize = 1000;
+const MAX_NOTICE_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 pub(super) struct Effects {
     /// Each with its level if it comes from `RAISE`.
     pub notices: Vec<(Option<RaiseLevel>, SqlError)>,
-    /// The charge for `notices`, and their bytes.
-    notice_memory: Option<(WorkingMemory, usize)>,
+    /// The charge for `notices`, and their budget.
+    notice_memory: Option<(WorkingMemory, NoticeBudget)>,
     pub session_changes: SessionChanges,
     pub saved_settings: Option<Rc<dyn SavedSettings>>,
 }
 
 impl Effects {
     pub fn keep(self, session: &SessionState) {
-        let Self { notices, notice_memory: _, session_changes, saved_settings: _ } = self;
+        let Self { notices, notice_memory, session_changes, saved_settings: _ } = self;
         session.changes.borrow_mut().append(session_changes);
-        for notice in notices {
+        let warning = notice_memory.and_then(|(_, budget)| budget.into_warning());
+        for notice in
+            notices.into_iter().chain(warning.map(|warning| (Some(RaiseLevel::Warning), warning)))
+        {
             match notice {
                 (Some(level), message) => session.context.send_raised(level, message),
                 (None, notice) => session.context.send_notice(notice),
@@ -42,15 +44,12 @@ impl Effects {
         session_changes.undo(session)
     }
 
-    /// Drops a notice that exceeds the limit on their number or the database's memory.
+    /// Drops a notice that exceeds [`MAX_NOTICE_BYTES`] or the database's memory.
     pub fn add_notice(&mut self, level: Option<RaiseLevel>, notice: SqlError) {
-        let fields =
-            [&notice.detail, &notice.hint, &notice.constraint, &notice.table, &notice.column];
-        let texts = fields.into_iter().flatten().chain([&notice.message]);
-        let (memory, byte_count) = self.notice_memory.get_or_insert_default();
-        let new_byte_count = *byte_count + texts.map(String::len).sum::<usize>();
-        if self.notices.len() < MAX_NOTICE_COUNT && memory.resize(new_byte_count).is_ok() {
-            *byte_count = new_byte_count;
+        let (memory, budget) = self.notice_memory.get_or_insert_default();
+        let reserve_bytes =
+            |byte_count| byte_count <= MAX_NOTICE_BYTES && memory.resize(byte_count).is_ok();
+        if budget.admit_notice(&notice, reserve_bytes) {
             self.notices.push((level, notice));
         }
     }

@@ -208,7 +208,20 @@ fn charges_notices_to_their_database() {
             FOR n IN 1..20 LOOP RAISE NOTICE '%', repeat('a', 1500000); END LOOP; END $$";
         // One database may hold 4 MiB, so the text of the third notice does not fit.
         assert_eq!(client.run(block), "53200");
-        assert_eq!(client.settings.notices.borrow().len(), 2);
+        let notices = client.settings.notices.borrow();
+        assert_eq!(notices.iter().filter(|notice| notice.starts_with('a')).count(), 2);
+    });
+}
+
+#[test]
+fn reports_the_number_of_dropped_notices() {
+    run_test(|fixture| {
+        let client = fixture.connect();
+        client.run("DO $$ BEGIN FOR n IN 1..30000 LOOP RAISE NOTICE '%', n; END LOOP; END $$");
+        let mut notices = client.settings.notices.take();
+        let warning = notices.pop().unwrap();
+        assert!(notices.len() > 10_000, "{} notices", notices.len());
+        assert!(warning.ends_with(&format!(": {}", 30_000 - notices.len())), "{warning}");
     });
 }
 

@@ -10,6 +10,7 @@
 use std::sync::Arc;
 
 use celldb_engine::SessionContext;
+use celldb_postgres_wire::backend::Severity;
 use celldb_postgres_wire::is_retryable_state;
 use celldb_protocol::session::Phase;
 use celldb_sql_executor::{CommandTag, Continuation, Plan, RowSink, Segment};
@@ -121,7 +122,11 @@ impl Session {
         self.collect_notices(notices);
         if end.is_none_or(|end| end.is_commit) {
             let completion = Completion::PartialCall { is_first: continuation.is_none() };
-            self.commit_transaction(completion, self.find_failure_position(), None)?;
+            self.context.is_committing_inside_call.set(end.is_some());
+            let commit_result =
+                self.commit_transaction(completion, self.find_failure_position(), None);
+            self.context.is_committing_inside_call.set(false);
+            commit_result?;
             self.collect_notices(notices);
             self.finish_commit();
         } else {
@@ -135,9 +140,17 @@ impl Session {
     }
 
     fn collect_notices(&self, notices: &mut Vec<u8>) {
-        match notices.len() < MAX_NOTICE_BYTES {
-            true => self.context.write_notices(notices),
-            false => self.context.discard_notices(),
+        if notices.len() >= MAX_NOTICE_BYTES {
+            return self.context.discard_notices();
+        }
+        self.context.write_notices(notices);
+        if notices.len() >= MAX_NOTICE_BYTES {
+            let warning = sql_error!(
+                WARNING,
+                "the notices of this call exceed {MAX_NOTICE_BYTES} bytes, so further ones are dropped"
+            );
+            self.context.add_notice(Severity::Warning, warning);
+            self.context.write_notices(notices);
         }
     }
 

@@ -153,3 +153,17 @@ fn a_call_that_has_committed_gets_no_retryable_error() {
         assert_eq!(client.receive().await, "ERROR 2D000; idle");
     });
 }
+
+#[test]
+fn statement_timeout_outlasts_a_commit_that_checks_a_deferred_constraint() {
+    run_scenario(async |cell| {
+        let mut client = Client::connect(&cell, 0).await;
+        let setup = "CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1);
+            CREATE TABLE payments (account_id int REFERENCES accounts INITIALLY DEFERRED);
+            SET statement_timeout = '1s'";
+        client.query(setup).await;
+        let call =
+            "DO $$ BEGIN INSERT INTO payments VALUES (1); COMMIT; PERFORM pg_sleep(2); END $$";
+        assert_eq!(client.query(call).await, "ERROR 57014; idle");
+    });
+}
