@@ -25,7 +25,7 @@ None was built, so there are no timings.
 | Option | Why not |
 |---|---|
 | Never advance the snapshot | A transaction that locks an account and then reads it would get 40001 whenever it had waited |
-| No advance while a cursor is open | The same for each job that updates the rows that it fetches. It was built for readers, which must not fail, and an independent tester (a model) then got a stale balance after an advisory lock, and 40001. A reader now stays only if it has called a function, or after DDL or a change of a table that it has named |
+| No advance while a cursor is open | The same for each job that updates the rows that it fetches. It was built for readers, which must not fail, and an independent tester (a model) then got a stale balance after an advisory lock, and 40001. A reader now stays only if an open cursor calls a function, or after DDL or a change of a table that such a cursor reads. Counting all its earlier statements instead still gave 40001 to a job that had read another row of the locked account's table |
 | A catalog read conflicts with all DDL | A migration tool that looks for its own table, takes an advisory lock and then reads that table would fail whenever it had waited for another run. Such tools do not retry |
 | Restart a statement at any DDL | Temporary tables of other sessions would restart long blocks without end |
 

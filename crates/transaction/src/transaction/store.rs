@@ -21,7 +21,9 @@ impl RowStore for Transaction {
         context: &dyn Context,
     ) -> SqlResult<Command> {
         let _access = SharedAccess::begin();
-        self.start_command(kind, tables, context)
+        let command = self.start_command(kind, tables, context)?;
+        self.record_reader_command(&command, tables);
+        Ok(command)
     }
 
     fn join_command(&self, command: &Command, tables: &[TableLock]) -> SqlResult<()> {

@@ -1,12 +1,17 @@
 //! Records what a transaction has learned from the catalog, and validates it (TXN-7).
 
 use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
 
 use celldb_sql_types::SqlResult;
 use smallvec::SmallVec;
 
 use super::Transaction;
-use crate::{CatalogRead, Definitions, RowStore, Snapshot, UsedCode, UsedDefinitions};
+use crate::command::CommandState;
+use crate::{
+    CatalogRead, Command, Definitions, RowStore, Snapshot, TableId, TableLock, UsedCode,
+    UsedDefinitions,
+};
 
 /// With more reads of the system catalogs, any change of a permanent object is a conflict.
 const MAX_CATALOG_READ_COUNT: usize = 1024;
@@ -23,6 +28,16 @@ pub(super) struct DefinitionUse {
     /// The catalog that the running statement or an open command began with, once the transaction
     /// has moved to a later one. They may still use any part of it.
     earlier_definitions: RefCell<Option<Definitions>>,
+    /// The code that the running statement may use.
+    statement_code: Cell<UsedCode>,
+    /// The commands that have begun before the first write, and may still be open.
+    reader_commands: RefCell<SmallVec<[ReaderCommand; 1]>>,
+}
+
+struct ReaderCommand {
+    state: Weak<CommandState>,
+    /// `None` if it may call a function, which can read any table.
+    table_ids: Option<SmallVec<[TableId; 4]>>,
 }
 
 /// The state to which a restart returns a [`DefinitionUse`].
@@ -76,6 +91,30 @@ impl Transaction {
     /// Precedes a statement that may use `code`.
     pub fn record_used_code(&self, code: UsedCode) {
         self.definition_use.code.update(|used_code| used_code.max(code));
+        self.definition_use.statement_code.set(code);
+    }
+
+    /// Records the `tables` that the new `command` can read, in case it outlives its statement.
+    pub(super) fn record_reader_command(&self, command: &Command, tables: &[TableLock]) {
+        if !self.records_reads() || self.is_writer.get() {
+            return;
+        }
+        let commands = &mut *self.definition_use.reader_commands.borrow_mut();
+        commands.retain(|command| command.state.strong_count() > 0);
+        let table_ids = (self.definition_use.statement_code.get() < UsedCode::ViewsAndFunctions)
+            .then(|| tables.iter().map(|table| table.table_id).collect());
+        commands.push(ReaderCommand { state: Rc::downgrade(&command.0), table_ids });
+    }
+
+    /// Returns the tables that the open commands can read, or `None` if those are unknown.
+    fn list_open_tables(&self) -> Option<Vec<TableId>> {
+        let commands = self.definition_use.reader_commands.borrow();
+        let open_commands = commands.iter().filter(|command| command.state.strong_count() > 0);
+        let open_count: usize =
+            self.command_counters.iter().map(|counter| Rc::strong_count(counter) - 1).sum();
+        let table_ids = open_commands.map(|command| command.table_ids.as_deref());
+        let table_ids = table_ids.collect::<Option<Vec<_>>>()?;
+        (table_ids.len() == open_count).then(|| table_ids.concat())
     }
 
     pub(super) fn add_used_objects(&self, ids: &[u32]) {
@@ -103,16 +142,12 @@ impl Transaction {
         }
     }
 
-    /// Returns whether a commit after `state` has DDL, or may have changed a table that a statement
-    /// so far can read.
+    /// Returns whether a commit after `state` has DDL, or may have changed a table that an open command
+    /// can read.
     pub(super) fn has_changed_used_table(&self, state: &dyn Snapshot) -> SqlResult<bool> {
-        if self.definition_use.code.get() == UsedCode::ViewsAndFunctions
-            || self.has_definition_after(state)
-        {
-            return Ok(true);
-        }
-        let object_ids = self.definition_use.object_ids.borrow().clone();
-        for id in object_ids {
+        let table_ids = self.list_open_tables().filter(|_| !self.has_definition_after(state));
+        let Some(table_ids) = table_ids else { return Ok(true) };
+        for id in table_ids {
             let is_changed =
                 |&table_id: &u32| self.get_table_versions(table_id).any_row > state.get_version();
             if self.storage.list_partition_tree(state, id)?.iter().any(is_changed) {
