@@ -21,3 +21,5 @@ A sort or a hash table cannot return an error, so there the comparator fails the
 **The same mistake elsewhere.** `mode()` compared `citext` and `char` by their bytes, and so did `array_remove` and `array_replace` for a `char` array without a length. They now get their element type.
 
 **A second bug of the fix.** Its independent tester (a model) upgraded a database with a partial index whose predicate compared nested `citext` fields. The entries followed the old comparison, so the index returned a row even after its deletion. The expressions of an index now keep that comparison, which also keeps a downgrade safe. Where it may differ from a query's, the planner does not match the index, and a new unique one is refused. Rebuilding on opening was rejected, because no definition records the release that built it. `keeps_the_record_comparisons_of_indexes` shows it.
+
+**Open.** A unique index that an earlier release has built on such records still admits keys that differ only in case or padding. Its entries are in byte order, so enforcing it needs a scan for each write, or a rebuild that existing duplicates can fail.

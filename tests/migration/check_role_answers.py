@@ -32,7 +32,11 @@ CITEXT_TESTS = """label = 'secret', 'secret' <> label, label LIKE 's' || '%', la
     label ~ '^s', label IN ('secret', 'a'), label NOT IN ('secret'), label IN (TABLE labels),
     label NOT IN (TABLE labels), label = ANY ('{{secret}}'), label BETWEEN 'r' AND 't' AND true,
     label IS DISTINCT FROM 'secret', label = 'secret'::text, label SIMILAR TO 's%',
-    CASE label WHEN 'secret' THEN 1 WHEN 'open' THEN 2 END, label NOT LIKE ALL ('{{s%}}')"""
+    CASE label WHEN 'secret' THEN 1 WHEN 'open' THEN 2 END, label NOT LIKE ALL ('{{s%}}'),
+    nullif(label, 'secret'), nullif(nullif('secret', label), 'SECRET') IS NULL, (label, 1) = ('secret', 1),
+    (ROW(1, label)) > ((1, 'p')), (label, 1) NOT IN (('secret', 1), ('open', 2)),
+    (nullif(label, 'open'), 1) IS DISTINCT FROM (NULL, 1), (label, 1) BETWEEN ('r', 1) AND ('t', 1),
+    (SELECT min(word) || max(word) FILTER (WHERE true) FROM (VALUES (label), ('a'), ('b')) words (word))"""
 
 
 @dataclass(frozen=True)
@@ -120,7 +124,7 @@ CASES = {
         ],
     ),
     "citext": Case(
-        f"""{NOTES} CREATE VIEW tests (a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p) AS
+        f"""{NOTES} CREATE VIEW tests (a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t, u, v, w, x) AS
             SELECT {CITEXT_TESTS} FROM notes; GRANT SELECT ON tests TO PUBLIC;
         CREATE FUNCTION is_hidden(label citext, other citext) RETURNS bool RETURN label = 'secret' AND $2 = 'open';
         CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE check_violation; END';

@@ -86,7 +86,9 @@ pub enum BoundCall {
     User { function_id: Oid, argument_casts: ArgumentCasts },
 }
 
-/// For each argument, the type of its parameter if the argument has another.
+/// For each argument, the type of its parameter if the argument has another. If an array of rows has
+/// determined the types of a polymorphic call, its row type follows. Commit 84ff84c6 and earlier
+/// releases neither write nor read that entry.
 pub type ArgumentCasts = Vec<Option<ValueType>>;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

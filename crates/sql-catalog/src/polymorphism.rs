@@ -101,6 +101,14 @@ impl TypeArguments {
         Ok(Self(oids))
     }
 
+    /// Returns the relation whose rows, or arrays of them, the polymorphic type `declared` stands for.
+    pub fn find_row_relation(self, declared: ValueType, catalog: &Catalog) -> Option<Oid> {
+        match ValueType::from_oid(self.0[find_family(declared)?.0], catalog)? {
+            ValueType::Row(id) => Some(id),
+            _ => None,
+        }
+    }
+
     /// Returns the type that `declared` has in the call.
     pub fn resolve_type(self, declared: ValueType, catalog: &Catalog) -> SqlResult<ValueType> {
         let Some((family, is_array)) = find_family(declared) else { return Ok(declared) };

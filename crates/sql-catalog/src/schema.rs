@@ -1,15 +1,18 @@
 //! Schemas, and the look-up and printing of names through a catalog's search path.
 
 use std::collections::BTreeSet;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use celldb_sql_parser::ast::QualifiedName;
 use celldb_sql_types::{SqlResult, sql_error};
 use rpds::HashTrieMapSync;
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, Function, Object, ObjectKey, Oid, Relation};
 use crate::search_path::SearchPath;
+use crate::storage::{FIRST_PASSWORD_ROW_ID, OBJECT_ID_LIMIT};
 
 pub const PUBLIC_SCHEMA: &str = "public";
 pub const SYSTEM_SCHEMA: &str = "pg_catalog";
@@ -34,6 +37,12 @@ pub fn format_temporary_schema(session_key: u128) -> String {
 /// The inverse of [`format_temporary_schema`].
 pub fn parse_temporary_schema(name: &str) -> Option<u128> {
     name.strip_prefix(TEMPORARY_SCHEMA)?.strip_prefix('_')?.parse().ok()
+}
+
+/// Returns an id that stands for a look-up of `name` in `schema`, and that no object has. Other
+/// names can have the same id.
+pub fn get_lookup_id(schema: &str, name: &str) -> Oid {
+    FIRST_PASSWORD_ROW_ID + FxBuildHasher.hash_one((schema, name)) as Oid % OBJECT_ID_LIMIT
 }
 
 #[derive(Clone, Debug, Default)]

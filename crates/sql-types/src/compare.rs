@@ -125,12 +125,17 @@ impl<'a> Comparator<'a> {
             },
             (Range(left), Range(right)) if left.data_type == right.data_type => left.compare(right),
             (Array(left), Array(right)) => {
-                let types = types.map(|array| array.get_element_type().unwrap_or(Type::Unknown));
+                let types = types.map(|array| match array {
+                    Type::Any => array,
+                    _ => array.get_element_type().unwrap_or(Type::Unknown),
+                });
                 let mut orderings =
                     left.iter().zip(right).map(|(left, right)| self.compare(left, right, types));
                 orderings.find(|ordering| ordering.is_ne()).unwrap_or(left.len().cmp(&right.len()))
             }
             (Record(left), Record(right)) => self.compare_records(left, right),
+            // See `Value::erase_field_types`.
+            _ if types[0] == Type::Any => Ordering::Equal,
             _ => self.record_mismatch([left, right].map(infer_type)),
         }
     }
@@ -138,6 +143,7 @@ impl<'a> Comparator<'a> {
     fn compare_records(&mut self, left: &Record, right: &Record) -> Ordering {
         for ((left_header, left), (right_header, right)) in left.iter().zip(right.iter()) {
             let types = match [left_header.data_type, right_header.data_type] {
+                [Type::Any, _] | [_, Type::Any] => [Type::Any; 2],
                 [Type::Unknown, known] | [known, Type::Unknown] => [known; 2],
                 types => types,
             };

@@ -13,7 +13,8 @@ const MAX_RECORD_BYTES: usize = 4 * MAX_VALUE_BYTES;
 pub struct FieldHeader {
     pub name: String,
     /// Determines the equality and the order of a string or an enum label. It is [`Type::Unknown`]
-    /// in a stored record until [`Value::set_field_types`] is called.
+    /// in a stored record until [`Value::set_field_types`] is called, and [`Type::Any`] after
+    /// [`Value::erase_field_types`].
     pub data_type: Type,
 }
 
@@ -82,14 +83,26 @@ impl Value {
     /// Gives the fields of a record, or of each record of an array, the `types`. All other fields,
     /// those of nested records included, lose theirs.
     pub fn replace_field_types(&mut self, types: &[Type]) {
+        self.assign_field_types(types, Type::Unknown);
+    }
+
+    /// Makes a record, or each record of an array, compare as in releases without field types: strings
+    /// by their bytes, and two values with different representations as equal.
+    pub fn erase_field_types(&mut self) {
+        self.assign_field_types(&[], Type::Any);
+    }
+
+    fn assign_field_types(&mut self, types: &[Type], other_type: Type) {
         match self {
             Value::Array(elements) => {
-                elements.iter_mut().for_each(|element| element.replace_field_types(types));
+                elements
+                    .iter_mut()
+                    .for_each(|element| element.assign_field_types(types, other_type));
             }
             Value::Record(record) => {
                 for (index, (header, value)) in record.0.iter_mut().enumerate() {
-                    header.data_type = types.get(index).copied().unwrap_or(Type::Unknown);
-                    value.replace_field_types(&[]);
+                    header.data_type = types.get(index).copied().unwrap_or(other_type);
+                    value.assign_field_types(&[], other_type);
                 }
             }
             _ => {}

@@ -21,6 +21,19 @@ CREATE FUNCTION add_element(anyarray, anyelement) RETURNS anyarray LANGUAGE sql 
 SELECT (SELECT count(*) FROM list_elements(ARRAY(SELECT i FROM items i)) WHERE id = 1) FROM items;
 SELECT list_elements(ARRAY[o])::text, get_first(ARRAY[o])::text, add_element(ARRAY[o], o)::text FROM outbox o;
 SELECT amount FROM get_first(ARRAY(SELECT o FROM outbox o));
+SELECT id FROM unnest(add_element(ARRAY(SELECT i FROM items i WHERE id = 1), (SELECT i FROM items i WHERE id = 3))) ORDER BY id;
+SELECT u.amount FROM outbox o, add_element(ARRAY[o], o) elements, unnest(elements) u;
+SELECT id FROM unnest(trim_array(ARRAY(SELECT i FROM items i ORDER BY id), 1)) ORDER BY id;
+WITH RECURSIVE paths (last_id, path) AS (
+    SELECT id, ARRAY[i] FROM items i WHERE id = 1
+    UNION ALL
+    SELECT id, path || i FROM paths, items i WHERE id = (SELECT max(id) + 1 FROM unnest(path))
+) SELECT last_id, id, quantity FROM paths, unnest(path) ORDER BY 1, 2;
+CREATE FUNCTION return_elements(anyarray) RETURNS SETOF anyelement LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT * FROM unnest($1); END';
+SELECT id, quantity FROM return_elements(ARRAY(SELECT i FROM items i)) ORDER BY id;
+CREATE VIEW listed_items AS SELECT u.id, e.quantity, (get_first(ARRAY[i])).id AS first_id
+    FROM items i, unnest(ARRAY[i]) u, list_elements(ARRAY[i]) e;
+SELECT * FROM listed_items ORDER BY id;
 
 -- kind: citext patterns
 SELECT id, 'a' ~ name, 'a' !~ name, 'a' LIKE name, 'a' NOT LIKE name, 'a'::text ~ name, 'a'::varchar LIKE name FROM items ORDER BY id;
@@ -67,6 +80,15 @@ SELECT count(*) FROM unnest(ARRAY[10.0]) n WHERE n IN (SELECT quantity FROM item
 SELECT regexp_match('INV7', '^([A-Z]+)(\d){0}'), substring('INV7' FROM 'INV(\d){0}'), regexp_match('ab', '(x){0}(a)((b)){0,0}');
 SELECT regexp_matches('a1a2', 'a(\d){0}', 'g');
 SELECT regexp_replace('ab', '(x){0}(a)(y){0}', '<\1\2\3>');
+
+-- kind: duplicate keys, signs and constant keys
+SELECT document #> '{a,b}', document #>> '{a,c}', json_extract_path(document, 'a', 'd', '0'), document #> '{a,e}', document #> '{a}'
+    FROM (VALUES ('{"a": {"b": 1, "c": 2, "d": [3]}, "a": 4, "a": {"c": null, "d": []}}'::json)) documents (document);
+SELECT to_char(0.5, 'S.9'), to_char(-0.5, 'S.99'), to_char(0.5, 'S9.9');
+-- error: 42601
+SELECT 1 ORDER BY ('a');
+-- error: 42601
+SELECT 1 ORDER BY 1, (('a'));
 
 -- kind: JSON
 SELECT a[1] IS NULL, a[2], b[1] IS NULL FROM jsonb_to_record('{"a": [null, "null"], "b": [null]}') AS r (a jsonb[], b json[]);

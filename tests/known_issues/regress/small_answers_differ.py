@@ -39,12 +39,6 @@ def define_case(name, template, trigger_value, control_value, setup=""):
 run_cases(
     [
         define_case(
-            "json_path_searches_duplicate_key",
-            """SELECT '{"a": {"b": 1}, "%s": {"c": 2}}'::json #> '{a,b}'""",
-            "a",
-            "d",
-        ),
-        define_case(
             "appended_literal_takes_modifier_of_domain",
             "SELECT array_append(ARRAY[amount], '%s') FROM products",
             "1.005",
@@ -52,9 +46,6 @@ run_cases(
             ROUNDED_DOMAIN,
         ),
         define_case("unnest_expands_rows_of_variable", "SELECT get_row_text(%s)", "true", "false", ROW_ARRAY),
-        define_case("sign_of_overflow_marks", "SELECT to_char(0.5, '%s')", "S.9", "S9.9"),
-        define_case("sort_key_is_constant", "SELECT 1 ORDER BY (%s)", "'a'", "1"),
-        define_case("coalesce_is_table_function", "SELECT * FROM %s", "coalesce(1, 2)", "abs(1)"),
         define_case(
             "copy_keeps_value_that_violates_domain",
             "CREATE TABLE archive AS SELECT %s FROM payments",

@@ -27,3 +27,21 @@ UPDATE entry SET key = repeat('j', (id % 60)::int), merchant_id = 3 WHERE id % 4
 ALTER TABLE entry DROP created_at;
 CREATE INDEX CONCURRENTLY ON entry (key, merchant_id);
 ALTER TABLE ledger ALTER added TYPE numeric;
+INSERT INTO invoice (id, total, payer) VALUES (4, '(9,EUR)', '(ann,1)');
+INSERT INTO invoice (id, total) VALUES (5, '(9,AUD)');
+ALTER TABLE invoice RENAME total TO gross;
+TABLE compared_invoices;
+UPDATE invoice SET gross = '(1,GBP)', payer = '(ANN,1)' WHERE id = 1;
+DELETE FROM invoice RETURNING id;
+-- Commit 84ff84c6 refuses `unnest` of a table's rows while a composite type exists.
+DROP TABLE invoice CASCADE;
+DROP TYPE offer, price, contact CASCADE;
+TABLE ranked_payments;
+TABLE unnested_payments;
+TABLE listed_payments;
+TABLE first_payment;
+ALTER TABLE payment ADD note text DEFAULT 'new';
+TABLE ranked_payments;
+TABLE unnested_payments;
+TABLE listed_payments;
+TABLE first_payment;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use celldb_sql_binder::SessionHost;
 use celldb_sql_binder::system_catalog::RecordedQuery;
 use celldb_sql_catalog::{
-    Catalog, Column, Object, Oid, Role, get_row_type_oid, parse_temporary_schema,
+    Catalog, Column, Object, Oid, Role, get_lookup_id, get_row_type_oid, parse_temporary_schema,
 };
 use celldb_sql_parser::ast::{QualifiedName, SecurityOption};
 use celldb_transaction::{CatalogRead, ColumnSchema, UsedCode, UsedDefinitions};
@@ -22,18 +22,20 @@ pub(crate) fn has_equal_definitions(
 ) -> bool {
     let mut used_ids = BTreeSet::from_iter(used.object_ids.iter().copied());
     used_ids.extend(used.tables.iter().map(|(id, _)| id).chain(&used.probed_table_ids));
-    let comparison = Comparison { catalogs, used, used_ids };
+    let changes = list_permanent_changes(catalogs);
+    let has_changed_role = changes.iter().any(|[old, _]| matches!(old, Some(Object::Role(_))));
+    let comparison = Comparison { catalogs, used, used_ids, has_changed_role };
     let has_equal_results = |read: &CatalogRead| {
         let query = read.downcast_ref::<RecordedQuery>();
         query.is_some_and(|query| query.has_equal_results(catalogs, host))
     };
-    let changes = list_permanent_changes(catalogs);
     changes.is_empty()
         || (!changes.into_iter().any(|change| comparison.is_conflict(change))
             && !used.probed_table_ids.iter().any(|&id| has_new_constraint(catalogs, id))
             && used.tables.iter().all(|(id, columns)| has_equal_names(catalogs, *id, columns))
             && used.object_ids.iter().all(|&id| has_equal_names(catalogs, id, &[]))
-            && !has_shadowed_relation(catalogs, used, host)
+            && !comparison.has_new_overload()
+            && !comparison.has_shadowed_relation(host)
             && has_equal_partitions(catalogs, used)
             && used.catalog_reads.as_ref().is_some_and(|reads| reads.iter().all(has_equal_results)))
 }
@@ -77,6 +79,7 @@ struct Comparison<'a> {
     catalogs: [&'a Catalog; 2],
     used: &'a UsedDefinitions,
     used_ids: BTreeSet<Oid>,
+    has_changed_role: bool,
 }
 
 impl Comparison<'_> {
@@ -91,10 +94,8 @@ impl Comparison<'_> {
             Object::Function(_) if old.is_some() => {
                 is_used || self.used.code >= UsedCode::ViewsAndFunctions
             }
-            // A call may resolve to a new function with the same name.
-            Object::Function(new) => (self.used_ids.iter())
-                .filter_map(|&id| self.catalogs[0].get_object(id)?.as_function())
-                .any(|function| function.name == new.name),
+            // New functions are compared separately.
+            Object::Function(_) => false,
             // A new label changes no value.
             Object::Enum(old) if let Some(Object::Enum(new)) = new => {
                 let labels = new.definition.get_labels();
@@ -143,6 +144,69 @@ impl Comparison<'_> {
         }
     }
 
+    /// Returns whether a call of a used function may resolve to one that its schemas have gained.
+    fn has_new_overload(&self) -> bool {
+        let [old, new] = self.catalogs;
+        let mut functions =
+            self.used_ids.iter().filter_map(|&id| old.get_object(id)?.as_function());
+        functions.any(|used| {
+            let namesakes = new.find_named_objects(&used.name).filter_map(Object::as_function);
+            let mut namesakes = namesakes.filter(|other| other.name == used.name);
+            namesakes.any(|other| {
+                let schema = new.get_schema_name(other.id);
+                self.has_moved(other.id)
+                    && !new.is_temporary(other.id)
+                    && (other.id == used.id
+                        || schema == old.get_schema_name(used.id)
+                        || self.used_ids.contains(&get_lookup_id(schema, &used.name))
+                        || self.may_have_joined_paths(schema))
+            })
+        })
+    }
+
+    /// Returns whether the name of a used relation now finds another one, in an earlier schema of a
+    /// search path.
+    fn has_shadowed_relation(&self, host: &dyn SessionHost) -> bool {
+        let path = host.get_search_path();
+        let [old, new] =
+            self.catalogs.map(|catalog| Arc::new(catalog.clone()).with_search_path(&path));
+        let mut relations =
+            self.used.object_ids.iter().filter_map(|&id| old.find_relation_by_id(id));
+        relations.any(|used| {
+            let name = QualifiedName::new(used.get_name());
+            let namesakes = new.find_named_objects(&name.name).flat_map(Object::get_relations);
+            let mut namesakes = namesakes
+                .filter(|other| other.get_name() == name.name && other.get_id() != used.get_id());
+            let is_found = |catalog: &Catalog, id| {
+                catalog.find_relation(&name).is_some_and(|found| found.get_id() == id)
+            };
+            namesakes.any(|other| {
+                let schema = new.get_schema_name(other.get_object_id());
+                // A look-up records only the schemas that existed, and that its role could use.
+                self.used_ids.contains(&get_lookup_id(schema, &name.name))
+                    || self.may_have_joined_paths(schema)
+                        && is_found(&old, used.get_id())
+                        && is_found(&new, other.get_id())
+            })
+        })
+    }
+
+    /// Returns whether the object `id` is new in its schema.
+    fn has_moved(&self, id: Oid) -> bool {
+        let [old, new] = self
+            .catalogs
+            .map(|catalog| catalog.get_object(id).map(|_| catalog.get_schema_name(id)));
+        old != new
+    }
+
+    /// Returns whether a search path that names `schema` may have omitted it in the old catalog only.
+    fn may_have_joined_paths(&self, schema: &str) -> bool {
+        let [old, new] = self
+            .catalogs
+            .map(|catalog| catalog.find_schema_id(schema).map(|id| (id, catalog.get_security(id))));
+        old != new || self.has_changed_role
+    }
+
     fn is_protected_and_used(&self, table_id: Oid) -> bool {
         let is_protected =
             |catalog: &&Catalog| catalog.has_security_option(table_id, SecurityOption::RowSecurity);
@@ -182,25 +246,6 @@ fn has_equal_columns(old: &[Column], new: &[Column]) -> bool {
     let [old, new] = [old, new]
         .map(|columns| columns.iter().map(|column| (column.id, &column.name, column.data_type)));
     old.eq(new)
-}
-
-/// Returns whether the name of a used relation now finds another one, in an earlier schema of the
-/// session's search path.
-fn has_shadowed_relation(
-    catalogs: [&Catalog; 2],
-    used: &UsedDefinitions,
-    host: &dyn SessionHost,
-) -> bool {
-    let path = host.get_search_path();
-    let [old, new] = catalogs.map(|catalog| Arc::new(catalog.clone()).with_search_path(&path));
-    let relations = used.object_ids.iter().filter_map(|&id| old.find_relation_by_id(id));
-    relations.map(|relation| (relation.get_id(), QualifiedName::new(relation.get_name()))).any(
-        |(id, name)| {
-            let [old_id, new_id] =
-                [&old, &new].map(|catalog| Some(catalog.find_relation(&name)?.get_id()));
-            old_id == Some(id) && new_id.is_some_and(|new_id| new_id != id)
-        },
-    )
 }
 
 fn has_new_constraint(catalogs: [&Catalog; 2], table_id: Oid) -> bool {

@@ -1,12 +1,13 @@
 //! Resolution of function calls.
 
-use celldb_sql_catalog::{BoundCall, SYSTEM_SCHEMA, get_row_type_owner};
+use celldb_sql_catalog::{BoundCall, PUBLIC_SCHEMA, SYSTEM_SCHEMA, get_row_type_owner};
 use celldb_sql_parser::ast::{self, Literal};
 use celldb_sql_types::{
     CastContext, Implementation, NO_TYPMOD, ResolvedCall, SqlError, SqlResult, Type, Value,
     Volatility, resolve_function, select_overload, sql_error,
 };
 
+use super::citext_use::CITEXT_AGGREGATES;
 use super::record::select_field;
 use super::{Binder, Clause};
 use crate::routine::enumeration::resolve_enum_function;
@@ -148,7 +149,14 @@ impl Binder<'_> {
             }
             return self.apply_resolution(Resolution::Cast(target), arguments);
         }
-        if !matches!(call.name.schema.as_deref(), None | Some(SYSTEM_SCHEMA | "information_schema"))
+        let is_citext_aggregate = call.name.schema.as_deref() == Some(PUBLIC_SCHEMA)
+            && CITEXT_AGGREGATES.contains(&name)
+            && matches!(&arguments[..], [argument] if argument.data_type.is_citext());
+        if !is_citext_aggregate
+            && !matches!(
+                call.name.schema.as_deref(),
+                None | Some(SYSTEM_SCHEMA | "information_schema")
+            )
         {
             return Err(create_undefined_error(&call.name.to_string(), &get_types(&arguments)));
         }
@@ -314,7 +322,7 @@ impl Binder<'_> {
             }
         };
         self.check_set_call_position(&callee)?;
-        Ok(self.fold(Expr::from_call(callee, arguments)))
+        Ok(self.fold(self.prepare_comparing_call(Expr::from_call(callee, arguments))?))
     }
 
     pub(super) fn check_set_call_position(&self, callee: &Callee) -> SqlResult<()> {

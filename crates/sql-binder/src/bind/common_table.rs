@@ -200,7 +200,9 @@ impl Binder<'_> {
         recursion: Recursion,
         initial_term: &Query,
     ) -> SqlResult<()> {
+        let element_relation_ids = self.list_element_relations(initial_term);
         let table = &mut self.visible_tables[recursion.index];
+        table.element_relation_ids = element_relation_ids;
         table.set_columns(&initial_term.columns)?;
         for column in table.columns.iter_mut().filter(|column| column.data_type == Type::Unknown) {
             column.data_type = Type::Text;

@@ -10,7 +10,7 @@ use super::call::{create_array, create_internal_call, get_types};
 use super::expression::get_array_type;
 use super::{Binder, Clause, row_identifier};
 use crate::routine::{Callee, Routine, internal};
-use crate::tree::{Comparison, Expr, ExprKind, Field, Query, Select, SourceId};
+use crate::tree::{Comparison, Expr, ExprKind, Field, Query, QueryBody, Select, SourceId};
 
 fn is_native(resolved: &ResolvedCall) -> bool {
     matches!(resolved.function.implementation, Implementation::Native)
@@ -96,10 +96,11 @@ impl Binder<'_> {
             (Comparison::from_symbol(symbol), &mut operands[..])
             && is_native(&resolved)
         {
-            self.check_similar_fields(left, right)?;
+            self.prepare_comparison([&mut *left, &mut *right])?;
             return Ok(Expr::from_comparison(comparison, left.take(), right.take()));
         }
-        Ok(self.fold(Expr::from_call(Callee::from_resolved(Routine::Operator, resolved), operands)))
+        let call = Expr::from_call(Callee::from_resolved(Routine::Operator, resolved), operands);
+        Ok(self.fold(self.prepare_comparing_call(call)?))
     }
 
     pub(super) fn bind_binary(
@@ -175,9 +176,14 @@ impl Binder<'_> {
             .collect()
     }
 
-    fn coerce_pair(&mut self, symbol: &str, left: Expr, right: Expr) -> SqlResult<(Expr, Expr)> {
+    fn coerce_pair(
+        &mut self,
+        symbol: &str,
+        mut left: Expr,
+        mut right: Expr,
+    ) -> SqlResult<(Expr, Expr)> {
         let [left_type, right_type] = resolve_comparison(symbol, left.data_type, right.data_type)?;
-        self.check_similar_fields(&left, &right)?;
+        self.prepare_comparison([&mut left, &mut right])?;
         Ok((self.coerce(left, left_type)?, self.coerce(right, right_type)?))
     }
 
@@ -302,12 +308,11 @@ impl Binder<'_> {
         let value_type = select_common_type(&types, "IN")?;
         let [left_type, right_type] = resolve_comparison("=", operand.data_type, value_type)?;
         *operand = self.coerce(operand.take(), left_type)?;
-        for value in values {
+        for value in values.iter_mut() {
             let typed_value = self.coerce(value.take(), value_type)?;
             *value = self.coerce(typed_value, right_type)?;
-            self.check_similar_fields(operand, value)?;
         }
-        Ok(())
+        self.prepare_comparison([operand].into_iter().chain(values)).map(drop)
     }
 
     pub(super) fn bind_in_list(
@@ -409,7 +414,7 @@ impl Binder<'_> {
         resolved.argument_types[1] = get_array_type(element_type)?;
         let mut operands = self.coerce_all(vec![left, array], &resolved.argument_types)?;
         if is_native(&resolved) {
-            self.check_similar_fields(&operands[0], &operands[1])?;
+            self.prepare_comparison(&mut operands)?;
         }
         if let Some(is_negated) = find_membership_negation(symbol, quantifier)
             && is_native(&resolved)
@@ -503,7 +508,7 @@ impl Binder<'_> {
         Ok(Expr::from_condition(ExprKind::AnyRow { id, test, query }).negate_if(is_all))
     }
 
-    fn create_in_query(&mut self, operands: Vec<Expr>, query: Query) -> SqlResult<Expr> {
+    fn create_in_query(&mut self, operands: Vec<Expr>, mut query: Query) -> SqlResult<Expr> {
         let (mut left_types, mut right_types) = (Vec::new(), Vec::new());
         for (operand, column) in operands.iter().zip(&query.columns) {
             let [left_type, right_type] =
@@ -511,10 +516,14 @@ impl Binder<'_> {
             left_types.push(left_type);
             right_types.push(right_type);
         }
-        let operands = self.coerce_all(operands, &left_types)?;
-        for (index, operand) in operands.iter().enumerate() {
-            let outputs = query.list_outputs(index);
-            outputs.iter().try_for_each(|output| self.check_similar_fields(operand, output))?;
+        let mut operands = self.coerce_all(operands, &left_types)?;
+        for (index, operand) in operands.iter_mut().enumerate() {
+            if let QueryBody::Select(select) = &mut query.body {
+                self.prepare_comparison([operand, &mut select.outputs[index]])?;
+            } else {
+                let outputs = query.list_outputs(index);
+                outputs.iter().try_for_each(|output| self.check_similar_fields(operand, output))?;
+            }
         }
         let query = Box::new(self.coerce_columns(query, &right_types)?);
         Ok(Expr::from_condition(ExprKind::InQuery { operands, query }))

@@ -1,5 +1,8 @@
 //! Binding of scalar expressions, apart from comparisons and function calls.
 
+use std::mem::replace;
+use std::ptr;
+
 use celldb_sql_catalog::{TypeDescriptor, ValueType};
 use celldb_sql_parser::ast::{self, ExprKind as Syntax, IsTest, Literal, ValueFunction};
 use celldb_sql_types::{
@@ -223,8 +226,11 @@ impl Binder<'_> {
         self.bind_conditionally(|binder| {
             // The outputs are never evaluated.
             binder.conditional_depth += 1;
-            let query = binder.bind_subquery(query)?;
-            Ok(Expr::from_condition(ExprKind::Exists(Box::new(query))))
+            let star_address = find_unused_star(query).map(|star| ptr::from_ref(star).addr());
+            let outer_address = replace(&mut binder.unused_star_address, star_address);
+            let query = binder.bind_subquery(query);
+            binder.unused_star_address = outer_address;
+            Ok(Expr::from_condition(ExprKind::Exists(Box::new(query?))))
         })
     }
 
@@ -485,7 +491,8 @@ impl Binder<'_> {
         let mut operands = self.bind_exprs(operands)?;
         let result_type = self.unify(&mut operands.iter_mut().collect::<Vec<_>>(), keyword)?;
         check_comparable(result_type.data_type)?;
-        Ok(create_internal_call(builtin, operands, result_type.data_type).with_type(result_type))
+        let call = create_internal_call(builtin, operands, result_type.data_type);
+        self.prepare_comparing_call(call.with_type(result_type))
     }
 
     fn bind_value_function(
@@ -528,4 +535,15 @@ pub(super) fn check_no_set_call<'a>(
         return Err(SqlError::unsupported(format!("a set-returning function in {construct}")));
     }
     Ok(())
+}
+
+/// Returns the only output of `query` if that is a `*` that affects neither the rows nor a name.
+fn find_unused_star(query: &ast::Query) -> Option<&ast::SelectItem> {
+    let ast::QueryBody::Select(select) = &query.body else { return None };
+    let [star @ ast::SelectItem::Star { .. }] = &select.items[..] else { return None };
+    let has_no_keys = select.distinct == ast::Distinct::All
+        && select.grouping_sets.is_empty()
+        && select.having.is_none()
+        && query.order_by.is_empty();
+    has_no_keys.then_some(star)
 }

@@ -13,6 +13,7 @@ use celldb_sql_types::{SqlError, SqlResult, Type, Value, Volatility, resolve_fun
 use super::call::{check_plain_call, create_undefined_error, get_types};
 use super::expression::check_no_set_call;
 use super::limits::check_list_length;
+use super::object_name::has_records;
 use super::scope::{
     NamedColumn, Namespace, Qualifier, Range, RangeKind, check_distinct_names, find_column,
 };
@@ -131,6 +132,7 @@ impl Binder<'_> {
         }
         let relation = self.catalog.resolve_relation(name)?;
         self.check_name_use(relation.get_object_id())?;
+        self.record_relation_lookup(name, relation);
         self.bind_user_relation(relation, name)
     }
 
@@ -269,17 +271,20 @@ impl Binder<'_> {
             self.bind_call(call)?
         };
         check_no_set_call(expr.get_operands().into_iter(), "the arguments of a function in FROM")?;
+        // Earlier releases returned the rows of a table in one column, and so bound no range.
+        let is_unexpanded = self.is_binding_stored_text()
+            && !self.bindings.ranges.contains_key(&call.name.position.0);
         let element_relation_id = match &expr.kind {
-            ExprKind::Call { callee, arguments } if callee.get_name() == "unnest" => {
-                self.find_element_relation(&arguments[0])
-            }
+            ExprKind::Call { callee, arguments } if callee.get_name() == "unnest" => self
+                .find_element_relation(&arguments[0])
+                .filter(|&id| !is_unexpanded || self.catalog.find_relation_by_id(id).is_none()),
             _ => None,
         };
         // Its fields would be the columns.
         let may_have_fields = function_name == "unnest"
             && expr.get_operands().iter().any(|array| array.data_type == Type::RECORD_ARRAY)
-            && (self.catalog.get_composites().next().is_some()
-                || self.has_nominal_array && !self.is_binding_stored_text());
+            && (self.catalog.get_composites().next().is_some() || self.has_nominal_array)
+            && !is_unexpanded;
         if may_have_fields && element_relation_id.is_none() {
             return Err(SqlError::unsupported("this unnest of an array of rows")
                 .with_hint("Pass one array, and cast it to an array of its composite type."));
@@ -289,6 +294,8 @@ impl Binder<'_> {
         let scalar_name = alias.map_or(function_name, |alias| &alias.name);
         let user_function =
             expr.get_callee().and_then(|callee| callee.find_user_function(self.catalog));
+        let has_row_argument = expr.get_operands().iter().any(|value| has_records(value.data_type));
+        let result_element_relation_id = self.find_element_relation(&expr);
 
         let (callee, arguments) = match expr.kind {
             ExprKind::Call { callee, arguments } if let Some(function) = &user_function => {
@@ -335,6 +342,17 @@ impl Binder<'_> {
                     .map(|(name, data_type)| ResultColumn::from_type(name, *data_type))
                     .collect(),
             };
+        if let [column] = &columns[..]
+            && is_unexpanded
+            && has_row_argument
+            && (column.data_type, result_type.nominal_oid) == (Type::Record, None)
+        {
+            let (column_name, has_alias) = (column.name.clone(), alias.is_some());
+            self.record_name_use(call.name.position, |_| NameUse::UnexpandedCall {
+                column_name,
+                has_alias,
+            });
+        }
         columns.extend(has_ordinality.then(|| ResultColumn::from_type("ordinality", Type::Int8)));
         let result_oid = result_type.nominal_oid.filter(|_| result_type.data_type == Type::Record);
         let relation_id = result_oid.map(get_row_type_owner);
@@ -349,10 +367,9 @@ impl Binder<'_> {
             self.record_function_query(id, &function, &callee, &arguments);
         }
         let item = create_function_item(id, callee, arguments);
-        Ok((
-            item,
-            Range { relation_id, row_type_oid, ..create_range(function_name, id, kind, &columns) },
-        ))
+        let range = create_range(function_name, id, kind, &columns);
+        self.record_row_arrays(&range, &[result_element_relation_id]);
+        Ok((item, Range { relation_id, row_type_oid, ..range }))
     }
 
     fn bind_column_definitions(

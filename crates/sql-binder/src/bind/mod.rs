@@ -21,6 +21,7 @@ mod inlining;
 mod insert;
 mod limits;
 mod locking;
+mod lookup;
 mod merge;
 mod modification;
 mod name_use;
@@ -111,6 +112,8 @@ pub struct Binder<'a> {
     record_outputs: Vec<(ColumnRef, Vec<(String, TypeDescriptor)>)>,
     /// The outputs of subqueries that are arrays of rows, each with the relation of those rows.
     row_arrays: Vec<(ColumnRef, Oid)>,
+    /// The address of the `*` of the enclosing `EXISTS (SELECT * ...)`, whose columns affect no result.
+    unused_star_address: Option<usize>,
     /// The statement refers to `ctid`.
     has_row_identifier: bool,
     /// The number of records that have a field such as a `regclass`, which they would print as an OID.
@@ -130,6 +133,9 @@ pub struct Findings {
     pub tables: TableUse,
     /// The row types of the relations whose columns it uses through `*` or as a whole row.
     pub row_type_oids: BTreeSet<Oid>,
+    /// The [names](celldb_sql_catalog::get_lookup_id) that it has searched for in other schemas than
+    /// those of the objects that it has found.
+    pub lookup_ids: BTreeSet<Oid>,
     pub locks_rows: bool,
     /// The error of the first privilege that the statement lacks. Each execution must raise it.
     pub denial: Option<SqlError>,
@@ -227,6 +233,7 @@ impl<'a> Binder<'a> {
 
             record_outputs: Vec::new(),
             row_arrays: Vec::new(),
+            unused_star_address: None,
             has_row_identifier: false,
             object_record_count: 0,
             has_nominal_array: false,

@@ -14,6 +14,8 @@ pub enum NameUse {
     Star(Vec<QualifiedColumn>),
     /// `end` is the last token of the right operand.
     NaturalJoin { end: Position, column_names: Vec<String> },
+    /// A function in `FROM` that returns rows in one column. A new query would get their fields.
+    UnexpandedCall { column_name: String, has_alias: bool },
 }
 
 #[derive(Debug)]

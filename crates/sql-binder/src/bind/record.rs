@@ -12,8 +12,13 @@ use crate::routine::{Callee, internal};
 use crate::tree::{ColumnRef, Expr, ExprKind, Query};
 
 /// The routines whose resulting array has only the rows of their arguments.
-const ARRAY_BUILDERS: [&str; 8] = [
+const ARRAY_BUILDERS: [&str; 13] = [
     "array",
+    "array_fill",
+    "trim_array",
+    "nullif",
+    "greatest",
+    "least",
     "slice",
     "||",
     "array_append",
@@ -180,6 +185,12 @@ impl Binder<'_> {
                 branches.iter().map(|(_, result)| result).chain([&**otherwise]).collect()
             }
             ExprKind::Coalesce(operands) => operands.iter().collect(),
+            _ if let Some(callee) = array.get_callee()
+                && let Some(id) = callee.get_user_function_id() =>
+            {
+                let result_type = self.catalog.get_function(id).ok()?.get_result_type()?;
+                return callee.get_type_arguments().find_row_relation(result_type, self.catalog);
+            }
             _ if name.is_some_and(|name| ARRAY_BUILDERS.contains(&name)) => array.get_operands(),
             _ => return None,
         };

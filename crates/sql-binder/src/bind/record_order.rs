@@ -1,5 +1,6 @@
 //! The comparison of records. Each record carries the types of its fields, which determine its order.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use celldb_sql_catalog::{Column, TypeDescriptor};
@@ -7,7 +8,7 @@ use celldb_sql_types::{SqlResult, Type, Value, sql_error};
 
 use super::Binder;
 use super::object_name::has_records;
-use crate::routine::{Callee, internal};
+use crate::routine::{Builtin, Callee, internal};
 use crate::tree::{BoundIndex, Expr, ExprKind};
 
 /// The functions and operators that compare the records in their arguments.
@@ -17,6 +18,32 @@ const COMPARING_ROUTINES: &str = "nullif greatest least = <> < <= > >= @> <@ && 
 fn has_own_order(data_type: Type) -> bool {
     let element_type = data_type.get_element_type().unwrap_or(data_type);
     matches!(element_type, Type::Enum(_)) || element_type.has_comparison_key()
+}
+
+fn is_comparing_routine(callee: &Callee) -> bool {
+    callee.get_user_function_id().is_none()
+        && COMPARING_ROUTINES.split(' ').any(|name| name == callee.get_name())
+}
+
+/// Returns the arguments of `value` if that is a call of `builtin`.
+fn find_arguments<'e>(value: &'e Expr, builtin: &Builtin) -> Option<&'e [Expr]> {
+    match &value.kind {
+        ExprKind::Call { callee, arguments }
+            if callee.get_name() == builtin.name && callee.get_user_function_id().is_none() =>
+        {
+            Some(arguments)
+        }
+        _ => None,
+    }
+}
+
+/// Wraps `value` in a call of `builtin`, whose options are the OIDs of `field_types`.
+fn convert_records(value: &mut Expr, builtin: &'static Builtin, field_types: &[Type]) {
+    let descriptor = value.get_type();
+    let callee = Callee::from_builtin(builtin, vec![value.data_type], vec![value.data_type]);
+    let options = field_types.iter().map(|data_type| data_type.get_oid().into()).collect();
+    *value =
+        Expr::from_call(callee.with_options(options), vec![value.take()]).with_type(descriptor);
 }
 
 impl Binder<'_> {
@@ -44,9 +71,7 @@ impl Binder<'_> {
             ExprKind::InArray { operand, array } => {
                 (Vec::new(), vec![&mut **operand, &mut **array])
             }
-            ExprKind::Call { callee, arguments }
-                if COMPARING_ROUTINES.split(' ').any(|name| name == callee.get_name()) =>
-            {
+            ExprKind::Call { callee, arguments } if is_comparing_routine(callee) => {
                 (Vec::new(), arguments.iter_mut().collect())
             }
             _ => return expr,
@@ -62,7 +87,10 @@ impl Binder<'_> {
     }
 
     fn replace_field_types(&self, value: &mut Expr, kept_types: &[Type]) {
-        if !has_records(value.data_type) || value.as_constant().is_some_and(Value::is_null) {
+        if !has_records(value.data_type)
+            || value.as_constant().is_some_and(Value::is_null)
+            || find_arguments(value, &internal::ERASE_FIELD_TYPES).is_some()
+        {
             return;
         }
         let is_unaffected = |field: TypeDescriptor| {
@@ -71,15 +99,7 @@ impl Binder<'_> {
         };
         let fields = self.list_fields(value);
         if fields.is_empty() || !fields.into_iter().all(is_unaffected) {
-            let descriptor = value.get_type();
-            let callee = Callee::from_builtin(
-                &internal::REPLACE_FIELD_TYPES,
-                vec![value.data_type],
-                vec![value.data_type],
-            );
-            let options = kept_types.iter().map(|data_type| data_type.get_oid().into()).collect();
-            *value = Expr::from_call(callee.with_options(options), vec![value.take()])
-                .with_type(descriptor);
+            convert_records(value, &internal::REPLACE_FIELD_TYPES, kept_types);
         }
     }
 
@@ -98,18 +118,83 @@ impl Binder<'_> {
     /// Fails if `left` and `right` are records, or arrays of them, with fields that are known not to
     /// be comparable. Otherwise the comparison of such values fails when it runs.
     pub(super) fn check_similar_fields(&self, left: &Expr, right: &Expr) -> SqlResult<()> {
-        if !has_records(left.data_type) || self.is_binding_stored_text() {
-            return Ok(());
+        match self.find_dissimilar_fields(left, right) {
+            Some((number, types)) if !self.is_binding_stored_text() => {
+                let [left, right] = types.map(|data_type| self.format_type(data_type));
+                Err(sql_error!(
+                    DATATYPE_MISMATCH,
+                    "cannot compare dissimilar column types {left} and {right} at record column {number}"
+                ))
+            }
+            _ => Ok(()),
         }
-        let pairs = self.list_field_types(left).into_iter().zip(self.list_field_types(right));
-        let is_dissimilar =
-            |(_, (left, right)): &(_, (Type, Type))| !left.is_comparable_field(*right);
-        (1..).zip(pairs).find(is_dissimilar).map_or(Ok(()), |(number, (left, right))| {
-            let (left, right) = (self.format_type(left), self.format_type(right));
-            Err(sql_error!(
-                DATATYPE_MISMATCH,
-                "cannot compare dissimilar column types {left} and {right} at record column {number}"
-            ))
+    }
+
+    /// Precedes the comparison of the first of `operands` with the others. New text must pass
+    /// [`Self::check_similar_fields`], so stored text that would not is from an earlier release, and
+    /// keeps the comparison of that release. Returns whether it does.
+    pub(super) fn prepare_comparison<'e>(
+        &self,
+        operands: impl IntoIterator<Item = &'e mut Expr>,
+    ) -> SqlResult<bool> {
+        let mut operands =
+            Vec::from_iter(operands.into_iter().filter(|value| has_records(value.data_type)));
+        let Some((first, others)) = operands.split_first() else { return Ok(false) };
+        let Some(other) =
+            others.iter().find(|other| self.find_dissimilar_fields(first, other).is_some())
+        else {
+            return Ok(false);
+        };
+        self.check_similar_fields(first, other)?;
+        for value in &mut operands {
+            convert_records(value, &internal::ERASE_FIELD_TYPES, &[]);
+        }
+        Ok(true)
+    }
+
+    /// Applies [`Self::prepare_comparison`] to the arguments of `call`, if it compares them.
+    pub(super) fn prepare_comparing_call(&self, mut call: Expr) -> SqlResult<Expr> {
+        if let ExprKind::Call { callee, arguments } = &mut call.kind
+            && arguments.iter().any(|argument| has_records(argument.data_type))
+            && is_comparing_routine(callee)
+            && self.prepare_comparison(arguments)?
+            && has_records(call.data_type)
+        {
+            // A sort of the results needs a total order.
+            convert_records(&mut call, &internal::REPLACE_FIELD_TYPES, &[]);
+        }
+        Ok(call)
+    }
+
+    /// Returns the number and the types of the first fields that cannot be compared.
+    fn find_dissimilar_fields(&self, left: &Expr, right: &Expr) -> Option<(usize, [Type; 2])> {
+        if !has_records(left.data_type) || !has_records(right.data_type) {
+            return None;
+        }
+        let [left, right] = [left, right].map(Expr::skip_relabeling);
+        if let Some(elements) = find_arguments(left, &internal::ARRAY) {
+            return elements.iter().find_map(|left| self.find_dissimilar_fields(left, right));
+        }
+        if let Some(elements) = find_arguments(right, &internal::ARRAY) {
+            return elements.iter().find_map(|right| self.find_dissimilar_fields(left, right));
+        }
+        let [left_fields, right_fields] = [left, right].map(|record| self.list_fields(record));
+        let mut pairs = left_fields.into_iter().zip(right_fields).enumerate();
+        pairs.find_map(|(index, (left_type, right_type))| {
+            let types = [left_type.data_type, right_type.data_type];
+            if !types[0].is_comparable_field(types[1]) {
+                return Some((index + 1, types));
+            }
+            let [left, right] =
+                [(left, left_type), (right, right_type)].map(
+                    |(record, field)| match find_arguments(record, &internal::ROW) {
+                        Some(fields) => Cow::Borrowed(&fields[index]),
+                        None => Cow::Owned(
+                            Expr::from_constant(Value::Null, field.data_type).with_type(field),
+                        ),
+                    },
+                );
+            self.find_dissimilar_fields(&left, &right)
         })
     }
 

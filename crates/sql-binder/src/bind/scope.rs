@@ -477,6 +477,7 @@ impl Binder<'_> {
 
     fn expose_row_fields(&mut self, mut range: Range) -> SqlResult<Range> {
         range.columns = range.row_fields.take().unwrap_or(range.columns);
+        self.findings.row_type_oids.extend(range.row_type_oid);
         self.count_nodes(range.columns.len())?;
         Ok(range)
     }
@@ -488,7 +489,6 @@ impl Binder<'_> {
 
     pub(super) fn create_whole_row(&mut self, range: Range) -> SqlResult<Expr> {
         let range = self.expose_row_fields(range)?;
-        self.findings.row_type_oids.extend(range.row_type_oid);
         range.columns.iter().try_for_each(|column| {
             row_identifier::check_not_row_identifier(column.expr.data_type)
         })?;

@@ -100,7 +100,13 @@ impl Binder<'_> {
         for item in items {
             match item {
                 SelectItem::Star { table, position } => {
+                    let is_unused =
+                        self.unused_star_address == Some(std::ptr::from_ref(item).addr());
+                    let row_type_oids = is_unused.then(|| self.findings.row_type_oids.clone());
                     outputs.extend(self.expand_star(table.as_ref(), *position).locate(*position)?);
+                    if let Some(row_type_oids) = row_type_oids {
+                        self.findings.row_type_oids = row_type_oids;
+                    }
                 }
                 SelectItem::Expr { expr, alias, end } => match self.expand_fields(expr)? {
                     Some(columns) => outputs.extend(columns),

@@ -30,6 +30,8 @@ struct Candidate<'a> {
     types: Vec<Type>,
     /// The index of the `VARIADIC` input, if the arguments from there on are its elements.
     expanded_index: Option<usize>,
+    /// The relation of an array of rows that has determined `type_arguments`.
+    element_relation_id: Option<Oid>,
 }
 
 impl<'a> Candidate<'a> {
@@ -64,18 +66,32 @@ impl<'a> Candidate<'a> {
             input_indexes,
             types,
             expanded_index,
+            element_relation_id: None,
         })
     }
 
     /// Replaces the polymorphic types with those that `arguments` determine.
-    fn instantiate(&mut self, arguments: &[Expr], binder: &Binder) -> SqlResult<()> {
+    fn instantiate(
+        &mut self,
+        call: &ast::FunctionCall,
+        arguments: &[Expr],
+        binder: &Binder,
+    ) -> SqlResult<()> {
         if !self.function.is_polymorphic() {
             return Ok(());
         }
         let catalog = binder.catalog;
+        let uses_element_relations = match binder.bindings.calls.get(&call.name.position.0) {
+            Some(BoundCall::User { argument_casts, .. }) => argument_casts.len() > arguments.len(),
+            _ => !binder.is_binding_stored_text(),
+        };
         let pairs = self.types.iter().zip(arguments).map(|(&declared, argument)| {
             let is_array = matches!(declared, Type::AnyArray | Type::AnyCompatibleArray);
-            match binder.find_element_relation(argument).filter(|_| is_array) {
+            let relation_id = binder
+                .find_element_relation(argument)
+                .filter(|_| is_array && uses_element_relations);
+            self.element_relation_id = self.element_relation_id.or(relation_id);
+            match relation_id {
                 // An array of a table's rows has no type, so its elements determine the family.
                 Some(id) if declared == Type::AnyArray => {
                     (ValueType::Scalar(Type::AnyElement), ValueType::Row(id))
@@ -107,7 +123,8 @@ impl<'a> Candidate<'a> {
     }
 
     fn describe_call(&self, argument_types: &[Type]) -> BoundCall {
-        let argument_casts = list_casts(argument_types, &self.types);
+        let mut argument_casts = list_casts(argument_types, &self.types);
+        argument_casts.extend(self.element_relation_id.map(|id| Some(ValueType::Row(id))));
         BoundCall::User { function_id: self.function.id, argument_casts }
     }
 }
@@ -276,7 +293,8 @@ impl<'a> Binder<'a> {
                         .with_hint("To call a procedure, use CALL."));
                 }
                 let mut candidate = candidates.swap_remove(index);
-                candidate.instantiate(&arguments, self)?;
+                candidate.instantiate(call, &arguments, self)?;
+                self.record_function_lookup(&call.name, candidate.function.id);
                 self.findings.usage.has_converted_arguments |= candidate.types != types;
                 self.record_call(call.name.position, candidate.describe_call(&types));
                 self.create_user_call(call, candidate, arguments).map(Some)
@@ -303,7 +321,7 @@ impl<'a> Binder<'a> {
         candidate: Candidate<'a>,
         mut arguments: Vec<Expr>,
     ) -> SqlResult<Expr> {
-        let Candidate { function, type_arguments, input_indexes, types, expanded_index } =
+        let Candidate { function, type_arguments, input_indexes, types, expanded_index, .. } =
             candidate;
         if function.result == FunctionResult::Trigger {
             return Err(SqlError::unsupported(

@@ -3,6 +3,8 @@
 //! `pg_dump` reads and loads definitions with an empty path. PostgreSQL then does not see the operators
 //! in `public`, and silently compares the operands as `text`.
 
+use std::ops::Range;
+
 use celldb_sql_catalog::Catalog;
 use celldb_sql_parser::ast::{Expr, ExprKind};
 use celldb_sql_parser::{parse_expression, parse_query, quote_identifier};
@@ -32,9 +34,25 @@ pub(super) fn qualify_citext_comparisons(
     }
     let mut editor = TokenEditor::new(&query)?;
     let uses = binder.findings.usage.citext_uses.unwrap_or_default();
+    let is_nullif = |(_, expr): &(&u32, &Expr)| matches!(expr.kind, ExprKind::NullIf(..));
+    if uses.comparisons.iter().any(|entry| is_nullif(&entry)) {
+        let mut next_index = usize::MAX;
+        // An outer call waits for the next pass, because its text must have the edits of the inner one.
+        for (&position, _) in uses.comparisons.iter().rev().filter(is_nullif) {
+            let index = editor.find_token(position)?;
+            if editor.skip_list(index) < next_index {
+                expand_nullif(&mut editor, index)?;
+            }
+            next_index = index;
+        }
+        return qualify_citext_comparisons(editor.apply_edits(), binder.parameters, catalog);
+    }
     for (&position, comparison) in &uses.comparisons {
         let index = editor.find_token(position)?;
-        write_comparison(&mut editor, index, comparison)?;
+        match uses.row_fields.get(&position) {
+            Some(field_indexes) => fold_row_fields(&mut editor, index, comparison, field_indexes)?,
+            None => write_comparison(&mut editor, index, comparison)?,
+        }
     }
     Ok(editor.apply_edits())
 }
@@ -128,7 +146,60 @@ fn write_comparison(editor: &mut TokenEditor, index: usize, comparison: &Expr) -
                 last_index = find_end(editor, value_end + 2, &branch.result)?;
             }
         }
+        ExprKind::Function(call) => {
+            editor.replace_tokens(index..=index, format!("public.{}", call.name.name))
+        }
         _ => {}
+    }
+    Ok(())
+}
+
+/// Gives the `NULLIF` at `index` a comparison that can name an operator. The call stays, because it
+/// names its column.
+fn expand_nullif(editor: &mut TokenEditor, index: usize) -> SqlResult<()> {
+    let [left, right] = &editor.split_list(index + 1)[..] else {
+        return Err(create_missing_operand_error());
+    };
+    let [left_text, right_text] = [left, right].map(|tokens| {
+        format!("({})::public.citext", editor.get_text(tokens.start..=tokens.end - 1))
+    });
+    let case = format!("CASE WHEN {left_text} = {right_text} THEN NULL ELSE {left_text} END");
+    editor.replace_tokens(index + 1..=right.end, format!("({case}, NULL)::public.citext"));
+    Ok(())
+}
+
+/// Folds the fields `field_indexes` of each row in `comparison`, whose operator starts at `index`. One
+/// operator applies to all fields, so the text cannot name that of `citext`.
+fn fold_row_fields(
+    editor: &mut TokenEditor,
+    index: usize,
+    comparison: &Expr,
+    field_indexes: &[usize],
+) -> SqlResult<()> {
+    let mut comparison = comparison.clone();
+    let operands = comparison.get_operands_mut();
+    let preceding_tokens = (0..index).rev().map(|start| (start, index - 1));
+    let mut start = find_tokens(editor, preceding_tokens, operands[0])?.0;
+    for (operand_index, operand) in operands.into_iter().enumerate() {
+        let ExprKind::Row(fields) = &operand.kind else { continue };
+        // The operator, and the parentheses that are not the row's own, precede it.
+        let candidates =
+            (start..editor.count_tokens()).filter(|&open| editor.get_symbol(open) == "(");
+        let has_fields = |&open: &usize| {
+            let items = editor.split_list(open);
+            let is_field = |(item, field): (&Range<usize>, &Expr)| {
+                !item.is_empty()
+                    && parse_expression(editor.get_text(item.start..=item.end - 1))
+                        .is_ok_and(|expr| expr == *field)
+            };
+            items.len() == fields.len() && items.iter().zip(fields).all(is_field)
+        };
+        let open = { candidates }.find(has_fields).ok_or_else(create_missing_operand_error)?;
+        let items = editor.split_list(open);
+        for &field_index in field_indexes {
+            fold_tokens(editor, items[field_index].start, items[field_index].end - 1);
+        }
+        start = if operand_index == 0 { index } else { editor.skip_list(open - 1) };
     }
     Ok(())
 }
@@ -174,5 +245,9 @@ fn find_tokens(
             return Ok((start, end));
         }
     }
-    Err(SqlError::internal("the printed query lacks an operand of citext"))
+    Err(create_missing_operand_error())
+}
+
+fn create_missing_operand_error() -> SqlError {
+    SqlError::internal("the printed query lacks an operand of citext")
 }

@@ -316,6 +316,30 @@ impl<'a> ViewPrinter<'a> {
                 self.text.editor.replace_tokens(index..=index, String::new());
                 self.used_names.extend(column_names.iter().cloned());
             }
+            NameUse::UnexpandedCall { column_name, has_alias } => {
+                self.write_unexpanded_call(index, column_name, *has_alias);
+            }
+        }
+    }
+
+    /// Moves the call at `index` from `FROM` to a select list, which does not expand its rows.
+    fn write_unexpanded_call(&mut self, index: usize, column_name: &str, has_alias: bool) {
+        let editor = &mut self.text.editor;
+        let tokens = RangeTokens::find(editor, index, has_alias);
+        let call_end = editor.skip_list(tokens.name);
+        if editor.get_symbol(index.wrapping_sub(1)) != "lateral" {
+            editor.insert_before(index, "LATERAL ");
+        }
+        editor.insert_before(index, "(SELECT ");
+        editor.insert_after(call_end, &format!(" AS {})", quote_identifier(column_name)));
+        if tokens.source_end > call_end {
+            editor.insert_before(index, "*, pg_catalog.row_number() OVER () AS ordinality ");
+            editor.insert_before(index, "FROM (SELECT ");
+            editor.replace_tokens(call_end + 1..=tokens.source_end, "AS elements)".to_owned());
+        }
+        if !has_alias {
+            let name = quote_identifier(editor.get_identifier(tokens.name).unwrap_or_default());
+            editor.insert_after(tokens.source_end, &format!(" AS {name}"));
         }
     }
 

@@ -137,6 +137,13 @@ pub static REPLACE_FIELD_TYPES: Builtin =
         value.replace_field_types(&Vec::from_iter(types));
         Ok(value)
     });
+/// Argument: a record or an array of records.
+pub static ERASE_FIELD_TYPES: Builtin =
+    define_strict("erase_field_types", Immutable, |_, arguments, _| {
+        let mut value = arguments[0].clone();
+        value.erase_field_types();
+        Ok(value)
+    });
 /// Options: the index of the field.
 pub static FIELD: Builtin = define_strict("field", Immutable, get_field);
 /// The lowest string that a `LIKE` pattern can match.

@@ -61,6 +61,7 @@ fn replace_literals(text: &str) -> Option<Normalized<'_>> {
         literals: Vec::new(),
     };
     let (mut copied_length, mut may_number_output, mut is_in_type_modifier) = (0, false, false);
+    let mut may_begin_key = false;
     for token in tokens {
         let Token { kind, start, end, .. } = token.ok()?;
         let literal = match &kind {
@@ -80,11 +81,7 @@ fn replace_literals(text: &str) -> Option<Normalized<'_>> {
             {
                 None
             }
-            TokenKind::String(_)
-                if may_number_output && previous == TokenKind::Punctuation(",") =>
-            {
-                None
-            }
+            TokenKind::String(_) if may_number_output && may_begin_key => None,
             TokenKind::Number(digits) if is_needed_constant(&previous, digits) => None,
             TokenKind::Number(digits) => {
                 classify_number(digits).map(|data_type| (Cow::Borrowed(*digits), data_type))
@@ -102,6 +99,11 @@ fn replace_literals(text: &str) -> Option<Normalized<'_>> {
                 .ok()?;
             copied_length = end;
         }
+        may_begin_key = match &kind {
+            TokenKind::Punctuation("(") => may_begin_key,
+            TokenKind::Word(word) => word == "by",
+            kind => *kind == TokenKind::Punctuation(","),
+        };
         previous = kind;
     }
     normalized.text.push_str(&text[copied_length..]);

@@ -266,15 +266,20 @@ impl Interpreter<'_> {
     }
 
     /// Returns the row type of the result, if the only one of `columns` is a whole row of it. The
-    /// language `sql` accepts that in place of the fields.
+    /// language `sql` accepts that in place of the fields. So does PL/pgSQL in a function with an array
+    /// of a table's rows, whose elements have no type by which `unnest` could expand them.
     pub(super) fn find_whole_row_type(&self, columns: &[ResultColumn]) -> Option<TypeDescriptor> {
-        let (Some(ValueType::Row(id)), [column], true) = (self.result_type, columns, self.is_sql)
-        else {
-            return None;
+        let (Some(ValueType::Row(id)), [column]) = (self.result_type, columns) else { return None };
+        let may_be_element = || {
+            column.nominal_oid.is_none()
+                && self.get_catalog().find_relation_by_id(id).is_some()
+                && self.result_columns.first().is_none_or(|first| first.data_type != Type::Record)
+                && self.frame.list_input_types().contains(&Type::RECORD_ARRAY)
         };
         let row_type = TypeDescriptor::from_relation(id);
         let is_whole_row = column.data_type == Type::Record
-            && column.nominal_oid.is_none_or(|oid| Some(oid) == row_type.nominal_oid);
+            && column.nominal_oid.is_none_or(|oid| Some(oid) == row_type.nominal_oid)
+            && (self.is_sql || may_be_element());
         is_whole_row.then_some(row_type)
     }
 

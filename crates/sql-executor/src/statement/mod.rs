@@ -97,7 +97,7 @@ impl DataStatement {
         let partitioned_tables = tables.clone().filter(|table| table.is_partitioned());
         let calls = &findings.eager_calls;
         let mut used_ids = findings.usage.object_ids.clone();
-        used_ids.extend(&findings.row_type_oids);
+        used_ids.extend(findings.row_type_oids.iter().chain(&findings.lookup_ids));
         used_ids.extend(tree.table_locks.iter().map(|lock| lock.table_id));
         Ok(Self {
             partition_samples: partitioned_tables

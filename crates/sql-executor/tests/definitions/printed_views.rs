@@ -214,3 +214,35 @@ fn selects_a_field_in_functional_notation() {
     let error = session.run_sql("SELECT weight(items) FROM items").unwrap_err();
     assert_eq!(error.state.as_str(), "42883");
 }
+
+/// Commit 84ff84c6 returned each row in one column.
+#[test]
+fn prints_an_equivalent_view_over_an_unexpanded_array_of_rows() {
+    for source in [
+        "unnest(ARRAY[p]) item",
+        "LATERAL pg_catalog.unnest(ARRAY[p]) AS items (item)",
+        "unnest(ARRAY[p]) WITH ORDINALITY",
+        "unnest(ARRAY[p, p]) WITH ORDINALITY AS items (item, rank)",
+        "list_elements(ARRAY[p])",
+    ] {
+        let mut session = TestSession::new(&format!(
+            "CREATE TABLE payment AS SELECT 1 AS id, 500 AS amount;
+             CREATE FUNCTION list_elements(anyarray) RETURNS SETOF anyelement
+                 LANGUAGE sql AS 'SELECT unnest($1)';
+             CREATE VIEW documents AS
+                 SELECT to_json(s) FROM (SELECT * FROM (SELECT p FROM payment p) t, {source}) s"
+        ));
+        let catalog = crate::load_catalog(&mut session);
+        let mut view = catalog.get_views().next().unwrap().clone();
+        let bindings = std::sync::Arc::make_mut(&mut view.query.bindings);
+        bindings.ranges.pop_last();
+        for call in bindings.calls.values_mut() {
+            if let celldb_sql_catalog::BoundCall::User { argument_casts, .. } = call {
+                argument_casts.truncate(1);
+            }
+        }
+        let definition = celldb_sql_binder::deparse::format_view(&view, &catalog).unwrap();
+        let document = &session.query_rows(&definition)[0];
+        assert_eq!(document.matches(r#"{"id":1,"amount":500}"#).count(), 2, "{definition}");
+    }
+}

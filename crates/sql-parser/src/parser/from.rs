@@ -73,6 +73,9 @@ impl Parser<'_> {
             return self.parse_parenthesized_join();
         }
         self.refuse(&["rows", "from"], "ROWS FROM")?;
+        for keyword in ["coalesce", "nullif", "greatest", "least", "cast"] {
+            self.refuse(&[keyword, "("], "this expression in FROM")?;
+        }
         let name = match self.peek_symbol(1) == "(" && self.is_at_function_name() {
             true => self.parse_name_from(Self::parse_function_name)?,
             false => self.parse_table_name()?,

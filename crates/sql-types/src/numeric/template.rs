@@ -54,6 +54,9 @@ impl Template {
         if template.has_point && template.fraction_positions.is_empty() {
             return Err(SqlError::unsupported(format_args!("the trailing point in \"{text}\"")));
         }
+        if template.sign_style == SignStyle::Leading && template.integer_positions.is_empty() {
+            template.sign_style = SignStyle::Trailing;
+        }
         Ok(template)
     }
 

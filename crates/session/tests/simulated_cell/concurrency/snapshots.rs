@@ -110,6 +110,7 @@ fn a_writer_conflicts_with_ddl_that_binds_its_query_differently() {
     let setup = "CREATE SCHEMA early; CREATE SCHEMA other;
         CREATE FUNCTION get_fee(amount numeric) RETURNS int LANGUAGE sql AS 'SELECT 1'";
     const ADD_COLUMN: &str = "ALTER TABLE savings ADD note text DEFAULT 'new'";
+    const SHADOW: &str = "CREATE TABLE early.savings (balance int)";
     const OVERLOAD: &str = "CREATE FUNCTION get_fee(amount int) RETURNS int RETURN 2";
     for (query, definition, expected) in [
         ("SELECT * FROM savings", ADD_COLUMN, "40001"),
@@ -118,6 +119,34 @@ fn a_writer_conflicts_with_ddl_that_binds_its_query_differently() {
         ("SELECT * FROM savings", "CREATE INDEX ON savings (balance)", "COMMIT"),
         ("SELECT balance FROM savings", "CREATE TABLE early.savings (balance int)", "40001"),
         ("SELECT balance FROM savings", "CREATE TABLE other.savings (balance int)", "COMMIT"),
+        ("SELECT balance FROM public.savings", SHADOW, "COMMIT"),
+        ("SELECT FROM public.savings, savings other", SHADOW, "40001"),
+        ("SELECT 'savings'::regclass::oid", SHADOW, "40001"),
+        ("SELECT balance FROM savings; SET search_path = public", SHADOW, "40001"),
+        (
+            "SET search_path = late, public; SELECT balance FROM savings",
+            "CREATE SCHEMA late; CREATE TABLE late.savings ()",
+            "40001",
+        ),
+        ("SELECT FROM savings WHERE savings IS NOT NULL", ADD_COLUMN, "40001"),
+        ("SELECT EXISTS (SELECT * FROM savings)", ADD_COLUMN, "COMMIT"),
+        ("SELECT EXISTS (SELECT * FROM savings WHERE savings IS NULL)", ADD_COLUMN, "40001"),
+        ("SELECT EXISTS (SELECT * FROM (TABLE savings) s WHERE s IS NULL)", ADD_COLUMN, "40001"),
+        ("SELECT EXISTS (SELECT DISTINCT * FROM savings OFFSET 1)", ADD_COLUMN, "40001"),
+        ("SELECT get_fee(1)", "CREATE FUNCTION other.get_fee(int) RETURNS int RETURN 2", "COMMIT"),
+        ("SELECT public.get_fee(1)", OVERLOAD, "40001"),
+        ("SELECT public.get_fee(1)", &OVERLOAD.replace("get_fee", "early.get_fee"), "COMMIT"),
+        ("SELECT get_fee(1)", &OVERLOAD.replace("get_fee", "early.get_fee"), "40001"),
+        (
+            "SELECT get_fee(1); SET search_path = public",
+            &OVERLOAD.replace("get_fee", "early.get_fee"),
+            "40001",
+        ),
+        (
+            "SET search_path = late, public; SELECT get_fee(1)",
+            "CREATE SCHEMA late; CREATE FUNCTION late.get_fee(int) RETURNS int RETURN 2",
+            "40001",
+        ),
         ("SELECT get_fee(1)", OVERLOAD, "40001"),
         ("SELECT get_fee(1)", "CREATE FUNCTION get_rate() RETURNS int RETURN 2", "COMMIT"),
     ] {
@@ -153,6 +182,27 @@ fn a_cursor_over_an_unchanged_table_lets_a_lock_advance_the_snapshot() {
     let begin = "BEGIN; DECLARE rows CURSOR FOR TABLE audit; SELECT pg_advisory_xact_lock(1)";
     let finish = "TABLE savings; UPDATE savings SET balance = 29; FETCH rows; COMMIT";
     check_steps("", &[begin, TRANSFER, finish], "(30)");
+}
+
+#[test]
+fn only_the_tables_and_calls_of_an_open_cursor_keep_a_lock_from_advancing_the_snapshot() {
+    let setup = "CREATE FUNCTION get_savings(id int) RETURNS int LANGUAGE plpgsql STABLE
+            AS 'BEGIN RETURN (SELECT balance FROM savings); END';
+        CREATE FUNCTION get_fee() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+        CREATE VIEW balances AS TABLE savings";
+    for (statements, expected) in [
+        ("DECLARE rows CURSOR FOR TABLE audit; SELECT FROM accounts WHERE id = 2", "(30)"),
+        ("SELECT get_fee(); DECLARE rows CURSOR FOR TABLE audit", "(30)"),
+        ("DECLARE rows CURSOR FOR TABLE balances; TABLE audit", "(0) (0)"),
+        ("DECLARE rows CURSOR FOR SELECT get_savings(1); TABLE audit", "(0) (0)"),
+        (
+            "DECLARE first CURSOR FOR TABLE audit; DECLARE rows CURSOR FOR TABLE savings; CLOSE first",
+            "(0) (0)",
+        ),
+    ] {
+        let begin = format!("BEGIN; {statements}; SELECT pg_advisory_xact_lock(1)");
+        check_steps(setup, &[&begin, TRANSFER, "TABLE savings; FETCH rows; COMMIT"], expected);
+    }
 }
 
 #[test]
