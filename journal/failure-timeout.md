@@ -63,4 +63,6 @@ No group was taken over without a fault: in two runs of 40 s at that load with `
 
 ## A zone and one more node
 
-The 1.5 s before a repair let a group move to an owner with better links. That cannot help if no log node hears a quorum of its members, so the wait is then 0.5 s, in which a crashed process can restart. In three runs with `--fault zone-plus-one`, the repairs began after 1.07-1.14 s and ended by 1.18 s. The longest payments took 2.21, 2.33 and 2.51 s, against 3.75 s before. The second after the repair has not been broken down.
+The 1.5 s before a repair let a group move to an owner with better links. That cannot help if no log node hears a quorum of its members, so the wait is then 0.5 s, in which a crashed process can restart. In three runs with `--fault zone-plus-one`, the repairs began after 1.07-1.14 s and ended by 1.18 s. The longest payments took 2.21, 2.33 and 2.51 s, against 3.75 s before. The second after the repair has not been broken down at that load.
+
+One later run at 1,000 requests/s, with the node frozen, took 0.61 s to detect it, 0.51 s to wait, 0.06 s to repair 43 groups, 0.18 s until their owner had the new map, and 0.02 s to take over. The longest payment took 1.64 s. Without the wait, a pause of 0.7 s would start page copies in a cell that has lost a zone, and machines with steal time may pause for that long. So the wait stays. An owner that asked for the map as soon as a repair fences it would save up to 0.2 s; that is not built.

@@ -54,6 +54,7 @@ One tenant sends twice what its slowed owner serves, beside two idle nodes. Thes
 - **A slow node need not look busy.** With ten connections, the owner was stopped mostly while it waited, showed 60% busy, and fell 9-12 s behind. Its measured speed was 0.1, so such a speed now counts as saturation while sessions are active.
 - **A contended host makes every idle node look fast.** A tenant with one client moved for nothing. Such a tenant now stays. One with a queue can still try each idle node of such a host once.
 - **Returns oscillated** where requests do not batch, and the square understates the load: up to ten handoffs in two steady minutes. No group returns to a busy tenant's node now.
+- **The longer hold let an overloaded group return.** With shedding disabled, the independent check saw one handoff during an overload: a return that had become due, and that the 100 ms hold used to postpone. A group with a backlog now never returns.
 
 ## Open questions
 

@@ -192,12 +192,27 @@ fn shed_tenant_does_not_return_although_the_hold_lowered_its_load() {
     cell.demands.insert(group, 1.0);
     cell.run(2);
     cell.demands.insert(group, 0.0);
-    (0..5).for_each(|_| cell.report_load(owner));
+    [owner, target].repeat(5).into_iter().for_each(|node| cell.report_load(node));
     cell.balancers.get_mut(&owner).unwrap().record_handoff(group, target);
     cell.set_owner(group, target);
     cell.demands.insert(group, 0.3);
     cell.run(2);
     assert!(!cell.is_at_home(group));
+}
+
+#[test]
+fn group_with_backlog_does_not_return_while_shedding_is_disabled() {
+    let (map, group) = (Cell::new().map, GroupId(1));
+    let (home, node) = (map.groups[&group].succession[0], map.groups[&group].succession[1]);
+    let can_return = |load| {
+        let mut balancer = Balancer::new(node, 100.0);
+        let epoch = Epoch { node, ..Epoch::default() };
+        let groups = vec![GroupUsage { group, epoch, load, is_concurrent: true }];
+        let usage = NodeUsage { groups, speed: 1.0, has_queue: load > 1.0 };
+        balancer.handle_tick(&usage, vec![home], &map);
+        balancer.can_return_group(group, home)
+    };
+    assert_eq!([0.9, 1.5].map(can_return), [true, false]);
 }
 
 #[test]

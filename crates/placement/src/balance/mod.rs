@@ -238,7 +238,9 @@ impl Balancer {
     /// group neither returns nor gets a neighbor back.
     pub fn can_return_group(&self, group: GroupId, target: NodeId) -> bool {
         self.groups.get(&group).is_some_and(|state| {
-            let is_heavy = |state: &GroupState| state.load >= HEAVY_LOAD.max(self.busy_load / 2.0);
+            // A load above 1 has a backlog, which counts even if `busy_load` disables shedding.
+            let heavy_load = (self.busy_load / 2.0).clamp(HEAVY_LOAD, 1.0);
+            let is_heavy = |state: &GroupState| state.load > heavy_load;
             let remaining_load = self.get_load(self.node) - state.load;
             let limit = remaining_load.min(SATURATED_LOAD).max(RETURN_FRACTION * self.busy_load);
             // Without batching, the load on a slower node would grow with the square of the ratio.

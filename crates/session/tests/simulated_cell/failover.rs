@@ -543,6 +543,8 @@ fn a_hold_lasts_while_the_transactions_of_a_busy_group_keep_ending() {
             let (server, scope) = (&cell.get_owner().server, HoldScope::Group(GROUP));
             sleep_millis(2000).await;
             assert!(server.count_active_sessions()[&GROUP] >= 6);
+            assert!(!server.hold_requests(scope).wait_until_idle().await);
+            sleep_millis(2000).await;
             assert!(server.hold_requests(scope).wait_while_transactions_end().await);
         };
         tokio::select! {
