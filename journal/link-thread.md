@@ -46,4 +46,14 @@ On a node that is not saturated, the polls are additional wake-ups. With 300 cac
 
 That first policy started the thread after one busy sample of 100 ms, and stopped it only after a whole second below 50%, so bursts kept it running. It now follows a moving average.
 
-Clients with a think time under 2 ms never get the thread, unless they have a backlog. Two polls would be most of their round trip.
+Clients with a think time under 2 ms never get the thread, unless they have a backlog. Two polls would be most of their round trip. Nor does a loop that is busy with a long query and has less than one arrival per poll. The first version lacked that condition, and would have delayed the query's neighbors for no gain.
+
+Closed-loop `pgbench` on one cached database, in three alternating runs of 3 s, per second:
+
+| Workload, clients | Thread disabled | Thread permitted | It ran |
+|---|---|---|---|
+| `tpcb`, 32 | 1,360-1,445 | 1,275-1,434 | No |
+| `tpcb`, 96 | 1,460-1,495 | 1,461-1,584 | Yes |
+| `hot_account`, 96 | 1,915-2,008 | 2,051-2,122 | Yes |
+| `orders`, 32 | 648-676 | 618-672 | No |
+| `orders`, 64 | 538-641 | 572-587 | Yes |

@@ -23,7 +23,7 @@ struct OffloadPolicy {
 impl OffloadPolicy {
     fn handle_sample(&mut self, busy_share: f32, load: Load) {
         let poll_period = load.choose_link_poll_period();
-        // Work for clients that cannot absorb the delay is no reason to run the thread.
+        // Long queries, and clients that cannot absorb the delay, are no reason to run the thread.
         let busy_share = poll_period.map_or(0.0, |_| busy_share);
         self.mean_busy_share += SAMPLE_WEIGHT * (busy_share - self.mean_busy_share);
         let min_share = if self.poll_period.is_some() { STOP_BUSY_SHARE } else { START_BUSY_SHARE };

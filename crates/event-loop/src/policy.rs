@@ -69,10 +69,11 @@ impl Load {
     }
 
     /// Returns the interval at which a second thread may serve the sockets, or `None` if the clients
-    /// cannot absorb that delay.
+    /// cannot absorb that delay, or send too little for the sockets to matter.
     pub fn choose_link_poll_period(&self) -> Option<Duration> {
         self.find_batch_level()?;
-        Some((self.think_time / LINK_POLLS_PER_THINK_TIME).min(MAX_LINK_POLL_PERIOD))
+        let period = (self.think_time / LINK_POLLS_PER_THINK_TIME).min(MAX_LINK_POLL_PERIOD);
+        (period >= self.arrival_interval).then_some(period)
     }
 
     pub(crate) fn choose_wait_mode(&self) -> WaitMode {
@@ -93,6 +94,17 @@ impl Load {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn polls_links_only_for_frequent_requests() {
+        let choose_period = |arrival_micros| {
+            let [think_time, arrival_interval] =
+                [30_000, arrival_micros].map(Duration::from_micros);
+            Load { think_time, arrival_interval }.choose_link_poll_period()
+        };
+        assert_eq!(choose_period(100), Some(MAX_LINK_POLL_PERIOD));
+        assert_eq!(choose_period(2000), None, "a few look-ups beside a long query");
+    }
 
     #[test]
     fn delays_only_frequent_requests_of_clients_that_think() {
