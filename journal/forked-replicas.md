@@ -13,7 +13,7 @@ Within the fault budget, every later history contains each committed record, so 
 
 The second uses the LSN at the time of loading. The current one would be wrong, because a running page copy can legitimately be ahead of the replies of a recovery.
 
-A history that has been truncated past the replica's commit LSN proves nothing, so such a fork stays undetected. `accept-state` avoids that case by excluding absent nodes.
+A history that starts after the replica's commit LSN proves nothing, so it [keeps 64 earlier epochs](bug-fork-precedes-truncation.md). `accept-state` avoids that case by excluding absent nodes.
 
 ## Options
 

@@ -6,6 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Lsn};
 
+/// A history keeps this many epochs before that of its truncation point. They expose the fork of a replica
+/// that returns after a rollback, whose pages would otherwise be taken for an earlier state of the group.
+const RETAINED_EPOCH_COUNT: usize = 64;
+
 /// The epochs of a log with the LSN of each one's marker record, both ascending.
 ///
 /// A writer assigns each LSN once, so two logs that have the same epoch at an LSN hold the same
@@ -59,10 +63,10 @@ impl EpochHistory {
         self.0.push((epoch, marker_lsn));
     }
 
-    /// Removes the epochs that end before `lsn`.
+    /// Removes the epochs that end before `lsn`, except for the last `RETAINED_EPOCH_COUNT`.
     pub fn remove_prefix(&mut self, lsn: Lsn) {
         let started_count = self.0.partition_point(|(_, marker_lsn)| *marker_lsn <= lsn);
-        self.0.drain(..started_count.saturating_sub(1));
+        self.0.drain(..started_count.saturating_sub(1 + RETAINED_EPOCH_COUNT));
     }
 
     /// Returns the highest LSN in `commit_lsn..=last_lsn` up to which both logs are identical.
@@ -114,9 +118,10 @@ mod tests {
     }
 
     #[test]
-    fn keeps_epoch_that_contains_truncation_point() {
-        let mut history = build_history(&[(1, 1), (2, 9), (3, 13)]);
-        history.remove_prefix(Lsn(12));
-        assert_eq!(history, build_history(&[(2, 9), (3, 13)]));
+    fn keeps_epoch_of_truncation_point_and_bounded_number_of_earlier_ones() {
+        let entries = Vec::from_iter((0..100).map(|counter| (counter, 10 * u64::from(counter))));
+        let mut history = build_history(&entries);
+        history.remove_prefix(Lsn(985));
+        assert_eq!(history, build_history(&entries[98 - RETAINED_EPOCH_COUNT..]));
     }
 }

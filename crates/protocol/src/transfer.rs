@@ -30,7 +30,7 @@ pub enum TransferMessage {
         first_lsn: Lsn,
         records: Vec<Record>,
     },
-    /// An encoded message between two page services, for page copy and repair.
+    /// An encoded message between two page services, for page copy and repair. It begins with its `GroupId`.
     PageService(Bytes),
 }
 

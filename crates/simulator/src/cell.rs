@@ -264,6 +264,11 @@ impl Cell {
         }
     }
 
+    /// Lets the groups commit other records at the LSNs that a rollback past the fault budget has lost.
+    pub fn permit_fork(&mut self) {
+        self.environment.checker.forget_logs();
+    }
+
     /// Lets every running log node finish its recoveries from disks that may be old.
     pub fn accept_disks(&mut self) {
         let operator = NodeId(self.nodes.len() as u32);

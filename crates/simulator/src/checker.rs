@@ -101,6 +101,11 @@ impl Checker {
         self.logs.iter().map(|(group, log)| (*group, log.get_commit_lsn())).collect()
     }
 
+    pub fn forget_logs(&mut self) {
+        self.logs.clear();
+        self.epochs.clear();
+    }
+
     pub fn get_newest_map(&self) -> Option<&Arc<CellMap>> {
         self.maps.values().last()
     }

@@ -27,7 +27,7 @@ mod reports;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use celldb_protocol::encoding::DecodeError;
+use celldb_protocol::encoding::{DecodeError, decode};
 use celldb_protocol::heartbeat::{Heartbeat, Progress};
 use celldb_protocol::log::{LogBody, LogMessage};
 use celldb_protocol::map::{GroupPlacement, Role};
@@ -160,7 +160,12 @@ impl LogServer {
                 self.map_service.map_owner.handle_pages(lsn, &pages)?
             }
             PageEvent::Send { to, message } => {
-                outbox.send_transfer(to, TransferMessage::PageService(message))
+                // LOG-7: only a recovery shows that the pages are no fork.
+                let hosted =
+                    decode(&message).ok().and_then(|group| self.replicas.get_replica(group));
+                if hosted.is_some_and(|hosted| !hosted.is_recovering()) {
+                    outbox.send_transfer(to, TransferMessage::PageService(message));
+                }
             }
         }
         Ok(())

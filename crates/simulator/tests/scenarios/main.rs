@@ -2,6 +2,7 @@
 
 mod cold_starts;
 mod dark_zones;
+mod forks;
 mod gray_zones;
 mod harness;
 mod incidents;

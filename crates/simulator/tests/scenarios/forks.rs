@@ -1,0 +1,102 @@
+//! A page replica that returns with records that a rollback has removed from all other members.
+
+use celldb_protocol::encoding::encode;
+use celldb_protocol::log::{LogBody, ReplicaState};
+use celldb_protocol::map_service::MapChange;
+use celldb_protocol::transfer::TransferMessage;
+use celldb_protocol::{Lsn, NodeId};
+use celldb_replication::Message;
+use celldb_simulator::{Cell, Crash, Envelope, Fault, SECOND, Violation};
+
+use crate::harness::*;
+
+const FORKED_NODE: u32 = 6;
+const OTHER_LOG_NODES: [u32; 8] = [0, 1, 2, 3, 4, 5, 7, 8];
+
+/// Returns a cell that serves without [`FORKED_NODE`], and the stop of that node. Only it has the marker
+/// of one epoch, so no client has lost a write.
+fn start_forked_cell() -> Result<(Cell, Fault), Violation> {
+    let mut cell = start_cell()?;
+    cell.run_for(3 * SECOND)?;
+    let witness_stop = stop_nodes(&mut cell, &[10, 11], Crash::PowerLoss);
+    for node in list_nodes(&OTHER_LOG_NODES) {
+        cell.start_fault(&Fault::TakeBackup { node });
+    }
+    cell.restart_nodes(&[OWNER], Crash::Kill);
+    cell.run_for(3 * SECOND)?;
+    read_write_count(&mut cell)?;
+    cell.run_for(SECOND)?;
+
+    let fork_stop = stop_nodes(&mut cell, &[FORKED_NODE], Crash::PowerLoss);
+    let stops = [
+        stop_nodes(&mut cell, &OTHER_LOG_NODES, Crash::PowerLoss),
+        stop_nodes(&mut cell, &OTHER_LOG_NODES, Crash::Rollback),
+        stop_nodes(&mut cell, &[OWNER.0], Crash::EmptyDisk),
+        witness_stop,
+    ];
+    cell.run_for(SECOND / 10)?;
+    cell.permit_fork();
+    stops.iter().for_each(|stop| cell.end_fault(stop));
+    assert_eq!(write_page(&mut cell)?, 2);
+    Ok((cell, fork_stop))
+}
+
+/// Asks `node` for its list of databases, with which a copy of the pages begins.
+fn count_listing_replies(cell: &mut Cell, node: u32) -> Result<usize, Violation> {
+    let (sender, recipient) = (NodeId(1), NodeId(node));
+    let (variant_index, min_lsn) = (0u8, Lsn::ZERO);
+    let request = TransferMessage::PageService(encode(&(GROUP, variant_index, min_lsn)).into());
+    let is_reply = move |envelope: &Envelope| {
+        (envelope.sender, envelope.recipient) == (recipient, sender)
+            && matches!(envelope.message, Message::Transfer(TransferMessage::PageService(_)))
+    };
+    let is_recovering = get_state(cell, node) == Some(ReplicaState::Recovering);
+    cell.hold_messages(move |envelope| {
+        is_reply(envelope) || (is_recovering && is_recovery_reply(envelope))
+    });
+    cell.deliver_messages([Envelope { sender, recipient, message: Message::Transfer(request) }]);
+    cell.run_for(SECOND)?;
+    Ok(cell.take_held_messages().iter().filter(|envelope| is_reply(envelope)).count())
+}
+
+fn is_recovery_reply(envelope: &Envelope) -> bool {
+    envelope.recipient == NodeId(FORKED_NODE)
+        && matches!(get_body(envelope), Some(LogBody::RecoverReply(_)))
+}
+
+#[test]
+fn forked_replica_sends_no_pages_before_or_after_it_finds_its_fork() -> TestResult {
+    let (mut cell, fork_stop) = start_forked_cell()?;
+    cell.hold_messages(is_recovery_reply);
+    cell.end_fault(&fork_stop);
+    cell.run_for(2 * SECOND)?;
+    let mut reply_counts = vec![count_listing_replies(&mut cell, FORKED_NODE)?];
+    cell.run_for(2 * SECOND)?;
+    assert_eq!(get_state(&cell, FORKED_NODE), Some(ReplicaState::Incomplete));
+    reply_counts.push(count_listing_replies(&mut cell, FORKED_NODE)?);
+    reply_counts.push(count_listing_replies(&mut cell, 0)?);
+    assert_eq!(reply_counts, [0, 0, 1]);
+    Ok(())
+}
+
+/// An absent page replica keeps its group from truncating, so it is replaced, and enlisted again.
+#[test]
+fn replica_finds_fork_that_precedes_truncation_point_by_several_epochs() -> TestResult {
+    let (mut cell, fork_stop) = start_forked_cell()?;
+    let target = cell.get_placement(GROUP).members.clone();
+    change_members(&mut cell, [0, 1, 3, 4, 8, 7])?;
+    for node in list_nodes(&[10, 11, 9]) {
+        cell.start_fault(&Fault::ForceTakeover { node, group: GROUP });
+        cell.run_for(SECOND)?;
+        write_page(&mut cell)?;
+    }
+    let lsn = cell.get_replica_status(NodeId(0), GROUP).expect("node 0 runs").commit_lsn;
+    cell.wait_until("the log is truncated", |cell| get_truncate_lsn(cell, 0) >= lsn)?;
+    let generation = cell.get_placement(GROUP).generation;
+    cell.submit_map_change(MapChange::BeginRepair { group: GROUP, generation, target });
+    cell.run_for(SECOND / 10)?;
+    cell.end_fault(&fork_stop);
+    cell.run_for(2 * SECOND)?;
+    assert_eq!(get_state(&cell, FORKED_NODE), Some(ReplicaState::Incomplete));
+    Ok(())
+}

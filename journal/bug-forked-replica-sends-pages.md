@@ -1,0 +1,15 @@
+# A forked replica sent its pages to copies and repairs
+
+**Found by** reading, and reproduced in the simulator.
+
+**Symptom.** A replica that had stopped because of a [fork](forked-replicas.md) still answered a peer's page service. A copy asks several peers at once, so it could mix two histories under valid checksums.
+
+**Cause.** Fetches and records were checked against the replica's state. Messages between page services are opaque to the log server, and passed.
+
+**Fix.** The log server drops a page service's messages for a group whose replica has a fork or has not recovered, since only the recovery finds the fork. It checks when a message leaves, because a request can wait.
+
+**Cost.** A node that has restarted is no source of pages until it has recovered.
+
+**Open.** A former member takes no part in recoveries, so it cannot find a fork, and it may hold the only pages. It still answers.
+
+**Test.** `forked_replica_sends_no_pages_before_or_after_it_finds_its_fork`.
