@@ -11,6 +11,10 @@ use crate::change::{ChangeResult, count_databases, reject, require, validate_dat
 /// Bounds the size of the map. A forward lasts until it is dropped or its database is deleted.
 const MAX_FORWARD_COUNT: usize = 8192;
 
+/// After a rollback, a cell skips the ids that it may have lost, which are a million for each second.
+/// It never allocates this many between two steps of one move.
+const MIN_SKIPPED_ID_COUNT: u64 = 1_000_000;
+
 /// `next` is a copy of `map`. Every step may arrive again after any later step.
 pub(crate) fn apply_move_change(
     next: &mut CellMap,
@@ -189,7 +193,10 @@ fn activate_copy(
     let is_expected = match map.moves.incoming.get(&database) {
         Some(copy) => copy.source_cell == source_cell && copy.attempt.is_same_move(attempt),
         None => {
-            map.is_removed(database) || map.moves.lsn_offsets.get(&database) == Some(&lsn_offset)
+            // A skipped id counts as removed too, but its copy has never been activated.
+            let may_be_skipped = map.last_database_id.0 >= database.0 + MIN_SKIPPED_ID_COUNT;
+            (map.is_removed(database) && !may_be_skipped)
+                || map.moves.lsn_offsets.get(&database) == Some(&lsn_offset)
         }
     };
     require(is_expected, || {

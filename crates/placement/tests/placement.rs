@@ -298,6 +298,23 @@ fn keeps_only_copy_of_latest_attempt() {
 }
 
 #[test]
+fn activates_deleted_copy_again_but_not_one_that_a_rollback_has_lost() {
+    let mut map = apply_change(&build_map(2, 1, 1), &build_creation(&["other"], 1)).unwrap();
+    let activation = MoveChange::Activate {
+        database: DatabaseId(2),
+        source_cell: "cell1".into(),
+        attempt: build_attempt(3, 1),
+        lsn_offset: 9,
+    };
+    // After a rollback, the ids continue at the time in microseconds.
+    let outcomes = [1, 50, 1_800_000_000_000_000].map(|last_id| {
+        map.last_database_id = DatabaseId(last_id);
+        try_move_step(&mut map, activation.clone())
+    });
+    assert_eq!(outcomes, [false, true, false]);
+}
+
+#[test]
 fn spreads_copies_over_groups_and_bounds_forwards() {
     let mut source = apply_change(&build_map(2, 1, 1), &build_creation(&["a", "b"], 1)).unwrap();
     let mut map = build_map(2, 1, 2);
