@@ -14,4 +14,6 @@
 
 **Cost.** A session that has changed its gateway gets 08006 at a takeover if over 256 terminations have followed its last request. After each termination, the next reply to each proxied session repeats its stored settings.
 
+**A bug of the fix,** found by reading. The count preceded the keys, and the previous release logs only the newest 256 entries. So its first header dropped the count, and after an undone or a rolling upgrade every session's proof seemed current. The count now follows the keys, where that release keeps it for 254 further terminations. After those, a session whose count exceeds the database's does not resume. That rule alone would have ended innocent sessions in every rolling upgrade. `count_survives_a_release_that_takes_it_for_keys` shows it.
+
 **Test.** `a_session_does_not_resume_if_its_termination_may_be_forgotten`.

@@ -9,8 +9,8 @@ const MAX_SESSION_COUNT: usize = 16_384;
 const MAX_LOGGED_COUNT: usize = 256;
 /// The version byte, the length, `COUNT_TAG` and the count.
 pub(super) const FIXED_BYTES: usize = 3 + 2 * size_of::<KeyPrefix>();
-/// In place of the first logged key, it precedes the number of forgotten sessions. A release without
-/// it takes both for keys that no session has.
+/// It follows the logged keys, and precedes the number of all terminations. A release without it takes
+/// both for keys that no session has, and keeps them for as long as they are among the newest.
 const COUNT_TAG: KeyPrefix = *b"\xffcount\0\xff";
 
 /// The keys of these sessions are random, so half of one identifies it.
@@ -26,11 +26,16 @@ pub(crate) struct TerminatedSessions {
 
 impl TerminatedSessions {
     pub(super) fn from_entries(entries: &[KeyPrefix]) -> Self {
-        let (forgotten_count, keys) = match entries {
-            [COUNT_TAG, count, keys @ ..] => (u64::from_le_bytes(*count), keys),
-            keys => (0, keys),
+        let tag_index = entries.iter().position(|entry| *entry == COUNT_TAG);
+        let (counted_keys, rest) = entries.split_at(tag_index.unwrap_or(entries.len()));
+        let (count, later_keys) = match rest {
+            [_, count, later_keys @ ..] => (u64::from_le_bytes(*count), later_keys),
+            _ => (0, rest),
         };
-        Self { keys: keys.iter().copied().collect(), forgotten_count }
+        Self {
+            keys: counted_keys.iter().chain(later_keys).copied().collect(),
+            forgotten_count: count.saturating_sub(counted_keys.len() as u64),
+        }
     }
 
     pub fn add_session(&mut self, key: u128) {
@@ -50,16 +55,33 @@ impl TerminatedSessions {
         self.forgotten_count..self.forgotten_count + self.keys.len() as u64
     }
 
-    /// Returns the newest sessions and the number of the others, whose encoding has at most `max_bytes`.
+    /// Returns the newest sessions and the number of all, whose encoding has at most `max_bytes`.
     pub(super) fn list_entries(&self, max_bytes: usize) -> Vec<KeyPrefix> {
         let count = (max_bytes - FIXED_BYTES) / size_of::<KeyPrefix>();
         let omitted_count = self.keys.len().saturating_sub(count.min(MAX_LOGGED_COUNT));
-        let forgotten_count = self.forgotten_count + omitted_count as u64;
-        let prefix = (forgotten_count > 0).then_some([COUNT_TAG, forgotten_count.to_le_bytes()]);
-        prefix.into_iter().flatten().chain(self.keys.range(omitted_count..).copied()).collect()
+        let suffix = (self.forgotten_count > 0 || omitted_count > 0)
+            .then_some([COUNT_TAG, self.get_known_range().end.to_le_bytes()]);
+        self.keys.range(omitted_count..).copied().chain(suffix.into_iter().flatten()).collect()
     }
 }
 
 fn shorten_key(key: u128) -> KeyPrefix {
     (key as u64).to_le_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn count_survives_a_release_that_takes_it_for_keys() {
+        let mut sessions = TerminatedSessions::default();
+        (0..1000).for_each(|key| sessions.add_session(key));
+        // That release appends keys, and logs the newest entries.
+        let mut entries = sessions.list_entries(4096);
+        entries.extend((1000..1100).map(shorten_key));
+        let sessions = TerminatedSessions::from_entries(entries.last_chunk::<256>().unwrap());
+        assert_eq!(sessions.get_known_range(), 846..1100);
+        assert_eq!([845, 846, 1099].map(|key| sessions.contains(key)), [false, true, true]);
+    }
 }

@@ -30,8 +30,10 @@ impl Session {
         self.attachment.check_termination(self.key.session)?;
         let known_range = self.attachment.database.get_known_terminations();
         let has_logged_in = state.database_settings.is_some();
+        // A count past the range shows that an earlier release has dropped the database's count.
+        let count = get_termination_count(state);
         if has_logged_in
-            && known_range.is_none_or(|range| range.start > get_termination_count(state))
+            && known_range.is_none_or(|range| !(range.start..=range.end).contains(&count))
         {
             return Err(sql_error!(CONNECTION_FAILURE, "the session may have been terminated")
                 .with_detail("Too many sessions have been terminated since its last request."));
