@@ -132,7 +132,15 @@ impl DatabaseLog for DatabaseLogHandle {
         let _running_fetch = self.fetch_backlog.start_fetch(&client.fetch_window);
         let fetched_page_count = self.traffic.get().fetched_page_count + pages.len() as u64;
         self.traffic.update(|traffic| LogTraffic { fetched_page_count, ..traffic });
-        client.fetch_pages(group, self.database, pages, min_lsn).await
+        let fetched_pages = client.fetch_pages(group, self.database, pages, min_lsn).await?;
+        // An earlier owner may have removed the pages, and only the map tells that from a new database.
+        if fetched_pages.page_count == 0 {
+            self.group_log.wait_for_map(self.group_log.start_time).await?;
+            if client.get_map().is_removed(self.database) {
+                return Err(LogError::Fenced);
+            }
+        }
+        Ok(fetched_pages)
     }
 
     fn get_traffic(&self) -> LogTraffic {

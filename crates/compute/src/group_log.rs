@@ -135,6 +135,16 @@ impl GroupLog {
         receiver.await.map_err(|_| LogError::Fenced)
     }
 
+    /// Waits until the node's map has every change from before `time`. With `start_time`, those are all
+    /// that an earlier owner of the group can have seen.
+    pub async fn wait_for_map(&self, time: Instant) -> Result<(), LogError> {
+        while !self.client.map_reads.is_map_current(time) {
+            self.use_writer(|_| ())?;
+            self.client.map_reads.wait_for_read().await;
+        }
+        Ok(())
+    }
+
     /// Slows a bulk load to the rate at which the replicas apply it to their pages. A takeover waits
     /// for those pages, and must not take longer the more has been loaded.
     pub async fn wait_for_replica_pages(&self) -> Result<(), LogError> {

@@ -4,27 +4,23 @@ use std::cell::RefCell;
 use std::hash::BuildHasher;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::Instant;
 
 use celldb_engine::{DatabaseLog, LogError};
 use celldb_protocol::commit::CommitEncoder;
 use celldb_protocol::import::{ImportMessage, ImportOutcome, ImportPages};
-use celldb_protocol::map_service::MapChange;
 use celldb_protocol::page::stamp_page;
 use celldb_protocol::{DatabaseId, Epoch, GroupId, Lsn, Page, Round};
-use celldb_transport::{Channel, Event, MapClient, Network};
+use celldb_transport::{Channel, Event, Network};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_local;
-use tokio::time::sleep;
 
 use crate::database_log::DatabaseLogHandle;
 use crate::directory::Directory;
 
 /// Bounds the share of a group's log that imports take. A stalled group delays no other.
 const MAX_REQUESTS_PER_GROUP: usize = 2;
-const MAP_TIMEOUT: Duration = Duration::from_secs(5);
-const MAP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The last request that was appended for a database.
 #[derive(Clone)]
@@ -40,14 +36,13 @@ struct LastImport {
 }
 
 struct Importer {
-    network: Network,
     directory: Rc<Directory>,
     last_imports: RefCell<FxHashMap<DatabaseId, LastImport>>,
 }
 
 pub(crate) async fn run_imports(network: Network, directory: Rc<Directory>) {
     let (sender, mut receiver) = network.open_channel(Channel::Control);
-    let importer = Rc::new(Importer { network, directory, last_imports: RefCell::default() });
+    let importer = Rc::new(Importer { directory, last_imports: RefCell::default() });
     let mut permits = FxHashMap::<GroupId, Arc<Semaphore>>::default();
     loop {
         let Event::Message(peer, ImportMessage::Write(request)) = receiver.recv().await else {
@@ -81,9 +76,11 @@ impl Importer {
         let group_log = group_log.ok_or(LogError::Fenced)?;
         let log = (self.find_last_import(request))
             .map_or_else(|| Rc::new(DatabaseLogHandle::new(group_log, database)), |last| last.log);
-        if source_epoch.is_some() && self.find_last_import(request).is_none() {
-            self.wait_for_current_map(&log).await?;
-        }
+        // The map must name a new copy, each source whose pages an earlier owner has committed, and
+        // each database that such an owner has deleted.
+        let is_new_copy = source_epoch.is_some() && self.find_last_import(request).is_none();
+        let map_time = if is_new_copy { Instant::now() } else { log.group_log.start_time };
+        log.group_log.wait_for_map(map_time).await?;
         log.group_log.wait_for_replica_pages().await?;
         log.wait_for_capacity().await?;
         // The engine caches what it has read of an open database, and would not see these pages.
@@ -125,17 +122,6 @@ impl Importer {
             .get(&request.database)
             .filter(|last| (last.group, last.epoch) == (request.group, request.epoch))
             .cloned()
-    }
-
-    /// Waits for a map that names every source whose pages an earlier owner of the group has committed.
-    async fn wait_for_current_map(&self, log: &DatabaseLogHandle) -> Result<(), LogError> {
-        let result =
-            MapClient::new(&self.network).change_map(MapChange::ReadVersion, MAP_TIMEOUT).await;
-        let version = result.map_err(|_| LogError::Fenced)?;
-        while log.group_log.client.get_map().version < version {
-            sleep(MAP_POLL_INTERVAL).await;
-        }
-        Ok(())
     }
 
     /// A former owner of the source must not overwrite the pages of the one that resumed its copy.

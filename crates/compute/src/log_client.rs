@@ -13,6 +13,7 @@ use celldb_replication::{Outbox, Owner};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 
+use crate::deletion::MapReads;
 use crate::fetch_backlog::FetchWindow;
 use crate::member_change::AnnouncedChanges;
 use crate::pacing::RoundPacer;
@@ -28,6 +29,7 @@ pub(crate) struct LogClient {
     pub uses_leases: bool,
     /// The outage for which the logs are provisioned, and whose space heavy writers must leave.
     pub planned_outage_hours: f64,
+    pub map_reads: MapReads,
     owner: RefCell<Owner>,
     outbox: RefCell<Outbox>,
     fetches: RefCell<FxHashMap<FetchId, (GroupId, oneshot::Sender<FetchedPages>)>>,
@@ -46,6 +48,7 @@ impl LogClient {
             announced_changes: AnnouncedChanges::default(),
             pacer: RoundPacer::default(),
             fetch_window: FetchWindow::new(),
+            map_reads: MapReads::default(),
             owner: owner.into(),
             outbox: RefCell::default(),
             fetches: RefCell::default(),
