@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use celldb_postgres_wire::frontend::SYNC_MESSAGE;
 use celldb_postgres_wire::replication::POLL_MESSAGE;
-use celldb_postgres_wire::{RequestScanner, UnansweredRequest, backend};
+use celldb_postgres_wire::{RequestScanner, UnansweredRequest, backend, compute_closing_deadline};
 use celldb_protocol::heartbeat::HEARTBEAT_INTERVAL;
 use celldb_protocol::proxy::FRAME_HEADER_BYTES;
 use celldb_protocol::session::MIGRATION_TIMEOUT;
@@ -25,6 +25,15 @@ use crate::stream_poller::StreamPoller;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const COPY_DATA_TAG: u8 = b'd';
+
+/// How far a connection has passed on its client's input.
+#[derive(Default)]
+struct RequestProgress {
+    scanner: RequestScanner,
+    is_busy: bool,
+    /// When the latest request was submitted, unless another gateway or a proxy finishes the requests.
+    submission_time: Option<Instant>,
+}
 
 pub async fn serve_connection(
     gateway: Rc<Gateway>,
@@ -118,13 +127,55 @@ impl Connection<'_> {
         stream: &mut ClientStream,
         is_busy: bool,
     ) -> Result<Bytes, ConnectionEnd> {
-        let outcome = self.relay_requests(stream, is_busy).await;
+        let mut progress = RequestProgress { is_busy, ..RequestProgress::default() };
+        let outcome = self.relay_requests(stream, &mut progress).await;
         if matches!(outcome, Err(ConnectionEnd::Closed)) {
+            if let Some(time) = progress.submission_time {
+                let is_streaming = self.gateway.is_streaming(self.registration.id);
+                let deadline = compute_closing_deadline(time.into_std(), is_streaming).into();
+                let completion = self.finish_requests(stream, progress, deadline);
+                Box::pin(tokio::time::timeout_at(deadline, completion)).await.ok();
+            }
             Box::pin(tokio::time::timeout(MIGRATION_TIMEOUT, self.finish_migration(stream)))
                 .await
                 .ok();
         }
         outcome
+    }
+
+    /// Runs the requests that a client has sent just before it left, and discards their replies.
+    async fn finish_requests(
+        &self,
+        stream: &mut ClientStream,
+        RequestProgress { mut scanner, mut is_busy, .. }: RequestProgress,
+        deadline: Instant,
+    ) -> Result<(), ConnectionEnd> {
+        let Registration { id, ref mailbox, .. } = self.registration;
+        while Instant::now() < deadline {
+            if !is_busy {
+                is_busy = self.submit_next_request(stream, &mut scanner).await?;
+                if !is_busy {
+                    stream.read_input().await?;
+                }
+                continue;
+            }
+            if !mailbox.has_reply() {
+                self.gateway.update_multiplexer(|multiplexer| multiplexer.acknowledge_replies(id));
+            }
+            match mailbox.receive().await {
+                Delivery::Partial(_) | Delivery::Notification(_) | Delivery::Cancel => {}
+                Delivery::Last(_) => {
+                    stream.release_taken_input();
+                    is_busy = false;
+                }
+                Delivery::Fatal(_) => break,
+                Delivery::Moved => {
+                    mailbox.push(Delivery::Moved);
+                    break;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The next owner waits for a migrating session, even if its client has left.
@@ -142,11 +193,11 @@ impl Connection<'_> {
     async fn relay_requests(
         &self,
         stream: &mut ClientStream,
-        mut is_busy: bool,
+        RequestProgress { scanner, is_busy, submission_time }: &mut RequestProgress,
     ) -> Result<Bytes, ConnectionEnd> {
         let Registration { id, ref mailbox, ref throttle, mut keepalive, is_proxied, .. } =
             self.registration;
-        let (ticks, mut scanner) = (&self.gateway.ticks, RequestScanner::default());
+        let ticks = &self.gateway.ticks;
         let mut state_memory = WorkingMemory::new(&self.registration.accounts.session_state);
         if let Err(error) = state_memory.resize(self.gateway.get_state_bytes(id)) {
             self.gateway.update_multiplexer(|multiplexer| multiplexer.abort_session(id, error));
@@ -162,23 +213,25 @@ impl Connection<'_> {
                 self.handle_proxy_messages(stream)?;
             }
             // Errors about the input are raised only between requests, when no commit is in doubt.
-            if !is_busy {
-                is_busy = self.submit_next_request(stream, &mut scanner).await?;
-                if is_busy && is_proxied {
+            if !*is_busy {
+                *is_busy = self.submit_next_request(stream, scanner).await?;
+                if *is_busy && is_proxied {
                     continue;
+                } else if *is_busy {
+                    *submission_time = Some(Instant::now());
                 }
             }
-            if !is_busy && poller.take_due_poll() {
+            if !*is_busy && poller.take_due_poll() {
                 self.gateway.submit_request(id, Bytes::from_static(POLL_MESSAGE));
-                is_busy = true;
+                *is_busy = true;
             }
-            if !is_busy && !stream.get_input().is_empty() && Instant::now() >= next_report_time {
+            if !*is_busy && !stream.get_input().is_empty() && Instant::now() >= next_report_time {
                 next_report_time = Instant::now() + HEARTBEAT_INTERVAL;
                 self.gateway
                     .update_multiplexer(|multiplexer| multiplexer.report_partial_request(id));
             }
             // Reading during a request notices a client that has gone away.
-            let should_read = !is_busy || stream.get_input().len() < SMALL_INPUT_BYTES;
+            let should_read = !*is_busy || stream.get_input().len() < SMALL_INPUT_BYTES;
             let delivery = tokio::select! {
                 biased;
                 delivery = mailbox.receive() => delivery,
@@ -186,8 +239,8 @@ impl Connection<'_> {
                     result?;
                     continue;
                 }
-                () = poller.wait_until_due(), if !is_busy => continue,
-                () = ticks.notified(), if is_busy || keepalive.covers_idle_time => {
+                () = poller.wait_until_due(), if !*is_busy => continue,
+                () = ticks.notified(), if *is_busy || keepalive.covers_idle_time => {
                     if !should_read {
                         stream.read_ahead()?;
                     }
@@ -207,6 +260,7 @@ impl Connection<'_> {
                     }
                 }
                 Delivery::Last(mut data) => {
+                    *is_busy = false;
                     let ticket = self.registration.unsent_ticket.take();
                     if !ticket.is_empty() {
                         data = [ticket, data].concat().into();
@@ -216,7 +270,6 @@ impl Connection<'_> {
                     throttle.wait_for_turn().await;
                     stream.release_taken_input();
                     stream.write_with_read_ahead(&data, ticks, must_follow).await?;
-                    is_busy = false;
                     poller.record_reply(self.gateway.is_streaming(id), data.len());
                     if let Err(error) = state_memory.resize(self.gateway.get_state_bytes(id)) {
                         let error = report_connection_error(&error);
@@ -229,6 +282,7 @@ impl Connection<'_> {
                 Delivery::Fatal(error) => return Ok(error),
                 Delivery::Moved => {
                     if let Some(outcome) = Box::pin(self.follow_database(stream)).await {
+                        *submission_time = None;
                         return outcome;
                     }
                 }
