@@ -8,11 +8,12 @@ use celldb_protocol::map_service::MapChange;
 use celldb_transport::{MapClient, Network, get_newest_format_version};
 
 use crate::cell::MAP_TIMEOUT;
-use crate::get_status;
 use crate::status::NodeStatus;
+use crate::{Membership, get_status};
 
 /// Activates this release's newest version in `cell`, and returns it. Every node of the cell must
-/// have that version, and so must control if it runs, because it reads the map.
+/// have that version, and so must control if it runs, because it reads the map. So must the running
+/// gateways and compute nodes of the cells that forward or move a database to `cell`.
 pub async fn finish_upgrade(
     config: &RegionConfig,
     cell: &CellConfig,
@@ -25,8 +26,23 @@ pub async fn finish_upgrade(
         None => Some(format!("{} is down", node.name)),
         Some(newest) => (newest < version).then(|| format!("{} has version {newest}", node.name)),
     };
-    let obstacles =
+    let mut obstacles =
         Vec::from_iter(status.nodes.iter().filter(is_required).filter_map(describe_obstacle));
+    for source in config.cells.iter().filter(|source| source.name != cell.name) {
+        let callers = status.nodes.iter().filter(|node| {
+            node.is_up && node.role != Role::Log && node.cell.as_ref() == Some(&source.name)
+        });
+        let descriptions = Vec::from_iter(callers.filter_map(describe_obstacle));
+        if !descriptions.is_empty()
+            && let Some(name) = find_departure(config, source, &cell.name).await?
+        {
+            obstacles.push(format!(
+                "the old URL of database {name:?} leads here from {}, where {}",
+                source.name,
+                descriptions.join(", ")
+            ));
+        }
+    }
     ensure!(
         obstacles.is_empty(),
         "cannot activate format version {version} in {}: {}",
@@ -39,4 +55,23 @@ pub async fn finish_upgrade(
         client.change_map(change, MAP_TIMEOUT).await.with_context(|| cell.name.clone())?;
     network.deliver_map(map_version).await;
     Ok(version)
+}
+
+/// Returns the name of a database that `source` forwards or moves to `destination`. A cell without a
+/// quorum does neither, and must not hold up the upgrade of another.
+async fn find_departure(
+    config: &RegionConfig,
+    source: &CellConfig,
+    destination: &str,
+) -> anyhow::Result<Option<String>> {
+    let Ok(map) = Membership::connect(config, source)?.change_map(MapChange::ReadVersion).await
+    else {
+        return Ok(None);
+    };
+    let forwards = map.moves.forwards.values().filter(|forward| forward.target.cell == destination);
+    let moves =
+        map.moves.list_active_moves().filter(|(_, outgoing)| outgoing.destination == destination);
+    let moving_entries = moves.filter_map(|(database, _)| map.databases.get(&database));
+    let mut entries = forwards.map(|forward| &forward.entry).chain(moving_entries);
+    Ok(entries.next().map(|entry| entry.name.clone()))
 }

@@ -55,6 +55,13 @@ impl Gateway {
         self.databases.get_map().is_some_and(|map| map.format_version >= ROLE_LOGIN_VERSION)
     }
 
+    /// The gateway of another cell has added the trusted settings by that cell's format version.
+    pub fn remove_unsupported_settings(&self, state: &mut SessionState) {
+        if !self.accepts_role_logins() {
+            state.startup_settings.retain(|(name, _)| name != PASSWORD_SCOPE_SETTING);
+        }
+    }
+
     /// Adds the startup settings that only a gateway may set, in place of any from the client.
     pub fn add_trusted_settings(
         &self,

@@ -213,7 +213,7 @@ impl Move {
     async fn append_moved_to(&self, cell: &str) -> anyhow::Result<(Destination, MovedTo)> {
         let _permit = self.acquire_copy_permit().await?;
         let mut destination = self.mover.connect_to_cell(cell)?;
-        let (checkpoint, importer) = self
+        let (checkpoint, importer, destination_maps) = self
             .prepare_destination(&mut destination)
             .await
             .with_context(|| format!("{cell} has not accepted the database"))?;
@@ -222,6 +222,12 @@ impl Move {
         let suspension =
             DatabaseCopy::start(self, importer, checkpoint).copy_until_suspended().await?;
         self.check_move_state()?;
+        // This cell may have activated a later version since the move began, and stored its formats.
+        let version = self.mover.client.get_map().format_version;
+        ensure!(
+            destination_maps.get_map().is_some_and(|map| map.format_version >= version),
+            "{cell} has not activated format version {version}; run `celldb finish-upgrade`"
+        );
         let lsn = self.log.get_next_lsn();
         let record = MovedTo {
             target: DatabaseAddress { cell: cell.to_owned(), database: checkpoint.copy },
@@ -238,7 +244,7 @@ impl Move {
     async fn prepare_destination(
         &self,
         destination: &mut Destination,
-    ) -> anyhow::Result<(MoveCheckpoint, PageImporter)> {
+    ) -> anyhow::Result<(MoveCheckpoint, PageImporter, MapSubscription)> {
         let (attempt, source_cell) = (self.attempt, self.mover.get_cell_name()?);
         let map = self.mover.client.get_map();
         let entry = map.databases.get(&attempt.database).cloned();
@@ -273,6 +279,7 @@ impl Move {
         Ok((
             MoveCheckpoint { copy: database, page_count, lsn },
             importer.with_source(attempt.epoch, page_count),
+            maps,
         ))
     }
 

@@ -47,7 +47,7 @@ async fn accept_offer<'a>(
 }
 
 async fn register_offer(gateway: &Gateway, offer: Offer) -> SqlResult<Connection<'_>> {
-    let Offer { database, salt, session } = offer;
+    let Offer { database, salt, mut session } = offer;
     let entry =
         gateway.databases.find_arrived_database(database, &session.state.database_name).await?;
     let Login { access, password_number } = session.state.login;
@@ -61,6 +61,7 @@ async fn register_offer(gateway: &Gateway, offer: Offer) -> SqlResult<Connection
     if session.is_new() && !is_valid && !access.is_role() {
         return Err(create_password_error(&session.state.user));
     }
+    gateway.remove_unsupported_settings(&mut session.state);
     let registration = gateway.register_imported_session(database, session)?;
     Ok(Connection { gateway, registration })
 }
