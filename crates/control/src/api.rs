@@ -47,6 +47,9 @@ pub(crate) enum Request {
     },
     Publish(DatabaseLocation),
     Discard(DatabaseLocation),
+    CheckSuspension {
+        name: String,
+    },
 }
 
 /// What control does to each of a list of databases.
@@ -102,6 +105,7 @@ pub(crate) enum Reply {
         map_version: u64,
     },
     Staged(Option<StagedDatabase>),
+    IsSuspended(bool),
 }
 
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -59,6 +59,14 @@ pub async fn list_databases(config: &RegionConfig) -> anyhow::Result<DatabaseLis
     }
 }
 
+/// Only the control process's own API may ask this, because earlier releases lack the request.
+pub async fn is_suspended(config: &RegionConfig, name: &str) -> anyhow::Result<bool> {
+    match send_request(config, Request::CheckSuspension { name: name.to_owned() }).await? {
+        Reply::IsSuspended(is_suspended) => Ok(is_suspended),
+        _ => bail!("control sent an unexpected reply"),
+    }
+}
+
 pub(crate) async fn send_request(config: &RegionConfig, request: Request) -> anyhow::Result<Reply> {
     let network = Network::connect_to_process(config, &config.control.name)?;
     let request = ControlMessage::Request(request);

@@ -30,7 +30,9 @@ pub use acceptance::{Acceptance, accept_state};
 pub use api::{DatabaseListing, DatabaseLocation, MAX_NAMES_PER_REQUEST, Operation};
 pub use capacity::{compute_database_limit, get_node_resources};
 pub use certificates::{create_certificates, list_expiry_warnings, renew_certificates};
-pub use client::{apply_operation, create_databases, find_url, get_url, list_databases};
+pub use client::{
+    apply_operation, create_databases, find_url, get_url, is_suspended, list_databases,
+};
 pub use drain::{set_drained, wait_for_handoff};
 pub use duplicates::DuplicateNames;
 pub use error::{ControlError, ControlErrorKind};

@@ -70,6 +70,9 @@ async fn handle_request(databases: &Databases, request: Request) -> anyhow::Resu
         Request::Discard(location) => {
             return databases.discard_database(&location).await.map(|()| Reply::Urls(Vec::new()));
         }
+        Request::CheckSuspension { name } => {
+            return Ok(Reply::IsSuspended(databases.is_suspended(&name).await));
+        }
         Request::Apply { operation, names } => (operation, names),
     };
     ensure!(

@@ -19,6 +19,11 @@ pub struct ApiError {
     pub message: String,
 }
 
+/// A copy would give a suspended tenant its database back.
+#[derive(Debug, thiserror::Error)]
+#[error("database {0:?} is suspended, so only an operator can copy it")]
+pub struct SuspendedSource(pub String);
+
 /// After `in_progress` and `unavailable`, repeat the request with its `Idempotency-Key`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -59,6 +64,7 @@ impl From<anyhow::Error> for ApiError {
     fn from(error: anyhow::Error) -> Self {
         let code = match ControlError::get_kind(&error) {
             _ if error.is::<SourceError>() => ErrorCode::SourceUnusable,
+            _ if error.is::<SuspendedSource>() => ErrorCode::Forbidden,
             ControlErrorKind::NotFound => ErrorCode::NotFound,
             ControlErrorKind::AlreadyExists => ErrorCode::AlreadyExists,
             ControlErrorKind::Superseded => ErrorCode::Superseded,

@@ -142,6 +142,23 @@ async fn manages_a_database_from_creation_to_deletion() {
 }
 
 #[tokio::test]
+async fn copies_no_suspended_database() {
+    let api = ApiRegion::start(1, false).await;
+    let token = api.create_token(&format!("admin {ALL_SCOPES} --template shop")).await;
+    write_value(&api.region.create_database("shop").await, 1).await;
+    api.region.run("db suspend shop").await.unwrap();
+    let clone = ("POST /databases/shop/clones key", json!({"name": "new"}));
+    let copy = ("POST /databases", json!({"name": "new", "template": "shop"}));
+    for (request, body) in [clone.clone(), copy] {
+        let reply = api.send_with_retries(&token, request, body).await;
+        assert_eq!(reply.get_error(), (403, "forbidden"), "{request}");
+    }
+    api.region.run("db resume shop").await.unwrap();
+    let reply = api.send_with_retries(&token, clone.0, clone.1).await;
+    assert_eq!(read_value(reply.get_url()).await, Ok(1));
+}
+
+#[tokio::test]
 async fn refuses_bad_requests_and_changes_nothing() {
     let api = ApiRegion::start(1, false).await;
     let reply = api.send_with_retries("a.b", "GET /databases", json!({})).await;

@@ -3,10 +3,13 @@
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use celldb_protocol::CellMap;
 use celldb_protocol::map_service::MapChange;
+use celldb_protocol::quarantine::CrashCause;
 use futures_util::future::join_all;
 use metrics::gauge;
 use tokio::time::sleep;
@@ -74,6 +77,19 @@ impl Databases {
         }
         self.refresh_maps(&duplicates.0.into_values().flatten().collect(), LOOKUP_TIMEOUT).await;
         self.find_duplicates(names)
+    }
+
+    /// `celldb db suspend` bypasses control. For a cell that does not answer, its last map counts.
+    pub async fn is_suspended(&self, name: &str) -> bool {
+        let list_copies = || {
+            let find_copy = |(index, map): (usize, Arc<CellMap>)| {
+                let (&id, _) = map.databases.iter().find(|(_, entry)| entry.name == name)?;
+                Some((self.cells[index].config.name.clone(), map.find_quarantine(id)))
+            };
+            self.list_maps().filter_map(find_copy)
+        };
+        self.refresh_maps(&list_copies().map(|(cell, _)| cell).collect(), LOOKUP_TIMEOUT).await;
+        list_copies().any(|(_, cause)| cause == Some(CrashCause::Suspension))
     }
 
     /// Deletes `names` in `cell_name`, whichever other cells hold them.
