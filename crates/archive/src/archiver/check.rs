@@ -15,7 +15,8 @@ use tokio::time::{Instant, timeout};
 use tracing::warn;
 
 use super::expiry::{
-    avoid_doubtful_times, expire_database, expire_segments, find_cutoff, find_first_needed_base,
+    avoid_doubtful_times, expire_database, expire_segments, find_cutoff, find_database_cutoff,
+    find_first_needed_base,
 };
 use super::report_damage;
 use super::writer::{GroupWriter, StoredHead};
@@ -68,9 +69,11 @@ impl GroupWriter {
             avoid_doubtful_times(state, find_cutoff(head.cell_time, head.store_time, window));
         history.open_segments(*group).delete_interrupted_uploads(cutoff).await?;
         let segments = history.read_segments(*group, &state.segments).await?;
+        let retention = self.archiver.cell.settings.get_archive_retention();
         let (mut outcome, mut unneeded_lsn) = (Ok(()), state.cursor.last_lsn);
         for (&id, database) in state.databases.iter().filter(|(_, database)| !database.is_tombstone)
         {
+            let cutoff = find_database_cutoff(state, id, cutoff, retention);
             let checked_base = database.first_base.filter(|_| !database.is_expired(cutoff));
             let result = async {
                 if let Some(mut base) = checked_base {
@@ -130,6 +133,7 @@ impl GroupWriter {
         let cutoff = avoid_doubtful_times(&state, cutoff);
         archiver.expiry_times.borrow_mut().insert(*group, Instant::now());
         for (&id, _) in state.databases.iter().filter(|(_, database)| !database.is_tombstone) {
+            let cutoff = find_database_cutoff(&state, id, cutoff, settings.get_archive_retention());
             expire_database(history, &state, id, cutoff, async |_| {}).await?;
         }
         Ok(expire_segments(history, *group, &state).await?)

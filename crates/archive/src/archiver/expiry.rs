@@ -29,6 +29,19 @@ pub(super) fn avoid_doubtful_times(state: &GroupState, cutoff: Timestamp) -> Tim
     ranges.map(|times| *times.start()).fold(cutoff, Ord::min)
 }
 
+/// Returns the cutoff of one database. One that has moved is also the start of every state that its
+/// destination has archived before its first base, which an outage of up to twice `retention` delays.
+pub(super) fn find_database_cutoff(
+    state: &GroupState,
+    id: DatabaseId,
+    cutoff: Timestamp,
+    retention: Duration,
+) -> Timestamp {
+    let move_time =
+        state.databases[&id].deletion_time.filter(|_| state.destinations.contains_key(&id));
+    move_time.map_or(cutoff, |time| cutoff.min(time).max(cutoff - 2 * retention))
+}
+
 /// Returns the base from which a restore of `id` to `cutoff` would begin, if its manifest is intact.
 pub(super) async fn find_first_needed_base(
     history: &History,
@@ -166,6 +179,23 @@ mod tests {
         let archive = build_archive(Some(85), &[(20, 20)]).await;
         assert_eq!(expire_at(&archive, 85).await, (Some(21), vec![20]));
         assert_eq!(expire_at(&archive, 86).await, (None, vec![]));
+    }
+
+    #[tokio::test]
+    async fn keeps_last_state_of_moved_database_for_an_outage_of_its_destination() {
+        let mut archive = build_archive(Some(85), &[(20, 20), (70, 70)]).await;
+        archive.1.destinations.insert(DATABASE, ("cell2".into(), DatabaseId(7)));
+        for (cutoff, expected) in
+            [(80, (Some(71), vec![70])), (105, (Some(71), vec![70])), (106, (None, vec![]))]
+        {
+            let cutoff = find_database_cutoff(
+                &archive.1,
+                DATABASE,
+                build_time(cutoff),
+                Duration::from_secs(10),
+            );
+            assert_eq!(expire_at(&archive, cutoff.as_second() as u64).await, expected);
+        }
     }
 
     #[tokio::test]

@@ -37,7 +37,11 @@ pub(super) fn select_newest<'a, 'b>(
 ) -> Option<&'b ArchivedDatabase<'a>> {
     let list_candidates = || namesakes.iter().filter(|database| database.was_whole_by(max_time));
     let unreplaced = list_candidates().filter(|database| {
-        !list_candidates().any(|other| database.is_replaced_by(other, namesakes))
+        // The last time that is known of a database can precede that of its predecessor.
+        !list_candidates().any(|other| {
+            database.is_replaced_by(other, namesakes)
+                || (database.precedes(other, namesakes) && !other.precedes(database, namesakes))
+        })
     });
     unreplaced.max_by_key(|database| database.get_min_end_time())
 }

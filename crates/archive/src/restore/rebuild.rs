@@ -151,6 +151,12 @@ impl<'a> Rebuild<'a> {
                 database.absence_time
             );
         };
+        // The base may have been written since the search for one, or since the head was read.
+        if matches!(self.request.target, RestoreTarget::Latest)
+            && self.database.is_live(self.request)
+        {
+            bail!(NoBaseYet(name.clone()));
+        }
         let base = group.history.read_base(*id, oldest_name).await?;
         let (start_time, start_lsn) = (base.time, base.get_min_lsn());
         ensure!(
