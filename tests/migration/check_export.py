@@ -223,6 +223,19 @@ def check_previous_export_finds_only_sequences(servers: Servers) -> None:
         assert list_outcomes(f"{url}&application_name=celldb_operator", [query]) == ["[('t_id_seq',)]"]
 
 
+def check_load_names_view_that_lacks_rows(servers: Servers) -> None:
+    script = """CREATE TABLE t AS SELECT 'a' AS tenant; CREATE MATERIALIZED VIEW intact AS SELECT 1;
+        CREATE POLICY p ON t USING (tenant = current_setting('app.tenant', true));
+        ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        SET app.tenant = 'a'; CREATE MATERIALIZED VIEW filtered AS TABLE t"""
+    with servers.create_celldb_database() as url, servers.create_celldb_database() as copy_url:
+        servers.run_psql(url, script)
+        argv = [f"{servers.postgres_bin}/psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1", copy_url]
+        dump = servers.export_database(url)
+        warnings = subprocess.run(argv, input=dump, text=True, capture_output=True, check=True).stderr
+        assert "public.filtered has 0 rows in place of 1" in warnings and "intact" not in warnings, warnings
+
+
 def check_dump_disables_psql_commands(servers: Servers) -> None:
     with servers.create_celldb_database() as url, servers.create_postgres_database() as copy_url:
         dump = servers.export_database(url)
@@ -243,6 +256,7 @@ def main() -> int:
         check_transaction_ids_continue,
         check_export_runs_no_function,
         check_previous_export_finds_only_sequences,
+        check_load_names_view_that_lacks_rows,
         check_dump_disables_psql_commands,
     ):
         checks[function.__name__] = partial(function, servers)

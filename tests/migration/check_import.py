@@ -105,6 +105,7 @@ NOTES = {
     "index_methods": "CREATE INDEX noted ON payments USING brin (id)",
     "included_columns": "CREATE TABLE t (a int, b int); CREATE UNIQUE INDEX noted ON t (a) INCLUDE (b)",
     "publications": "CREATE PUBLICATION noted FOR TABLE payments",
+    "unread_views": "CREATE VIEW noted AS SELECT pg_sleep(60)::text FROM payments",
     "dynamic_sql": "CREATE FUNCTION noted() RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE ''; END $$",
 }
 

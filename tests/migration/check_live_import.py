@@ -123,6 +123,7 @@ def check_cutover_keeps_every_acknowledged_write(servers: Servers) -> None:
         finally:
             stop.set()
         assert "setting " not in messages, f"the copy has started again: {messages}"
+        assert "note unblocked_sequences: " in messages and "public.entries_id_seq" in messages, messages
         keys = {key for writer in writers for key in writer.result()}
         assert {row[0] for row in fetch_rows(url, "SELECT key FROM entries")} == keys
         for table in TABLES:
@@ -342,7 +343,8 @@ def check_member_of_owning_role_cuts_over(servers: Servers) -> None:
         ALTER DATABASE :DBNAME OWNER TO {role}_owners; SET ROLE {role}_owners; {PAYMENTS}"""
     with create_migration(servers, script) as migration:
         member_migration = replace(migration, source_url=f"{migration.source_url}?user={role}")
-        url = member_migration.run_import("--follow", "--cutover")
+        member_migration.check_refusal("--accept unblocked_ddl\n", "--follow", "--cutover")
+        url = member_migration.run_import("--follow", "--cutover", "--accept", "unblocked_ddl")
         assert fetch_rows(url, "TABLE payments") == [(1,)]
     servers.run_psql(servers.postgres_url, f"DROP ROLE {role}, {role}_owners")
 

@@ -354,6 +354,11 @@ const MATERIALIZED_VIEWS: &str = r"
 pub const REFRESH_TARGETS: &str = "
     SELECT relation_name, oid, relispopulated FROM relations WHERE relkind = 'm' ORDER BY oid";
 
+/// The populated materialized views, if any table forces row security. A function can hide which they read.
+pub const VIEWS_BESIDE_FORCED_POLICIES: &str = "
+    SELECT relation_name FROM relations WHERE relkind = 'm' AND relispopulated
+        AND EXISTS (SELECT FROM relations WHERE relrowsecurity AND relforcerowsecurity) ORDER BY oid";
+
 const VIEW_STUBS: &str = concat!(
     "SELECT format('CREATE VIEW %s AS SELECT %s', relation_name, outputs), c.oid, ",
     select_type_owners!("t.oid = ANY (type_oids)"),

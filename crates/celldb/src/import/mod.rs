@@ -109,6 +109,7 @@ async fn run_dry(
     if *follow {
         let descriptions = live::list_obstacles(source).await?;
         descriptions.into_iter().try_for_each(|text| obstacles.record(anyhow!(text)))?;
+        obstacles.check_differences(&live::list_unblocked_writes(source).await?)?;
     }
     let staged_name = format!("dry-run-{:016x}", xxh3_64(name.as_bytes()));
     let staged =

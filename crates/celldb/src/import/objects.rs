@@ -116,7 +116,7 @@ pub async fn check_views(
     load_settings: &str,
 ) -> anyhow::Result<Vec<Difference>> {
     let has_other_version = read_major_version(source).await? != OWN_VERSION;
-    let (mut refusals, mut invalid_values) = (Vec::new(), Vec::new());
+    let (mut refusals, mut invalid_values, mut unread_views) = (Vec::new(), Vec::new(), Vec::new());
     target.batch_execute(load_settings).await?;
     for row in target.query(VIEWS, &[]).await? {
         let name: &str = row.try_get(0)?;
@@ -128,7 +128,7 @@ pub async fn check_views(
         match error.code().code() {
             "0A000" => refusals.push(description),
             code if code.starts_with("22") && has_other_version => invalid_values.push(description),
-            _ => {}
+            _ => unread_views.push(description),
         }
     }
     let differences = [
@@ -138,6 +138,12 @@ pub async fn check_views(
             "these fail on a value that the source's version may accept",
             invalid_values,
         ),
+        describe_list(
+            "unread_views",
+            "these were not read to their end, so celldb may refuse a later row",
+            unread_views,
+        )
+        .map(Difference::into_note),
     ];
     Ok(differences.into_iter().flatten().collect())
 }

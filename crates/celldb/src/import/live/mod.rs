@@ -18,7 +18,7 @@ use tokio_postgres::Client;
 
 use self::follower::{DROP_STATE, Follower, create_state, has_state};
 use self::publisher::{Publisher, parse_lsn};
-pub use self::publisher::{check_not_cut_over, list_obstacles};
+pub use self::publisher::{check_not_cut_over, list_obstacles, list_unblocked_writes};
 use self::source_state::DefinitionDigest;
 use super::data::{SOURCE_SETTINGS, Snapshot, continue_transaction_ids};
 use super::differences::Obstacles;
@@ -69,7 +69,12 @@ impl<'a> LiveImport<'a> {
             self.publisher.drop_slot_and_publication(&mut self.source).await?;
             return Ok(url);
         }
-        let staged = match self.find_copy().await? {
+        let staged = self.find_copy().await?;
+        if self.arguments.cutover {
+            let differences = list_unblocked_writes(&mut self.source).await?;
+            Obstacles::new(self.arguments).check_differences(&differences)?;
+        }
+        let staged = match staged {
             Some(staged) => staged,
             None => self.create_copy(settings).await?,
         };

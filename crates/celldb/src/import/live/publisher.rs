@@ -5,6 +5,7 @@ use celldb_config::RegionConfig;
 
 use super::table::{Table, list_tables};
 use crate::import::data::SOURCE_SETTINGS;
+use crate::import::differences::{Difference, describe_list};
 use crate::import::source::Source;
 
 const SERVER_OBSTACLES: &str = "SELECT obstacle FROM (VALUES
@@ -18,6 +19,18 @@ const SERVER_OBSTACLES: &str = "SELECT obstacle FROM (VALUES
     (current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots) < 2,
         'the source needs two free replication slots')
     ) AS checks (is_present, obstacle) WHERE is_present";
+/// Prints `t` or `f`. Hosted servers give this right to roles that are no superusers, so it is tried.
+const PROBE_EVENT_TRIGGERS: &str = "BEGIN;
+    DO $$ BEGIN
+        CREATE SCHEMA celldb_probe;
+        CREATE FUNCTION celldb_probe.ignore_event() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END';
+        CREATE EVENT TRIGGER celldb_probe ON table_rewrite EXECUTE FUNCTION celldb_probe.ignore_event();
+    EXCEPTION WHEN insufficient_privilege OR read_only_sql_transaction THEN NULL;
+    END $$;
+    SELECT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'celldb_probe');
+    ROLLBACK";
+const LIST_SEQUENCES: &str = "SELECT oid::regclass::text FROM pg_class WHERE relkind = 'S'
+    AND relpersistence <> 't' ORDER BY 1";
 /// The longest that writers of one table queue behind the cutover.
 const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '3s'";
 
@@ -42,6 +55,20 @@ pub async fn list_obstacles(source: &mut Source) -> anyhow::Result<Vec<String>> 
         obstacles.extend(obstacle.map(|obstacle| format!("table {name} {obstacle}")));
     }
     Ok(obstacles)
+}
+
+/// Returns what the source would still accept after a cutover, and the copy would lack.
+pub async fn list_unblocked_writes(source: &mut Source) -> anyhow::Result<Vec<Difference>> {
+    let has_event_triggers = source.run_statements(PROBE_EVENT_TRIGGERS).await? == "t";
+    let description = "the role of the URL cannot create event triggers, so after the cutover the source \
+        still accepts CREATE TABLE, writes to such a table, and ALTER TABLE; stop the jobs that run them";
+    let definitions =
+        (!has_event_triggers).then(|| Difference::new("unblocked_ddl", description.to_owned()));
+    let names = source.run_statements(LIST_SEQUENCES).await?.lines().map(str::to_owned).collect();
+    let summary =
+        "after the cutover, the source still answers nextval for these, with the copy's values";
+    let sequences = describe_list("unblocked_sequences", summary, names).map(Difference::into_note);
+    Ok(definitions.into_iter().chain(sequences).collect())
 }
 
 /// A copy of such a source would refuse writes too.
